@@ -1,0 +1,3 @@
+//! A file namespace with leases and quotas. It knows nothing of Paxos.
+
+pub mod api;
