@@ -1,0 +1,9 @@
+//! What a node keeps on disk.
+//!
+//! Everything here is synchronous and written against [`Fs`], so the same code runs on a real
+//! disk and, in tests and the simulator, on one that loses power between any two calls.
+
+pub mod frame;
+pub mod fs;
+
+pub use fs::{File, Fs, MemFs, RealFs};
