@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 pub const MAX_NAME_BYTES: usize = 255;
 pub const MAX_PATH_BYTES: usize = 4096;
 pub const MAX_PAGE_ENTRIES: u32 = 1000;
+/// The largest size, version, token or limit. JSON readers lose digits above it.
+pub const MAX_NUMBER: u64 = (1 << 53) - 1;
 pub const DEFAULT_FILE_MODE: u32 = 0o644;
 pub const DEFAULT_DIRECTORY_MODE: u32 = 0o755;
 
@@ -84,6 +86,14 @@ pub enum Op<'a> {
     QuotaGet {
         path: &'a str,
     },
+    /// Adds `count` entries to the volume at `path`. Made by an [`ImportBatch`](crate::ImportBatch).
+    /// Answers [`Answer::Imported`].
+    Import {
+        path: &'a str,
+        count: u32,
+        #[serde(with = "serde_bytes")]
+        items: &'a [u8],
+    },
 }
 
 pub type Outcome = Result<Answer, Error>;
@@ -97,6 +107,7 @@ pub enum Answer {
     Stat(Attributes),
     Page { entries: Vec<Entry>, more: bool },
     Quota(Quota),
+    Imported(Imported),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -139,6 +150,16 @@ pub struct Quota {
     pub bytes: Option<u64>,
     pub used_names: u64,
     pub used_bytes: u64,
+}
+
+/// How far an import got.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Imported {
+    pub created: u32,
+    /// Entries whose names were taken already.
+    pub skipped: u32,
+    /// Why the entry at index `created + skipped` failed. The later ones were not tried.
+    pub stopped: Option<Error>,
 }
 
 /// Why an operation had no effect.
@@ -190,7 +211,16 @@ impl<'a> Op<'a> {
             | Op::QuotaSet { path, .. }
             | Op::Stat { path }
             | Op::List { path, .. }
-            | Op::QuotaGet { path } => path,
+            | Op::QuotaGet { path }
+            | Op::Import { path, .. } => path,
+        }
+    }
+
+    /// How many log positions it must own: one for each identifier that it may give out.
+    pub fn width(&self) -> u32 {
+        match *self {
+            Op::Import { count, .. } => count.max(1),
+            _ => 1,
         }
     }
 
