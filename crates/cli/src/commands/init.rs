@@ -1,0 +1,57 @@
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, anyhow, ensure};
+use gridlog_cluster::{CONFIG_FILE, Layout, Tolerance, hosts};
+use gridlog_protocol::Membership;
+
+/// Write the configuration of a cluster on real machines
+///
+/// Spreads each column of acceptors, each shard's replicas and each other role over the hosts and
+/// zones, and says which failures the result tolerates.
+#[derive(clap::Args)]
+pub struct Args {
+    /// A line for each machine: HOST [ZONE [ROLE,ROLE...]]. Roles keep the host for those alone
+    #[arg(long, value_name = "FILE")]
+    hosts: PathBuf,
+    /// Where to write the configuration
+    #[arg(long, short, value_name = "FILE", default_value = CONFIG_FILE)]
+    output: PathBuf,
+    /// The first port on each host. A node takes two: its own, then one for HTTP
+    #[arg(long, value_name = "P", default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..))]
+    base_port: u16,
+    #[command(flatten)]
+    layout: Layout,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let (listing, output) = (args.hosts.display(), args.output.display());
+    let text = fs::read_to_string(&args.hosts).with_context(|| format!("cannot read {listing}"))?;
+    let hosts = hosts::parse(&text).map_err(|fault| anyhow!("{listing}: {fault}"))?;
+    let config = args.layout.config(|first| hosts::spread(first, &hosts, args.base_port))?;
+    ensure!(
+        !args.output.exists(),
+        "{output} exists, and may be a cluster's only configuration; move it, or choose another --output"
+    );
+    config.save(&args.output)?;
+    explain(&config.first, &args.output);
+    Ok(())
+}
+
+fn explain(first: &Membership, output: &Path) {
+    let (grid, output) = (&first.grid, output.display());
+    for member in first.nodes.values() {
+        println!("{:<16} {:<24} {}", member.name, member.address, member.zone);
+    }
+    println!("\nWrote {output}, with {} nodes.", first.nodes.len());
+    println!(
+        "A write needs {} acceptors of one column. Reads and elections need {} of every column.",
+        grid.write_quorum,
+        grid.read_quorum()
+    );
+    print!("{}", Tolerance::of(first));
+    println!("\nCopy {output} to every host. Then, once only, for each acceptor on its host:");
+    println!("  gridlog format --config {output} --name NAME --data DIR");
+    println!("And for every node, now and after any restart:");
+    println!("  gridlog node --config {output} --name NAME --data DIR");
+}
