@@ -112,7 +112,8 @@ fn fill(from: &mut impl io::Read, length: usize, buffer: &mut Vec<u8>) -> io::Re
 fn payload_length(salt: Salt, header: &[u8; HEADER_BYTES]) -> Result<usize, BadFrame> {
     let encoded = [header[0], header[1], header[2], header[3]];
     let length = u32::from_le_bytes(encoded) as usize;
-    let sound = header[4..8] == salt.length_check(encoded) && length <= MAX_PAYLOAD_BYTES;
+    let plausible = header[4] & 1 == 1 && length <= MAX_PAYLOAD_BYTES;
+    let sound = plausible && header[4..8] == salt.length_check(encoded);
     sound.then_some(length).ok_or(BadFrame::Damaged)
 }
 
