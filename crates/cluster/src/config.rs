@@ -129,6 +129,10 @@ impl Config {
 
     pub fn settings(&self) -> Settings {
         Settings {
+            state_limit_bytes: self
+                .tuning
+                .memory_limit_mib
+                .map_or(u64::MAX, |mib| mib.saturating_mul(1 << 20)),
             patience: Duration::from_millis(self.tuning.patience_ms),
             messages_per_second: self.tuning.messages_per_second,
             session_ttl: Duration::from_secs(self.tuning.session_ttl_s),

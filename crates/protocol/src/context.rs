@@ -22,6 +22,8 @@ pub enum Effect {
     Answer(ConnId, Bytes),
     /// Work for the acceptor's disk.
     Disk(DiskJob),
+    /// Work for the replica's lanes or disk.
+    Replica(crate::replica::Job),
     /// The membership has changed: update the address book, and keep a copy for the next start.
     Membership(Arc<Membership>),
 }
@@ -66,6 +68,17 @@ pub enum Note {
     // Replica
     SlotsApplied,
     SlotsFetched,
+    SlotsRecited,
+    ReadsRefused,
+    HalvesRepeated,
+    RoomReported,
+    Compactions,
+    JournalLapses,
+    CheckpointsDamaged,
+    ChunksCopied,
+    CopiesRestarted,
+    Rebuilds,
+    Divergences,
     // Unbatcher
     RepliesSent,
 }

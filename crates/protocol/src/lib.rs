@@ -20,6 +20,7 @@ pub mod ids;
 pub mod machine;
 pub mod membership;
 pub mod message;
+pub mod replica;
 pub mod settings;
 pub mod status;
 pub mod time;

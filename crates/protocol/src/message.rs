@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::disk::{Vote, VoteHeader};
 use crate::grid::Standing;
+use crate::replica::{Answer, Question};
+use crate::status::Mark;
 use crate::value::{Batch, Stamp, Value};
 use crate::{
     Ballot, ConnId, Epoch, Incarnation, Membership, NodeId, Role, ShardId, Slot, Ticket, Time,
@@ -190,6 +192,14 @@ pub enum ToReplica {
     Read { epoch: Epoch, watermark: Slot, queries: Bytes },
     /// From a batcher.
     Ping { sent: Time },
+    /// From a peer of the same shard: its recent marks.
+    Marks(Vec<Mark>),
+    /// From a peer that the log has left behind.
+    Question { ticket: Ticket, question: Question },
+    /// From the peer that was asked.
+    Answer { ticket: Ticket, answer: Answer },
+    /// From a peer that is loading the checkpoint that it copied, and will want the journal next.
+    StillCopying,
 }
 
 /// Encoded [`Response`](crate::frontend::Response)s for the clients of one unbatcher.

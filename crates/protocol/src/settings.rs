@@ -13,6 +13,8 @@ pub struct Settings {
     pub session_ttl: Duration,
     /// Take it that no acceptor's disk is ever rolled back, as classic Paxos does.
     pub trust_disks: bool,
+    /// A shard refuses to grow once a replica's state takes this much memory.
+    pub state_limit_bytes: u64,
 }
 
 impl Default for Settings {
@@ -22,6 +24,7 @@ impl Default for Settings {
             messages_per_second: 20_000,
             session_ttl: Duration::from_secs(90),
             trust_disks: false,
+            state_limit_bytes: u64::MAX,
         }
     }
 }
