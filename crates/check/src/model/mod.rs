@@ -179,7 +179,7 @@ impl Namespace {
 
 impl Node {
     fn live_lease(&self, log_ms: u64) -> Option<Term> {
-        self.lease.filter(|lease| log_ms < lease.ends_ms)
+        self.lease.filter(|lease| log_ms <= lease.ends_ms)
     }
 
     fn attributes(&self, log_ms: u64) -> Attributes {
