@@ -1,5 +1,6 @@
 //! A role's whole view of the world: what it may know, and what it may ask for.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,8 +11,9 @@ use strum::{EnumCount, VariantArray};
 
 use crate::disk::DiskJob;
 use crate::frontend::Response;
-use crate::message::{Envelope, Message};
-use crate::{ConnId, Incarnation, Membership, NodeId, Settings, Ticket, Time, codec};
+use crate::message::{Envelope, Message, ToLeader};
+use crate::status::ProcessStatus;
+use crate::{ConnId, Incarnation, Membership, NodeId, Role, Settings, Ticket, Time, codec};
 
 /// Something for the driver to do.
 #[derive(Debug)]
@@ -94,7 +96,12 @@ pub struct Context {
     pub settings: Settings,
     /// The driver drains these, in order.
     pub effects: Vec<Effect>,
-    pub rng: SmallRng,
+    /// The driver keeps this fresh, for the node's status.
+    pub process: ProcessStatus,
+    pub(crate) rng: SmallRng,
+    pub(crate) to_self: VecDeque<Envelope>,
+    /// A membership that a role has just seen chosen.
+    pub(crate) announced: Option<Arc<Membership>>,
     wake: Time,
     tickets: u64,
     counts: [u64; Note::COUNT],
@@ -113,7 +120,10 @@ impl Context {
             settings,
             effects: Vec::new(),
             tickets: rng.random::<u64>() >> 1,
+            process: ProcessStatus::default(),
             rng,
+            to_self: VecDeque::new(),
+            announced: None,
             wake: Time::NEVER,
             counts: [0; Note::COUNT],
         }
@@ -121,7 +131,31 @@ impl Context {
 
     pub fn send(&mut self, to: NodeId, message: Message) {
         self.note(Note::MessagesSent);
-        self.effects.push(Effect::Send(to, Envelope { epoch: self.membership.epoch, message }));
+        let envelope = Envelope { epoch: self.membership.epoch, message };
+        match to == self.me {
+            true => self.to_self.push_back(envelope),
+            false => self.effects.push(Effect::Send(to, envelope)),
+        }
+    }
+
+    /// For when the sender does not know which of them leads.
+    pub(crate) fn tell_leaders(&mut self, message: ToLeader) {
+        for leader in self.membership.clone().with_role(Role::Leader) {
+            self.send(leader, Message::Leader(message.clone()));
+        }
+    }
+
+    /// Tells every node of the epoch that is ending about the next one, this node first.
+    pub(crate) fn announce(&mut self, next: Arc<Membership>) {
+        for &node in self.membership.clone().nodes.keys() {
+            self.send(node, Message::Membership(next.clone()));
+        }
+        self.announced = Some(next);
+    }
+
+    /// Asks for another poll straight away.
+    pub(crate) fn wake_soon(&mut self) {
+        self.wake = self.now;
     }
 
     pub fn answer(&mut self, conn: ConnId, response: &Response) {

@@ -60,6 +60,21 @@ pub enum Request<'a> {
     },
 }
 
+impl Request<'_> {
+    /// `None` if the request has no response.
+    pub fn tag(&self) -> Option<Tag> {
+        match *self {
+            Request::Write { tag, .. }
+            | Request::Read { tag, .. }
+            | Request::OpenSession { tag }
+            | Request::Hello { tag }
+            | Request::Membership { tag }
+            | Request::Admin { tag, .. } => Some(tag),
+            Request::Renew { .. } | Request::Attach { .. } => None,
+        }
+    }
+}
+
 /// An operator's order to one node.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Admin {

@@ -77,6 +77,11 @@ id! {
     Principal(u64)
 }
 
+impl Tag {
+    /// On a response that no request asked for.
+    pub const UNASKED: Tag = Tag(u64::MAX);
+}
+
 impl Slot {
     pub const MAX: Slot = Slot(u64::MAX);
 

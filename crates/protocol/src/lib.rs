@@ -8,8 +8,18 @@
 //!                 batcher > one replica > unbatcher > client
 //! ```
 //!
-//! Each role is a module. A `Host` holds the roles of one node: a driver feeds it events and
+//! Each role is a module. A [`Host`] holds the roles of one node: a driver feeds it events and
 //! carries out the [`Effect`]s that it leaves in its [`Context`].
+
+mod acceptor;
+mod batcher;
+mod host;
+mod leader;
+mod pace;
+mod peers;
+mod proxy;
+mod survey;
+mod unbatcher;
 
 pub mod codec;
 pub mod context;
@@ -28,6 +38,7 @@ pub mod value;
 
 pub use context::{Context, Effect, Note};
 pub use grid::Grid;
+pub use host::Host;
 pub use ids::*;
 pub use machine::{Moment, Route, Side, StateMachine};
 pub use membership::{Member, Membership, Placement, Role};

@@ -76,6 +76,12 @@ impl Placement {
         Placement { spread: (0..shards).map(ShardId).collect(), pinned: BTreeMap::new() }
     }
 
+    /// The shards that hold partitions.
+    pub fn shards(&self) -> BTreeSet<ShardId> {
+        self.spread.iter().chain(self.pinned.values()).copied().collect()
+    }
+
+    #[inline]
     pub fn shard_of(&self, partition: PartitionId) -> ShardId {
         let dealt = || self.spread[usize::from(partition.0) % self.spread.len()];
         self.pinned.get(&partition).copied().unwrap_or_else(dealt)
@@ -118,6 +124,18 @@ impl Membership {
 
     pub fn shards(&self) -> BTreeSet<ShardId> {
         self.nodes.values().filter_map(|node| node.shard).collect()
+    }
+
+    pub fn replicas_by_shard(&self) -> BTreeMap<ShardId, Vec<NodeId>> {
+        let mut shards = BTreeMap::<_, Vec<_>>::new();
+        for (&id, node) in &self.nodes {
+            node.shard.into_iter().for_each(|shard| shards.entry(shard).or_default().push(id));
+        }
+        shards
+    }
+
+    pub fn name_of(&self, node: NodeId) -> &str {
+        self.nodes.get(&node).map_or("a former member", |member| &member.name)
     }
 
     pub fn id_of(&self, name: &str) -> Option<NodeId> {
@@ -164,12 +182,11 @@ impl Membership {
     }
 
     fn check_placement(&self) -> Result<(), Unsound> {
-        let Placement { spread, pinned } = &self.placement;
-        if spread.is_empty() {
+        if self.placement.spread.is_empty() {
             return Err(Unsound::NoShards);
         }
         let staffed = self.shards();
-        let empty = spread.iter().chain(pinned.values()).find(|shard| !staffed.contains(shard));
-        empty.map_or(Ok(()), |&shard| Err(Unsound::EmptyShard(shard)))
+        let empty = self.placement.shards().into_iter().find(|shard| !staffed.contains(shard));
+        empty.map_or(Ok(()), |shard| Err(Unsound::EmptyShard(shard)))
     }
 }

@@ -42,6 +42,20 @@ pub enum Message {
 }
 
 impl Message {
+    /// Whether it is to an acceptor, or is an acceptor's word that may count towards a quorum.
+    pub fn involves_acceptor(&self) -> bool {
+        matches!(
+            self,
+            Message::Acceptor(_)
+                | Message::Found(..)
+                | Message::Batcher(ToBatcher::Watermark { .. })
+                | Message::Proxy(ToProxy::Accepted { .. })
+                | Message::Leader(
+                    ToLeader::Report { .. } | ToLeader::Promise { .. } | ToLeader::Inherited { .. }
+                )
+        )
+    }
+
     /// Bulky messages travel on a connection of their own, so that nothing urgent waits for them.
     pub fn is_bulky(&self) -> bool {
         match self {
@@ -101,13 +115,16 @@ pub enum ToLeader {
     Inherited { ticket: Ticket, incarnation: Incarnation, through: Slot },
     /// From a replica that is waiting for `slot`: fill the log that far, and say what is committed.
     Need { slot: Slot },
-    /// From a replica, now and then. It could restart from its own disk at `durable`, and has not
-    /// yet got the slots after `received`.
-    Checkpointed { durable: Slot, received: Slot },
-    /// From a standby.
-    Ping { sent: Time },
+    /// From a replica, now and then. It could restart from its own disk at `durable`.
+    Checkpointed { durable: Slot },
+    /// From an acceptor: trim all that is safe to trim.
+    DiskFull,
+    /// From a proxy. `backlog` is how long it takes to get a value chosen.
+    ProxyPong { sent: Time, backlog: Duration },
+    /// From a standby, with how long it would take to get a value chosen.
+    Ping { delay: Duration },
     /// From a leader whose log is moving.
-    Pong { sent: Time, ballot: Ballot },
+    Pong,
     /// From a leader that is about to stop: do not wait for a timeout.
     TakeOver,
 }
@@ -119,8 +136,8 @@ pub struct Report {
     pub standing: Standing,
     pub promised: Ballot,
     pub progress: Progress,
-    /// How long ago it last voted in the promised ballot, if it has.
-    pub last_vote: Option<Duration>,
+    /// How long ago it last made or voted in the promised ballot, if it has in this run.
+    pub last_heard: Option<Duration>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -137,8 +154,10 @@ pub enum ToProxy {
     Ballot(Ballot),
     /// From an acceptor, once the vote is on disk.
     Accepted { ballot: Ballot, slot: Slot },
-    /// From a batcher.
-    Ping { sent: Time },
+    /// From a batcher or a leader.
+    Ping { asker: Role, sent: Time },
+    /// From an acceptor that can vote. `backlog` is how long its disk takes.
+    Pong { sent: Time, backlog: Duration },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -155,6 +174,8 @@ pub enum ToAcceptor {
     Accept { vote: Vote, progress: Progress },
     /// From a proxy, when more can be trimmed.
     Progress(Progress),
+    /// From a proxy.
+    Ping { sent: Time },
     /// From a batcher.
     Watermark { ticket: Ticket },
     /// Asks for a page of vote headers.

@@ -151,6 +151,11 @@ impl Value {
         Value { stamp, body: Body::Batches(Vec::new()) }
     }
 
+    /// It has no stamp of its own, so every leader that proposes it makes the same bytes.
+    pub fn reconfigure(membership: Arc<Membership>) -> Value {
+        Value { stamp: Stamp::default(), body: Body::Reconfigure(membership) }
+    }
+
     /// The same value without the other shards' slices.
     pub fn for_shard(&self, shard: ShardId) -> Value {
         let narrow = |batch: &Batch| Batch {

@@ -113,7 +113,7 @@ impl Marks {
             Verdict::Disputed(slot, peer) => Some(format!(
                 "DIVERGED: this replica and {} differ at slot {slot}, and no majority tells which \
                  is right, so both have stopped answering; remove the one that is wrong",
-                super::name_of(peer, cx)
+                cx.membership.name_of(peer)
             )),
             Verdict::Outvoted(slot) => Some(format!(
                 "DIVERGED: most of the shard differs from this replica at slot {slot}, so it has \

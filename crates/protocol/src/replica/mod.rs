@@ -187,10 +187,7 @@ impl Replica {
         self.marks.poll(self.shard, cx);
         self.lender.poll(cx);
         if cx.every(&mut self.next_report, cx.patience() * 5) {
-            let (durable, received) = (self.durable(), self.order.delivered());
-            for leader in cx.membership.clone().with_role(crate::Role::Leader) {
-                cx.send(leader, Message::Leader(ToLeader::Checkpointed { durable, received }));
-            }
+            cx.tell_leaders(ToLeader::Checkpointed { durable: self.durable() });
         }
     }
 
@@ -295,8 +292,4 @@ fn assign(job: Job, cx: &mut Context) {
 /// The other replicas of the shard.
 fn peers(shard: ShardId, cx: &Context) -> Vec<NodeId> {
     cx.membership.replicas_of(shard).filter(|&node| node != cx.me).collect()
-}
-
-fn name_of(node: NodeId, cx: &Context) -> String {
-    cx.membership.nodes.get(&node).map_or_else(|| format!("node {node}"), |it| it.name.clone())
 }

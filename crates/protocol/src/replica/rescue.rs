@@ -40,7 +40,7 @@ impl Rescue {
     }
 
     pub fn describe(&self, cx: &Context) -> String {
-        let peer = super::name_of(self.peer(), cx);
+        let peer = cx.membership.name_of(self.peer());
         match &self.stage {
             Stage::Asking => {
                 format!("the log is trimmed past this replica; asking {peer} for help")
