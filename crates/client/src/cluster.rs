@@ -1,0 +1,62 @@
+//! The way to a cluster.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use gridlog_cluster::{Config, ConfigError};
+use gridlog_protocol::Settings;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+
+use crate::core::Directory;
+use crate::{Client, Options, Pipeline};
+
+/// Where a cluster is, and what has been learned about it. Make one for a process, and clone it.
+#[derive(Clone, Debug)]
+pub struct Cluster {
+    directory: Arc<Directory>,
+}
+
+pub(crate) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<S: AsyncRead + AsyncWrite + Send + Unpin> Stream for S {}
+
+impl Cluster {
+    pub fn new(config: &Config) -> Result<Cluster, ConfigError> {
+        let directory = Directory::new(Some(config.cluster), config.seeds(), config.settings());
+        directory.learn(config.membership());
+        Ok(Cluster { directory: Arc::new(directory) })
+    }
+
+    /// From a `cluster.toml`.
+    pub fn load(path: impl AsRef<Path>) -> Result<Cluster, ConfigError> {
+        Cluster::new(&Config::load(path)?)
+    }
+
+    /// From the `HOST:PORT` of a few of its nodes, of any role.
+    pub fn from_seeds(seeds: impl IntoIterator<Item: Into<String>>) -> Cluster {
+        let seeds = seeds.into_iter().map(Into::into).collect();
+        Cluster { directory: Arc::new(Directory::new(None, seeds, Settings::default())) }
+    }
+
+    pub fn directory(&self) -> &Arc<Directory> {
+        &self.directory
+    }
+
+    /// A client with the default options. It must be made inside a tokio runtime.
+    pub fn client(&self) -> Client {
+        Client::new(self, Options::default())
+    }
+
+    /// It must be made inside a tokio runtime.
+    pub fn pipeline(&self, options: Options) -> Pipeline {
+        Pipeline::new(self, options)
+    }
+
+    pub(crate) async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {
+        let stream = TcpStream::connect(address).await?;
+        stream.set_nodelay(true)?;
+        Ok(Box::new(stream))
+    }
+}
