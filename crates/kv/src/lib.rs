@@ -4,6 +4,7 @@
 
 mod op;
 mod store;
+mod table;
 
 pub use op::{Answer, MAX_ENTRY_BYTES, Op, PARTITIONS, partition_of};
 pub use store::Store;

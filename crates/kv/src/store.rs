@@ -2,18 +2,13 @@
 
 use std::io;
 
-use foldhash::fast::FixedState;
 use gridlog_protocol::{Moment, PartitionId, Route, Side, StateMachine, codec};
-use imbl::GenericHashMap;
-use imbl::shared_ptr::DefaultSharedPtr;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::table::{Blob, Table};
 use crate::{Answer, MAX_ENTRY_BYTES, Op};
-
-/// Short keys and values live in the map itself, so that writing them allocates nothing.
-type Blob = SmallVec<[u8; 24]>;
 
 /// What an entry costs beyond its bytes, roughly.
 const ENTRY_OVERHEAD_BYTES: u64 = 128;
@@ -21,8 +16,7 @@ const ENTRY_OVERHEAD_BYTES: u64 = 128;
 #[derive(Clone)]
 pub struct Store {
     partition: PartitionId,
-    /// A persistent map: a clone shares its memory, so a checkpoint costs apply nothing.
-    entries: GenericHashMap<Blob, Blob, FixedState, DefaultSharedPtr>,
+    entries: Table,
     totals: Totals,
 }
 
@@ -42,7 +36,7 @@ struct Offer<'a> {
 
 impl StateMachine for Store {
     fn new(partition: PartitionId) -> Store {
-        Store { partition, entries: GenericHashMap::default(), totals: Totals::default() }
+        Store { partition, entries: Table::new(), totals: Totals::default() }
     }
 
     fn apply(&mut self, at: Moment, command: &[u8], result: &mut Vec<u8>) {
@@ -80,6 +74,20 @@ impl StateMachine for Store {
             _ => Answer::Invalid,
         };
         codec::append(&answer, result);
+    }
+
+    /// Looks the keys up back to back, so that the processor waits for several at once.
+    fn prefetch(upcoming: &[(&Store, &[u8])]) {
+        let keys: SmallVec<[_; 64]> = upcoming
+            .iter()
+            .filter_map(|&(store, request)| match Op::parse(request)? {
+                Op::Get { key } | Op::Put { key, .. } => Some((store, key)),
+                _ => None,
+            })
+            .collect();
+        for (store, key) in keys {
+            std::hint::black_box(store.entries.get(key));
+        }
     }
 
     fn digest(&self) -> u64 {
@@ -156,14 +164,10 @@ impl Store {
 
     /// Every change comes through here, which keeps the totals true.
     fn set(&mut self, key: &[u8], value: Option<&[u8]>) {
-        let old = match value {
-            Some(value) => {
-                self.totals.add(Totals::of(key, value));
-                self.entries.insert(Blob::from_slice(key), Blob::from_slice(value))
-            }
-            None => self.entries.remove(key),
-        };
-        if let Some(old) = old {
+        if let Some(value) = value {
+            self.totals.add(Totals::of(key, value));
+        }
+        if let Some(old) = self.entries.replace(key, value) {
             self.totals.subtract(Totals::of(key, &old));
         }
     }

@@ -22,7 +22,7 @@ const MARK_INTERVAL_MS: u64 = 500;
 /// Each partition's results are swept once in this much log time.
 const SWEEP_INTERVAL_MS: u64 = 1000;
 /// How many commands or queries have their cache misses overlapped.
-const PREFETCH_GROUP: usize = 16;
+const PREFETCH_GROUP: usize = 64;
 /// How many halves are offered for sending again at once.
 const MAX_RESENT_HALVES: usize = 1 << 14;
 

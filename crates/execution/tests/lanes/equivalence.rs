@@ -29,3 +29,8 @@ fn sharding_does_not_show<S: Service>() {
 fn keys_get_the_same_answers_and_digests_on_1_3_and_16_shards() {
     sharding_does_not_show::<gridlog_kv::Store>();
 }
+
+#[test]
+fn volumes_get_the_same_answers_and_digests_on_1_3_and_16_shards() {
+    sharding_does_not_show::<gridlog_metadata::Namespace>();
+}

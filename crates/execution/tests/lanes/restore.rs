@@ -91,6 +91,11 @@ fn keys_restored_from_staggered_images_match_an_uninterrupted_run() {
 }
 
 #[test]
+fn volumes_restored_from_staggered_images_match_an_uninterrupted_run() {
+    staggered_images_restore_exactly::<gridlog_metadata::Namespace>();
+}
+
+#[test]
 fn halves_that_were_never_logged_are_offered_again_after_a_restore() {
     let (mut cluster, mut disk) = (Cluster::<Probe>::new(1, 1), Disk::default());
     let client = cluster.open();

@@ -35,6 +35,27 @@ impl Service for gridlog_kv::Store {
     }
 }
 
+impl Service for gridlog_metadata::Namespace {
+    fn request(rng: &mut StdRng) -> Request {
+        use gridlog_metadata::api::Op;
+        let volume = &format!("/v{}", rng.random_range(0..12));
+        let path = &format!("{volume}/f{}", rng.random_range(0..4));
+        let to = &format!("/v{}/f{}", rng.random_range(0..12), rng.random_range(0..4));
+        let op = match rng.random_range(0..20) {
+            0 => Op::Mkdir { path: volume, mode: None, owner: None },
+            1 => Op::Delete { path: volume, if_version: None, token: None },
+            2..7 => Op::Create { path, size: Some(10), mode: None, owner: None },
+            7..9 => Op::Delete { path, if_version: None, token: None },
+            9 => Op::Rename { from: path, to, replace: true, token: None, to_token: None },
+            10 => Op::LeaseAcquire { path, ttl_ms: 1000 },
+            11 => Op::QuotaSet { path: volume, names: Some(3), bytes: None },
+            12 => Op::List { path: "/", after: None, limit: None },
+            _ => Op::Stat { path },
+        };
+        Request { route: op.route(), is_read: op.is_read(), bytes: codec::encode(&op) }
+    }
+}
+
 /// Plays the same traffic for the same seed, and calls `after_slot` between slots.
 pub fn play<S: Service>(
     cluster: &mut Cluster<S>,
