@@ -46,13 +46,14 @@ pub enum Machine {
     Kv,
 }
 
-/// The `[settings]` table. See [`Settings`] for the first four.
+/// The `[settings]` table. See [`Settings`] for the first five.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
     pub patience_ms: u64,
     pub messages_per_second: u32,
     pub session_ttl_s: u64,
+    pub trim_slack_s: u64,
     pub trust_disks: bool,
     /// How many threads a replica applies commands on. Unset, it goes by its cores.
     pub lanes: Option<usize>,
@@ -136,6 +137,7 @@ impl Config {
             patience: Duration::from_millis(self.tuning.patience_ms),
             messages_per_second: self.tuning.messages_per_second,
             session_ttl: Duration::from_secs(self.tuning.session_ttl_s),
+            trim_slack: Duration::from_secs(self.tuning.trim_slack_s),
             trust_disks: self.tuning.trust_disks,
         }
     }
@@ -156,6 +158,7 @@ impl Default for Tuning {
             patience_ms: settings.patience.as_millis() as u64,
             messages_per_second: settings.messages_per_second,
             session_ttl_s: settings.session_ttl.as_secs(),
+            trim_slack_s: settings.trim_slack.as_secs(),
             trust_disks: settings.trust_disks,
             lanes: None,
             memory_limit_mib: None,

@@ -12,7 +12,7 @@ const FULL_BYTES: usize = 256 << 10;
 const _: () = assert!(FULL_BYTES + MAX_COMMAND_BYTES + 1024 <= MAX_REQUEST_FRAME_BYTES);
 
 /// For requests whose responses need no matching. No window ever reaches it.
-pub(super) const NO_TAG: Tag = Tag(u64::MAX);
+pub(super) const NO_TAG: Tag = Tag(Tag::UNASKED.0 - 1);
 
 /// Never reused within a session.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
