@@ -3,6 +3,7 @@
 //! Everything here is synchronous and written against [`Fs`], so the same code runs on a real
 //! disk and, in tests and the simulator, on one that loses power between any two calls.
 
+pub mod checkpoint;
 pub mod data_dir;
 pub mod frame;
 pub mod fs;
