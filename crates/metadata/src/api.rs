@@ -243,7 +243,7 @@ impl<'a> Op<'a> {
 /// The first name in a path, or `""` for `/`.
 pub fn volume_of(path: &str) -> &str {
     let names = path.strip_prefix('/').unwrap_or(path);
-    names.split_once('/').map_or(names, |(volume, _)| volume)
+    memchr::memchr(b'/', names.as_bytes()).map_or(names, |slash| &names[..slash])
 }
 
 pub fn partition_of(path: &str) -> PartitionId {

@@ -13,9 +13,14 @@ impl<'a> Path<'a> {
         }
         let is_valid = text.len() <= MAX_PATH_BYTES
             && text.starts_with('/')
-            && memchr::memchr(0, text.as_bytes()).is_none()
-            && Path(text).names().all(has_name_shape);
+            && (is_plain(text.as_bytes())
+                || !text.contains('\0') && Path(text).names().all(has_name_shape));
         if is_valid { Ok(Path(text)) } else { Err(Error::Invalid) }
+    }
+
+    /// Empty for `/`.
+    pub fn as_str(self) -> &'a str {
+        self.0
     }
 
     pub fn is_root(self) -> bool {
@@ -36,8 +41,7 @@ impl<'a> Path<'a> {
 
     /// The parent and the last name, for any path but `/`.
     pub fn split_last(self) -> Option<(Path<'a>, &'a str)> {
-        let slash = memchr::memrchr(b'/', self.0.as_bytes())?;
-        Some((Path(&self.0[..slash]), &self.0[slash + 1..]))
+        split_last(self.0).map(|(parent, name)| (Path(parent), name))
     }
 
     pub fn volume(self) -> Option<&'a str> {
@@ -61,6 +65,25 @@ impl<'a> Path<'a> {
     pub fn can_hold(self, name: &str) -> bool {
         is_name(name) && self.0.len() + 1 + name.len() <= MAX_PATH_BYTES
     }
+}
+
+/// What is before the last slash, and what is after it.
+#[inline]
+pub fn split_last(text: &str) -> Option<(&str, &str)> {
+    let slash = memchr::memrchr(b'/', text.as_bytes())?;
+    Some((&text[..slash], &text[slash + 1..]))
+}
+
+/// Passes nearly every real path without splitting it: it is too short for a long name, and no
+/// name is empty or starts with a dot. There are no branches, so the compiler uses vectors.
+#[inline]
+fn is_plain(path: &[u8]) -> bool {
+    let is_suspect = |(&before, &byte): (&u8, &u8)| {
+        u8::from((byte == 0) | (before == b'/') & ((byte == b'/') | (byte == b'.')))
+    };
+    path.len() <= 1 + MAX_NAME_BYTES
+        && !path.ends_with(b"/")
+        && path.iter().zip(&path[1..]).map(is_suspect).fold(0, |any, this| any | this) == 0
 }
 
 pub fn is_name(name: &str) -> bool {

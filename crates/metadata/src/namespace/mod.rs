@@ -14,8 +14,8 @@ use std::io;
 use gridlog_protocol::{Moment, PartitionId, Route, Side, StateMachine, codec};
 
 use crate::api::{Answer, Error, MAX_NAME_BYTES, MAX_NUMBER, Op, Outcome};
-use crate::path::Path;
-use crate::store::{self, DirectoryId, Store, Usage, Walk};
+use crate::path::{Path, split_last};
+use crate::store::{self, DirectoryId, Errand, Reach, Store, Usage};
 
 /// One partition: the volumes whose names hash to it or, in partition 0, the catalogue of all.
 #[derive(Clone)]
@@ -58,11 +58,25 @@ impl StateMachine for Namespace {
     }
 
     fn prefetch(upcoming: &[(&Self, &[u8])]) {
-        store::prefetch(upcoming.iter().filter_map(|(namespace, command)| {
-            // Every operation encodes as its tag and then a path, which need not be checked here.
-            let ((_, path), _): ((u8, &[u8]), _) = postcard::take_from_bytes(command).ok()?;
-            Some(Walk::new(&namespace.store, path))
-        }));
+        let mut errands = Vec::with_capacity(upcoming.len() + upcoming.len() / 4);
+        for (Namespace { store, .. }, command) in upcoming {
+            let errand = |path, reach| {
+                let (parent, name) = split_last(path)?;
+                Some(Errand::new(store, parent, name, reach))
+            };
+            match codec::decode(command) {
+                Ok(Op::Stat { path }) => errands.extend(errand(path, Reach::Entry)),
+                Ok(Op::List { path, after, .. }) => {
+                    errands.push(Errand::new(store, path, after.unwrap_or(""), Reach::Page));
+                }
+                Ok(Op::Rename { from, to, .. }) => {
+                    errands.extend([from, to].iter().filter_map(|path| errand(path, Reach::Page)));
+                }
+                Ok(op) => errands.extend(errand(op.path(), Reach::Page)),
+                Err(_) => {}
+            }
+        }
+        store::prefetch(&mut errands);
     }
 
     fn digest(&self) -> u64 {

@@ -18,7 +18,7 @@ use gridlog_protocol::codec;
 use serde::Deserialize;
 
 use super::record::PackBuffer;
-use super::{DirectoryId, Packed, Record, Store, Summary, Usage};
+use super::{Directory, DirectoryId, Packed, Record, Store, Summary, Usage};
 use crate::api::{Kind, MAX_NUMBER};
 use crate::path::is_name;
 use crate::tree::{OutOfOrder, TreeBuilder};
@@ -113,7 +113,7 @@ impl Reader {
         }
         let contents = match record.kind {
             Kind::File => None,
-            Kind::Directory => Some(self.add_directory(record.id, parent, take(items)?)?),
+            Kind::Directory => Some(self.add_directory(Directory::new(record.id, parent, name), take(items)?)?),
         };
         let mut buffer = PackBuffer::default();
         let packed = record.pack(contents, &mut buffer);
@@ -126,14 +126,13 @@ impl Reader {
 
     fn add_directory(
         &mut self,
-        id: u64,
-        parent: DirectoryId,
+        directory: Directory,
         (names, bytes): Limits,
     ) -> io::Result<DirectoryId> {
         if names.max(bytes) > Some(MAX_NUMBER) {
             return Err(damaged("a quota is impossible"));
         }
-        let directory = self.store.allocate(id, parent);
+        let directory = self.store.allocate(directory);
         self.store.set_limits(directory, Usage::limited_to(names, bytes));
         Ok(directory)
     }

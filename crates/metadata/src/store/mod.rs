@@ -4,17 +4,20 @@
 //! so a move touches nothing below it, and no code here follows the namespace's depth recursively.
 
 mod checkpoint;
+mod hints;
 mod prefetch;
 mod record;
 mod table;
 mod usage;
 
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::api::{Error, Kind, MAX_NUMBER};
 use crate::path::Path;
 use crate::tree::{ENTRY_OVERHEAD_BYTES, Tree};
-pub use prefetch::{Walk, prefetch};
+use hints::{Hints, PathHash};
+pub use prefetch::{Errand, Reach, prefetch};
 use record::PackBuffer;
 pub use record::{Grant, Packed, Record};
 use table::Table;
@@ -38,17 +41,14 @@ pub struct Directory {
     id: u64,
     /// For a free place, the next free one.
     parent: DirectoryId,
+    /// Its name in its parent, for checking hints. Empty for the root and for a free place.
+    name: SmallVec<[u8; 40]>,
 }
 
 impl Directory {
-    fn new(id: u64, parent: DirectoryId) -> Self {
-        Directory {
-            entries: Tree::default(),
-            used: Usage::ZERO,
-            limits: Usage::UNLIMITED,
-            id,
-            parent,
-        }
+    fn new(id: u64, parent: DirectoryId, name: &str) -> Self {
+        let (entries, name) = (Tree::default(), SmallVec::from_slice(name.as_bytes()));
+        Directory { entries, used: Usage::ZERO, limits: Usage::UNLIMITED, id, parent, name }
     }
 }
 
@@ -87,7 +87,7 @@ struct Summary {
 impl Summary {
     fn of_entry(parent_id: u64, name: &[u8], packed: Packed<'_>) -> Summary {
         let digest = xxh3_64_with_seed(packed.logical(), xxh3_64_with_seed(name, parent_id));
-        let directory_bytes = packed.contents().map_or(0, |_| size_of::<Directory>() + 16);
+        let directory_bytes = packed.contents().map_or(0, |_| size_of::<Directory>() + 32);
         let bytes = ENTRY_OVERHEAD_BYTES + name.len() + packed.0.len() + directory_bytes;
         Summary { digest, bytes: bytes as u64 }
     }
@@ -117,13 +117,17 @@ pub struct Store {
     /// The first free place in the table, or the root if there is none.
     free: DirectoryId,
     summary: Summary,
+    hints: Hints,
 }
 
 impl Store {
     pub fn new() -> Self {
-        let mut directories = Table::new();
-        directories.push(Directory::new(0, DirectoryId::ROOT));
-        Store { directories, free: DirectoryId::ROOT, summary: Summary::default() }
+        Store {
+            directories: Table::of(Directory::new(0, DirectoryId::ROOT, "")),
+            free: DirectoryId::ROOT,
+            summary: Summary::default(),
+            hints: Hints::default(),
+        }
     }
 
     pub fn digest(&self) -> u64 {
@@ -147,9 +151,31 @@ impl Store {
 
     /// The directory at `path`.
     pub fn resolve(&self, path: Path<'_>) -> Result<DirectoryId, Error> {
-        path.names().try_fold(DirectoryId::ROOT, |parent, name| {
+        let hash = PathHash::of(path.as_str());
+        if let Some(guess) = self.hints.guess(hash)
+            && self.has_path(guess, path)
+        {
+            return Ok(guess);
+        }
+        let found = path.names().try_fold(DirectoryId::ROOT, |parent, name| {
             self.get(parent, name).ok_or(Error::NotFound)?.contents().ok_or(Error::NotADirectory)
-        })
+        })?;
+        self.hints.remember(hash, found, self.directories.len());
+        Ok(found)
+    }
+
+    #[inline]
+    fn has_path(&self, mut id: DirectoryId, path: Path<'_>) -> bool {
+        let mut rest = path.as_str().as_bytes();
+        while id != DirectoryId::ROOT {
+            let directory = self.directory(id);
+            // A path has no empty names, so a free place never matches.
+            let Some([above @ .., b'/']) = rest.strip_suffix(&directory.name[..]) else {
+                return false;
+            };
+            (id, rest) = (directory.parent, above);
+        }
+        rest.is_empty()
     }
 
     /// The place that `path` names. `/` has none, and is `Invalid`.
@@ -198,7 +224,7 @@ impl Store {
         let old_contents = place.occupant.and_then(|occupant| occupant.contents);
         let contents = match (record.filter(|record| record.kind == Kind::Directory), old_contents)
         {
-            (Some(record), None) => Some(self.allocate(record.id, place.parent)),
+            (Some(record), None) => Some(self.allocate(Directory::new(record.id, place.parent, place.name))),
             (None, Some(old)) => {
                 self.release(old);
                 None
@@ -216,7 +242,8 @@ impl Store {
         self.write(from, None);
         self.write(to, Some((&moved.record, moved.contents)));
         if let Some(contents) = moved.contents {
-            self.directory_mut(contents).parent = to.parent;
+            let directory = self.directory_mut(contents);
+            (directory.parent, directory.name) = (to.parent, to.name.as_bytes().into());
         }
         self.charge(from.parent, common, moved.weight, Usage::ZERO);
         self.charge(to.parent, common, Usage::ZERO, moved.weight);
@@ -262,8 +289,8 @@ impl Store {
         parent.entries.put(name, packed.0);
     }
 
-    fn allocate(&mut self, id: u64, parent: DirectoryId) -> DirectoryId {
-        let (place, directory) = (self.free, Directory::new(id, parent));
+    fn allocate(&mut self, directory: Directory) -> DirectoryId {
+        let place = self.free;
         if place == DirectoryId::ROOT {
             let place = u32::try_from(self.directories.len()).expect("memory runs out long before");
             self.directories.push(directory);
@@ -276,7 +303,7 @@ impl Store {
     fn release(&mut self, id: DirectoryId) {
         assert!(self.directory(id).entries.is_empty(), "only an empty directory is deleted");
         self.set_limits(id, Usage::UNLIMITED);
-        self.directory_mut(id).parent = self.free;
+        *self.directory_mut(id) = Directory::new(0, self.free, "");
         self.free = id;
     }
 

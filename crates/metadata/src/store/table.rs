@@ -7,20 +7,19 @@ use triomphe::Arc;
 const CHUNK_ITEMS: usize = 32;
 const GROUP_CHUNKS: usize = 512;
 
-type Chunk<T> = Arc<[T]>;
-type Group<T> = Arc<Vec<Chunk<T>>>;
+type Level<T> = Arc<[T]>;
 
-/// Three levels, so that the first change after a clone copies a few kilobytes at most for tens of
-/// millions of items, and growing never moves more than one chunk.
+/// Three levels, so that neither growing nor the first change after a clone copies more than some
+/// kilobytes, even with tens of millions of items.
 #[derive(Clone)]
 pub struct Table<T> {
-    groups: Arc<Vec<Group<T>>>,
+    groups: Level<Level<Level<T>>>,
     len: usize,
 }
 
 impl<T: Clone> Table<T> {
-    pub fn new() -> Self {
-        Table { groups: Arc::default(), len: 0 }
+    pub fn of(first: T) -> Self {
+        Table { groups: single(single(single(first))), len: 1 }
     }
 
     pub fn len(&self) -> usize {
@@ -28,25 +27,17 @@ impl<T: Clone> Table<T> {
     }
 
     pub fn push(&mut self, item: T) {
-        let (group, chunk, offset) = split(self.len);
-        let groups = Arc::make_mut(&mut self.groups);
-        if group == groups.len() {
-            groups.reserve_exact(1);
-            groups.push(Arc::default());
-        }
-        // Spare places hold copies of whatever was pushed. Only the first chunk starts small, for
-        // the sake of the many partitions that hold almost nothing.
-        let chunks = Arc::make_mut(&mut groups[group]);
-        if chunk == chunks.len() {
-            let places = if self.len == 0 { 1 } else { CHUNK_ITEMS };
-            chunks.push(std::iter::repeat_n(item, places).collect());
-        } else if offset == chunks[chunk].len() {
-            let spare = std::iter::repeat_n(item, offset);
-            chunks[chunk] = chunks[chunk].iter().cloned().chain(spare).collect();
-        } else {
-            unshare(&mut chunks[chunk])[offset] = item;
+        match split(self.len) {
+            (group, 0, 0) => extend(&mut self.groups, group, single(single(item))),
+            (group, chunk, 0) => extend(&mut unshare(&mut self.groups)[group], chunk, single(item)),
+            (group, chunk, offset) => extend(self.chunk_mut(group, chunk), offset, item),
         }
         self.len += 1;
+    }
+
+    #[inline]
+    fn chunk_mut(&mut self, group: usize, chunk: usize) -> &mut Level<T> {
+        &mut unshare(&mut unshare(&mut self.groups)[group])[chunk]
     }
 }
 
@@ -64,17 +55,35 @@ impl<T: Clone> IndexMut<usize> for Table<T> {
     #[inline]
     fn index_mut(&mut self, index: usize) -> &mut T {
         let (group, chunk, offset) = split(index);
-        let chunks = Arc::make_mut(&mut Arc::make_mut(&mut self.groups)[group]);
-        &mut unshare(&mut chunks[chunk])[offset]
+        &mut unshare(self.chunk_mut(group, chunk))[offset]
+    }
+}
+
+fn single<T>(item: T) -> Level<T> {
+    std::iter::once(item).collect()
+}
+
+/// Puts `item` at `index`, the first unused place. A full level doubles, and its spare places hold
+/// copies of `item`.
+fn extend<T: Clone>(level: &mut Level<T>, index: usize, item: T) {
+    if index == level.len() {
+        *level = level.iter().cloned().chain(std::iter::repeat_n(item, index)).collect();
+    } else {
+        unshare(level)[index] = item;
     }
 }
 
 #[inline]
-fn unshare<T: Clone>(chunk: &mut Chunk<T>) -> &mut [T] {
-    if !chunk.is_unique() {
-        *chunk = chunk.iter().cloned().collect();
+fn unshare<T: Clone>(level: &mut Level<T>) -> &mut [T] {
+    if !level.is_unique() {
+        copy(level);
     }
-    Arc::get_mut(chunk).expect("it was unshared or has just been copied")
+    Arc::get_mut(level).expect("it was unshared or has just been copied")
+}
+
+#[cold]
+fn copy<T: Clone>(level: &mut Level<T>) {
+    *level = level.iter().cloned().collect();
 }
 
 #[inline]
