@@ -55,7 +55,8 @@ impl Forest {
         }
         let harmonic: f64 = (1..=VOLUMES).map(|rank| 1.0 / rank as f64).sum();
         for rank in 1..=VOLUMES {
-            forest.plant_volume(((files / MEAN_FILES) as f64 / harmonic / rank as f64) as usize + 1);
+            forest
+                .plant_volume(((files / MEAN_FILES) as f64 / harmonic / rank as f64) as usize + 1);
         }
         forest
     }

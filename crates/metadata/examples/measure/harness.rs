@@ -64,7 +64,11 @@ impl Harness {
         let forest = Forest::new((millions * 1e6) as usize, one_directory);
         let route = Op::Stat { path: "/" }.route();
         let request = |_| Request { route, is_read: true, bytes: Vec::with_capacity(320) };
-        Harness { forest, batch: (0..BATCH_OPS).map(request).collect(), resident_at_start: resident() }
+        Harness {
+            forest,
+            batch: (0..BATCH_OPS).map(request).collect(),
+            resident_at_start: resident(),
+        }
     }
 
     pub fn load(&mut self, subject: &mut impl Subject) {

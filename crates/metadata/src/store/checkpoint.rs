@@ -113,7 +113,9 @@ impl Reader {
         }
         let contents = match record.kind {
             Kind::File => None,
-            Kind::Directory => Some(self.add_directory(Directory::new(record.id, parent, name), take(items)?)?),
+            Kind::Directory => {
+                Some(self.add_directory(Directory::new(record.id, parent, name), take(items)?)?)
+            }
         };
         let mut buffer = PackBuffer::default();
         let packed = record.pack(contents, &mut buffer);

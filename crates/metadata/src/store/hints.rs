@@ -53,7 +53,8 @@ impl Hints {
         let buckets = self.0.borrow();
         let bucket = buckets.get(path.index(buckets.len()))?;
         // No early exit: which way matches cannot be predicted.
-        let hint = bucket.iter().fold(0, |found, &hint| if path.matches(hint) { hint } else { found });
+        let hint =
+            bucket.iter().fold(0, |found, &hint| if path.matches(hint) { hint } else { found });
         (hint != 0).then_some(DirectoryId(hint as u32))
     }
 

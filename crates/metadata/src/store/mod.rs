@@ -224,7 +224,9 @@ impl Store {
         let old_contents = place.occupant.and_then(|occupant| occupant.contents);
         let contents = match (record.filter(|record| record.kind == Kind::Directory), old_contents)
         {
-            (Some(record), None) => Some(self.allocate(Directory::new(record.id, place.parent, place.name))),
+            (Some(record), None) => {
+                Some(self.allocate(Directory::new(record.id, place.parent, place.name)))
+            }
             (None, Some(old)) => {
                 self.release(old);
                 None

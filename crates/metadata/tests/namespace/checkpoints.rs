@@ -65,7 +65,9 @@ fn the_digest_sees_every_kind_of_change_and_is_zero_again_when_all_is_gone() {
     let lease = Op::LeaseAcquire { path: "/v/d/g", ttl_ms: 1 };
     let quota = Op::QuotaSet { path: "/v/d", names: Some(5), bytes: None };
     let made = [mkdir("/v"), mkdir("/v/d"), create("/v/f", 1), resize("/v/f", 1, None)];
-    for op in made.into_iter().chain([rename("/v/f", "/v/g"), rename("/v/g", "/v/d/g"), lease, quota]) {
+    for op in
+        made.into_iter().chain([rename("/v/f", "/v/g"), rename("/v/g", "/v/d/g"), lease, quota])
+    {
         service.run(op).unwrap();
         assert!(digests.insert(service.digest()), "{op:?}");
     }

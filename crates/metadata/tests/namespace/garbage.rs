@@ -24,8 +24,11 @@ fn garble(mut bytes: Vec<u8>, rng: &mut StdRng) -> Vec<u8> {
 #[test]
 fn malformed_paths_are_invalid_and_odd_ones_are_not() {
     let mut service = Service::with(&["/v/", "/v/f"]);
-    let (longest, too_long) = (format!("/v/{}", "n".repeat(255)), format!("/v/{}", "n".repeat(256)));
-    for path in ["", "v", "v/x", "//", "/v/", "/v//x", "/v/.", "/v/../x", "/v/a\0", "/\0", &too_long] {
+    let (longest, too_long) =
+        (format!("/v/{}", "n".repeat(255)), format!("/v/{}", "n".repeat(256)));
+    for path in
+        ["", "v", "v/x", "//", "/v/", "/v//x", "/v/.", "/v/../x", "/v/a\0", "/\0", &too_long]
+    {
         for op in [mkdir(path), Op::Stat { path }, rename("/v/f", path), rename(path, "/v/g")] {
             assert_eq!(service.run(op), Err(Error::Invalid), "{op:?}");
         }
@@ -59,12 +62,14 @@ fn a_command_sent_the_wrong_way_is_invalid() {
     let digest = service.digest();
     let ids = [ROOT_PARTITION, partition_of("/v"), partition_of("/w"), PartitionId(9)];
     let pairs = ids.iter().flat_map(|&a| ids.iter().map(move |&b| (a, b)));
-    let routes: Vec<_> = pairs.map(|(a, b)| if a == b { Route::One(a) } else { Route::Two(a, b) }).collect();
+    let routes: Vec<_> =
+        pairs.map(|(a, b)| if a == b { Route::One(a) } else { Route::Two(a, b) }).collect();
     for _ in 0..1000 {
         let command = chooser.command();
         let op: Op<'_> = codec::decode(&command).unwrap();
         for (&route, as_read) in routes.iter().flat_map(|route| [(route, false), (route, true)]) {
-            let is_right = route == op.route() && (as_read == op.is_read() || matches!(route, Route::Two(..)));
+            let is_right =
+                route == op.route() && (as_read == op.is_read() || matches!(route, Route::Two(..)));
             if !is_right {
                 assert_eq!(service.send(route, as_read, &command), Err(Error::Invalid));
             }
@@ -76,12 +81,15 @@ fn a_command_sent_the_wrong_way_is_invalid() {
 #[test]
 fn garbled_commands_get_answers_and_leave_the_books_right() {
     let mut import = ImportBatch::new("/v");
-    assert!(import.push("/v", NewEntry::directory("a")) && import.push("/v/a", NewEntry::file("a", 1)));
+    assert!(
+        import.push("/v", NewEntry::directory("a")) && import.push("/v/a", NewEntry::file("a", 1))
+    );
     for seed in 0..20 {
         let mut chooser = Chooser::new(seed);
         let mut service = chooser.busy_service();
         for step in 0..5000 {
-            let honest = if step % 8 == 0 { codec::encode(&import.op()) } else { chooser.command() };
+            let honest =
+                if step % 8 == 0 { codec::encode(&import.op()) } else { chooser.command() };
             let op: Op<'_> = codec::decode(&honest).unwrap();
             let garbled = garble(honest.clone(), &mut chooser.rng);
             service.at.width = op.width();
@@ -101,7 +109,8 @@ fn forged_facts_cannot_break_a_partition() {
         let mut stranger = Chooser::new(seed + 100).busy_service();
         for _ in 0..5000 {
             let (command, _) = chooser.step(&mut service);
-            let Route::Two(first, second) = codec::decode::<Op<'_>>(&command).unwrap().route() else {
+            let Route::Two(first, second) = codec::decode::<Op<'_>>(&command).unwrap().route()
+            else {
                 continue;
             };
             let (at, sides) = (service.at, [(first, Side::First), (second, Side::Second)]);

@@ -23,7 +23,10 @@ fn an_import_makes_what_single_commands_would_and_can_be_repeated() {
     let mut service = Service::with(&["/v/"]);
     assert_eq!(service.run(small_tree().op()), imported(4, 0, None));
     assert_eq!(service.run(small_tree().op()), imported(0, 4, None));
-    assert_eq!(service.digest(), Service::with(&["/v/", "/v/d/", "/v/d/f", "/v/d/g", "/v/h"]).digest());
+    assert_eq!(
+        service.digest(),
+        Service::with(&["/v/", "/v/d/", "/v/d/f", "/v/d/g", "/v/h"]).digest()
+    );
     assert_eq!(service.audit("/v"), (4, 30));
 }
 
@@ -44,7 +47,9 @@ fn an_import_stops_at_a_quota_or_for_memory_and_resumes() {
 fn an_import_with_one_bad_part_does_nothing() {
     let mut service = Service::with(&["/v/", "/w/"]);
     let sized_directory = NewEntry { size: 1, ..NewEntry::directory("e") };
-    for (directory, entry) in [("/w", NewEntry::file("f", 0)), ("/v", NewEntry::file("a/b", 0)), ("/v", sized_directory)] {
+    for (directory, entry) in
+        [("/w", NewEntry::file("f", 0)), ("/v", NewEntry::file("a/b", 0)), ("/v", sized_directory)]
+    {
         let mut batch = small_tree();
         assert!(batch.push(directory, entry));
         assert_eq!(service.run(batch.op()), Err(Error::Invalid));
@@ -53,7 +58,10 @@ fn an_import_with_one_bad_part_does_nothing() {
     let Op::Import { path, items, .. } = batch.op() else { panic!() };
     assert_eq!(service.run(Op::Import { path, count: 1, items }), Err(Error::Invalid));
     service.at.width = 3;
-    assert_eq!(service.send(batch.op().route(), false, &codec::encode(&batch.op())), Err(Error::Invalid));
+    assert_eq!(
+        service.send(batch.op().route(), false, &codec::encode(&batch.op())),
+        Err(Error::Invalid)
+    );
     assert_eq!(service.audit("/"), (2, 0));
 }
 

@@ -7,7 +7,9 @@ fn a_live_lease_guards_every_change_to_its_file() {
     let mut service = Service::with(&["/v/", "/v/f", "/v/g"]);
     let token = service.acquire("/v/f", 100).unwrap();
     assert_eq!(service.acquire("/v/f", 100), Err(Error::LeaseHeld));
-    for op in [resize("/v/f", 1, None), delete("/v/f"), rename("/v/f", "/v/h"), rename("/v/g", "/v/f")] {
+    for op in
+        [resize("/v/f", 1, None), delete("/v/f"), rename("/v/f", "/v/h"), rename("/v/g", "/v/f")]
+    {
         assert_eq!(service.run(op), Err(Error::LeaseHeld), "{op:?}");
     }
     assert_eq!(service.run(resize("/v/f", 1, Some(token + 1))), Err(Error::LeaseLost));
@@ -25,7 +27,10 @@ fn a_lease_lives_through_its_last_millisecond_and_then_fences_its_holder() {
     service.at.log_ms = 101;
     assert_eq!(service.page("/v", "", None).0[0].attributes.lease, None);
     assert_eq!(service.run(resize("/v/f", 1, Some(token))), Err(Error::LeaseLost));
-    assert_eq!(service.run(Op::LeaseRenew { path: "/v/f", token, ttl_ms: None }), Err(Error::LeaseLost));
+    assert_eq!(
+        service.run(Op::LeaseRenew { path: "/v/f", token, ttl_ms: None }),
+        Err(Error::LeaseLost)
+    );
     assert!(service.acquire("/v/f", 100).unwrap() > token);
 }
 
@@ -63,7 +68,14 @@ fn errors_come_in_the_order_linux_version_lease_quota() {
     let token = service.acquire("/v/f", 100).ok();
     service.limit("/v", None, Some(10));
     let mut grow = |path, if_version, token| {
-        service.run(Op::SetAttr { path, size: Some(11), mode: None, owner: None, if_version, token })
+        service.run(Op::SetAttr {
+            path,
+            size: Some(11),
+            mode: None,
+            owner: None,
+            if_version,
+            token,
+        })
     };
     assert_eq!(grow("/v", Some(9), token), Err(Error::IsADirectory));
     assert_eq!(grow("/v/f", Some(9), None), Err(Error::VersionMismatch));

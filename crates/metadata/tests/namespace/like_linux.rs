@@ -29,7 +29,9 @@ impl Linux<'_> {
         match op {
             Op::Mkdir { .. } => fs::create_dir(path)?,
             Op::Create { size, .. } => File::create_new(path)?.set_len(size.unwrap())?,
-            Op::SetAttr { size, .. } => File::options().write(true).open(path)?.set_len(size.unwrap())?,
+            Op::SetAttr { size, .. } => {
+                File::options().write(true).open(path)?.set_len(size.unwrap())?
+            }
             Op::Delete { .. } if path.is_dir() => fs::remove_dir(path)?,
             Op::Delete { .. } => fs::remove_file(path)?,
             Op::Rename { to, replace, .. } => {

@@ -26,7 +26,12 @@ fn over_its_limit_a_directory_allows_all_that_does_not_add() {
     service.limit("/v", Some(0), Some(0));
     assert_eq!(service.run(resize("/v/a/f", 11, None)), EXCEEDED);
     assert_eq!(service.run(rename("/w/f", "/v/f")), EXCEEDED);
-    for op in [rename("/w/f", "/v/a/f"), resize("/v/a/f", 9, None), rename("/v/a", "/v/b/a"), delete("/v/b/a/g")] {
+    for op in [
+        rename("/w/f", "/v/a/f"),
+        resize("/v/a/f", 9, None),
+        rename("/v/a", "/v/b/a"),
+        delete("/v/b/a/g"),
+    ] {
         assert!(service.run(op).is_ok(), "{op:?}");
     }
     assert_eq!((service.used("/v"), service.used("/w")), ((3, 9), (0, 0)));
@@ -72,7 +77,8 @@ fn a_shard_short_of_memory_refuses_new_names_only() {
         assert_eq!(service.run(op), Err(Error::NoSpace), "{op:?}");
     }
     let lease = Op::LeaseAcquire { path: "/v/h", ttl_ms: 1 };
-    for op in [rename("/v/f", "/v/h"), rename("/w/f", "/v/g"), delete("/v/g"), delete("/w"), lease] {
+    for op in [rename("/v/f", "/v/h"), rename("/w/f", "/v/g"), delete("/v/g"), delete("/w"), lease]
+    {
         assert!(service.run(op).is_ok(), "{op:?}");
     }
 }

@@ -83,7 +83,9 @@ impl Service {
     }
 
     pub fn acquire(&mut self, path: &str, ttl_ms: u64) -> Result<u64, Error> {
-        let Answer::Leased { token } = self.run(Op::LeaseAcquire { path, ttl_ms })? else { panic!() };
+        let Answer::Leased { token } = self.run(Op::LeaseAcquire { path, ttl_ms })? else {
+            panic!()
+        };
         Ok(token)
     }
 

@@ -11,7 +11,9 @@ fn pages_of_a_large_directory_give_each_name_once_in_byte_order() {
     let mut names: Vec<_> = (0..5000).map(|number| number.to_string()).collect();
     names.iter().for_each(|name| drop(service.run(create(&format!("/v/{name}"), 0))));
     names.sort();
-    for (limit, page_length) in [(None, 1000), (Some(5000), 1000), (Some(128), 128), (Some(127), 127)] {
+    for (limit, page_length) in
+        [(None, 1000), (Some(5000), 1000), (Some(128), 128), (Some(127), 127)]
+    {
         let mut after = "";
         for expected in names.chunks(page_length) {
             let (entries, more) = service.page("/v", after, limit);
@@ -54,7 +56,9 @@ fn a_path_that_was_looked_up_is_looked_up_afresh_once_its_directory_has_gone() {
 fn the_root_lists_the_volumes_of_every_partition_as_they_change() {
     let mut service = Service::with(&["/w/", "/v/", "/v/f", "/x/"]);
     let (mode, owner) = (Some(0o700), Some(5));
-    service.run(Op::SetAttr { path: "/v", size: None, mode, owner, if_version: Some(1), token: None }).unwrap();
+    service
+        .run(Op::SetAttr { path: "/v", size: None, mode, owner, if_version: Some(1), token: None })
+        .unwrap();
     assert_eq!(service.run(delete("/v")), Err(Error::NotEmpty));
     service.run(delete("/w")).unwrap();
     let (volumes, _) = service.page("/", "", None);
