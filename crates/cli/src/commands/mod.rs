@@ -7,6 +7,7 @@ use crate::common::ConfigPath;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    Bench(gridlog_bench::Args),
     Init(init::Args),
     Completions(completions::Args),
 }
@@ -16,6 +17,7 @@ impl Command {
         let _ = ConfigPath::load;
         let _ = config;
         match self {
+            Command::Bench(args) => gridlog_bench::run(args, || config.load()),
             Command::Init(args) => init::run(args),
             Command::Completions(args) => completions::run(args),
         }
