@@ -59,6 +59,8 @@ pub struct Tuning {
     pub lanes: Option<usize>,
     /// A shard refuses to grow once a replica's state is this large.
     pub memory_limit_mib: Option<u64>,
+    /// A replica leaves a journal smaller than this uncompacted. Unset, it is 512 MiB.
+    pub journal_floor_kib: Option<u64>,
 }
 
 /// The `[tls]` table.
@@ -162,6 +164,7 @@ impl Default for Tuning {
             trust_disks: settings.trust_disks,
             lanes: None,
             memory_limit_mib: None,
+            journal_floor_kib: None,
         }
     }
 }
@@ -172,6 +175,7 @@ impl Tuning {
             ("patience_ms", self.patience_ms == 0),
             ("messages_per_second", self.messages_per_second == 0),
             ("session_ttl_s", self.session_ttl_s == 0),
+            ("journal_floor_kib", self.journal_floor_kib == Some(0)),
             ("lanes", self.lanes == Some(0)),
             ("memory_limit_mib", self.memory_limit_mib == Some(0)),
         ];

@@ -1,5 +1,6 @@
 //! What clients sent and got back, as one JSON object a line.
 
+pub mod command;
 mod gaps;
 mod owned_op;
 
