@@ -1,6 +1,8 @@
 //! What a run found, for people and for scripts.
 
 mod plot;
+#[cfg(test)]
+mod tests;
 mod text;
 
 use std::collections::{BTreeMap, BTreeSet};
