@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use gridlog_kv::{Op, partition_of};
 use gridlog_protocol::{Note, Slot};
 use gridlog_storage::Fs;
 
@@ -79,19 +80,25 @@ fn a_stale_file_of_its_own_does_not_outlive_the_pack_that_supersedes_it() {
     shard.churn(100);
     shard.crash(0);
     shard.churn(100);
-    let rewrite_the_pack = |shard: &mut Shard, index| {
+    let compact_twice = |shard: &mut Shard, index, op: Op| {
         let goal = shard.count(index, Note::Compactions) + 2;
         while shard.count(index, Note::Compactions) < goal {
-            shard.log.write(gridlog_kv::Op::Put { key: b"newcomer", value: &[0; 200] });
+            shard.log.write(op);
             shard.tick();
         }
         shard.trimmed = shard.replica(index).durable;
     };
-    rewrite_the_pack(&mut shard, 1);
+    // The peer's pack is now older than its base, so nothing in it looks changed.
+    compact_twice(&mut shard, 1, Op::Put { key: b"large", value: &[0; 2000] });
+    compact_twice(&mut shard, 1, Op::Put { key: b"large", value: &[0; 2000] });
     shard.nodes[0].tuning = shard.nodes[1].tuning;
     shard.start(0);
     shard.run_until(|shard| shard.replica(0).applied == shard.log.end());
-    rewrite_the_pack(&mut shard, 0);
+
+    let names = shard.nodes[0].fs.list().unwrap();
+    let is_packed = |key: &[u8; 1]| !names.contains(&format!("image-{:05}", partition_of(key).0));
+    let key = (0..=u8::MAX).map(|byte| [byte]).find(is_packed).unwrap();
+    compact_twice(&mut shard, 0, Op::Put { key: &key, value: &[0; 200] });
     shard.crash(1);
     shard.restart(0);
     shard.assert_catches_up(0);
