@@ -102,6 +102,8 @@ impl Replica {
                 rescue.stage = Stage::Reciting;
                 self.on_recited(slot, values, more, cx);
             }
+            // The journal may have brought this replica within reach of the acceptors.
+            (_, Answer::Files { .. }, _) if !self.order.is_trimmed_past() => self.rescue = None,
             (Question::After(_), Answer::Files { files, chunk_bytes }, _) => {
                 // The disk may be changed only once the lanes are idle. The question is repeated.
                 if self.progress.is_idle() {
