@@ -69,6 +69,18 @@ pub struct Tuning {
 pub struct Tls {
     /// Where the certificates are. In the file, it is relative to the file's own folder.
     pub dir: PathBuf,
+    /// Whose certificate a client shows. A node always shows its own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub client: Option<String>,
+}
+
+impl Tls {
+    /// The name of the certificate that clients show unless they are given another.
+    pub const ADMIN: &str = "admin";
+
+    pub fn client(&self) -> &str {
+        self.client.as_deref().unwrap_or(Tls::ADMIN)
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -82,6 +94,8 @@ pub enum ConfigError {
     Io { path: PathBuf, cause: io::Error },
     #[error("the configuration at {path} needs mending: {fault}")]
     Invalid { path: PathBuf, fault: String },
+    #[error(transparent)]
+    Tls(#[from] gridlog_transport::tls::TlsError),
 }
 
 impl Config {

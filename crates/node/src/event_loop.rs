@@ -28,9 +28,13 @@ const NEWS_PER_ROUND: usize = 1024;
 #[derive(Clone, Copy, PartialEq)]
 pub enum Phase {
     Serving,
-    Draining { until: Instant },
+    Draining {
+        until: Instant,
+    },
     /// It stays a moment, since others may learn of the change only from its last messages.
-    Removed { until: Instant },
+    Removed {
+        until: Instant,
+    },
 }
 
 pub struct EventLoop {

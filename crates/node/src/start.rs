@@ -129,12 +129,18 @@ fn executor<S: StateMachine>(
         first: config.membership(),
         session_ttl: config.settings().session_ttl,
         lanes: config.tuning.lanes.unwrap_or_else(|| default_lanes(membership, me)),
-        tuning: Tuning::default(),
+        tuning: config.tuning.journal_floor_kib.map_or_else(Tuning::default, with_journal_floor),
     };
     let sink = move |outcome: io::Result<_>| {
         post.send(outcome.map_or_else(|e| News::Failed(NodeError::Replica(e)), News::Replica));
     };
     Threaded::spawn::<S, _>(dir.fs().folder("replica")?, setup, sink).map(Some)
+}
+
+fn with_journal_floor(kib: u64) -> Tuning {
+    let (usual, journal_floor_bytes) = (Tuning::default(), kib.saturating_mul(1 << 10));
+    let segment_bytes = usual.segment_bytes.min(journal_floor_bytes / 4);
+    Tuning { journal_floor_bytes, segment_bytes, ..usual }
 }
 
 /// A lane a core. On a machine with other nodes, its replicas share half of the cores.

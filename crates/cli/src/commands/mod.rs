@@ -2,6 +2,7 @@
 
 mod completions;
 mod init;
+mod node;
 
 use crate::common::ConfigPath;
 
@@ -9,6 +10,8 @@ use crate::common::ConfigPath;
 pub enum Command {
     Bench(gridlog_bench::Args),
     Init(init::Args),
+    Format(node::FormatArgs),
+    Node(node::Args),
     Completions(completions::Args),
 }
 
@@ -18,6 +21,8 @@ impl Command {
         let _ = config;
         match self {
             Command::Bench(args) => gridlog_bench::run(args, || config.load()),
+            Command::Format(args) => node::format(args, config),
+            Command::Node(args) => node::run(args, config),
             Command::Init(args) => init::run(args),
             Command::Completions(args) => completions::run(args),
         }

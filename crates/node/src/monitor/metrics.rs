@@ -16,7 +16,8 @@ use super::Snapshot;
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 pub fn render(snapshot: Snapshot) -> String {
-    let mut registry = Registry::with_labels([("node".into(), snapshot.member.name.clone().into())].into_iter());
+    let mut registry =
+        Registry::with_labels([("node".into(), snapshot.member.name.clone().into())].into_iter());
     registry.register_collector(Box::new(snapshot));
     let mut page = String::new();
     text::encode(&mut page, &registry).expect("a string takes any text");
@@ -62,7 +63,11 @@ impl Page<'_> {
             ("network_writes", "Writes to sockets.", traffic.writes),
             ("network_received_messages", "Messages from other nodes.", traffic.messages_in),
             ("network_sent_messages", "Messages queued for other nodes.", traffic.messages_out),
-            ("network_dropped_messages", "Messages that met a full link.", traffic.messages_dropped),
+            (
+                "network_dropped_messages",
+                "Messages that met a full link.",
+                traffic.messages_dropped,
+            ),
             ("network_link_failures", "Links lost, and calls that failed.", traffic.link_failures),
             ("network_dropped_callers", "Callers turned away or cut off.", traffic.callers_dropped),
             ("requests_denied", "Requests beyond a client's certificate.", *requests_denied),

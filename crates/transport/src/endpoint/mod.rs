@@ -56,7 +56,7 @@ pub trait Handler {
 }
 
 /// Counts since the endpoint was made.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
 pub struct Traffic {
     pub bytes_in: u64,
     pub bytes_out: u64,
