@@ -2,7 +2,11 @@
 
 mod commands;
 mod common;
+mod errors;
+mod operator;
+mod table;
 
+use std::io;
 use std::process::ExitCode;
 
 use clap::Parser;
@@ -27,9 +31,15 @@ fn main() -> ExitCode {
     let cli = Cli::parse();
     match cli.command.run(&cli.config) {
         Ok(()) => ExitCode::SUCCESS,
+        Err(error) if is_closed_output(&error) => ExitCode::FAILURE,
         Err(error) => {
             eprintln!("error: {error:#}");
             ExitCode::FAILURE
         }
     }
+}
+
+/// As in `gridlog ls | head`, where there is nothing to explain.
+fn is_closed_output(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(|error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe)
 }

@@ -5,6 +5,7 @@
 //! A [`LocalCluster`] runs one as processes on this machine.
 
 mod config;
+pub mod edit;
 mod file;
 pub mod hosts;
 mod layout;
@@ -15,7 +16,7 @@ mod tolerance;
 
 pub use config::{Config, ConfigError, Machine, Tls, Tuning};
 pub use layout::{Layout, LayoutError, Shape};
-pub use local::{CONFIG_FILE, Changes, LocalCluster, LocalError};
+pub use local::{CONFIG_FILE, Changes, LocalCluster, LocalError, is_local};
 pub use ports::Ports;
 pub use process::exit_with_launcher;
 pub use tolerance::{Loss, Tolerance};

@@ -14,3 +14,4 @@ mod tree;
 pub use access::stays_within;
 pub use batch::{ImportBatch, ImportItem, NewEntry};
 pub use namespace::Namespace;
+pub use path::Path;

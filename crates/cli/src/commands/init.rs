@@ -1,9 +1,11 @@
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use anyhow::{Context, anyhow, ensure};
 use gridlog_cluster::{CONFIG_FILE, Layout, Tolerance, hosts};
 use gridlog_protocol::Membership;
+
+use crate::common::say;
 
 /// Write the configuration of a cluster on real machines
 ///
@@ -34,24 +36,23 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         "{output} exists, and may be a cluster's only configuration; move it, or choose another --output"
     );
     config.save(&args.output)?;
-    explain(&config.first, &args.output);
-    Ok(())
+    Ok(explain(&config.first, &args.output)?)
 }
 
-fn explain(first: &Membership, output: &Path) {
+fn explain(first: &Membership, output: &Path) -> io::Result<()> {
     let (grid, output) = (&first.grid, output.display());
     for member in first.nodes.values() {
-        println!("{:<16} {:<24} {}", member.name, member.address, member.zone);
+        say!("{:<16} {:<24} {}", member.name, member.address, member.zone)?;
     }
-    println!("\nWrote {output}, with {} nodes.", first.nodes.len());
-    println!(
+    say!("\nWrote {output}, with {} nodes.", first.nodes.len())?;
+    say!(
         "A write needs {} acceptors of one column. Reads and elections need {} of every column.",
         grid.write_quorum,
         grid.read_quorum()
-    );
-    print!("{}", Tolerance::of(first));
-    println!("\nCopy {output} to every host. Then, once only, for each acceptor on its host:");
-    println!("  gridlog format --config {output} --name NAME --data DIR");
-    println!("And for every node, now and after any restart:");
-    println!("  gridlog node --config {output} --name NAME --data DIR");
+    )?;
+    say!("{}", Tolerance::of(first))?;
+    say!("Copy {output} to every host. Then, once only, for each acceptor on its host:")?;
+    say!("  gridlog format --config {output} --name NAME --data DIR")?;
+    say!("And for every node, now and after any restart:")?;
+    say!("  gridlog node --config {output} --name NAME --data DIR")
 }

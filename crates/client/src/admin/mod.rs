@@ -13,7 +13,9 @@ use gridlog_protocol::status::Status;
 use gridlog_protocol::{Membership, NodeId, PartitionId, Route, Tag, codec};
 use gridlog_transport::frame;
 use gridlog_transport::handshake::{CallerReader, Greeting, WireError};
+use rand::seq::SliceRandom;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::{Instant, sleep_until};
 
 pub use self::survey::{NodeReport, Survey, status};
 pub use self::verify::{ShardVerdict, Verdict, verify};
@@ -40,15 +42,24 @@ pub enum Error {
     Unreachable,
 }
 
-/// The latest membership that the first nodes to answer know of.
+/// The membership that some node has, or a later one if that was known before.
 pub async fn membership(cluster: &Cluster) -> Result<Arc<Membership>, Error> {
     let directory = cluster.directory();
     let known = directory.membership();
     let members = known.iter().flat_map(|known| known.nodes.values()).map(|member| &member.address);
-    let others = members.filter(|&address| !directory.seeds.contains(address));
-    let addresses: Vec<_> = directory.seeds.iter().chain(others).cloned().collect();
-    let mut answers = stream::iter(addresses)
-        .map(|address| async move { membership_at(cluster, &address).await })
+    let mut addresses: Vec<_> = members.chain(&directory.seeds).cloned().collect();
+    addresses.sort_unstable();
+    addresses.dedup();
+    addresses.shuffle(&mut rand::rng());
+    // Usually the first answers, and the rest are never asked.
+    let hedge = Instant::now() + directory.settings.patience / 2;
+    let mut answers = stream::iter(addresses.into_iter().enumerate())
+        .map(|(rank, address)| async move {
+            if rank > 0 {
+                sleep_until(hedge).await;
+            }
+            membership_at(cluster, &address).await
+        })
         .buffer_unordered(SEEDS_AT_ONCE);
     while let Some(answer) = answers.next().await {
         if answer.is_ok() {

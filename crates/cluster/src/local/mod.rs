@@ -356,7 +356,8 @@ fn terminate(mut processes: Vec<Process>) {
     }
 }
 
-fn is_local(member: &Member) -> bool {
+/// Whether a launcher on this machine would run it.
+pub fn is_local(member: &Member) -> bool {
     member.address.parse().is_ok_and(|address: SocketAddr| address.ip().is_loopback())
         || member.address.starts_with("localhost:")
 }
