@@ -26,7 +26,9 @@ pub fn code(error: Error) -> String {
 pub fn explain(error: Error, op: Op<'_>, cluster: &Cluster) -> String {
     match error {
         Error::Failed(failure) => explain_failure(failure, cluster),
-        Error::Rejected(api::Error::Invalid) => why_invalid(op).unwrap_or_else(|| error.to_string()),
+        Error::Rejected(api::Error::Invalid) => {
+            why_invalid(op).unwrap_or_else(|| error.to_string())
+        }
         _ => error.to_string(),
     }
 }
@@ -46,7 +48,9 @@ fn why_invalid(op: Op<'_>) -> Option<String> {
     }
     let (from, to) = (Path::parse(op.path()).ok()?, Path::parse(target).ok()?);
     let why = match op {
-        _ if from.is_root() && !matches!(op, Op::List { .. }) => "`/` holds volumes and nothing else; name one",
+        _ if from.is_root() && !matches!(op, Op::List { .. }) => {
+            "`/` holds volumes and nothing else; name one"
+        }
         Op::Create { .. } | Op::Rename { .. } if to.depth() == 1 => {
             "files live only inside volumes; make one with mkdir, such as /acme"
         }

@@ -99,7 +99,11 @@ impl Operator {
 
     /// Gives `member` free ports, which makes sense only for a cluster on this machine.
     pub fn house_locally(&mut self, member: &mut Member, of: &Membership) -> anyhow::Result<()> {
-        ensure!(of.nodes.values().all(is_local), "say where {} will run with --address HOST:PORT", member.name);
+        ensure!(
+            of.nodes.values().all(is_local),
+            "say where {} will run with --address HOST:PORT",
+            member.name
+        );
         (member.address, member.http) = (self.ports.take()?, self.ports.take()?);
         Ok(())
     }
@@ -110,10 +114,14 @@ impl Operator {
             let namesake = membership.id_of(&member.name);
             let id = namesake.unwrap_or_else(|| edit::add(membership, member.clone()));
             let name = &member.name;
-            ensure!(membership.nodes[&id] == *member, "a node is named {name} already; choose another --name");
+            ensure!(
+                membership.nodes[&id] == *member,
+                "a node is named {name} already; choose another --name"
+            );
             Ok(())
         };
-        let membership = self.change(|next| members.iter().try_for_each(|it| add_one(next, it))).await?;
+        let membership =
+            self.change(|next| members.iter().try_for_each(|it| add_one(next, it))).await?;
         for member in members {
             eprintln!("added {} at {}", member.name, member.address);
             self.explain_start(member, "an empty folder");
@@ -138,11 +146,14 @@ impl Operator {
     /// Waits until a node answers, and if it is a replica, until it serves.
     pub async fn wait_for(&self, node: NodeId) -> anyhow::Result<()> {
         let membership = self.membership().await?;
-        let name = &membership.nodes.get(&node).context("the node has been removed meanwhile")?.name;
+        let name =
+            &membership.nodes.get(&node).context("the node has been removed meanwhile")?.name;
         let (deadline, mut last_said) = (Instant::now() + self.timeout, String::new());
         loop {
             let stage = match admin::node_status(&self.cluster, &membership, node).await {
-                Ok(status) if status.replica.as_ref().is_none_or(|replica| replica.serving) => return Ok(()),
+                Ok(status) if status.replica.as_ref().is_none_or(|replica| replica.serving) => {
+                    return Ok(());
+                }
                 Ok(_) => "catch up",
                 Err(_) => "start",
             };
@@ -157,7 +168,9 @@ impl Operator {
 }
 
 pub fn id_of(membership: &Membership, name: &str) -> anyhow::Result<NodeId> {
-    membership.id_of(name).with_context(|| format!("no node is named {name:?}; `gridlog status --all` lists them"))
+    membership
+        .id_of(name)
+        .with_context(|| format!("no node is named {name:?}; `gridlog status --all` lists them"))
 }
 
 /// Ends every change, so that nobody is surprised by what it no longer survives.

@@ -7,10 +7,16 @@ use gridlog_protocol::{Member, Membership, NodeId, Role, ShardId};
 use crate::Shape;
 
 /// A name that no node of this cluster has had, so that no old folder is taken for the new node's.
-pub fn fresh_name(membership: &Membership, roles: &BTreeSet<Role>, shard: Option<ShardId>) -> String {
+pub fn fresh_name(
+    membership: &Membership,
+    roles: &BTreeSet<Role>,
+    shard: Option<ShardId>,
+) -> String {
     let number = membership.next_id;
     match (roles.first(), shard) {
-        (Some(Role::Replica), Some(shard)) if roles.len() == 1 => format!("replica-{shard}-{number}"),
+        (Some(Role::Replica), Some(shard)) if roles.len() == 1 => {
+            format!("replica-{shard}-{number}")
+        }
         (Some(role), None) => format!("{role}-{number}"),
         _ => format!("node-{number}"),
     }
@@ -47,7 +53,8 @@ pub fn reshape(
     is_up: impl Fn(NodeId) -> bool,
 ) -> Result<Vec<Vec<NodeId>>, Shortfall> {
     let (rows, width) = (usize::from(shape.rows), usize::from(shape.columns));
-    let mut free: Vec<_> = membership.with_role(Role::Acceptor).filter(|&node| is_up(node)).collect();
+    let mut free: Vec<_> =
+        membership.with_role(Role::Acceptor).filter(|&node| is_up(node)).collect();
     if let missing @ 1.. = (rows * width).saturating_sub(free.len()) {
         return Err(Shortfall(missing));
     }
@@ -61,7 +68,8 @@ pub fn reshape(
     let zone = |node: &NodeId| &membership.nodes[node].zone;
     for column in &mut columns {
         while column.len() < rows {
-            let crowding = |&index: &usize| column.iter().filter(|it| zone(it) == zone(&free[index])).count();
+            let crowding =
+                |&index: &usize| column.iter().filter(|it| zone(it) == zone(&free[index])).count();
             let best = (0..free.len()).min_by_key(crowding).expect("there are enough");
             column.push(free.remove(best));
         }

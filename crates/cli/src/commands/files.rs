@@ -181,21 +181,28 @@ impl Command {
                 target.with(|path| Op::Create { path, size, mode, owner })
             }
             Command::Stat(ref target) => target.with(|path| Op::Stat { path }),
-            Command::Ls { ref path, ref timeout, .. } => (Op::List { path, after: None, limit: None }, timeout),
+            Command::Ls { ref path, ref timeout, .. } => {
+                (Op::List { path, after: None, limit: None }, timeout)
+            }
             Command::Mv { ref from, ref to, replace, token, to_token, ref timeout } => {
                 (Op::Rename { from, to, replace, token, to_token }, timeout)
             }
             Command::Rm { ref target, guard: Guard { if_version, token } } => {
                 target.with(|path| Op::Delete { path, if_version, token })
             }
-            Command::SetAttr { ref target, size, access: Access { mode, owner }, guard: Guard { if_version, token } } => {
-                target.with(|path| Op::SetAttr { path, size, mode, owner, if_version, token })
-            }
+            Command::SetAttr {
+                ref target,
+                size,
+                access: Access { mode, owner },
+                guard: Guard { if_version, token },
+            } => target.with(|path| Op::SetAttr { path, size, mode, owner, if_version, token }),
             Command::Lease(ref command) => command.op(),
             Command::Quota(QuotaCommand::Set { ref target, names, bytes }) => {
                 target.with(|path| Op::QuotaSet { path, names, bytes })
             }
-            Command::Quota(QuotaCommand::Get(ref target)) => target.with(|path| Op::QuotaGet { path }),
+            Command::Quota(QuotaCommand::Get(ref target)) => {
+                target.with(|path| Op::QuotaGet { path })
+            }
         }
     }
 }
@@ -204,11 +211,15 @@ impl LeaseCommand {
     fn op(&self) -> (Op<'_>, &Timeout) {
         let ms = |ttl: Duration| ttl.as_millis() as u64;
         match *self {
-            LeaseCommand::Acquire { ref target, ttl } => target.with(|path| Op::LeaseAcquire { path, ttl_ms: ms(ttl) }),
+            LeaseCommand::Acquire { ref target, ttl } => {
+                target.with(|path| Op::LeaseAcquire { path, ttl_ms: ms(ttl) })
+            }
             LeaseCommand::Renew { ref target, token, ttl } => {
                 target.with(|path| Op::LeaseRenew { path, token, ttl_ms: ttl.map(ms) })
             }
-            LeaseCommand::Release { ref target, token } => target.with(|path| Op::LeaseRelease { path, token }),
+            LeaseCommand::Release { ref target, token } => {
+                target.with(|path| Op::LeaseRelease { path, token })
+            }
         }
     }
 }
@@ -221,12 +232,18 @@ impl Target {
 
 pub fn run(command: Command, config: &ConfigPath) -> anyhow::Result<()> {
     let cluster = config.cluster_of(Machine::Metadata)?;
-    let ((op, timeout), is_long) = (command.op(), matches!(command, Command::Ls { long: true, .. }));
+    let ((op, timeout), is_long) =
+        (command.op(), matches!(command, Command::Ls { long: true, .. }));
     block_on(async {
         let namespace = Namespace::from(timeout.client(&cluster));
         let execute = async |op: Op<'_>| {
             namespace.execute(op).await.map_err(|error| {
-                anyhow!("{}: {} [{}]", op.path(), errors::explain(error, op, &cluster), errors::code(error))
+                anyhow!(
+                    "{}: {} [{}]",
+                    op.path(),
+                    errors::explain(error, op, &cluster),
+                    errors::code(error)
+                )
             })
         };
         let mut answer = execute(op).await?;
@@ -244,10 +261,18 @@ fn show(answer: &Answer, is_long: bool) -> io::Result<()> {
         Answer::Done | Answer::Created { .. } | Answer::Imported(_) => Ok(()),
         Answer::Changed { version: number } | Answer::Leased { token: number } => say!("{number}"),
         Answer::Stat(attributes) => show_attributes(attributes),
-        Answer::Page { entries, .. } => entries.iter().try_for_each(|entry| show_entry(entry, is_long)),
+        Answer::Page { entries, .. } => {
+            entries.iter().try_for_each(|entry| show_entry(entry, is_long))
+        }
         Answer::Quota(Quota { names, bytes, used_names, used_bytes }) => {
-            let limit = |limit: &Option<u64>| limit.map_or("no limit".into(), |most| format!("limit {most}"));
-            say!("names: {used_names} used, {}\nbytes: {used_bytes} used, {}", limit(names), limit(bytes))
+            let limit = |limit: &Option<u64>| {
+                limit.map_or("no limit".into(), |most| format!("limit {most}"))
+            };
+            say!(
+                "names: {used_names} used, {}\nbytes: {used_bytes} used, {}",
+                limit(names),
+                limit(bytes)
+            )
         }
     }
 }
@@ -257,7 +282,9 @@ fn show_attributes(attributes: &Attributes) -> io::Result<()> {
     let kind = if *kind == Kind::Directory { "directory" } else { "file" };
     say!("kind:     {kind}\nid:       {id}\nsize:     {size}\nmode:     {mode:04o}")?;
     say!("owner:    {owner}\nmtime_ms: {mtime_ms}\nversion:  {version}")?;
-    lease.map_or(Ok(()), |lease| say!("lease:    token {}, {} ms left", lease.token, lease.remaining_ms))
+    lease.map_or(Ok(()), |lease| {
+        say!("lease:    token {}, {} ms left", lease.token, lease.remaining_ms)
+    })
 }
 
 fn show_entry(Entry { name, attributes }: &Entry, is_long: bool) -> io::Result<()> {

@@ -1,6 +1,6 @@
 use anyhow::{bail, ensure};
-use gridlog_cluster::edit::{self, Shortfall};
 use gridlog_cluster::Shape;
+use gridlog_cluster::edit::{self, Shortfall};
 use gridlog_protocol::membership::Unsound;
 use gridlog_protocol::{Membership, NodeId, Role};
 
@@ -73,7 +73,11 @@ async fn seat(operator: &mut Operator, shape: Shape) -> anyhow::Result<Vec<Vec<N
     }
 }
 
-async fn add_spares(operator: &mut Operator, mut sketch: Membership, count: usize) -> anyhow::Result<()> {
+async fn add_spares(
+    operator: &mut Operator,
+    mut sketch: Membership,
+    count: usize,
+) -> anyhow::Result<()> {
     let mut spares = Vec::new();
     for _ in 0..count {
         let mut spare = Operator::draft(&sketch, [Role::Acceptor].into(), None);

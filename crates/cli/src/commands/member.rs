@@ -96,7 +96,9 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     block_on(async {
         match args.order {
             Order::Add(order) => add(&mut operator, order).await?,
-            Order::Remove { name } => remove(&operator, id_of(&*operator.membership().await?, &name)?).await?,
+            Order::Remove { name } => {
+                remove(&operator, id_of(&*operator.membership().await?, &name)?).await?
+            }
             Order::Replace(order) => replace(&mut operator, order).await?,
             Order::Move { name, place } => relocate(&operator, &name, place).await?,
         }
@@ -111,7 +113,11 @@ async fn add(operator: &mut Operator, order: Add) -> anyhow::Result<()> {
     let is_replica = roles.contains(&Role::Replica);
     ensure!(is_replica || order.shard.is_none(), "only a replica has a shard; leave out --shard");
     let shard = is_replica.then(|| choose_shard(&membership, order.shard)).transpose()?;
-    let member = order.newcomer.complete(Operator::draft(&membership, roles, shard), &membership, operator)?;
+    let member = order.newcomer.complete(
+        Operator::draft(&membership, roles, shard),
+        &membership,
+        operator,
+    )?;
     let node = operator.add(std::slice::from_ref(&member)).await?[0];
     if !order.no_wait {
         operator.wait_for(node).await?;
@@ -156,8 +162,11 @@ async fn replace(operator: &mut Operator, order: Replace) -> anyhow::Result<()> 
         }
     };
     let name = operator.membership().await?.name_of(heir).to_owned();
-    let advice = || format!("to carry on, run `gridlog member replace {} --with {name}`", order.old);
-    hand_over(operator, old, heir).await.map_err(|error| anyhow::anyhow!("{error:#}; {}", advice()))?;
+    let advice =
+        || format!("to carry on, run `gridlog member replace {} --with {name}`", order.old);
+    hand_over(operator, old, heir)
+        .await
+        .map_err(|error| anyhow::anyhow!("{error:#}; {}", advice()))?;
     Ok(say!("{name}")?)
 }
 
@@ -202,7 +211,12 @@ async fn relocate(operator: &Operator, name: &str, place: Place) -> anyhow::Resu
 }
 
 impl Newcomer {
-    fn complete(self, mut member: Member, of: &Membership, operator: &mut Operator) -> anyhow::Result<Member> {
+    fn complete(
+        self,
+        mut member: Member,
+        of: &Membership,
+        operator: &mut Operator,
+    ) -> anyhow::Result<Member> {
         member.name = self.name.unwrap_or(member.name);
         if self.place.address.is_none() {
             operator.house_locally(&mut member, of)?;

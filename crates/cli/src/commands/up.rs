@@ -37,7 +37,8 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     block_on(async {
         let mut interrupted = pin!(interrupted()?);
-        let mut local = LocalCluster::open(std::env::current_exe()?, &args.dir, &args.layout, args.base_port)?;
+        let mut local =
+            LocalCluster::open(std::env::current_exe()?, &args.dir, &args.layout, args.base_port)?;
         let cluster = Cluster::new(local.config())?;
         cluster.directory().learn(local.membership().clone());
         let (nodes, config) = (local.names().len(), local.config_path());
@@ -86,8 +87,14 @@ impl Keeper {
             };
             if let Ok(membership) = latest {
                 let changes = self.local.follow(&membership)?;
-                changes.stopped.iter().for_each(|name| eprintln!("stopped {name}, as the membership says"));
-                changes.started.iter().for_each(|name| eprintln!("started {name}, as the membership says"));
+                changes
+                    .stopped
+                    .iter()
+                    .for_each(|name| eprintln!("stopped {name}, as the membership says"));
+                changes
+                    .started
+                    .iter()
+                    .for_each(|name| eprintln!("started {name}, as the membership says"));
             }
             exited.into_iter().for_each(|(name, status)| self.mourn(name, status));
             self.revive()?;
@@ -108,12 +115,15 @@ impl Keeper {
         } else {
             let (config, data) = (self.local.config_path(), self.local.data_dir(&name));
             let (config, data) = (config.display(), data.display());
-            eprintln!("  bring it back with: gridlog node --config {config} --name {name} --data {data}");
+            eprintln!(
+                "  bring it back with: gridlog node --config {config} --name {name} --data {data}"
+            );
         }
     }
 
     fn revive(&mut self) -> anyhow::Result<()> {
-        let due: Vec<_> = self.dead.extract_if(.., |_, died| died.elapsed() >= RESTART_DELAY).collect();
+        let due: Vec<_> =
+            self.dead.extract_if(.., |_, died| died.elapsed() >= RESTART_DELAY).collect();
         for (name, _) in due {
             if self.is_wanted(&name) {
                 eprintln!("restarting {name}");

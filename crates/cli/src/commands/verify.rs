@@ -27,7 +27,10 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     );
     ensure!(verdict.agrees(), "some shard could not be compared; `gridlog status` says why");
     if !verdict.is_current() {
-        eprintln!("note: not every running replica was compared as far as slot {}", verdict.applied);
+        eprintln!(
+            "note: not every running replica was compared as far as slot {}",
+            verdict.applied
+        );
     }
     Ok(())
 }
@@ -38,7 +41,12 @@ fn describe(verdict: &ShardVerdict) -> io::Result<()> {
         _ if verdict.differs() => {
             say!("shard {shard}: DIFFERENT")?;
             for (name, mark) in &verdict.marks {
-                say!("  {name} at slot {}: log {:016x}, state {:016x}", mark.slot, mark.log, mark.state)?;
+                say!(
+                    "  {name} at slot {}: log {:016x}, state {:016x}",
+                    mark.slot,
+                    mark.log,
+                    mark.state
+                )?;
             }
         }
         Some((_, mark)) if verdict.was_compared() => say!(
@@ -49,7 +57,8 @@ fn describe(verdict: &ShardVerdict) -> io::Result<()> {
         )?,
         _ => say!("shard {shard}: not compared")?,
     }
-    let left_out = [("diverged", &verdict.diverged), ("behind", &verdict.behind), ("down", &verdict.down)];
+    let left_out =
+        [("diverged", &verdict.diverged), ("behind", &verdict.behind), ("down", &verdict.down)];
     let mut left_out = left_out.into_iter().filter(|(_, names)| !names.is_empty());
     left_out.try_for_each(|(why, names)| say!("  {why}: {}", some_of(names)))
 }

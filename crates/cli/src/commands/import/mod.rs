@@ -57,11 +57,13 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     let cluster = config.cluster_of(Machine::Metadata)?;
     let bookmark = Bookmark::beside(&args.listing, config.load()?.cluster, &args.into);
     let start = bookmark.as_ref().and_then(Bookmark::load).unwrap_or_default();
-    let input = open(&args, start).with_context(|| format!("cannot read {}", args.listing.display()))?;
+    let input =
+        open(&args, start).with_context(|| format!("cannot read {}", args.listing.display()))?;
     let bar = progress_bar(bookmark.as_ref().map(Bookmark::listing_bytes), start)?;
 
     // The client has a thread of its own, because this one blocks on the listing.
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let client = runtime.block_on(async { cluster.client() }).with_timeout(args.timeout);
     let mut import = Import {
         sender: Sender::new(Namespace::from(client), bookmark, bar, start),
@@ -73,9 +75,14 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     let began = Instant::now();
     let outcome = runtime.block_on(import.all(input, args.into.trim_end_matches('/')));
     let created = import.sender.finish(outcome.is_ok());
-    outcome.map_err(|error| anyhow!("{error:#}; what came before is kept, so run it again to go on"))?;
+    outcome.map_err(|error| {
+        anyhow!("{error:#}; what came before is kept, so run it again to go on")
+    })?;
     if import.unsupported > 0 {
-        eprintln!("passed over {} entries that are neither files nor directories", import.unsupported);
+        eprintln!(
+            "passed over {} entries that are neither files nor directories",
+            import.unsupported
+        );
     }
     let (lines, took) = (import.read.lines - start.lines, began.elapsed().as_secs_f64());
     Ok(say!("read {lines} lines and created {created} entries in {took:.1} s")?)
@@ -124,7 +131,8 @@ impl Import {
                     return Err(fault.context(format!("line {}", self.read.lines + 1)));
                 }
             }
-            self.read = Position { lines: self.read.lines + 1, bytes: self.read.bytes + line.len() as u64 };
+            self.read =
+                Position { lines: self.read.lines + 1, bytes: self.read.bytes + line.len() as u64 };
             line.clear();
         }
         self.flush().await
@@ -160,7 +168,8 @@ fn locate<'a>(line: &'a [u8], into: &str, path: &mut String) -> anyhow::Result<L
     if let Line::Entry(entry) = &line {
         path.clear();
         path.extend([into, "/", entry.name]);
-        let parsed = Path::parse(path).map_err(|_| anyhow!("{path:?} is not a path: {PATH_RULES}"))?;
+        let parsed =
+            Path::parse(path).map_err(|_| anyhow!("{path:?} is not a path: {PATH_RULES}"))?;
         ensure!(
             entry.kind == Kind::Directory || parsed.depth() > 1,
             "the file {path} is not inside a volume; name one with --into"

@@ -47,7 +47,10 @@ impl Packer {
         self.walk_to(parent);
         if file.is_none() {
             self.has_attributes |= entry.mode.is_some();
-            self.trail.push(Directory { path: path.into(), listed: Some(NewEntry { name: "", ..entry }) });
+            self.trail.push(Directory {
+                path: path.into(),
+                listed: Some(NewEntry { name: "", ..entry }),
+            });
         }
         let mut full = Vec::new();
         while !self.try_push(parent, file) {
@@ -75,7 +78,9 @@ impl Packer {
 
     fn walk_to(&mut self, directory: &str) {
         let is_on_the_way = |step: &Directory| {
-            directory.strip_prefix(&step.path).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
+            directory
+                .strip_prefix(&step.path)
+                .is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
         };
         while self.trail.pop_if(|step| !is_on_the_way(step)).is_some() {}
         self.packed = self.packed.min(self.trail.len());
@@ -89,7 +94,8 @@ impl Packer {
     fn try_push(&mut self, parent: &str, file: Option<NewEntry<'_>>) -> bool {
         while let Some(Directory { path, listed }) = self.trail.get(self.packed) {
             let (above, name) = split(path);
-            let entry = listed.map_or(NewEntry::directory(name), |listed| NewEntry { name, ..listed });
+            let entry =
+                listed.map_or(NewEntry::directory(name), |listed| NewEntry { name, ..listed });
             if !self.batch.entries.push(above, entry) {
                 return false;
             }

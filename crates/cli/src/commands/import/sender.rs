@@ -29,12 +29,21 @@ pub struct Sender {
 }
 
 impl Sender {
-    pub fn new(namespace: Namespace, bookmark: Option<Bookmark>, bar: ProgressBar, done: Position) -> Sender {
+    pub fn new(
+        namespace: Namespace,
+        bookmark: Option<Bookmark>,
+        bar: ProgressBar,
+        done: Position,
+    ) -> Sender {
         let (in_flight, saved) = (VecDeque::new(), Instant::now());
         Sender { namespace, bookmark, bar, in_flight, done, saved, created: 0 }
     }
 
-    pub async fn make_volume(&mut self, path: &str, NewEntry { mode, owner, .. }: NewEntry<'_>) -> anyhow::Result<()> {
+    pub async fn make_volume(
+        &mut self,
+        path: &str,
+        NewEntry { mode, owner, .. }: NewEntry<'_>,
+    ) -> anyhow::Result<()> {
         match self.namespace.execute(Op::Mkdir { path, mode, owner }).await {
             Ok(_) => self.created += 1,
             Err(Error::Rejected(api::Error::Exists)) => {}
@@ -43,10 +52,15 @@ impl Sender {
         Ok(())
     }
 
-    pub async fn send(&mut self, Batch { entries, must_follow }: Batch, up_to: Position) -> anyhow::Result<()> {
+    pub async fn send(
+        &mut self,
+        Batch { entries, must_follow }: Batch,
+        up_to: Position,
+    ) -> anyhow::Result<()> {
         if !entries.is_empty() {
             self.settle(if must_follow { 0 } else { BATCHES_IN_FLIGHT - 1 }).await?;
-            self.in_flight.push_back((tokio::spawn(import(self.namespace.clone(), entries)), up_to));
+            self.in_flight
+                .push_back((tokio::spawn(import(self.namespace.clone(), entries)), up_to));
         }
         Ok(())
     }
@@ -84,7 +98,11 @@ impl Sender {
 
 async fn import(namespace: Namespace, batch: ImportBatch) -> anyhow::Result<u32> {
     let op = batch.op();
-    match namespace.execute(op).await.with_context(|| format!("cannot import into {}", op.path()))? {
+    match namespace
+        .execute(op)
+        .await
+        .with_context(|| format!("cannot import into {}", op.path()))?
+    {
         Answer::Imported(Imported { created, stopped: None, .. }) => Ok(created),
         Answer::Imported(Imported { created, skipped, stopped: Some(error) }) => {
             bail!("{}: {error}", path_of(op, created + skipped).unwrap_or_default())

@@ -5,7 +5,8 @@ use gridlog_protocol::ClientId;
 use serde_json::{Map, Value, json};
 
 pub fn of(answer: Answer) -> Value {
-    let entry = |Entry { name, attributes }| join(json!({ "name": name }), of_attributes(attributes));
+    let entry =
+        |Entry { name, attributes }| join(json!({ "name": name }), of_attributes(attributes));
     let fields = match answer {
         Answer::Done => json!({}),
         Answer::Created { id } => json!({ "id": id }),

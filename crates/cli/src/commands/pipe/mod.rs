@@ -51,12 +51,15 @@ After any other it has not."#;
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     let cluster = config.cluster_of(Machine::Metadata)?;
     // The client has a thread of its own, to keep its session alive while this one waits for input.
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let namespace = Namespace::from(runtime.block_on(async { args.timeout.client(&cluster) }));
     let (mut input, mut line) = (io::stdin().lock(), Vec::new());
     while read_line(&mut input, &mut line)? {
         let answer = match Line::parse(&line) {
-            _ if line.len() > MAX_LINE_BYTES => answer::error("invalid", "the line is over 1 MiB long"),
+            _ if line.len() > MAX_LINE_BYTES => {
+                answer::error("invalid", "the line is over 1 MiB long")
+            }
             Ok(line) => runtime.block_on(serve(&line, &namespace, &cluster)),
             Err(fault) => answer::error("invalid", &fault),
         };
@@ -80,7 +83,10 @@ async fn serve(line: &Line, namespace: &Namespace, cluster: &Cluster) -> Value {
     let Some(op) = line.request.op() else {
         return match namespace.client().open_session().await {
             Ok(client) => answer::session(client),
-            Err(failure) => answer::error(&errors::code(failure.into()), &errors::explain_failure(failure, cluster)),
+            Err(failure) => answer::error(
+                &errors::code(failure.into()),
+                &errors::explain_failure(failure, cluster),
+            ),
         };
     };
     match namespace.execute_as(line.identity, op).await {

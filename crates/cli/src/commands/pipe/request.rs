@@ -15,8 +15,17 @@ pub struct Line {
 #[derive(Deserialize)]
 #[serde(tag = "op", rename_all = "snake_case", deny_unknown_fields)]
 pub enum Request {
-    Mkdir { path: String, mode: Option<u32>, owner: Option<u32> },
-    Create { path: String, size: Option<u64>, mode: Option<u32>, owner: Option<u32> },
+    Mkdir {
+        path: String,
+        mode: Option<u32>,
+        owner: Option<u32>,
+    },
+    Create {
+        path: String,
+        size: Option<u64>,
+        mode: Option<u32>,
+        owner: Option<u32>,
+    },
     SetAttr {
         path: String,
         size: Option<u64>,
@@ -25,12 +34,35 @@ pub enum Request {
         if_version: Option<u64>,
         token: Option<u64>,
     },
-    Delete { path: String, if_version: Option<u64>, token: Option<u64> },
-    Rename { from: String, to: String, replace: Option<bool>, token: Option<u64>, to_token: Option<u64> },
-    Stat { path: String },
-    List { path: String, after: Option<String>, limit: Option<u64> },
-    LeaseAcquire { path: String, ttl_ms: u64 },
-    LeaseRenew { path: String, token: u64, ttl_ms: Option<u64> },
+    Delete {
+        path: String,
+        if_version: Option<u64>,
+        token: Option<u64>,
+    },
+    Rename {
+        from: String,
+        to: String,
+        replace: Option<bool>,
+        token: Option<u64>,
+        to_token: Option<u64>,
+    },
+    Stat {
+        path: String,
+    },
+    List {
+        path: String,
+        after: Option<String>,
+        limit: Option<u64>,
+    },
+    LeaseAcquire {
+        path: String,
+        ttl_ms: u64,
+    },
+    LeaseRenew {
+        path: String,
+        token: u64,
+        ttl_ms: Option<u64>,
+    },
     LeaseRelease {
         path: String,
         token: u64,
@@ -38,8 +70,14 @@ pub enum Request {
         #[serde(rename = "ttl_ms")]
         _ttl_ms: Option<u64>,
     },
-    QuotaSet { path: String, names: Option<u64>, bytes: Option<u64> },
-    QuotaGet { path: String },
+    QuotaSet {
+        path: String,
+        names: Option<u64>,
+        bytes: Option<u64>,
+    },
+    QuotaGet {
+        path: String,
+    },
     OpenSession {},
 }
 
@@ -47,10 +85,17 @@ impl Line {
     pub fn parse(text: &[u8]) -> Result<Line, String> {
         let mut fields: Map<String, Value> = serde_json::from_slice(text)
             .map_err(|error| format!("each line must be one JSON object: {error}"))?;
-        let identity = match (take_number(&mut fields, "client")?, take_number(&mut fields, "seq")?) {
-            (Some(client), Some(seq @ 1..)) => Some(Identity { client: ClientId(client), seq: Seq(seq) }),
+        let identity = match (take_number(&mut fields, "client")?, take_number(&mut fields, "seq")?)
+        {
+            (Some(client), Some(seq @ 1..)) => {
+                Some(Identity { client: ClientId(client), seq: Seq(seq) })
+            }
             (None, None) => None,
-            _ => return Err("give both `client`, from open_session, and `seq`, from 1; or neither".into()),
+            _ => {
+                return Err(
+                    "give both `client`, from open_session, and `seq`, from 1; or neither".into()
+                );
+            }
         };
         if !fields.get("op").is_some_and(Value::is_string) {
             return Err("name an operation in `op`; see `gridlog pipe --help`".into());
@@ -73,11 +118,15 @@ impl Request {
     pub fn op(&self) -> Option<Op<'_>> {
         Some(match *self {
             Request::Mkdir { ref path, mode, owner } => Op::Mkdir { path, mode, owner },
-            Request::Create { ref path, size, mode, owner } => Op::Create { path, size, mode, owner },
+            Request::Create { ref path, size, mode, owner } => {
+                Op::Create { path, size, mode, owner }
+            }
             Request::SetAttr { ref path, size, mode, owner, if_version, token } => {
                 Op::SetAttr { path, size, mode, owner, if_version, token }
             }
-            Request::Delete { ref path, if_version, token } => Op::Delete { path, if_version, token },
+            Request::Delete { ref path, if_version, token } => {
+                Op::Delete { path, if_version, token }
+            }
             Request::Rename { ref from, ref to, replace, token, to_token } => {
                 Op::Rename { from, to, replace: replace.unwrap_or(false), token, to_token }
             }
@@ -87,7 +136,9 @@ impl Request {
                 Op::List { path, after: after.as_deref(), limit }
             }
             Request::LeaseAcquire { ref path, ttl_ms } => Op::LeaseAcquire { path, ttl_ms },
-            Request::LeaseRenew { ref path, token, ttl_ms } => Op::LeaseRenew { path, token, ttl_ms },
+            Request::LeaseRenew { ref path, token, ttl_ms } => {
+                Op::LeaseRenew { path, token, ttl_ms }
+            }
             Request::LeaseRelease { ref path, token, .. } => Op::LeaseRelease { path, token },
             Request::QuotaSet { ref path, names, bytes } => Op::QuotaSet { path, names, bytes },
             Request::QuotaGet { ref path } => Op::QuotaGet { path },

@@ -45,7 +45,12 @@ fn headline(survey: &Survey, config: &Config) -> io::Result<()> {
     say!("grid {rows}x{columns}, write quorum {}, shards {shards}", grid.write_quorum)?;
     say!("leader: {}", survey.leader_name().unwrap_or("none"))?;
     let Some((member, status)) = busiest(survey) else { return Ok(()) };
-    say!("busiest role: {} ({} is {} busy)", roles_of(member), member.name, percent(status.process.busy))
+    say!(
+        "busiest role: {} ({} is {} busy)",
+        roles_of(member),
+        member.name,
+        percent(status.process.busy)
+    )
 }
 
 fn by_node(survey: &Survey) -> io::Result<()> {
@@ -60,7 +65,10 @@ fn by_node(survey: &Survey) -> io::Result<()> {
             status.as_ref().map_or("DOWN".into(), |status| doing(survey, id, status)),
         ]
     };
-    table::print(["NODE", "ADDRESS", "PID", "BUSY", "MEMORY", "STATE"], survey.nodes.iter().map(row))
+    table::print(
+        ["NODE", "ADDRESS", "PID", "BUSY", "MEMORY", "STATE"],
+        survey.nodes.iter().map(row),
+    )
 }
 
 fn doing(survey: &Survey, id: NodeId, status: &Status) -> String {
@@ -68,13 +76,16 @@ fn doing(survey: &Survey, id: NodeId, status: &Status) -> String {
     let clients = (has(Role::Batcher) || has(Role::Unbatcher))
         .then(|| format!("{} connections", status.process.clients));
     let leader = status.leader.as_ref().map(|leader| match survey.leader() == Some(id) {
-        true => format!("leading in ballot {}, committed {}", leader.ballot, leader.progress.committed),
+        true => {
+            format!("leading in ballot {}, committed {}", leader.ballot, leader.progress.committed)
+        }
         false => "standing by".into(),
     });
-    let acceptor = status.acceptor.as_ref().map(|acceptor| match survey.membership.grid.column_of(id) {
-        Some(_) => format!("{}, {} votes", acceptor.standing, acceptor.votes),
-        None => "spare".into(),
-    });
+    let acceptor =
+        status.acceptor.as_ref().map(|acceptor| match survey.membership.grid.column_of(id) {
+            Some(_) => format!("{}, {} votes", acceptor.standing, acceptor.votes),
+            None => "spare".into(),
+        });
     let replica = status.replica.as_ref().map(|replica| {
         let state = match (replica.diverged, replica.serving) {
             (true, _) => "DIVERGED",
@@ -91,18 +102,23 @@ fn by_role(survey: &Survey) -> io::Result<()> {
     let mut groups: BTreeMap<&BTreeSet<Role>, Vec<&NodeReport>> = BTreeMap::new();
     survey.nodes.values().for_each(|node| groups.entry(&node.member.roles).or_default().push(node));
     let row = |nodes: &Vec<&NodeReport>| {
-        let up: Vec<_> = nodes.iter().filter_map(|node| Some(&node.status.as_ref().ok()?.process)).collect();
+        let up: Vec<_> =
+            nodes.iter().filter_map(|node| Some(&node.status.as_ref().ok()?.process)).collect();
         let busy = || up.iter().map(|process| process.busy);
         [
             roles_of(&nodes[0].member),
             format!("{} of {}", up.len(), nodes.len()),
             percent(busy().sum::<f32>() / up.len().max(1) as f32),
             percent(busy().fold(0.0, f32::max)),
-            HumanBytes(up.iter().map(|process| process.resident_bytes).max().unwrap_or(0)).to_string(),
+            HumanBytes(up.iter().map(|process| process.resident_bytes).max().unwrap_or(0))
+                .to_string(),
             up.iter().map(|process| u64::from(process.clients)).sum::<u64>().to_string(),
         ]
     };
-    table::print(["ROLE", "UP", "MEAN BUSY", "MOST BUSY", "MOST MEMORY", "CONNECTIONS"], groups.values().map(row))
+    table::print(
+        ["ROLE", "UP", "MEAN BUSY", "MOST BUSY", "MOST MEMORY", "CONNECTIONS"],
+        groups.values().map(row),
+    )
 }
 
 /// A line for each thing that is wrong, naming the nodes that have it.
