@@ -15,6 +15,9 @@ pub struct Grid {
     /// For each acceptor that had to copy votes to take its seat: when, and which run of it did.
     /// Filled in by the leader.
     pub seated: BTreeMap<NodeId, (Epoch, Incarnation)>,
+    /// The runs that the leader had heard from when it proposed this grid. Any other may have come
+    /// after one that voted in this epoch, on a disk from before it. Filled in by the leader.
+    pub known_runs: BTreeMap<NodeId, Incarnation>,
 }
 
 /// How far an acceptor's account of its past votes can be believed.
@@ -34,7 +37,7 @@ pub enum Standing {
 
 impl Grid {
     pub fn new(columns: Vec<Vec<NodeId>>, write_quorum: usize) -> Grid {
-        Grid { columns, write_quorum, seated: BTreeMap::new() }
+        Grid { columns, write_quorum, seated: BTreeMap::new(), known_runs: BTreeMap::new() }
     }
 
     pub fn rows(&self) -> usize {

@@ -1,11 +1,11 @@
 //! A command runs at most once.
 
-use gridlog_execution::{MAX_KEPT_RESULTS, MAX_SESSIONS};
+use gridlog_execution::{MAX_HELD_COMMANDS, MAX_KEPT_RESULTS, MAX_SESSIONS};
 use gridlog_protocol::frontend::Refusal;
 use gridlog_protocol::value::Common;
 use gridlog_protocol::{ClientId, Principal, Seq};
 
-use crate::harness::{Cluster, SESSION_TTL_MS, Write, one};
+use crate::harness::{Cluster, SESSION_TTL_MS, Write, one, two};
 use crate::probe::Probe;
 
 fn start() -> (Cluster<Probe>, ClientId) {
@@ -61,7 +61,16 @@ fn a_renewal_raises_the_floor_everywhere_and_frees_the_results() {
 fn sweeping_keeps_a_floor_that_only_the_partition_knows() {
     let (mut cluster, client) = start();
     cluster.write(&Write::new(client, 1, one(1)));
-    cluster.write(&Write { floor: 2, ..Write::new(client, 2, one(1)) });
+    // This raises the floor of partition 1 and leaves no result, for partition 2 is full.
+    cluster.write(&Write::new(client, 2, two(2, 3)));
+    cluster.halves.clear();
+    for _ in 0..MAX_HELD_COMMANDS {
+        cluster.add(&Write::new(client, 3, one(2)));
+    }
+    cluster.tick(0);
+    cluster.write(&Write { floor: 2, ..Write::new(client, 4, two(1, 2)) });
+    cluster.settle();
+
     cluster.tick(1000);
     let tag = cluster.write(&Write::new(client, 1, one(1)));
     assert_eq!(cluster.refusal(tag), Some(Refusal::SessionExpired));

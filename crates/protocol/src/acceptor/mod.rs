@@ -249,15 +249,18 @@ impl Acceptor {
         }
     }
 
+    /// Having caught up in an earlier epoch says nothing of this one, in which an earlier run may
+    /// have voted before the disk was rolled back. So only a run that the entry names may vote.
     pub fn on_membership(&mut self, before: Epoch, cx: &mut Context) {
         self.ledger.record(Record::Membership(cx.membership.clone()));
         self.catch_up = None;
         let grid = &cx.membership.grid;
         let new_seat = grid.seated.get(&cx.me).filter(|(since, _)| *since > before);
         let moved = new_seat.is_some() || grid.column_of(cx.me).is_none();
+        let known = grid.known_runs.get(&cx.me) == Some(&cx.incarnation);
         if new_seat.is_some_and(|&(_, copier)| copier == cx.incarnation) {
             self.standing = Standing::Voter;
-        } else if moved && self.standing == Standing::Voter {
+        } else if (moved || !known) && self.standing == Standing::Voter {
             self.standing = Standing::Restarted;
         }
     }

@@ -92,7 +92,7 @@ impl Change {
             }
             let quiet = self.pauses_log() && committed == term.last();
             if quiet && (self.heirs.is_empty() || committed == self.target) {
-                return Step::Propose(Box::new(self.entry(committed.next(), cx)));
+                return Step::Propose(Box::new(self.entry(term, cx)));
             }
             if quiet || !close {
                 (self.target, self.resend) = (committed, cx.now);
@@ -120,8 +120,9 @@ impl Change {
             .then(|| "the votes could not be copied: check that every column has a quorum".into())
     }
 
-    fn entry(&self, slot: Slot, cx: &Context) -> Membership {
-        let mut next = Membership { since: slot, ..Membership::clone(&self.next) };
+    fn entry(&self, term: &Term, cx: &Context) -> Membership {
+        let mut next =
+            Membership { since: term.committed().next(), ..Membership::clone(&self.next) };
         let mut seated = cx.membership.grid.seated.clone();
         seated.retain(|&node, _| next.grid.column_of(node).is_some());
         for (&node, heir) in &self.heirs {
@@ -129,6 +130,7 @@ impl Change {
             seated.insert(node, (next.epoch, incarnation));
         }
         next.grid.seated = seated;
+        next.grid.known_runs = term.roll.runs();
         next
     }
 
@@ -136,6 +138,7 @@ impl Change {
     pub fn became(&self, membership: &Membership) -> bool {
         let mut asked = Membership { since: membership.since, ..Membership::clone(&self.next) };
         asked.grid.seated = membership.grid.seated.clone();
+        asked.grid.known_runs = membership.grid.known_runs.clone();
         asked == *membership
     }
 

@@ -138,6 +138,11 @@ impl Roll {
         })
     }
 
+    /// The run of each acceptor that answered the probe.
+    pub fn runs(&self) -> BTreeMap<NodeId, Incarnation> {
+        self.reports.iter().map(|(&node, report)| (node, report.incarnation)).collect()
+    }
+
     /// Whether there were too few voters, so that restarted disks had to stand in.
     pub fn needed_disks(&self, cx: &Context) -> bool {
         !self.is_quorum(|node| self.reports[&node].standing == Standing::Voter, cx)
