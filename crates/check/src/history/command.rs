@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use gridlog_client::Cluster;
+use gridlog_cluster::Config;
 
 use crate::judge::judge;
 use crate::load::{Load, Size};
@@ -13,11 +14,11 @@ use crate::load::{Load, Size};
 #[derive(Debug, clap::Args)]
 pub struct Args {
     #[command(subcommand)]
-    pub action: Action,
+    action: Action,
 }
 
 #[derive(Debug, clap::Subcommand)]
-pub enum Action {
+enum Action {
     /// Run contending clients against the cluster, read everything back, and save the history
     ///
     /// Make faults meanwhile, and end them in time for the reading, which waits up to a minute.
@@ -35,7 +36,7 @@ pub enum Action {
 }
 
 #[derive(Debug, clap::Args)]
-pub struct Record {
+struct Record {
     /// The file to write
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -53,7 +54,14 @@ pub struct Record {
     seed: Option<u64>,
 }
 
-pub fn record(args: &Record, cluster: &Cluster) -> Result<()> {
+pub fn run(args: Args, config: impl FnOnce() -> Result<Config>) -> Result<()> {
+    match args.action {
+        Action::Record(args) => record(&args, &Cluster::new(&config()?)?),
+        Action::Check { files, json } => files.iter().try_for_each(|file| check(file, json)),
+    }
+}
+
+fn record(args: &Record, cluster: &Cluster) -> Result<()> {
     std::fs::File::create_new(&args.out)
         .with_context(|| format!("cannot make {}; choose another --out", args.out.display()))?;
     let size = Size { teams: args.teams.into(), counters: args.counters.into() };
@@ -69,11 +77,7 @@ pub fn record(args: &Record, cluster: &Cluster) -> Result<()> {
 }
 
 /// Each file is judged alone, for recordings share neither volumes nor a clock.
-pub fn check(files: &[PathBuf], json: bool) -> Result<()> {
-    files.iter().try_for_each(|file| check_one(file, json))
-}
-
-fn check_one(file: &Path, json: bool) -> Result<()> {
+fn check(file: &Path, json: bool) -> Result<()> {
     let summary = judge(&super::load(file)?).with_context(|| file.display().to_string())?;
     if json {
         println!("{}", serde_json::to_string(&summary)?);

@@ -30,7 +30,8 @@ pub fn copy(from: &Path, to: &Path) -> io::Result<()> {
 /// It spares the identity file, without which a node rightly refuses the folder.
 pub fn damage(folder: &Path, most_files: usize, rng: &mut impl Rng) -> io::Result<Vec<String>> {
     let mut files = files_in(folder)?;
-    files.retain(|file| !file.ends_with("identity"));
+    files
+        .retain(|file| !file.ends_with("identity") && file.metadata().is_ok_and(|it| it.len() > 0));
     let mut places = Vec::new();
     for file in files.choose_multiple(rng, most_files) {
         let mut bytes = fs::read(file)?;

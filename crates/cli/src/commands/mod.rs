@@ -36,6 +36,8 @@ pub enum Command {
     Grid(grid::Args),
     Vouch(vouch::Args),
     Bench(gridlog_bench::Args),
+    Chaos(gridlog_check::chaos::Args),
+    History(gridlog_check::history::command::Args),
     Completions(completions::Args),
 }
 
@@ -57,6 +59,8 @@ impl Command {
             Command::Grid(args) => grid::run(args, config),
             Command::Vouch(args) => vouch::run(args, config),
             Command::Bench(args) => gridlog_bench::run(args, || config.load()),
+            Command::Chaos(args) => gridlog_check::chaos::run(args, &std::env::current_exe()?),
+            Command::History(args) => gridlog_check::history::command::run(args, || config.load()),
             Command::Completions(args) => completions::run(args),
         }
     }

@@ -53,7 +53,8 @@ fn welcomed(address: &str) -> Result<(TcpStream, Welcome)> {
         let length = stream.read(&mut buffer)?;
         ensure!(length > 0, "{address} closed a sound connection");
         reader.feed(&buffer[..length], |payload| {
-            if let Some(Ok(Response::Welcome { welcome, .. })) = codec::decode_each(payload).next() {
+            if let Some(Ok(Response::Welcome { welcome, .. })) = codec::decode_each(payload).next()
+            {
                 found = Some(welcome);
             }
             Ok(())
@@ -145,7 +146,9 @@ fn a_storm_of_reconnects_leaves_no_connection_behind() {
             stream.write_all(&whole[..(number / addresses.len() * 2).min(whole.len())])?;
             anyhow::Ok(stream)
         };
-        let storm = || (0..ROUNDS).try_for_each(|_| (0..HELD).map(open).collect::<Result<Vec<_>>>().map(drop));
+        let storm = || {
+            (0..ROUNDS).try_for_each(|_| (0..HELD).map(open).collect::<Result<Vec<_>>>().map(drop))
+        };
         std::thread::scope(|scope| {
             let stormers: Vec<_> = (0..STORMERS).map(|_| scope.spawn(storm)).collect();
             rig.wait_for_progress()?;
@@ -153,7 +156,8 @@ fn a_storm_of_reconnects_leaves_no_connection_behind() {
         })?;
         rig.wait_for("the storm's connections to be forgotten", |survey| {
             let is_calm = |name: &String| {
-                status_of(survey, name).is_some_and(|status| (status.process.clients as usize) < HELD / 2)
+                status_of(survey, name)
+                    .is_some_and(|status| (status.process.clients as usize) < HELD / 2)
             };
             edge.iter().all(is_calm).then_some(())
         })

@@ -54,7 +54,9 @@ fn spoil_and_then_depend_on(rig: &mut Rig, name: &str, others: &[&str]) -> Resul
 
 #[test]
 fn an_acceptor_catches_up_from_an_old_an_empty_and_a_damaged_disk() {
-    trial(Layout::default(), |rig| spoil_and_then_depend_on(rig, "acceptor-0-0", &["acceptor-0-1"]));
+    trial(Layout::default(), |rig| {
+        spoil_and_then_depend_on(rig, "acceptor-0-0", &["acceptor-0-1"])
+    });
 }
 
 #[test]

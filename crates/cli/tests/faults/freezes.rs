@@ -35,7 +35,8 @@ fn the_cluster_serves_while_any_one_role_is_frozen() {
         for &role in Role::VARIANTS {
             let name = one_with(rig, role)?;
             rig.nodes.pause(&name);
-            rig.wait_for_progress().map_err(|error| error.context(format!("with {name} frozen")))?;
+            rig.wait_for_progress()
+                .map_err(|error| error.context(format!("with {name} frozen")))?;
             rig.recover()?;
         }
         Ok(())
@@ -45,11 +46,16 @@ fn the_cluster_serves_while_any_one_role_is_frozen() {
 #[test]
 fn the_cluster_serves_while_any_one_role_cannot_hear_or_cannot_speak_to_the_other_nodes() {
     relayed_trial(Layout::default(), |rig| {
-        for (&role, is_deaf) in Role::VARIANTS.iter().flat_map(|role| [(role, true), (role, false)]) {
+        for (&role, is_deaf) in Role::VARIANTS.iter().flat_map(|role| [(role, true), (role, false)])
+        {
             let (name, membership) = (one_with(rig, role)?, rig.nodes.membership().clone());
             let victim = End::Node(membership.id_of(&name).unwrap());
             for other in membership.nodes.keys().map(|&id| End::Node(id)) {
-                if is_deaf { rig.network.cut(other, victim) } else { rig.network.cut(victim, other) }
+                if is_deaf {
+                    rig.network.cut(other, victim)
+                } else {
+                    rig.network.cut(victim, other)
+                }
             }
             let context = format!("with {name} {}", if is_deaf { "deaf" } else { "mute" });
             rig.wait_for_progress().map_err(|error| error.context(context))?;
