@@ -245,7 +245,11 @@ impl Proxy {
         for round in self.rounds.values_mut() {
             round.poll(&mut self.columns, self.progress, cx);
         }
-        self.recoveries.retain(|&slot, _| slot > self.progress.committed);
+        // A new leader may know less of what is committed than an old one told this proxy.
+        let committed = ..=self.progress.committed;
+        for (slot, Recovery { ballot, .. }) in self.recoveries.extract_if(committed, |_, _| true) {
+            cx.send(ballot.leader, Message::Leader(ToLeader::Chosen { ballot, slot }));
+        }
         for (&slot, recovery) in &mut self.recoveries {
             if cx.every(&mut recovery.resend, cx.patience() / 2) {
                 let (asker, ticket) = (Role::Proxy, recovery.ticket);
