@@ -50,11 +50,15 @@ impl Endpoint {
             self.traffic.messages_dropped += 1;
             return;
         }
+        let is_first = outbox.is_empty();
         outbox.record(|bytes| codec::append(envelope, bytes));
         self.traffic.messages_out += 1;
         match key {
             Some(key) => self.mark_dirty(key),
-            None if self.unsettled.insert(id) => self.sweep_by(self.now),
+            None if is_first => {
+                self.unsettled.insert(id);
+                self.sweep_by(self.now);
+            }
             None => {}
         }
     }
