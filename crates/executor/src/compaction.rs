@@ -18,6 +18,7 @@ pub(crate) struct Compaction {
     all: Vec<PartitionId>,
     /// What remains to be written. A file leaves only once it has been, so a step can be retried.
     files: BTreeSet<FileId>,
+    is_repair: bool,
 }
 
 impl Compaction {
@@ -37,11 +38,19 @@ impl Compaction {
             if is_large { own } else { pack_of(partition) }
         };
         let files = changed.into_iter().chain(also).map(file_of).chain([FileId::Base]).collect();
-        Compaction { common, all, files }
+        Compaction { common, all, files, is_repair: false }
     }
 
-    pub fn include(&mut self, files: impl IntoIterator<Item = FileId>) {
-        self.files.extend(files);
+    /// Covers every file, since any may be damaged.
+    pub fn repair<S: StateMachine, F: Fs>(lanes: &Lanes<S>, scribe: &Scribe<F>) -> Compaction {
+        let mut compaction = Compaction::plan(lanes, scribe, Slot::default(), Vec::new());
+        // A pack that all its partitions have outgrown is still read, and so must be sound.
+        compaction.files.extend(scribe.files.list().iter().map(|file| file.id));
+        Compaction { is_repair: true, ..compaction }
+    }
+
+    pub fn is_repair(&self) -> bool {
+        self.is_repair
     }
 
     pub fn is_done(&self) -> bool {
@@ -67,6 +76,7 @@ impl Compaction {
             }
             FileId::Base => {
                 files.write_base(self.common.slot(), &self.common, pace)?;
+                tracing::debug!(base = %self.common.slot(), "compacted");
                 scribe.on_compacted(self.common.slot())?;
             }
         }

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use gridlog_execution::CommonState;
 use gridlog_protocol::replica::{Event, FileInfo, Job, Unstored};
-use gridlog_protocol::{PartitionId, Slot, StateMachine, Ticket};
+use gridlog_protocol::{PartitionId, StateMachine, Ticket};
 use gridlog_storage::Fs;
 use gridlog_storage::checkpoint::{Incoming, Pace, is_damage};
 use gridlog_storage::fs::is_out_of_space;
@@ -117,6 +117,11 @@ impl<S: StateMachine, F: Fs> Keeper<S, F> {
         pace: &mut dyn FnMut(u64, Need) -> io::Result<()>,
     ) -> io::Result<Step> {
         let need = self.scribe.need()?;
+        // Going on would replace the files that a peer is copying, and the journal that it needs next.
+        let may_wait = need == Need::None && self.scribe.held.load(Relaxed);
+        if may_wait && !self.compaction.as_ref().is_some_and(Compaction::is_repair) {
+            return Ok(Step::Idle);
+        }
         let mut compaction = match self.compaction.take() {
             Some(compaction) => compaction,
             None if need == Need::None => return Ok(Step::Idle),
@@ -138,10 +143,7 @@ impl<S: StateMachine, F: Fs> Keeper<S, F> {
         if !scribe.spoiled.swap(false, Relaxed) {
             return Compaction::plan(lanes, scribe, scribe.base(), outdated);
         }
-        let mut compaction = Compaction::plan(lanes, scribe, Slot::default(), outdated);
-        // A pack that all its partitions have outgrown is still read, and so must be sound.
-        compaction.include(scribe.files.list().iter().map(|file| file.id));
-        compaction
+        Compaction::repair(lanes, scribe)
     }
 
     fn stop(&mut self) {

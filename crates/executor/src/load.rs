@@ -43,12 +43,15 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
             self.lanes.install(image);
         }
 
+        tracing::info!(base = %base.slot(), "read the images; replaying the journal");
         self.scribe.open(self.replay(base.slot())?);
         let common = self.lanes.common();
         Ok((Loaded { slot: common.slot(), epoch: common.epoch(), whole_at }, outdated))
     }
 
-    fn newest_images(&self, ids: Vec<FileId>) -> io::Result<Vec<Image<S>>> {
+    fn newest_images(&self, mut ids: Vec<FileId>) -> io::Result<Vec<Image<S>>> {
+        // A large file that came last would leave one thread working alone.
+        ids.sort_by_cached_key(|&id| Reverse(self.scribe.files.size_on_disk(id).unwrap_or(0)));
         let (queue, read) = (Mutex::new(ids.into_iter()), Mutex::new(Vec::new()));
         let next = || queue.lock().next();
         self.on_each_lane(|_| {

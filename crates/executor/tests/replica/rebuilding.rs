@@ -131,6 +131,23 @@ fn a_rebuild_survives_a_peer_that_has_to_compact() {
 }
 
 #[test]
+fn a_peer_sets_aside_a_compaction_under_way_so_that_one_copy_is_enough() {
+    let mut shard = left_behind(2);
+    shard.run_for(Duration::from_secs(1));
+    shard.nodes[1].compacts = false;
+    shard.churn(100);
+    shard.nodes[1].compacts = true;
+    shard.tick();
+    shard.nodes[1].compacts = false;
+    shard.trimmed = shard.replica(1).durable;
+    shard.start(0);
+    shard.run_until(is_copying);
+    shard.nodes[1].compacts = true;
+    shard.assert_catches_up(0);
+    assert_eq!((shard.count(0, Note::Rebuilds), shard.count(0, Note::CopiesRestarted)), (1, 0));
+}
+
+#[test]
 fn a_peer_whose_file_has_rotted_writes_it_again() {
     let mut shard = left_behind(2);
     shard.run_for(Duration::from_secs(1));

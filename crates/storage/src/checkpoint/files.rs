@@ -56,6 +56,10 @@ impl<F: Fs> Files<F> {
         Ok(self.fs.list()?.iter().filter_map(|name| parse(name)).collect())
     }
 
+    pub fn size_on_disk(&self, id: FileId) -> io::Result<u64> {
+        self.fs.open(&name(id))?.size()
+    }
+
     /// Reads a whole file. `parse` gives the slot that the contents are as of, and the contents.
     pub fn read<T>(
         &self,
