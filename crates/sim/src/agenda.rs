@@ -22,6 +22,8 @@ pub enum Event {
     WakeClient(usize),
     Submit(usize),
     Fault,
+    /// A fault for a node that has just done something delicate.
+    Ambush(NodeId),
     /// Time to look at how the nodes are doing.
     Inspect,
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-use gridlog_protocol::message::Envelope;
+use gridlog_protocol::message::{Envelope, Message, ToAcceptor, ToLeader};
 use gridlog_protocol::{NodeId, Time, codec};
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -70,6 +70,9 @@ impl Env {
     pub fn send(&mut self, from: NodeId, to: NodeId, envelope: &Envelope) {
         let bytes = codec::encode(envelope);
         self.absorb(&bytes);
+        if is_delicate(&envelope.message) {
+            self.consider_ambush(from, 1.0);
+        }
         let [first, second] = self.network.arrivals(from, to, self.now, &mut self.rng);
         if first.is_none() {
             self.trace(format_args!("{from} -x {to} {envelope:?}"));
@@ -79,6 +82,13 @@ impl Env {
         }
         if let Some(at) = first {
             self.agenda.add(at, Event::Arrival(to, Packet::Message(from, bytes)));
+        }
+    }
+
+    pub fn consider_ambush(&mut self, node: NodeId, zeal: f64) {
+        if !self.is_calm() && self.rng.random_bool(self.scenario.ambush_chance * zeal) {
+            let at = self.soon(PATIENCE / 5);
+            self.agenda.add(at, Event::Ambush(node));
         }
     }
 
@@ -94,5 +104,13 @@ impl Env {
         if self.is_tracing {
             println!("{:>10.3} {line}", self.now.0 as f64 / 1000.0);
         }
+    }
+}
+
+fn is_delicate(message: &Message) -> bool {
+    match message {
+        Message::Leader(it) => matches!(it, ToLeader::Promise { .. } | ToLeader::Inherited { .. }),
+        Message::Acceptor(it) => matches!(it, ToAcceptor::Admit { .. }),
+        _ => false,
     }
 }

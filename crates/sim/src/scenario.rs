@@ -31,6 +31,8 @@ pub struct Scenario {
     /// Each with its weight.
     pub faults: Vec<(Fault, u32)>,
     pub fault_gap: Duration,
+    /// How often a fault follows hard on a step of an election or of a change of membership.
+    pub ambush_chance: f64,
     /// When the faults end.
     pub calm_at: Time,
     pub clients: usize,
@@ -45,7 +47,11 @@ pub struct Scenario {
 
 impl Scenario {
     pub fn draw(rng: &mut SmallRng) -> Scenario {
-        let faults = Fault::VARIANTS.iter().map(|&fault| (fault, pick(rng, [0, 0, 1, 2, 8])));
+        let variety = pick(rng, [0.2, 0.4, 0.7]);
+        let faults = Fault::VARIANTS.iter().map(|&fault| {
+            let chance = if fault.is_subtle() { variety + 0.25 } else { variety };
+            (fault, u32::from(rng.random_bool(chance)) * pick(rng, [1, 2, 6]))
+        });
         Scenario {
             faults: faults.collect(),
             first: Arc::new(layout(rng)),
@@ -60,6 +66,7 @@ impl Scenario {
             weather: if rng.random_bool(0.3) { Weather::FAIR } else { Weather::draw(rng) },
             disk_delay: Duration::from_millis(pick(rng, [1, 10, 60])),
             fault_gap: PATIENCE * pick(rng, [1, 3, 3, 8]),
+            ambush_chance: pick(rng, [0.0, 0.03, 0.15]),
             calm_at: Time::default() + PATIENCE * pick(rng, [15, 30, 30, 50, 100]),
             clients: rng.random_range(1..=4),
             think: PATIENCE * pick(rng, [1, 2, 2, 8]),

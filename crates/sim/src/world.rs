@@ -88,13 +88,15 @@ impl World {
             Event::Submit(index) => return clients[index].submit_burst(env),
             Event::Fault if env.is_calm() => self.calm_down(),
             Event::Fault => {
-                self.nemesis.strike(nodes, env);
+                self.nemesis.strike(None, nodes, env);
                 // Faults come in clusters, so that one often lands in the recovery from another.
                 let gap = env.scenario.fault_gap * 2;
                 let next = env.now + gap.mul_f64(env.rng.random());
                 let next = if env.rng.random_bool(0.3) { env.soon(PATIENCE) } else { next };
                 env.agenda.add(next.min(env.scenario.calm_at), Event::Fault);
             }
+            Event::Ambush(_) if env.is_calm() => {}
+            Event::Ambush(victim) => self.nemesis.strike(Some(victim), nodes, env),
             Event::Inspect => return self.inspect(),
         }
         Ok(())

@@ -4,18 +4,24 @@ use gridlog_storage::{File, Fs, MemFs};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
-use super::{Fault, Nemesis};
+use super::{Fault, Nemesis, Nodes};
 use crate::agenda::Event;
 use crate::env::Env;
 use crate::node::{Ending, Node};
 
 impl Nemesis {
-    pub(super) fn harm(&mut self, fault: Fault, node: &mut Node, env: &mut Env) -> bool {
-        if fault == Fault::RollBack && env.scenario.settings.trust_disks {
-            return false;
+    /// Keeps a copy of each disk, and now and then takes a newer one.
+    pub(super) fn back_up(&mut self, nodes: &Nodes, env: &mut Env) {
+        for Node { id, disk, .. } in nodes.values() {
+            if !self.backups.contains_key(id) || env.rng.random_bool(0.15) {
+                self.backups.insert(*id, (disk.fs.snapshot(), disk.membership.clone()));
+            }
         }
-        if fault == Fault::RollBack && (!self.backups.contains_key(&node.id) || env.rng.random()) {
-            self.backups.insert(node.id, (node.disk.fs.snapshot(), node.disk.membership.clone()));
+    }
+
+    pub(super) fn harm(&mut self, fault: Fault, node: &mut Node, env: &mut Env) -> bool {
+        let has_backup = self.backups.contains_key(&node.id) && !env.scenario.settings.trust_disks;
+        if fault == Fault::RollBack && !has_backup {
             return false;
         }
         if !self.budget.allows_harm(node.id, &env.oracle.log) {

@@ -47,6 +47,14 @@ pub enum Fault {
     Vouch,
 }
 
+impl Fault {
+    /// Whether it takes several of these together to break anything, so that they need more seeds.
+    pub fn is_subtle(self) -> bool {
+        use Fault::*;
+        matches!(self, Partition | Wipe | RollBack | Reconfigure)
+    }
+}
+
 pub type Nodes = BTreeMap<NodeId, Node>;
 
 #[derive(Default)]
@@ -56,11 +64,12 @@ pub struct Nemesis {
 }
 
 impl Nemesis {
-    pub fn strike(&mut self, nodes: &mut Nodes, env: &mut Env) {
+    pub fn strike(&mut self, target: Option<NodeId>, nodes: &mut Nodes, env: &mut Env) {
         nodes.values().for_each(|node| self.budget.review(node));
         let choice = env.scenario.faults.choose_weighted(&mut env.rng, |&(_, weight)| weight);
         let Ok(&(fault, _)) = choice else { return };
-        let victim = victim(fault, nodes, env);
+        let victim = target.unwrap_or_else(|| victim(fault, nodes, env));
+        self.back_up(nodes, env);
         env.trace(format_args!("FAULT {fault:?} at {victim}"));
         let happened = match fault {
             Fault::Blackout => blackout(nodes, env),

@@ -320,7 +320,10 @@ impl Process {
                     self.schedule_work(Task::Execute, env);
                 }
             }
-            Effect::Membership(membership) => disk.membership = membership,
+            Effect::Membership(membership) => {
+                disk.membership = membership;
+                env.consider_ambush(self.me(), 2.0);
+            }
         }
         Ok(())
     }
