@@ -6,6 +6,10 @@ use gridlog_protocol::{ClusterId, Membership, NodeId, Role, Settings, Time};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
+/// Dialling costs far more than a request. If thousands of sessions did it at once, their process
+/// would stall, and every other session in it would take its own nodes for silent.
+const MOVES_AT_ONCE: usize = 32;
+
 /// Shared, so that a membership is fetched and held once however many sessions there are.
 /// The sessions that share one must also share a clock.
 #[derive(Debug)]
@@ -16,7 +20,12 @@ pub struct Directory {
     /// A client's timeouts are multiples of the cluster's own.
     pub settings: Settings,
     state: Mutex<State>,
+    /// Counted by its clones.
+    moves: Permit,
 }
+
+/// Held by a session that has a pair, while it dials another.
+pub(super) type Permit = Arc<()>;
 
 #[derive(Debug, Default)]
 struct State {
@@ -35,7 +44,7 @@ pub(super) struct View {
 
 impl Directory {
     pub fn new(cluster: Option<ClusterId>, seeds: Vec<String>, settings: Settings) -> Directory {
-        Directory { cluster, seeds, settings, state: Mutex::default() }
+        Directory { cluster, seeds, settings, state: Mutex::default(), moves: Permit::default() }
     }
 
     /// The latest that has been learned.
@@ -65,6 +74,10 @@ impl Directory {
 
     pub(super) fn view(&self) -> Option<Arc<View>> {
         self.lock().view.clone()
+    }
+
+    pub(super) fn permit_to_move(&self) -> Option<Permit> {
+        (Arc::strong_count(&self.moves) <= MOVES_AT_ONCE).then(|| self.moves.clone())
     }
 
     /// Whether it is the caller's turn to fetch the membership.

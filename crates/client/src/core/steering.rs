@@ -14,7 +14,7 @@ use rand::{Rng, SeedableRng};
 
 use super::alarm::Alarm;
 use super::backoff::{doubled, jittered};
-use super::directory::Directory;
+use super::directory::{Directory, Permit};
 use super::link::{Dialler, Link, LinkId};
 use super::pair::{Chooser, Pair};
 use super::scout::Scout;
@@ -66,6 +66,7 @@ pub struct Steering {
     /// The pair before, while answers may still come from it.
     retired: Option<Pair>,
     candidate: Option<(Pair, Motive)>,
+    permit: Option<Permit>,
     redirect: Option<NodeId>,
     /// How many candidates in a row have come to nothing, and when the last did.
     failures: u32,
@@ -93,6 +94,7 @@ impl Steering {
             adopted: Time(0),
             retired: None,
             candidate: None,
+            permit: None,
             redirect: None,
             failures: 0,
             failed: Time(0),
@@ -157,6 +159,7 @@ impl Steering {
                 None => {}
             }
         }
+        self.permit.take_if(|_| self.candidate.is_none());
         moved
     }
 
@@ -209,6 +212,11 @@ impl Steering {
 
     fn search(&mut self, motive: Motive, demand: Demand, alarm: &mut Alarm) {
         if !alarm.due(self.failed + self.pause(demand)) {
+            return;
+        }
+        self.permit = self.scout.directory.permit_to_move();
+        if self.permit.is_none() && self.active.is_some() {
+            alarm.due(alarm.now + jittered(self.patience, &mut self.rng));
             return;
         }
         self.scout.refresh();
