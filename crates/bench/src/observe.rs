@@ -40,13 +40,17 @@ pub fn cluster_info(before: &Survey, after: &Survey, round_trip_ms: f64) -> Clus
             state_bytes: status.replica.as_ref().map(|replica| replica.state_bytes),
         })
     });
+    let nodes: Vec<NodeUse> = nodes.collect();
     let members = after.membership.nodes.values();
+    let names = members.clone().map(|member| member.name.clone());
+    let unmeasured = names.filter(|name| nodes.iter().all(|node| node.name != *name)).collect();
     let hosts = members.map(|member| member.address.rsplit_once(':').map(|(host, _)| host));
     ClusterInfo {
         layout: layout(&after.membership),
         machines: hosts.collect::<BTreeSet<_>>().len(),
         round_trip_ms,
-        nodes: nodes.collect(),
+        nodes,
+        unmeasured,
     }
 }
 

@@ -57,8 +57,9 @@ pub struct ClusterInfo {
     pub machines: usize,
     /// To a batcher and back, with no load.
     pub round_trip_ms: f64,
-    /// Nodes that restarted, or did not answer, are left out.
     pub nodes: Vec<NodeUse>,
+    /// Nodes that restarted or did not answer, and whose CPU is therefore missing.
+    pub unmeasured: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

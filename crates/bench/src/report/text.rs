@@ -105,6 +105,9 @@ impl Report {
             }
             writeln!(f)?;
         }
+        if let Some(cluster) = self.run.cluster.as_ref().filter(|it| !it.unmeasured.is_empty()) {
+            writeln!(f, "without {}: down, restarted or slow", cluster.unmeasured.join(", "))?;
+        }
         let nodes = self.run.cluster.iter().flat_map(|cluster| &cluster.nodes);
         let replicas = nodes.filter(|node| node.state_bytes.is_some());
         match replicas.map(|node| node.resident_bytes).max() {
