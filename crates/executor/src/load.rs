@@ -1,7 +1,8 @@
 //! From the disk to the lanes: the base, then the images, then the journal.
 
 use std::cmp::Reverse;
-use std::io;
+use std::sync::{Arc, mpsc};
+use std::{io, thread};
 
 use gridlog_execution::{CommonState, Image};
 use gridlog_protocol::replica::{FileId, Loaded};
@@ -13,6 +14,11 @@ use parking_lot::Mutex;
 
 use crate::lanes::Lanes;
 use crate::scribe::Scribe;
+
+/// How far reading the journal may run ahead of the slowest lane.
+const PAGES_AHEAD: usize = 8;
+
+type Page = Arc<[(Slot, Value)]>;
 
 pub(crate) struct Loader<'a, S, F: Fs> {
     pub lanes: &'a Lanes<S>,
@@ -68,19 +74,34 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
     }
 
     fn replay(&self, base: Slot) -> io::Result<Journal<F>> {
+        let lanes = 0..self.lanes.count();
+        if !self.parallel {
+            let apply = |page: Page| lanes.clone().for_each(|lane| self.lanes.replay(lane, &page));
+            return self.read_journal(base, apply);
+        }
+        thread::scope(|scope| {
+            let start = |lane| {
+                let (queue, pages) = mpsc::sync_channel::<Page>(PAGES_AHEAD);
+                scope.spawn(move || pages.iter().for_each(|page| self.lanes.replay(lane, &page)));
+                queue
+            };
+            let queues: Vec<_> = lanes.map(start).collect();
+            self.read_journal(base, |page| queues.iter().for_each(|to| _ = to.send(page.clone())))
+        })
+    }
+
+    fn read_journal(&self, base: Slot, apply: impl Fn(Page)) -> io::Result<Journal<F>> {
         let Scribe { fs, tuning, .. } = self.scribe;
-        let apply =
-            |page: &[(Slot, Value)]| self.on_each_lane(|lane| self.lanes.replay(lane, page));
         let (mut page, mut bytes) = (Vec::new(), 0);
         let journal = Journal::open(fs.clone(), base, tuning.segment_bytes, |slot, value| {
             bytes += value.size_bytes() as u64;
             page.push((slot, value));
             if bytes >= tuning.page_bytes {
-                apply(&std::mem::take(&mut page));
+                apply(std::mem::take(&mut page).into());
                 bytes = 0;
             }
         })?;
-        apply(&page);
+        apply(page.into());
         Ok(journal)
     }
 
@@ -89,7 +110,7 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
         if !self.parallel {
             return lanes.for_each(work);
         }
-        std::thread::scope(|scope| {
+        thread::scope(|scope| {
             for lane in lanes {
                 let work = &work;
                 scope.spawn(move || work(lane));
