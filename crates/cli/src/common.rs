@@ -4,7 +4,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use gridlog_client::{Client, Cluster, Options};
 use gridlog_cluster::{CONFIG_FILE, Config, Machine};
 use tokio::signal::unix::{SignalKind, signal};
@@ -27,6 +27,9 @@ pub struct ConfigPath {
     /// The cluster's configuration [default: gridlog-data/cluster.toml, as `gridlog up` makes]
     #[arg(long, global = true, env = "GRIDLOG_CONFIG", value_name = "FILE")]
     config: Option<PathBuf>,
+    /// Whose certificate to show, if the cluster uses TLS [default: admin]
+    #[arg(long = "as", global = true, env = "GRIDLOG_AS", value_name = "NAME")]
+    holder: Option<String>,
 }
 
 impl ConfigPath {
@@ -35,7 +38,13 @@ impl ConfigPath {
     }
 
     pub fn load(&self) -> anyhow::Result<Config> {
-        Ok(Config::load(self.path())?)
+        let mut config = Config::load(self.path())?;
+        match (&mut config.tls, &self.holder) {
+            (Some(tls), Some(holder)) => tls.client = Some(holder.clone()),
+            (None, Some(_)) => bail!("--as names a certificate, and this cluster does not use TLS"),
+            (_, None) => {}
+        }
+        Ok(config)
     }
 
     pub fn cluster(&self) -> anyhow::Result<Cluster> {

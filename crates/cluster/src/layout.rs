@@ -53,6 +53,9 @@ pub struct Layout {
     /// Threads on which each replica applies commands [default: by its cores]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=256))]
     pub lanes: Option<u16>,
+    /// Use mutual TLS, with new certificates in a folder `certs` beside the configuration
+    #[arg(long)]
+    pub tls: bool,
 }
 
 /// The rows and columns of a grid, written `RxC`.
@@ -85,6 +88,7 @@ impl Layout {
         first.check().map_err(LayoutError::from)?;
         let mut config = Config::new(first, self.machine.unwrap_or_default());
         config.tuning.lanes = self.lanes.map(usize::from);
+        config.tls = self.tls.then(|| crate::Tls { dir: "certs".into(), client: None });
         Ok(config)
     }
 
@@ -115,11 +119,12 @@ impl Layout {
             let names: Vec<_> = membership.nodes.values().map(|node| node.name.clone()).collect();
             (names, membership.grid.clone())
         };
-        let counts = Layout { machine: None, lanes: None, ..self.clone() };
+        let counts = Layout { machine: None, lanes: None, tls: false, ..self.clone() };
         let same_nodes =
             self.membership().is_ok_and(|asked| outline(&asked) == outline(&config.first));
         (counts == Layout::default() || same_nodes)
             && self.machine.is_none_or(|machine| machine == config.machine)
+            && (!self.tls || config.tls.is_some())
             && self.lanes.is_none_or(|lanes| Some(lanes.into()) == config.tuning.lanes)
     }
 

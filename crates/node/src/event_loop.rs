@@ -10,6 +10,7 @@ use std::time::{Duration, Instant, SystemTime};
 use gridlog_executor::Threaded;
 use gridlog_protocol::{Effect, Member, Membership, Time};
 use gridlog_transport::Endpoint;
+use gridlog_transport::tls::Tls;
 
 use crate::NodeError;
 use crate::cache::MembershipCache;
@@ -47,6 +48,7 @@ pub struct EventLoop {
     pub started: Instant,
     pub edge: Edge,
     pub endpoint: Endpoint,
+    pub tls: Option<Tls>,
     pub inbox: Receiver<News>,
     pub votes: Option<VoteWriter>,
     pub executor: Option<Threaded>,
@@ -81,7 +83,7 @@ impl EventLoop {
     fn set_clocks(&mut self) -> Instant {
         let (now, cx) = (Instant::now(), &mut self.edge.host.cx);
         cx.now = Time::default() + (now - self.started);
-        cx.wall_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        cx.wall_ms = since_1970(SystemTime::now()).as_millis() as u64;
         now
     }
 
@@ -165,6 +167,11 @@ impl EventLoop {
             status,
             traffic: self.endpoint.traffic(),
             requests_denied: *requests_denied,
+            certificate_expiry_s: self.tls.as_ref().map(|tls| since_1970(tls.expiry()).as_secs()),
         }
     }
+}
+
+fn since_1970(time: SystemTime) -> Duration {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default()
 }

@@ -42,7 +42,7 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
     let http = options.http_listen.as_ref().unwrap_or(&member.http);
     let http = TcpListener::bind(http).map_err(cannot_listen(http))?;
     let (post, inbox) = inbox(endpoint.waker());
-    monitor::spawn(runtime, http, tls, post.clone())?;
+    monitor::spawn(runtime, http, tls.clone(), post.clone())?;
 
     let (votes, recovered) = if member.roles.contains(&Role::Acceptor) {
         let (log, recovered) = VoteLog::open(dir.fs(), VoteLogOptions::default(), rand::random())?;
@@ -64,6 +64,7 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
         started,
         edge: Edge::new(host, Gauges::new(started), options.gate),
         endpoint,
+        tls,
         inbox,
         votes,
         executor: executor.map_err(NodeError::Replica)?,

@@ -2,7 +2,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use anyhow::{Context, anyhow, ensure};
-use gridlog_cluster::{CONFIG_FILE, Layout, Tolerance, hosts};
+use gridlog_cluster::{CONFIG_FILE, Config, Layout, Tls, Tolerance, certificates, hosts};
 use gridlog_protocol::Membership;
 
 use crate::common::say;
@@ -36,7 +36,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         "{output} exists, and may be a cluster's only configuration; move it, or choose another --output"
     );
     config.save(&args.output)?;
-    Ok(explain(&config.first, &args.output)?)
+    explain(&config.first, &args.output)?;
+    secure(&Config::load(&args.output)?)
+}
+
+fn secure(config: &Config) -> anyhow::Result<()> {
+    let Some(Tls { dir, .. }) = &config.tls else {
+        return Ok(say!("Without --tls, nodes listen beyond loopback only if given --insecure.")?);
+    };
+    let names = config.first.nodes.values().map(|member| &member.name);
+    certificates::issue_missing(dir, names, certificates::days(certificates::DEFAULT_DAYS))?;
+    say!("Each host also needs ca.pem and its own nodes' NAME.pem, from {}.", dir.display())?;
+    Ok(say!("Keep ca.key and admin.pem off the hosts.")?)
 }
 
 fn explain(first: &Membership, output: &Path) -> io::Result<()> {

@@ -1,5 +1,6 @@
 //! A module for each command.
 
+mod certs;
 mod completions;
 mod demo;
 mod files;
@@ -23,6 +24,7 @@ pub enum Command {
     Demo(demo::Args),
     Up(up::Args),
     Init(init::Args),
+    Certs(certs::Args),
     Format(node::FormatArgs),
     Node(node::Args),
     Status(status::Args),
@@ -47,6 +49,7 @@ impl Command {
             Command::Demo(args) => demo::run(args),
             Command::Up(args) => up::run(args),
             Command::Init(args) => init::run(args),
+            Command::Certs(args) => certs::run(args, config),
             Command::Format(args) => node::format(args, config),
             Command::Node(args) => node::run(args, config),
             Command::Status(args) => status::run(args, config),

@@ -20,7 +20,7 @@ use self::folder::{Folder, at};
 use crate::hosts::split_address;
 use crate::ports::loopback;
 use crate::process::Process;
-use crate::{Config, ConfigError, Layout, LayoutError, Ports};
+use crate::{Config, ConfigError, Layout, LayoutError, Ports, certificates};
 
 /// How long a node that was asked to stop may take before it is killed.
 const GRACE: Duration = Duration::from_secs(5);
@@ -124,7 +124,19 @@ impl LocalCluster {
         if resumed {
             cluster.check_resumable(layout, base_port)?;
         }
+        cluster.certify(cluster.names())?;
         Ok(cluster)
+    }
+
+    fn certify(&self, nodes: Vec<String>) -> Result<(), ConfigError> {
+        if let Some(tls) = &self.config.tls {
+            certificates::issue_missing(
+                &tls.dir,
+                nodes,
+                certificates::days(certificates::DEFAULT_DAYS),
+            )?;
+        }
+        Ok(())
     }
 
     fn check_resumable(
@@ -206,6 +218,7 @@ impl LocalCluster {
         if self.process(name).is_some_and(|process| process.exit_status().is_none()) {
             return Ok(());
         }
+        self.certify(vec![name.into()])?;
         let log_path = self.log_path(name);
         let log =
             File::options().create(true).append(true).open(&log_path).map_err(at(&log_path))?;

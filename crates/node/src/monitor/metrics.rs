@@ -33,6 +33,9 @@ impl Collector for Snapshot {
         for (note, &count) in &status.counts {
             page.counter(note, &format!("Count of {}.", note.replace('_', " ")), count)?;
         }
+        if let Some(expiry) = self.certificate_expiry_s {
+            page.gauge("certificate_expiry_seconds", "When it runs out, since 1970.", expiry)?;
+        }
         page.network(self)?;
         page.process(&status.process)?;
         status.leader.iter().try_for_each(|leader| page.leader(leader))?;

@@ -31,6 +31,8 @@ pub struct Snapshot {
     pub status: Status,
     pub traffic: Traffic,
     pub requests_denied: u64,
+    /// Since 1970.
+    pub certificate_expiry_s: Option<u64>,
 }
 
 impl Snapshot {

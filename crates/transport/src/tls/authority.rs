@@ -10,6 +10,8 @@ use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
     Issuer, KeyPair, KeyUsagePurpose, SanType,
 };
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 
 use super::{Fault, Holder, Kind, NODE_DNS_NAME, TlsError, TlsFiles, read};
 
@@ -32,9 +34,29 @@ impl Authority {
             fs::create_dir_all(folder).map_err(|error| TlsError::Write(folder.into(), error))?;
             create(&certificate, &key)?;
         }
+        Authority::open(folder)
+    }
+
+    pub fn open(folder: &Path) -> Result<Authority, TlsError> {
+        let (certificate, key) = (folder.join("ca.pem"), folder.join("ca.key"));
         let issuer = parse(read(&certificate)?, read(&key)?)
             .map_err(|fault| TlsError::Unusable(certificate, fault))?;
         Ok(Authority { folder: folder.into(), issuer })
+    }
+
+    /// Everybody with a certificate in the folder, by name.
+    pub fn holders(&self) -> Result<Vec<Holder>, TlsError> {
+        let unreadable = |error| TlsError::Read(self.folder.clone(), error);
+        let mut holders = Vec::new();
+        for entry in fs::read_dir(&self.folder).map_err(unreadable)? {
+            let path = entry.map_err(unreadable)?.path();
+            let holder = CertificateDer::from_pem_file(&path).ok().and_then(|it| Holder::of(&it));
+            let is_in_place =
+                |it: &Holder| TlsFiles::in_folder(&self.folder, &it.name).identity == path;
+            holders.extend(holder.filter(is_in_place));
+        }
+        holders.sort_by(|one, other| one.name.cmp(&other.name));
+        Ok(holders)
     }
 
     /// Writes a new key and certificate for `holder`, in place of any that has its name.

@@ -7,6 +7,7 @@ mod holder;
 use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::SystemTime;
 
 pub use authority::Authority;
 pub use holder::{Grant, Holder, Kind};
@@ -78,6 +79,7 @@ struct Shared {
 struct Loaded {
     pems: [Vec<u8>; 2],
     holder: Holder,
+    expiry: SystemTime,
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
 }
@@ -109,6 +111,11 @@ impl Tls {
 
     pub fn holder(&self) -> Holder {
         self.loaded().holder.clone()
+    }
+
+    /// When the certificate in use runs out.
+    pub fn expiry(&self) -> SystemTime {
+        self.loaded().expiry
     }
 
     pub fn client_config(&self) -> Arc<ClientConfig> {
@@ -147,6 +154,8 @@ impl Loaded {
         let key = PrivateKeyDer::from_pem_slice(&pems[1])?;
         let (leaf, intermediates) = chain.split_first().ok_or("it holds no certificate")?;
         let holder = Holder::of(leaf).ok_or("it does not say what its holder is")?;
+        let (_, parsed) = x509_parser::parse_x509_certificate(leaf)?;
+        let expiry = parsed.validity().not_after.to_datetime().into();
 
         let provider = provider();
         let verifier =
@@ -165,7 +174,7 @@ impl Loaded {
         // A resumed session would carry an old certificate's rights past its renewal.
         server.send_tls13_tickets = 0;
         client.resumption = Resumption::disabled();
-        Ok(Loaded { pems, holder, client: Arc::new(client), server: Arc::new(server) })
+        Ok(Loaded { pems, holder, expiry, client: Arc::new(client), server: Arc::new(server) })
     }
 }
 
