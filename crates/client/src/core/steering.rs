@@ -146,7 +146,9 @@ impl Steering {
         }
         self.retired.take_if(|pair| pair.links().all(is_broken));
         let moved = self.judge_candidate(demand, alarm);
-        let is_lost = self.failures >= QUICK_FAILURES;
+        // A pair that answers pings would have told us of a new epoch.
+        let is_lost = self.failures >= QUICK_FAILURES
+            && self.motive(demand, alarm).is_some_and(|motive| motive <= Motive::Silent);
         if self.scout.poll(is_lost, &mut self.dialler, &mut self.rng, alarm) {
             self.failures = 0;
             self.next_homing = alarm.now + (self.patience * BUSY_PING).mul_f64(self.rng.random());
@@ -290,6 +292,10 @@ impl Steering {
         }
         self.redirect = pair.redirect();
         self.chooser.blame(&pair, now, Link::is_leaving);
+        if pair.any(Link::is_leaving) {
+            // When others say the same, the trouble is the whole cluster's, and hurry adds to it.
+            self.failures = self.failures.max(QUICK_FAILURES);
+        }
         self.give_up(motive, now);
         None
     }

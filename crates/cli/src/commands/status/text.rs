@@ -74,7 +74,7 @@ fn by_node(survey: &Survey) -> io::Result<()> {
 fn doing(survey: &Survey, id: NodeId, status: &Status) -> String {
     let has = |role| survey.membership.has_role(id, role);
     let clients = (has(Role::Batcher) || has(Role::Unbatcher))
-        .then(|| format!("{} connections", status.process.clients));
+        .then(|| format!("connections: {}", status.process.clients));
     let leader = status.leader.as_ref().map(|leader| match survey.leader() == Some(id) {
         true => {
             format!("leading in ballot {}, committed {}", leader.ballot, leader.progress.committed)
