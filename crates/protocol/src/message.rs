@@ -206,7 +206,7 @@ pub struct Listing {
 pub enum ToReplica {
     /// From a proxy: the value, cut down to this shard, was chosen by the acceptors of `epoch`.
     Chosen { epoch: Epoch, slot: Slot, value: Value, committed: Slot },
-    /// From the leader, in answer to [`ToLeader::Need`].
+    /// From the leader, in answer to [`ToLeader::Need`] or to ask for [`ToLeader::Checkpointed`].
     Committed(Slot),
     /// From a batcher: [`Query`](crate::value::Query) records, to answer once `watermark` is
     /// applied. The acceptors of `epoch` gave the watermark.

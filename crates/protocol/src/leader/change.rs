@@ -3,13 +3,19 @@
 //! Acceptors that gain a seat copy the chosen votes while the log runs on. Then the log pauses for
 //! the few slots that they still lack, and the new membership takes the next slot. Until that slot
 //! is chosen, nothing has changed.
+//!
+//! If a replica is leaving, the pause also lasts until the others of its shard have every slot on
+//! disk. Any leader of this epoch, even one that is deposed and does not know it, may still trim
+//! the log on the strength of the one that leaves.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::term::Term;
+use super::trim::Checkpoints;
+use super::vet::Copies;
 use crate::frontend::Response;
-use crate::message::{Message, ToAcceptor};
+use crate::message::{Message, ToAcceptor, ToReplica};
 use crate::{ConnId, Context, Incarnation, Membership, NodeId, Slot, Tag, Ticket, Time};
 
 /// The log pauses only once the copies are within this many slots of it.
@@ -20,6 +26,9 @@ pub(super) struct Change {
     operator: (ConnId, Tag),
     ticket: Ticket,
     heirs: BTreeMap<NodeId, Heir>,
+    copies: Copies,
+    /// When to ask the replicas that stay how far they are, and when to stop asking.
+    roll_call: Option<(Time, Time)>,
     /// How far the heirs have been asked to copy.
     target: Slot,
     paused_at: Option<Time>,
@@ -41,7 +50,12 @@ pub(super) enum Step {
 }
 
 impl Change {
-    pub fn new(next: Arc<Membership>, operator: (ConnId, Tag), cx: &mut Context) -> Change {
+    pub fn new(
+        next: Arc<Membership>,
+        copies: Copies,
+        operator: (ConnId, Tag),
+        cx: &mut Context,
+    ) -> Change {
         let (old, new) = (&cx.membership.grid, &next.grid);
         let heirs = new.acceptors().filter_map(|node| {
             let columns = old.inheritance(new, node);
@@ -55,6 +69,8 @@ impl Change {
             operator,
             ticket,
             heirs,
+            copies,
+            roll_call: None,
             target,
             paused_at: None,
             resend: now,
@@ -78,7 +94,7 @@ impl Change {
         }
     }
 
-    pub fn poll(&mut self, term: &Term, cx: &mut Context) -> Step {
+    pub fn poll(&mut self, term: &Term, checkpoints: &Checkpoints, cx: &mut Context) -> Step {
         if let Some(reason) = self.obstacle(cx) {
             return Step::Fail(reason);
         }
@@ -92,7 +108,7 @@ impl Change {
             }
             let quiet = self.pauses_log() && committed == term.last();
             if quiet && (self.heirs.is_empty() || committed == self.target) {
-                return Step::Propose(Box::new(self.entry(term, cx)));
+                return self.conclude(term, checkpoints, cx);
             }
             if quiet || !close {
                 (self.target, self.resend) = (committed, cx.now);
@@ -105,6 +121,26 @@ impl Change {
             for (&node, Heir { columns, .. }) in &self.heirs {
                 let (ticket, columns, through) = (self.ticket, columns.clone(), self.target);
                 cx.send(node, Message::Acceptor(ToAcceptor::Inherit { ticket, columns, through }));
+            }
+        }
+        Step::Wait
+    }
+
+    /// Proposes the entry, once the replicas that stay hold every slot before it.
+    fn conclude(&mut self, term: &Term, checkpoints: &Checkpoints, cx: &mut Context) -> Step {
+        let holds = |node: &NodeId| checkpoints.durable(*node, cx) >= Some(term.committed());
+        let is_short =
+            |&(shard, needed): &_| self.next.replicas_of(shard).filter(holds).count() < needed;
+        let Some((shard, _)) = self.copies.iter().copied().find(is_short) else {
+            return Step::Propose(Box::new(self.entry(term, cx)));
+        };
+        let (ask, deadline) = self.roll_call.get_or_insert((cx.now, cx.now + cx.patience() * 4));
+        if cx.due(*deadline) {
+            return Step::Fail(format!("the other replicas of shard {shard} lag too far; retry"));
+        }
+        if cx.every(ask, cx.patience() / 10) {
+            for replica in self.copies.iter().flat_map(|&(shard, _)| self.next.replicas_of(shard)) {
+                cx.send(replica, Message::Replica(ToReplica::Committed(term.committed())));
             }
         }
         Step::Wait

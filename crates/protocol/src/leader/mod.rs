@@ -138,14 +138,14 @@ impl Leader {
         cx: &mut Context,
     ) {
         match self.vet(&next, cx) {
-            Ok(()) => self.change = Some(Change::new(next, operator, cx)),
+            Ok(copies) => self.change = Some(Change::new(next, copies, operator, cx)),
             Err(why) => {
                 cx.answer(operator.0, &Response::Done { tag: operator.1, outcome: Err(why) })
             }
         }
     }
 
-    fn vet(&self, next: &Membership, cx: &Context) -> Result<(), String> {
+    fn vet(&self, next: &Membership, cx: &Context) -> Result<vet::Copies, String> {
         if !self.is_in_office() {
             return Err("this node is not leading".into());
         }
@@ -200,7 +200,7 @@ impl Leader {
     fn poll_change(&mut self, cx: &mut Context) {
         let Some(term) = self.term.as_mut().filter(|term| term.has_room()) else { return };
         let Some(change) = &mut self.change else { return };
-        match change.poll(term, cx) {
+        match change.poll(term, &self.checkpoints, cx) {
             Step::Wait => {}
             Step::Propose(next) => term.end(*next, self.proxies.best(cx).0, self.progress, cx),
             Step::Fail(why) => self.change.take().expect("just polled").finish(Err(why), cx),

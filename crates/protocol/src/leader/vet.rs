@@ -1,6 +1,6 @@
 //! Refusing a change of membership that would lose data or stop the cluster.
 
-use crate::{Membership, NodeId, Role};
+use crate::{Membership, NodeId, Role, ShardId};
 
 /// What the leader knows of the nodes.
 pub(super) struct Health<'a> {
@@ -10,7 +10,10 @@ pub(super) struct Health<'a> {
     pub holds_shard: &'a dyn Fn(NodeId) -> bool,
 }
 
-pub(super) fn vet(now: &Membership, next: &Membership, health: &Health) -> Result<(), String> {
+/// For each shard that loses a replica, how many of the others must have caught up.
+pub(super) type Copies = Vec<(ShardId, usize)>;
+
+pub(super) fn vet(now: &Membership, next: &Membership, health: &Health) -> Result<Copies, String> {
     if next.epoch.0 != now.epoch.0 + 1 {
         return Err(format!("the membership is now at epoch {}; look again and retry", now.epoch));
     }
@@ -60,19 +63,20 @@ fn seats(now: &Membership, next: &Membership) -> Result<(), String> {
     }
 }
 
-fn copies(now: &Membership, next: &Membership, health: &Health) -> Result<(), String> {
+fn copies(now: &Membership, next: &Membership, health: &Health) -> Result<Copies, String> {
+    let mut copies = Copies::new();
     for shard in next.placement.shards() {
-        let held =
-            |of: &Membership| of.replicas_of(shard).filter(|&n| (health.holds_shard)(n)).count();
         let loses_one = now.replicas_of(shard).any(|node| !next.nodes.contains_key(&node));
         let needed = next.grid.write_quorum.min(next.replicas_of(shard).count());
-        let left = held(next);
-        if loses_one && (left == 0 || left < needed.min(held(now))) {
+        let left = next.replicas_of(shard).filter(|&node| (health.holds_shard)(node)).count();
+        // A silent replica may yet have a sound disk, and the log may be trimmed on its strength.
+        if loses_one && left < needed {
             return Err(format!(
                 "shard {shard} would have {left} caught-up replicas and needs {needed}; \
                  add another and let it catch up first"
             ));
         }
+        copies.extend(loses_one.then_some((shard, needed)));
     }
-    Ok(())
+    Ok(copies)
 }

@@ -105,7 +105,10 @@ impl Replica {
             ToReplica::Chosen { epoch, slot, value, committed } => {
                 self.order.on_chosen(epoch, slot, value, committed, cx);
             }
-            ToReplica::Committed(slot) => self.order.on_committed(slot),
+            ToReplica::Committed(slot) => {
+                self.order.on_committed(slot);
+                self.next_report = cx.now;
+            }
             ToReplica::Read { epoch, watermark, queries } => {
                 self.on_read(
                     Read { batcher: from, epoch, watermark, queries, arrived: cx.now },
