@@ -7,6 +7,7 @@ use gridlog_client::core::{Directory, LinkId, Session};
 use gridlog_client::{Call, Failure, Options, Token};
 use gridlog_protocol::{ConnId, NodeId, Time, codec};
 use rand::Rng;
+use rand::seq::IteratorRandom;
 
 use crate::agenda::Event;
 use crate::connections::CLUSTER;
@@ -15,6 +16,9 @@ use crate::machine::Command;
 use crate::oracle::{Request, Verdict};
 use crate::scenario::pick;
 use crate::workload::Workload;
+
+/// Stands for any present member. Without it, a client could not outlast every node that it knew.
+const SERVICE_NAME: &str = "any";
 
 pub struct Client {
     index: usize,
@@ -27,7 +31,8 @@ pub struct Client {
 
 impl Client {
     pub fn new(index: usize, env: &mut Env) -> Client {
-        let seeds = env.scenario.first.nodes.values().map(|node| node.address.clone()).collect();
+        let first = env.scenario.first.nodes.values().map(|node| node.address.clone());
+        let seeds = first.chain([SERVICE_NAME.into()]).collect();
         let directory = Directory::new(Some(CLUSTER), seeds, env.scenario.settings.clone());
         let options = Options {
             window: pick(&mut env.rng, [1, 4, 32]),
@@ -112,7 +117,7 @@ impl Client {
         let mut unwanted = std::mem::take(&mut self.conns);
         for link in self.session.links() {
             let conn = unwanted.remove(&link.id()).unwrap_or_else(|| {
-                let node = NodeId(link.address().parse().expect("an address is an ID"));
+                let node = resolve(link.address(), env);
                 env.connect(self.index, link.id(), node)
             });
             self.conns.insert(link.id(), conn);
@@ -124,6 +129,14 @@ impl Client {
         }
         unwanted.into_values().for_each(|conn| env.send_to_node(conn, None));
     }
+}
+
+fn resolve(address: &str, env: &mut Env) -> NodeId {
+    if address == SERVICE_NAME {
+        let members = env.oracle.log.membership().nodes.keys();
+        return *members.choose(&mut env.rng).expect("a cluster has members");
+    }
+    NodeId(address.parse().expect("an address is an ID"))
 }
 
 fn name_of(outcome: Result<&[u8], Failure>) -> &'static str {

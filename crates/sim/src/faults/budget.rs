@@ -25,7 +25,7 @@ impl Budget {
         self.acceptors.contains_key(&node)
     }
 
-    pub fn is_bad(&self, node: NodeId) -> bool {
+    fn is_bad(&self, node: NodeId) -> bool {
         self.has_bad_votes(node) || self.replicas.contains_key(&node)
     }
 
