@@ -119,8 +119,9 @@ pub enum ToLeader {
     Checkpointed { durable: Slot },
     /// From an acceptor: trim all that is safe to trim.
     DiskFull,
-    /// From a proxy. `backlog` is how long it takes to get a value chosen.
-    ProxyPong { sent: Time, backlog: Duration },
+    /// From a proxy. `backlog` is how long it takes to get a value chosen, and `working_on` is the
+    /// first slot that it has in hand.
+    ProxyPong { sent: Time, backlog: Duration, working_on: Option<(Ballot, Slot)> },
     /// From a standby, with how long it would take to get a value chosen.
     Ping { delay: Duration },
     /// From a leader whose log is moving.

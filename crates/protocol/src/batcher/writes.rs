@@ -31,6 +31,8 @@ pub(super) struct Writes {
     unlogged: BTreeMap<Ticket, Unlogged>,
     unlogged_bytes: usize,
     last_logged: Time,
+    /// Since when every batch has been slow to be logged.
+    slow_since: Option<Time>,
     next_review: Time,
     pressure: Pressure,
 }
@@ -56,6 +58,7 @@ impl Writes {
             unlogged: BTreeMap::new(),
             unlogged_bytes: 0,
             last_logged: cx.now,
+            slow_since: None,
             next_review: cx.now,
             pressure: Pressure::None,
         }
@@ -129,6 +132,8 @@ impl Writes {
         if let Some(logged) = self.unlogged.remove(&ticket) {
             self.unlogged_bytes -= logged.batch.size_bytes();
             self.last_logged = cx.now;
+            let slow = cx.now.since(logged.sealed) > cx.patience() / 4;
+            self.slow_since = slow.then(|| self.slow_since.unwrap_or(cx.now));
         }
     }
 
@@ -156,35 +161,38 @@ impl Writes {
     }
 
     /// While the leader changes every proxy is equally late, and copies would only add load. So a
-    /// batch moves when its proxy falls behind the others, or after long enough to have been lost.
+    /// batch moves only when its proxy falls behind the others. Otherwise, after long enough to have
+    /// been lost, it goes again to the same proxy, which can tell a repeat.
     fn resend(&mut self, cx: &mut Context) {
         for (&ticket, unlogged) in &mut self.unlogged {
             let waited = cx.now.since(unlogged.sent);
-            let left_behind =
-                waited > cx.patience() / 2 && !self.proxies.keeps_up(unlogged.proxy, cx);
-            if left_behind
-                || waited
-                    > (cx.patience() * 4)
-                        .max(unlogged.sent.since(unlogged.sealed).min(cx.patience() * 20))
-            {
-                cx.note(Note::BatchesResent);
-                (unlogged.proxy, unlogged.sent) = (self.proxies.pick(cx), cx.now);
-                let batch = unlogged.batch.clone();
-                cx.send(unlogged.proxy, Message::Proxy(ToProxy::Submit { ticket, batch }));
+            let earlier = unlogged.sent.since(unlogged.sealed);
+            if waited > cx.patience() / 2 && !self.proxies.is_fit(unlogged.proxy, cx) {
+                unlogged.proxy = self.proxies.pick(cx);
+            } else if waited < earlier.clamp(cx.patience() * 4, cx.patience() * 20) {
+                continue;
             }
+            cx.note(Note::BatchesResent);
+            unlogged.sent = cx.now;
+            let batch = unlogged.batch.clone();
+            cx.send(unlogged.proxy, Message::Proxy(ToProxy::Submit { ticket, batch }));
         }
     }
 
-    /// A queue that moves too slowly is overload. One that has stopped is a failover, which is
-    /// worth waiting out.
+    /// A queue that keeps moving too slowly is overload. One that has stopped is a failover, which
+    /// is worth waiting out.
     fn judge_pressure(&self, cx: &Context) -> Pressure {
         // The median, so that a few lost batches do not count as a queue.
         let median = self.unlogged.values().nth(self.unlogged.len() / 2).expect("not empty");
         let oldest = self.unlogged.values().next().expect("not empty");
-        match cx.now.since(self.last_logged.max(oldest.sealed)) {
-            stalled if stalled > cx.patience() * 10 => Pressure::Stuck,
-            _ if cx.now.since(self.last_logged) > cx.patience() / 4 => Pressure::None,
-            _ => Pressure::of_backlog(cx.now.since(median.sealed), cx),
+        if cx.now.since(self.last_logged.max(oldest.sealed)) > cx.patience() * 10 {
+            return Pressure::Stuck;
+        }
+        match self.slow_since {
+            Some(since) if self.last_logged.since(since) > cx.patience() / 2 => {
+                Pressure::of_backlog(cx.now.since(median.sealed), cx)
+            }
+            _ => Pressure::None,
         }
     }
 }

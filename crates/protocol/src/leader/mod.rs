@@ -82,7 +82,12 @@ impl Leader {
             ToLeader::Need { slot } => self.on_need(from, slot, cx),
             ToLeader::Checkpointed { durable } => self.checkpoints.on_report(from, durable, cx),
             ToLeader::DiskFull => self.checkpoints.on_disk_full(cx),
-            ToLeader::ProxyPong { sent, backlog } => self.proxies.on_pong(from, sent, backlog, cx),
+            ToLeader::ProxyPong { sent, backlog, working_on } => {
+                self.proxies.on_pong(from, sent, backlog, cx);
+                if let (Some(term), Some(slot)) = (&mut self.term, working_on) {
+                    term.confirm(from, slot, sent);
+                }
+            }
             ToLeader::Inherited { ticket, incarnation, through } => {
                 if let Some(change) = &mut self.change {
                     change.on_inherited(from, ticket, (incarnation, through), cx);
@@ -234,14 +239,17 @@ impl Leader {
     /// A slot that is overdue cannot be filled in this ballot, for its value may yet be chosen.
     fn look_for_holes(&mut self, cx: &mut Context) {
         let Some((_, given)) = self.term.as_ref().and_then(Term::oldest) else { return };
-        // If later slots are being chosen, the acceptors are fine and the fault is the proxy's.
-        let overtaken = !self.chosen.is_empty();
-        let limit = match self.proxies.delay(given.proxy, cx) {
-            DOWN if !self.proxies.is_down(cx) => Duration::ZERO,
-            _ if overtaken => self.timeout(cx),
-            _ => self.timeout(cx) * 2,
+        let timeout = self.timeout(cx);
+        // A slot that is only slow is left alone: voting on it again would make it slower. But if
+        // later ones are being chosen, the acceptors are not what it is waiting for.
+        let allowance = timeout * if self.chosen.is_empty() { 20 } else { 4 };
+        let deadline = match self.proxies.delay(given.proxy, cx) {
+            DOWN if !self.proxies.is_down(cx) => given.at,
+            _ if !self.proxies.is_fit(given.proxy, cx) => given.at + timeout,
+            DOWN => given.at + timeout * 2,
+            _ => (given.confirmed + timeout).min(given.at + allowance),
         };
-        if cx.due(given.at + limit) && self.election.is_none() {
+        if cx.due(deadline) && self.election.is_none() {
             cx.note(Note::SlotsOverdue);
             self.stand(Motive::Hole, cx);
         }

@@ -89,9 +89,18 @@ impl Leader {
         self.watch.on_ping(standby, delay, self.proxies.best(cx).1, cx);
         if self.term.is_some() && self.watch.is_outdone_by(standby, cx) {
             self.hand_over(standby, cx);
-        } else if self.is_in_office() && cx.now.since(self.active_at) < self.timeout(cx) * 3 {
+        } else if self.is_in_office() && self.is_effective(cx) {
             cx.send(standby, Message::Leader(ToLeader::Pong));
         }
+    }
+
+    /// Whether the log is moving, or waits for something that another leader would wait for too.
+    fn is_effective(&self, cx: &Context) -> bool {
+        let oldest = self.term.as_ref().and_then(Term::oldest);
+        let confirmed = oldest.filter(|(_, given)| given.confirmed > given.at);
+        let active_at =
+            confirmed.map_or(self.active_at, |(_, given)| given.confirmed.max(self.active_at));
+        cx.now.since(active_at) < self.timeout(cx) * 3
     }
 
     pub(super) fn on_pong(&mut self, leader: NodeId, cx: &Context) {

@@ -41,6 +41,8 @@ enum Proposal {
 pub(super) struct Given {
     pub proxy: NodeId,
     pub at: Time,
+    /// When the proxy was last known to have it in hand.
+    pub confirmed: Time,
 }
 
 impl Term {
@@ -116,6 +118,16 @@ impl Term {
         self.in_flight.first_key_value().map(|(&slot, &given)| (slot, given))
     }
 
+    /// A proxy works through its slots in order, so its word on one covers those after it.
+    pub fn confirm(&mut self, proxy: NodeId, (ballot, slot): (Ballot, Slot), at: Time) {
+        if ballot == self.ballot() {
+            let later = self.in_flight.range_mut(slot..).map(|(_, given)| given);
+            for given in later.filter(|given| given.proxy == proxy) {
+                given.confirmed = given.confirmed.max(at);
+            }
+        }
+    }
+
     /// Returns the next membership, if that is what was chosen.
     pub fn on_chosen(&mut self, slot: Slot) -> Option<Arc<Membership>> {
         if slot == self.last && self.is_ending() {
@@ -167,7 +179,7 @@ impl Term {
     }
 
     fn give(&mut self, slot: Slot, proxy: NodeId, order: ToProxy, cx: &mut Context) {
-        let earlier = self.in_flight.insert(slot, Given { proxy, at: cx.now });
+        let earlier = self.in_flight.insert(slot, Given { proxy, at: cx.now, confirmed: cx.now });
         assert!(earlier.is_none(), "slot {slot} was given out twice in one ballot");
         (self.last, self.last_given_at) = (self.last.max(slot), cx.now);
         cx.send(proxy, Message::Proxy(order));

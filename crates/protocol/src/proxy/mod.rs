@@ -20,9 +20,11 @@ use crate::value::{Batch, Body, Stamp, Value};
 use crate::{Ballot, Context, NodeId, Note, Role, ShardId, Slot, Ticket, Time};
 
 const MAX_QUEUED_BYTES: usize = 64 << 20;
-const MAX_VALUE_BYTES: usize = 2 << 20;
-/// No new slot is asked for while this many are being voted on.
+const MAX_VALUE_BYTES: usize = 1 << 20;
+/// No new slot is asked for while this much is being voted on. A queue does no harm here, but once
+/// it has slots it holds up everyone, and a change of ballot has to vote on it all again.
 const MAX_ROUNDS: usize = 16;
+const MAX_VOTING_BYTES: usize = 2 << 20;
 const MAX_OPEN_ASKS: usize = 64;
 
 pub(crate) struct Proxy {
@@ -107,7 +109,10 @@ impl Proxy {
     }
 
     fn on_submit(&mut self, from: NodeId, ticket: Ticket, batch: Batch, cx: &mut Context) {
-        if self.queued_bytes < MAX_QUEUED_BYTES {
+        let voting = self.rounds.values().flat_map(|round| &round.submissions);
+        let mut held = voting.chain(&self.queue);
+        let is_repeat = held.any(|other| (other.from, other.ticket) == (from, ticket));
+        if !is_repeat && self.queued_bytes < MAX_QUEUED_BYTES {
             self.queued_bytes += batch.size_bytes();
             let (order, arrived) = (cx.ticket(), cx.now);
             self.queue.push_back(Submission { from, ticket, batch, order, arrived });
@@ -222,7 +227,9 @@ impl Proxy {
     fn on_ping(&mut self, from: NodeId, asker: Role, sent: Time, cx: &mut Context) {
         let voting = self.columns.quickest(cx);
         if asker == Role::Leader {
-            return cx.send(from, Message::Leader(ToLeader::ProxyPong { sent, backlog: voting }));
+            let pong =
+                ToLeader::ProxyPong { sent, backlog: voting, working_on: self.working_on(cx) };
+            return cx.send(from, Message::Leader(pong));
         }
         let queueing = self.queue.front().map_or(Duration::ZERO, |s| cx.now.since(s.arrived));
         let backlog = if self.draining { DOWN / 2 } else { voting + queueing };
@@ -257,9 +264,23 @@ impl Proxy {
                 cx.send(recovery.holder, Message::Acceptor(fetch));
             }
         }
-        if !self.queue.is_empty() && self.rounds.len() < MAX_ROUNDS {
+        if !self.queue.is_empty() && self.has_room() {
             self.ask(cx);
         }
+    }
+
+    fn has_room(&self) -> bool {
+        let voting_bytes: usize = self.rounds.values().map(|r| r.vote.value.size_bytes()).sum();
+        self.rounds.len() < MAX_ROUNDS && voting_bytes < MAX_VOTING_BYTES
+    }
+
+    /// The first slot that is only waiting for acceptors that are there.
+    fn working_on(&self, cx: &Context) -> Option<(Ballot, Slot)> {
+        let voting = self.rounds.iter().map(|(&slot, round)| (round.vote.ballot, slot));
+        let fetching = (self.recoveries.iter())
+            .filter(|(_, recovery)| self.columns.pool.is_fit(recovery.holder, cx))
+            .map(|(&slot, recovery)| (recovery.ballot, slot));
+        voting.chain(fetching).min_by_key(|&(_, slot)| slot)
     }
 
     fn ask(&mut self, cx: &mut Context) {

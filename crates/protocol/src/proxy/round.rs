@@ -36,9 +36,11 @@ impl Round {
         let grid = &membership.grid;
         // Another column can help at once. Repeating a payload to a busy one mostly adds load.
         let laps = (self.attempts + 1) / grid.columns.len() as u32;
-        if !cx.every(&mut self.resend, cx.patience() / 4 * (1 << laps.min(4))) {
+        if !cx.due(self.resend) {
             return;
         }
+        let usual = columns.quickest(cx).min(cx.patience() * 2);
+        cx.every(&mut self.resend, (cx.patience() / 4 + usual * 4) * (1 << laps.min(4)));
         let column = columns.next(self.column, cx);
         if self.column.replace(column).is_some_and(|late| late != column) {
             cx.note(Note::ColumnsSkipped);

@@ -1,0 +1,31 @@
+# A slow slot is not a hole
+
+## How it showed
+
+The first run at a million operations a second, on a machine whose disk was shared with other heavy
+work, completed 1,100 writes a second and never recovered. The leader's log showed ballot 72, with a
+new one every 170 ms and one or two slots committed in each.
+
+## Why
+
+The leader called any slot that took over 200 ms a hole, and took a new ballot. A new ballot votes
+again on everything in flight, and proxies allowed 32 MiB each. So once the disks were slow enough to
+miss one deadline, the remedy was more work than the work that had missed it. Fenced proxies queued
+their payloads again, batchers sent copies to other proxies, and admission took the long silences
+between slots for a failover and went on admitting. Each was reasonable alone.
+
+We had expected the back-off on repeated ballots to cover this. It was reset whenever a slot was
+committed, and one always was.
+
+## What changed
+
+- A proxy's answer to the leader's ping names the first slot that it has in hand. The leader waits
+  for such a slot, as long as that proxy is not far slower than the others. Holes are now slots that
+  nobody is working on.
+- A proxy has at most 2 MiB in voting. The rest waits in its queue, where it holds up nobody and need
+  not be voted on twice.
+- A late batch is sent again to the same proxy, which drops repeats, unless that proxy lags the others.
+- Admission looks at whether batches *keep* being slow, not at how often one completes.
+
+On the same busy machine the same run then did 230,000 writes a second with one election. Offered three
+million operations a second, it completed 2.5 million and refused the rest.
