@@ -6,11 +6,13 @@ const LOWEST_RATE: f64 = 500.0;
 /// The search ends when a rate that held and one that did not are this close.
 const PRECISION: f64 = 1.05;
 
-/// Doubles the rate until it fails, then bisects.
+/// Doubles the rate until it fails, then bisects. A rate fails by failing twice, or one stall in a
+/// short trial would put everything above it out of reach.
 #[derive(Debug, Default)]
 pub struct Search {
     held: Option<f64>,
     failed: Option<f64>,
+    failed_once: bool,
 }
 
 impl Search {
@@ -26,7 +28,12 @@ impl Search {
     }
 
     pub fn record(&mut self, rate: f64, holds: bool) {
-        *if holds { &mut self.held } else { &mut self.failed } = Some(rate);
+        if holds {
+            self.held = Some(rate);
+        } else if self.failed_once {
+            self.failed = Some(rate);
+        }
+        self.failed_once = !holds && !self.failed_once;
     }
 
     /// The rates for the full-length trials: what held briefly, and then ever less.
@@ -41,11 +48,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn it_ends_just_below_the_capacity() {
+    fn it_ends_just_below_the_capacity_despite_a_stall() {
         for capacity in [900.0, 49_000.0, 3_900_000.0] {
-            let mut search = Search::default();
+            let (mut search, mut stalls) = (Search::default(), true);
             while let Some(rate) = search.next_rate() {
-                search.record(rate, rate <= capacity);
+                search.record(rate, !std::mem::take(&mut stalls) && rate <= capacity);
             }
             let found = search.candidates().next().unwrap();
             assert!(found <= capacity && found * PRECISION >= capacity, "{found} of {capacity}");

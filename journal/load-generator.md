@@ -1,0 +1,46 @@
+# A load generator that is cheap, honest and checks its answers
+
+The generator shares a machine with the cluster at millions of operations a second, and on many
+machines it shares 2 billion files with other generators. It cannot keep the namespace, or a
+history, and it must still notice one wrong answer. The timings here are from a machine that was
+busy with builds, so they are rough.
+
+## What it knows without remembering
+
+The loaded namespace is a function of the workload, and runs never move or delete any of it. Renames
+and deletes act on names that the same thread made. That one rule gives exact answers for those
+names, lets runs follow each other on one load, and keeps writes succeeding. The price is that no
+rename moves a large tree or a file that others are reading. We did not build the other design, in
+which clients race to delete shared files: a hot file would be gone after its first delete.
+
+A file's name starts with a key that rises with its number in the directory. So a page is checked by
+merging it with the names that should be there, with no sorting and no set.
+
+A general linearizability checker needs the history, and searches it. Here every write is answered
+with its version, which gives the order away, and the check is a few atomic words for each hot file.
+The tests plant six bugs behind the real state machine, and each is caught. Losing 5% of requests
+and answers raises no alarm.
+
+## What a request costs to make
+
+| | One request of the main mix, without the client library |
+| --- | --- |
+| First version | 380 to 425 ns |
+| Zipf by a guide table, and names without a loop over their length | 256 ns |
+
+The first version found a Zipf rank by binary search in a table of 512, which we had guessed would
+take 15 ns. It took 37% of the time: nine dependent loads, three times a request. Names took 25%.
+The cost is the same at 20 million files and at 2 billion.
+
+## What its first runs found
+
+**A storm of reconnects.** With 30,000 sessions at 50,000 operations a second, the median was 730 ms
+and the generator used 64 µs an operation. A profile put 56% of that in `connect`, where the kernel
+looks for a free port. After one stall, thousands of sessions took their nodes for silent and dialled
+others; that stalled their threads, and so it went on. Now only 32 sessions of a process may dial
+while they still have a connection. The same load, on a fresh cluster, gave 14 ms and 30 µs.
+
+**A search that one stall could ruin.** It reported 2,993 a second for a cluster like one that had
+held 100,000 minutes before, because its first short trials fell in a busy spell and bisection never
+looks up again. A rate now has to fail twice. That helps with a stall, not with a busy machine. The
+last, full-length trial still gets one try.
