@@ -19,5 +19,5 @@ pub use config::{Config, ConfigError, Machine, Tls, Tuning};
 pub use layout::{Layout, LayoutError, Shape};
 pub use local::{CONFIG_FILE, Changes, LocalCluster, LocalError, is_local};
 pub use ports::Ports;
-pub use process::exit_with_launcher;
+pub use process::{Process, exit_with_launcher, terminate};
 pub use tolerance::{Loss, Tolerance};

@@ -5,9 +5,13 @@ use std::io;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::thread;
+use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 
+/// How long a node that was asked to stop may take before it is killed.
+const GRACE: Duration = Duration::from_secs(5);
+pub(crate) const POLL: Duration = Duration::from_millis(10);
 /// Tells a process that its standard input is a pipe from its launcher.
 const LIFELINE: &str = "GRIDLOG_LIFELINE";
 
@@ -54,5 +58,18 @@ impl Drop for Process {
     fn drop(&mut self) {
         let _ = self.0.kill();
         let _ = self.0.wait();
+    }
+}
+
+/// A planned stop of them all: SIGTERM, and SIGKILL if that takes too long.
+pub fn terminate(mut processes: Vec<Process>) {
+    for process in &mut processes {
+        process.signal(Signal::TERM);
+        process.signal(Signal::CONT);
+    }
+    let deadline = Instant::now() + GRACE;
+    while !processes.is_empty() && Instant::now() < deadline {
+        thread::sleep(POLL);
+        processes.retain_mut(|process| process.exit_status().is_none());
     }
 }

@@ -62,8 +62,6 @@ fn explain(first: &Membership, output: &Path) -> io::Result<()> {
         grid.read_quorum()
     )?;
     say!("{}", Tolerance::of(first))?;
-    say!("Copy {output} to every host. Then, once only, for each acceptor on its host:")?;
-    say!("  gridlog format --config {output} --name NAME --data DIR")?;
-    say!("And for every node, now and after any restart:")?;
-    say!("  gridlog node --config {output} --name NAME --data DIR")
+    say!("Copy {output} to every host, and there run this, with --format only the first time:")?;
+    say!("  gridlog host --config {output} --data DIR --format")
 }

@@ -5,6 +5,7 @@ mod completions;
 mod demo;
 mod files;
 mod grid;
+mod host;
 mod import;
 mod init;
 mod kv;
@@ -27,6 +28,7 @@ pub enum Command {
     Certs(certs::Args),
     Format(node::FormatArgs),
     Node(node::Args),
+    Host(host::Args),
     Status(status::Args),
     Verify(verify::Args),
     #[command(flatten)]
@@ -52,6 +54,7 @@ impl Command {
             Command::Certs(args) => certs::run(args, config),
             Command::Format(args) => node::format(args, config),
             Command::Node(args) => node::run(args, config),
+            Command::Host(args) => host::run(args, config),
             Command::Status(args) => status::run(args, config),
             Command::Verify(args) => verify::run(args, config),
             Command::Files(command) => files::run(command, config),

@@ -19,12 +19,8 @@ pub use self::folder::CONFIG_FILE;
 use self::folder::{Folder, at};
 use crate::hosts::split_address;
 use crate::ports::loopback;
-use crate::process::Process;
+use crate::process::{POLL, Process, terminate};
 use crate::{Config, ConfigError, Layout, LayoutError, Ports, certificates};
-
-/// How long a node that was asked to stop may take before it is killed.
-const GRACE: Duration = Duration::from_secs(5);
-const POLL: Duration = Duration::from_millis(10);
 
 /// Dropping it kills its nodes. Methods that take a name panic on one that is not a member's.
 #[derive(Debug)]
@@ -354,18 +350,6 @@ impl LocalCluster {
 impl Drop for LocalCluster {
     fn drop(&mut self) {
         self.kill_all();
-    }
-}
-
-fn terminate(mut processes: Vec<Process>) {
-    for process in &mut processes {
-        process.signal(Signal::TERM);
-        process.signal(Signal::CONT);
-    }
-    let deadline = Instant::now() + GRACE;
-    while !processes.is_empty() && Instant::now() < deadline {
-        thread::sleep(POLL);
-        processes.retain_mut(|process| process.exit_status().is_none());
     }
 }
 

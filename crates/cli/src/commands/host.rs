@@ -1,0 +1,101 @@
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::pin::pin;
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use gridlog_cluster::hosts::split_address;
+use gridlog_cluster::{Process, terminate};
+use gridlog_protocol::{Member, Role};
+
+use crate::common::{ConfigPath, block_on, interrupted, say};
+
+const POLL: Duration = Duration::from_secs(1);
+
+/// Run every node that the configuration places on one machine
+///
+/// Each is its own process, with its data in DIR/NAME and its log in DIR/NAME.log. One that dies is
+/// started again. SIGINT or SIGTERM stops them all.
+#[derive(clap::Args)]
+pub struct Args {
+    /// This machine, as the hosts file named it [default: its host name]
+    #[arg(long)]
+    host: Option<String>,
+    /// The folder for its nodes' folders
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// Format its acceptors' folders. Only for the cluster's very first start
+    #[arg(long)]
+    format: bool,
+    /// More arguments for each `gridlog node`, such as --insecure
+    #[arg(last = true)]
+    node_args: Vec<String>,
+}
+
+pub fn run(args: Args, path: &ConfigPath) -> anyhow::Result<()> {
+    let config = path.load()?;
+    let own_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
+    let host = args.host.clone().unwrap_or_else(own_name);
+    let is_here =
+        |member: &&Member| split_address(&member.address).is_some_and(|(at, _)| at == host);
+    let members: Vec<_> = config.first.nodes.values().filter(is_here).collect();
+    ensure!(
+        !members.is_empty(),
+        "the configuration has no node on {host}; give its name with --host"
+    );
+    fs::create_dir_all(&args.data)
+        .with_context(|| format!("cannot make {}", args.data.display()))?;
+
+    let launcher = Launcher { program: std::env::current_exe()?, config: path.path(), args: &args };
+    for member in members.iter().filter(|it| args.format && it.roles.contains(&Role::Acceptor)) {
+        let formatted = launcher.command("format", &member.name).status()?.success();
+        ensure!(formatted, "could not format {}; to resume, leave out --format", member.name);
+    }
+    block_on(launcher.keep_running(members.iter().map(|member| member.name.as_str())))
+}
+
+struct Launcher<'a> {
+    program: PathBuf,
+    config: PathBuf,
+    args: &'a Args,
+}
+
+impl Launcher<'_> {
+    async fn keep_running(&self, names: impl Iterator<Item = &str>) -> anyhow::Result<()> {
+        let mut interrupted = pin!(interrupted()?);
+        let started = names.map(|name| Ok((name, self.start(name)?)));
+        let mut nodes = started.collect::<anyhow::Result<Vec<_>>>()?;
+        while !nodes.is_empty() && tokio::time::timeout(POLL, &mut interrupted).await.is_err() {
+            // A node that exits cleanly has been stopped or removed on purpose.
+            nodes.retain_mut(|(_, process)| {
+                process.exit_status().is_none_or(|exit| !exit.success())
+            });
+            for (name, process) in &mut nodes {
+                if let Some(exit) = process.exit_status() {
+                    eprintln!("{name} died ({exit}); see its log");
+                    *process = self.start(name)?;
+                }
+            }
+        }
+        terminate(nodes.into_iter().map(|(_, process)| process).collect());
+        Ok(())
+    }
+
+    fn start(&self, name: &str) -> anyhow::Result<Process> {
+        let log = self.args.data.join(format!("{name}.log"));
+        let log = File::options().create(true).append(true).open(log)?;
+        let mut command = self.command("node", name);
+        command.args(&self.args.node_args);
+        let process = Process::spawn(command, log)?;
+        say!("started {name} as process {}", process.pid())?;
+        Ok(process)
+    }
+
+    fn command(&self, verb: &str, name: &str) -> Command {
+        let mut command = Command::new(&self.program);
+        command.args([verb, "--name", name, "--config"]).arg(&self.config);
+        command.arg("--data").arg(self.args.data.join(name));
+        command
+    }
+}
