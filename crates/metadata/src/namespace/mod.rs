@@ -69,6 +69,9 @@ impl StateMachine for Namespace {
                 Ok(Op::List { path, after, .. }) => {
                     errands.push(Errand::new(store, path, after.unwrap_or(""), Reach::Page));
                 }
+                Ok(Op::QuotaGet { path } | Op::QuotaSet { path, .. }) => {
+                    errands.push(Errand::new(store, path, "", Reach::Entry));
+                }
                 Ok(Op::Rename { from, to, .. }) => {
                     errands.extend([from, to].iter().filter_map(|path| errand(path, Reach::Page)));
                 }

@@ -16,8 +16,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 const COUNT_BYTES: usize = 2;
 const SLOT_BYTES: usize = 3;
-/// The reference count, which shares the allocation.
-const ARC_BYTES: usize = size_of::<usize>();
+/// What is added to a page before it is rounded up: the reference count, and the 8 bytes that
+/// mimalloc keeps in hand to align a request of over 1 KiB.
+const ALLOCATION_BYTES: usize = size_of::<usize>() + 8;
 
 /// What a page spends on an entry beside its name and value.
 pub const ENTRY_OVERHEAD_BYTES: usize = SLOT_BYTES + 1;
@@ -229,9 +230,9 @@ fn allocate(parts: &[&[u8]], needed: usize) -> Arc<[u8]> {
 /// Allocators round up to one of four sizes between powers of two. Asking for those sizes turns
 /// what would be lost into room to grow.
 fn capacity_for(used: usize) -> usize {
-    let whole = used + ARC_BYTES;
+    let whole = used + ALLOCATION_BYTES;
     let step = (whole.next_power_of_two() / 8).max(16);
-    ((whole + step - 1) & !(step - 1)) - ARC_BYTES
+    ((whole + step - 1) & !(step - 1)) - ALLOCATION_BYTES
 }
 
 /// Byte order. Most names differ at once, and settling that here saves a call to `memcmp`.
