@@ -20,8 +20,8 @@ pub(super) struct Rescue {
 enum Stage {
     /// Nothing has come from the peer yet.
     Asking,
-    /// Reading its journal.
-    Reciting,
+    /// Reading its journal. The latest page followed this slot.
+    Reciting(Slot),
     /// The disk is working out which of its files are needed.
     Planning {
         chunk_bytes: u32,
@@ -45,7 +45,7 @@ impl Rescue {
             Stage::Asking => {
                 format!("the log is trimmed past this replica; asking {peer} for help")
             }
-            Stage::Reciting => format!("catching up from the journal of {peer}"),
+            Stage::Reciting(_) => format!("catching up from the journal of {peer}"),
             Stage::Planning { .. } => format!("copying the checkpoint of {peer}"),
             Stage::Copying(download) => {
                 let mebibytes = download.bytes_left().div_ceil(1 << 20);
@@ -67,9 +67,10 @@ impl Replica {
         let Some(Rescue { asker, stage, .. }) = &mut self.rescue else { return };
         match stage {
             Stage::Asking if !self.order.is_trimmed_past() => return self.rescue = None,
-            Stage::Asking | Stage::Reciting => {
-                // One page is on its way while the lanes work through the one before.
-                if !asker.is_waiting() && self.recited.is_empty() {
+            // One page is on its way while the lanes work through the one before, and no more.
+            Stage::Reciting(page) if self.progress.dispatched < *page => {}
+            Stage::Asking | Stage::Reciting(_) => {
+                if !asker.is_waiting() {
                     asker.ask(Question::After(self.order.delivered()), cx);
                 }
             }
@@ -99,14 +100,14 @@ impl Replica {
         match (question, answer, &mut rescue.stage) {
             (Question::After(slot), ..) if slot != self.order.delivered() => self.rescue = None,
             (Question::After(slot), Answer::Slots { values, more }, _) => {
-                rescue.stage = Stage::Reciting;
+                rescue.stage = Stage::Reciting(slot);
                 self.on_recited(slot, values, more, cx);
             }
             // The journal may have brought this replica within reach of the acceptors.
             (_, Answer::Files { .. }, _) if !self.order.is_trimmed_past() => self.rescue = None,
             (Question::After(_), Answer::Files { files, chunk_bytes }, _) => {
                 // The disk may be changed only once the lanes are idle. The question is repeated.
-                if self.progress.is_idle() {
+                if self.progress.is_idle() && self.recited.is_empty() {
                     rescue.stage = Stage::Planning { chunk_bytes };
                     let attempt = rescue.id;
                     self.on_offer(attempt, files, cx);
