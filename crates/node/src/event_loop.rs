@@ -159,6 +159,9 @@ impl EventLoop {
         let Edge { host, gauges, requests_denied, .. } = &mut self.edge;
         gauges.read(&mut host.cx.process);
         let mut status = host.status();
+        if host.is_cut_off() {
+            status.waiting.push("it cannot reach the rest of the cluster".into());
+        }
         if self.phase != Phase::Serving {
             status.waiting.push("it is stopping".into());
         }

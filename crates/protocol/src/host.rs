@@ -183,10 +183,14 @@ impl Host {
         }
     }
 
+    /// Whether this is a batcher that has nowhere to send its clients' requests.
+    pub fn is_cut_off(&self) -> bool {
+        self.batcher.as_ref().is_some_and(|batcher| batcher.is_cut_off(&self.cx))
+    }
+
     fn welcome(&mut self, conn: ConnId, tag: Tag) {
-        let cx = &mut self.cx;
+        let (cut_off, cx) = (self.is_cut_off(), &mut self.cx);
         let leader = self.leader.as_ref().and_then(|leader| leader.leader(cx));
-        let cut_off = self.batcher.as_ref().is_some_and(|batcher| batcher.is_cut_off(cx));
         let welcome = Welcome {
             node: cx.me,
             conn,

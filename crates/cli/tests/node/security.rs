@@ -1,0 +1,97 @@
+use gridlog_client::{Cluster, Error, Failure, Identity, admin};
+use gridlog_cluster::Layout;
+use gridlog_metadata::api::{Op, partition_of};
+use gridlog_protocol::{Route, Seq, codec};
+
+use crate::site::*;
+
+const DENIED: Error = Error::Failed(Failure::Denied);
+
+fn secured() -> Layout {
+    Layout { tls: true, ..small() }
+}
+
+fn cluster_as(site: &Site, holder: &str) -> Cluster {
+    let mut config = site.nodes.config().clone();
+    config.tls.as_mut().unwrap().client = Some(holder.into());
+    Cluster::new(&config).unwrap()
+}
+
+#[tokio::test]
+async fn a_client_reaches_only_the_volumes_granted_to_it() {
+    let site = Site::serving(&secured()).await;
+    site.run("certs client shop --volume acme --volume depot");
+    ["/acme", "/depot", "/rival"].iter().for_each(|volume| site.run(&format!("mkdir {volume}")));
+    site.run("create /rival/secret");
+
+    let shop = namespace(&cluster_as(&site, "shop"));
+    shop.create("/acme/a", 1).await.unwrap();
+    shop.rename("/acme/a", "/depot/a").await.unwrap();
+    assert_eq!(shop.stat("/rival/secret").await, Err(DENIED));
+    assert_eq!(shop.delete("/rival/secret").await, Err(DENIED));
+    assert_eq!(shop.rename("/rival/secret", "/acme/loot").await, Err(DENIED));
+    assert_eq!(shop.rename("/depot/a", "/rival/a").await, Err(DENIED));
+    assert_eq!(shop.mkdir("/acme2").await, Err(DENIED));
+    assert_eq!(shop.list("/", None).await, Err(DENIED));
+    assert!(shop.stat("/acme/../rival/secret").await.is_err());
+
+    let own = codec::encode(&Op::Mkdir { path: "/acme/d", mode: None, owner: None });
+    let false_route = Route::Two(partition_of("/acme"), partition_of("/rival"));
+    assert_eq!(shop.client().write(false_route, &own).await, Err(Failure::Denied));
+    site.refuses("--as shop stat /rival/secret", "denied");
+    site.run("stat /rival/secret");
+}
+
+#[tokio::test]
+async fn a_client_can_neither_give_orders_nor_use_anothers_session() {
+    let site = Site::serving(&secured()).await;
+    site.run("certs client owner --all-volumes");
+    site.run("certs client thief --all-volumes");
+    let (owner, thief) = (cluster_as(&site, "owner"), cluster_as(&site, "thief"));
+
+    let membership = site.nodes.membership();
+    for &node in membership.nodes.keys() {
+        let next = (**membership).clone();
+        let reconfigured = admin::reconfigure(&thief, membership, node, next, LONG).await;
+        assert!(reconfigured.unwrap_err().to_string().contains("denied"));
+        let vouched = admin::vouch(&thief, membership, node).await;
+        assert!(vouched.unwrap_err().to_string().contains("denied"));
+    }
+
+    let (owner, thief) = (namespace(&owner), namespace(&thief));
+    let client = owner.client().open_session().await.unwrap();
+    let identity = Some(Identity { client, seq: Seq(1) });
+    let op = Op::Mkdir { path: "/acme", mode: None, owner: None };
+    let answer = owner.execute_as(identity, op).await.unwrap();
+    assert_eq!(thief.execute_as(identity, op).await, Err(DENIED));
+    assert_eq!(owner.execute_as(identity, op).await, Ok(answer));
+}
+
+#[tokio::test]
+async fn nodes_move_to_a_new_authority_without_a_restart() {
+    let site = Site::serving(&secured()).await;
+    let expiry = |index| metric(&site.member(index), "gridlog_certificate_expiry_seconds");
+    let first = expiry(0).unwrap();
+    site.run("certs renew --days 2");
+    eventually(|| (0..3).all(|index| expiry(index).is_some_and(|it| it < first)));
+    site.run("mkdir /renewed");
+
+    let certs = site.dir.path().join("certs");
+    std::fs::rename(&certs, site.dir.path().join("old")).unwrap();
+    site.run("certs --days 999");
+    eventually(|| (0..3).all(|index| expiry(index) > Some(first)));
+    site.run("mkdir /rekeyed");
+    std::fs::copy(site.dir.path().join("old/admin.pem"), certs.join("admin.pem")).unwrap();
+    site.refuses("mkdir /stale", "admin.pem");
+}
+
+#[test]
+fn a_certificate_is_good_for_one_holder_only() {
+    let site = Site::formatted(&secured());
+    let (name, other) = (site.member(0).name, site.member(1).name);
+    site.refuses(&format!("certs client {name} --all-volumes"), "of another kind");
+    site.refuses("certs admin ca", "cannot name a certificate");
+    let path = |name| site.dir.path().join(format!("certs/{name}.pem"));
+    std::fs::copy(path(&other), path(&name)).unwrap();
+    site.refuses(&format!("node --name {name} --data {name}"), "is not that node's");
+}
