@@ -1,8 +1,10 @@
 //! Finding loopback ports that will stay free.
 
 use std::io;
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::{Ipv4Addr, TcpListener, ToSocketAddrs};
 use std::ops::Range;
+
+use socket2::{Domain, Socket, Type};
 
 /// Blocks lie below the ephemeral range, where no outgoing connection takes a node's port.
 const BLOCKS: Range<u16> = 10_240 / BLOCK_PORTS..32_768 / BLOCK_PORTS;
@@ -22,7 +24,7 @@ impl Ports {
     /// A loopback `HOST:PORT` on which nothing listens.
     pub fn take(&mut self) -> io::Result<String> {
         loop {
-            match self.unused.find(|&port| listen(port).is_ok()) {
+            match self.unused.find(|&port| probe(&loopback(port)).is_ok()) {
                 Some(port) => return Ok(loopback(port)),
                 None => self.claim_another_block()?,
             }
@@ -45,6 +47,17 @@ impl Ports {
         self.unused = first + 1..first + BLOCK_PORTS;
         Ok(())
     }
+}
+
+/// Fails if a node could not listen at `address`.
+///
+/// It binds without listening. A process that another thread is starting holds a copy of every
+/// socket for a moment, and a copy of a listener would keep the port taken.
+pub(crate) fn probe(address: &str) -> io::Result<()> {
+    let address = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    socket.bind(&address.into())
 }
 
 fn listen(port: u16) -> io::Result<TcpListener> {

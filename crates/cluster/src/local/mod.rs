@@ -5,7 +5,7 @@ mod folder;
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::File;
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
 use std::sync::Arc;
@@ -18,7 +18,7 @@ use rustix::process::Signal;
 pub use self::folder::CONFIG_FILE;
 use self::folder::{Folder, at};
 use crate::hosts::split_address;
-use crate::ports::loopback;
+use crate::ports::{loopback, probe};
 use crate::process::{POLL, Process, terminate};
 use crate::{Config, ConfigError, Layout, LayoutError, Ports, certificates};
 
@@ -382,7 +382,7 @@ fn assign_ports(
 
 fn check_ports_free(member: &Member) -> Result<(), LocalError> {
     [&member.address, &member.http].into_iter().try_for_each(|address| {
-        TcpListener::bind(address).map(drop).map_err(|cause| LocalError::Port {
+        probe(address).map_err(|cause| LocalError::Port {
             name: member.name.clone(),
             address: address.clone(),
             cause,
