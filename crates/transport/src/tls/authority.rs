@@ -76,7 +76,7 @@ impl Authority {
             params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
             params.subject_alt_names.push(SanType::DnsName(NODE_DNS_NAME.try_into()?));
         }
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let pem = params.signed_by(&key, &self.issuer)?.pem() + &key.serialize_pem();
         let files = TlsFiles::in_folder(&self.folder, &holder.name);
         replace(&files.identity, &pem, SECRET)?;
@@ -90,9 +90,14 @@ fn create(certificate_path: &Path, key_path: &Path) -> Result<(), TlsError> {
     let mut params = params(&name, AUTHORITY_LIFETIME);
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    let key = KeyPair::generate()?;
+    let key = new_key()?;
     replace(key_path, &key.serialize_pem(), SECRET)?;
     replace(certificate_path, &params.self_signed(&key)?.pem(), PUBLIC)
+}
+
+/// Handshakes run on a node's event loop, and ring's P-384 is many times slower than its P-256.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 fn parse(certificate: Vec<u8>, key: Vec<u8>) -> Result<Issuer<'static, KeyPair>, Fault> {
