@@ -32,6 +32,11 @@ The first version found a Zipf rank by binary search in a table of 512, which we
 take 15 ns. It took 37% of the time: nine dependent loads, three times a request. Names took 25%.
 The cost is the same at 20 million files and at 2 billion.
 
+The whole generator, with the checks, the client library and the kernel, took 2.1 µs an operation at
+500,000 a second on two threads, with twice as many runnable processes as cores. The aim was under 1.
+The profile is flat: making requests is about a quarter, and the largest other items are copies and
+touching the client's window, which is likely cold by the time a connection's turn comes again.
+
 ## What its first runs found
 
 **A storm of reconnects.** With 30,000 sessions at 50,000 operations a second, the median was 730 ms
