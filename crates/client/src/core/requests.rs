@@ -33,6 +33,9 @@ pub struct Requests {
     /// Requests have no timers of their own. All are looked at together, now and then.
     next_sweep: Time,
     overdue_since: Option<Time>,
+    /// Since when requests have been timing out with no result between them. Requests with short
+    /// timeouts never grow old, so their own ages would not show that the session is starved.
+    fruitless_since: Option<Time>,
 }
 
 #[derive(PartialEq)]
@@ -55,6 +58,7 @@ impl Requests {
             rng: SmallRng::seed_from_u64(seed),
             next_sweep: Time::NEVER,
             overdue_since: None,
+            fruitless_since: None,
             options,
             settings,
         }
@@ -79,7 +83,7 @@ impl Requests {
 
     pub fn demand(&self) -> Demand {
         let is_busy = self.window.len() > 0;
-        let overdue_since = self.overdue_since.filter(|_| is_busy);
+        let overdue_since = self.fruitless_since.or(self.overdue_since).filter(|_| is_busy);
         Demand { is_busy, overdue_since, resend_after: self.backoff.after_silence(0) }
     }
 
@@ -188,6 +192,7 @@ impl Requests {
         let (mut oldest_wait, mut oldest_attempt) = (Time::NEVER, Time::NEVER);
         for pending in self.window.iter_mut() {
             if alarm.due(pending.deadline) {
+                self.fruitless_since = self.fruitless_since.or(pending.waiting_since);
                 expired.push((pending.first, pending.excuse));
                 continue;
             }
@@ -229,6 +234,7 @@ impl Requests {
         now: Time,
         on_done: &mut impl OnDone,
     ) {
+        self.fruitless_since = None;
         match self.window.get(tag).map(|pending| pending.kind) {
             Some(Kind::OpenSession) => self.finish(tag, Ok(&codec::encode(&client)), now, on_done),
             Some(Kind::OpenOwnSession) => {
@@ -243,6 +249,7 @@ impl Requests {
 
     #[inline]
     pub fn on_result(&mut self, tag: Tag, result: &[u8], now: Time, on_done: &mut impl OnDone) {
+        self.fruitless_since = None;
         let Some(pending) = self.window.get(tag) else { return };
         if let Some(since) = pending.waiting_since.filter(|_| tag == pending.first) {
             self.backoff.observe(now.0.saturating_sub(since.0));
@@ -275,7 +282,7 @@ impl Requests {
         }
         pending.excuse = failure;
         if why == Refusal::Overloaded {
-            pending.waiting_since = None;
+            (pending.waiting_since, self.fruitless_since) = (None, None);
         }
         if is_latest && matches!(pending.stage, Stage::Sent { .. }) {
             let due = now + self.backoff.after_refusal(why, pending.refusals, &mut self.rng);

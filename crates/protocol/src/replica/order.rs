@@ -22,6 +22,9 @@ pub struct Order {
     buffered_bytes: usize,
     committed: Slot,
     highest_chosen: Slot,
+    /// How far the log was committed when the first news of it came.
+    first_heard: Option<Slot>,
+    next_inquiry: Time,
     wanted: Slot,
     /// The slot that is missing, and when to do something about it.
     stall: Option<(Slot, Time)>,
@@ -44,6 +47,8 @@ impl Order {
             buffered_bytes: 0,
             committed: Slot::default(),
             highest_chosen: Slot::default(),
+            first_heard: None,
+            next_inquiry: Time::default(),
             wanted: Slot::default(),
             stall: None,
             repair: None,
@@ -58,6 +63,12 @@ impl Order {
     /// The highest slot that is known to be chosen.
     pub fn known(&self) -> Slot {
         self.committed.max(self.highest_chosen)
+    }
+
+    /// Whether `applied` is as far as the log had got when this began. Until there is news of the
+    /// log, an old disk looks just like a current one.
+    pub fn is_caught_up(&self, applied: Slot) -> bool {
+        self.first_heard.is_some_and(|committed| applied >= committed)
     }
 
     /// The acceptors no longer have the next slot. Only another replica can help.
@@ -84,6 +95,7 @@ impl Order {
     }
 
     pub fn on_committed(&mut self, slot: Slot) {
+        self.first_heard.get_or_insert(slot);
         self.committed = self.committed.max(slot);
     }
 
@@ -141,6 +153,9 @@ impl Order {
 
     pub fn poll(&mut self, cx: &mut Context) {
         self.poll_repair(cx);
+        if self.first_heard.is_none() && cx.every(&mut self.next_inquiry, cx.patience() / 2) {
+            cx.tell_leaders(ToLeader::Need { slot: self.delivered });
+        }
         let next = self.delivered.next();
         if self.has_next() || next > self.known().max(self.wanted) {
             self.stall = None;

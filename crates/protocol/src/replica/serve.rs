@@ -26,6 +26,7 @@ impl Replica {
     pub(super) fn is_current(&self, cx: &Context) -> bool {
         let applied = self.progress.applied;
         applied >= self.whole_at
+            && self.order.is_caught_up(applied)
             && self.rescue.is_none()
             && !self.order.is_trimmed_past()
             && self.order.known().since(applied) <= MAX_SLOTS_BEHIND
