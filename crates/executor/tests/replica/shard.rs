@@ -81,7 +81,8 @@ impl Shard {
             rng: SmallRng::seed_from_u64(1),
         };
         (0..replicas as usize).for_each(|index| shard.start(index));
-        shard.tick();
+        // One tick to load, and one to hear how far the log has got.
+        shard.run_for(TICK * 2);
         shard
     }
 

@@ -231,7 +231,10 @@ impl Leader {
             term.tick(quickest, self.progress, cx);
         }
         // Ticks keep log time moving, and show replicas the slots that they have missed.
-        if term.has_room() && cx.due(term.last_given_at() + cx.patience() / 2) {
+        // But the ticks of a leader that hears no proxy would only make the acceptors tell its
+        // standbys that it is well.
+        let is_deaf = self.proxies.is_down(cx);
+        if term.has_room() && !is_deaf && cx.due(term.last_given_at() + cx.patience() / 2) {
             term.tick(quickest, self.progress, cx);
         }
     }

@@ -1,0 +1,22 @@
+# Bugs found with real processes
+
+All by `crates/cli/tests/faults`, in its first runs. None gave a wrong answer.
+
+**A leader that could speak but not hear stopped the cluster for 51 s.** The test that cuts each
+role off in one direction *passed*, within its minute of patience, but was oddly slow; timing each
+case showed where. The deaf leader went on sending a tick every 50 ms, the acceptors voted for them,
+and so they told the standby that a leader was at work, until the leader's window of slots was full.
+Now a leader that hears no proxy does not tick, and the case took 0.55 s. The lesson: a generous wait hides a slow recovery,
+so the time that a failover takes needs a benchmark of its own.
+
+**A client with short timeouts never left a deaf unbatcher.** The same test. The unbatcher answered
+pings but got no results. A session moved when its oldest request had waited 0.5 to 0.8 s, and with a
+timeout of 0.4 s no request ever grew that old. Now the wait is carried over from requests that time
+out, until some result arrives.
+
+**A replica with an old disk said that it was serving.** The test restored an old disk, waited for
+`serving`, and killed the shard's other replicas; the shard was then stuck, for the log had been
+trimmed past the old disk. Having heard nothing of the log yet, the replica took itself to be level
+with it. Reads were safe, since each waits for its watermark, but a rolling restart that trusts
+readiness would have done just what the test did. Now a replica serves only once it has heard how
+far the log is committed, and has applied that far.
