@@ -39,6 +39,7 @@ pub struct Args {
 /// `program` is the `gridlog` executable.
 pub fn run(args: Args, program: &Path) -> Result<()> {
     ensure!(args.layout.machine != Some(Machine::Kv), "chaos checks only --machine metadata");
+    ensure!(!args.layout.tls, "the relay cannot tell who is calling under TLS; leave out --tls");
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let layout = if args.layout == Layout::default() { layout_for(seed) } else { args.layout };
     layout.membership()?;

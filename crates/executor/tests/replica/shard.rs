@@ -81,8 +81,7 @@ impl Shard {
             rng: SmallRng::seed_from_u64(1),
         };
         (0..replicas as usize).for_each(|index| shard.start(index));
-        // One tick to load, and one to hear how far the log has got.
-        shard.run_for(TICK * 2);
+        shard.run_until(|shard| (0..shard.nodes.len()).all(|index| shard.replica(index).serving));
         shard
     }
 
