@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::agenda::{Agenda, Event, Packet};
 use crate::connections::Connections;
-use crate::network::Network;
+use crate::network::{Network, Topic};
 use crate::oracle::Oracle;
 use crate::scenario::Scenario;
 
@@ -73,7 +73,8 @@ impl Env {
         if is_delicate(&envelope.message) {
             self.consider_ambush(from, 1.0);
         }
-        let [first, second] = self.network.arrivals(from, to, self.now, &mut self.rng);
+        let [first, second] =
+            self.network.arrivals(from, to, Topic::of(&envelope.message), self.now, &mut self.rng);
         if first.is_none() {
             self.trace(format_args!("{from} -x {to} {envelope:?}"));
         }

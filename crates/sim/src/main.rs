@@ -64,6 +64,7 @@ fn explore(args: &Args) -> bool {
 fn report(so_far: &Campaign) {
     let done = so_far.passed + so_far.failed.len() as u64;
     if done.is_multiple_of(10_000) {
-        eprintln!("{done} seeds run, {} failed", so_far.failed.len());
+        let first: Vec<_> = so_far.failed.iter().take(10).map(|failed| failed.seed).collect();
+        eprintln!("{done} seeds run, {} failed: {first:?}", so_far.failed.len());
     }
 }

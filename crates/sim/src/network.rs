@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use gridlog_protocol::message::{Message, ToAcceptor, ToLeader, ToProxy, ToReplica};
 use gridlog_protocol::{NodeId, Time};
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -23,6 +24,8 @@ pub struct Weather {
 pub struct Cut {
     pub from: Vec<NodeId>,
     pub to: Vec<NodeId>,
+    /// `None` for everything.
+    pub topic: Option<Topic>,
     pub until: Time,
     pub effect: CutEffect,
 }
@@ -33,6 +36,42 @@ pub enum CutEffect {
     /// Everything comes through at once when the cut ends, as it does with TCP.
     Hold,
     Slow(Duration),
+}
+
+/// Losing only one kind of message keeps a node busy but ignorant, which chance seldom does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::VariantArray)]
+pub enum Topic {
+    Membership,
+    /// Whatever would tell a leader that it has a rival.
+    Rivalry,
+    Prepare,
+    Promise,
+    Admit,
+    Accept,
+    Accepted,
+    Chosen,
+    Found,
+    Checkpointed,
+}
+
+impl Topic {
+    pub fn of(message: &Message) -> Option<Topic> {
+        Some(match message {
+            Message::Membership(_) => Topic::Membership,
+            Message::Leader(ToLeader::Fenced { .. } | ToLeader::Pong)
+            | Message::Proxy(ToProxy::Ballot(_)) => Topic::Rivalry,
+            Message::Acceptor(ToAcceptor::Prepare { .. }) => Topic::Prepare,
+            Message::Leader(ToLeader::Promise { .. }) => Topic::Promise,
+            Message::Acceptor(ToAcceptor::Admit { .. }) => Topic::Admit,
+            Message::Acceptor(ToAcceptor::Accept { .. }) => Topic::Accept,
+            Message::Proxy(ToProxy::Accepted { .. }) => Topic::Accepted,
+            Message::Leader(ToLeader::Chosen { .. })
+            | Message::Replica(ToReplica::Chosen { .. }) => Topic::Chosen,
+            Message::Found(..) => Topic::Found,
+            Message::Leader(ToLeader::Checkpointed { .. }) => Topic::Checkpointed,
+            _ => return None,
+        })
+    }
 }
 
 pub struct Network {
@@ -66,10 +105,11 @@ impl Network {
         &self,
         from: NodeId,
         to: NodeId,
+        topic: Option<Topic>,
         now: Time,
         rng: &mut SmallRng,
     ) -> [Option<Time>; 2] {
-        let (leaves, is_dropped) = self.departure(from, to, now);
+        let (leaves, is_dropped) = self.departure(from, to, topic, now);
         if is_dropped || rng.random_bool(self.weather.loss) {
             return [None, None];
         }
@@ -80,13 +120,17 @@ impl Network {
     /// When bytes of a stream arrive. Whatever is lost is sent again.
     pub fn stream_arrival(&self, from: NodeId, to: NodeId, now: Time, rng: &mut SmallRng) -> Time {
         let resent = if rng.random_bool(self.weather.loss) { PATIENCE / 2 } else { Duration::ZERO };
-        self.departure(from, to, now).0 + resent + self.weather.delay.mul_f64(rng.random())
+        self.departure(from, to, None, now).0 + resent + self.weather.delay.mul_f64(rng.random())
     }
 
     /// When the way is clear, and whether a message would be dropped until then.
-    fn departure(&self, from: NodeId, to: NodeId, now: Time) -> (Time, bool) {
-        let applies =
-            |cut: &&Cut| cut.until > now && cut.from.contains(&from) && cut.to.contains(&to);
+    fn departure(&self, from: NodeId, to: NodeId, topic: Option<Topic>, now: Time) -> (Time, bool) {
+        let applies = |cut: &&Cut| {
+            cut.until > now
+                && (cut.topic.is_none() || cut.topic == topic)
+                && cut.from.contains(&from)
+                && cut.to.contains(&to)
+        };
         self.cuts.iter().filter(applies).fold((now, false), |(at, dropped), cut| match cut.effect {
             CutEffect::Drop => (at.max(cut.until), true),
             CutEffect::Hold => (at.max(cut.until), dropped),

@@ -18,7 +18,7 @@ use self::budget::Budget;
 use crate::agenda::{Event, Packet};
 use crate::connections::endpoint;
 use crate::env::{Env, PATIENCE};
-use crate::network::{Cut, CutEffect, Weather};
+use crate::network::{Cut, CutEffect, Topic, Weather};
 use crate::node::{Ending, Node};
 use crate::scenario::pick;
 
@@ -36,6 +36,8 @@ pub enum Fault {
     /// One node from the rest, in one direction or both.
     Isolate,
     Partition,
+    /// One kind of message, to some of the nodes.
+    Censor,
     Weather,
     ResetConnection,
     StepClock,
@@ -51,7 +53,7 @@ impl Fault {
     /// Whether it takes several of these together to break anything, so that they need more seeds.
     pub fn is_subtle(self) -> bool {
         use Fault::*;
-        matches!(self, Partition | Wipe | RollBack | Reconfigure)
+        matches!(self, Partition | Censor | Wipe | RollBack | Reconfigure)
     }
 }
 
@@ -74,7 +76,16 @@ impl Nemesis {
         let happened = match fault {
             Fault::Blackout => blackout(nodes, env),
             Fault::Isolate | Fault::Partition => cut(fault, victim, nodes, env),
-            Fault::Reconfigure => self.reconfigure(env),
+            Fault::Censor => {
+                let topic = *Topic::VARIANTS.choose(&mut env.rng).expect("there are topics");
+                censor(topic, nodes, env)
+            }
+            Fault::Reconfigure => {
+                if env.rng.random_bool(0.3) {
+                    censor(Topic::Membership, nodes, env);
+                }
+                self.reconfigure(env)
+            }
             _ => nodes.get_mut(&victim).is_some_and(|node| self.strike_node(fault, node, env)),
         };
         env.count(fault.into(), happened.into());
@@ -153,6 +164,17 @@ fn blackout(nodes: &mut Nodes, env: &mut Env) -> bool {
     true
 }
 
+fn censor(topic: Topic, nodes: &Nodes, env: &mut Env) -> bool {
+    let share = pick(&mut env.rng, [0.3, 0.6, 1.0]);
+    let to = nodes.keys().copied().filter(|_| env.rng.random_bool(share)).collect();
+    let (from, until) = (nodes.keys().copied().collect(), env.fault_end().max(env.fault_end()));
+    let effect = pick(&mut env.rng, [CutEffect::Drop, CutEffect::Hold]);
+    let cut = Cut { from, to, topic: Some(topic), until, effect };
+    env.trace(format_args!("{cut:?}"));
+    env.network.cut(cut, env.now);
+    true
+}
+
 fn cut(fault: Fault, victim: NodeId, nodes: &Nodes, env: &mut Env) -> bool {
     let everyone = nodes.keys().copied().chain((0..env.scenario.clients).map(endpoint));
     let is_inside =
@@ -163,7 +185,7 @@ fn cut(fault: Fault, victim: NodeId, nodes: &Nodes, env: &mut Env) -> bool {
     let (until, ways) = (env.fault_end(), [(&inside, &outside), (&outside, &inside)]);
     let count = env.rng.random_range(1..=2);
     for (from, to) in ways.into_iter().choose_multiple(&mut env.rng, count) {
-        let cut = Cut { from: from.clone(), to: to.clone(), until, effect };
+        let cut = Cut { from: from.clone(), to: to.clone(), topic: None, until, effect };
         env.trace(format_args!("{cut:?}"));
         env.network.cut(cut, env.now);
     }

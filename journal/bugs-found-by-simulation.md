@@ -1,0 +1,39 @@
+# Bugs found by simulation
+
+Seeds are those of the commit before each fix. Any change to a message or a timer gives a seed
+another meaning.
+
+## A new leader could never open its ballot
+
+Seeds 2634, 3724 and 5366 of the first 10,000 made no progress after the faults had ended. A leader
+had restarted, and knew less of what was committed than its predecessor had told a proxy. It asked
+that proxy to recover those slots, and the proxy, knowing them to be committed, dropped the orders
+in silence. The leader took ballot after ballot, for ever. The proxy now answers that they are chosen.
+
+## Removing a replica could lose its shard
+
+Seed 13820, with no disk at fault. The leader checked that the remaining replicas held everything
+up to the trim point, and removed one. The other leader, which had been paused, was still in the
+old epoch, and trimmed further on the last report of the replica that had gone. No replica had the
+slots between.
+
+Forbidding a leader to trim until its ballot has opened would close most of this, but a full disk
+can need trimming before a ballot can open. So the change now pauses the log until enough of the
+remaining replicas have *every* slot of the epoch on disk. That waits for one sync of their journals.
+
+## A degraded shard could lose its second copy
+
+Seeds 15390 and 2816. A replica could be removed with fewer than `Q` caught-up ones left, as long as
+it looked no better itself: silent, say, or behind. One damaged disk then lost the shard. At first I
+blamed the simulator's budget of bad disks, and made it count new replicas as empty ones. The
+second seed had no new replica. The exception is gone, and the budget is as it was.
+
+## Mistakes in the simulator itself
+
+Both corrections await an independent review.
+
+- It held a watermark against votes that were synced but not yet acknowledged, which an acceptor
+  need not cover (14 of the first 500 seeds). A sync now counts from the moment that the acceptor is
+  told of it. That also made the check for replies before their sync stricter.
+- In seed 11128 every node that two clients had ever heard of was replaced, which no client can
+  survive. Clients now also have one seed that names any present member, as a DNS name would.

@@ -1,0 +1,45 @@
+# The simulator: exact checks, and whether they can fail
+
+## Checking without a search
+
+A million seeds leave no time for a linearizability search in each. So the state machine under test
+is a hash chain of the commands that a partition has run, and each answer names the whole history
+behind it. Positions order all commands, so a request need only come after everything that any
+client had seen when it was made. That is one comparison. In 15% of the seeds the commands also
+carry operations on a real namespace, whose answers go into the chain: that shows that it is
+deterministic and survives checkpoints, but not that its answers are right.
+
+What is chosen is worked out from the votes that reach each disk, not from what proxies say.
+
+A seed took about 22 ms (300 seeds, a development build, a busy machine), with a flat profile.
+
+## Planted bugs
+
+Each was planted alone, and run for seeds 0 to 1999.
+
+| Bug | Seeds that failed | Mostly as |
+| --- | --- | --- |
+| Reply before the sync | 2,000 | durability |
+| A watermark of only the committed slot | 1,970 | catch-up |
+| No deduplication | 1,415 | at most once |
+| No fencing | 676 | agreement |
+| Reads pass a held command | 332 | linearizability |
+| A restarted acceptor votes at once | 273 | catch-up |
+| A restarted acceptor's disk is trusted | 40 | catch-up |
+| Phase 1 keeps the lowest vote | 23 | agreement |
+| A slot takes batches newer than its stamp | 20 | log time |
+| Trimming on one replica's word | 8 | progress |
+| A replica answers reads of an old epoch | **0** | |
+| Any voter keeps its seat across epochs | **0** | |
+| A promise although another came since the probe | **0** | |
+| Log time does not stop at an older ballot's stamp | **0** | |
+| One folder sync left out when a segment begins | **0** | |
+
+The first four that were missed need a node that stays busy but does not hear one piece of news, or
+a rare order of ballots. A fault that withholds one kind of message from some nodes was added for
+them. The planted bugs have not been run again since.
+
+## What it does not run
+
+Sockets, TLS, threads and the node's driver. Messages between two roles of one node never reach the
+network, so they are checked only through what follows from them.
