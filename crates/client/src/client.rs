@@ -50,6 +50,10 @@ impl Client {
         Client { timeout, ..self.clone() }
     }
 
+    pub fn timeout(&self) -> Duration {
+        self.timeout.min(FOREVER)
+    }
+
     /// A linearizable read.
     pub async fn read(&self, partition: PartitionId, query: &[u8]) -> Result<Vec<u8>, Failure> {
         self.call(Call::Read { partition, query }).await
@@ -77,7 +81,7 @@ impl Client {
     }
 
     pub async fn call(&self, call: Call<'_>) -> Result<Vec<u8>, Failure> {
-        let deadline = Instant::now() + self.timeout.min(FOREVER);
+        let deadline = Instant::now() + self.timeout();
         let turn =
             timeout_at(deadline, self.jobs.reserve()).await.map_err(|_| Failure::Overloaded)?;
         let (reply, outcome) = oneshot::channel();

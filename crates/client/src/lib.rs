@@ -13,7 +13,7 @@
 //!
 //! Each layer is built on the next:
 //!
-//! - [`Namespace`] speaks the metadata service's types.
+//! - [`Namespace`] speaks the metadata service's types, and can [`watch`](Namespace::watch) them.
 //! - [`Client`] sends bytes to any state machine, and is shared between tasks.
 //! - [`Pipeline`] belongs to one task, and costs no channel, lock or allocation for a request.
 //! - [`core::Session`] makes every decision, and has no sockets or clock.
@@ -26,9 +26,11 @@ mod cluster;
 pub mod core;
 mod namespace;
 mod pipeline;
+mod watch;
 
 pub use self::client::Client;
 pub use self::cluster::Cluster;
 pub use self::core::{Call, Failure, Full, Identity, Options, Token};
 pub use self::namespace::{Error, Namespace};
 pub use self::pipeline::Pipeline;
+pub use self::watch::{Change, Event, Feed, Watch, WatchError};

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::clock::LogClock;
+use crate::feed::Watches;
 use crate::sessions::Sessions;
 
 /// At one slot, this is the same on every lane of every replica of a shard. Between shards, only
@@ -26,6 +27,7 @@ pub struct CommonState {
     wall_ms: u64,
     log_digest: u64,
     pub(crate) sessions: Sessions,
+    pub(crate) watches: Watches,
 }
 
 impl CommonState {
@@ -41,6 +43,7 @@ impl CommonState {
             wall_ms: 0,
             log_digest: 0,
             sessions: Sessions::default(),
+            watches: Watches::default(),
         }
     }
 
@@ -60,6 +63,11 @@ impl CommonState {
 
     pub fn log_ms(&self) -> u64 {
         self.clock.now_ms()
+    }
+
+    /// The last position given out.
+    pub fn last_position(&self) -> Position {
+        Position(self.next_position.0 - 1)
     }
 
     /// A hash of everything that this shard has been sent.

@@ -22,6 +22,8 @@ pub(crate) struct Arrival {
     pub floor: Seq,
     pub responder: NodeId,
     pub reply_to: ReplyTo,
+    /// Whether the change feed wants to hear of it.
+    pub watched: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -14,6 +14,7 @@
 
 mod clock;
 mod common;
+mod feed;
 mod held;
 mod image;
 mod lane;
@@ -24,6 +25,7 @@ mod results;
 mod sessions;
 
 pub use common::CommonState;
+pub use feed::DEFAULT_FEED_BYTES;
 pub use held::MAX_HELD_COMMANDS;
 pub use image::Image;
 pub use lane::{Lane, LaneConfig, lane_of};

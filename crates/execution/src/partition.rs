@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 
+use gridlog_protocol::feed::Entry;
 use gridlog_protocol::frontend::Refusal;
 use gridlog_protocol::{PartitionId, Position, Side, Slot, StateMachine, codec};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::CommonState;
+use crate::feed::Changes;
 use crate::held::{Arrival, Held, Queue, Span, Statement};
 use crate::output::Sink;
 use crate::results::{Results, Verdict};
@@ -29,6 +31,7 @@ pub(crate) struct Ledger {
     queue: Queue,
     /// This partition's halves, encoded, until they are seen in the log.
     outbox: BTreeMap<Position, Vec<u8>>,
+    pub changes: Option<Box<Changes>>,
 }
 
 /// A slot and its log time.
@@ -99,6 +102,10 @@ impl<S: StateMachine> Partition<S> {
         }
     }
 
+    pub fn changes(&self) -> Option<&Changes> {
+        self.ledger.changes.as_deref()
+    }
+
     pub fn unconfirmed_halves(&self) -> impl Iterator<Item = &[u8]> {
         self.ledger.outbox.values().map(Vec::as_slice)
     }
@@ -128,6 +135,7 @@ impl<S: StateMachine> Partition<S> {
         self.machine.size_bytes()
             + self.ledger.results.size_bytes()
             + self.ledger.queue.size_bytes()
+            + self.changes().map_or(0, Changes::size_bytes)
     }
 
     #[inline]
@@ -140,7 +148,22 @@ impl<S: StateMachine> Partition<S> {
                 sink.scratch.clear();
                 self.machine.apply(arrival.at, command, sink.scratch);
                 sink.answer(arrival, Ok(window.keep(arrival.seq, sink.scratch)));
+                self.record(arrival, command, sink);
             }
+        }
+    }
+
+    /// Tells the change feed of a command that has just run, and whose result is in the scratch.
+    #[inline]
+    fn record(&mut self, arrival: &Arrival, command: &[u8], sink: &Sink<'_>) {
+        if !arrival.watched {
+            return;
+        }
+        let mut change = Vec::with_capacity(command.len().min(256));
+        S::describe_change(command, sink.scratch, &mut change);
+        if !change.is_empty() {
+            let entry = Entry { position: arrival.at.position, change: &change };
+            self.ledger.changes.get_or_insert_default().push(entry);
         }
     }
 
@@ -218,6 +241,7 @@ impl<S: StateMachine> Partition<S> {
             if span.side == Side::First { [ours, theirs] } else { [theirs, ours] };
         sink.scratch.clear();
         self.machine.conclude(arrival.at, span.side, command, facts, sink.scratch);
+        self.record(arrival, command, sink);
         if span.side == Side::First {
             let window = self.ledger.results.of(arrival.client);
             sink.answer(arrival, Ok(window.keep(arrival.seq, sink.scratch)));

@@ -6,6 +6,7 @@
 mod access;
 pub mod api;
 mod batch;
+mod change;
 mod namespace;
 mod path;
 mod store;
@@ -13,5 +14,6 @@ mod tree;
 
 pub use access::stays_within;
 pub use batch::{ImportBatch, ImportItem, NewEntry};
+pub use change::{Change, scope_of};
 pub use namespace::Namespace;
 pub use path::Path;

@@ -24,6 +24,7 @@ mod unbatcher;
 pub mod codec;
 pub mod context;
 pub mod disk;
+pub mod feed;
 pub mod frontend;
 pub mod grid;
 pub mod ids;

@@ -76,8 +76,18 @@ pub trait StateMachine: Clone + Send + 'static {
     ) {
     }
 
-    /// Answers a query at log time `log_ms`, and appends the answer to `result`.
+    /// Answers a query at log time `log_ms`, and appends the answer to `result`. Queries that begin
+    /// with [`feed::PREFIX`](crate::feed::PREFIX) are the change feed's.
     fn read(&self, log_ms: u64, query: &[u8], result: &mut Vec<u8>);
+
+    /// Appends what the change feed should say of a command that gave `result`, or nothing if it
+    /// changed nothing. Called only while somebody watches, and for both sides of a [`Route::Two`].
+    fn describe_change(_command: &[u8], _result: &[u8], _change: &mut Vec<u8>) {}
+
+    /// Appends as much of a change as a watcher with this `filter` should see, which may be nothing.
+    fn show_change(_filter: &[u8], change: &[u8], shown: &mut Vec<u8>) {
+        shown.extend_from_slice(change);
+    }
 
     /// Announces commands or queries that are about to run, each with its partition, so that
     /// their cache misses can overlap. Only a hint.

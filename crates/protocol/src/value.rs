@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::feed::Scope;
 use crate::{
     Ballot, ClientId, ConnId, Membership, NodeId, PartitionId, Position, Principal, Seq, ShardId,
     Side, Tag, Time,
@@ -124,6 +125,8 @@ pub enum Common<'a> {
         shard: ShardId,
         may_grow: bool,
     },
+    /// Somebody is watching: record these partitions' changes for a while.
+    Watch(Scope),
 }
 
 impl Common<'_> {
@@ -132,7 +135,9 @@ impl Common<'_> {
         match self {
             Common::OpenSession { .. } => 1,
             Common::Spanning { command, .. } => command.width,
-            Common::Renew { .. } | Common::Half { .. } | Common::Room { .. } => 0,
+            Common::Renew { .. } | Common::Half { .. } | Common::Room { .. } | Common::Watch(_) => {
+                0
+            }
         }
     }
 }

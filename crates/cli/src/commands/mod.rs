@@ -16,6 +16,7 @@ mod status;
 mod up;
 mod verify;
 mod vouch;
+mod watch;
 
 use crate::common::ConfigPath;
 
@@ -34,6 +35,7 @@ pub enum Command {
     #[command(flatten)]
     Files(files::Command),
     Pipe(pipe::Args),
+    Watch(watch::Args),
     Import(import::Args),
     Kv(kv::Args),
     Member(member::Args),
@@ -59,6 +61,7 @@ impl Command {
             Command::Verify(args) => verify::run(args, config),
             Command::Files(command) => files::run(command, config),
             Command::Pipe(args) => pipe::run(args, config),
+            Command::Watch(args) => watch::run(args, config),
             Command::Import(args) => import::run(args, config),
             Command::Kv(args) => kv::run(args, config),
             Command::Member(args) => member::run(args, config),

@@ -1,5 +1,6 @@
 //! One thread's share of a replica.
 
+mod feed;
 mod read;
 mod write;
 
@@ -7,7 +8,7 @@ use std::time::Duration;
 
 use gridlog_protocol::status::Mark;
 use gridlog_protocol::value::{Batch, Value};
-use gridlog_protocol::{NodeId, PartitionId, ShardId, Slot, StateMachine, codec};
+use gridlog_protocol::{Epoch, NodeId, PartitionId, ShardId, Slot, StateMachine, codec};
 use indexmap::IndexMap;
 use serde::Deserialize;
 use smallvec::SmallVec;
@@ -15,7 +16,7 @@ use smallvec::SmallVec;
 use crate::output::{Halves, Sink};
 use crate::partition::{Partition, Point};
 use crate::reads::WaitingReads;
-use crate::{CommonState, Hasher, Image, Output};
+use crate::{CommonState, DEFAULT_FEED_BYTES, Hasher, Image, Output};
 
 /// A mark is taken at each slot in which log time crosses a multiple of this.
 const MARK_INTERVAL_MS: u64 = 500;
@@ -56,6 +57,9 @@ pub struct Lane<S> {
     whole_from: Slot,
     /// How far sweeping has come, in partitions times milliseconds.
     swept: u64,
+    feed_bytes: u64,
+    /// A bit for each partition that this lane owns in that epoch. Made when a watcher needs it.
+    partition_map: (Option<Epoch>, Vec<u8>),
     scratch: Vec<u8>,
 }
 
@@ -69,6 +73,8 @@ impl<S: StateMachine> Lane<S> {
             partitions: IndexMap::default(),
             waiting: WaitingReads::default(),
             swept: 0,
+            feed_bytes: DEFAULT_FEED_BYTES,
+            partition_map: Default::default(),
             scratch: Vec::new(),
         }
     }
@@ -151,7 +157,12 @@ impl<S: StateMachine> Lane<S> {
 
         let now_ms = self.common.log_ms();
         self.sweep(now_ms - before_ms);
-        if now_ms / MARK_INTERVAL_MS > before_ms / MARK_INTERVAL_MS && slot >= self.whole_from {
+        if now_ms / MARK_INTERVAL_MS == before_ms / MARK_INTERVAL_MS {
+            return;
+        }
+        self.common.watches.expire(now_ms);
+        self.trim_feed();
+        if slot >= self.whole_from {
             out.marks.push(Mark { slot, log: self.common.log_digest(), state: self.digest() });
         }
     }

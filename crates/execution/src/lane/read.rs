@@ -1,5 +1,6 @@
 //! Answering queries.
 
+use gridlog_protocol::feed::Question;
 use gridlog_protocol::frontend::Refusal;
 use gridlog_protocol::value::Query;
 use gridlog_protocol::{Slot, StateMachine};
@@ -34,6 +35,10 @@ impl<S: StateMachine> Lane<S> {
             return out.answer(query.reply_to, Err(Refusal::Again));
         }
         self.scratch.clear();
+        if let Some(question) = Question::decode(query.bytes) {
+            self.answer_feed(query.partition, question);
+            return out.answer(query.reply_to, Ok(&self.scratch));
+        }
         match self.partitions.get(&query.partition) {
             None => {
                 S::new(query.partition).read(self.common.log_ms(), query.bytes, &mut self.scratch)

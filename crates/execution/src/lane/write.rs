@@ -61,6 +61,10 @@ impl<S: StateMachine> Lane<S> {
                 self.apply_half(partitions, position, side, statement, sink);
             }
             Common::Room { shard, may_grow } => self.common.set_room(shard, may_grow),
+            Common::Watch(scope) => {
+                let now_ms = self.common.log_ms();
+                self.common.watches.renew(scope, Position(position.0 - 1), now_ms);
+            }
         }
     }
 
@@ -95,7 +99,7 @@ impl<S: StateMachine> Lane<S> {
         if !self.common.holds(self.config.shard, *partition) {
             return sink.refuse(responder, command.reply_to, Refusal::Again);
         }
-        match self.judge(command, position, responder) {
+        match self.judge(*partition, command, position, responder) {
             Err(why) => sink.refuse(responder, command.reply_to, why),
             Ok(arrival) => {
                 if let Some(partition) = self.enter(*partition) {
@@ -120,7 +124,7 @@ impl<S: StateMachine> Lane<S> {
             }
             let distinct = partitions[0] != partitions[1];
             let judged = if distinct {
-                self.judge(command, position, responder)
+                self.judge(id, command, position, responder)
             } else {
                 Err(Refusal::Invalid)
             };
@@ -166,6 +170,7 @@ impl<S: StateMachine> Lane<S> {
     #[inline]
     fn judge(
         &self,
+        partition: PartitionId,
         command: &Command<'_>,
         position: Position,
         responder: NodeId,
@@ -176,7 +181,8 @@ impl<S: StateMachine> Lane<S> {
         }
         let at = self.common.moment(self.config.shard, position, width);
         let floor = self.common.sessions.judge(command, at.log_ms)?;
-        Ok(Arrival { slot: self.common.slot(), at, client, seq, floor, responder, reply_to })
+        let (slot, watched) = (self.common.slot(), self.common.watches.covers(partition));
+        Ok(Arrival { slot, at, client, seq, floor, responder, reply_to, watched })
     }
 
     /// The partition, made if need be, unless its image already had this slot.
@@ -185,7 +191,7 @@ impl<S: StateMachine> Lane<S> {
         self.partitions.entry(id).or_insert_with(|| Partition::new(id)).enter(self.common.slot())
     }
 
-    fn owns(&self, partition: PartitionId) -> bool {
+    pub(super) fn owns(&self, partition: PartitionId) -> bool {
         self.runs(partition) && self.common.holds(self.config.shard, partition)
     }
 

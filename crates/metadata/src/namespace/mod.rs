@@ -14,6 +14,7 @@ use std::io;
 use gridlog_protocol::{Moment, PartitionId, Route, Side, StateMachine, codec};
 
 use crate::api::{Answer, Error, MAX_NAME_BYTES, MAX_NUMBER, Op, Outcome};
+use crate::change::{self, Change};
 use crate::path::{Path, split_last};
 use crate::store::{self, DirectoryId, Errand, Reach, Store, Usage};
 
@@ -54,6 +55,18 @@ impl StateMachine for Namespace {
             self.admit(query).and_then(|(op, path)| self.query(log_ms, op, path, result));
         if let Err(error) = answered {
             codec::append::<Outcome>(&Err(error), result);
+        }
+    }
+
+    fn describe_change(command: &[u8], result: &[u8], change: &mut Vec<u8>) {
+        change::of(command, result).iter().for_each(|it| codec::append(it, change));
+    }
+
+    /// The filter is the path that is watched.
+    fn show_change(filter: &[u8], change: &[u8], shown: &mut Vec<u8>) {
+        if let (Ok(path), Ok(change)) = (str::from_utf8(filter), codec::decode::<Change<_>>(change))
+        {
+            change.seen_from(path).iter().for_each(|it| codec::append(it, shown));
         }
     }
 

@@ -4,6 +4,7 @@ mod admission;
 mod outbox;
 mod reads;
 mod shards;
+mod watches;
 mod writes;
 
 use foldhash::HashMap;
@@ -11,6 +12,7 @@ use foldhash::HashMap;
 use self::admission::{Admission, Pressure, Usage};
 use self::reads::Reads;
 use self::shards::Shards;
+use self::watches::Watches;
 use self::writes::Writes;
 use crate::frontend::{MAX_COMMAND_BYTES, Refusal, Request, Response};
 use crate::message::ToBatcher;
@@ -23,6 +25,7 @@ pub(crate) struct Batcher {
     reads: Reads,
     shards: Shards,
     admission: Admission,
+    watches: Watches,
 }
 
 struct Client {
@@ -57,6 +60,7 @@ impl Batcher {
             reads: Reads::default(),
             shards: Shards::new(cx),
             admission: Admission::default(),
+            watches: Watches::default(),
         }
     }
 
@@ -82,7 +86,7 @@ impl Batcher {
 
     #[inline]
     fn admit(&mut self, conn: ConnId, request: &Request, cx: &mut Context) -> Result<(), Refusal> {
-        let Batcher { clients, writes, reads, shards, admission } = self;
+        let Batcher { clients, writes, reads, shards, admission, watches } = self;
         let sender = clients.get_mut(&conn).ok_or(Refusal::Unavailable)?;
         let principal = sender.principal;
         match *request {
@@ -92,6 +96,7 @@ impl Batcher {
                 let pressure = reads.pressure().max(shards.pressure(shard));
                 admission.admit(&mut sender.usage, partition, pressure)?;
                 cx.note(Note::ReadsAdmitted);
+                watches.on_query(query, writes, cx);
                 reads.push(
                     shard,
                     &Query { partition, reply_to: sender.reply_to(tag), bytes: query },

@@ -1,0 +1,109 @@
+use std::io::{self, BufWriter, Write};
+use std::pin::pin;
+
+use anyhow::{anyhow, bail};
+use gridlog_client::{Cluster, Error, Event, Failure, Namespace, Watch, WatchError};
+use gridlog_cluster::Machine;
+use gridlog_protocol::Position;
+use serde_json::{Map, Value, json};
+
+use crate::common::{ConfigPath, Timeout, block_on, interrupted};
+use crate::errors::{PATH_RULES, code, explain_failure};
+
+/// Print the changes at or below a path as they are committed, in log order
+///
+/// Each line begins with a position. Give the last one that you have dealt with to --from, and the
+/// watch resumes with no gap and no repeat. It waits out outages, and runs until it is interrupted.
+#[derive(clap::Args)]
+pub struct Args {
+    /// It need not exist. `/` watches every volume
+    path: String,
+    /// Begin after this position [default: now]
+    #[arg(long, value_name = "POSITION", alias = "after")]
+    from: Option<u64>,
+    /// Stop after this many changes
+    #[arg(long, value_name = "N")]
+    count: Option<u64>,
+    /// One JSON object a line
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    timeout: Timeout,
+}
+
+pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
+    let cluster = config.cluster_of(Machine::Metadata)?;
+    block_on(async {
+        let mut interrupted = pin!(interrupted()?);
+        let files = Namespace::from(args.timeout.client(&cluster));
+        let opening = files.watch(&args.path, args.from.map(Position));
+        let mut watch = tokio::select! {
+            opened = opening => opened.map_err(|error| explain(error, &cluster))?,
+            () = &mut interrupted => return Ok(()),
+        };
+        eprintln!("watching {} after position {}", args.path, watch.position());
+        let mut out = BufWriter::new(io::stdout());
+        tokio::select! {
+            outcome = follow(&mut watch, &args, &cluster, &mut out) => outcome?,
+            () = interrupted => {}
+        }
+        out.flush()?;
+        eprintln!("resume with --from {}", watch.position());
+        Ok(())
+    })
+}
+
+async fn follow(
+    watch: &mut Watch,
+    args: &Args,
+    cluster: &Cluster,
+    out: &mut impl Write,
+) -> anyhow::Result<()> {
+    let mut printed = 0;
+    while args.count != Some(printed) {
+        match watch.next().await {
+            Ok(event) => {
+                writeln!(out, "{}", line(event, args.json))?;
+                printed += 1;
+            }
+            Err(error @ WatchError::Failed(Failure::Unavailable | Failure::Overloaded)) => {
+                eprintln!("still trying: {}", explain(error, cluster));
+            }
+            Err(error) => bail!(explain(error, cluster)),
+        }
+        if !watch.has_unread() {
+            out.flush()?;
+        }
+    }
+    Ok(())
+}
+
+fn line(Event { position, change }: Event, as_json: bool) -> String {
+    let Value::Object(tagged) = json!(change) else { unreachable!("a change has fields") };
+    let Some((op, Value::Object(mut fields))) = tagged.into_iter().next() else {
+        unreachable!("a change has fields")
+    };
+    fields.retain(|_, value| !value.is_null());
+    if as_json {
+        let head = [("position".to_owned(), json!(position)), ("op".to_owned(), json!(op))];
+        return Value::Object(head.into_iter().chain(fields).collect::<Map<_, _>>()).to_string();
+    }
+    let words = fields.iter().map(|(name, value)| match (name.as_str(), value.as_str()) {
+        ("path", Some(path)) => format!(" {}", path.escape_debug()),
+        (_, Some(path)) => format!(" {name} {}", path.escape_debug()),
+        (_, None) => format!(" {name}={value}"),
+    });
+    format!("{position} {op}{}", words.collect::<String>())
+}
+
+fn explain(error: WatchError, cluster: &Cluster) -> anyhow::Error {
+    match error {
+        WatchError::Failed(failure) => {
+            anyhow!("{}: {}", code(Error::Failed(failure)), explain_failure(failure, cluster))
+        }
+        WatchError::Trimmed { .. } => anyhow!("trimmed: {error}"),
+        WatchError::InvalidPath => anyhow!("invalid: {error}: {PATH_RULES}"),
+        WatchError::Future { .. } => anyhow!("invalid: {error}"),
+        WatchError::Unreadable => error.into(),
+    }
+}

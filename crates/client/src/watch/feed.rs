@@ -1,0 +1,156 @@
+//! Pulls pages of any state machine's changes, and merges them into log order.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use gridlog_protocol::feed::{self, Entry, Miss, PARTITION_MAP_BYTES, Question, Scope};
+use gridlog_protocol::{PartitionId, Position, codec};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::WatchError;
+use crate::{Client, Failure};
+
+/// While nothing changes, the pause between questions doubles from the first of these to the last.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(5);
+const LONGEST_PAUSE: Duration = Duration::from_millis(100);
+const UNBOUNDED: Position = Position(u64::MAX);
+
+/// A cursor, and all that a watch is.
+#[derive(Debug)]
+pub struct Feed {
+    client: Client,
+    scope: Scope,
+    filter: Vec<u8>,
+    position: Position,
+    /// A partition of each lane that had to be asked last time.
+    lanes: Vec<PartitionId>,
+    /// A round ends where its shortest page does, so far behind, the others ask for no more.
+    until: Position,
+    pause: Duration,
+    next_round: Instant,
+}
+
+/// What the pages of one round come to.
+struct Round {
+    changes: BTreeMap<Position, Vec<u8>>,
+    through: Position,
+    more: bool,
+    /// A bit for each partition that some page has spoken for.
+    heard: Vec<u8>,
+    lanes: Vec<PartitionId>,
+}
+
+impl Feed {
+    /// Begins `after` a position, or else now. See [`Question::Changes`].
+    pub async fn open(
+        client: Client,
+        scope: Scope,
+        filter: Vec<u8>,
+        after: Option<Position>,
+    ) -> Result<Feed, WatchError> {
+        let first = if let Scope::One(partition) = scope { partition } else { PartitionId(0) };
+        let deadline = Instant::now() + client.timeout();
+        // It asks for no changes, but learns whether there is a page after that position.
+        let question = Question::Changes { scope, filter: &filter, after, until: Position(0) };
+        let position = loop {
+            let answer = client.read(first, &question.encode()).await?;
+            match (feed::decode_page(&answer).map_err(|_| WatchError::Unreadable)?, after) {
+                (Ok(page), _) => break page.through,
+                (Err(miss), Some(after)) => return Err(explain(miss, after)),
+                (Err(_), None) if Instant::now() < deadline => sleep(SHORTEST_PAUSE).await,
+                (Err(_), None) => return Err(Failure::Unavailable.into()),
+            }
+        };
+        let (lanes, pause, next_round) = (vec![first], SHORTEST_PAUSE, Instant::now());
+        Ok(Feed { client, scope, filter, position, lanes, until: UNBOUNDED, pause, next_round })
+    }
+
+    /// Every change up to here has been returned.
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    /// The next changes, which may be none. It moves on only if it succeeds.
+    pub async fn advance<T>(
+        &mut self,
+        decode: impl Fn(&[u8]) -> Option<T>,
+    ) -> Result<Vec<(Position, T)>, WatchError> {
+        sleep_until(self.next_round).await;
+        let Round { changes, through, more, lanes, .. } = self.round().await?;
+        let changes = changes.range(..=through).map(|(&at, change)| Some((at, decode(change)?)));
+        let changes: Vec<_> = changes.collect::<Option<_>>().ok_or(WatchError::Unreadable)?;
+
+        let stride = through.0 - self.position.0;
+        self.until = if more && stride > 0 { Position(through.0 + 2 * stride) } else { UNBOUNDED };
+        self.pause =
+            if changes.is_empty() { LONGEST_PAUSE.min(self.pause * 2) } else { SHORTEST_PAUSE };
+        self.next_round = Instant::now() + if more { Duration::ZERO } else { self.pause };
+        (self.position, self.lanes) = (through, lanes);
+        Ok(changes)
+    }
+
+    /// Asks until every partition has been spoken for. Replicas may have different lanes, and
+    /// partitions move, so last time's lanes are only a good guess.
+    async fn round(&self) -> Result<Round, WatchError> {
+        let Feed { scope, filter, position, until, .. } = self;
+        let (scope, after, until) = (*scope, Some(*position), *until);
+        let question = Question::Changes { scope, filter, after, until }.encode();
+        let mut round = Round {
+            changes: BTreeMap::new(),
+            through: UNBOUNDED,
+            more: false,
+            heard: if scope == Scope::All { vec![0; PARTITION_MAP_BYTES] } else { Vec::new() },
+            lanes: Vec::new(),
+        };
+        let mut lanes = self.lanes.clone();
+        while !lanes.is_empty() {
+            let answers = lanes.iter().map(|&lane| self.client.read(lane, &question));
+            for (answer, &lane) in try_join_all(answers).await?.iter().zip(&lanes) {
+                round.add(lane, answer, self.position)?;
+            }
+            lanes = round.first_unheard().into_iter().collect();
+        }
+        Ok(round)
+    }
+}
+
+impl Round {
+    fn add(
+        &mut self,
+        asked: PartitionId,
+        answer: &[u8],
+        after: Position,
+    ) -> Result<(), WatchError> {
+        let page = feed::decode_page(answer).map_err(|_| WatchError::Unreadable)?;
+        let page = page.map_err(|miss| explain(miss, after))?;
+        if page.through < after || page.partitions.len() != self.heard.len() {
+            return Err(WatchError::Unreadable);
+        }
+        for entry in codec::decode_each(page.entries) {
+            let Entry { position, change } = entry.map_err(|_| WatchError::Unreadable)?;
+            self.changes.insert(position, change.to_vec());
+        }
+        // There is more to be had at once only if no lane is at its end sooner.
+        let shortest = (self.through, self.more).min((page.through, page.more));
+        (self.through, self.more) = shortest;
+        let is_news = self.heard.iter().zip(page.partitions).any(|(old, new)| new & !old != 0);
+        if is_news || self.heard.is_empty() {
+            self.lanes.push(asked);
+        }
+        self.heard.iter_mut().zip(page.partitions).for_each(|(old, new)| *old |= new);
+        Ok(())
+    }
+
+    fn first_unheard(&self) -> Option<PartitionId> {
+        let index = self.heard.iter().position(|&bits| bits != u8::MAX)?;
+        Some(PartitionId(index as u16 * 8 + self.heard[index].trailing_ones() as u16))
+    }
+}
+
+fn explain(miss: Miss, after: Position) -> WatchError {
+    match miss {
+        Miss::NotRecording | Miss::KeptAfter(_) => WatchError::Trimmed { after },
+        Miss::EndsAt(end) => WatchError::Future { after, end },
+    }
+}

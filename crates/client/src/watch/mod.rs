@@ -1,0 +1,105 @@
+//! The change feed: committed changes in log order.
+
+mod feed;
+
+use std::collections::VecDeque;
+
+use futures_util::Stream;
+pub use gridlog_metadata::Change;
+use gridlog_metadata::{Path, scope_of};
+use gridlog_protocol::{Position, codec};
+
+pub use self::feed::Feed;
+use crate::{Failure, Namespace};
+
+/// The changes at or below one path. The cluster keeps nothing for it, so it may be read as slowly
+/// as it likes, or dropped.
+///
+/// ```no_run
+/// # async fn example(files: gridlog_client::Namespace) -> Result<(), gridlog_client::WatchError> {
+/// let mut watch = files.watch("/acme/logs", None).await?;
+/// loop {
+///     let event = watch.next().await?;
+///     println!("{} {:?}", event.position, event.change);
+/// }
+/// # }
+/// ```
+#[derive(Debug)]
+pub struct Watch {
+    feed: Feed,
+    unread: VecDeque<Event>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Event {
+    /// Rises from each event to the next, and is the same for every watcher.
+    pub position: Position,
+    pub change: Change,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WatchError {
+    #[error(
+        "the changes after position {after} are no longer kept: \
+         start a new watch, and then list what it covers"
+    )]
+    Trimmed { after: Position },
+    #[error("position {after} is beyond this cluster's log, which ends at {end}")]
+    Future { after: Position, end: Position },
+    #[error("that is not a path")]
+    InvalidPath,
+    /// The watch has lost nothing, and may be asked again.
+    #[error(transparent)]
+    Failed(#[from] Failure),
+    #[error("the answer is not the change feed's; check the cluster's `machine` and release")]
+    Unreadable,
+}
+
+impl Namespace {
+    /// Watches `path`, which need not exist, from `after` that position or else from now: every
+    /// write that begins once this has returned is seen.
+    pub async fn watch(&self, path: &str, after: Option<Position>) -> Result<Watch, WatchError> {
+        Path::parse(path).map_err(|_| WatchError::InvalidPath)?;
+        let feed = Feed::open(self.client().clone(), scope_of(path), path.into(), after).await?;
+        Ok(Watch { feed, unread: VecDeque::new() })
+    }
+}
+
+impl Watch {
+    /// Waits for the next change. Nothing is lost if it fails or is cancelled.
+    pub async fn next(&mut self) -> Result<Event, WatchError> {
+        loop {
+            if let Some(event) = self.poll().await? {
+                return Ok(event);
+            }
+        }
+    }
+
+    /// As [`next`](Self::next), but it asks the cluster at most once. After a `None`,
+    /// [`position`](Self::position) may have moved on.
+    pub async fn poll(&mut self) -> Result<Option<Event>, WatchError> {
+        if self.unread.is_empty() {
+            let decode = |change: &[u8]| codec::decode(change).ok();
+            let changes = self.feed.advance(decode).await?.into_iter();
+            self.unread.extend(changes.map(|(position, change)| Event { position, change }));
+        }
+        Ok(self.unread.pop_front())
+    }
+
+    /// Whether the next event is here already.
+    pub fn has_unread(&self) -> bool {
+        !self.unread.is_empty()
+    }
+
+    /// Where to resume so as to see exactly what this has not yet returned. It moves on even while
+    /// nothing changes, so it stays good for longer than the last event's.
+    pub fn position(&self) -> Position {
+        self.unread.front().map_or(self.feed.position(), |next| Position(next.position.0 - 1))
+    }
+
+    /// A stream that never ends. It goes on after an error, which will repeat unless it is
+    /// [`WatchError::Failed`].
+    pub fn into_stream(self) -> impl Stream<Item = Result<Event, WatchError>> {
+        futures_util::stream::unfold(self, |mut watch| async { Some((watch.next().await, watch)) })
+    }
+}

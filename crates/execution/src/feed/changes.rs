@@ -1,0 +1,71 @@
+//! One partition's recent changes.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use gridlog_protocol::feed::Entry;
+use gridlog_protocol::{Position, codec};
+use serde::{Deserialize, Serialize};
+
+/// Changes are found, shared with images and dropped in blocks of about this size.
+const BLOCK_BYTES: usize = 4 << 10;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Changes {
+    /// The last change that is no longer kept.
+    dropped: Position,
+    /// Encoded entries, each block with the position of its last.
+    sealed: VecDeque<(Position, Bytes)>,
+    sealed_bytes: usize,
+    #[serde(with = "serde_bytes")]
+    open: Vec<u8>,
+    last: Position,
+}
+
+impl Changes {
+    pub fn push(&mut self, entry: Entry<'_>) {
+        debug_assert!(entry.position > self.last, "a partition runs commands in log order");
+        codec::append(&entry, &mut self.open);
+        self.last = entry.position;
+        if self.open.len() >= BLOCK_BYTES {
+            self.sealed_bytes += self.open.len();
+            self.sealed.push_back((self.last, Bytes::copy_from_slice(&self.open)));
+            self.open = Vec::new();
+        }
+    }
+
+    pub fn dropped(&self) -> Position {
+        self.dropped
+    }
+
+    pub fn last(&self) -> Position {
+        self.last
+    }
+
+    pub fn after(&self, position: Position) -> impl Iterator<Item = Entry<'_>> {
+        let first = self.sealed.partition_point(|&(last, _)| last <= position);
+        let blocks = self.sealed.range(first..).map(|(_, block)| &block[..]);
+        let entries = blocks.chain([&self.open[..]]).flat_map(codec::decode_each::<Entry>);
+        entries.flatten().skip_while(move |entry| entry.position <= position)
+    }
+
+    /// The last position in the oldest block, if there is one.
+    pub fn oldest(&self) -> Option<Position> {
+        let open = (!self.open.is_empty()).then_some(self.last);
+        self.sealed.front().map(|&(last, _)| last).or(open)
+    }
+
+    pub fn drop_oldest(&mut self) {
+        match self.sealed.pop_front() {
+            Some((last, block)) => {
+                self.dropped = last;
+                self.sealed_bytes -= block.len();
+            }
+            None => *self = Changes { dropped: self.last, last: self.last, ..Changes::default() },
+        }
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        (self.sealed_bytes + self.open.capacity()) as u64
+    }
+}

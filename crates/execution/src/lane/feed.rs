@@ -1,0 +1,148 @@
+//! Answering the change feed's questions, and keeping its memory within bounds.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use gridlog_protocol::feed::{Entry, Miss, PARTITION_MAP_BYTES, Page, Question, Scope};
+use gridlog_protocol::{PartitionId, Position, StateMachine, codec};
+
+use super::Lane;
+use crate::feed::Changes;
+use crate::partition::Partition;
+
+/// A page ends once this much has been looked at, so that no watcher holds up a lane for long.
+const PAGE_BYTES: usize = 128 << 10;
+
+impl<S: StateMachine> Lane<S> {
+    /// Sets how much memory the whole replica gives to recorded changes.
+    pub fn limit_feed(&mut self, replica_bytes: u64) {
+        self.feed_bytes = replica_bytes;
+    }
+
+    /// Appends the answer to `scratch`. The question was sent to a partition that this lane owns.
+    #[cold]
+    pub(super) fn answer_feed(&mut self, asked: PartitionId, question: Question<'_>) {
+        let Question::Changes { scope, filter, after, until } = question else {
+            return codec::append(&self.common.slot(), &mut self.scratch);
+        };
+        // Whatever a client claims, it was allowed to ask only about the partition that it named.
+        let scope = if scope == Scope::All { scope } else { Scope::One(asked) };
+        if scope == Scope::All {
+            self.map_partitions();
+        }
+        let partitions = if scope == Scope::All { &self.partition_map.1[..] } else { &[] };
+        let mut entries = Vec::new();
+        let page = self.sources(scope, after).map(|(sources, ready)| match after {
+            None => (self.common.last_position(), false),
+            Some(after) => {
+                match merge::<S>(&sources, after, ready.min(until), filter, &mut entries) {
+                    Some(cut) => (cut, true),
+                    None => (ready.min(until).max(after), until < ready),
+                }
+            }
+        });
+        let page =
+            page.map(|(through, more)| Page { through, more, entries: &entries, partitions });
+        codec::append(&page, &mut self.scratch);
+    }
+
+    /// The records with something new in them, and the position up to which they are complete.
+    fn sources(
+        &self,
+        scope: Scope,
+        after: Option<Position>,
+    ) -> Result<(Vec<&Changes>, Position), Miss> {
+        let mut kept_after = self.common.watches.recorded_after(scope).ok_or(Miss::NotRecording)?;
+        let mut ready = self.common.last_position();
+        let after = after.unwrap_or(ready);
+        if after > ready {
+            return Err(Miss::EndsAt(ready));
+        }
+        let mut sources = Vec::new();
+        let mut consider = |partition: &'_ Partition<S>| {
+            if let Some(held) = partition.held_by() {
+                ready = ready.min(Position(held.at.position.0 - 1));
+            }
+            kept_after =
+                kept_after.max(partition.changes().map(Changes::dropped).unwrap_or_default());
+        };
+        let all = self.partitions.iter().filter(|(id, _)| self.owns(**id)).map(|(_, it)| it);
+        let partitions: Vec<_> = match scope {
+            Scope::One(id) => self.partitions.get(&id).into_iter().collect(),
+            Scope::All => all.collect(),
+        };
+        for partition in partitions {
+            consider(partition);
+            sources.extend(partition.changes().filter(|changes| changes.last() > after));
+        }
+        if after < kept_after { Err(Miss::KeptAfter(kept_after)) } else { Ok((sources, ready)) }
+    }
+
+    fn map_partitions(&mut self) {
+        if self.partition_map.0 != Some(self.common.epoch()) {
+            let mut map = vec![0; PARTITION_MAP_BYTES];
+            for id in (0..=u16::MAX).filter(|&id| self.owns(PartitionId(id))) {
+                map[usize::from(id / 8)] |= 1 << (id % 8);
+            }
+            self.partition_map = (Some(self.common.epoch()), map);
+        }
+    }
+
+    /// Drops the changes that nobody watches any more, and then the oldest until the rest fit.
+    pub(super) fn trim_feed(&mut self) {
+        let (mut oldest, mut bytes) = (BinaryHeap::new(), 0);
+        for (index, (&id, partition)) in self.partitions.iter_mut().enumerate() {
+            let Some(changes) = partition.changes() else { continue };
+            // A partition whose image is ahead of the lane may be watched by then.
+            if self.common.watches.covers(id) || partition.restored.slot > self.common.slot() {
+                bytes += changes.size_bytes();
+                oldest.extend(changes.oldest().map(|position| Reverse((position, index))));
+            } else {
+                partition.ledger.changes = None;
+            }
+        }
+        while bytes > self.feed_bytes / self.config.count as u64
+            && let Some(Reverse((_, index))) = oldest.pop()
+            && let Some(changes) = &mut self.partitions[index].ledger.changes
+        {
+            bytes -= changes.size_bytes();
+            changes.drop_oldest();
+            bytes += changes.size_bytes();
+            oldest.extend(changes.oldest().map(|position| Reverse((position, index))));
+        }
+    }
+}
+
+/// Appends in log order what `filter` lets through. If it stops early, it says after what.
+fn merge<S: StateMachine>(
+    sources: &[&Changes],
+    after: Position,
+    through: Position,
+    filter: &[u8],
+    entries: &mut Vec<u8>,
+) -> Option<Position> {
+    let mut streams: Vec<_> = sources.iter().map(|changes| changes.after(after)).collect();
+    let mut next_of = |index: usize| {
+        let Entry { position, change } = streams[index].next()?;
+        (position <= through).then_some(Reverse((position, index, change)))
+    };
+    let mut heads: BinaryHeap<_> = (0..sources.len()).filter_map(&mut next_of).collect();
+    let (mut seen_bytes, mut last, mut shown) = (0, after, Vec::new());
+    while let Some(Reverse((position, index, change))) = heads.pop() {
+        heads.extend(next_of(index));
+        // Both sides of a spanning command record it.
+        if position == last {
+            continue;
+        }
+        if seen_bytes >= PAGE_BYTES {
+            return Some(last);
+        }
+        (seen_bytes, last) = (seen_bytes + change.len(), position);
+        shown.clear();
+        S::show_change(filter, change, &mut shown);
+        if !shown.is_empty() {
+            codec::append(&Entry { position, change: &shown }, entries);
+        }
+    }
+    None
+}
