@@ -69,10 +69,13 @@ impl Compaction {
         match id {
             FileId::Image(only) => files.write(id, pace, |to| write_images(lanes, [only], to))?,
             FileId::Pack(_) => {
-                let members = self.all.iter().copied().filter(|&partition| {
-                    pack_of(partition) == id && files.get(FileId::Image(partition)).is_none()
-                });
-                files.write(id, pace, |to| write_images(lanes, members, to))?;
+                let in_range = self.all.iter().copied().filter(|&it| pack_of(it) == id);
+                let (members, outgrown): (Vec<_>, Vec<_>) =
+                    in_range.partition(|&it| files.get(FileId::Image(it)).is_none());
+                files.write(id, pace, |to| {
+                    write_outgrown(&outgrown, to)?;
+                    write_images(lanes, members, to)
+                })?;
             }
             FileId::Base => {
                 files.write_base(self.common.slot(), &self.common, pace)?;
@@ -83,6 +86,13 @@ impl Compaction {
         self.files.remove(&id);
         Ok(())
     }
+}
+
+/// A pack begins with the partitions that it leaves to files of their own. Until the base names
+/// those files, nothing else would show that one is missing.
+fn write_outgrown(partitions: &[PartitionId], to: &mut dyn Write) -> io::Result<()> {
+    to.write_all(&(partitions.len() as u16).to_le_bytes())?;
+    partitions.iter().try_for_each(|partition| to.write_all(&partition.0.to_le_bytes()))
 }
 
 /// Holds one clone at a time, which bounds the memory that copying on write can take.

@@ -1,6 +1,7 @@
 //! From the disk to the lanes: the base, then the images, then the journal.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
@@ -40,7 +41,7 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
         self.lanes.reset(&base);
 
         let (mut whole_at, mut outdated) = (base.slot(), Vec::new());
-        for image in self.newest_images(present)? {
+        for image in self.newest_images(present, base.slot())? {
             let partition = image.partition();
             whole_at = whole_at.max(image.slot());
             if files.get(FileId::Image(partition)).is_some_and(|own| own.slot < image.slot()) {
@@ -55,14 +56,17 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
         Ok((Loaded { slot: common.slot(), epoch: common.epoch(), whole_at }, outdated))
     }
 
-    fn newest_images(&self, mut ids: Vec<FileId>) -> io::Result<Vec<Image<S>>> {
+    fn newest_images(&self, mut ids: Vec<FileId>, base: Slot) -> io::Result<Vec<Image<S>>> {
+        let present: BTreeSet<_> = ids.iter().copied().collect();
+        // With no base the whole log is replayed, so no file is needed.
+        let is_missing = |id| base > Slot::default() && !present.contains(&id);
         // A large file that came last would leave one thread working alone.
         ids.sort_by_cached_key(|&id| Reverse(self.scribe.files.size_on_disk(id).unwrap_or(0)));
         let (queue, read) = (Mutex::new(ids.into_iter()), Mutex::new(Vec::new()));
         let next = || queue.lock().next();
         self.on_each_lane(|_| {
             while let Some(id) = next() {
-                let images = read_images::<S, F>(&self.scribe.files, id);
+                let images = read_images::<S, F>(&self.scribe.files, id, is_missing);
                 read.lock().push(images);
             }
         });
@@ -119,12 +123,34 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
     }
 }
 
-fn read_images<S: StateMachine, F: Fs>(files: &Files<F>, id: FileId) -> io::Result<Vec<Image<S>>> {
+fn read_images<S: StateMachine, F: Fs>(
+    files: &Files<F>,
+    id: FileId,
+    is_missing: impl Fn(FileId) -> bool,
+) -> io::Result<Vec<Image<S>>> {
     files.read(id, |reader| {
+        if let FileId::Pack(_) = id {
+            check_outgrown(reader, is_missing)?;
+        }
         let mut images = Vec::new();
         while !reader.is_at_end()? {
             images.push(Image::read_from(reader)?);
         }
         Ok((images.iter().map(Image::slot).max().unwrap_or_default(), images))
     })
+}
+
+fn check_outgrown(pack: &mut impl io::Read, is_missing: impl Fn(FileId) -> bool) -> io::Result<()> {
+    let mut next = || {
+        let mut bytes = [0; 2];
+        pack.read_exact(&mut bytes).map(|()| u16::from_le_bytes(bytes))
+    };
+    for _ in 0..next()? {
+        let partition = PartitionId(next()?);
+        if is_missing(FileId::Image(partition)) {
+            let complaint = format!("the image of partition {partition} is missing");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, complaint));
+        }
+    }
+    Ok(())
 }
