@@ -69,6 +69,7 @@ impl Host {
         }
         if epoch != self.cx.membership.epoch {
             self.gossip(from, epoch < self.cx.membership.epoch);
+            self.batcher.iter_mut().for_each(|batcher| batcher.hear_of(epoch));
             // So whatever counts towards a quorum comes from the grid that it is counted in.
             if message.involves_acceptor() {
                 return;

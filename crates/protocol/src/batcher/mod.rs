@@ -152,6 +152,11 @@ impl Batcher {
         }
     }
 
+    /// Some node is in this epoch, though this one may not yet know what it holds.
+    pub fn hear_of(&mut self, epoch: crate::Epoch) {
+        self.reads.rumoured = self.reads.rumoured.max(epoch);
+    }
+
     pub fn on_link_down(&mut self, peer: NodeId) {
         self.writes.proxies.on_link_down(peer);
         self.shards.on_link_down(peer);

@@ -15,7 +15,7 @@ use super::shards::Shards;
 use crate::message::{Message, ToAcceptor, ToReplica};
 use crate::pace::Pace;
 use crate::value::Query;
-use crate::{Context, NodeId, Note, ShardId, Slot, Ticket, Time, codec};
+use crate::{Context, Epoch, NodeId, Note, ShardId, Slot, Ticket, Time, codec};
 
 const MAX_ROUNDS: usize = 8;
 const MAX_WAITING_BYTES: usize = 8 << 20;
@@ -33,6 +33,8 @@ pub(super) struct Reads {
     rounds_begun: u32,
     hedge_at: Time,
     stuck: bool,
+    /// The latest that any node has spoken in. Watermarks from before it would only be sent back.
+    pub rumoured: Epoch,
 }
 
 struct Round {
@@ -110,7 +112,8 @@ impl Reads {
 
     pub fn poll(&mut self, cx: &mut Context) {
         let has_room = self.rounds.len() < MAX_ROUNDS;
-        if self.waiting.size_bytes() > 0 && has_room && self.pace.is_ready(cx) {
+        let is_current = cx.membership.epoch >= self.rumoured;
+        if self.waiting.size_bytes() > 0 && has_room && is_current && self.pace.is_ready(cx) {
             self.begin_round(cx);
         }
         let waited = self.rounds.front().map_or(Duration::ZERO, |r| cx.now.since(r.began));
