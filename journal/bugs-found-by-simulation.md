@@ -28,6 +28,20 @@ it looked no better itself: silent, say, or behind. One damaged disk then lost t
 blamed the simulator's budget of bad disks, and made it count new replicas as empty ones. The
 second seed had no new replica. The exception is gone, and the budget is as it was.
 
+## A missing image read as an empty partition
+
+Seed 16398: two replicas ran different commands first on one partition. In the middle of a
+compaction the partition had moved from its pack to a file of its own, which only the next base
+would name. That file was then lost, and the replica loaded without complaint. A pack now names the
+partitions that it leaves to other files.
+
+## Reads multiplied between a batcher and a replica
+
+Twelve of 10,000 seeds ran for seconds instead of milliseconds, once news of a membership could be
+withheld. In the one examined (10260), a batcher of the old epoch sent reads to a replica of the new
+one, which sent them back, at once and without end, and every duplicated message multiplied them. A
+batcher that has heard of a later epoch now holds its reads until it has the membership.
+
 ## Mistakes in the simulator itself
 
 Both corrections await an independent review.

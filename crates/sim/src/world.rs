@@ -21,6 +21,9 @@ use crate::scenario::Scenario;
 /// How long the cluster has to come right.
 const CALM_PATIENCES: u32 = 300;
 
+/// Far more than a sound run has, so that a storm of messages fails a seed instead of hanging it.
+const MAX_EVENTS: u64 = 5_000_000;
+
 /// A run that kept every promise.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Run {
@@ -36,9 +39,12 @@ pub fn simulate(seed: u64, trace: bool) -> Result<Run, Violation> {
     machine::take_witnessed();
     let mut rng = SmallRng::seed_from_u64(seed);
     let mut world = World::new(Env::new(Scenario::draw(&mut rng), rng, trace));
+    let mut events = 0;
     while !world.is_over {
         let (at, event) = world.env.agenda.pop().expect("there is always an inspection to come");
         world.env.now = at;
+        events += 1;
+        require!(Progress, events < MAX_EVENTS, "something is spinning, at {at:?}: {event:?}");
         world.step(event)?;
     }
     let World { mut env, nodes, .. } = world;
