@@ -56,6 +56,7 @@ impl<S: StateMachine> Image<S> {
         let (id, restored, ledger): (PartitionId, Point, Ledger) = codec::decode(&head)
             .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
         let machine = S::restore(id, from)?;
-        Ok(Image { id, partition: Partition { machine, ledger, changed: restored.slot, restored } })
+        let changed = restored.slot;
+        Ok(Image { id, partition: Partition { machine, ledger, changed, restored, work: 0 } })
     }
 }

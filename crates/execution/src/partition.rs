@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use gridlog_protocol::feed::Entry;
 use gridlog_protocol::frontend::Refusal;
-use gridlog_protocol::{PartitionId, Position, Side, Slot, StateMachine, codec};
+use gridlog_protocol::{ClientId, PartitionId, Position, Side, Slot, StateMachine, codec};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -14,6 +14,10 @@ use crate::held::{Arrival, Held, Queue, Span, Statement};
 use crate::output::Sink;
 use crate::results::{Results, Verdict};
 
+/// What a query and a command cost, roughly, beside each other.
+pub(crate) const READ_WORK: u64 = 1;
+const WRITE_WORK: u64 = 2;
+
 #[derive(Clone)]
 pub(crate) struct Partition<S> {
     pub machine: S,
@@ -22,6 +26,8 @@ pub(crate) struct Partition<S> {
     pub changed: Slot,
     /// The point at which it was restored, which the lane may not have reached yet.
     pub restored: Point,
+    /// For balancing the lanes. It is no part of the state.
+    pub work: u64,
 }
 
 /// The part of a partition's state that is not the state machine's.
@@ -44,7 +50,7 @@ pub(crate) struct Point {
 impl<S: StateMachine> Partition<S> {
     pub fn new(id: PartitionId) -> Self {
         let (ledger, restored) = (Ledger::default(), Point::default());
-        Partition { machine: S::new(id), ledger, changed: Slot(0), restored }
+        Partition { machine: S::new(id), ledger, changed: Slot(0), restored, work: 0 }
     }
 
     /// Announces a record of `slot`. Returns `None` if the partition's image already had it.
@@ -58,6 +64,11 @@ impl<S: StateMachine> Partition<S> {
     #[inline]
     pub fn held_by(&self) -> Option<&Arrival> {
         self.ledger.queue.front()
+    }
+
+    #[inline]
+    pub fn prefetch_results(&self, client: ClientId) {
+        self.ledger.results.prefetch(client);
     }
 
     #[inline]
@@ -140,6 +151,7 @@ impl<S: StateMachine> Partition<S> {
 
     #[inline]
     fn run(&mut self, arrival: &Arrival, command: &[u8], sink: &mut Sink<'_>) {
+        self.work += WRITE_WORK;
         let window = self.ledger.results.of(arrival.client);
         match window.admit(arrival.seq, arrival.floor) {
             Verdict::Repeat(result) => sink.answer(arrival, Ok(result)),

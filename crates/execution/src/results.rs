@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, VecDeque};
 
+use gridlog_protocol::cache::fetch_span;
 use gridlog_protocol::frontend::Refusal;
 use gridlog_protocol::{ClientId, Seq};
 use serde::{Deserialize, Serialize};
@@ -41,6 +42,17 @@ impl Results {
     pub fn of(&mut self, client: ClientId) -> &mut Window {
         let fresh = || Window { floor: Seq(0), kept: VecDeque::with_capacity(1) };
         self.clients.entry(client).or_insert_with(fresh)
+    }
+
+    /// Asks for the results that the client's next command will drop, and the place for its own.
+    #[inline]
+    pub fn prefetch(&self, client: ClientId) {
+        if let Some(Window { kept, .. }) = self.clients.get(&client) {
+            let (front, back) = kept.as_slices();
+            let last = if back.is_empty() { front } else { back }.as_ptr_range().end;
+            fetch_span(front.as_ptr(), 2 * size_of::<Kept>());
+            fetch_span(last.wrapping_sub(1), 2 * size_of::<Kept>());
+        }
     }
 
     /// Drops what no command can reach any more, because its session would refuse it first. So

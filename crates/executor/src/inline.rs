@@ -23,8 +23,10 @@ impl<S: StateMachine, F: Fs> Inline<S, F> {
         Ok(self.keeper.run(job)?.into_iter().collect())
     }
 
-    /// Writes and syncs the journal. A node does this several times a second.
+    /// Writes and syncs the journal, and balances the lanes. A node does both several times a
+    /// second.
     pub fn save(&mut self) -> io::Result<Vec<Event>> {
+        self.keeper.lanes.balance();
         Ok(self.keeper.scribe.save()?.map(Event::Saved).into_iter().collect())
     }
 

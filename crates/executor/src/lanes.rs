@@ -11,6 +11,7 @@ use gridlog_protocol::{NodeId, PartitionId, Slot, StateMachine};
 use parking_lot::Mutex;
 
 use crate::Setup;
+use crate::balance::{self, Move};
 
 /// Replies are merged into messages of up to about this size.
 const MESSAGE_BYTES: usize = 512 << 10;
@@ -20,6 +21,9 @@ const MESSAGE_BYTES: usize = 512 << 10;
 pub(crate) struct Lanes<S> {
     setup: Setup,
     cells: Vec<Mutex<Cell<S>>>,
+    /// The lanes of the partitions that have been handed over. Locked before any cell, by whoever
+    /// needs them to stay put.
+    moved: Mutex<BTreeMap<PartitionId, usize>>,
 }
 
 /// Aligned so that two threads never share a cache line.
@@ -43,7 +47,7 @@ impl<S: StateMachine> Lanes<S> {
     pub fn new(setup: &Setup) -> Self {
         let genesis = CommonState::genesis(&setup.first);
         let cells = (0..setup.lanes).map(|index| Mutex::new(Cell::new(setup, index, &genesis)));
-        Lanes { setup: setup.clone(), cells: cells.collect() }
+        Lanes { setup: setup.clone(), cells: cells.collect(), moved: Mutex::default() }
     }
 
     pub fn count(&self) -> usize {
@@ -52,13 +56,31 @@ impl<S: StateMachine> Lanes<S> {
 
     /// Drops every partition.
     pub fn reset(&self, common: &CommonState) {
+        self.moved.lock().clear();
         for (index, cell) in self.cells.iter().enumerate() {
             *cell.lock() = Cell::new(&self.setup, index, common);
         }
     }
 
     pub fn install(&self, image: Image<S>) {
-        self.cells[lane_of(image.partition(), self.count())].lock().lane.install(image);
+        self.with_lane_of(image.partition(), |lane| lane.install(image));
+    }
+
+    fn with_lane_of<T>(&self, partition: PartitionId, act: impl FnOnce(&mut Lane<S>) -> T) -> T {
+        let moved = self.moved.lock();
+        let index = moved.get(&partition).copied().unwrap_or(lane_of(partition, self.count()));
+        act(&mut self.cells[index].lock().lane)
+    }
+
+    /// Moves partitions from busy lanes to idle ones. All must be between the same two rounds.
+    pub fn balance(&self) {
+        let mut moved = self.moved.lock();
+        let work = self.cells.iter().map(|cell| cell.lock().lane.take_work());
+        for Move { partition, from, to } in balance::plan(work.collect()) {
+            if self.cells[from].lock().lane.hand_over(partition, &mut self.cells[to].lock().lane) {
+                moved.insert(partition, to);
+            }
+        }
     }
 
     pub fn replay(&self, index: usize, slots: &[(Slot, Value)]) {
@@ -95,6 +117,7 @@ impl<S: StateMachine> Lanes<S> {
     }
 
     pub fn survey(&self, since: Slot) -> Survey {
+        let _staying_put = self.moved.lock();
         let mut survey = Survey { common: self.common(), all: Vec::new(), changed: Vec::new() };
         for cell in &self.cells {
             let lane = &cell.lock().lane;
@@ -108,7 +131,7 @@ impl<S: StateMachine> Lanes<S> {
     }
 
     pub fn image(&self, partition: PartitionId) -> Image<S> {
-        let image = self.cells[lane_of(partition, self.count())].lock().lane.image(partition);
+        let image = self.with_lane_of(partition, |lane| lane.image(partition));
         image.expect("a lane never forgets a partition")
     }
 }

@@ -9,6 +9,7 @@
 //! Each of the three is plain synchronous code that advances one step per call. [`Threaded`] gives
 //! them threads, for a node; [`Inline`] leaves the calls to a simulator.
 
+mod balance;
 mod compaction;
 mod inline;
 mod keeper;

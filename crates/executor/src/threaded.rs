@@ -1,10 +1,11 @@
 //! An executor with a thread for each lane, one for the scribe and one for the keeper.
 
+use std::cell::Cell;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::{AcqRel, Relaxed};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::sync::{Arc, Barrier};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -21,6 +22,7 @@ use crate::scribe::{Need, Scribe};
 const SAVE_INTERVAL: Duration = Duration::from_millis(100);
 /// How often the keeper looks whether a compaction is due.
 const KEEPER_INTERVAL: Duration = Duration::from_millis(250);
+const BALANCE_INTERVAL: Duration = Duration::from_millis(500);
 /// Doing a round this small takes less time than waking the lanes for it.
 const SMALL_ROUND_BYTES: usize = 2 << 10;
 
@@ -44,6 +46,8 @@ struct Board {
 struct Running {
     round: Arc<Round>,
     parts: Mutex<Vec<Outcome>>,
+    /// Now and then, the lanes meet before a round to even out their work.
+    meeting: Option<Barrier>,
 }
 
 struct Crew<S, F: Fs> {
@@ -81,8 +85,9 @@ impl Threaded {
         let keeper = crew.hire("compaction".to_owned(), &mut threads, work)?;
 
         // A send fails only if its thread has ended with an error, which the sink has been given.
+        let next_balance = Cell::new(Instant::now());
         let route = move |job| match job {
-            Job::Run(round) => crew.start(round, &lanes),
+            Job::Run(round) => crew.start(round, &lanes, &next_balance),
             Job::Answer { to, ticket, question } => _ = scribe.send((to, ticket, question)),
             Job::Hold(held) => crew.scribe.held.store(held, Relaxed),
             Job::Load | Job::Wipe | Job::Plan { .. } | Job::Store { .. } => _ = keeper.send(job),
@@ -131,13 +136,23 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
         Ok(sender)
     }
 
-    fn start(&self, round: Arc<Round>, lanes: &[Sender<Arc<Running>>]) {
+    fn start(
+        &self,
+        round: Arc<Round>,
+        lanes: &[Sender<Arc<Running>>],
+        next_balance: &Cell<Instant>,
+    ) {
         let alone = self.board.unfinished_rounds.fetch_add(1, AcqRel) == 0;
         if alone && !round.repeat_halves && round.size_bytes() <= SMALL_ROUND_BYTES {
             return self.finish(&round, self.lanes.run_all(&round));
         }
         let parts = Mutex::new(Vec::with_capacity(lanes.len()));
-        let running = Arc::new(Running { round, parts });
+        let now = Instant::now();
+        let meeting = (now >= next_balance.get()).then(|| {
+            next_balance.set(now + BALANCE_INTERVAL);
+            Barrier::new(lanes.len())
+        });
+        let running = Arc::new(Running { round, parts, meeting });
         lanes.iter().for_each(|lane| _ = lane.send(running.clone()));
     }
 
@@ -150,6 +165,12 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
 
     fn run_lane(&self, index: usize, rounds: Receiver<Arc<Running>>) -> io::Result<()> {
         for running in rounds {
+            if let Some(meeting) = &running.meeting {
+                if meeting.wait().is_leader() {
+                    self.lanes.balance();
+                }
+                meeting.wait();
+            }
             let start = Instant::now();
             let part = self.lanes.run(index, &running.round);
             let mut parts = running.parts.lock();

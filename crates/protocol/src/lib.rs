@@ -21,6 +21,7 @@ mod proxy;
 mod survey;
 mod unbatcher;
 
+pub mod cache;
 pub mod codec;
 pub mod context;
 pub mod disk;
@@ -31,6 +32,7 @@ pub mod ids;
 pub mod machine;
 pub mod membership;
 pub mod message;
+pub mod record;
 pub mod replica;
 pub mod settings;
 pub mod status;

@@ -60,12 +60,11 @@ pub struct Slice {
     pub commands: Bytes,
 }
 
-/// A command for one partition.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A command for one partition. It is encoded as a [`Record`](crate::record::Record).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Placed<'a> {
     pub partition: PartitionId,
     pub offset: u32,
-    #[serde(borrow)]
     pub command: Command<'a>,
 }
 
@@ -142,12 +141,12 @@ impl Common<'_> {
     }
 }
 
-/// A read, as it travels from a batcher to a replica.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A read, as it travels from a batcher to a replica. It is encoded as a
+/// [`Record`](crate::record::Record).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Query<'a> {
     pub partition: PartitionId,
     pub reply_to: ReplyTo,
-    #[serde(borrow, with = "serde_bytes")]
     pub bytes: &'a [u8],
 }
 

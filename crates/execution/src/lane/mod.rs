@@ -2,17 +2,21 @@
 
 mod feed;
 mod read;
+mod share;
 mod write;
 
 use std::time::Duration;
 
+use gridlog_protocol::cache::fetch_span;
+use gridlog_protocol::record::Record;
 use gridlog_protocol::status::Mark;
 use gridlog_protocol::value::{Batch, Value};
-use gridlog_protocol::{Epoch, NodeId, PartitionId, ShardId, Slot, StateMachine, codec};
+use gridlog_protocol::{Epoch, NodeId, PartitionId, ShardId, Slot, StateMachine};
 use indexmap::IndexMap;
-use serde::Deserialize;
 use smallvec::SmallVec;
 
+use self::share::Exceptions;
+pub use self::share::lane_of;
 use crate::output::{Halves, Sink};
 use crate::partition::{Partition, Point};
 use crate::reads::WaitingReads;
@@ -24,8 +28,11 @@ const MARK_INTERVAL_MS: u64 = 500;
 const SWEEP_INTERVAL_MS: u64 = 1000;
 /// How many commands or queries have their cache misses overlapped.
 const PREFETCH_GROUP: usize = 64;
+const MOST_FETCHED_BYTES: usize = 64 << 10;
 /// How many halves are offered for sending again at once.
 const MAX_RESENT_HALVES: usize = 1 << 14;
+
+type Group<T> = SmallVec<[T; PREFETCH_GROUP]>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LaneConfig {
@@ -38,20 +45,12 @@ pub struct LaneConfig {
     pub session_ttl: Duration,
 }
 
-/// Which of `count` lanes runs `partition`.
-///
-/// Shards take every n-th partition, so a remainder would leave lanes idle. Steps of the golden
-/// ratio deal such a series about evenly.
-#[inline]
-pub fn lane_of(partition: PartitionId, count: usize) -> usize {
-    (usize::from(partition.0.wrapping_mul(40_503)) * count) >> 16
-}
-
 /// Is given every slot and every batch of reads, and takes from them what is for its partitions.
 pub struct Lane<S> {
     config: LaneConfig,
     common: CommonState,
     partitions: IndexMap<PartitionId, Partition<S>, Hasher>,
+    exceptions: Exceptions,
     waiting: WaitingReads,
     /// The slot of the newest image installed. Before it, the partitions are not of one moment.
     whole_from: Slot,
@@ -71,6 +70,7 @@ impl<S: StateMachine> Lane<S> {
             whole_from: common.slot(),
             common,
             partitions: IndexMap::default(),
+            exceptions: Exceptions::none(),
             waiting: WaitingReads::default(),
             swept: 0,
             feed_bytes: DEFAULT_FEED_BYTES,
@@ -100,12 +100,6 @@ impl<S: StateMachine> Lane<S> {
 
     pub fn common(&self) -> &CommonState {
         &self.common
-    }
-
-    /// Whether this lane is the one that runs `partition`, when its shard holds it.
-    #[inline]
-    pub fn runs(&self, partition: PartitionId) -> bool {
-        lane_of(partition, self.config.count) == self.config.index
     }
 
     /// Roughly how much memory the partitions take. It visits each of them.
@@ -140,7 +134,7 @@ impl<S: StateMachine> Lane<S> {
     /// Restores a partition. The image may be ahead of the lane, which then skips what it already
     /// has. It may be behind only if nothing touched the partition in between.
     pub fn install(&mut self, image: Image<S>) {
-        assert!(self.runs(image.partition()), "an image goes to the lane that `lane_of` names");
+        assert!(self.runs(image.partition()), "an image goes to the lane that runs it");
         self.whole_from = self.whole_from.max(image.slot());
         self.partitions.insert(image.partition(), image.into_partition());
     }
@@ -177,32 +171,34 @@ impl<S: StateMachine> Lane<S> {
         self.swept = reached % (count.max(1) * SWEEP_INTERVAL_MS);
     }
 
-    /// Calls `each` with those of the encoded `records` that are for this lane, after announcing
-    /// them to the state machine in groups. Whatever follows a garbled record is dropped.
+    /// Calls `each` with this lane's own among `records`, in groups that have been announced to the
+    /// state machine.
     #[inline]
-    fn for_each_own<'a, T: Deserialize<'a>>(
+    fn for_each_group<'a>(
         &mut self,
         records: &'a [u8],
-        parts: impl Fn(&T) -> (PartitionId, &'a [u8]),
-        mut each: impl FnMut(&mut Self, &T),
+        mut each: impl FnMut(&mut Self, &[Record<'a>]),
     ) {
-        let mut records = codec::decode_each::<T>(records).map_while(Result::ok);
-        let mut group = SmallVec::<[T; PREFETCH_GROUP]>::new();
+        // Each record says where the next begins, so the processor cannot run ahead by itself.
+        fetch_span(records.as_ptr(), records.len().min(MOST_FETCHED_BYTES));
+        let mut records = Record::each(records);
+        let mut group = Group::new();
         loop {
-            let own = records.by_ref().filter(|record| self.runs(parts(record).0));
+            let own = records.by_ref().filter(|record| self.runs(record.partition));
             group.extend(own.take(PREFETCH_GROUP));
             if group.is_empty() {
                 return;
             }
-            self.prefetch(group.iter().map(&parts));
-            group.iter().for_each(|record| each(self, record));
+            self.prefetch(&group);
+            each(self, &group);
             group.clear();
         }
     }
 
-    fn prefetch<'a>(&self, group: impl Iterator<Item = (PartitionId, &'a [u8])>) {
-        let upcoming: SmallVec<[(&S, &[u8]); PREFETCH_GROUP]> = group
-            .filter_map(|(id, bytes)| Some((&self.partitions.get(&id)?.machine, bytes)))
+    fn prefetch(&self, group: &[Record<'_>]) {
+        let upcoming: Group<(&S, &[u8])> = group
+            .iter()
+            .filter_map(|it| Some((&self.partitions.get(&it.partition)?.machine, it.bytes)))
             .collect();
         S::prefetch(&upcoming);
     }

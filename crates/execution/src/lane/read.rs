@@ -7,17 +7,17 @@ use gridlog_protocol::{Slot, StateMachine};
 
 use super::Lane;
 use crate::Output;
+use crate::partition::READ_WORK;
 
 impl<S: StateMachine> Lane<S> {
     /// Answers those of the encoded [`Query`] records that are for this lane, which must have
     /// applied `watermark`. Any for a held partition may be answered during a later slot instead.
     pub fn read(&mut self, watermark: Slot, queries: &[u8], out: &mut Output) {
         assert!(watermark <= self.common.slot(), "a read waits for its watermark");
-        self.for_each_own(
-            queries,
-            |query: &Query| (query.partition, query.bytes),
-            |lane, query| lane.answer(query, watermark, out),
-        );
+        self.for_each_group(queries, |lane, group| {
+            let queries = group.iter().filter_map(|record| record.query());
+            queries.for_each(|query| lane.answer(&query, watermark, out));
+        });
     }
 
     pub(super) fn answer_waiting_reads(&mut self, out: &mut Output) {
@@ -39,7 +39,7 @@ impl<S: StateMachine> Lane<S> {
             self.answer_feed(query.partition, question);
             return out.answer(query.reply_to, Ok(&self.scratch));
         }
-        match self.partitions.get(&query.partition) {
+        match self.partitions.get_mut(&query.partition) {
             None => {
                 S::new(query.partition).read(self.common.log_ms(), query.bytes, &mut self.scratch)
             }
@@ -50,6 +50,7 @@ impl<S: StateMachine> Lane<S> {
                     }
                     return;
                 }
+                partition.work += READ_WORK;
                 let log_ms = partition.log_ms(&self.common);
                 partition.machine.read(log_ms, query.bytes, &mut self.scratch);
             }

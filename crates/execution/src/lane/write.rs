@@ -6,7 +6,7 @@ use gridlog_protocol::{
     ClientId, NodeId, PartitionId, Position, Principal, Side, StateMachine, codec,
 };
 
-use super::Lane;
+use super::{Group, Lane};
 use crate::held::{Arrival, Span};
 use crate::output::Sink;
 use crate::partition::Partition;
@@ -32,16 +32,24 @@ impl<S: StateMachine> Lane<S> {
 
         let shard = self.config.shard;
         for slice in batch.slices.iter().filter(|slice| slice.shard == shard) {
-            self.for_each_own(
-                &slice.commands,
-                |placed: &Placed| (placed.partition, placed.command.bytes),
-                |lane, placed| {
+            self.for_each_group(&slice.commands, |lane, group| {
+                let group: Group<Placed> = group.iter().filter_map(|it| it.placed()).collect();
+                lane.prefetch_results(&group);
+                for placed in &group {
                     let position = common_end + u64::from(placed.offset);
                     if position + u64::from(placed.command.width) <= end {
                         lane.apply_placed(placed, Position(position), slice.responder, sink);
                     }
-                },
-            );
+                }
+            });
+        }
+    }
+
+    fn prefetch_results(&self, group: &[Placed<'_>]) {
+        for Placed { partition, command, .. } in group {
+            if let Some(partition) = self.partitions.get(partition) {
+                partition.prefetch_results(command.client);
+            }
         }
     }
 

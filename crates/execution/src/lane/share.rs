@@ -1,0 +1,63 @@
+//! Which partitions a lane runs. Nothing that a partition holds or answers depends on it.
+
+use gridlog_protocol::{PartitionId, StateMachine};
+
+use super::Lane;
+
+const WORDS: usize = (u16::MAX as usize + 1) / 64;
+
+/// Which of `count` lanes runs `partition`, until it is [handed over](Lane::hand_over).
+///
+/// Shards take every n-th partition, so a remainder would leave lanes idle. Steps of the golden
+/// ratio deal such a series about evenly.
+#[inline]
+pub fn lane_of(partition: PartitionId, count: usize) -> usize {
+    (usize::from(partition.0.wrapping_mul(40_503)) * count) >> 16
+}
+
+/// A bit for each partition about which [`lane_of`] misleads this lane.
+pub(super) struct Exceptions(Box<[u64; WORDS]>);
+
+impl Exceptions {
+    pub fn none() -> Exceptions {
+        Exceptions(Box::new([0; WORDS]))
+    }
+
+    #[inline]
+    fn contains(&self, PartitionId(id): PartitionId) -> bool {
+        self.0[usize::from(id / 64)] >> (id % 64) & 1 == 1
+    }
+
+    fn flip(&mut self, PartitionId(id): PartitionId) {
+        self.0[usize::from(id / 64)] ^= 1 << (id % 64);
+    }
+}
+
+impl<S: StateMachine> Lane<S> {
+    /// Whether this lane is the one that runs `partition`, when its shard holds it.
+    #[inline]
+    pub fn runs(&self, partition: PartitionId) -> bool {
+        let is_dealt = lane_of(partition, self.config.count) == self.config.index;
+        is_dealt != self.exceptions.contains(partition)
+    }
+
+    /// Roughly how much work each partition has made since the last call, if it made any.
+    pub fn take_work(&mut self) -> Vec<(PartitionId, u64)> {
+        let all = self.partitions.iter_mut().map(|(&id, it)| (id, std::mem::take(&mut it.work)));
+        all.filter(|&(_, work)| work > 0).collect()
+    }
+
+    /// Gives a partition to another lane of the same replica, which must have been given the same
+    /// slots and reads so far. Returns false if it is held, since reads may be waiting for it here.
+    pub fn hand_over(&mut self, id: PartitionId, to: &mut Lane<S>) -> bool {
+        assert_eq!(self.common.slot(), to.common.slot(), "lanes meet at one slot");
+        let is_free = self.partitions.get(&id).is_some_and(|it| it.held_by().is_none());
+        if is_free {
+            to.whole_from = to.whole_from.max(self.whole_from);
+            to.partitions.extend(self.partitions.swap_remove_entry(&id));
+            self.exceptions.flip(id);
+            to.exceptions.flip(id);
+        }
+        is_free
+    }
+}

@@ -1,0 +1,35 @@
+//! Asks the processor for memory ahead of its use, so that many cache misses can overlap.
+
+pub const LINE_BYTES: usize = 64;
+
+/// Asks for something of up to two lines' length, which may lie across three.
+#[inline]
+pub fn fetch<T: ?Sized>(value: &T) -> &T {
+    let (start, length) = (std::ptr::from_ref(value).cast::<u8>(), size_of_val(value));
+    for offset in [0, length / 2, length.saturating_sub(1)] {
+        fetch_line(start.wrapping_add(offset));
+    }
+    value
+}
+
+/// Asks for `length` bytes from `start`, which may be any address.
+#[inline]
+pub fn fetch_span<T>(start: *const T, length: usize) {
+    let start = start.cast::<u8>();
+    let skew = start.addr() % LINE_BYTES;
+    for offset in (0..skew + length).step_by(LINE_BYTES) {
+        fetch_line(start.wrapping_add(offset).wrapping_sub(skew));
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+#[inline]
+#[allow(unsafe_code)]
+pub fn fetch_line<T>(address: *const T) {
+    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+    // SAFETY: SSE is part of x86-64, and a prefetch of any address has no effect on the program.
+    unsafe { _mm_prefetch::<_MM_HINT_T0>(address.cast()) }
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+pub fn fetch_line<T>(_address: *const T) {}
