@@ -2,7 +2,7 @@
 
 use gridlog_protocol::codec::{self, Malformed};
 use gridlog_protocol::{PartitionId, Route};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 
 pub const MAX_NAME_BYTES: usize = 255;
 pub const MAX_PATH_BYTES: usize = 4096;
@@ -20,12 +20,14 @@ pub const ROOT_PARTITION: PartitionId = PartitionId(0);
 pub enum Op<'a> {
     /// Answers [`Answer::Created`].
     Mkdir {
+        #[serde(deserialize_with = "text")]
         path: &'a str,
         mode: Option<u32>,
         owner: Option<u32>,
     },
     /// Answers [`Answer::Created`].
     Create {
+        #[serde(deserialize_with = "text")]
         path: &'a str,
         size: Option<u64>,
         mode: Option<u32>,
@@ -33,6 +35,7 @@ pub enum Op<'a> {
     },
     /// Answers [`Answer::Changed`].
     SetAttr {
+        #[serde(deserialize_with = "text")]
         path: &'a str,
         size: Option<u64>,
         mode: Option<u32>,
@@ -41,12 +44,15 @@ pub enum Op<'a> {
         token: Option<u64>,
     },
     Delete {
+        #[serde(deserialize_with = "text")]
         path: &'a str,
         if_version: Option<u64>,
         token: Option<u64>,
     },
     Rename {
+        #[serde(deserialize_with = "text")]
         from: &'a str,
+        #[serde(deserialize_with = "text")]
         to: &'a str,
         replace: bool,
         token: Option<u64>,
@@ -54,46 +60,60 @@ pub enum Op<'a> {
     },
     /// Answers [`Answer::Leased`].
     LeaseAcquire {
+        #[serde(deserialize_with = "text")]
         path: &'a str,
         ttl_ms: u64,
     },
     /// Without `ttl_ms`, renews for as long as last time. Answers [`Answer::Leased`].
     LeaseRenew {
+        #[serde(deserialize_with = "text")]
         path: &'a str,
         token: u64,
         ttl_ms: Option<u64>,
     },
     LeaseRelease {
+        #[serde(deserialize_with = "text")]
         path: &'a str,
         token: u64,
     },
     QuotaSet {
+        #[serde(deserialize_with = "text")]
         path: &'a str,
         names: Option<u64>,
         bytes: Option<u64>,
     },
     /// Answers [`Answer::Stat`].
     Stat {
+        #[serde(deserialize_with = "text")]
         path: &'a str,
     },
     /// Answers [`Answer::Page`].
     List {
+        #[serde(deserialize_with = "text")]
         path: &'a str,
         after: Option<&'a str>,
         limit: Option<u32>,
     },
     /// Answers [`Answer::Quota`].
     QuotaGet {
+        #[serde(deserialize_with = "text")]
         path: &'a str,
     },
     /// Adds `count` entries to the volume at `path`. Made by an [`ImportBatch`](crate::ImportBatch).
     /// Answers [`Answer::Imported`].
     Import {
+        #[serde(deserialize_with = "text")]
         path: &'a str,
         count: u32,
         #[serde(with = "serde_bytes")]
         items: &'a [u8],
     },
+}
+
+/// Checks a path's encoding several times faster than the standard library does.
+#[inline]
+fn text<'a, D: Deserializer<'a>>(from: D) -> Result<&'a str, D::Error> {
+    simdutf8::basic::from_utf8(<&[u8]>::deserialize(from)?).map_err(de::Error::custom)
 }
 
 pub type Outcome = Result<Answer, Error>;

@@ -69,7 +69,7 @@ impl<'a> Path<'a> {
 
 /// What is before the last slash, and what is after it.
 #[inline]
-pub fn split_last(text: &str) -> Option<(&str, &str)> {
+fn split_last(text: &str) -> Option<(&str, &str)> {
     let slash = memchr::memrchr(b'/', text.as_bytes())?;
     Some((&text[..slash], &text[slash + 1..]))
 }
@@ -78,12 +78,21 @@ pub fn split_last(text: &str) -> Option<(&str, &str)> {
 /// name is empty or starts with a dot. There are no branches, so the compiler uses vectors.
 #[inline]
 fn is_plain(path: &[u8]) -> bool {
+    const STEP: usize = 32;
     let is_suspect = |(&before, &byte): (&u8, &u8)| {
         u8::from((byte == 0) | (before == b'/') & ((byte == b'/') | (byte == b'.')))
     };
+    let suspects = |bytes: &[u8]| {
+        bytes.iter().zip(&bytes[1..]).map(is_suspect).fold(0, |any, this| any | this)
+    };
+    // The last step overlaps the one before, which leaves no odd bytes to take one at a time.
+    let in_steps = |last: usize| {
+        let step = |at: usize| suspects(&path[at..][..=STEP]);
+        (0..last).step_by(STEP).fold(step(last), |any, at| any | step(at))
+    };
     path.len() <= 1 + MAX_NAME_BYTES
         && !path.ends_with(b"/")
-        && path.iter().zip(&path[1..]).map(is_suspect).fold(0, |any, this| any | this) == 0
+        && path.len().checked_sub(STEP + 1).map_or_else(|| suspects(path), in_steps) == 0
 }
 
 pub fn is_name(name: &str) -> bool {

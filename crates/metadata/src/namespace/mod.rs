@@ -4,6 +4,7 @@
 //! two partitions is the same two steps with the log between them.
 
 mod entry;
+mod glimpse;
 mod import;
 mod read;
 mod rename;
@@ -13,10 +14,11 @@ use std::io;
 
 use gridlog_protocol::{Moment, PartitionId, Route, Side, StateMachine, codec};
 
+use self::glimpse::Glimpse;
 use crate::api::{Answer, Error, MAX_NAME_BYTES, MAX_NUMBER, Op, Outcome};
 use crate::change::{self, Change};
-use crate::path::{Path, split_last};
-use crate::store::{self, DirectoryId, Errand, Reach, Store, Usage};
+use crate::path::Path;
+use crate::store::{self, DirectoryId, Store, Usage};
 
 /// One partition: the volumes whose names hash to it or, in partition 0, the catalogue of all.
 #[derive(Clone)]
@@ -73,23 +75,8 @@ impl StateMachine for Namespace {
     fn prefetch(upcoming: &[(&Self, &[u8])]) {
         let mut errands = Vec::with_capacity(upcoming.len() + upcoming.len() / 4);
         for (Namespace { store, .. }, command) in upcoming {
-            let errand = |path, reach| {
-                let (parent, name) = split_last(path)?;
-                Some(Errand::new(store, parent, name, reach))
-            };
-            match codec::decode(command) {
-                Ok(Op::Stat { path }) => errands.extend(errand(path, Reach::Entry)),
-                Ok(Op::List { path, after, .. }) => {
-                    errands.push(Errand::new(store, path, after.unwrap_or(""), Reach::Page));
-                }
-                Ok(Op::QuotaGet { path } | Op::QuotaSet { path, .. }) => {
-                    errands.push(Errand::new(store, path, "", Reach::Entry));
-                }
-                Ok(Op::Rename { from, to, .. }) => {
-                    errands.extend([from, to].iter().filter_map(|path| errand(path, Reach::Page)));
-                }
-                Ok(op) => errands.extend(errand(op.path(), Reach::Page)),
-                Err(_) => {}
+            if let Some(glimpse) = Glimpse::of(command) {
+                glimpse.add_errands(store, &mut errands);
             }
         }
         store::prefetch(&mut errands);

@@ -5,11 +5,12 @@
 //! has to tell them of a rename, and they may be dropped at any time.
 
 use std::cell::RefCell;
+use std::hash::{BuildHasher, Hasher};
 
-use xxhash_rust::xxh3::xxh3_64;
+use foldhash::quality::FixedState;
+use gridlog_protocol::cache::fetch;
 
 use super::DirectoryId;
-use super::prefetch::fetch;
 
 const WAYS: usize = 4;
 
@@ -21,8 +22,10 @@ pub struct PathHash(u64);
 
 impl PathHash {
     #[inline]
-    pub fn of(path: &str) -> Self {
-        PathHash(xxh3_64(path.as_bytes()))
+    pub fn of(path: &[u8]) -> Self {
+        let mut hasher = FixedState::default().build_hasher();
+        hasher.write(path);
+        PathHash(hasher.finish())
     }
 
     /// `buckets` is a power of two, or zero, and then any index is out of range.

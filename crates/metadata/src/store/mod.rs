@@ -151,7 +151,7 @@ impl Store {
 
     /// The directory at `path`.
     pub fn resolve(&self, path: Path<'_>) -> Result<DirectoryId, Error> {
-        let hash = PathHash::of(path.as_str());
+        let hash = PathHash::of(path.as_str().as_bytes());
         if let Some(guess) = self.hints.guess(hash)
             && self.has_path(guess, path)
         {

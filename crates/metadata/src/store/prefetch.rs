@@ -4,11 +4,12 @@
 //! link of its chain and asks for the memory that the next will read, which has arrived by the time
 //! its turn comes again. Nothing is checked or changed, and a wrong turn only wastes a fetch.
 
+use gridlog_protocol::cache::{LINE_BYTES, fetch, fetch_span};
+
 use super::hints::PathHash;
 use super::{Directory, DirectoryId, Store};
 use crate::tree::{Branch, Page, Tree};
 
-const LINE_BYTES: usize = 64;
 /// The tags and ends of a full page.
 const PAGE_HEAD_BYTES: usize = 3 * LINE_BYTES;
 const MOST_FETCHED_BYTES: usize = 48 * LINE_BYTES;
@@ -16,12 +17,15 @@ const MOST_FETCHED_BYTES: usize = 48 * LINE_BYTES;
 const MOST_ROUNDS: usize = 24;
 
 /// How much of a leaf an operation reads.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum Reach {
     Entry,
     Page,
+    /// The page, and all that shows whether the directories are shared with a clone.
+    Change,
 }
 
+#[derive(Clone, Copy)]
 pub struct Errand<'a> {
     store: &'a Store,
     name: &'a [u8],
@@ -43,10 +47,10 @@ enum Link<'a> {
 impl<'a> Errand<'a> {
     /// For `name` in the directory at `path`. Neither need be valid.
     #[inline]
-    pub fn new(store: &'a Store, path: &str, name: &'a str, reach: Reach) -> Self {
+    pub fn new(store: &'a Store, path: &[u8], name: &'a [u8], reach: Reach) -> Self {
         let path = PathHash::of(path);
         store.hints.prefetch(path);
-        Errand { store, name: name.as_bytes(), reach, down: Some(Link::Hint(path)), up: None }
+        Errand { store, name, reach, down: Some(Link::Hint(path)), up: None }
     }
 
     #[inline]
@@ -58,17 +62,17 @@ impl<'a> Errand<'a> {
             }
             Link::Node(Tree::Branch(branch)) => Some(Link::Branch(fetch(branch))),
             Link::Branch(branch) => {
-                fetch_bytes(branch.separators().as_bytes(), MOST_FETCHED_BYTES);
+                fetch_page(branch.separators(), MOST_FETCHED_BYTES);
                 Some(Link::Separators(branch))
             }
             Link::Separators(branch) => Some(Link::Node(fetch(branch.child(self.name)))),
             Link::Node(Tree::Leaf(page)) => match self.reach {
                 Reach::Entry => {
-                    fetch_bytes(page.as_bytes(), PAGE_HEAD_BYTES);
+                    fetch_page(page, PAGE_HEAD_BYTES);
                     Some(Link::Leaf(page))
                 }
-                Reach::Page => {
-                    fetch_bytes(page.as_bytes(), MOST_FETCHED_BYTES);
+                Reach::Page | Reach::Change => {
+                    fetch_page(page, MOST_FETCHED_BYTES);
                     None
                 }
             },
@@ -81,49 +85,31 @@ impl<'a> Errand<'a> {
 
     #[inline]
     fn fetch_directory(&self, id: DirectoryId) -> Option<&'a Directory> {
+        if self.reach == Reach::Change {
+            self.store.directories.prefetch_for_change(id.0 as usize);
+        }
         (id != DirectoryId::ROOT).then(|| fetch(self.store.directory(id)))
     }
 }
 
-pub fn prefetch(errands: &mut [Errand<'_>]) {
+pub fn prefetch(mut errands: &mut [Errand<'_>]) {
     for _ in 0..MOST_ROUNDS {
-        let mut is_done = true;
-        for errand in errands.iter_mut() {
+        let mut unfinished = 0;
+        for index in 0..errands.len() {
+            let mut errand = errands[index];
             errand.up = errand.up.and_then(|below| errand.fetch_directory(below.parent));
             errand.down = errand.down.and_then(|link| errand.descend(link));
-            is_done &= errand.up.is_none() && errand.down.is_none();
+            errands[unfinished] = errand;
+            unfinished += usize::from(errand.up.is_some() | errand.down.is_some());
         }
-        if is_done {
-            return;
-        }
+        errands = &mut errands[..unfinished];
     }
 }
 
-/// Asks for something of up to two lines' length, which may lie across three.
+/// Starts from the count of references that lies before the page, which a change reads.
 #[inline]
-pub fn fetch<T: ?Sized>(value: &T) -> &T {
-    let (start, length) = (std::ptr::from_ref(value).cast::<u8>(), size_of_val(value));
-    for offset in [0, length / 2, length.saturating_sub(1)] {
-        fetch_line(start.wrapping_add(offset));
-    }
-    value
+fn fetch_page(page: &Page, most: usize) {
+    let bytes = page.as_bytes();
+    let start = bytes.as_ptr().wrapping_sub(size_of::<usize>());
+    fetch_span(start, size_of::<usize>() + bytes.len().min(most));
 }
-
-#[inline]
-fn fetch_bytes(bytes: &[u8], most: usize) {
-    for offset in (0..bytes.len().min(most) + LINE_BYTES - 1).step_by(LINE_BYTES) {
-        fetch_line(bytes.as_ptr().wrapping_add(offset));
-    }
-}
-
-#[cfg(target_arch = "x86_64")]
-#[inline]
-#[allow(unsafe_code)]
-fn fetch_line(address: *const u8) {
-    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-    // SAFETY: SSE is part of x86-64, and a prefetch of any address has no effect on the program.
-    unsafe { _mm_prefetch::<_MM_HINT_T0>(address.cast()) }
-}
-
-#[cfg(not(target_arch = "x86_64"))]
-fn fetch_line(_address: *const u8) {}

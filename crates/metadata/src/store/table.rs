@@ -2,6 +2,7 @@
 
 use std::ops::{Index, IndexMut};
 
+use gridlog_protocol::cache::fetch_line;
 use triomphe::Arc;
 
 const CHUNK_ITEMS: usize = 32;
@@ -33,6 +34,13 @@ impl<T: Clone> Table<T> {
             (group, chunk, offset) => extend(self.chunk_mut(group, chunk), offset, item),
         }
         self.len += 1;
+    }
+
+    /// Asks for the count of references that a change to this item will read.
+    #[inline]
+    pub fn prefetch_for_change(&self, index: usize) {
+        let (group, chunk, _) = split(index);
+        fetch_line(self.groups[group][chunk].heap_ptr());
     }
 
     #[inline]
