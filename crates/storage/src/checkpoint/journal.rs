@@ -19,6 +19,8 @@ const PREFIX: &str = "journal-";
 /// A segment is indexed at about this many places.
 const LANDMARKS: u64 = 256;
 const READ_BUFFER_BYTES: usize = 256 << 10;
+/// Small enough to stay in the processor's cache.
+const WRITE_BUFFER_BYTES: usize = 192 << 10;
 
 pub struct Journal<F: Fs> {
     fs: F,
@@ -140,23 +142,17 @@ impl<F: Fs> Journal<F> {
         let follows = |last: &Segment| last.last.next() == first && last.bytes < limit;
         let open = self.open.take().filter(|_| self.segments.back().is_some_and(follows));
         let is_new = open.is_none();
-        let (file, offset, mut bytes) = match open.zip(self.segments.back()) {
-            Some((file, segment)) => (file, segment.bytes, Vec::new()),
-            None => (self.fs.create(&name(first))?, 0, FORMAT.preamble(Salt::default())),
+        let (file, offset) = match open.zip(self.segments.back()) {
+            Some((file, segment)) => (file, segment.bytes),
+            None => (self.fs.create(&name(first))?, 0),
         };
         let mut ends = Vec::new();
-        for (slot, value) in slots {
-            if *slot != first.plus(ends.len() as u64) || ends.last() >= Some(&limit) {
-                break;
-            }
-            frame::append_value(Salt(slot.0), &mut bytes, value);
-            ends.push(offset + bytes.len() as u64);
-        }
-        if let Err(error) = file.write_at(offset, &bytes) {
+        if let Err(error) = write_run(&file, offset, limit, slots, &mut ends) {
             let undone = if is_new { self.fs.remove(&name(first)) } else { file.truncate(offset) };
             return undone.and(Err(error));
         }
         file.sync().map_err(fatal)?;
+        file.evict();
         if is_new {
             self.fs.sync_dir().map_err(fatal)?;
             self.segments.push_back(Segment::new(first));
@@ -200,6 +196,31 @@ impl<F: Fs> Journal<F> {
     fn segment_of(&self, slot: Slot) -> Option<&Segment> {
         self.segments.iter().find(|segment| (segment.first..=segment.last).contains(&slot))
     }
+}
+
+/// Writes from `offset` until the slots skip one or the file has `limit` bytes, and notes where each
+/// ends.
+fn write_run(
+    file: &impl File,
+    mut offset: u64,
+    limit: u64,
+    slots: &[(Slot, Value)],
+    ends: &mut Vec<u64>,
+) -> io::Result<()> {
+    let mut bytes = if offset == 0 { FORMAT.preamble(Salt::default()) } else { Vec::new() };
+    for (slot, value) in slots {
+        if *slot != slots[0].0.plus(ends.len() as u64) || ends.last() >= Some(&limit) {
+            break;
+        }
+        if bytes.len() >= WRITE_BUFFER_BYTES {
+            file.write_at(offset, &bytes)?;
+            offset += bytes.len() as u64;
+            bytes.clear();
+        }
+        frame::append_value(Salt(slot.0), &mut bytes, value);
+        ends.push(offset + bytes.len() as u64);
+    }
+    file.write_at(offset, &bytes)
 }
 
 impl Segment {

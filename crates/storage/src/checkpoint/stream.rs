@@ -46,6 +46,7 @@ impl<D: File> Draft<D> {
 
     fn sync(&mut self, pace: Pace) -> io::Result<()> {
         self.file.sync().map_err(fatal)?;
+        self.file.evict();
         pace(std::mem::take(&mut self.unsynced))
     }
 }

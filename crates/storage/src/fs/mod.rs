@@ -79,6 +79,9 @@ pub trait File: Send + Sync + 'static {
     /// After an error nothing is known about unsynced writes, and trying again proves nothing.
     fn sync(&self) -> io::Result<()>;
 
+    /// Hints that what has been synced will not be read soon, and need not stay in memory.
+    fn evict(&self) {}
+
     fn append(&self, bytes: &[u8]) -> io::Result<()> {
         self.write_at(self.size()?, bytes)
     }
