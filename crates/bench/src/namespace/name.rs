@@ -33,8 +33,8 @@ pub struct Names {
     prefix: Vec<u8>,
     shortest: u64,
     lengths: u64,
-    /// One for each eight characters after the key.
-    multipliers: Vec<u64>,
+    /// One for each eight characters after the key, in fours.
+    multipliers: Vec<[u64; 4]>,
 }
 
 impl Names {
@@ -42,7 +42,8 @@ impl Names {
         let [shortest, longest] = shape.name_bytes.map(u64::from);
         let prefix = (0..).flat_map(|word| spell(hash(0, word)));
         let prefix = prefix.take(shape.shared_prefix_bytes as usize).collect();
-        let multipliers = (1..longest.div_ceil(8)).map(|word| hash(1, word)).collect();
+        let four = |first| [0, 1, 2, 3].map(|word| hash(1, first + word));
+        let multipliers = (1..longest.div_ceil(8)).step_by(4).map(four).collect();
         Names { prefix, shortest, lengths: longest - shortest + 1, multipliers }
     }
 
@@ -55,9 +56,12 @@ impl Names {
         let end = out.len() + (self.shortest + below(seed, self.lengths)) as usize;
         out.extend_from_slice(&spell(spread(key)));
         // Spelling the longest name and cutting it costs less than a mispredicted loop.
-        for multiplier in &self.multipliers {
-            let product = u128::from(seed) * u128::from(*multiplier);
-            out.extend_from_slice(&spell(product as u64 ^ (product >> 64) as u64));
+        for multipliers in &self.multipliers {
+            let words = multipliers.map(|multiplier| {
+                let product = u128::from(seed) * u128::from(multiplier);
+                spell(product as u64 ^ (product >> 64) as u64)
+            });
+            out.extend_from_slice(words.as_flattened());
         }
         out.truncate(end);
     }
@@ -86,5 +90,5 @@ impl Names {
 /// Views a path that was built from these names as text.
 #[inline]
 pub fn text(path: &[u8]) -> &str {
-    str::from_utf8(path).expect("names are ASCII")
+    simdutf8::basic::from_utf8(path).expect("names are ASCII")
 }

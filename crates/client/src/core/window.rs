@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use gridlog_protocol::cache::fetch_span;
 use gridlog_protocol::frontend::Request;
 use gridlog_protocol::{PartitionId, Route, Seq, Tag, Time};
 
@@ -91,6 +92,7 @@ impl Window {
 
     pub fn insert(&mut self, kind: Kind, bytes: &[u8], token: Token, timeout: Duration) -> Tag {
         let place = self.vacant.pop().unwrap_or_else(|| self.grow());
+        self.prefetch_vacant();
         let pending = &mut self.places[place];
         (pending.stage, pending.kind, pending.token) = (Stage::Queued, kind, token);
         (pending.timeout, pending.deadline, pending.waiting_since) = (timeout, Time::NEVER, None);
@@ -98,6 +100,19 @@ impl Window {
         pending.first = pending.next;
         pending.bytes.extend_from_slice(bytes);
         pending.first
+    }
+
+    /// A process with many sessions has seldom kept their places in its cache. Asks for one a few
+    /// inserts ahead, and for the buffer of one that was asked for earlier.
+    #[inline]
+    fn prefetch_vacant(&self) {
+        let ahead = |inserts| self.vacant.iter().nth_back(inserts).map(|&at| &self.places[at]);
+        if let Some(pending) = ahead(3) {
+            fetch_span(pending, size_of::<Pending>());
+        }
+        if let Some(Pending { bytes, .. }) = ahead(1) {
+            fetch_span(bytes.as_ptr(), bytes.capacity());
+        }
     }
 
     fn grow(&mut self) -> usize {
