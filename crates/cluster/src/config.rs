@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
-use gridlog_protocol::{ClusterId, Membership, Role, Settings};
+use gridlog_protocol::{ClusterId, Membership, Role, Settings, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::file::File;
@@ -21,6 +21,18 @@ pub struct Config {
     pub extra_seeds: Vec<String>,
     pub tuning: Tuning,
     pub tls: Option<Tls>,
+    pub restored: Option<Restored>,
+}
+
+/// The `[restored]` table, of a cluster that began from a backup.
+///
+/// Its log begins after `slot`, and acceptors are formatted as if they had trimmed all before. So a
+/// replica with an empty disk copies a peer, and never takes the new log for the whole story.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Restored {
+    pub backup: String,
+    pub slot: Slot,
 }
 
 /// The service that the log replicates.
@@ -108,6 +120,7 @@ impl Config {
             extra_seeds: Vec::new(),
             tuning: Tuning::default(),
             tls: None,
+            restored: None,
         }
     }
 

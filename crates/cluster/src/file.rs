@@ -10,7 +10,7 @@ use gridlog_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::hosts::{check_address, check_name};
-use crate::{Config, Machine, Tls, Tuning};
+use crate::{Config, Machine, Restored, Tls, Tuning};
 
 const PREAMBLE: &str = "\
 # A gridlog cluster. Give every node and client the same file.
@@ -34,6 +34,7 @@ pub struct File {
     #[serde(default)]
     settings: Tuning,
     tls: Option<Tls>,
+    restored: Option<Restored>,
     grid: NamedGrid,
     node: Vec<Node>,
 }
@@ -71,6 +72,7 @@ impl File {
             seeds: config.extra_seeds.clone(),
             settings: config.tuning.clone(),
             tls: config.tls.clone(),
+            restored: config.restored.clone(),
             grid: NamedGrid {
                 write_quorum: first.grid.write_quorum,
                 columns: first.grid.columns.iter().map(names).collect(),
@@ -103,6 +105,7 @@ impl File {
             extra_seeds: self.seeds,
             tuning: self.settings,
             tls: self.tls,
+            restored: self.restored,
         })
     }
 }

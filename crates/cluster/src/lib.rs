@@ -15,7 +15,7 @@ mod ports;
 mod process;
 mod tolerance;
 
-pub use config::{Config, ConfigError, Machine, Tls, Tuning};
+pub use config::{Config, ConfigError, Machine, Restored, Tls, Tuning};
 pub use layout::{Layout, LayoutError, Shape};
 pub use local::{CONFIG_FILE, Changes, LocalCluster, LocalError, is_local};
 pub use ports::Ports;

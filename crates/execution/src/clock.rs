@@ -31,6 +31,11 @@ impl LogClock {
         self.now.0 / 1000
     }
 
+    /// The same time, for a log whose ballots start again.
+    pub fn reborn(self) -> LogClock {
+        LogClock { now: self.now, ..LogClock::default() }
+    }
+
     pub fn observe(&mut self, stamp: Stamp) {
         if stamp.ballot < self.highest {
             self.pace = Pace::Frozen;

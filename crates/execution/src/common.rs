@@ -13,6 +13,10 @@ use crate::clock::LogClock;
 use crate::feed::Watches;
 use crate::sessions::Sessions;
 
+/// The old cluster went on giving out IDs and fencing tokens after its backup, and none may be given
+/// again. This is 50 days' worth at a million a second, and 2,000 such leaps stay below 2^53.
+const POSITIONS_SKIPPED_AT_RESTORE: u64 = 1 << 42;
+
 /// At one slot, this is the same on every lane of every replica of a shard. Between shards, only
 /// the digest of the log differs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +48,18 @@ impl CommonState {
             log_digest: 0,
             sessions: Sessions::default(),
             watches: Watches::default(),
+        }
+    }
+
+    /// The state of a new cluster that takes over from this one at this slot. Log time goes on and
+    /// positions leap ahead; sessions and watches end.
+    pub fn reborn(self, first: &Membership) -> CommonState {
+        CommonState {
+            slot: self.slot,
+            next_position: Position(self.next_position.0 + POSITIONS_SKIPPED_AT_RESTORE),
+            clock: self.clock.reborn(),
+            wall_ms: self.wall_ms,
+            ..CommonState::genesis(first)
         }
     }
 

@@ -90,7 +90,7 @@ impl Compaction {
 
 /// A pack begins with the partitions that it leaves to files of their own. Until the base names
 /// those files, nothing else would show that one is missing.
-fn write_outgrown(partitions: &[PartitionId], to: &mut dyn Write) -> io::Result<()> {
+pub(crate) fn write_outgrown(partitions: &[PartitionId], to: &mut dyn Write) -> io::Result<()> {
     to.write_all(&(partitions.len() as u16).to_le_bytes())?;
     partitions.iter().try_for_each(|partition| to.write_all(&partition.0.to_le_bytes()))
 }

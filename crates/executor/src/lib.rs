@@ -18,7 +18,9 @@ mod load;
 mod scribe;
 mod setup;
 mod threaded;
+mod transplant;
 
 pub use inline::Inline;
 pub use setup::{Setup, Tuning};
 pub use threaded::Threaded;
+pub use transplant::{Donor, Recipients};

@@ -20,14 +20,16 @@ mod monitor;
 mod start;
 mod votes;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use gridlog_cluster::Config;
 use gridlog_protocol::{Role, StateMachine};
-use gridlog_storage::{DataDir, Identity, VoteLog, VoteLogOptions};
+use gridlog_storage::{DataDir, Fs, Identity, VoteLog, VoteLogOptions};
 
 pub use crate::edge::Gate;
 pub use crate::error::NodeError;
+
+const REPLICA_FOLDER: &str = "replica";
 
 /// What differs between the nodes that share a [`Config`].
 #[derive(Clone, Debug)]
@@ -67,11 +69,25 @@ impl Options {
 /// Prepares the folder of a node of a cluster that has never run. Only this makes a voter out of
 /// an empty disk, so it must never be used to replace a lost one.
 pub fn format(config: &Config, options: &Options) -> Result<(), NodeError> {
+    format_with(config, options, None)
+}
+
+/// As [`format`], and moves in a replica's `checkpoint`: a folder on the same file system.
+pub fn format_with(
+    config: &Config,
+    options: &Options,
+    checkpoint: Option<&Path>,
+) -> Result<(), NodeError> {
     let first = config.membership();
     let me = first.id_of(&options.name).ok_or_else(|| NodeError::NotFirst(options.name.clone()))?;
     let dir = DataDir::format(&options.data, &options.identity(config))?;
+    if let Some(checkpoint) = checkpoint {
+        std::fs::rename(checkpoint, options.data.join(REPLICA_FOLDER))?;
+        dir.fs().sync_dir()?;
+    }
     if first.has_role(me, Role::Acceptor) {
-        VoteLog::format(dir.fs(), VoteLogOptions::default())?;
+        let after = config.restored.as_ref().map(|restored| restored.slot).unwrap_or_default();
+        VoteLog::format_after(after, dir.fs(), VoteLogOptions::default())?;
     }
     dir.cache_membership(&first).map_err(NodeError::Cache)
 }

@@ -135,7 +135,7 @@ fn executor<S: StateMachine>(
     let sink = move |outcome: io::Result<_>| {
         post.send(outcome.map_or_else(|e| News::Failed(NodeError::Replica(e)), News::Replica));
     };
-    Threaded::spawn::<S, _>(dir.fs().folder("replica")?, setup, sink).map(Some)
+    Threaded::spawn::<S, _>(dir.fs().folder(crate::REPLICA_FOLDER)?, setup, sink).map(Some)
 }
 
 fn with_journal_floor(kib: u64) -> Tuning {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::replica::{Answer, Question};
 use crate::status::Status;
 use crate::{ClientId, ConnId, Epoch, Membership, NodeId, PartitionId, Route, Seq, Tag};
 
@@ -83,6 +84,8 @@ pub enum Admin {
     Reconfigure(Arc<Membership>),
     /// To an acceptor: your disk was not rolled back.
     Vouch,
+    /// To a replica: answer as you would a peer that is copying you. This is how backups are made.
+    Lend(Question),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -117,6 +120,10 @@ pub enum Response<'a> {
     Done {
         tag: Tag,
         outcome: Result<(), String>,
+    },
+    Lent {
+        tag: Tag,
+        answer: Answer,
     },
 }
 

@@ -208,6 +208,10 @@ impl Host {
                 let status = Box::new(self.status());
                 return self.cx.answer(conn, &Response::Status { tag, status });
             }
+            (Admin::Lend(question), ..) => match &mut self.replica {
+                Some(replica) => return replica.lend((conn, tag), question, &mut self.cx),
+                None => Err("this node is not a replica".into()),
+            },
             (Admin::Reconfigure(next), Some(leader), _) => {
                 return leader.reconfigure(next, (conn, tag), &mut self.cx);
             }

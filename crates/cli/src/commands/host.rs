@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use gridlog_cluster::hosts::split_address;
-use gridlog_cluster::{Process, terminate};
+use gridlog_cluster::{Config, Process, terminate};
 use gridlog_protocol::{Member, Role};
 
 use crate::common::{ConfigPath, block_on, interrupted, say};
@@ -35,15 +35,7 @@ pub struct Args {
 
 pub fn run(args: Args, path: &ConfigPath) -> anyhow::Result<()> {
     let config = path.load()?;
-    let own_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
-    let host = args.host.clone().unwrap_or_else(own_name);
-    let is_here =
-        |member: &&Member| split_address(&member.address).is_some_and(|(at, _)| at == host);
-    let members: Vec<_> = config.first.nodes.values().filter(is_here).collect();
-    ensure!(
-        !members.is_empty(),
-        "the configuration has no node on {host}; give its name with --host"
-    );
+    let members = members_on(&config, args.host.as_deref())?;
     fs::create_dir_all(&args.data)
         .with_context(|| format!("cannot make {}", args.data.display()))?;
 
@@ -53,6 +45,20 @@ pub fn run(args: Args, path: &ConfigPath) -> anyhow::Result<()> {
         ensure!(formatted, "could not format {}; to resume, leave out --format", member.name);
     }
     block_on(launcher.keep_running(members.iter().map(|member| member.name.as_str())))
+}
+
+/// The first members that are on `host`, or else on this machine.
+pub fn members_on<'a>(config: &'a Config, host: Option<&str>) -> anyhow::Result<Vec<&'a Member>> {
+    let own_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
+    let host = host.map_or_else(own_name, String::from);
+    let is_here =
+        |member: &&Member| split_address(&member.address).is_some_and(|(at, _)| at == host);
+    let members: Vec<_> = config.first.nodes.values().filter(is_here).collect();
+    ensure!(
+        !members.is_empty(),
+        "the configuration has no node on {host}; give its name with --host"
+    );
+    Ok(members)
 }
 
 struct Launcher<'a> {

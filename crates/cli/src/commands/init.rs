@@ -2,10 +2,11 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use anyhow::{Context, anyhow, ensure};
+use gridlog_backup::{Manifest, Place};
 use gridlog_cluster::{CONFIG_FILE, Config, Layout, Tls, Tolerance, certificates, hosts};
 use gridlog_protocol::Membership;
 
-use crate::common::say;
+use crate::common::{block_on, say};
 
 /// Write the configuration of a cluster on real machines
 ///
@@ -22,6 +23,9 @@ pub struct Args {
     /// The first port on each host. A node takes two: its own, then one for HTTP
     #[arg(long, value_name = "P", default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..))]
     base_port: u16,
+    /// The cluster will begin from this backup: a folder, or s3://BUCKET/PREFIX
+    #[arg(long, value_name = "PLACE")]
+    restore: Option<String>,
     #[command(flatten)]
     layout: Layout,
 }
@@ -30,13 +34,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (listing, output) = (args.hosts.display(), args.output.display());
     let text = fs::read_to_string(&args.hosts).with_context(|| format!("cannot read {listing}"))?;
     let hosts = hosts::parse(&text).map_err(|fault| anyhow!("{listing}: {fault}"))?;
-    let config = args.layout.config(|first| hosts::spread(first, &hosts, args.base_port))?;
+    let mut config = args.layout.config(|first| hosts::spread(first, &hosts, args.base_port))?;
+    if let Some(place) = &args.restore {
+        let manifest = block_on(async { Ok(Manifest::read(&Place::new(place)?).await?) })?;
+        super::restore::inherit(&manifest, &args.layout, &mut config)?;
+    }
     ensure!(
         !args.output.exists(),
         "{output} exists, and may be a cluster's only configuration; move it, or choose another --output"
     );
     config.save(&args.output)?;
-    explain(&config.first, &args.output)?;
+    explain(&config.first, &args.output, args.restore.as_deref())?;
     secure(&Config::load(&args.output)?)
 }
 
@@ -50,7 +58,7 @@ fn secure(config: &Config) -> anyhow::Result<()> {
     Ok(say!("Keep ca.key and admin.pem off the hosts.")?)
 }
 
-fn explain(first: &Membership, output: &Path) -> io::Result<()> {
+fn explain(first: &Membership, output: &Path, backup: Option<&str>) -> io::Result<()> {
     let (grid, output) = (&first.grid, output.display());
     for member in first.nodes.values() {
         say!("{:<16} {:<24} {}", member.name, member.address, member.zone)?;
@@ -62,6 +70,11 @@ fn explain(first: &Membership, output: &Path) -> io::Result<()> {
         grid.read_quorum()
     )?;
     say!("{}", Tolerance::of(first))?;
+    if let Some(place) = backup {
+        say!("Copy {output} to every host, and there run these, the first only once:")?;
+        say!("  gridlog restore --config {output} --data DIR --from {place}")?;
+        return say!("  gridlog host --config {output} --data DIR");
+    }
     say!("Copy {output} to every host, and there run this, with --format only the first time:")?;
     say!("  gridlog host --config {output} --data DIR --format")
 }

@@ -1,5 +1,6 @@
 //! A module for each command.
 
+mod backup;
 mod certs;
 mod completions;
 mod demo;
@@ -12,6 +13,7 @@ mod kv;
 mod member;
 mod node;
 mod pipe;
+mod restore;
 mod status;
 mod up;
 mod verify;
@@ -37,6 +39,8 @@ pub enum Command {
     Pipe(pipe::Args),
     Watch(watch::Args),
     Import(import::Args),
+    Backup(backup::Args),
+    Restore(restore::Args),
     Kv(kv::Args),
     Member(member::Args),
     Grid(grid::Args),
@@ -63,6 +67,8 @@ impl Command {
             Command::Pipe(args) => pipe::run(args, config),
             Command::Watch(args) => watch::run(args, config),
             Command::Import(args) => import::run(args, config),
+            Command::Backup(args) => backup::run(args, config),
+            Command::Restore(args) => restore::run(args, config),
             Command::Kv(args) => kv::run(args, config),
             Command::Member(args) => member::run(args, config),
             Command::Grid(args) => grid::run(args, config),

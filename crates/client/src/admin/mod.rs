@@ -1,5 +1,6 @@
 //! Questions and orders for single nodes, and what operators' tools make of them.
 
+mod line;
 mod survey;
 mod verify;
 
@@ -8,15 +9,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::stream::{self, StreamExt};
-use gridlog_protocol::frontend::{Admin, Refusal, Request, Response};
+use gridlog_protocol::frontend::{Admin, Request, Response};
 use gridlog_protocol::status::Status;
-use gridlog_protocol::{Membership, NodeId, PartitionId, Route, Tag, codec};
-use gridlog_transport::frame;
-use gridlog_transport::handshake::{CallerReader, Greeting, WireError};
+use gridlog_protocol::{Membership, NodeId, PartitionId, Route, Tag};
+use gridlog_transport::handshake::WireError;
 use rand::seq::SliceRandom;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, sleep_until};
 
+pub use self::line::Borrower;
+use self::line::Line;
 pub use self::survey::{NodeReport, Survey, status};
 pub use self::verify::{ShardVerdict, Verdict, verify};
 use crate::{Cluster, Failure};
@@ -163,44 +164,6 @@ async fn ask(
     request: &Request<'_>,
     timeout: Duration,
 ) -> Result<Response<'static>, Error> {
-    let mut bytes = Vec::with_capacity(16 << 10);
-    Greeting::client(cluster.directory().cluster, node).append(&mut bytes);
-    frame::append(&codec::encode(request), &mut bytes);
-    let exchange = async {
-        let mut stream = cluster.connect(address).await?;
-        stream.write_all(&bytes).await?;
-        stream.flush().await?;
-        let (mut reader, mut answer) = (CallerReader::default(), None);
-        loop {
-            bytes.clear();
-            if stream.read_buf(&mut bytes).await? == 0 {
-                return Err(io::Error::other("the node closed the connection").into());
-            }
-            reader.feed(&bytes, |frame| {
-                for response in codec::decode_each(frame) {
-                    answer = answer.take().or(owned(response?));
-                }
-                Ok(())
-            })?;
-            if let Some(answer) = answer {
-                return answer;
-            }
-        }
-    };
+    let exchange = async { Line::open(cluster, address, node).await?.ask(request).await };
     tokio::time::timeout(timeout, exchange).await.unwrap_or(Err(Error::TimedOut))
-}
-
-/// `None` for what a node may send unasked.
-fn owned(response: Response<'_>) -> Option<Result<Response<'static>, Error>> {
-    Some(match response {
-        Response::Welcome { .. } => return None,
-        Response::Membership { tag, membership } => Ok(Response::Membership { tag, membership }),
-        Response::Status { tag, status } => Ok(Response::Status { tag, status }),
-        Response::Done { tag, outcome } => Ok(Response::Done { tag, outcome }),
-        Response::Refused { why: Refusal::Denied, .. } => {
-            Err(Error::Refused("denied: this takes an operator's certificate".into()))
-        }
-        Response::Refused { why, .. } => Err(Error::Refused(format!("refused: {why:?}"))),
-        Response::Result { .. } | Response::SessionOpened { .. } => Err(Error::Unexpected),
-    })
 }

@@ -175,7 +175,7 @@ impl Session {
             Response::Membership { membership, .. } => {
                 self.steering.scout.on_membership(id, membership)
             }
-            Response::Status { .. } | Response::Done { .. } => {}
+            Response::Status { .. } | Response::Done { .. } | Response::Lent { .. } => {}
         }
     }
 }

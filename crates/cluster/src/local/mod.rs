@@ -107,7 +107,8 @@ impl LocalCluster {
         let mut ports = Ports::default();
         let resumed = folder.config_path().exists();
         if !resumed {
-            let mut config = layout.config(|first| assign_ports(first, &mut ports, base_port))?;
+            let mut config;
+            (config, ports) = LocalCluster::plan(layout, base_port)?;
             config.first.nodes.values().try_for_each(check_ports_free)?;
             adjust(&mut config);
             folder.format(program, &config)?;
@@ -122,6 +123,12 @@ impl LocalCluster {
         }
         cluster.certify(cluster.names())?;
         Ok(cluster)
+    }
+
+    /// The configuration of a new cluster on this machine, and the claim on its ports.
+    pub fn plan(layout: &Layout, base_port: Option<u16>) -> Result<(Config, Ports), LocalError> {
+        let mut ports = Ports::default();
+        Ok((layout.config(|first| assign_ports(first, &mut ports, base_port))?, ports))
     }
 
     fn certify(&self, nodes: Vec<String>) -> Result<(), ConfigError> {

@@ -30,7 +30,7 @@ use self::submit::Submitter;
 use crate::message::{Found, Message, ToLeader, ToReplica};
 use crate::status::{ReplicaStatus, Status};
 use crate::value::Value;
-use crate::{Context, Effect, Epoch, NodeId, Note, ShardId, Slot, Time};
+use crate::{ConnId, Context, Effect, Epoch, NodeId, Note, ShardId, Slot, Tag, Time};
 
 pub struct Replica {
     shard: ShardId,
@@ -99,7 +99,7 @@ impl Replica {
 
     pub fn on_message(&mut self, from: NodeId, message: ToReplica, cx: &mut Context) {
         let is_peer = cx.membership.nodes.get(&from).is_some_and(|n| n.shard == Some(self.shard));
-        let may_lend = is_peer && matches!(self.state, State::Loaded) && self.marks.is_sound();
+        let may_lend = is_peer && self.may_lend();
         match message {
             ToReplica::Chosen { .. } | ToReplica::Committed(_) if self.is_loading() => {}
             ToReplica::Chosen { epoch, slot, value, committed } => {
@@ -128,6 +128,16 @@ impl Replica {
             ToReplica::Answer { ticket, answer } => self.on_answer(ticket, answer, cx),
             ToReplica::Marks(_) | ToReplica::StillCopying => {}
         }
+    }
+
+    /// Answers an operator's question as it would a peer's.
+    pub fn lend(&mut self, operator: (ConnId, Tag), question: Question, cx: &mut Context) {
+        let question = self.may_lend().then_some(question);
+        self.lender.on_order(operator, question, cx);
+    }
+
+    fn may_lend(&self) -> bool {
+        matches!(self.state, State::Loaded) && self.marks.is_sound()
     }
 
     pub fn on_found(&mut self, from: NodeId, found: Found, cx: &mut Context) {

@@ -25,7 +25,7 @@ use std::io;
 
 pub use files::{Files, Incoming, pack_of};
 pub use journal::{Journal, Page};
-pub use stream::{FileReader, FileWriter, Pace};
+pub use stream::{FileReader, FileWriter, IMAGE_FORMAT, Pace};
 
 use crate::frame::BadFrame;
 

@@ -10,7 +10,8 @@ use super::fatal;
 use crate::File;
 use crate::frame::{self, BadFrame, Format, Salt};
 
-const FORMAT: Format = Format { kind: *b"glimages", version: 1 };
+/// Of the base, the images and the packs.
+pub const IMAGE_FORMAT: Format = Format { kind: *b"glimages", version: 1 };
 const BLOCK_BYTES: usize = 256 << 10;
 /// Whoever else syncs on this disk waits for at most this much of a checkpoint.
 const SYNC_BYTES: u64 = 2 << 20;
@@ -60,7 +61,7 @@ pub struct FileWriter<'a, D> {
 
 impl<'a, D: File> FileWriter<'a, D> {
     pub(super) fn new(file: D, pace: Pace<'a>) -> Self {
-        let framed = FORMAT.preamble(Salt::default());
+        let framed = IMAGE_FORMAT.preamble(Salt::default());
         FileWriter { draft: Draft::new(file), pace, block: Vec::new(), framed }
     }
 
@@ -113,7 +114,7 @@ struct Hashed<D> {
 impl<D: File> FileReader<D> {
     pub(super) fn new(file: D) -> io::Result<Self> {
         let mut raw = Hashed { file, offset: 0, hash: Xxh3::new() };
-        FORMAT.read(&mut raw)?;
+        IMAGE_FORMAT.read(&mut raw)?;
         Ok(FileReader { raw, block: Vec::new(), consumed: 0, ended: false })
     }
 

@@ -20,6 +20,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use gridlog_protocol::disk::{DiskEvent, DiskJob, LOAD_LIMIT_BYTES, Record, Recovered, Vote};
+use gridlog_protocol::message::Progress;
 use gridlog_protocol::{Slot, Ticket};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -91,11 +92,17 @@ pub struct VoteLog<F: Fs> {
 impl<F: Fs> VoteLog<F> {
     /// Makes the log of an acceptor that has never voted, in its data folder.
     pub fn format(data: &F, options: VoteLogOptions) -> Result<(), VoteLogError> {
+        VoteLog::format_after(Slot::default(), data, options)
+    }
+
+    /// As [`format`](Self::format), for a log in which all up to `slot` counts as trimmed.
+    pub fn format_after(slot: Slot, data: &F, options: VoteLogOptions) -> Result<(), VoteLogError> {
         if !data.folder(FOLDER)?.list()?.is_empty() {
             return Err(VoteLogError::AlreadyFormatted);
         }
         let (mut log, _) = VoteLog::open(data, options, 0)?;
-        log.run([DiskJob::Write(Ticket::default(), vec![Record::Whole])])?;
+        let progress = Record::Progress(Progress { committed: slot, trimmed: slot });
+        log.run([DiskJob::Write(Ticket::default(), vec![progress, Record::Whole])])?;
         if !log.backlog.is_empty() {
             return Err(VoteLogError::NoRoom);
         }

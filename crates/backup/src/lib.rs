@@ -1,0 +1,56 @@
+//! Copies a serving cluster at one slot, and makes a new cluster's disks from the copy.
+//!
+//! ```text
+//!  take:     a replica of each shard ──checkpoint files, then journal up to slot S──▶ Place
+//!  restore:  Place ──▶ one old shard in memory, replayed to S ──partitions──▶ new checkpoints
+//! ```
+//!
+//! A backup borrows what a replica would lend to a peer, so the cluster holds nothing in memory for
+//! it. The files are of many slots; it is the replay that makes them of one.
+
+mod manifest;
+mod place;
+mod restore;
+mod shard;
+mod take;
+
+use std::io;
+
+use gridlog_client::{Failure, admin};
+use gridlog_protocol::ShardId;
+
+pub use manifest::Manifest;
+pub use place::Place;
+pub use restore::{Target, restore, verify};
+pub use take::take;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{0} is not a place for a backup; give a folder, or s3://BUCKET/PREFIX")]
+    BadPlace(String),
+    #[error("cannot use {place}: {cause}")]
+    Store { place: String, cause: Box<object_store::Error> },
+    #[error("{0} is not empty; give each backup a place of its own")]
+    Occupied(String),
+    #[error("{0} is missing, so there is no backup here, or it was never finished")]
+    NoManifest(String),
+    #[error("the backup is incomplete: {0} is missing")]
+    Missing(String),
+    #[error("the backup is damaged: {name} {fault}")]
+    Damaged { name: String, fault: String },
+    #[error(
+        "{name} is of format version {found}, and this release reads version {known}; \
+         use the release that made it"
+    )]
+    UnknownVersion { name: String, found: u32, known: u32 },
+    #[error(transparent)]
+    Admin(#[from] admin::Error),
+    #[error(transparent)]
+    Cluster(#[from] Failure),
+    #[error("could not copy shard {shard}: {why}; see `gridlog status`")]
+    Stalled { shard: ShardId, why: String },
+    #[error("volumes were moving between shards; take the backup again when they have stopped")]
+    Moving,
+    #[error(transparent)]
+    Disk(#[from] io::Error),
+}

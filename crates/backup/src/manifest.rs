@@ -1,0 +1,112 @@
+//! The list of what a backup holds. It is written last, so a backup without one is unfinished.
+
+use gridlog_cluster::{Config, Restored};
+use gridlog_protocol::replica::FileInfo;
+use gridlog_protocol::{ShardId, Slot, codec};
+use gridlog_storage::frame::Format;
+use serde::{Deserialize, Serialize};
+
+use crate::place::{Part, checksum};
+use crate::{Error, Place};
+
+const NAME: &str = "manifest.json";
+const VERSION: u32 = 1;
+/// A part of a journal: one list of values.
+pub(crate) const JOURNAL: Format = Format { kind: *b"glbackup", version: 1 };
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Manifest {
+    /// Drawn at random.
+    pub id: String,
+    /// The backup has every slot up to this one, and none after.
+    pub slot: Slot,
+    /// When it was begun, in milliseconds since 1970.
+    pub taken_ms: u64,
+    /// The release of gridlog that made it.
+    pub release: String,
+    /// The cluster's `cluster.toml`, without which its journal could not be replayed.
+    pub(crate) config: String,
+    pub(crate) shards: Vec<ShardCopy>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ShardCopy {
+    pub shard: ShardId,
+    pub files: Vec<FileCopy>,
+    /// The slots after the base among the files.
+    pub journal: Vec<Part>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct FileCopy {
+    pub info: FileInfo,
+    pub parts: Vec<Part>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Sealed<T> {
+    version: u32,
+    checksum: String,
+    backup: T,
+}
+
+/// All that is asked of a manifest of any version.
+#[derive(Deserialize)]
+struct Versioned {
+    version: u32,
+}
+
+impl Manifest {
+    pub async fn read(place: &Place) -> Result<Manifest, Error> {
+        let name = place.name_of(NAME);
+        let text = place.get(NAME).await?.ok_or_else(|| Error::NoManifest(name.clone()))?;
+        let damaged = |fault: String| Error::Damaged { name: name.clone(), fault };
+        let unreadable = |error| damaged(format!("cannot be read ({error})"));
+        let Versioned { version } = serde_json::from_slice(&text).map_err(unreadable)?;
+        if version != VERSION {
+            return Err(Error::UnknownVersion { name, found: version, known: VERSION });
+        }
+        let sealed: Sealed<Manifest> = serde_json::from_slice(&text).map_err(unreadable)?;
+        if sealed.checksum != checksum(&codec::encode(&sealed.backup)) {
+            return Err(damaged("does not match its checksum".into()));
+        }
+        let usable = Config::from_toml(&sealed.backup.config);
+        usable.map_err(|fault| damaged(format!("has a bad configuration ({fault})")))?;
+        Ok(sealed.backup)
+    }
+
+    pub(crate) async fn write(&self, place: &Place) -> Result<(), Error> {
+        let checksum = checksum(&codec::encode(self));
+        let sealed = Sealed { version: VERSION, checksum, backup: self };
+        place.put(NAME, serde_json::to_vec_pretty(&sealed).expect("it is plain data")).await
+    }
+
+    /// The configuration of the cluster that was copied.
+    pub fn config(&self) -> Config {
+        Config::from_toml(&self.config).expect("it was checked when the manifest was read")
+    }
+
+    /// Makes `config` that of a cluster which begins where this backup ends.
+    pub fn bequeath(&self, config: &mut Config) {
+        let old = self.config();
+        config.machine = old.machine;
+        config.tuning = gridlog_cluster::Tuning {
+            // These go with the machines, and the new ones may differ.
+            lanes: config.tuning.lanes,
+            memory_limit_mib: config.tuning.memory_limit_mib,
+            trust_disks: config.tuning.trust_disks,
+            ..old.tuning
+        };
+        config.restored = Some(Restored { backup: self.id.clone(), slot: self.slot });
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.shards.iter().flat_map(ShardCopy::parts).map(|part| part.bytes).sum()
+    }
+}
+
+impl ShardCopy {
+    pub fn parts(&self) -> impl Iterator<Item = &Part> {
+        self.files.iter().flat_map(|file| &file.parts).chain(&self.journal)
+    }
+}

@@ -1,0 +1,128 @@
+//! A folder or a bucket, holding small objects that are each put and got whole.
+
+use std::fmt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures_util::StreamExt;
+use object_store::aws::AmazonS3Builder;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{ObjectStore, ObjectStoreExt};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::Error;
+
+#[derive(Clone, Debug)]
+pub struct Place {
+    name: String,
+    store: Arc<dyn ObjectStore>,
+}
+
+/// An object, and how to tell that it is whole.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Part {
+    pub name: String,
+    pub bytes: u64,
+    pub checksum: String,
+}
+
+pub(crate) fn checksum(bytes: &[u8]) -> String {
+    format!("{:032x}", xxh3_128(bytes))
+}
+
+impl Place {
+    /// A folder, which need not exist yet, or `s3://BUCKET/PREFIX`. The endpoint and credentials of
+    /// a bucket come from the usual `AWS_` variables.
+    pub fn new(text: &str) -> Result<Place, Error> {
+        let bad = || Error::BadPlace(text.into());
+        let name = text.trim_end_matches('/').to_owned();
+        let store: Arc<dyn ObjectStore> = match text.split_once("://") {
+            None => {
+                let store = LocalFileSystem::new().with_fsync(true);
+                Arc::new(PrefixStore::new(store, folder(text.as_ref()).ok_or_else(bad)?))
+            }
+            Some(("s3", rest)) if !rest.is_empty() && !rest.starts_with('/') => {
+                let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+                // It fails only if there is one already.
+                _ = rustls::crypto::ring::default_provider().install_default();
+                let store = AmazonS3Builder::from_env().with_bucket_name(bucket).build();
+                let store = store.map_err(|cause| failed(&name, cause))?;
+                Arc::new(PrefixStore::new(store, Path::parse(prefix).map_err(|_| bad())?))
+            }
+            Some(_) => return Err(bad()),
+        };
+        Ok(Place { name, store })
+    }
+
+    pub(crate) fn name_of(&self, object: &str) -> String {
+        format!("{}/{object}", self.name)
+    }
+
+    pub(crate) async fn check_empty(&self) -> Result<(), Error> {
+        match self.store.list(None).next().await {
+            None => Ok(()),
+            Some(Ok(_)) => Err(Error::Occupied(self.name.clone())),
+            Some(Err(cause)) => Err(failed(&self.name, cause)),
+        }
+    }
+
+    pub(crate) async fn put(&self, object: &str, bytes: Vec<u8>) -> Result<(), Error> {
+        let put = self.store.put(&object.into(), bytes.into()).await;
+        put.map(drop).map_err(|cause| failed(&self.name, cause))
+    }
+
+    pub(crate) async fn get(&self, object: &str) -> Result<Option<Bytes>, Error> {
+        match async { self.store.get(&object.into()).await?.bytes().await }.await {
+            Ok(bytes) => Ok(Some(bytes)),
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            Err(cause) => Err(failed(&self.name, cause)),
+        }
+    }
+
+    pub(crate) async fn put_part(&self, name: String, bytes: Vec<u8>) -> Result<Part, Error> {
+        let part = Part { name, bytes: bytes.len() as u64, checksum: checksum(&bytes) };
+        self.put(&part.name, bytes).await.map(|()| part)
+    }
+
+    /// Gives only what was put.
+    pub(crate) async fn get_part(&self, part: &Part) -> Result<Bytes, Error> {
+        let name = self.name_of(&part.name);
+        let fault = match self.get(&part.name).await? {
+            None => return Err(Error::Missing(name)),
+            Some(bytes) if bytes.len() as u64 != part.bytes => {
+                format!("has {} bytes, and should have {}", bytes.len(), part.bytes)
+            }
+            Some(bytes) if checksum(&bytes) != part.checksum => {
+                "does not match its checksum".into()
+            }
+            Some(bytes) => return Ok(bytes),
+        };
+        Err(Error::Damaged { name, fault })
+    }
+
+    /// An object that stays is only clutter, and credentials for backups often may not delete.
+    pub(crate) async fn discard(&self, object: &str) {
+        _ = self.store.delete(&object.into()).await;
+    }
+}
+
+impl fmt::Display for Place {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.name.fmt(f)
+    }
+}
+
+/// Resolves as much of the path as exists, since the store takes no `..`.
+fn folder(path: &std::path::Path) -> Option<Path> {
+    let path = std::path::absolute(path).ok()?;
+    let existing = path.ancestors().find(|folder| folder.exists())?;
+    let resolved = existing.canonicalize().ok()?.join(path.strip_prefix(existing).ok()?);
+    Path::from_absolute_path(resolved).ok()
+}
+
+fn failed(place: &str, cause: object_store::Error) -> Error {
+    Error::Store { place: place.into(), cause: Box::new(cause) }
+}

@@ -1,0 +1,128 @@
+//! Checks a backup, and deals its partitions out to the replicas of a new cluster.
+
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use gridlog_cluster::Config;
+use gridlog_execution::CommonState;
+use gridlog_executor::{Donor, Recipients, Setup, Tuning};
+use gridlog_protocol::value::Value;
+use gridlog_protocol::{NodeId, ShardId, StateMachine};
+use gridlog_storage::checkpoint::IMAGE_FORMAT;
+use gridlog_storage::frame::{BadFrame, Format};
+use gridlog_storage::{Fs, RealFs};
+use indicatif::ProgressBar;
+
+use crate::manifest::{JOURNAL, ShardCopy};
+use crate::place::Part;
+use crate::{Error, Manifest, Place};
+
+const PARTS_AT_ONCE: usize = 8;
+const MOST_LANES: usize = 8;
+
+/// A replica of the new cluster, and the empty folder in which to make its checkpoint.
+pub struct Target {
+    pub shard: ShardId,
+    pub folder: PathBuf,
+}
+
+/// Reads every part, and names the first that is missing, damaged or of an unknown version.
+pub async fn verify(
+    place: &Place,
+    manifest: &Manifest,
+    progress: &ProgressBar,
+) -> Result<(), Error> {
+    let parts = manifest.shards.iter().flat_map(|shard| {
+        let files = shard.files.iter().flat_map(|file| file.parts.iter().enumerate());
+        let files = files.map(|(index, part)| (part, (index == 0).then_some(IMAGE_FORMAT)));
+        files.chain(shard.journal.iter().map(|part| (part, Some(JOURNAL))))
+    });
+    let check = async |(part, format): (&Part, Option<Format>)| {
+        let bytes = place.get_part(part).await?;
+        progress.inc(part.bytes);
+        format
+            .map_or(Ok(()), |it| it.split(&bytes).map(drop).map_err(|bad| fault(place, part, bad)))
+    };
+    stream::iter(parts).map(check).buffered(PARTS_AT_ONCE).try_collect().await
+}
+
+/// Writes the checkpoints of `targets`, which are replicas in `config`. It holds one of the old
+/// shards at a time in memory, and its files in the folder `scratch`.
+pub async fn restore<S: StateMachine>(
+    place: &Place,
+    manifest: &Manifest,
+    config: &Config,
+    targets: &[Target],
+    scratch: &Path,
+    progress: &ProgressBar,
+) -> Result<(), Error> {
+    let scratch = RealFs::new(scratch)?;
+    let folders = targets.iter().map(|target| Ok((target.shard, RealFs::new(&target.folder)?)));
+    let folders = folders.collect::<io::Result<Vec<_>>>()?;
+    let mut recipients = Recipients::new(config.membership(), folders, scratch.folder("packs")?);
+    let mut common = None;
+    for copy in &manifest.shards {
+        let files = scratch.folder("shard")?;
+        let donor = load::<S>(place, manifest, copy, files.clone(), progress).await?;
+        common = Some(check_whole(place, manifest, donor.common())?);
+        donor.images().try_for_each(|image| recipients.give(&image))?;
+        fs::remove_dir_all(files.path())?;
+    }
+    let common = common.ok_or_else(|| incoherent(place, "has no shards".into()))?;
+    Ok(recipients.finish(common)?)
+}
+
+async fn load<S: StateMachine>(
+    place: &Place,
+    manifest: &Manifest,
+    copy: &ShardCopy,
+    scratch: RealFs,
+    progress: &ProgressBar,
+) -> Result<Donor<S, RealFs>, Error> {
+    let old = manifest.config();
+    let setup = Setup {
+        me: NodeId::default(),
+        shard: copy.shard,
+        first: old.membership(),
+        session_ttl: old.settings().session_ttl,
+        lanes: std::thread::available_parallelism().map_or(1, usize::from).min(MOST_LANES),
+        tuning: Tuning::default(),
+    };
+    let mut donor = Donor::new(scratch, &setup, copy.files.iter().map(|file| file.info).collect());
+    for part in copy.files.iter().flat_map(|file| &file.parts) {
+        donor.receive(&place.get_part(part).await?)?;
+        progress.inc(part.bytes);
+    }
+    donor.load()?;
+    for part in &copy.journal {
+        let values = JOURNAL.decode::<Vec<Value>>(&place.get_part(part).await?);
+        donor.replay(values.map_err(|bad| fault(place, part, bad))?);
+        progress.inc(part.bytes);
+    }
+    Ok(donor)
+}
+
+/// Makes sure that a shard has reached the backup's slot, and knows of no shard that is absent.
+fn check_whole(place: &Place, manifest: &Manifest, at: CommonState) -> Result<CommonState, Error> {
+    let is_absent = |&shard: &ShardId| manifest.shards.iter().all(|copy| copy.shard != shard);
+    if let Some(shard) = at.placement().shards().into_iter().find(is_absent) {
+        return Err(incoherent(place, format!("lacks shard {shard}")));
+    }
+    if at.slot() != manifest.slot {
+        return Err(incoherent(place, format!("has a shard that ends at slot {}", at.slot())));
+    }
+    Ok(at)
+}
+
+fn incoherent(place: &Place, fault: String) -> Error {
+    Error::Damaged { name: place.to_string(), fault }
+}
+
+fn fault(place: &Place, part: &Part, bad: BadFrame) -> Error {
+    let name = place.name_of(&part.name);
+    match bad {
+        BadFrame::UnknownVersion { found, known } => Error::UnknownVersion { name, found, known },
+        _ => Error::Damaged { name, fault: format!("cannot be read ({bad})") },
+    }
+}

@@ -1,0 +1,227 @@
+//! Copies one shard, as a replica with an empty disk would: a checkpoint, then the slots after it.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use gridlog_client::Cluster;
+use gridlog_client::admin::{self, Borrower};
+use gridlog_protocol::replica::{Answer, FileId, FileInfo, Question};
+use gridlog_protocol::value::Value;
+use gridlog_protocol::{ShardId, Slot};
+use indicatif::ProgressBar;
+use tokio::time::{Instant, sleep};
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::manifest::{FileCopy, JOURNAL, ShardCopy};
+use crate::place::Part;
+use crate::{Error, Place};
+
+/// About the most that a copier holds in memory.
+const PART_BYTES: usize = 8 << 20;
+const PAUSE: Duration = Duration::from_millis(50);
+/// A replica writes its journal several times a second, so the last slots take a few tries.
+const TRIES_PER_REPLICA: u32 = 20;
+/// A cluster that replaces its files this often is faster than the way to the backup's place.
+const MAX_CHECKPOINTS: u32 = 32;
+
+/// What the copiers of one backup share.
+pub(crate) struct Common<'a> {
+    pub id: &'a str,
+    pub cluster: &'a Cluster,
+    pub place: &'a Place,
+    pub patience: Duration,
+    pub progress: &'a ProgressBar,
+    /// The slot that the backup will be of. It only rises.
+    pub goal: &'a Cell<Slot>,
+}
+
+pub(crate) struct Copier<'a> {
+    common: &'a Common<'a>,
+    /// Always loadable, and then good up to `through`.
+    copy: ShardCopy,
+    through: Slot,
+    /// Every file copied whole so far. A later checkpoint may have the same.
+    copied: Vec<FileCopy>,
+    parts_put: u64,
+    checkpoints: u32,
+    replica: Option<Borrower>,
+    replicas_tried: usize,
+    last_progress: Instant,
+}
+
+/// Why a step came to nothing.
+enum Setback {
+    /// The same replica may do better in a moment.
+    NotYet,
+    Replica(String),
+    Fatal(Error),
+}
+
+impl From<Error> for Setback {
+    fn from(error: Error) -> Setback {
+        Setback::Fatal(error)
+    }
+}
+
+impl From<admin::Error> for Setback {
+    fn from(error: admin::Error) -> Setback {
+        match error {
+            admin::Error::Refused(_) => Setback::Fatal(error.into()),
+            _ => Setback::Replica(error.to_string()),
+        }
+    }
+}
+
+impl<'a> Copier<'a> {
+    pub fn new(shard: ShardId, common: &'a Common<'a>) -> Self {
+        Copier {
+            common,
+            copy: ShardCopy { shard, files: Vec::new(), journal: Vec::new() },
+            through: Slot::default(),
+            copied: Vec::new(),
+            parts_put: 0,
+            checkpoints: 0,
+            replica: None,
+            replicas_tried: 0,
+            last_progress: Instant::now(),
+        }
+    }
+
+    pub fn is_at_goal(&self) -> bool {
+        self.through == self.common.goal.get()
+    }
+
+    pub async fn reach_goal(&mut self) -> Result<(), Error> {
+        let mut tries = 0;
+        self.last_progress = Instant::now();
+        while !self.is_at_goal() {
+            let why = match self.step().await {
+                Ok(()) => continue,
+                Err(Setback::Fatal(error)) => return Err(error),
+                Err(Setback::NotYet) if tries < TRIES_PER_REPLICA => {
+                    tries += 1;
+                    sleep(PAUSE).await;
+                    continue;
+                }
+                Err(Setback::NotYet) => {
+                    format!("no replica has saved slot {}", self.through.next())
+                }
+                Err(Setback::Replica(why)) => why,
+            };
+            if self.last_progress.elapsed() > self.common.patience {
+                return Err(Error::Stalled { shard: self.copy.shard, why });
+            }
+            (self.replica, tries) = (None, 0);
+            sleep(PAUSE).await;
+        }
+        Ok(())
+    }
+
+    /// Removes the parts of checkpoints that were given up.
+    pub async fn finish(self) -> ShardCopy {
+        let mut kept: Vec<_> = self.copy.parts().map(|part| &part.name).collect();
+        kept.sort();
+        for name in (0..self.parts_put).map(|number| self.part_name(number)) {
+            if kept.binary_search(&&name).is_err() {
+                self.common.place.discard(&name).await;
+            }
+        }
+        self.copy
+    }
+
+    async fn step(&mut self) -> Result<(), Setback> {
+        match self.ask(Question::After(self.through)).await? {
+            Answer::Slots { values, .. } if !values.is_empty() => self.keep_slots(values).await,
+            Answer::Files { files, .. } => self.copy_checkpoint(files).await,
+            _ => Err(Setback::NotYet),
+        }
+    }
+
+    async fn keep_slots(&mut self, mut values: Vec<Value>) -> Result<(), Setback> {
+        values.truncate(self.common.goal.get().since(self.through) as usize);
+        let bytes = JOURNAL.encode(&values);
+        self.common.progress.inc_length(bytes.len() as u64);
+        let part = self.put(bytes).await?;
+        self.copy.journal.push(part);
+        self.through = self.through.plus(values.len() as u64);
+        Ok(())
+    }
+
+    /// Replaces all that has been copied, or else nothing.
+    async fn copy_checkpoint(&mut self, listed: Vec<FileInfo>) -> Result<(), Setback> {
+        self.checkpoints += 1;
+        if self.checkpoints > MAX_CHECKPOINTS {
+            let why = "its replicas replace their files faster than those can be copied".into();
+            return Err(Error::Stalled { shard: self.copy.shard, why }.into());
+        }
+        let base = listed.iter().find(|file| file.id == FileId::Base).ok_or(Setback::NotYet)?.slot;
+        let goal = self.common.goal;
+        goal.set(listed.iter().map(|file| file.slot).fold(goal.get(), Slot::max));
+
+        let is_new = |info: &FileInfo| self.copied.iter().all(|file| file.info != *info);
+        let missing: Vec<_> = listed.iter().copied().filter(is_new).collect();
+        self.common.progress.inc_length(missing.iter().map(|file| file.bytes).sum());
+        for info in missing {
+            let file = self.copy_file(info).await?;
+            self.copied.push(file);
+        }
+        let files = self.copied.iter().filter(|file| listed.contains(&file.info));
+        self.copy.files = files.cloned().collect();
+        self.copy.files.sort_by_key(|file| file.info.id);
+        self.copy.journal.clear();
+        self.through = base;
+        Ok(())
+    }
+
+    async fn copy_file(&mut self, file: FileInfo) -> Result<FileCopy, Setback> {
+        let (mut parts, mut part, mut hash, mut offset) = (Vec::new(), Vec::new(), Xxh3::new(), 0);
+        while offset < file.bytes {
+            let chunk = match self.ask(Question::Chunk { file, offset }).await? {
+                Answer::Chunk(chunk) if !chunk.is_empty() => chunk,
+                _ => return Err(Setback::NotYet),
+            };
+            hash.update(&chunk);
+            offset += chunk.len() as u64;
+            part.extend_from_slice(&chunk);
+            if part.len() >= PART_BYTES || offset >= file.bytes {
+                parts.push(self.put(std::mem::take(&mut part)).await?);
+            }
+        }
+        if hash.digest() != file.hash {
+            self.ask(Question::Spoiled).await?;
+            return Err(Setback::Replica("a replica's checkpoint is damaged".into()));
+        }
+        Ok(FileCopy { info: file, parts })
+    }
+
+    async fn put(&mut self, bytes: Vec<u8>) -> Result<Part, Error> {
+        let name = self.part_name(self.parts_put);
+        self.parts_put += 1;
+        let part = self.common.place.put_part(name, bytes).await?;
+        self.common.progress.inc(part.bytes);
+        self.last_progress = Instant::now();
+        Ok(part)
+    }
+
+    /// With the backup's own ID in it, so that two that were given one place cannot mix.
+    fn part_name(&self, number: u64) -> String {
+        format!("{}/shard-{}/{number:06}", self.common.id, self.copy.shard)
+    }
+
+    async fn ask(&mut self, question: Question) -> Result<Answer, admin::Error> {
+        let replica = match self.replica.take() {
+            Some(replica) => replica,
+            None => self.call_next_replica().await?,
+        };
+        self.replica.insert(replica).ask(question).await
+    }
+
+    async fn call_next_replica(&mut self) -> Result<Borrower, admin::Error> {
+        let membership = admin::membership(self.common.cluster).await?;
+        let replicas: Vec<_> = membership.replicas_of(self.copy.shard).collect();
+        let turn = self.replicas_tried.checked_rem(replicas.len());
+        self.replicas_tried += 1;
+        let replica = replicas[turn.ok_or(admin::Error::Unreachable)?];
+        Borrower::call(self.common.cluster, &membership, replica).await
+    }
+}

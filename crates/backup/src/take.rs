@@ -1,0 +1,60 @@
+//! Brings the copies of all shards to one slot.
+
+use std::cell::Cell;
+use std::time::{Duration, SystemTime};
+
+use futures_util::future::try_join_all;
+use gridlog_client::{Cluster, admin};
+use gridlog_cluster::Config;
+use gridlog_protocol::{PartitionId, Slot, feed};
+use indicatif::ProgressBar;
+
+use crate::shard::{Common, Copier};
+use crate::{Error, Manifest, Place};
+
+/// Copies the cluster, with every write that was acknowledged before this was called. It gives up
+/// on a shard from which nothing has come for `patience`.
+pub async fn take(
+    config: &Config,
+    cluster: &Cluster,
+    place: &Place,
+    patience: Duration,
+    progress: &ProgressBar,
+) -> Result<Manifest, Error> {
+    place.check_empty().await?;
+    let taken = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    let goal = Cell::new(present(cluster, patience).await?);
+    let membership = admin::membership(cluster).await?;
+    let id = format!("{:016x}", rand::random::<u64>());
+    let common = Common { id: &id, cluster, place, patience, progress, goal: &goal };
+
+    let shards = membership.placement.shards().into_iter();
+    let mut copiers: Vec<_> = shards.map(|shard| Copier::new(shard, &common)).collect();
+    // A copier that is handed a file from beyond the goal moves the goal for all.
+    while !copiers.iter().all(Copier::is_at_goal) {
+        try_join_all(copiers.iter_mut().map(Copier::reach_goal)).await?;
+    }
+    if admin::membership(cluster).await?.placement != membership.placement {
+        return Err(Error::Moving);
+    }
+
+    let mut shards = Vec::new();
+    for copier in copiers {
+        shards.push(copier.finish().await);
+    }
+    let manifest = Manifest {
+        id: id.clone(),
+        slot: goal.get(),
+        taken_ms: taken.as_millis() as u64,
+        release: env!("CARGO_PKG_VERSION").into(),
+        config: config.to_toml(),
+        shards,
+    };
+    manifest.write(place).await.map(|()| manifest)
+}
+
+async fn present(cluster: &Cluster, patience: Duration) -> Result<Slot, Error> {
+    let client = cluster.client().with_timeout(patience);
+    let answer = client.read(PartitionId(0), &feed::Question::Now.encode()).await?;
+    Ok(feed::decode_now(&answer).map_err(|_| admin::Error::Unexpected)?)
+}

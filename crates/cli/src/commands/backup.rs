@@ -1,0 +1,39 @@
+use std::time::Duration;
+
+use gridlog_backup::Place;
+use gridlog_client::Cluster;
+use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
+
+use crate::common::{ConfigPath, block_on, say, seconds};
+
+/// Copy a serving cluster as it is at one slot
+///
+/// The copy has every write that was acknowledged before the command began. For a bucket, set
+/// AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION; for a store other than Amazon's,
+/// AWS_ENDPOINT too.
+#[derive(clap::Args)]
+pub struct Args {
+    /// A new or empty folder, or s3://BUCKET/PREFIX
+    #[arg(long, value_name = "PLACE")]
+    to: String,
+    /// Give up once a shard has given nothing for this long
+    #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
+    timeout: Duration,
+}
+
+pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
+    let (config, place) = (config.load()?, Place::new(&args.to)?);
+    let cluster = Cluster::new(&config)?;
+    let manifest = block_on(async {
+        let progress = progress("copying", 0);
+        Ok(gridlog_backup::take(&config, &cluster, &place, args.timeout, &progress).await?)
+    })?;
+    let size = HumanBytes(manifest.size_bytes());
+    Ok(say!("backed up slot {} to {place}: {size}", manifest.slot)?)
+}
+
+pub fn progress(doing: &'static str, bytes: u64) -> ProgressBar {
+    let template = "{msg} {bar:30} {bytes} of {total_bytes}, {bytes_per_sec}";
+    let style = ProgressStyle::with_template(template).expect("the template is sound");
+    ProgressBar::new(bytes).with_style(style).with_message(doing)
+}

@@ -1,0 +1,103 @@
+//! A connection to one node, for one question at a time.
+
+use std::io;
+use std::time::Duration;
+
+use gridlog_protocol::frontend::{Admin, Refusal, Request, Response};
+use gridlog_protocol::replica::{Answer, Question};
+use gridlog_protocol::{Membership, NodeId, Tag, codec};
+use gridlog_transport::frame;
+use gridlog_transport::handshake::{CallerReader, Greeting};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use super::{Error, PATIENCE};
+use crate::Cluster;
+use crate::cluster::Stream;
+
+const READ_BYTES: usize = 64 << 10;
+
+/// After an error, or a question that was given up, it must be dropped.
+pub(super) struct Line {
+    stream: Box<dyn Stream>,
+    reader: CallerReader,
+    /// At first the greeting, which leaves with the first question.
+    buffer: Vec<u8>,
+}
+
+impl Line {
+    pub async fn open(cluster: &Cluster, address: &str, node: Option<NodeId>) -> io::Result<Line> {
+        let mut buffer = Vec::with_capacity(READ_BYTES);
+        Greeting::client(cluster.directory().cluster, node).append(&mut buffer);
+        Ok(Line {
+            stream: cluster.connect(address).await?,
+            reader: CallerReader::default(),
+            buffer,
+        })
+    }
+
+    pub async fn ask(&mut self, request: &Request<'_>) -> Result<Response<'static>, Error> {
+        frame::append(&codec::encode(request), &mut self.buffer);
+        self.stream.write_all(&self.buffer).await?;
+        self.stream.flush().await?;
+        self.buffer.clear();
+        let mut answer = None;
+        loop {
+            if self.stream.read_buf(&mut self.buffer).await? == 0 {
+                return Err(io::Error::other("the node closed the connection").into());
+            }
+            self.reader.feed(&self.buffer, |frame| {
+                for response in codec::decode_each(frame) {
+                    answer = answer.take().or(owned(response?));
+                }
+                Ok(())
+            })?;
+            self.buffer.clear();
+            if let Some(answer) = answer {
+                return answer;
+            }
+        }
+    }
+}
+
+/// Reads a replica's checkpoint and journal, as a peer would. Drop it after an error.
+pub struct Borrower(Line);
+
+impl Borrower {
+    /// The replica answers from its disk, which may be busy.
+    const PATIENCE: Duration = Duration::from_secs(10);
+
+    pub async fn call(
+        cluster: &Cluster,
+        membership: &Membership,
+        replica: NodeId,
+    ) -> Result<Borrower, Error> {
+        let opening = Line::open(cluster, &membership.nodes[&replica].address, Some(replica));
+        let opened = tokio::time::timeout(PATIENCE, opening).await;
+        Ok(Borrower(opened.map_err(|_| Error::TimedOut)??))
+    }
+
+    pub async fn ask(&mut self, question: Question) -> Result<Answer, Error> {
+        let request = Request::Admin { tag: Tag(0), order: Admin::Lend(question) };
+        let answered = tokio::time::timeout(Borrower::PATIENCE, self.0.ask(&request)).await;
+        match answered.map_err(|_| Error::TimedOut)?? {
+            Response::Lent { answer, .. } => Ok(answer),
+            _ => Err(Error::Unexpected),
+        }
+    }
+}
+
+/// `None` for what a node may send unasked.
+fn owned(response: Response<'_>) -> Option<Result<Response<'static>, Error>> {
+    Some(match response {
+        Response::Welcome { .. } => return None,
+        Response::Membership { tag, membership } => Ok(Response::Membership { tag, membership }),
+        Response::Status { tag, status } => Ok(Response::Status { tag, status }),
+        Response::Lent { tag, answer } => Ok(Response::Lent { tag, answer }),
+        Response::Done { tag, outcome } => Ok(Response::Done { tag, outcome }),
+        Response::Refused { why: Refusal::Denied, .. } => {
+            Err(Error::Refused("denied: this takes an operator's certificate".into()))
+        }
+        Response::Refused { why, .. } => Err(Error::Refused(format!("refused: {why:?}"))),
+        Response::Result { .. } | Response::SessionOpened { .. } => Err(Error::Unexpected),
+    })
+}
