@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use gridlog_client::{Cluster, admin};
 use gridlog_cluster::{Config, Machine};
 
-use crate::generator::{Generator, Plan, Trial, share};
+use crate::generator::{Generator, Plan, Trial, share, shares_before};
 use crate::namespace::Model;
 use crate::random::hash;
 use crate::report::{Digests, GeneratorInfo, Point, Report, Run};
@@ -92,7 +92,8 @@ impl Bench {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let threads = options.threads.map_or(cores.div_ceil(CORES_PER_THREAD) as u32, NonZero::get);
         let seed = workload.seed.unwrap_or_else(|| rand::random::<u64>() >> (64 - SEED_BITS));
-        let plan = Plan { workload, connections, threads, seed: hash(seed, index.into()) };
+        let first = shares_before(workload.clients.connections, index, of);
+        let plan = Plan { workload, first, connections, threads, seed: hash(seed, index.into()) };
         let program = std::env::current_exe().context("cannot find the running program")?;
         let generator = Generator::start(config, &plan, &program).await?;
         let info = GeneratorInfo {

@@ -1,6 +1,7 @@
 //! `gridlog bench`.
 
 use std::fs;
+use std::io::Write;
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
@@ -9,6 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use gridlog_cluster::Config;
 
+use crate::namespace::{Model, text};
 use crate::report::{Report, Run};
 use crate::workload::Workload;
 use crate::{Bench, Options, bench, generator};
@@ -72,6 +74,13 @@ enum Other {
         #[arg(required = true, value_name = "FILE")]
         reports: Vec<PathBuf>,
     },
+    /// List a workload's volumes with their shares of files and traffic, for --volumes
+    Volumes {
+        workload: PathBuf,
+        /// How many files the namespace has [default: from the workload]
+        #[arg(long, value_name = "N")]
+        files: Option<u64>,
+    },
     /// Hold some of the connections of another `gridlog bench`
     #[command(hide = true)]
     Child,
@@ -104,6 +113,9 @@ pub fn run(args: Args, config: impl FnOnce() -> Result<Config>) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let report = match &args.other {
         Some(Other::Child) => return runtime.block_on(generator::serve()),
+        Some(Other::Volumes { workload, files }) => {
+            return list_volumes(Workload::load(workload)?, *files);
+        }
         Some(Other::Merge { reports }) => merge(reports)?,
         None => {
             let (workload, config) = (args.workload()?, config()?);
@@ -154,6 +166,19 @@ impl Args {
             }
         }
     }
+}
+
+fn list_volumes(mut workload: Workload, files: Option<u64>) -> Result<()> {
+    workload.namespace.files = files.unwrap_or(workload.namespace.files);
+    workload.validate()?;
+    let model = Model::new(&workload.namespace);
+    let mut out = std::io::stdout().lock();
+    for number in 0..workload.namespace.volumes {
+        let volume = model.volume(number);
+        let traffic = f64::from(number + 1).powf(-workload.popularity.volumes);
+        writeln!(out, "{} {traffic:.6} {}", volume.files, &text(&volume.path)[1..])?;
+    }
+    Ok(())
 }
 
 fn merge(files: &[PathBuf]) -> Result<Report> {

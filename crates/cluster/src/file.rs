@@ -5,7 +5,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use gridlog_protocol::{
-    ClusterId, Epoch, Grid, Member, Membership, NodeId, Placement, Role, ShardId, Slot,
+    ClusterId, Epoch, Grid, Member, Membership, NodeId, PartitionId, Placement, Role, ShardId, Slot,
 };
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +37,9 @@ pub struct File {
     restored: Option<Restored>,
     grid: NamedGrid,
     node: Vec<Node>,
+    /// For each shard, the partitions that start there though they would be dealt to another.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pin: Vec<Pin>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -59,6 +62,23 @@ struct Node {
     zone: String,
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Pin {
+    shard: ShardId,
+    partitions: Vec<PartitionId>,
+}
+
+impl Pin {
+    fn all_of(placement: &Placement) -> Vec<Pin> {
+        let mut pins = BTreeMap::<_, Vec<_>>::new();
+        for (&partition, &shard) in &placement.pinned {
+            pins.entry(shard).or_default().push(partition);
+        }
+        pins.into_iter().map(|(shard, partitions)| Pin { shard, partitions }).collect()
+    }
+}
+
 impl File {
     pub fn of(config: &Config) -> File {
         let first = &config.first;
@@ -78,6 +98,7 @@ impl File {
                 columns: first.grid.columns.iter().map(names).collect(),
             },
             node: first.nodes.iter().map(|(&id, member)| Node::of(id, member.clone())).collect(),
+            pin: Pin::all_of(&first.placement),
         }
     }
 
@@ -88,12 +109,16 @@ impl File {
         self.settings.check()?;
         self.seeds.iter().try_for_each(|seed| check_address(seed))?;
         let nodes = members(self.node)?;
+        let mut placement = Placement::even(self.shards);
+        for Pin { shard, partitions } in self.pin {
+            placement.pinned.extend(partitions.into_iter().map(|partition| (partition, shard)));
+        }
         let first = Membership {
             epoch: Epoch::default(),
             since: Slot::default(),
             next_id: NodeId(nodes.keys().last().map_or(0, |last| last.0.saturating_add(1))),
             grid: self.grid.resolve(&nodes)?,
-            placement: Placement::even(self.shards),
+            placement,
             plain: self.plain,
             nodes,
         };

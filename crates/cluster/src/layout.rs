@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::path::PathBuf;
 use std::str::FromStr;
 
 use clap::value_parser;
@@ -9,7 +10,7 @@ use gridlog_protocol::membership::Unsound;
 use gridlog_protocol::{Epoch, Grid, Member, Membership, NodeId, Placement, Role, ShardId, Slot};
 use strum::VariantArray;
 
-use crate::{Config, Machine};
+use crate::{Config, Machine, volumes};
 
 /// Two of a role that keeps nothing on disk are enough to lose one.
 const DEFAULT_COUNT: u16 = 2;
@@ -41,6 +42,9 @@ pub struct Layout {
     /// Replicas of each shard [default: Q + 1]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     pub replicas: Option<u16>,
+    /// Volumes that you expect, to deal evenly over the shards: FILES TRAFFIC NAME a line
+    #[arg(long, value_name = "FILE")]
+    pub volumes: Option<PathBuf>,
     /// Unbatchers, which answer clients; 0 puts one in each batcher's process [default: 2]
     #[arg(long, value_name = "N")]
     pub unbatchers: Option<u16>,
@@ -75,6 +79,8 @@ pub enum LayoutError {
     PortsExhausted,
     #[error("no host may run {0}; add a host for its role, or name fewer roles in the hosts file")]
     NoHost(String),
+    #[error("cannot use the volumes in {0}: {1}")]
+    Volumes(PathBuf, String),
 }
 
 impl Layout {
@@ -84,6 +90,12 @@ impl Layout {
         place: impl FnOnce(&mut Membership) -> Result<(), E>,
     ) -> Result<Config, E> {
         let mut first = self.membership()?;
+        if let Some(path) = &self.volumes {
+            let text = std::fs::read_to_string(path).map_err(|cause| cause.to_string());
+            let weights = text.and_then(|text| volumes::parse(&text));
+            let weights = weights.map_err(|fault| LayoutError::Volumes(path.clone(), fault))?;
+            volumes::pin(&mut first.placement, &weights);
+        }
         place(&mut first)?;
         first.check().map_err(LayoutError::from)?;
         let mut config = Config::new(first, self.machine.unwrap_or_default());

@@ -14,6 +14,7 @@ mod local;
 mod ports;
 mod process;
 mod tolerance;
+mod volumes;
 
 pub use config::{Config, ConfigError, Machine, Restored, Tls, Tuning};
 pub use layout::{Layout, LayoutError, Shape};

@@ -3,6 +3,9 @@
 //! A role that has been quiet sends at once. Each send then costs a pause in proportion to the
 //! messages that it causes, and whatever arrives meanwhile shares the next batch. So batches grow
 //! with load and with fan-out, and the rate of messages stays level.
+//!
+//! The pause is also at least a round trip. Sending more often saves a request little of its
+//! journey, and a network that is short of packets shows it by longer round trips.
 
 use std::time::Duration;
 
@@ -18,8 +21,8 @@ impl Pace {
         cx.due(self.next)
     }
 
-    pub fn spend(&mut self, messages: usize, cx: &Context) {
-        let pause = Duration::from_secs(messages as u64) / cx.settings.messages_per_second.max(1);
-        self.next = cx.now + pause;
+    pub fn spend(&mut self, messages: usize, round_trip: Duration, cx: &Context) {
+        let cost = Duration::from_secs(messages as u64) / cx.settings.messages_per_second.max(1);
+        self.next = cx.now + cost.max(round_trip.min(cx.patience() / 50));
     }
 }

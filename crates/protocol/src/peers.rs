@@ -26,6 +26,7 @@ struct Peer {
     /// The last two round trips, each with the backlog that the peer reported.
     samples: [Duration; 2],
     backlog: Duration,
+    round_trip: Option<Duration>,
     silent_since: Option<Time>,
     link_down: bool,
 }
@@ -36,6 +37,7 @@ impl Pool {
             id,
             samples: [Duration::ZERO; 2],
             backlog: Duration::ZERO,
+            round_trip: None,
             silent_since: None,
             link_down: false,
         };
@@ -69,6 +71,7 @@ impl Pool {
         let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == from) else { return };
         peer.samples = [cx.now.since(sent).saturating_add(backlog).min(DOWN), peer.samples[0]];
         peer.backlog = backlog;
+        peer.round_trip = (from != cx.me).then(|| cx.now.since(sent));
         peer.silent_since = (sent < self.last_ping).then_some(self.last_ping);
         peer.link_down = false;
     }
@@ -96,6 +99,11 @@ impl Pool {
 
     pub fn is_down(&self, cx: &Context) -> bool {
         self.best(cx).1 >= DOWN
+    }
+
+    /// The shortest recent round trip to another process, leaving out time spent in backlogs.
+    pub fn round_trip(&self) -> Duration {
+        self.peers.iter().filter_map(|peer| peer.round_trip).min().unwrap_or_default()
     }
 
     /// The shortest backlog that a live peer has reported.

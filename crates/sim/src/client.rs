@@ -38,6 +38,7 @@ impl Client {
             window: pick(&mut env.rng, [1, 4, 32]),
             timeout: PATIENCE * pick(&mut env.rng, [3, 20, 100]),
             retry_refusals: env.rng.random(),
+            home: None,
         };
         env.agenda.add(env.now, Event::Submit(index));
         Client {

@@ -27,6 +27,8 @@ const FILES_PER_CONNECTION: u64 = 2;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Plan {
     pub workload: Workload,
+    /// The number of its first connection, among those of all generators.
+    pub first: u32,
     pub connections: u32,
     pub threads: u32,
     pub seed: u64,
@@ -47,10 +49,22 @@ pub fn share(total: u32, index: u32, among: u32) -> u32 {
     total / among + u32::from(index < total % among)
 }
 
+/// What falls to those before it.
+pub fn shares_before(total: u32, index: u32, among: u32) -> u32 {
+    total / among * index + index.min(total % among)
+}
+
 impl Plan {
+    /// Connections take the batchers in order, as frontends would that were given homes by rack.
+    fn home_of(&self, connection: u32) -> u32 {
+        let middle = 2 * u64::from(self.first + connection) + 1;
+        ((middle << 31) / u64::from(self.workload.clients.connections)) as u32
+    }
+
     fn split(&self, among: u32) -> impl Iterator<Item = Plan> {
         (0..among).map(move |index| Plan {
             workload: self.workload.clone(),
+            first: self.first + shares_before(self.connections, index, among),
             connections: share(self.connections, index, among),
             threads: share(self.threads, index, among).max(1),
             seed: hash(self.seed, index.into()),

@@ -150,13 +150,14 @@ impl<T: Traffic + 'static> Worker<T> {
         let (outstanding, tally, origin) = (Slab::new(), Tally::new(0), Instant::now());
         let books = Rc::new(RefCell::new(Books { traffic, outstanding, tally, origin, start: 0 }));
         let clients = &plan.workload.clients;
-        let options = Options {
+        let options = |connection| Options {
             window: clients.in_flight as usize,
             timeout: Duration::from_millis(clients.timeout_ms),
             retry_refusals: clients.retry_refusals,
+            home: Some(plan.home_of(connection)),
         };
         let connections = stream::iter(0..plan.connections)
-            .map(|_| Connection::open(cluster.pipeline(options.clone()), books.clone()))
+            .map(|number| Connection::open(cluster.pipeline(options(number)), books.clone()))
             .buffer_unordered(CONNECTING_AT_ONCE)
             .try_collect()
             .await?;

@@ -85,10 +85,14 @@ pub struct Options {
     /// Whether to back off and retry when the cluster says that it is overloaded or unavailable.
     /// If not, the request fails at once, provided that it certainly had no effect.
     pub retry_refusals: bool,
+    /// Which batcher to use while it is well: a fraction of the way through them, in units of
+    /// 2^-32. Give the sessions of one machine nearby homes, and the machines even shares of the
+    /// range: each machine then talks to few batchers. Unset, a session picks at random.
+    pub home: Option<u32>,
 }
 
 impl Default for Options {
     fn default() -> Options {
-        Options { window: 1024, timeout: Duration::from_secs(10), retry_refusals: true }
+        Options { window: 1024, timeout: Duration::from_secs(10), retry_refusals: true, home: None }
     }
 }

@@ -47,8 +47,8 @@ impl Session {
     /// All its randomness comes from `seed`.
     pub fn new(directory: Arc<Directory>, options: Options, seed: u64) -> Session {
         Session {
+            steering: Steering::new(directory.clone(), options.home, seed),
             requests: Requests::new(options, directory.settings.clone(), !seed),
-            steering: Steering::new(directory, seed),
         }
     }
 

@@ -74,14 +74,16 @@ impl Pair {
 /// Ranks nodes in an order of the session's own (rendezvous hashing). So sessions spread evenly,
 /// those of a failed node scatter over the rest, and a new node draws only its share.
 pub struct Chooser {
+    /// See [`Options::home`](super::Options::home).
+    home: Option<u32>,
     taste: u64,
     /// Oldest first.
     blamed: Vec<(NodeId, Time)>,
 }
 
 impl Chooser {
-    pub fn new(taste: u64) -> Chooser {
-        Chooser { taste, blamed: Vec::new() }
+    pub fn new(home: Option<u32>, taste: u64) -> Chooser {
+        Chooser { home, taste, blamed: Vec::new() }
     }
 
     /// Blames those of the pair's nodes that `is_guilty`.
@@ -100,7 +102,8 @@ impl Chooser {
         self.blamed.retain(|&(_, at)| now.since(at) < GRUDGE);
         let View { membership, batchers, unbatchers } = view;
         let directed = batchers.iter().position(|&batcher| Some(batcher) == redirect);
-        let index = directed.unwrap_or_else(|| self.best(batchers, |_| true));
+        let home = self.home.map(|home| ((u64::from(home) * batchers.len() as u64) >> 32) as usize);
+        let index = directed.unwrap_or_else(|| self.best(batchers, |index| Some(index) == home));
         let batcher = batchers[index];
         if membership.has_role(batcher, Role::Unbatcher) {
             return Choice { batcher, unbatcher: batcher };

@@ -81,10 +81,10 @@ pub struct Steering {
 }
 
 impl Steering {
-    pub fn new(directory: Arc<Directory>, seed: u64) -> Steering {
+    pub fn new(directory: Arc<Directory>, home: Option<u32>, seed: u64) -> Steering {
         let mut rng = SmallRng::seed_from_u64(seed);
         Steering {
-            chooser: Chooser::new(rng.random()),
+            chooser: Chooser::new(home, rng.random()),
             dialler: Dialler { cluster: directory.cluster, last: LinkId(0) },
             patience: directory.settings.patience,
             scout: Scout::new(directory),

@@ -137,7 +137,7 @@ impl Reads {
         } else {
             ask(self.quickest.iter().copied(), ticket, cx);
         }
-        self.pace.spend(2 * (self.quickest.len() + queries.len()), cx);
+        self.pace.spend(2 * (self.quickest.len() + queries.len()), self.last_round_took, cx);
         if self.rounds.is_empty() {
             self.hedge_at = cx.now + self.hedge_delay(cx);
         }

@@ -15,8 +15,6 @@ const MAX_BATCH_BYTES: usize = 512 << 10;
 const MAX_UNLOGGED_BYTES: usize = 32 << 20;
 /// A batcher deals with only a few proxies, so that links do not multiply as the cluster grows.
 const PROXIES_PER_BATCHER: usize = 3;
-/// A batch is one message here, but it causes several further on.
-const MESSAGES_PER_BATCH: usize = 8;
 
 pub(super) struct Writes {
     pub proxies: Pool,
@@ -28,6 +26,8 @@ pub(super) struct Writes {
     slices: Outbox,
     slices_width: u32,
     pace: Pace,
+    /// What a batch costs in messages at a proxy, were every batcher to send one.
+    share_of_proxy: usize,
     unlogged: BTreeMap<Ticket, Unlogged>,
     unlogged_bytes: usize,
     last_logged: Time,
@@ -55,6 +55,7 @@ impl Writes {
             slices: Outbox::default(),
             slices_width: 0,
             pace: Pace::default(),
+            share_of_proxy: share_of_proxy(cx),
             unlogged: BTreeMap::new(),
             unlogged_bytes: 0,
             last_logged: cx.now,
@@ -123,7 +124,11 @@ impl Writes {
         };
         let (ticket, proxy) = (cx.ticket(), self.proxies.pick(cx));
         cx.send(proxy, Message::Proxy(ToProxy::Submit { ticket, batch: batch.clone() }));
-        self.pace.spend(MESSAGES_PER_BATCH, cx);
+        self.pace.spend(
+            self.share_of_proxy + 2 * batch.slices.len(),
+            self.proxies.round_trip(),
+            cx,
+        );
         self.unlogged_bytes += batch.size_bytes();
         self.unlogged.insert(ticket, Unlogged { batch, sealed: cx.now, proxy, sent: cx.now });
     }
@@ -139,6 +144,7 @@ impl Writes {
 
     pub fn on_membership(&mut self, cx: &Context) {
         self.proxies = few_proxies(self.moves, cx);
+        self.share_of_proxy = share_of_proxy(cx);
     }
 
     pub fn poll(&mut self, shards: &mut Shards, cx: &mut Context) {
@@ -195,6 +201,11 @@ impl Writes {
             _ => Pressure::None,
         }
     }
+}
+
+fn share_of_proxy(cx: &Context) -> usize {
+    let count = |role| cx.membership.with_role(role).count();
+    2 * count(Role::Batcher).div_ceil(count(Role::Proxy))
 }
 
 fn few_proxies(moves: usize, cx: &Context) -> Pool {

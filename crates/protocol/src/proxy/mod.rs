@@ -298,7 +298,11 @@ impl Proxy {
         self.asks.push_back(ticket);
         cx.every(self.ask_again.insert(cx.now), cx.patience() / 2);
         let replicas: usize = self.shards.values().map(Vec::len).sum();
-        self.pace.spend(2 + 2 * cx.membership.grid.rows() + replicas, cx);
+        self.pace.spend(
+            2 + 2 * cx.membership.grid.rows() + replicas,
+            self.columns.pool.round_trip(),
+            cx,
+        );
     }
 
     /// Asks batchers to go elsewhere.
