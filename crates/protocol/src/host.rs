@@ -48,12 +48,14 @@ impl Host {
         if let Some(acceptor) = acceptor.as_mut().filter(|_| recorded < cx.membership.epoch) {
             acceptor.on_membership(recorded, &mut cx);
         }
+        // Its vote log may be the first to tell a node that it has been removed.
+        let has_shard = cx.membership.has_role(cx.me, Role::Replica);
         Host {
             batcher: roles.contains(&Role::Batcher).then(|| Batcher::new(&cx)),
             leader: roles.contains(&Role::Leader).then(|| Leader::new(&cx)),
             proxy: roles.contains(&Role::Proxy).then(|| Proxy::new(&cx)),
             acceptor,
-            replica: roles.contains(&Role::Replica).then(|| Replica::new(&mut cx)),
+            replica: has_shard.then(|| Replica::new(&mut cx)),
             clients: BTreeMap::new(),
             next_gossip: BTreeMap::new(),
             next_hello: cx.now,

@@ -8,6 +8,7 @@ mod catch_up;
 mod ledger;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use self::catch_up::{CatchUp, Goal, Outcome};
 use self::ledger::Ledger;
@@ -23,6 +24,9 @@ use crate::{
 
 const HEADERS_PER_PAGE: usize = 4096;
 const MAX_LOADS: usize = 16;
+/// Long enough that any other column is preferred. But a full acceptor must not pass for dead: the
+/// leader would stop ticking, and it is the ticks that bring word of what can be trimmed.
+const FULL_DISK_DELAY: Duration = Duration::from_secs(crate::peers::DOWN.as_secs() / 4);
 
 pub(crate) struct Acceptor {
     standing: Standing,
@@ -122,8 +126,8 @@ impl Acceptor {
     }
 
     fn on_ping(&self, from: NodeId, sent: Time, cx: &mut Context) {
-        if self.standing == Standing::Voter && !self.disk_full {
-            let backlog = self.ledger.sync_delay(cx);
+        if self.standing == Standing::Voter {
+            let backlog = if self.disk_full { FULL_DISK_DELAY } else { self.ledger.sync_delay(cx) };
             cx.send(from, Message::Proxy(ToProxy::Pong { sent, backlog }));
         }
     }

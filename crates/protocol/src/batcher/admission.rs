@@ -30,6 +30,16 @@ impl Pressure {
         }
     }
 
+    /// The second half of a buffer is kept for clients that have had little.
+    #[inline]
+    pub fn of_buffer(bytes: usize, limit: usize) -> Pressure {
+        match bytes {
+            _ if bytes > limit => Pressure::Overwhelming,
+            _ if bytes > limit / 2 => Pressure::High,
+            _ => Pressure::None,
+        }
+    }
+
     pub fn must_be_below(self, limit: Pressure) -> Result<(), Refusal> {
         match self {
             Pressure::Stuck => Err(Refusal::Unavailable),
@@ -46,6 +56,29 @@ pub(super) struct Usage {
     requests: u32,
 }
 
+/// Keeps one connection from filling the table of sessions, which all clients share.
+#[derive(Clone, Copy, Default)]
+pub(super) struct SessionAllowance {
+    /// When the sessions opened so far will have been paid for.
+    settled: Time,
+}
+
+const SESSIONS_PER_TTL: u32 = 1 << 14;
+const SESSIONS_AT_ONCE: u32 = 512;
+
+impl SessionAllowance {
+    pub fn take(&mut self, cx: &Context) -> Result<(), Refusal> {
+        let price = cx.settings.session_ttl / SESSIONS_PER_TTL;
+        if self.settled.since(cx.now) > price * SESSIONS_AT_ONCE {
+            return Err(Refusal::Overloaded);
+        }
+        self.settled = self.settled.max(cx.now) + price;
+        Ok(())
+    }
+}
+
+/// A request counts once more for each of this many bytes.
+const BYTES_PER_REQUEST: usize = 1024;
 const PARTITION_BUCKETS: usize = 256;
 /// A partition is busy once it has had this fraction of the last window's requests.
 const BUSY_PARTITION_DIVISOR: u32 = 32;
@@ -80,6 +113,7 @@ impl Admission {
         &mut self,
         usage: &mut Usage,
         partition: PartitionId,
+        bytes: usize,
         pressure: Pressure,
     ) -> Result<(), Refusal> {
         if usage.window != self.window {
@@ -93,9 +127,10 @@ impl Admission {
             (true, false) => Pressure::High,
             (false, _) => Pressure::Overwhelming,
         })?;
-        usage.requests += 1;
-        *of_partition += 1;
-        self.requests += 1;
+        let weight = 1 + (bytes / BYTES_PER_REQUEST) as u32;
+        usage.requests += weight;
+        *of_partition += weight;
+        self.requests += weight;
         Ok(())
     }
 

@@ -9,7 +9,7 @@ mod writes;
 
 use foldhash::HashMap;
 
-use self::admission::{Admission, Pressure, Usage};
+use self::admission::{Admission, Pressure, SessionAllowance, Usage};
 use self::reads::Reads;
 use self::shards::Shards;
 use self::watches::Watches;
@@ -17,7 +17,9 @@ use self::writes::Writes;
 use crate::frontend::{MAX_COMMAND_BYTES, Refusal, Request, Response};
 use crate::message::ToBatcher;
 use crate::value::{Command, Common, Query, ReplyTo};
-use crate::{ClientId, ConnId, Context, NodeId, Note, Principal, Role, Route, Seq, Tag, Time};
+use crate::{
+    ClientId, ConnId, Context, NodeId, Note, PartitionId, Principal, Role, Route, Seq, Tag, Time,
+};
 
 pub(crate) struct Batcher {
     clients: HashMap<ConnId, Client>,
@@ -36,6 +38,7 @@ struct Client {
     /// The session last renewed for it, and when that is next due.
     renewed: (ClientId, Time),
     usage: Usage,
+    sessions: SessionAllowance,
 }
 
 impl Client {
@@ -65,9 +68,10 @@ impl Batcher {
     }
 
     pub fn attach(&mut self, from: ConnId, principal: Principal, unbatcher: NodeId, conn: ConnId) {
-        let usage = self.clients.get(&from).map(|client| client.usage).unwrap_or_default();
+        let before = self.clients.get(&from).map(|client| (client.usage, client.sessions));
+        let (usage, sessions) = before.unwrap_or_default();
         let renewed = Default::default();
-        self.clients.insert(from, Client { principal, unbatcher, conn, renewed, usage });
+        self.clients.insert(from, Client { principal, unbatcher, conn, renewed, usage, sessions });
     }
 
     pub fn detach(&mut self, conn: ConnId) {
@@ -94,7 +98,7 @@ impl Batcher {
                 check(query.len() <= MAX_COMMAND_BYTES)?;
                 let shard = shards.home_of(partition, cx);
                 let pressure = reads.pressure().max(shards.pressure(shard));
-                admission.admit(&mut sender.usage, partition, pressure)?;
+                admission.admit(&mut sender.usage, partition, query.len(), pressure)?;
                 cx.note(Note::ReadsAdmitted);
                 watches.on_query(query, writes, cx);
                 reads.push(
@@ -113,7 +117,7 @@ impl Batcher {
                     let other = shards.home_of(second, cx);
                     pressure = pressure.max(shards.pressure(other));
                 }
-                admission.admit(&mut sender.usage, first, pressure)?;
+                admission.admit(&mut sender.usage, first, bytes.len(), pressure)?;
                 cx.note(Note::WritesAdmitted);
                 sender.renew(client, floor, writes, cx);
                 let reply_to = sender.reply_to(tag);
@@ -121,14 +125,17 @@ impl Batcher {
                 writes.push(route, shard, command, shards, cx);
             }
             Request::OpenSession { tag } => {
-                writes.pressure().must_be_below(Pressure::Overwhelming)?;
+                admission.admit(&mut sender.usage, PartitionId(0), 0, writes.pressure())?;
                 let responder = shards.any_replica(cx).ok_or(Refusal::Unavailable)?;
+                sender.sessions.take(cx)?;
                 let reply_to = sender.reply_to(tag);
                 writes.push_common(&Common::OpenSession { reply_to, responder, principal });
+                writes.seal_if_full(shards, cx);
             }
             Request::Renew { client, floor } => {
-                writes.pressure().must_be_below(Pressure::Overwhelming)?;
+                admission.admit(&mut sender.usage, PartitionId(0), 0, writes.pressure())?;
                 sender.renew(client, floor, writes, cx);
+                writes.seal_if_full(shards, cx);
             }
             _ => return Err(Refusal::Invalid),
         }

@@ -48,10 +48,9 @@ struct Round {
 impl Reads {
     #[inline]
     pub fn pressure(&self) -> Pressure {
-        match (self.stuck, self.waiting.size_bytes() > MAX_WAITING_BYTES) {
-            (true, _) => Pressure::Stuck,
-            (false, true) => Pressure::Overwhelming,
-            (false, false) => Pressure::None,
+        match self.stuck {
+            true => Pressure::Stuck,
+            false => Pressure::of_buffer(self.waiting.size_bytes(), MAX_WAITING_BYTES),
         }
     }
 

@@ -67,10 +67,8 @@ impl Writes {
 
     #[inline]
     pub fn pressure(&self) -> Pressure {
-        match self.unlogged_bytes + self.common.len() > MAX_UNLOGGED_BYTES {
-            true => self.pressure.max(Pressure::Overwhelming),
-            false => self.pressure,
-        }
+        let bytes = self.unlogged_bytes + self.common.len();
+        self.pressure.max(Pressure::of_buffer(bytes, MAX_UNLOGGED_BYTES))
     }
 
     /// `shard` holds the first partition of `route`.
@@ -97,6 +95,12 @@ impl Writes {
                 });
             }
         }
+        self.seal_if_full(shards, cx);
+    }
+
+    /// A batch too large for a link would be sent again for ever.
+    #[inline]
+    pub fn seal_if_full(&mut self, shards: &mut Shards, cx: &mut Context) {
         if self.open_bytes() >= MAX_BATCH_BYTES {
             self.seal(shards, cx);
         }

@@ -11,10 +11,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use super::election::Probe;
 use super::term::Term;
 use super::trim::Checkpoints;
 use super::vet::Copies;
 use crate::frontend::Response;
+use crate::grid::Standing;
 use crate::message::{Message, ToAcceptor, ToReplica};
 use crate::{ConnId, Context, Incarnation, Membership, NodeId, Slot, Tag, Ticket, Time};
 
@@ -23,6 +25,8 @@ const CLOSE_ENOUGH_SLOTS: u64 = 128;
 
 pub(super) struct Change {
     pub next: Arc<Membership>,
+    /// The next epoch begins with an election, so the change waits until one could be won.
+    pub probe: Probe,
     operator: (ConnId, Tag),
     ticket: Ticket,
     heirs: BTreeMap<NodeId, Heir>,
@@ -66,6 +70,7 @@ impl Change {
         let (ticket, target, now) = (cx.ticket(), Slot::default(), cx.now);
         Change {
             next,
+            probe: Probe::new(cx),
             operator,
             ticket,
             heirs,
@@ -98,6 +103,9 @@ impl Change {
         if let Some(reason) = self.obstacle(cx) {
             return Step::Fail(reason);
         }
+        if !(self.probe.poll(cx) && self.could_elect()) {
+            return self.wait_for_quorum(cx);
+        }
         let committed = term.committed();
         let reached = |heir: &Heir| heir.copied.is_some_and(|(_, slot)| slot >= self.target);
         if self.heirs.values().all(reached) {
@@ -124,6 +132,21 @@ impl Change {
             }
         }
         Step::Wait
+    }
+
+    /// Whether the next grid has an election quorum, once the heirs are seated.
+    fn could_elect(&self) -> bool {
+        let seated = |node| self.heirs.contains_key(&node).then_some(Standing::Voter);
+        self.next.grid.is_election_quorum(|node| seated(node).or(self.probe.standing(node)))
+    }
+
+    fn wait_for_quorum(&mut self, cx: &mut Context) -> Step {
+        self.paused_at = None;
+        if !cx.due(self.probe.began + cx.patience() * 10) {
+            return Step::Wait;
+        }
+        let why = self.probe.obstacle(cx).unwrap_or("too few of its acceptors are voting".into());
+        Step::Fail(format!("the new membership could elect no leader: {why}"))
     }
 
     /// Proposes the entry, once the replicas that stay hold every slot before it.
@@ -167,6 +190,8 @@ impl Change {
         }
         next.grid.seated = seated;
         next.grid.known_runs = term.roll.runs();
+        // A voter that missed the last election would otherwise enter the epoch as a witness.
+        next.grid.known_runs.extend(self.probe.runs());
         next
     }
 

@@ -53,6 +53,11 @@ impl Probe {
         self.reports.get(&acceptor).map(|report| report.standing)
     }
 
+    /// The run of each acceptor that has answered.
+    pub fn runs(&self) -> impl Iterator<Item = (NodeId, Incarnation)> + '_ {
+        self.reports.iter().map(|(&node, report)| (node, report.incarnation))
+    }
+
     /// Whether some acceptor has lately heard from another node's ballot.
     pub fn sees_a_rival(&self, cx: &Context) -> bool {
         self.reports.values().any(|Report { promised, last_heard, .. }| {

@@ -93,7 +93,10 @@ impl Leader {
                     change.on_inherited(from, ticket, (incarnation, through), cx);
                 }
             }
-            ToLeader::Report { ticket, report } => self.on_report(from, ticket, report),
+            ToLeader::Report { ticket, report } => {
+                self.change.iter_mut().for_each(|c| c.probe.on_report(from, ticket, report));
+                self.on_report(from, ticket, report);
+            }
             ToLeader::Promise { ballot, incarnation } => {
                 self.on_promise(from, ballot, incarnation, cx)
             }

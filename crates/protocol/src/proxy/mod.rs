@@ -102,7 +102,7 @@ impl Proxy {
                 }
             }
             ToProxy::Accepted { ballot, slot } => self.on_accepted(from, ballot, slot, cx),
-            ToProxy::Ballot(ballot) => self.on_ballot(ballot, cx),
+            ToProxy::Ballot(ballot) => self.on_ballot(from, ballot, cx),
             ToProxy::Ping { asker, sent } => self.on_ping(from, asker, sent, cx),
             ToProxy::Pong { sent, backlog } => self.columns.pool.on_pong(from, sent, backlog, cx),
         }
@@ -195,11 +195,12 @@ impl Proxy {
     }
 
     /// A ballot has been promised or won, so the ones below it are finished.
-    fn on_ballot(&mut self, ballot: Ballot, cx: &mut Context) {
+    fn on_ballot(&mut self, from: NodeId, ballot: Ballot, cx: &mut Context) {
         if let Some(fenced) = self.abandon_below(ballot, cx) {
             cx.send(fenced.leader, Message::Leader(ToLeader::Fenced { promised: ballot }));
         }
-        if self.leader.replace(ballot.leader) != Some(ballot.leader) {
+        // A leader that has just taken office has forgotten what it was asked before.
+        if self.leader.replace(ballot.leader) != Some(ballot.leader) || from == ballot.leader {
             self.ask_again = None;
         }
     }

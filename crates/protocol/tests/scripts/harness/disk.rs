@@ -1,0 +1,52 @@
+//! An acceptor's disk. A clone is an image, which can be put back later.
+
+use std::collections::BTreeMap;
+
+use gridlog_protocol::Slot;
+use gridlog_protocol::disk::{DiskEvent, DiskJob, Record, Recovered, Vote};
+
+/// The default is an empty one, such as replaces a disk that has died.
+#[derive(Clone, Default)]
+pub struct Disk {
+    pub votes: BTreeMap<Slot, Vote>,
+    rest: Recovered,
+}
+
+impl Disk {
+    pub fn formatted() -> Disk {
+        Disk { rest: Recovered { whole: true, ..Recovered::default() }, ..Disk::default() }
+    }
+
+    pub fn recover(&self) -> Recovered {
+        Recovered { votes: self.votes.values().map(Vote::header).collect(), ..self.rest.clone() }
+    }
+
+    pub fn run(&mut self, job: DiskJob) -> DiskEvent {
+        match job {
+            DiskJob::Write(ticket, records) => {
+                records.into_iter().for_each(|record| self.write(record));
+                DiskEvent::Synced(ticket)
+            }
+            DiskJob::Load(ticket, slots) => {
+                let votes = slots.iter().filter_map(|slot| self.votes.get(slot));
+                DiskEvent::Loaded(ticket, votes.cloned().collect())
+            }
+        }
+    }
+
+    pub fn write(&mut self, record: Record) {
+        match record {
+            Record::Promise(ballot) => self.rest.promised = self.rest.promised.max(ballot),
+            Record::Vote(vote) => {
+                self.rest.promised = self.rest.promised.max(vote.ballot);
+                self.votes.insert(vote.slot, vote);
+            }
+            Record::Progress(progress) => {
+                self.rest.progress.advance(progress);
+                self.votes.retain(|&slot, _| slot > progress.trimmed);
+            }
+            Record::Membership(membership) => self.rest.membership = Some(membership),
+            Record::Whole => self.rest.whole = true,
+        }
+    }
+}

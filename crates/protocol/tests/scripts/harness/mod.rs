@@ -1,0 +1,357 @@
+//! A cluster of real [`Host`]s in which nothing happens unless the script lets it.
+//!
+//! Messages arrive at once and in order, and disks sync at once, except where the script has said
+//! otherwise. Time moves only when the script runs it. Whatever the script is about, it fails if a
+//! ballot carries two values for a slot, or if two replicas of a shard disagree.
+
+mod clients;
+mod disk;
+mod register;
+mod shape;
+mod wire;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use gridlog_protocol::disk::{DiskJob, Vote};
+use gridlog_protocol::grid::Standing;
+use gridlog_protocol::message::{Envelope, MAX_MESSAGE_BYTES, Message};
+use gridlog_protocol::replica::{Event, Saved};
+use gridlog_protocol::status::AcceptorStatus;
+use gridlog_protocol::value::Value;
+use gridlog_protocol::{
+    Ballot, Context, Effect, Host, Membership, NodeId, Note, Role, Settings, Slot, Tag, Time, codec,
+};
+
+pub use self::clients::{Client, Reply};
+pub use self::disk::Disk;
+use self::register::Register;
+pub use self::register::writes;
+pub use self::shape::{GRID, MAJORITY, Shape, member};
+pub use self::wire::Sent;
+
+/// How long a script waits, in simulated time, for something that should happen.
+const LIMIT_MS: u64 = 10_000;
+
+pub struct Cluster {
+    first: Arc<Membership>,
+    nodes: BTreeMap<String, Node>,
+    now: Time,
+    starts: u64,
+    holding: Vec<String>,
+    losing: Vec<String>,
+    in_flight: VecDeque<Sent>,
+    held: Vec<Sent>,
+    /// Everything that was sent, whether it arrived or not.
+    history: Vec<Sent>,
+    proposed: BTreeMap<(Slot, Ballot), Value>,
+    replies: BTreeMap<Tag, Reply>,
+    tags: u64,
+}
+
+#[derive(Default)]
+pub struct Node {
+    host: Option<Host>,
+    pub disk: Disk,
+    /// While this is set, the disk finishes nothing.
+    pub disk_stalled: bool,
+    disk_jobs: VecDeque<DiskJob>,
+    register: Register,
+}
+
+/// Starting and stopping.
+impl Cluster {
+    /// A cluster in which `l1` leads, every acceptor votes and every replica serves.
+    pub fn new(shape: Shape) -> Cluster {
+        let mut cluster = Cluster {
+            first: Arc::new(shape.membership()),
+            nodes: BTreeMap::new(),
+            now: Time::default(),
+            starts: 0,
+            holding: Vec::new(),
+            losing: Vec::new(),
+            in_flight: VecDeque::new(),
+            held: Vec::new(),
+            history: Vec::new(),
+            proposed: BTreeMap::new(),
+            replies: BTreeMap::new(),
+            tags: 0,
+        };
+        for member in cluster.first.clone().nodes.values() {
+            cluster.nodes.entry(member.name.clone()).or_default().disk = Disk::formatted();
+            cluster.start(&member.name);
+        }
+        cluster.run_ms(1500);
+        assert_eq!(cluster.leader(), "l1");
+        cluster.after_tick();
+        cluster.history.clear();
+        cluster
+    }
+
+    /// Ends the process, with whatever it had not synced.
+    pub fn crash(&mut self, name: &str) {
+        let node = self.node(name);
+        (node.host, node.disk_stalled) = (None, false);
+        node.disk_jobs.clear();
+    }
+
+    /// Starts a new process on the node's disk, in place of any that is running.
+    pub fn start(&mut self, name: &str) {
+        self.crash(name);
+        self.starts += 1;
+        let me = self.id(name);
+        let mut cx = Context::new(me, self.first.clone(), Settings::default(), self.starts);
+        cx.now = self.now;
+        let votes = self.first.has_role(me, Role::Acceptor).then(|| self.node(name).disk.recover());
+        self.node(name).host = Some(Host::new(cx, votes));
+    }
+
+    pub fn start_on(&mut self, name: &str, disk: Disk) {
+        self.node(name).disk = disk;
+        self.start(name);
+    }
+
+    /// Makes all that the replica has applied durable, and returns how far that is.
+    pub fn checkpoint(&mut self, replica: &str) -> Slot {
+        let durable = self.applied(replica);
+        self.host(replica).on_replica(Event::Saved(Saved { durable, ..Saved::default() }));
+        durable
+    }
+}
+
+/// The network. See [`Sent::matches`] for the patterns.
+impl Cluster {
+    /// Keeps these back until they are released.
+    pub fn hold(&mut self, pattern: &str) {
+        self.holding.push(pattern.into());
+    }
+
+    pub fn lose(&mut self, pattern: &str) {
+        self.losing.push(pattern.into());
+    }
+
+    pub fn isolate(&mut self, names: &str) {
+        self.lose(&format!("{names} > *"));
+        self.lose(&format!("* > {names}"));
+    }
+
+    /// Holds and loses nothing from now on. What is held stays so.
+    pub fn heal(&mut self) {
+        self.holding.clear();
+        self.losing.clear();
+    }
+
+    /// Delivers those of the held messages that match.
+    #[track_caller]
+    pub fn release(&mut self, pattern: &str) {
+        let released: Vec<_> = self.held.extract_if(.., |sent| sent.matches(pattern)).collect();
+        assert!(!released.is_empty(), "no held message is like {pattern:?}");
+        released.into_iter().for_each(|sent| self.deliver(sent));
+    }
+
+    /// Delivers a message, perhaps for a second time, and lets the cluster react.
+    pub fn deliver(&mut self, sent: Sent) {
+        self.in_flight.push_back(sent);
+        self.settle();
+    }
+
+    /// Delivers a message that the script has made up.
+    pub fn inject(&mut self, from: &str, to: &str, message: Message) {
+        let epoch = self.host(to).cx.membership.epoch;
+        self.deliver(Sent::new(from, to, Envelope { epoch, message }));
+    }
+
+    pub fn sent(&self, pattern: &str) -> Vec<Sent> {
+        self.history.iter().filter(|sent| sent.matches(pattern)).cloned().collect()
+    }
+
+    pub fn forget_sent(&mut self) {
+        self.history.clear();
+    }
+}
+
+/// Time.
+impl Cluster {
+    pub fn run_ms(&mut self, ms: u64) {
+        for _ in 0..ms {
+            self.now = self.now + Duration::from_millis(1);
+            self.settle();
+        }
+    }
+
+    #[track_caller]
+    pub fn run_until(&mut self, what: &str, done: impl Fn(&mut Cluster) -> bool) {
+        for _ in 0..LIMIT_MS {
+            if done(self) {
+                return;
+            }
+            self.run_ms(1);
+        }
+        panic!("waited in vain until {what}");
+    }
+
+    /// Runs until one more message like this has been sent, and returns it.
+    #[track_caller]
+    pub fn next(&mut self, pattern: &str) -> Sent {
+        let from = self.history.len();
+        let find = |c: &Cluster| c.history[from..].iter().find(|s| s.matches(pattern)).cloned();
+        self.run_until(pattern, |c| find(c).is_some());
+        find(self).expect("just found")
+    }
+
+    /// Runs until the idle leader has ticked, so that the next slot is the script's to fill.
+    pub fn after_tick(&mut self) {
+        self.next("l > p Propose");
+    }
+
+    /// Runs until there is nothing more to do at this instant.
+    fn settle(&mut self) {
+        let names: Vec<_> = self.nodes.keys().cloned().collect();
+        loop {
+            while let Some(Sent { from, to, envelope, .. }) = self.in_flight.pop_front() {
+                let (from, now) = (self.id(&from), self.now);
+                if let Some(host) = self.nodes.get_mut(&to).and_then(|node| node.host.as_mut()) {
+                    host.cx.now = now;
+                    host.on_message(from, envelope);
+                }
+            }
+            if names.iter().filter(|name| self.step(name)).count() == 0 {
+                return;
+            }
+        }
+    }
+
+    /// Gives a node one turn, and says whether it did anything.
+    fn step(&mut self, name: &str) -> bool {
+        let now = self.now;
+        let node = self.node(name);
+        let Some(host) = &mut node.host else { return false };
+        host.cx.now = now;
+        while let Some(job) = node.disk_jobs.pop_front_if(|_| !node.disk_stalled) {
+            host.on_disk(node.disk.run(job));
+        }
+        let wake = host.poll();
+        let effects = std::mem::take(&mut host.cx.effects);
+        let busy = wake <= now || !effects.is_empty();
+        effects.into_iter().for_each(|effect| self.carry_out(name, effect));
+        busy
+    }
+
+    fn carry_out(&mut self, name: &str, effect: Effect) {
+        match effect {
+            Effect::Send(to, envelope) => {
+                self.send(Sent::new(name, self.first.name_of(to), envelope));
+            }
+            Effect::Answer(_, frame) => self.on_answer(&frame),
+            Effect::Disk(job) => self.node(name).disk_jobs.push_back(job),
+            Effect::Replica(job) => {
+                let (me, before) = (self.id(name), self.log(name).len());
+                if let Some(event) = self.node(name).register.run(job, me) {
+                    self.host(name).on_replica(event);
+                }
+                self.check_agreement(name, before);
+            }
+            Effect::Membership(_) => {}
+        }
+    }
+
+    fn send(&mut self, sent: Sent) {
+        assert!(codec::encode(&sent.envelope).len() <= MAX_MESSAGE_BYTES, "no link takes so much");
+        if let Some(Vote { slot, ballot, value }) = sent.proposal() {
+            let first = self.proposed.entry((*slot, *ballot)).or_insert_with(|| value.clone());
+            assert!(first == value, "ballot {ballot} carries two values for slot {slot}");
+        }
+        self.history.push(sent.clone());
+        if self.holding.iter().any(|pattern| sent.matches(pattern)) {
+            self.held.push(sent);
+        } else if !self.losing.iter().any(|pattern| sent.matches(pattern)) {
+            self.in_flight.push_back(sent);
+        }
+    }
+
+    fn check_agreement(&self, replica: &str, from: usize) {
+        let shard = self.first.nodes[&self.id(replica)].shard.expect("a replica has a shard");
+        for peer in self.first.replicas_of(shard).map(|peer| self.first.name_of(peer)) {
+            let mut pairs = self.log(replica).iter().zip(self.log(peer)).skip(from);
+            assert!(pairs.all(|(ours, theirs)| ours == theirs), "{replica} and {peer} disagree");
+        }
+    }
+}
+
+/// Looking in.
+impl Cluster {
+    pub fn id(&self, name: &str) -> NodeId {
+        self.first.id_of(name).unwrap_or_else(|| panic!("there is no {name}"))
+    }
+
+    pub fn node(&mut self, name: &str) -> &mut Node {
+        self.nodes.get_mut(name).unwrap_or_else(|| panic!("there is no {name}"))
+    }
+
+    pub fn host(&mut self, name: &str) -> &mut Host {
+        self.node(name).host.as_mut().unwrap_or_else(|| panic!("{name} is down"))
+    }
+
+    pub fn leads(&mut self, name: &str) -> bool {
+        let host = self.node(name).host.as_ref();
+        host.and_then(|host| host.status().leader).is_some_and(|leader| leader.leading)
+    }
+
+    /// Waits until some node leads.
+    #[track_caller]
+    pub fn leader(&mut self) -> String {
+        let names: Vec<_> =
+            self.nodes.keys().filter(|name| name.starts_with('l')).cloned().collect();
+        self.run_until("a node leads", |c| names.iter().any(|name| c.leads(name)));
+        names.into_iter().find(|name| self.leads(name)).expect("just found")
+    }
+
+    pub fn ballot(&mut self, leader: &str) -> Ballot {
+        self.host(leader).status().leader.expect("a leader").ballot
+    }
+
+    pub fn acceptor(&mut self, name: &str) -> AcceptorStatus {
+        self.host(name).status().acceptor.expect("an acceptor")
+    }
+
+    pub fn is_voter(&mut self, name: &str) -> bool {
+        self.acceptor(name).standing == Standing::Voter
+    }
+
+    pub fn count(&mut self, name: &str, note: Note) -> u64 {
+        self.host(name).cx.counts().find(|&(which, _)| which == note).map_or(0, |(_, count)| count)
+    }
+
+    pub fn log(&self, replica: &str) -> &[Value] {
+        &self.nodes[replica].register.log
+    }
+
+    pub fn applied(&self, replica: &str) -> Slot {
+        Slot(self.log(replica).len() as u64)
+    }
+
+    /// Waits until the replica has applied `slot`.
+    #[track_caller]
+    pub fn value_at(&mut self, replica: &str, slot: Slot) -> Value {
+        self.run_until("the slot is applied", |c| c.applied(replica) >= slot);
+        self.log(replica)[slot.0 as usize - 1].clone()
+    }
+
+    /// Every write that the replica has applied, in order.
+    pub fn writes(&self, replica: &str) -> Vec<String> {
+        self.log(replica).iter().flat_map(writes).collect()
+    }
+
+    /// Writes, runs until a proxy asks for votes, and returns the proxy and what it proposes.
+    pub fn propose(&mut self, text: &str) -> (String, Vote) {
+        self.write(text);
+        loop {
+            let accept = self.next("p > a Accept");
+            let vote = accept.proposal().expect("an accept");
+            if writes(&vote.value) == [text] {
+                return (accept.from.clone(), vote.clone());
+            }
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! Which nodes a cluster has. Each has one role, and is named by its initial: `a1`, `p2`.
+
+use std::collections::BTreeMap;
+
+use gridlog_protocol::{Epoch, Grid, Member, Membership, NodeId, Placement, Role, ShardId, Slot};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Shape {
+    /// Acceptors are numbered down each column in turn, and the spares come last.
+    pub rows: usize,
+    pub columns: usize,
+    pub write_quorum: usize,
+    pub spares: usize,
+    pub leaders: usize,
+    pub proxies: usize,
+    pub shards: u16,
+    /// For each shard.
+    pub replicas: usize,
+}
+
+pub const MAJORITY: Shape = Shape {
+    rows: 3,
+    columns: 1,
+    write_quorum: 2,
+    spares: 0,
+    leaders: 2,
+    proxies: 2,
+    shards: 1,
+    replicas: 2,
+};
+
+/// The paper's grid: `a1` and `a2` write, or `a3` and `a4` do.
+pub const GRID: Shape = Shape { rows: 2, columns: 2, ..MAJORITY };
+
+impl Shape {
+    pub fn membership(self) -> Membership {
+        let seats = self.rows * self.columns;
+        let roles = [
+            (Role::Acceptor, seats + self.spares),
+            (Role::Batcher, 2),
+            (Role::Leader, self.leaders),
+            (Role::Proxy, self.proxies),
+            (Role::Replica, self.replicas * usize::from(self.shards)),
+            (Role::Unbatcher, 1),
+        ];
+        let members = roles.into_iter().flat_map(|(role, count)| {
+            let shard =
+                move |i| (role == Role::Replica).then(|| ShardId((i / self.replicas) as u16));
+            (0..count).map(move |i| member(role, i + 1, shard(i)))
+        });
+        let nodes: BTreeMap<_, _> = (1..).map(NodeId).zip(members).collect();
+        let seated: Vec<_> = nodes.keys().copied().take(seats).collect();
+        Membership {
+            epoch: Epoch(0),
+            since: Slot(0),
+            next_id: NodeId(nodes.len() as u32 + 1),
+            nodes,
+            grid: Grid::new(seated.chunks(self.rows).map(Vec::from).collect(), self.write_quorum),
+            placement: Placement::even(self.shards),
+            plain: false,
+        }
+    }
+}
+
+pub fn member(role: Role, number: usize, shard: Option<ShardId>) -> Member {
+    let name = format!("{}{number}", &role.to_string()[..1]);
+    let (address, http) = (format!("{name}:1"), format!("{name}:2"));
+    Member { name, address, http, zone: String::new(), roles: [role].into(), shard }
+}

@@ -1,0 +1,13 @@
+//! Real hosts, driven message by message through the places where Paxos systems go wrong.
+
+mod admission;
+mod disks;
+mod fencing;
+mod harness;
+mod holes;
+mod membership;
+mod reads;
+mod stamps;
+mod thin_leader;
+mod transcripts;
+mod trimming;

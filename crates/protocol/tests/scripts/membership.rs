@@ -1,0 +1,173 @@
+//! Changes of membership, and the ones that the leader refuses.
+
+use std::sync::Arc;
+
+use gridlog_protocol::disk::Record;
+use gridlog_protocol::frontend::{Admin, Request};
+use gridlog_protocol::message::{Message, ToLeader};
+use gridlog_protocol::{
+    Context, Effect, Epoch, Host, Membership, NodeId, Placement, Role, Settings, ShardId,
+};
+
+use crate::harness::{Cluster, Disk, GRID, MAJORITY, Shape, member};
+
+fn add_a_spare(next: &mut Membership) {
+    next.nodes.insert(next.next_id, member(Role::Acceptor, 9, None));
+    next.next_id.0 += 1;
+}
+
+#[track_caller]
+fn assert_refused(c: &mut Cluster, reason: &str, edit: impl FnOnce(&mut Membership)) {
+    let why = c.reconfigure(edit).expect_err("the change was made");
+    assert!(why.contains(reason), "refused because {why}");
+    assert_eq!(c.host("l1").cx.membership.epoch, Epoch(0));
+    c.commit("the log goes on");
+}
+
+#[test]
+fn a_new_grid_takes_over_only_once_it_holds_the_old_ones_votes() {
+    let mut c = Cluster::new(Shape { spares: 3, ..MAJORITY });
+    c.isolate("r2");
+    let (_, vote) = c.propose("x");
+    let heirs = vec![c.id("a4"), c.id("a5"), c.id("a6")];
+    c.reconfigure(|next| next.grid.columns = vec![heirs]).unwrap();
+    ["a1", "a2", "a3", "a4", "r1"].into_iter().for_each(|node| c.crash(node));
+
+    c.heal();
+    assert_eq!(c.value_at("r2", vote.slot), vote.value);
+}
+
+#[test]
+fn a_change_that_was_chosen_takes_effect_though_its_leader_never_heard() {
+    let mut c = Cluster::new(MAJORITY);
+    let mut next = Membership { epoch: Epoch(1), ..Membership::clone(&c.host("l1").cx.membership) };
+    add_a_spare(&mut next);
+    c.lose("a > p Accepted");
+    let operator = c.connect("l1", 0);
+    c.request(operator, |tag| Request::Admin {
+        tag,
+        order: Admin::Reconfigure(Arc::new(next.clone())),
+    });
+    let entry = c.next("p > a Accept").proposal().unwrap().clone();
+    assert!(entry.value.membership().is_some());
+    ["l1", "p1", "p2"].into_iter().for_each(|node| c.crash(node));
+    c.heal();
+    c.start("p1");
+
+    assert_eq!(c.value_at("r1", entry.slot), entry.value);
+    c.commit("x");
+    assert_eq!(c.ballot("l2").epoch, Epoch(1));
+}
+
+#[test]
+fn an_acceptor_that_the_entry_does_not_name_enters_the_epoch_as_a_witness() {
+    let mut c = Cluster::new(MAJORITY);
+    c.lose("* > a1 Membership");
+    c.reconfigure(add_a_spare).unwrap();
+    let mut entry = Membership::clone(&c.host("l1").cx.membership);
+    entry.grid.known_runs.get_mut(&c.id("a1")).unwrap().0 += 1;
+    c.isolate("a1");
+    assert!(c.is_voter("a1"));
+    c.inject("l1", "a1", Message::Membership(Arc::new(entry)));
+    assert!(!c.is_voter("a1"));
+}
+
+#[test]
+fn a_change_does_not_unseat_a_voter_that_merely_missed_the_last_election() {
+    let mut c = Cluster::new(MAJORITY);
+    c.lose("a3 > l Report");
+    c.inject("l2", "l1", Message::Leader(ToLeader::TakeOver));
+    c.run_ms(100);
+    c.heal();
+    c.crash("a2");
+    c.commit("before");
+
+    // The first step in replacing a2.
+    c.reconfigure(add_a_spare).unwrap();
+    c.commit("after");
+}
+
+#[test]
+fn a_change_is_refused_if_the_next_epoch_could_elect_no_leader() {
+    let mut c = Cluster::new(Shape { rows: 3, ..GRID });
+    c.crash("a1");
+    c.crash("a2");
+    c.run_ms(1000);
+    assert_refused(&mut c, "a1, a2", add_a_spare);
+}
+
+#[test]
+fn a_change_is_refused_if_it_is_out_of_date_or_unsound_or_reuses_an_identity() {
+    let mut c = Cluster::new(MAJORITY);
+    let (b2, u1) = (c.id("b2"), c.id("u1"));
+    assert_refused(&mut c, "now at epoch 0", |next| next.epoch = Epoch(2));
+    assert_refused(&mut c, "at least one unbatcher", |next| _ = next.nodes.remove(&u1));
+    assert_refused(&mut c, "write quorum of 4", |next| next.grid.write_quorum = 4);
+    assert_refused(&mut c, "cannot change name", |next| {
+        next.nodes.insert(b2, member(Role::Proxy, 9, None));
+    });
+    assert_refused(&mut c, "never been used", |next| {
+        next.nodes.insert(NodeId(0), member(Role::Proxy, 9, None));
+    });
+    let next = c.host("l2").cx.membership.clone();
+    assert_eq!(c.order("l2", Admin::Reconfigure(next)), Err("this node is not leading".into()));
+}
+
+#[test]
+fn a_seat_goes_only_to_a_running_spare_and_is_given_up_before_its_holder_leaves() {
+    let mut c = Cluster::new(Shape { spares: 1, ..MAJORITY });
+    let (a1, a4) = (c.id("a1"), c.id("a4"));
+    assert_refused(&mut c, "as a spare and start it first", |next| {
+        next.grid.columns[0][0] = next.next_id;
+        add_a_spare(next);
+    });
+    assert_refused(&mut c, "a1 has a seat", |next| {
+        next.grid.columns[0][0] = a4;
+        next.nodes.remove(&a1);
+    });
+    c.crash("a4");
+    assert_refused(&mut c, "a4 must be running", |next| next.grid.columns[0][0] = a4);
+}
+
+#[test]
+fn the_last_running_leader_or_proxy_cannot_be_removed() {
+    let mut c = Cluster::new(MAJORITY);
+    let (l1, p1) = (c.id("l1"), c.id("p1"));
+    c.crash("l2");
+    c.crash("p2");
+    c.run_ms(1000);
+    assert_refused(&mut c, "no running leader", |next| _ = next.nodes.remove(&l1));
+    assert_refused(&mut c, "no running proxy", |next| _ = next.nodes.remove(&p1));
+}
+
+#[test]
+fn a_replica_cannot_be_removed_while_the_others_are_down_or_have_less_on_disk() {
+    let mut c = Cluster::new(Shape { replicas: 3, ..MAJORITY });
+    let r1 = c.id("r1");
+    assert_refused(&mut c, "lag too far", |next| _ = next.nodes.remove(&r1));
+    c.crash("r3");
+    c.run_ms(3000);
+    assert_refused(&mut c, "1 caught-up replicas and needs 2", |next| _ = next.nodes.remove(&r1));
+}
+
+#[test]
+fn partitions_cannot_be_placed_away_from_their_data() {
+    let mut c = Cluster::new(Shape { shards: 2, ..MAJORITY });
+    assert_refused(&mut c, "without their data", |next| next.placement = Placement::even(1));
+}
+
+#[test]
+fn a_node_that_finds_its_own_removal_in_its_vote_log_starts_and_says_so() {
+    let (mut first, me) = (MAJORITY.membership(), NodeId(99));
+    let removed = Arc::new(Membership { epoch: Epoch(1), ..first.clone() });
+    let mut both = member(Role::Replica, 9, Some(ShardId(0)));
+    both.roles.insert(Role::Acceptor);
+    first.nodes.insert(me, both);
+    let mut disk = Disk::formatted();
+    disk.write(Record::Membership(removed.clone()));
+
+    let cx = Context::new(me, Arc::new(first), Settings::default(), 1);
+    let mut host = Host::new(cx, Some(disk.recover()));
+    host.poll();
+    assert!(matches!(&host.cx.effects[0], Effect::Membership(told) if *told == removed));
+}

@@ -1,0 +1,89 @@
+//! When the acceptors may forget.
+
+use gridlog_protocol::Slot;
+use gridlog_protocol::disk::DiskEvent;
+use gridlog_protocol::message::{Message, Progress, ToAcceptor, ToLeader};
+
+use crate::harness::{Cluster, MAJORITY, Shape};
+
+/// Longer than trimming waits for a replica that is behind.
+const PAST_THE_SLACK_MS: u64 = 22_000;
+
+#[test]
+fn the_log_is_trimmed_only_below_what_enough_replicas_of_every_shard_have_on_disk() {
+    let mut c = Cluster::new(Shape { shards: 2, ..MAJORITY });
+    c.commit("x");
+    let durable = ["r1", "r2", "r3"].map(|replica| c.checkpoint(replica))[0];
+    c.run_ms(PAST_THE_SLACK_MS);
+    assert_eq!(c.acceptor("a1").trimmed, Slot(0));
+
+    c.checkpoint("r4");
+    c.run_ms(1000);
+    assert_eq!(c.acceptor("a1").trimmed, durable);
+}
+
+#[test]
+fn one_dead_replica_of_three_delays_trimming_but_does_not_stop_it() {
+    let mut c = Cluster::new(Shape { replicas: 3, ..MAJORITY });
+    c.crash("r3");
+    let durable = c.checkpoint("r1").min(c.checkpoint("r2"));
+    c.run_ms(2000);
+    assert_eq!(c.acceptor("a1").trimmed, Slot(0));
+    c.run_ms(PAST_THE_SLACK_MS);
+    assert_eq!(c.acceptor("a1").trimmed, durable);
+}
+
+#[test]
+fn a_new_leader_never_fills_a_slot_that_was_trimmed_while_it_campaigned() {
+    let mut c = Cluster::new(MAJORITY);
+    c.lose("l > l");
+    c.hold("l2 > a Prepare");
+    c.inject("l1", "l2", take_over());
+    (0..10).for_each(|_| c.commit("x"));
+    let trimmed = c.checkpoint("r1").min(c.checkpoint("r2"));
+    c.inject("p1", "a1", trim(trimmed));
+    c.inject("p1", "a2", trim(trimmed));
+    c.crash("l1");
+    c.crash("a3");
+    c.heal();
+    c.forget_sent();
+    c.release("l2 > a Prepare");
+
+    assert!(c.leads("l2"));
+    let accepts = c.sent("p > a Accept");
+    assert!(accepts.iter().all(|accept| accept.proposal().unwrap().slot > trimmed));
+}
+
+#[test]
+fn full_disks_take_no_write_and_lose_none() {
+    let mut c = Cluster::new(MAJORITY);
+    c.commit("old");
+    report_full(&mut c, true);
+    let write = c.write("new");
+    c.run_ms(2000);
+    assert_eq!((c.reply(write), c.contents()), (None, "old".into()));
+    report_full(&mut c, false);
+    assert_eq!(c.result(write), "new");
+}
+
+#[test]
+fn full_disks_are_trimmed_though_nobody_is_writing() {
+    let mut c = Cluster::new(Shape { leaders: 1, ..MAJORITY });
+    c.commit("x");
+    report_full(&mut c, true);
+    c.run_ms(2000);
+    let durable = c.checkpoint("r1").min(c.checkpoint("r2"));
+    c.run_until("a1 has trimmed", |c| c.acceptor("a1").trimmed == durable);
+}
+
+fn report_full(c: &mut Cluster, full: bool) {
+    ["a1", "a2", "a3"].into_iter().for_each(|node| c.host(node).on_disk(DiskEvent::Full(full)));
+}
+
+fn take_over() -> Message {
+    Message::Leader(ToLeader::TakeOver)
+}
+
+fn trim(through: Slot) -> Message {
+    Message::Acceptor(ToAcceptor::Progress(Progress { committed: through, trimmed: through }))
+}
