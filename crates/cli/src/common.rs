@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{bail, ensure};
 use gridlog_client::{Client, Cluster, Options};
 use gridlog_cluster::{CONFIG_FILE, Config, Machine};
+use gridlog_protocol::{Membership, Role};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Where a bare `gridlog up` keeps its cluster.
@@ -103,4 +104,11 @@ pub fn interrupted() -> io::Result<impl Future<Output = ()>> {
             _ = terminate.recv() => {}
         }
     })
+}
+
+/// Every node serves the page. A batcher's outlives the death of a leader.
+pub fn announce_page(membership: &Membership) {
+    if let Some(batcher) = membership.with_role(Role::Batcher).next() {
+        eprintln!("Status page: http://{}/", membership.nodes[&batcher].http);
+    }
 }

@@ -8,7 +8,8 @@ use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant, SystemTime};
 
 use gridlog_executor::Threaded;
-use gridlog_protocol::{Effect, Member, Membership, Time};
+use gridlog_protocol::disk::DiskEvent;
+use gridlog_protocol::{Effect, Member, Membership, Stage, Time};
 use gridlog_transport::Endpoint;
 use gridlog_transport::tls::Tls;
 
@@ -92,7 +93,7 @@ impl EventLoop {
         for _ in 0..NEWS_PER_ROUND {
             let Ok(news) = self.inbox.try_recv() else { return Ok(false) };
             match news {
-                News::Disk(event) => self.edge.host.on_disk(event),
+                News::Disk(events, took) => self.on_disk(events, took),
                 News::Replica(event) => self.edge.host.on_replica(event),
                 News::Observe(observer) => _ = observer.send(self.snapshot()),
                 News::Stop if self.phase == Phase::Serving => {
@@ -105,6 +106,13 @@ impl EventLoop {
             }
         }
         Ok(true)
+    }
+
+    fn on_disk(&mut self, events: Vec<DiskEvent>, took: Duration) {
+        if events.iter().any(|event| matches!(event, DiskEvent::Synced(_))) {
+            self.edge.host.cx.time(Stage::VoteSync, took);
+        }
+        events.into_iter().for_each(|event| self.edge.host.on_disk(event));
     }
 
     fn carry_out_effects(&mut self, now: Instant) -> Result<(), NodeError> {
@@ -170,6 +178,7 @@ impl EventLoop {
             status,
             traffic: self.endpoint.traffic(),
             requests_denied: *requests_denied,
+            state_limit_bytes: Some(host.cx.settings.state_limit_bytes).filter(|&it| it < u64::MAX),
             certificate_expiry_s: self.tls.as_ref().map(|tls| since_1970(tls.expiry()).as_secs()),
         }
     }

@@ -1,6 +1,7 @@
 //! How other threads reach the event loop.
 
 use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::Duration;
 
 use gridlog_protocol::disk::DiskEvent;
 use gridlog_protocol::replica;
@@ -11,7 +12,8 @@ use crate::NodeError;
 use crate::monitor::Snapshot;
 
 pub enum News {
-    Disk(DiskEvent),
+    /// What came of one run of the vote log, and how long that took.
+    Disk(Vec<DiskEvent>, Duration),
     Replica(replica::Event),
     Observe(oneshot::Sender<Snapshot>),
     Stop,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 use std::{io, thread};
 
+use gridlog_client::Cluster;
 use gridlog_cluster::Config;
 use gridlog_executor::{Setup, Threaded, Tuning};
 use gridlog_protocol::{Context, Host, Member, Membership, NodeId, Role, StateMachine};
@@ -22,8 +23,8 @@ use crate::inbox::{News, Post, inbox};
 use crate::votes::VoteWriter;
 use crate::{NodeError, Options, joining, monitor};
 
-/// File descriptors that no connection may take. They are for the disk and for HTTP.
-const FILES_RESERVED: u64 = 128;
+/// File descriptors that no connection may take. They are for the disk, HTTP and the status page.
+const FILES_RESERVED: u64 = 192;
 /// The same for a node with data, which holds a file open for each segment.
 const FILES_RESERVED_WITH_DATA: u64 = 2048;
 /// Every lane passes through every slot, so more must be asked for.
@@ -42,7 +43,9 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
     let http = options.http_listen.as_ref().unwrap_or(&member.http);
     let http = TcpListener::bind(http).map_err(cannot_listen(http))?;
     let (post, inbox) = inbox(endpoint.waker());
-    monitor::spawn(runtime, http, tls.clone(), post.clone())?;
+    let cluster = Cluster::with_tls(config, tls.clone());
+    cluster.directory().learn(membership.clone());
+    monitor::spawn(runtime, http, cluster, tls.clone(), post.clone())?;
 
     let (votes, recovered) = if member.roles.contains(&Role::Acceptor) {
         let (log, recovered) = VoteLog::open(dir.fs(), VoteLogOptions::default(), rand::random())?;

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use gridlog_protocol::disk::{DiskEvent, DiskJob};
 use gridlog_storage::{RealFs, VoteLog, VoteLogError};
@@ -46,14 +46,21 @@ fn write(
     queue: &Receiver<Vec<DiskJob>>,
     post: &Post,
 ) -> Result<(), VoteLogError> {
-    let report = |events: Vec<DiskEvent>| events.into_iter().for_each(|e| post.send(News::Disk(e)));
+    let report = |began: Instant, events: Vec<DiskEvent>| {
+        if !events.is_empty() {
+            post.send(News::Disk(events, began.elapsed()));
+        }
+    };
     loop {
         match queue.recv_timeout(TEND_PERIOD) {
             // All that came during the last sync shares the next.
-            Ok(first) => report(log.run(first.into_iter().chain(queue.try_iter().flatten()))?),
+            Ok(first) => report(
+                Instant::now(),
+                log.run(first.into_iter().chain(queue.try_iter().flatten()))?,
+            ),
             Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => return Ok(()),
         }
-        report(log.tend()?);
+        report(Instant::now(), log.tend()?);
     }
 }

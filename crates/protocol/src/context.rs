@@ -11,6 +11,7 @@ use strum::{EnumCount, VariantArray};
 
 use crate::disk::DiskJob;
 use crate::frontend::Response;
+use crate::latency::{Histogram, Stage};
 use crate::message::{Envelope, Message, ToLeader};
 use crate::status::ProcessStatus;
 use crate::{ConnId, Incarnation, Membership, NodeId, Role, Settings, Ticket, Time, codec};
@@ -105,6 +106,7 @@ pub struct Context {
     wake: Time,
     tickets: u64,
     counts: [u64; Note::COUNT],
+    latencies: [Histogram; Stage::COUNT],
 }
 
 impl Context {
@@ -126,6 +128,7 @@ impl Context {
             announced: None,
             wake: Time::NEVER,
             counts: [0; Note::COUNT],
+            latencies: Default::default(),
         }
     }
 
@@ -205,5 +208,13 @@ impl Context {
 
     pub fn counts(&self) -> impl Iterator<Item = (Note, u64)> + '_ {
         Note::VARIANTS.iter().copied().zip(self.counts)
+    }
+
+    pub fn time(&mut self, stage: Stage, took: Duration) {
+        self.latencies[stage as usize].record(took);
+    }
+
+    pub fn latencies(&self) -> impl Iterator<Item = (Stage, &Histogram)> {
+        Stage::VARIANTS.iter().copied().zip(&self.latencies)
     }
 }

@@ -257,9 +257,12 @@ impl Host {
 
     pub fn status(&self) -> Status {
         let counts = self.cx.counts().map(|(note, count)| (<&str>::from(note).to_owned(), count));
+        let latencies =
+            self.cx.latencies().map(|(stage, it)| (<&str>::from(stage).into(), it.clone()));
         let mut status = Status {
             epoch: self.cx.membership.epoch,
             counts: counts.collect(),
+            latencies: latencies.collect(),
             ..Status::default()
         };
         status.process = self.cx.process.clone();

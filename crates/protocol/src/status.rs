@@ -1,10 +1,12 @@
 //! What a node says of itself to an operator.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::grid::Standing;
+use crate::latency::Histogram;
 use crate::message::Progress;
 use crate::{Ballot, Epoch, Slot};
 
@@ -18,6 +20,8 @@ pub struct Status {
     pub replica: Option<ReplicaStatus>,
     /// How often each [`Note`](crate::Note) has been taken since the process started.
     pub counts: BTreeMap<String, u64>,
+    /// How long each [`Stage`](crate::Stage) has taken since the process started.
+    pub latencies: BTreeMap<String, Histogram>,
     /// Filled in by the driver.
     pub process: ProcessStatus,
 }
@@ -54,8 +58,12 @@ pub struct ReplicaStatus {
     pub serving: bool,
     /// It disagreed with its peers, and has stopped answering.
     pub diverged: bool,
+    /// The highest slot that it knows to be chosen.
+    pub known: Slot,
     pub applied: Slot,
     pub durable: Slot,
+    /// How far behind its work it is, as it tells batchers.
+    pub backlog: Duration,
     pub state_bytes: u64,
     /// The most recent marks, oldest first.
     pub marks: Vec<Mark>,

@@ -7,10 +7,9 @@ use gridlog_bench::workload::Workload;
 use gridlog_bench::{Bench, Options, TICK_MS};
 use gridlog_client::{Cluster, admin};
 use gridlog_cluster::{Layout, LocalCluster};
-use gridlog_protocol::Role;
 use indicatif::HumanCount;
 
-use crate::common::{block_on, interrupted, say, seconds};
+use crate::common::{announce_page, block_on, interrupted, say, seconds};
 
 const FILES: u64 = 100_000;
 const CONNECTIONS: u32 = 16;
@@ -81,9 +80,7 @@ fn default_rate() -> u32 {
 fn introduce(local: &LocalCluster) {
     let membership = local.membership();
     eprintln!("Started {} processes: {}.", membership.nodes.len(), local.names().join(" "));
-    if let Some(batcher) = membership.with_role(Role::Batcher).next() {
-        eprintln!("Watch them at http://{}/", membership.nodes[&batcher].http);
-    }
+    announce_page(membership);
 }
 
 async fn leader(cluster: &Cluster) -> anyhow::Result<String> {

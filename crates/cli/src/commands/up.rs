@@ -7,7 +7,7 @@ use gridlog_client::{Cluster, admin};
 use gridlog_cluster::{Layout, LocalCluster};
 use tokio::time::{Instant, sleep};
 
-use crate::common::{DEFAULT_DIR, block_on, interrupted, say};
+use crate::common::{DEFAULT_DIR, announce_page, block_on, interrupted, say};
 
 const POLL: Duration = Duration::from_millis(250);
 /// So that a node that cannot start does not spin.
@@ -44,6 +44,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let (nodes, config) = (local.names().len(), local.config_path());
         eprintln!("starting {nodes} nodes in {}", args.dir.display());
         local.start_all()?;
+        announce_page(local.membership());
 
         let announce = async {
             wait_ready(&cluster).await;

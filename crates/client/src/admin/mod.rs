@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep_until};
 
 pub use self::line::Borrower;
 use self::line::Line;
-pub use self::survey::{NodeReport, Survey, status};
+pub use self::survey::{NodeReport, Survey, status, status_in_turns};
 pub use self::verify::{ShardVerdict, Verdict, verify};
 use crate::{Cluster, Failure};
 

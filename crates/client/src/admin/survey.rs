@@ -28,11 +28,16 @@ pub struct NodeReport {
 
 /// Fails only if no node answers and no membership was known before.
 pub async fn status(cluster: &Cluster) -> Result<Survey, Error> {
+    status_in_turns(cluster, NODES_AT_ONCE).await
+}
+
+/// The same, for a caller that can spare only `at_once` connections.
+pub async fn status_in_turns(cluster: &Cluster, at_once: usize) -> Result<Survey, Error> {
     let known = match cluster.directory().membership() {
         Some(known) => known,
         None => membership(cluster).await?,
     };
-    let mut survey = Survey::take(cluster, known).await;
+    let mut survey = Survey::take(cluster, known, at_once).await;
     loop {
         // A failure here leaves the survey as the best that can be had.
         let _ = match survey.up().max_by_key(|(.., status)| status.epoch) {
@@ -42,7 +47,7 @@ pub async fn status(cluster: &Cluster) -> Result<Survey, Error> {
         };
         match cluster.directory().membership() {
             Some(later) if later.epoch > survey.membership.epoch => {
-                survey = Survey::take(cluster, later).await
+                survey = Survey::take(cluster, later, at_once).await
             }
             _ => return Ok(survey),
         }
@@ -50,13 +55,13 @@ pub async fn status(cluster: &Cluster) -> Result<Survey, Error> {
 }
 
 impl Survey {
-    async fn take(cluster: &Cluster, membership: Arc<Membership>) -> Survey {
+    async fn take(cluster: &Cluster, membership: Arc<Membership>, at_once: usize) -> Survey {
         let of = &*membership;
         let nodes = stream::iter(of.nodes.clone())
             .map(|(id, member)| async move {
                 (id, NodeReport { member, status: node_status(cluster, of, id).await })
             })
-            .buffer_unordered(NODES_AT_ONCE)
+            .buffer_unordered(at_once)
             .collect()
             .await;
         Survey { membership, nodes }

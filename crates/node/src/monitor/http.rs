@@ -15,7 +15,7 @@ use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 
-use super::{Snapshot, metrics};
+use super::{Overview, Snapshot, metrics, page};
 use crate::inbox::{News, Post};
 
 /// Anybody may call this port, so few may at once, each for one short request.
@@ -28,13 +28,15 @@ const LOOP_LIMIT: Duration = Duration::from_secs(2);
 
 type Unavailable = (StatusCode, String);
 
-pub async fn serve(listener: TcpListener, post: Post) {
+pub async fn serve(listener: TcpListener, overview: Overview, post: Post) {
     let router = Router::new()
         .route("/metrics", get(scrape))
         .route("/healthz", get(health))
         .route("/readyz", get(readiness))
         .route("/status", get(status))
-        .with_state(post);
+        .with_state(post)
+        .route("/cluster", get(cluster).with_state(overview))
+        .merge(page::router());
     let room = Arc::new(Semaphore::new(CONNECTIONS));
     while let Ok(seat) = room.clone().acquire_owned().await {
         let Ok((socket, _)) = listener.accept().await else {
@@ -71,6 +73,11 @@ async fn readiness(State(post): State<Post>) -> Result<&'static str, Unavailable
 
 async fn status(State(post): State<Post>) -> Result<Json<Snapshot>, Unavailable> {
     observe(&post).await.map(Json)
+}
+
+async fn cluster(State(overview): State<Overview>) -> Result<impl IntoResponse, Unavailable> {
+    let json = overview.get().await.ok_or_else(|| unavailable("still asking the nodes; retry"))?;
+    Ok(([(header::CONTENT_TYPE, "application/json")], json))
 }
 
 async fn observe(post: &Post) -> Result<Snapshot, Unavailable> {

@@ -1,11 +1,13 @@
 //! A [`Snapshot`] in Prometheus's words. docs/metrics.md lists them.
 
 use std::fmt;
+use std::time::Duration;
 
 use gridlog_protocol::grid::Standing;
+use gridlog_protocol::latency::Histogram;
 use gridlog_protocol::status::{AcceptorStatus, LeaderStatus, ProcessStatus, ReplicaStatus};
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, text};
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
@@ -13,7 +15,7 @@ use prometheus_client::registry::Registry;
 
 use super::Snapshot;
 
-pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 pub fn render(snapshot: Snapshot) -> String {
     let mut registry =
@@ -21,7 +23,21 @@ pub fn render(snapshot: Snapshot) -> String {
     registry.register_collector(Box::new(snapshot));
     let mut page = String::new();
     text::encode(&mut page, &registry).expect("a string takes any text");
-    page
+    classic(&page)
+}
+
+/// The library writes only OpenMetrics. Every scraper reads the older format, and `promtool` reads
+/// no other. Here they differ in one thing: the older describes a counter by its full name.
+fn classic(open_metrics: &str) -> String {
+    let family = |text: &str| {
+        let name = text.split(' ').next().unwrap_or_default();
+        match text.contains(&format!("# TYPE {name} counter")) {
+            true => text.replace(&format!("{name} "), &format!("{name}_total ")),
+            false => text.to_owned(),
+        }
+    };
+    let families = open_metrics.trim_end_matches("# EOF\n").split("# HELP ").map(family);
+    families.collect::<Vec<_>>().join("# HELP ")
 }
 
 impl Collector for Snapshot {
@@ -32,6 +48,10 @@ impl Collector for Snapshot {
         page.gauge("epoch", "The latest membership that the node knows of.", status.epoch.0)?;
         for (note, &count) in &status.counts {
             page.counter(note, &format!("Count of {}.", note.replace('_', " ")), count)?;
+        }
+        status.latencies.iter().try_for_each(|(stage, times)| page.latency(stage, times))?;
+        if let Some(limit) = self.state_limit_bytes.filter(|_| status.replica.is_some()) {
+            page.gauge("replica_state_limit_bytes", "Its shard refuses to grow from here.", limit)?;
         }
         if let Some(expiry) = self.certificate_expiry_s {
             page.gauge("certificate_expiry_seconds", "When it runs out, since 1970.", expiry)?;
@@ -56,6 +76,24 @@ impl Page<'_> {
             ConstGauge::new(1i64).encode(family.encode_family(&labels)?)?;
         }
         Ok(())
+    }
+
+    fn latency(&mut self, stage: &str, times: &Histogram) -> fmt::Result {
+        if times.count() == 0 {
+            return Ok(());
+        }
+        let name = format!("gridlog_{stage}_seconds");
+        let help = format!("Time for one {}.", stage.replace('_', " "));
+        let seconds = |bound: Option<Duration>| bound.map_or(f64::MAX, |it| it.as_secs_f64());
+        let buckets: Vec<_> =
+            times.buckets().map(|(bound, count)| (seconds(bound), count)).collect();
+        let mut family = self.0.encode_descriptor(&name, &help, None, MetricType::Histogram)?;
+        family.encode_histogram::<NoLabelSet>(
+            times.sum().as_secs_f64(),
+            times.count(),
+            &buckets,
+            None,
+        )
     }
 
     fn network(&mut self, Snapshot { traffic, requests_denied, .. }: &Snapshot) -> fmt::Result {
@@ -107,6 +145,9 @@ impl Page<'_> {
     fn replica(&mut self, replica: &ReplicaStatus) -> fmt::Result {
         self.gauge("replica_serving", "Whether it answers.", replica.serving)?;
         self.gauge("replica_diverged", "Whether it disagreed with its peers.", replica.diverged)?;
+        self.gauge("replica_known_slot", "The last slot that it knows chosen.", replica.known.0)?;
+        let backlog = ConstGauge::new(replica.backlog.as_secs_f64());
+        self.metric("gridlog_replica_backlog_seconds", "How far behind its work it is.", backlog)?;
         self.gauge("replica_applied_slot", "The last slot applied.", replica.applied.0)?;
         self.gauge("replica_durable_slot", "The last slot on its own disk.", replica.durable.0)?;
         self.gauge("replica_state_bytes", "The memory that its state takes.", replica.state_bytes)

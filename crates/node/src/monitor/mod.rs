@@ -2,10 +2,13 @@
 
 mod http;
 mod metrics;
+mod overview;
+mod page;
 
 use std::io;
 use std::time::Duration;
 
+use gridlog_client::Cluster;
 use gridlog_protocol::Member;
 use gridlog_protocol::status::Status;
 use gridlog_transport::Traffic;
@@ -15,6 +18,7 @@ use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
+use self::overview::Overview;
 use crate::event_loop::DRAIN_LIMIT;
 use crate::inbox::{News, Post};
 
@@ -31,6 +35,7 @@ pub struct Snapshot {
     pub status: Status,
     pub traffic: Traffic,
     pub requests_denied: u64,
+    pub state_limit_bytes: Option<u64>,
     /// Since 1970.
     pub certificate_expiry_s: Option<u64>,
 }
@@ -49,12 +54,17 @@ impl Snapshot {
 pub fn spawn(
     runtime: Runtime,
     listener: std::net::TcpListener,
+    cluster: Cluster,
     tls: Option<Tls>,
     post: Post,
 ) -> io::Result<()> {
     listener.set_nonblocking(true)?;
     let entered = runtime.enter();
-    runtime.spawn(http::serve(TcpListener::from_std(listener)?, post.clone()));
+    runtime.spawn(http::serve(
+        TcpListener::from_std(listener)?,
+        Overview::new(cluster),
+        post.clone(),
+    ));
     if let Some(tls) = tls {
         runtime.spawn(follow_renewals(tls));
     }

@@ -15,7 +15,7 @@ use super::shards::Shards;
 use crate::message::{Message, ToAcceptor, ToReplica};
 use crate::pace::Pace;
 use crate::value::Query;
-use crate::{Context, Epoch, NodeId, Note, ShardId, Slot, Ticket, Time, codec};
+use crate::{Context, Epoch, NodeId, Note, ShardId, Slot, Stage, Ticket, Time, codec};
 
 const MAX_ROUNDS: usize = 8;
 const MAX_WAITING_BYTES: usize = 8 << 20;
@@ -99,6 +99,7 @@ impl Reads {
         }
         self.quickest = std::mem::take(&mut round.answered);
         self.last_round_took = cx.now.since(round.began);
+        cx.time(Stage::ReadRound, self.last_round_took);
         let (epoch, watermark) = (cx.membership.epoch, round.watermark);
         // This round began after the earlier rounds' reads had arrived, so it serves them too.
         for (shard, queries) in self.rounds.drain(..=index).flat_map(|round| round.queries) {

@@ -9,7 +9,7 @@ use crate::message::{Message, ToProxy};
 use crate::pace::Pace;
 use crate::peers::Pool;
 use crate::value::{Batch, Command, Common, Placed, Slice};
-use crate::{Context, NodeId, Note, Role, Route, ShardId, Ticket, Time, codec};
+use crate::{Context, NodeId, Note, Role, Route, ShardId, Stage, Ticket, Time, codec};
 
 const MAX_BATCH_BYTES: usize = 512 << 10;
 const MAX_UNLOGGED_BYTES: usize = 32 << 20;
@@ -137,10 +137,11 @@ impl Writes {
         self.unlogged.insert(ticket, Unlogged { batch, sealed: cx.now, proxy, sent: cx.now });
     }
 
-    pub fn on_logged(&mut self, ticket: Ticket, cx: &Context) {
+    pub fn on_logged(&mut self, ticket: Ticket, cx: &mut Context) {
         if let Some(logged) = self.unlogged.remove(&ticket) {
             self.unlogged_bytes -= logged.batch.size_bytes();
             self.last_logged = cx.now;
+            cx.time(Stage::LogBatch, cx.now.since(logged.sealed));
             let slow = cx.now.since(logged.sealed) > cx.patience() / 4;
             self.slow_since = slow.then(|| self.slow_since.unwrap_or(cx.now));
         }

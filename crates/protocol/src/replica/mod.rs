@@ -220,8 +220,10 @@ impl Replica {
         status.replica = Some(ReplicaStatus {
             serving,
             diverged: !self.marks.is_sound(),
+            known: self.order.known(),
             applied: self.progress.applied,
             durable: self.durable(),
+            backlog: self.backlog(cx.now),
             state_bytes: self.state_bytes,
             marks: self.marks.own.iter().copied().collect(),
         });

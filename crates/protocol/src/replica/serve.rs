@@ -19,6 +19,10 @@ const MAX_SLOTS_BEHIND: u64 = 20_000;
 const MAX_LAG_IN_PATIENCES: u32 = 20;
 
 impl Replica {
+    pub(super) fn backlog(&self, now: Time) -> Duration {
+        self.delay(now).max(self.progress.lag(now))
+    }
+
     pub(super) fn is_serving(&self, cx: &Context) -> bool {
         matches!(self.state, State::Loaded) && self.marks.is_sound() && self.is_current(cx)
     }
@@ -35,7 +39,7 @@ impl Replica {
 
     pub(super) fn on_ping(&mut self, batcher: NodeId, sent: Time, cx: &mut Context) {
         if self.is_serving(cx) {
-            let backlog = self.delay(cx.now).max(self.progress.lag(cx.now));
+            let backlog = self.backlog(cx.now);
             let pong = ToBatcher::Pong { role: Role::Replica, sent, backlog };
             cx.send(batcher, Message::Batcher(pong));
         }

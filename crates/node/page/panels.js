@@ -1,0 +1,134 @@
+// Everything around the figure: the verdict, the gauges, and the three cards below.
+
+import { ROLES } from "./reading.js";
+import { bytes, compact, counted, duration, html, loaded, percent, put, svg, whole } from "./write.js";
+
+const HISTORY = 60;
+const MOST_TROUBLES = 6;
+const MOST_NAMES = 5;
+
+export function drawVerdict(mood, text) {
+  document.getElementById("verdict").className = mood;
+  document.title = `gridlog: ${text}`;
+  put("verdict", text);
+}
+
+export function drawHeader(reading) {
+  const outages = reading.outages();
+  const byState = Map.groupBy(reading.troubled, (node) => node.state);
+  const tally = [...byState].map(([state, nodes]) => `${nodes.length} ${state}`).join(", ");
+  if (outages.length) drawVerdict("bad", `Not fully serving: ${outages.join(", ")}`);
+  else if (tally) drawVerdict(byState.has("diverged") ? "bad" : "uneasy", `Serving, with ${tally}`);
+  else drawVerdict("good", "Serving");
+  const progress = reading.leader?.status.leader.progress;
+  const facts = [counted(reading.nodes.length, "node"), `epoch ${reading.survey.epoch}`];
+  if (progress) facts.push(`chosen to slot ${whole(progress.committed)}`, `trimmed to ${whole(progress.trimmed)}`);
+  put("facts", facts.join(" · "));
+}
+
+const latency = (title, stage, kind) => ({
+  title: `${title}, p99`,
+  kind,
+  measure: (reading) => reading.quantile(stage, 0.99),
+  format: duration,
+  note: (reading) => `median ${duration(reading.quantile(stage, 0.5))}`,
+});
+
+const laggard = (reading) => reading.withRole("replica").reduce((a, b) => (b.lag > a.lag ? b : a));
+
+const GAUGES = [
+  {
+    title: "Writes a second",
+    kind: "write",
+    measure: (reading) => reading.rate("writes_admitted"),
+    note: (reading) => `${compact(reading.rate("requests_refused"))} requests/s refused`,
+  },
+  {
+    title: "Reads a second",
+    kind: "read",
+    measure: (reading) => reading.rate("reads_admitted"),
+    note: (reading) => `${compact(reading.rate("reads_refused"))} refusals/s at replicas`,
+  },
+  latency("Logging a batch", "log_batch", "write"),
+  latency("Read quorum", "read_round", "read"),
+  latency("Syncing votes", "vote_sync", "write"),
+  {
+    title: "Replica lag, slots",
+    measure: (reading) => laggard(reading).lag,
+    note: (reading) => (laggard(reading).lag ? `worst: ${laggard(reading).name}` : "all have caught up"),
+  },
+  {
+    title: "Holes filled",
+    measure: (reading) => reading.count("holes_filled"),
+    note: (reading) => `${counted(reading.count("elections_won"), "election")}, ${compact(reading.count("messages_fenced"))} fenced`,
+  },
+].map((gauge) => ({ kind: "", format: compact, history: [], ...gauge }));
+
+/** Call it once for each survey: it adds a point to every line. */
+export function drawGauges(reading) {
+  put("gauges", GAUGES.map(({ title, kind, measure, format, note, history }) => {
+    const value = measure(reading);
+    if (value != null && history.push(value) > HISTORY) history.shift();
+    const text = [html("h2", {}, title), html("b", {}, format(value)), html("p", {}, note(reading))];
+    return html("div", { class: `card gauge ${kind}` }, text, sparkline(history));
+  }));
+}
+
+function sparkline(values) {
+  const top = Math.max(...values) || 1;
+  const points = values.map((value, index) => [(100 * index) / Math.max(values.length - 1, 1), 29 - (26 * value) / top]);
+  const shapes = [svg("polygon", { points: `0,30 ${points.join(" ")} 100,30` }), svg("polyline", { points: points.join(" ") })];
+  return svg("svg", { viewBox: "0 0 100 30", preserveAspectRatio: "none", "aria-hidden": true }, values.length > 1 && shapes);
+}
+
+/** Nodes with the same trouble share a line, so that a lost zone is one line and not three hundred. */
+export function drawTroubles({ troubled }) {
+  const severity = (node) => ["diverged", "down", "waiting"].indexOf(node.state);
+  const sorted = troubled.toSorted((a, b) => severity(a) - severity(b));
+  const groups = [...Map.groupBy(sorted, (node) => node.reasons.join().replace(/\d+/g, "")).values()];
+  const line = (nodes) => {
+    const names = nodes.slice(0, MOST_NAMES).map((node) => node.name).join(", ");
+    const more = nodes.length > MOST_NAMES ? ` and ${nodes.length - MOST_NAMES} more` : "";
+    const [{ state, reasons }] = nodes;
+    return html("li", {}, html("i", { class: `node ${state}` }), html("b", {}, names + more), html("p", {}, `${state}: ${reasons.join("; ")}`));
+  };
+  put(
+    "troubles",
+    html("h2", {}, "Down or waiting"),
+    groups.length ? html("ul", {}, groups.slice(0, MOST_TROUBLES).map(line)) : html("p", {}, "Every node is doing its job."),
+    groups.length > MOST_TROUBLES && html("p", {}, "There are more: `gridlog status` lists them."),
+  );
+}
+
+export function drawLoads(reading) {
+  const rows = Object.entries(ROLES).flatMap(([role, { title }]) => {
+    const load = Math.max(0, ...reading.withRole(role).map((node) => node.load));
+    const bar = html("i", { class: reading.busiest?.roles.includes(role) ? "bar busiest" : "bar" });
+    return [html("span", {}, title), loaded(bar, load), html("b", {}, percent(load))];
+  });
+  put("loads", html("h2", {}, "Busiest thread of each role"), html("div", {}, rows));
+}
+
+export function drawDetails(node) {
+  if (!node) return put("details", html("p", {}, "Point at a node to see more of it."));
+  const rows = detailsOf(node).filter(([, value]) => value);
+  const title = html("h2", {}, html("a", { href: `http://${node.http}/status` }, node.name), html("small", {}, "point at any node"));
+  put("details", title, html("dl", {}, rows.flatMap(([name, value]) => [html("dt", {}, name), html("dd", {}, value)])));
+}
+
+function detailsOf({ address, zone, roles, shard, state, reasons, status }) {
+  const { process, leader, acceptor, replica } = status ?? {};
+  return [
+    ["roles", roles.join(", ") + (shard == null ? "" : `, shard ${shard}`)],
+    ["address", zone ? `${address}, in ${zone}` : address],
+    [state, reasons.join("; ")],
+    ["process", process && `${process.pid}, up for ${duration(process.uptime_ms)}`],
+    ["uses", process && `${percent(process.busy)} of a thread, ${bytes(process.resident_bytes)}`],
+    // One connection is the survey's own.
+    ["clients", process?.clients > 1 && whole(process.clients - 1)],
+    ["ballot", leader && `round ${leader.ballot.round}`],
+    ["votes", acceptor && `${acceptor.standing}, holds ${whole(acceptor.votes)} up to slot ${whole(acceptor.watermark)}`],
+    ["slots", replica && `${whole(replica.applied)} applied, ${whole(replica.durable)} on disk`],
+    ["state", replica && bytes(replica.state_bytes)],
+  ];
+}
