@@ -1,3 +1,8 @@
+use std::collections::BTreeSet;
+use std::time::Instant;
+
+use gridlog_client::admin;
+use gridlog_cluster::Layout;
 use serde_json::Value;
 
 use crate::site::*;
@@ -34,6 +39,57 @@ async fn metrics_and_status_follow_the_work() {
     let status: Value = serde_json::from_str(&get(&member, "/status").1).unwrap();
     assert_eq!(status["name"], *member.name);
     assert_eq!(status["process"]["pid"], site.nodes.pid(&member.name).unwrap());
+}
+
+#[tokio::test]
+async fn any_node_shows_the_whole_cluster_and_who_is_down_under_tls() {
+    let mut site = Site::serving(&Layout { tls: true, ..small() }).await;
+    let (watcher, victim) = (site.member(0), site.member(1).name);
+    let (code, page) = get(&watcher, "/");
+    assert!(code == 200 && page.contains("<title>gridlog"));
+    let down = || {
+        let survey: Value = serde_json::from_str(&get(&watcher, "/cluster").1).ok()?;
+        let down = survey["nodes"].as_array()?.iter().filter(|node| node["status"].is_null());
+        Some(down.map(|node| node["name"].clone()).collect::<Vec<_>>())
+    };
+    eventually(|| down() == Some(Vec::new()));
+    site.nodes.kill(&victim);
+    eventually(|| down() == Some(vec![victim.as_str().into()]));
+}
+
+#[tokio::test]
+async fn watchers_share_surveys() {
+    let site = Site::serving(&small()).await;
+    let began = Instant::now();
+    let answers =
+        (0..50).map(|_| get(&site.member(0), "/cluster")).filter(|(code, _)| *code == 200);
+    let surveys: BTreeSet<_> = answers.collect();
+    // A slow machine sees more of them, but a node always rests for over half a second.
+    let most = 1 + began.elapsed().as_millis() / 500;
+    assert!((1..=most).contains(&(surveys.len() as u128)), "{} surveys", surveys.len());
+}
+
+#[tokio::test]
+async fn every_metric_that_the_alerts_and_the_dashboard_use_exists() {
+    let mut site = Site::formatted(&Layout { tls: true, ..small() });
+    let mut config = site.nodes.config().clone();
+    config.tuning.memory_limit_mib = Some(1024);
+    config.save(&site.nodes.config_path()).unwrap();
+    site.nodes.start_all().unwrap();
+    admin::wait_ready(&site.cluster(), LONG).await.unwrap();
+
+    let pages: String = (0..3).map(|index| get(&site.member(index), "/metrics").1).collect();
+    let served: BTreeSet<_> = pages.lines().filter_map(|line| line.split('{').next()).collect();
+    for text in [
+        include_str!("../../../../deploy/prometheus/alerts.yml"),
+        include_str!("../../../../deploy/grafana/gridlog.json"),
+    ] {
+        let words = text.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
+        let used: BTreeSet<_> =
+            words.filter(|it| it.starts_with("gridlog_") || it.starts_with("process_")).collect();
+        assert!(used.len() > 10);
+        assert_eq!(&used - &served, BTreeSet::new());
+    }
 }
 
 #[test]
