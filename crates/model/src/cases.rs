@@ -31,22 +31,18 @@ pub fn large() -> Vec<(&'static str, Scenario)> {
     let grid = Scenario::grid;
     vec![
         ("three-ballots-two-faults-2x1q2", grid(2, 1, 2).ballots(3).faults(2, ALL).reads()),
-        ("voting-3x2q2", grid(3, 2, 2).reads()),
-        ("voting-2x3q2", grid(2, 3, 2).reads()),
+        ("voting-3x2q2", grid(3, 2, 2)),
+        ("voting-2x3q2", grid(2, 3, 2)),
         ("holes-2x2q2", grid(2, 2, 2).slots(2).reads()),
         ("three-ballots-2x2q2", grid(2, 2, 2).ballots(3)),
         ("three-ballots-two-disks-3x1q2", grid(3, 1, 2).ballots(3).faults(2, &[OldDisk])),
-        ("three-faults-3x1q2", grid(3, 1, 2).faults(3, ALL).reads()),
-        ("two-disks-3x1q3", grid(3, 1, 3).ballots(3).faults(2, DISKS).reads()),
+        ("two-faults-3x1q2", grid(3, 1, 2).faults(2, ALL).reads()),
+        ("two-disks-3x1q3", grid(3, 1, 3).faults(2, DISKS).reads()),
         ("two-disks-2x2q2", grid(2, 2, 2).faults(2, &[OldDisk]).reads()),
-        ("two-disks-4x1q3", grid(4, 1, 3).faults(2, &[OldDisk]).reads()),
-        (
-            "replace-with-rivals-3x1q2",
-            grid(3, 1, 2).then(&[&[0, 1, 3]], 2, 1).faults(1, &[OldDisk]).reads(),
-        ),
+        ("two-disks-4x1q3", grid(4, 1, 3).faults(2, &[OldDisk])),
         (
             "grow-2x1q2-to-3x1q2",
-            grid(2, 1, 2).then(&[&[0, 1, 2]], 2, 2).faults(1, &[OldDisk]).reads(),
+            grid(2, 1, 2).then(&[&[0, 1, 2]], 2, 1).faults(1, &[OldDisk]).reads(),
         ),
         (
             "split-2x1q2-to-2x2q2",

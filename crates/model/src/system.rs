@@ -50,7 +50,7 @@ pub enum Action {
 pub struct Report {
     /// How many distinct states were visited: all there are, unless a promise was broken.
     pub states: usize,
-    /// A broken promise, and a short way to break it.
+    /// A broken promise, and a way to break it.
     pub counterexample: Option<(Promise, Vec<Action>)>,
     /// The goals that the scenario calls for, and that were never reached.
     pub unreached: Vec<Goal>,
@@ -62,7 +62,15 @@ impl Scenario {
     pub fn check(&self, threads: usize) -> Report {
         self.assert_fits();
         let builder = self.clone().checker().threads(threads);
-        let checker = builder.finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+        let builder = builder.finish_when(HasDiscoveries::AnyFailures);
+        // Breadth first finds short counterexamples, and depth first takes far less memory.
+        match self.missing {
+            Some(_) => self.report(&builder.spawn_bfs().join()),
+            None => self.report(&builder.spawn_dfs().join()),
+        }
+    }
+
+    fn report(&self, checker: &impl Checker<Scenario>) -> Report {
         let counterexample = checker.discovery(SAFE).map(|path| {
             (path.last_state().broken.expect("it is a counterexample"), path.into_actions())
         });
