@@ -88,7 +88,7 @@ impl File {
             cluster: format!("{:016x}", config.cluster.0),
             machine: config.machine,
             plain: first.plain,
-            shards: first.placement.spread.len() as u16,
+            shards: first.placement.map.spread.len() as u16,
             seeds: config.extra_seeds.clone(),
             settings: config.tuning.clone(),
             tls: config.tls.clone(),

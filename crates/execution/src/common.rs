@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use gridlog_protocol::value::{Body, Value};
 use gridlog_protocol::{
-    Epoch, Membership, Moment, PartitionId, Placement, Position, ShardId, Slot, codec,
+    Epoch, Membership, Moment, PartitionId, PartitionSet, Placement, Position, ShardId, Slot, codec,
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -18,12 +18,16 @@ use crate::sessions::Sessions;
 const POSITIONS_SKIPPED_AT_RESTORE: u64 = 1 << 42;
 
 /// At one slot, this is the same on every lane of every replica of a shard. Between shards, only
-/// the digest of the log differs.
+/// the digest of the log and the slots of their own moves differ.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CommonState {
     slot: Slot,
     epoch: Epoch,
     placement: Placement,
+    /// The last slots at which the placement changed, and the shard gained and lost partitions.
+    placed_at: Slot,
+    gained_at: Slot,
+    lost_at: Slot,
     /// Every shard that exists, and whether it has room to grow.
     may_grow: BTreeMap<ShardId, bool>,
     next_position: Position,
@@ -34,6 +38,12 @@ pub struct CommonState {
     pub(crate) watches: Watches,
 }
 
+/// How a change of placement alters what a shard holds or follows.
+pub(crate) struct Reshuffle {
+    pub gained: PartitionSet,
+    pub lost: PartitionSet,
+}
+
 impl CommonState {
     /// The state before the first slot.
     pub fn genesis(first: &Membership) -> CommonState {
@@ -41,6 +51,9 @@ impl CommonState {
             slot: first.since,
             epoch: first.epoch,
             placement: first.placement.clone(),
+            placed_at: Slot::default(),
+            gained_at: Slot::default(),
+            lost_at: Slot::default(),
             may_grow: first.shards().into_iter().map(|shard| (shard, true)).collect(),
             next_position: Position(1),
             clock: LogClock::default(),
@@ -63,6 +76,13 @@ impl CommonState {
         }
     }
 
+    /// The same for another shard, if that is vacant and so has no state but this.
+    pub fn for_vacant(self, shard: ShardId) -> Option<CommonState> {
+        let (gained_at, lost_at, log_digest) = Default::default();
+        let is_vacant = self.placement.is_vacant(shard);
+        is_vacant.then_some(CommonState { gained_at, lost_at, log_digest, ..self })
+    }
+
     /// The last slot applied.
     pub fn slot(&self) -> Slot {
         self.slot
@@ -77,6 +97,21 @@ impl CommonState {
         &self.placement
     }
 
+    /// The last slot at which the placement changed.
+    pub fn placed_at(&self) -> Slot {
+        self.placed_at
+    }
+
+    /// The last slot at which the shard began to follow partitions.
+    pub fn gained_at(&self) -> Slot {
+        self.gained_at
+    }
+
+    /// The last slot at which partitions came or went.
+    pub fn reshuffled_at(&self) -> Slot {
+        self.gained_at.max(self.lost_at)
+    }
+
     pub fn log_ms(&self) -> u64 {
         self.clock.now_ms()
     }
@@ -86,7 +121,7 @@ impl CommonState {
         Position(self.next_position.0 - 1)
     }
 
-    /// A hash of everything that this shard has been sent.
+    /// A hash of everything that this shard has been sent since it was last vacant.
     pub fn log_digest(&self) -> u64 {
         self.log_digest
     }
@@ -102,18 +137,33 @@ impl CommonState {
     }
 
     /// Does all that a slot means apart from its records.
-    pub(crate) fn enter(&mut self, slot: Slot, value: &Value, shard: ShardId) {
+    pub(crate) fn enter(&mut self, slot: Slot, value: &Value, shard: ShardId) -> Option<Reshuffle> {
         assert_eq!(slot, self.slot.next(), "slots are applied in order");
         self.slot = slot;
         self.clock.observe(value.stamp);
         self.wall_ms = value.stamp.wall_ms;
         self.log_digest = digest(self.log_digest, value, shard);
         self.sessions.remove_some_expired(self.log_ms());
+        let mut reshuffle = None;
         if let Body::Reconfigure(next) = &value.body {
             self.epoch = next.epoch;
-            self.placement = next.placement.clone();
+            reshuffle =
+                (next.placement != self.placement).then(|| self.place(&next.placement, shard));
             self.may_grow = next.shards().into_iter().map(|s| (s, self.may_grow(s))).collect();
         }
+        if self.placement.is_vacant(shard) {
+            self.log_digest = 0;
+        }
+        reshuffle
+    }
+
+    fn place(&mut self, placement: &Placement, shard: ShardId) -> Reshuffle {
+        let (before, after) = (self.placement.seen_by(shard), placement.seen_by(shard));
+        let (gained, lost) = (after.without(&before), before.without(&after));
+        (self.placement, self.placed_at) = (placement.clone(), self.slot);
+        self.gained_at = if gained.is_empty() { self.gained_at } else { self.slot };
+        self.lost_at = if lost.is_empty() { self.lost_at } else { self.slot };
+        Reshuffle { gained, lost }
     }
 
     /// Gives out `width` positions, and returns the first.

@@ -83,6 +83,10 @@ impl Queue {
         self.commands.front().map(|held| &held.arrival)
     }
 
+    pub fn arrivals(&self) -> impl Iterator<Item = &Arrival> {
+        self.commands.iter().map(|held| &held.arrival)
+    }
+
     pub fn is_full(&self) -> bool {
         self.commands.len() >= MAX_HELD_COMMANDS || self.bytes >= MAX_HELD_BYTES
     }

@@ -4,6 +4,7 @@ use std::io::{self, BufRead, Read, Write};
 
 use gridlog_protocol::{PartitionId, Slot, StateMachine, codec};
 
+use crate::Backlog;
 use crate::partition::{Ledger, Partition, Point};
 
 /// Everything about a partition: its state machine, kept results, held commands and unconfirmed
@@ -23,6 +24,12 @@ impl<S: StateMachine> Image<S> {
 
     pub(crate) fn into_partition(self) -> Partition<S> {
         self.partition
+    }
+
+    /// Runs what the partition has missed. The image is then good only for
+    /// [`Lane::admit`](crate::Lane::admit).
+    pub fn catch_up(&mut self, backlog: Backlog) {
+        backlog.run(&mut self.partition);
     }
 
     pub fn partition(&self) -> PartitionId {
@@ -57,6 +64,6 @@ impl<S: StateMachine> Image<S> {
             .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
         let machine = S::restore(id, from)?;
         let changed = restored.slot;
-        Ok(Image { id, partition: Partition { machine, ledger, changed, restored, work: 0 } })
+        Ok(Image { id, partition: Partition { machine, ledger, changed, restored, work: 0, ops: 0 } })
     }
 }

@@ -12,6 +12,7 @@
 //! the log alone: not of the shard or lane that it is on, nor of when it was last restored from an
 //! [`Image`].
 
+mod awaited;
 mod clock;
 mod common;
 mod feed;
@@ -24,6 +25,7 @@ mod reads;
 mod results;
 mod sessions;
 
+pub use awaited::Backlog;
 pub use common::CommonState;
 pub use feed::DEFAULT_FEED_BYTES;
 pub use held::MAX_HELD_COMMANDS;

@@ -28,6 +28,8 @@ pub(crate) struct Partition<S> {
     pub restored: Point,
     /// For balancing the lanes. It is no part of the state.
     pub work: u64,
+    /// Commands and reads since it was last weighed.
+    pub ops: u64,
 }
 
 /// The part of a partition's state that is not the state machine's.
@@ -50,13 +52,14 @@ pub(crate) struct Point {
 impl<S: StateMachine> Partition<S> {
     pub fn new(id: PartitionId) -> Self {
         let (ledger, restored) = (Ledger::default(), Point::default());
-        Partition { machine: S::new(id), ledger, changed: Slot(0), restored, work: 0 }
+        Partition { machine: S::new(id), ledger, changed: Slot(0), restored, work: 0, ops: 0 }
     }
 
     /// Announces a record of `slot`. Returns `None` if the partition's image already had it.
     #[inline]
     pub fn enter(&mut self, slot: Slot) -> Option<&mut Self> {
         self.changed = self.changed.max(slot);
+        self.ops += 1;
         (slot > self.restored.slot).then_some(self)
     }
 
@@ -64,6 +67,10 @@ impl<S: StateMachine> Partition<S> {
     #[inline]
     pub fn held_by(&self) -> Option<&Arrival> {
         self.ledger.queue.front()
+    }
+
+    pub fn held(&self) -> impl Iterator<Item = &Arrival> {
+        self.ledger.queue.arrivals()
     }
 
     #[inline]

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io::{self, Write};
+use std::sync::atomic::Ordering::Relaxed;
 
 use gridlog_execution::CommonState;
 use gridlog_protocol::replica::FileId;
@@ -22,14 +23,14 @@ pub(crate) struct Compaction {
 }
 
 impl Compaction {
-    /// Covers what has changed after `since`, and `also`.
+    /// Covers what the survey found changed, and `also`.
     pub fn plan<S: StateMachine, F: Fs>(
         lanes: &Lanes<S>,
         scribe: &Scribe<F>,
-        since: Slot,
+        Survey { common, mut all, changed }: Survey,
         also: Vec<PartitionId>,
     ) -> Compaction {
-        let Survey { common, mut all, changed } = lanes.survey(since);
+        scribe.placed_at.store(common.placed_at().0, Relaxed);
         all.sort();
         let file_of = |partition| {
             let own = FileId::Image(partition);
@@ -42,8 +43,17 @@ impl Compaction {
     }
 
     /// Covers every file, since any may be damaged.
-    pub fn repair<S: StateMachine, F: Fs>(lanes: &Lanes<S>, scribe: &Scribe<F>) -> Compaction {
-        let mut compaction = Compaction::plan(lanes, scribe, Slot::default(), Vec::new());
+    pub fn repair<S: StateMachine, F: Fs>(
+        lanes: &Lanes<S>,
+        scribe: &Scribe<F>,
+        survey: Survey,
+    ) -> Compaction {
+        let mut compaction = Compaction::plan(
+            lanes,
+            scribe,
+            Survey { changed: survey.all.clone(), ..survey },
+            Vec::new(),
+        );
         // A pack that all its partitions have outgrown is still read, and so must be sound.
         compaction.files.extend(scribe.files.list().iter().map(|file| file.id));
         Compaction { is_repair: true, ..compaction }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use gridlog_execution::CommonState;
-use gridlog_protocol::replica::{Event, FileInfo, Job, Unstored};
-use gridlog_protocol::{PartitionId, StateMachine, Ticket};
+use gridlog_protocol::replica::{Event, FileId, FileInfo, Job, Report, Task, Unstored};
+use gridlog_protocol::{PartitionId, ShardId, Slot, StateMachine, Ticket, codec};
 use gridlog_storage::Fs;
 use gridlog_storage::checkpoint::{Incoming, Pace, is_damage};
 use gridlog_storage::fs::is_out_of_space;
@@ -20,6 +20,7 @@ use crate::scribe::{Need, Scribe};
 pub(crate) struct Keeper<S, F: Fs> {
     pub lanes: Arc<Lanes<S>>,
     pub scribe: Arc<Scribe<F>>,
+    shard: ShardId,
     genesis: CommonState,
     parallel: bool,
     /// See [`Loader::load`].
@@ -41,6 +42,7 @@ impl<S: StateMachine, F: Fs> Keeper<S, F> {
         Keeper {
             lanes: Arc::new(Lanes::new(setup)),
             scribe: Arc::new(Scribe::new(fs, setup.tuning)),
+            shard: setup.shard,
             genesis: CommonState::genesis(&setup.first),
             parallel,
             outdated: Vec::new(),
@@ -59,16 +61,39 @@ impl<S: StateMachine, F: Fs> Keeper<S, F> {
                 Event::Ran(outcome)
             }
             Job::Wipe => return self.wipe().map(|()| None),
-            Job::Plan { attempt, files } => self.plan(attempt, files),
+            Job::Plan { attempt, files, placed_at } => self.plan(attempt, files, placed_at)?,
             Job::Store { attempt, bytes } => self.store(attempt, &bytes)?,
             Job::Answer { to, ticket, question } => {
                 Event::Answered { to, ticket, answer: self.scribe.answer(question)? }
             }
+            Job::Freight(task) => return Ok(self.handle(task)?.map(Event::Freight)),
             Job::Hold(held) => {
                 self.scribe.held.store(held, Relaxed);
                 return Ok(None);
             }
         }))
+    }
+
+    fn handle(&mut self, task: Task) -> io::Result<Option<Report>> {
+        Ok(Some(match task {
+            Task::Review => Report::Needs(self.lanes.needs(self.shard)),
+            Task::Pack { id, wanted } => {
+                Report::Packed { id, parcel: self.lanes.pack(wanted, &self.scribe.tuning)? }
+            }
+            Task::Unpack(parcel) => self.lanes.unpack(&parcel).map(|()| Report::Unpacked)?,
+            Task::StartFrom(parcel) => return self.start_from(&parcel).map(|()| None),
+            Task::Weigh => self.lanes.weigh(),
+        }))
+    }
+
+    /// On a full disk it leaves nothing, and the replica asks again.
+    fn start_from(&mut self, parcel: &[u8]) -> io::Result<()> {
+        let common: CommonState = codec::decode(parcel).map_err(io::Error::other)?;
+        self.wipe()?;
+        match self.scribe.files.write_base(common.slot(), &common, &mut |_| Ok(())) {
+            Err(error) if is_out_of_space(&error) => Ok(()),
+            other => other,
+        }
     }
 
     fn load(&mut self) -> io::Result<Event> {
@@ -90,12 +115,21 @@ impl<S: StateMachine, F: Fs> Keeper<S, F> {
         self.scribe.files.wipe()
     }
 
-    fn plan(&mut self, attempt: Ticket, files: Vec<FileInfo>) -> Event {
+    fn plan(
+        &mut self,
+        attempt: Ticket,
+        files: Vec<FileInfo>,
+        placed_at: Slot,
+    ) -> io::Result<Event> {
         self.stop();
+        // The peer's packs need not have the partitions that a base of another placement rests on.
+        if self.scribe.files.get(FileId::Base).is_some_and(|base| base.slot < placed_at) {
+            self.wipe()?;
+        }
         let incoming = self.scribe.files.expect(files);
         let files = incoming.files();
         self.incoming = Some((attempt, incoming));
-        Event::Planned { attempt, files }
+        Ok(Event::Planned { attempt, files })
     }
 
     fn store(&mut self, attempt: Ticket, bytes: &[u8]) -> io::Result<Event> {
@@ -116,7 +150,9 @@ impl<S: StateMachine, F: Fs> Keeper<S, F> {
         &mut self,
         pace: &mut dyn FnMut(u64, Need) -> io::Result<()>,
     ) -> io::Result<Step> {
-        let need = self.scribe.need()?;
+        self.lanes.free_departed();
+        let reshuffled_at = self.lanes.lock(0).common().reshuffled_at();
+        let need = self.scribe.need(reshuffled_at)?;
         // Going on would replace the files that a peer is copying, and the journal that it needs next.
         let may_wait = need == Need::None && self.scribe.held.load(Relaxed);
         if may_wait && !self.compaction.as_ref().is_some_and(Compaction::is_repair) {
@@ -125,7 +161,10 @@ impl<S: StateMachine, F: Fs> Keeper<S, F> {
         let mut compaction = match self.compaction.take() {
             Some(compaction) => compaction,
             None if need == Need::None => return Ok(Step::Idle),
-            None => self.start_compaction(),
+            None => match self.start_compaction() {
+                Some(compaction) => compaction,
+                None => return Ok(Step::Idle),
+            },
         };
         let pace: Pace = &mut |bytes| pace(bytes, need);
         let step = match compaction.step(&self.lanes, &self.scribe, pace) {
@@ -137,13 +176,14 @@ impl<S: StateMachine, F: Fs> Keeper<S, F> {
         Ok(step)
     }
 
-    fn start_compaction(&mut self) -> Compaction {
+    fn start_compaction(&mut self) -> Option<Compaction> {
         let (lanes, scribe) = (&*self.lanes, &*self.scribe);
+        let survey = lanes.survey(scribe.base())?;
         let outdated = std::mem::take(&mut self.outdated);
         if !scribe.spoiled.swap(false, Relaxed) {
-            return Compaction::plan(lanes, scribe, scribe.base(), outdated);
+            return Some(Compaction::plan(lanes, scribe, survey, outdated));
         }
-        Compaction::repair(lanes, scribe)
+        Some(Compaction::repair(lanes, scribe, survey))
     }
 
     fn stop(&mut self) {

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 
 use gridlog_execution::{CommonState, Image, Lane, LaneConfig, Output, lane_of};
 use gridlog_protocol::message::Replies;
-use gridlog_protocol::replica::{Outcome, Round};
+use gridlog_protocol::replica::{Intake, Outcome, Round};
 use gridlog_protocol::status::Mark;
 use gridlog_protocol::value::Value;
 use gridlog_protocol::{NodeId, PartitionId, Slot, StateMachine};
-use parking_lot::Mutex;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
 use crate::Setup;
 use crate::balance::{self, Move};
@@ -54,6 +54,21 @@ impl<S: StateMachine> Lanes<S> {
         self.cells.len()
     }
 
+    /// Hold no other lane's lock meanwhile.
+    pub fn lock(&self, index: usize) -> MappedMutexGuard<'_, Lane<S>> {
+        MutexGuard::map(self.cells[index].lock(), |cell| &mut cell.lane)
+    }
+
+    pub fn lock_all(&self) -> Vec<MappedMutexGuard<'_, Lane<S>>> {
+        let _staying_put = self.moved.lock();
+        (0..self.count()).map(|index| self.lock(index)).collect()
+    }
+
+    pub fn lock_for(&self, partition: PartitionId) -> MappedMutexGuard<'_, Lane<S>> {
+        let moved = self.moved.lock();
+        self.lock(moved.get(&partition).copied().unwrap_or(lane_of(partition, self.count())))
+    }
+
     /// Drops every partition.
     pub fn reset(&self, common: &CommonState) {
         self.moved.lock().clear();
@@ -63,13 +78,7 @@ impl<S: StateMachine> Lanes<S> {
     }
 
     pub fn install(&self, image: Image<S>) {
-        self.with_lane_of(image.partition(), |lane| lane.install(image));
-    }
-
-    fn with_lane_of<T>(&self, partition: PartitionId, act: impl FnOnce(&mut Lane<S>) -> T) -> T {
-        let moved = self.moved.lock();
-        let index = moved.get(&partition).copied().unwrap_or(lane_of(partition, self.count()));
-        act(&mut self.cells[index].lock().lane)
+        self.lock_for(image.partition()).install(image);
     }
 
     /// Moves partitions from busy lanes to idle ones. All must be between the same two rounds.
@@ -104,6 +113,7 @@ impl<S: StateMachine> Lanes<S> {
             marks,
             state_bytes: *size_bytes.get_or_insert_with(|| lane.size_bytes()),
             cramped: !lane.common().may_grow(self.setup.shard),
+            intake: intake(lane),
         }
     }
 
@@ -116,22 +126,26 @@ impl<S: StateMachine> Lanes<S> {
         self.cells[0].lock().lane.common().clone()
     }
 
-    pub fn survey(&self, since: Slot) -> Survey {
+    /// `None` while partitions have yet to arrive: a base must have all that its placement says.
+    pub fn survey(&self, since: Slot) -> Option<Survey> {
         let _staying_put = self.moved.lock();
         let mut survey = Survey { common: self.common(), all: Vec::new(), changed: Vec::new() };
         for cell in &self.cells {
             let lane = &cell.lock().lane;
+            if lane.is_awaiting() || lane.common().placed_at() != survey.common.placed_at() {
+                return None;
+            }
             if lane.common().slot() < survey.common.slot() {
                 survey.common = lane.common().clone();
             }
             survey.all.extend(lane.changed_since(Slot::default()));
             survey.changed.extend(lane.changed_since(since));
         }
-        survey
+        Some(survey)
     }
 
     pub fn image(&self, partition: PartitionId) -> Image<S> {
-        let image = self.with_lane_of(partition, |lane| lane.image(partition));
+        let image = self.lock_for(partition).image(partition);
         image.expect("a lane never forgets a partition")
     }
 }
@@ -140,8 +154,14 @@ impl<S: StateMachine> Cell<S> {
     fn new(setup: &Setup, index: usize, common: &CommonState) -> Self {
         let &Setup { me, shard, session_ttl, lanes: count, .. } = setup;
         let lane = Lane::new(LaneConfig { me, shard, index, count, session_ttl }, common.clone());
+        let lane = lane.with_backlog_limit(setup.tuning.awaited_backlog_bytes);
         Cell { lane, output: Output::default(), size_bytes: None }
     }
+}
+
+pub(crate) fn intake<S: StateMachine>(lane: &Lane<S>) -> Intake {
+    let began = lane.common().gained_at();
+    Intake { began, is_awaiting: lane.is_awaiting(), is_lacking: lane.is_lacking() }
 }
 
 /// Adds up the parts of all lanes, so that the messages of a round do not grow with their number.
@@ -156,6 +176,9 @@ pub(crate) fn merge(parts: Vec<Outcome>) -> Outcome {
         whole.halves.extend(part.halves);
         whole.state_bytes += part.state_bytes;
         whole.cramped = part.cramped;
+        whole.intake.began = part.intake.began;
+        whole.intake.is_awaiting |= part.intake.is_awaiting;
+        whole.intake.is_lacking |= part.intake.is_lacking;
     }
     for (unbatcher, replies) in replies {
         whole.replies.extend(join(replies).into_iter().map(|message| (unbatcher, message)));

@@ -11,6 +11,7 @@
 
 mod balance;
 mod compaction;
+mod freight;
 mod inline;
 mod keeper;
 mod lanes;

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
@@ -13,7 +14,7 @@ use gridlog_storage::Fs;
 use gridlog_storage::checkpoint::{Files, Journal};
 use parking_lot::Mutex;
 
-use crate::lanes::Lanes;
+use crate::lanes::{Lanes, intake};
 use crate::scribe::Scribe;
 
 /// How far reading the journal may run ahead of the slowest lane.
@@ -39,6 +40,7 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
         let present = files.scan()?;
         let base = files.read_base(&present)?.unwrap_or_else(|| self.genesis.clone());
         self.lanes.reset(&base);
+        self.scribe.placed_at.store(base.placed_at().0, Relaxed);
 
         let (mut whole_at, mut outdated) = (base.slot(), Vec::new());
         for image in self.newest_images(present, base.slot())? {
@@ -53,7 +55,8 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
         tracing::info!(base = %base.slot(), "read the images; replaying the journal");
         self.scribe.open(self.replay(base.slot())?);
         let common = self.lanes.common();
-        Ok((Loaded { slot: common.slot(), epoch: common.epoch(), whole_at }, outdated))
+        let (epoch, intake) = (common.epoch(), intake(&self.lanes.lock(0)));
+        Ok((Loaded { slot: common.slot(), epoch, whole_at, base: base.slot(), intake }, outdated))
     }
 
     fn newest_images(&self, mut ids: Vec<FileId>, base: Slot) -> io::Result<Vec<Image<S>>> {

@@ -24,6 +24,8 @@ pub(crate) struct Scribe<F: Fs> {
     pub held: AtomicBool,
     /// Something on the disk has been found damaged, so the next compaction rewrites it all.
     pub spoiled: AtomicBool,
+    /// No earlier than the last change of placement that the files reflect.
+    pub placed_at: AtomicU64,
     compactions: AtomicU64,
     backlog: Mutex<Backlog>,
     /// `None` while the disk and the lanes do not belong together.
@@ -60,6 +62,7 @@ impl<F: Fs> Scribe<F> {
             tuning,
             held: AtomicBool::new(false),
             spoiled: AtomicBool::new(false),
+            placed_at: AtomicU64::new(0),
             compactions: AtomicU64::new(0),
             backlog: Mutex::default(),
             open: Mutex::new(None),
@@ -95,7 +98,12 @@ impl<F: Fs> Scribe<F> {
         }
         open.through = open.through.max(backlog.through);
         let (durable, compactions) = (open.journal.durable(), self.compactions.load(Relaxed));
-        Ok(Some(Saved { durable, lapsed: durable < open.through, compactions }))
+        Ok(Some(Saved {
+            durable,
+            base: open.journal.base(),
+            lapsed: durable < open.through,
+            compactions,
+        }))
     }
 
     /// How much the journal may still take, without leaving a compaction too little to finish.
@@ -104,7 +112,8 @@ impl<F: Fs> Scribe<F> {
         Ok(self.fs.free_bytes()?.saturating_sub(largest + self.tuning.reserve_bytes))
     }
 
-    pub fn need(&self) -> io::Result<Need> {
+    /// Only a compaction saves the partitions that came at `reshuffled_at`, or frees those that went.
+    pub fn need(&self, reshuffled_at: Slot) -> io::Result<Need> {
         let (lapsed, journal) = match &*self.open.lock() {
             Some(open) => (open.journal.durable() < open.through, open.journal.bytes()),
             None => return Ok(Need::None),
@@ -117,7 +126,9 @@ impl<F: Fs> Scribe<F> {
         let large = journal >= images.max(self.tuning.journal_floor_bytes);
         Ok(if lapsed || filling(1) {
             Need::Urgent
-        } else if self.spoiled.load(Relaxed) || !held && (large || filling(2)) {
+        } else if self.spoiled.load(Relaxed)
+            || !held && (large || filling(2) || self.base() < reshuffled_at)
+        {
             Need::Due
         } else {
             Need::None
@@ -141,7 +152,12 @@ impl<F: Fs> Scribe<F> {
             Question::After(slot) => match journal.read_after(slot, page_bytes) {
                 Ok(Some(Page { values, more })) => Answer::Slots { values, more },
                 Ok(None) if slot < journal.base() => {
-                    Answer::Files { files: self.files.list(), chunk_bytes }
+                    let files = self.files.list();
+                    Answer::Files {
+                        files,
+                        chunk_bytes,
+                        placed_at: Slot(self.placed_at.load(Relaxed)),
+                    }
                 }
                 Ok(None) => Answer::Unable,
                 Err(error) if is_damage(&error) => self.on_spoiled(),

@@ -32,6 +32,10 @@ pub struct Tuning {
     pub page_bytes: u64,
     /// How much of a file is sent to a peer at a time.
     pub chunk_bytes: u32,
+    /// Partitions are sent to another shard in parcels of about this much memory, or one at a time.
+    pub parcel_bytes: u64,
+    /// How much of the log a lane keeps for partitions that have yet to arrive.
+    pub awaited_backlog_bytes: usize,
     /// How fast a compaction writes, unless the disk is filling up.
     pub compaction_bytes_per_second: u64,
 }
@@ -46,6 +50,8 @@ impl Default for Tuning {
             large_partition_bytes: 1 << 20,
             page_bytes: 4 << 20,
             chunk_bytes: 256 << 10,
+            parcel_bytes: 64 << 20,
+            awaited_backlog_bytes: 512 << 20,
             compaction_bytes_per_second: 200 << 20,
         }
     }
@@ -62,6 +68,8 @@ impl Tuning {
             large_partition_bytes: 1024,
             page_bytes: 1024,
             chunk_bytes: 256,
+            parcel_bytes: 1024,
+            awaited_backlog_bytes: 1024,
             ..Tuning::default()
         }
     }

@@ -90,7 +90,9 @@ impl Threaded {
             Job::Run(round) => crew.start(round, &lanes, &next_balance),
             Job::Answer { to, ticket, question } => _ = scribe.send((to, ticket, question)),
             Job::Hold(held) => crew.scribe.held.store(held, Relaxed),
-            Job::Load | Job::Wipe | Job::Plan { .. } | Job::Store { .. } => _ = keeper.send(job),
+            Job::Load | Job::Wipe | Job::Plan { .. } | Job::Store { .. } | Job::Freight(_) => {
+                _ = keeper.send(job)
+            }
         };
         Ok(Threaded { route: Some(Box::new(route)), board, threads })
     }

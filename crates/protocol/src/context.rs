@@ -82,6 +82,9 @@ pub enum Note {
     CopiesRestarted,
     Rebuilds,
     Divergences,
+    ParcelsPacked,
+    ParcelsUnpacked,
+    VacantStarts,
     // Unbatcher
     RepliesSent,
 }

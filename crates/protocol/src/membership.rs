@@ -1,10 +1,10 @@
-//! Who is in the cluster, and which shard holds which partition.
+//! Who is in the cluster.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Grid, NodeId, PartitionId, ShardId, Slot};
+use crate::{Epoch, Grid, NodeId, Placement, ShardId, Slot};
 
 #[derive(
     Clone,
@@ -60,32 +60,6 @@ pub struct Membership {
     pub placement: Placement,
     /// Plain MultiPaxos: every client is sent to the leader's node.
     pub plain: bool,
-}
-
-/// Where each partition lives.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Placement {
-    /// Partitions are dealt over these shards in turn...
-    pub spread: Vec<ShardId>,
-    /// ...except for these.
-    pub pinned: BTreeMap<PartitionId, ShardId>,
-}
-
-impl Placement {
-    pub fn even(shards: u16) -> Placement {
-        Placement { spread: (0..shards).map(ShardId).collect(), pinned: BTreeMap::new() }
-    }
-
-    /// The shards that hold partitions.
-    pub fn shards(&self) -> BTreeSet<ShardId> {
-        self.spread.iter().chain(self.pinned.values()).copied().collect()
-    }
-
-    #[inline]
-    pub fn shard_of(&self, partition: PartitionId) -> ShardId {
-        let dealt = || self.spread[usize::from(partition.0) % self.spread.len()];
-        self.pinned.get(&partition).copied().unwrap_or_else(dealt)
-    }
 }
 
 /// Why a membership could not work.
@@ -182,7 +156,7 @@ impl Membership {
     }
 
     fn check_placement(&self) -> Result<(), Unsound> {
-        if self.placement.spread.is_empty() {
+        if self.placement.maps().any(|map| map.spread.is_empty()) {
             return Err(Unsound::NoShards);
         }
         let staffed = self.shards();

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::disk::{Vote, VoteHeader};
 use crate::grid::Standing;
-use crate::replica::{Answer, Question};
+use crate::replica::{Answer, Freight, Question};
 use crate::status::Mark;
 use crate::value::{Batch, Stamp, Value};
 use crate::{
@@ -222,6 +222,8 @@ pub enum ToReplica {
     Answer { ticket: Ticket, answer: Answer },
     /// From a peer that is loading the checkpoint that it copied, and will want the journal next.
     StillCopying,
+    /// From a replica of any shard.
+    Freight(Freight),
 }
 
 /// Encoded [`Response`](crate::frontend::Response)s for the clients of one unbatcher.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::grid::Standing;
 use crate::latency::Histogram;
 use crate::message::Progress;
-use crate::{Ballot, Epoch, Slot};
+use crate::{Ballot, Epoch, PartitionId, Slot};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
@@ -67,6 +67,31 @@ pub struct ReplicaStatus {
     pub state_bytes: u64,
     /// The most recent marks, oldest first.
     pub marks: Vec<Mark>,
+    pub weights: Weights,
+}
+
+/// What the partitions that a replica holds cost it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Weights {
+    /// The largest and the busiest.
+    pub heaviest: Vec<(PartitionId, Weight)>,
+    pub rest: Weight,
+    /// Counts the weighings of this process.
+    pub serial: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Weight {
+    pub bytes: u64,
+    /// Commands and reads, lately, in a second.
+    pub ops: u64,
+}
+
+impl std::iter::Sum for Weight {
+    fn sum<I: Iterator<Item = Weight>>(weights: I) -> Weight {
+        let add = |a: Weight, b: Weight| Weight { bytes: a.bytes + b.bytes, ops: a.ops + b.ops };
+        weights.fold(Weight::default(), add)
+    }
 }
 
 /// A replica's digests at a slot. All replicas of all shards take marks at the same slots.

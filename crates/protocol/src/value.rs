@@ -124,6 +124,13 @@ pub enum Common<'a> {
         shard: ShardId,
         may_grow: bool,
     },
+    /// A command for a partition that is moving, which two shards must therefore run.
+    Moving {
+        partition: PartitionId,
+        responder: NodeId,
+        #[serde(borrow)]
+        command: Command<'a>,
+    },
     /// Somebody is watching: record these partitions' changes for a while.
     Watch(Scope),
 }
@@ -133,7 +140,7 @@ impl Common<'_> {
     pub fn width(&self) -> u32 {
         match self {
             Common::OpenSession { .. } => 1,
-            Common::Spanning { command, .. } => command.width,
+            Common::Spanning { command, .. } | Common::Moving { command, .. } => command.width,
             Common::Renew { .. } | Common::Half { .. } | Common::Room { .. } | Common::Watch(_) => {
                 0
             }

@@ -25,6 +25,8 @@ pub enum Event {
     /// A fault for a node that has just done something delicate.
     Ambush(NodeId),
     /// Time to look at how the nodes are doing.
+    /// The operator takes the next step with the shards.
+    Reshard,
     Inspect,
 }
 

@@ -49,6 +49,9 @@ pub fn simulate(seed: u64, trace: bool) -> Result<Run, Violation> {
     }
     let World { mut env, nodes, .. } = world;
     env.oracle.history.check_pairs()?;
+    let finished = env.oracle.log.memberships().windows(2);
+    let finished = finished.filter(|pair| pair[0].placement.map != pair[1].placement.map).count();
+    env.count("moves_finished", finished as u64);
     nodes.values().for_each(|node| node.count_notes(&mut env));
     Ok(Run { counts: env.counts, fingerprint: env.fingerprint })
 }
@@ -101,8 +104,9 @@ impl World {
                 let next = if env.rng.random_bool(0.3) { env.soon(PATIENCE) } else { next };
                 env.agenda.add(next.min(env.scenario.calm_at), Event::Fault);
             }
-            Event::Ambush(_) if env.is_calm() => {}
+            Event::Ambush(_) | Event::Reshard if env.is_calm() => {}
             Event::Ambush(victim) => self.nemesis.strike(Some(victim), nodes, env),
+            Event::Reshard => drop(self.nemesis.reshard(env)),
             Event::Inspect => return self.inspect(),
         }
         Ok(())

@@ -1,6 +1,7 @@
 //! One thread's share of a replica.
 
 mod feed;
+mod moves;
 mod read;
 mod share;
 mod write;
@@ -11,12 +12,12 @@ use gridlog_protocol::cache::fetch_span;
 use gridlog_protocol::record::Record;
 use gridlog_protocol::status::Mark;
 use gridlog_protocol::value::{Batch, Value};
-use gridlog_protocol::{Epoch, NodeId, PartitionId, ShardId, Slot, StateMachine};
+use gridlog_protocol::{Epoch, NodeId, PartitionId, PartitionSet, ShardId, Slot, StateMachine};
 use indexmap::IndexMap;
 use smallvec::SmallVec;
 
-use self::share::Exceptions;
 pub use self::share::lane_of;
+use crate::awaited::Awaited;
 use crate::output::{Halves, Sink};
 use crate::partition::{Partition, Point};
 use crate::reads::WaitingReads;
@@ -50,8 +51,12 @@ pub struct Lane<S> {
     config: LaneConfig,
     common: CommonState,
     partitions: IndexMap<PartitionId, Partition<S>, Hasher>,
-    exceptions: Exceptions,
+    /// The partitions about which [`lane_of`] misleads this lane.
+    exceptions: PartitionSet,
     waiting: WaitingReads,
+    awaited: Option<Awaited>,
+    backlog_limit_bytes: usize,
+    departed: Vec<S>,
     /// The slot of the newest image installed. Before it, the partitions are not of one moment.
     whole_from: Slot,
     /// How far sweeping has come, in partitions times milliseconds.
@@ -70,8 +75,11 @@ impl<S: StateMachine> Lane<S> {
             whole_from: common.slot(),
             common,
             partitions: IndexMap::default(),
-            exceptions: Exceptions::none(),
+            exceptions: PartitionSet::default(),
             waiting: WaitingReads::default(),
+            awaited: None,
+            backlog_limit_bytes: usize::MAX,
+            departed: Vec::new(),
             swept: 0,
             feed_bytes: DEFAULT_FEED_BYTES,
             partition_map: Default::default(),
@@ -93,7 +101,8 @@ impl<S: StateMachine> Lane<S> {
     /// The halves that this lane has stated and not yet seen in the log. Submit them now and then.
     pub fn unconfirmed_halves(&self) -> Vec<Batch> {
         let mut halves = Halves::default();
-        let all = self.partitions.values().flat_map(Partition::unconfirmed_halves);
+        let live = self.partitions.iter().filter(|&(&id, _)| self.is_live(id));
+        let all = live.flat_map(|(_, partition)| partition.unconfirmed_halves());
         all.take(MAX_RESENT_HALVES).for_each(|half| halves.push(half));
         halves.into_batches()
     }
@@ -104,13 +113,14 @@ impl<S: StateMachine> Lane<S> {
 
     /// Roughly how much memory the partitions take. It visits each of them.
     pub fn size_bytes(&self) -> u64 {
-        self.partitions.values().map(Partition::size_bytes).sum()
+        let backlogs = self.awaited.iter().map(Awaited::size_bytes);
+        self.partitions.values().map(Partition::size_bytes).chain(backlogs).sum()
     }
 
-    /// The digest of each partition that is not empty.
+    /// The digest of each partition that the shard holds, and that is not empty.
     pub fn digests(&self) -> impl Iterator<Item = (PartitionId, u64)> + '_ {
         let all = self.partitions.iter().map(|(&id, partition)| (id, partition.digest(id)));
-        all.filter(|&(_, digest)| digest != 0)
+        all.filter(|&(id, digest)| digest != 0 && self.common.holds(self.config.shard, id))
     }
 
     /// The wrapping sum of [`digests`](Self::digests).
@@ -128,6 +138,7 @@ impl<S: StateMachine> Lane<S> {
     /// memory, and copies only what is in flight.
     pub fn image(&self, partition: PartitionId) -> Option<Image<S>> {
         let now = Point { slot: self.common.slot(), log_ms: self.common.log_ms() };
+        let now = if self.is_live(partition) { now } else { Point::default() };
         self.partitions.get(&partition).map(|state| Image::of(partition, state, now))
     }
 
@@ -141,7 +152,9 @@ impl<S: StateMachine> Lane<S> {
 
     fn step(&mut self, slot: Slot, value: &Value, me: Option<NodeId>, out: &mut Output) {
         let before_ms = self.common.log_ms();
-        self.common.enter(slot, value, self.config.shard);
+        if let Some(change) = self.common.enter(slot, value, self.config.shard) {
+            self.reshuffle(change, me.is_some(), out);
+        }
         let mut scratch = std::mem::take(&mut self.scratch);
         for batch in value.batches() {
             self.apply_batch(batch, &mut Sink { me, out, scratch: &mut scratch });
@@ -156,7 +169,7 @@ impl<S: StateMachine> Lane<S> {
         }
         self.common.watches.expire(now_ms);
         self.trim_feed();
-        if slot >= self.whole_from {
+        if slot >= self.whole_from && !self.is_lacking() {
             out.marks.push(Mark { slot, log: self.common.log_digest(), state: self.digest() });
         }
     }

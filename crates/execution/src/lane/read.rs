@@ -31,11 +31,15 @@ impl<S: StateMachine> Lane<S> {
     /// may go before it. One at or below may have been, by the other side.
     #[inline]
     fn answer(&mut self, query: &Query<'_>, watermark: Slot, out: &mut Output) {
-        if !self.common.holds(self.config.shard, query.partition) {
+        if !self.common.holds(self.config.shard, query.partition) || self.awaits(query.partition) {
             return out.answer(query.reply_to, Err(Refusal::Again));
         }
         self.scratch.clear();
         if let Some(question) = Question::decode(query.bytes) {
+            // It may be about every partition of the lane.
+            if self.is_lacking() {
+                return out.answer(query.reply_to, Err(Refusal::Again));
+            }
             self.answer_feed(query.partition, question);
             return out.answer(query.reply_to, Ok(&self.scratch));
         }
@@ -51,6 +55,7 @@ impl<S: StateMachine> Lane<S> {
                     return;
                 }
                 partition.work += READ_WORK;
+                partition.ops += 1;
                 let log_ms = partition.log_ms(&self.common);
                 partition.machine.read(log_ms, query.bytes, &mut self.scratch);
             }

@@ -4,8 +4,6 @@ use gridlog_protocol::{PartitionId, StateMachine};
 
 use super::Lane;
 
-const WORDS: usize = (u16::MAX as usize + 1) / 64;
-
 /// Which of `count` lanes runs `partition`, until it is [handed over](Lane::hand_over).
 ///
 /// Shards take every n-th partition, so a remainder would leave lanes idle. Steps of the golden
@@ -13,24 +11,6 @@ const WORDS: usize = (u16::MAX as usize + 1) / 64;
 #[inline]
 pub fn lane_of(partition: PartitionId, count: usize) -> usize {
     (usize::from(partition.0.wrapping_mul(40_503)) * count) >> 16
-}
-
-/// A bit for each partition about which [`lane_of`] misleads this lane.
-pub(super) struct Exceptions(Box<[u64; WORDS]>);
-
-impl Exceptions {
-    pub fn none() -> Exceptions {
-        Exceptions(Box::new([0; WORDS]))
-    }
-
-    #[inline]
-    fn contains(&self, PartitionId(id): PartitionId) -> bool {
-        self.0[usize::from(id / 64)] >> (id % 64) & 1 == 1
-    }
-
-    fn flip(&mut self, PartitionId(id): PartitionId) {
-        self.0[usize::from(id / 64)] ^= 1 << (id % 64);
-    }
 }
 
 impl<S: StateMachine> Lane<S> {
@@ -48,15 +28,18 @@ impl<S: StateMachine> Lane<S> {
     }
 
     /// Gives a partition to another lane of the same replica, which must have been given the same
-    /// slots and reads so far. Returns false if it is held, since reads may be waiting for it here.
+    /// slots and reads so far. Returns false if it is held, since reads may be waiting for it here,
+    /// or if partitions are on their way from another shard.
     pub fn hand_over(&mut self, id: PartitionId, to: &mut Lane<S>) -> bool {
         assert_eq!(self.common.slot(), to.common.slot(), "lanes meet at one slot");
-        let is_free = self.partitions.get(&id).is_some_and(|it| it.held_by().is_none());
+        let is_free = self.partitions.get(&id).is_some_and(|it| it.held_by().is_none())
+ && !self.is_awaiting() && !to.is_awaiting();
         if is_free {
             to.whole_from = to.whole_from.max(self.whole_from);
             to.partitions.extend(self.partitions.swap_remove_entry(&id));
-            self.exceptions.flip(id);
-            to.exceptions.flip(id);
+            for exceptions in [&mut self.exceptions, &mut to.exceptions] {
+ exceptions.set(id, !exceptions.contains(id));
+}
         }
         is_free
     }

@@ -3,10 +3,11 @@
 use gridlog_protocol::frontend::{Refusal, Response};
 use gridlog_protocol::value::{Batch, Command, Common, Placed, ReplyTo};
 use gridlog_protocol::{
-    ClientId, NodeId, PartitionId, Position, Principal, Side, StateMachine, codec,
+    ClientId, NodeId, PartitionId, Position, Principal, ShardId, Side, StateMachine, codec,
 };
 
 use super::{Group, Lane};
+use crate::awaited::Record;
 use crate::held::{Arrival, Span};
 use crate::output::Sink;
 use crate::partition::Partition;
@@ -68,6 +69,13 @@ impl<S: StateMachine> Lane<S> {
             Common::Half { partitions, position, side, statement } => {
                 self.apply_half(partitions, position, side, statement, sink);
             }
+            Common::Moving { partition, responder, command } if self.runs(partition) => {
+                if let Some(arrival) = self.receive(partition, &command, position, responder, sink)
+                {
+                    self.deliver(partition, Record::Command(arrival, command.bytes), sink);
+                }
+            }
+            Common::Moving { .. } => {}
             Common::Room { shard, may_grow } => self.common.set_room(shard, may_grow),
             Common::Watch(scope) => {
                 let now_ms = self.common.log_ms();
@@ -104,11 +112,17 @@ impl<S: StateMachine> Lane<S> {
         sink: &mut Sink<'_>,
     ) {
         let Placed { partition, command, .. } = placed;
-        if !self.common.holds(self.config.shard, *partition) {
+        // A shard that follows the partition has not been sent this slice.
+        let shard = self.config.shard;
+        if !self.common.holds(shard, *partition) || self.common.placement().is_moving(*partition) {
             return sink.refuse(responder, command.reply_to, Refusal::Again);
         }
-        match self.judge(*partition, command, position, responder) {
+        match self.judge(shard, *partition, command, position, responder) {
             Err(why) => sink.refuse(responder, command.reply_to, why),
+            Ok(arrival) if self.awaits(*partition) => {
+                sink.answer(&arrival, Err(Refusal::Again));
+                self.deliver(*partition, Record::Command(arrival, command.bytes), sink);
+            }
             Ok(arrival) => {
                 if let Some(partition) = self.enter(*partition) {
                     partition.on_command(&arrival, command.bytes, sink);
@@ -127,30 +141,42 @@ impl<S: StateMachine> Lane<S> {
         sink: &mut Sink<'_>,
     ) {
         for (id, side) in partitions.into_iter().zip(SIDES) {
-            if !self.owns(id) {
+            // Only the first side answers.
+            let me = sink.me.filter(|_| side == Side::First);
+            let voice = &mut Sink { me, out: sink.out, scratch: sink.scratch };
+            if !self.runs(id) {
                 continue;
-            }
-            let distinct = partitions[0] != partitions[1];
-            let judged = if distinct {
-                self.judge(id, command, position, responder)
-            } else {
-                Err(Refusal::Invalid)
-            };
-            match (judged, side) {
-                (Err(why), Side::First) => sink.refuse(responder, command.reply_to, why),
-                (Err(_), Side::Second) => {}
-                (Ok(arrival), _) => {
-                    if let Some(partition) = self.enter(id) {
-                        partition.on_spanning(
-                            arrival,
-                            command.bytes,
-                            Span::new(partitions, side),
-                            sink,
-                        );
-                    }
-                }
+            } else if partitions[0] == partitions[1] {
+                voice.refuse(responder, command.reply_to, Refusal::Invalid);
+            } else if let Some(arrival) = self.receive(id, command, position, responder, voice) {
+                let span = Span::new(partitions, side);
+                self.deliver(id, Record::Spanning(arrival, command.bytes, span), sink);
             }
         }
+    }
+
+    /// Judges a command that every shard sees, if this one holds or follows `partition`.
+    fn receive(
+        &self,
+        partition: PartitionId,
+        command: &Command<'_>,
+        position: Position,
+        responder: NodeId,
+        sink: &mut Sink<'_>,
+    ) -> Option<Arrival> {
+        let (placement, reply_to) = (self.common.placement(), command.reply_to);
+        let judged = match placement.sees(self.config.shard, partition) {
+            true => {
+                self.judge(placement.shard_of(partition), partition, command, position, responder)
+            }
+            false => Err(Refusal::Again),
+        };
+        match judged {
+            Err(why) => sink.refuse(responder, reply_to, why),
+            Ok(_) if self.awaits(partition) => sink.refuse(responder, reply_to, Refusal::Again),
+            Ok(_) => {}
+        }
+        judged.ok()
     }
 
     fn apply_half(
@@ -163,21 +189,21 @@ impl<S: StateMachine> Lane<S> {
     ) {
         let slot = self.common.slot();
         for (id, side) in partitions.into_iter().zip(SIDES) {
-            if self.owns(id)
-                && let Some(partition) = self.partitions.get_mut(&id).and_then(|p| p.enter(slot))
-            {
-                if side == author {
-                    partition.on_own_half(position);
-                } else {
-                    partition.on_other_half(position, statement, sink);
-                }
+            if self.runs(id) && self.common.placement().sees(self.config.shard, id) {
+                let record = match side == author {
+                    true => Record::OwnHalf(slot, position),
+                    false => Record::OtherHalf(slot, position, statement),
+                };
+                self.deliver(id, record, sink);
             }
         }
     }
 
+    /// `holder` is the shard whose room counts.
     #[inline]
     fn judge(
         &self,
+        holder: ShardId,
         partition: PartitionId,
         command: &Command<'_>,
         position: Position,
@@ -187,7 +213,7 @@ impl<S: StateMachine> Lane<S> {
         if width == 0 {
             return Err(Refusal::Invalid);
         }
-        let at = self.common.moment(self.config.shard, position, width);
+        let at = self.common.moment(holder, position, width);
         let floor = self.common.sessions.judge(command, at.log_ms)?;
         let (slot, watched) = (self.common.slot(), self.common.watches.covers(partition));
         Ok(Arrival { slot, at, client, seq, floor, responder, reply_to, watched })

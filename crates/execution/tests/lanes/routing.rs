@@ -31,7 +31,7 @@ fn a_request_routed_by_an_old_placement_leaves_no_trace() {
     let mut cluster = Cluster::<Probe>::new(2, 2);
     let client = cluster.open();
     let mut next = Membership { epoch: Epoch(1), ..membership(2) };
-    next.placement.pinned.insert(PartitionId(1), ShardId(0));
+    next.placement.map.pinned.insert(PartitionId(1), ShardId(0));
     let body = Body::Reconfigure(Arc::new(next.clone()));
     cluster.apply(Value { stamp: stamp(1, None), body });
 

@@ -26,7 +26,9 @@ impl Shards {
     pub fn new(cx: &Context) -> Shards {
         let step = cx.membership.with_role(crate::Role::Replica).count() / REPLICAS_PER_PING_STEP;
         let mut shards = Vec::new();
-        for (id, replicas) in cx.membership.replicas_by_shard() {
+        let mut in_use = cx.membership.replicas_by_shard();
+        in_use.retain(|&id, _| cx.membership.placement.map.shards().any(|shard| shard == id));
+        for (id, replicas) in in_use {
             let replicas = Pool::new(replicas, 1 + step as u32, cx);
             shards.resize_with(usize::from(id.0), || None);
             shards.push(Some(Shard { replicas, pressure: Pressure::None, asked_for: false }));
@@ -47,7 +49,7 @@ impl Shards {
         })
     }
 
-    /// `None` if the shard has left the cluster.
+    /// `None` if the shard no longer holds anything.
     pub fn pick(&mut self, id: ShardId, cx: &Context) -> Option<NodeId> {
         self.get(id).map(|shard| shard.replicas.pick(cx))
     }

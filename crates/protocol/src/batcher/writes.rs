@@ -82,6 +82,10 @@ impl Writes {
         cx: &mut Context,
     ) {
         match route {
+            Route::One(partition) if cx.membership.placement.is_moving(partition) => {
+                let responder = shards.pick(shard, cx).unwrap_or(cx.me);
+                self.push_common(&Common::Moving { partition, responder, command });
+            }
             Route::One(partition) => {
                 self.slices.push(shard, &Placed { partition, offset: self.slices_width, command });
                 self.slices_width += command.width;

@@ -6,7 +6,8 @@
 //!
 //! If a replica is leaving, the pause also lasts until the others of its shard have every slot on
 //! disk. Any leader of this epoch, even one that is deposed and does not know it, may still trim
-//! the log on the strength of the one that leaves.
+//! the log on the strength of the one that leaves. The same goes for a shard that is about to be
+//! given its first partitions, which such a leader does not wait for at all.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -159,7 +160,7 @@ impl Change {
         };
         let (ask, deadline) = self.roll_call.get_or_insert((cx.now, cx.now + cx.patience() * 4));
         if cx.due(*deadline) {
-            return Step::Fail(format!("the other replicas of shard {shard} lag too far; retry"));
+            return Step::Fail(format!("the replicas of shard {shard} lag too far; retry"));
         }
         if cx.every(ask, cx.patience() / 10) {
             for replica in self.copies.iter().flat_map(|&(shard, _)| self.next.replicas_of(shard)) {

@@ -166,7 +166,10 @@ impl Leader {
         };
         let holds_shard =
             |node| self.checkpoints.durable(node, cx).is_some_and(|at| at >= self.progress.trimmed);
-        vet::vet(&cx.membership, next, &vet::Health { is_up: &is_up, holds_shard: &holds_shard })
+        let is_settled = |node| self.checkpoints.durable(node, cx) >= Some(cx.membership.since);
+        let health =
+            vet::Health { is_up: &is_up, holds_shard: &holds_shard, is_settled: &is_settled };
+        vet::vet(&cx.membership, next, &health)
     }
 
     pub fn on_link_down(&mut self, peer: NodeId, cx: &Context) {

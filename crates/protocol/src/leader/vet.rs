@@ -8,9 +8,11 @@ pub(super) struct Health<'a> {
     pub is_up: &'a dyn Fn(NodeId, Role) -> bool,
     /// Whether a replica is up, with a checkpoint that the log can still be replayed onto.
     pub holds_shard: &'a dyn Fn(NodeId) -> bool,
+    /// Whether a replica is up, with a checkpoint of this epoch. That includes all that it follows.
+    pub is_settled: &'a dyn Fn(NodeId) -> bool,
 }
 
-/// For each shard that loses a replica, how many of the others must have caught up.
+/// For each shard that loses a replica or stops being vacant, how many must have caught up.
 pub(super) type Copies = Vec<(ShardId, usize)>;
 
 pub(super) fn vet(now: &Membership, next: &Membership, health: &Health) -> Result<Copies, String> {
@@ -20,9 +22,7 @@ pub(super) fn vet(now: &Membership, next: &Membership, health: &Health) -> Resul
     next.check().map_err(|unsound| unsound.to_string())?;
     identities(now, next)?;
     seats(now, next)?;
-    if next.placement != now.placement {
-        return Err("partitions cannot change shard without their data".into());
-    }
+    placement(now, next, health)?;
     for role in [Role::Leader, Role::Proxy] {
         if !next.with_role(role).any(|node| (health.is_up)(node, role)) {
             return Err(format!("no running {role} would be left; add and start another first"));
@@ -63,6 +63,35 @@ fn seats(now: &Membership, next: &Membership) -> Result<(), String> {
     }
 }
 
+/// A move may be begun or dropped at any time. It may be finished once the partitions are on as
+/// many disks of their new shards as a vote is on acceptors'.
+fn placement(now: &Membership, next: &Membership, health: &Health) -> Result<(), String> {
+    let (before, after) = (&now.placement, &next.placement);
+    if before != after && (&now.nodes, &now.grid) != (&next.nodes, &next.grid) {
+        return Err("change the nodes and the placement one at a time".into());
+    }
+    if before.map == after.map {
+        let is_diverted = before != after && before.target.is_some() && after.target.is_some();
+        return match is_diverted {
+            true => Err("another move is under way; finish it or cancel it first".into()),
+            false => Ok(()),
+        };
+    }
+    if *after != before.finished() {
+        return Err("partitions cannot change shard without their data".into());
+    }
+    for shard in before.followers() {
+        let needed = now.grid.write_quorum.min(now.replicas_of(shard).count());
+        let settled = now.replicas_of(shard).filter(|&node| (health.is_settled)(node)).count();
+        if settled < needed {
+            return Err(format!(
+                "{settled} replicas of shard {shard} have saved what is moving, and {needed} must"
+            ));
+        }
+    }
+    Ok(())
+}
+
 fn copies(now: &Membership, next: &Membership, health: &Health) -> Result<Copies, String> {
     let mut copies = Copies::new();
     for shard in next.placement.shards() {
@@ -76,7 +105,14 @@ fn copies(now: &Membership, next: &Membership, health: &Health) -> Result<Copies
                  add another and let it catch up first"
             ));
         }
-        copies.extend(loses_one.then_some((shard, needed)));
+        // The log has been trimmed with no regard for a vacant shard.
+        let is_new = now.placement.is_vacant(shard);
+        if is_new && left < needed {
+            return Err(format!(
+                "shard {shard} has {left} caught-up replicas and needs {needed}; start them first"
+            ));
+        }
+        copies.extend((loses_one || is_new).then_some((shard, needed)));
     }
     Ok(copies)
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use super::freight::{Intake, Report, Task};
 use super::peer::{Answer, FileInfo, Question};
 use crate::message::Replies;
 use crate::status::Mark;
@@ -22,13 +23,25 @@ pub enum Job {
     Wipe,
     /// Stop checkpointing until the next load, and prepare to take these files from a peer. Ends
     /// in `Planned`.
-    Plan { attempt: Ticket, files: Vec<FileInfo> },
+    Plan {
+        attempt: Ticket,
+        files: Vec<FileInfo>,
+        placed_at: Slot,
+    },
     /// The next bytes of the planned files. Ends in `Stored`.
-    Store { attempt: Ticket, bytes: Bytes },
+    Store {
+        attempt: Ticket,
+        bytes: Bytes,
+    },
     /// Ends in `Answered`.
-    Answer { to: NodeId, ticket: Ticket, question: Question },
+    Answer {
+        to: NodeId,
+        ticket: Ticket,
+        question: Question,
+    },
     /// Whether a peer is copying, so that compaction should wait if it can.
     Hold(bool),
+    Freight(Task),
 }
 
 /// Slots to apply, and then reads to answer.
@@ -69,6 +82,7 @@ pub enum Event {
         ticket: Ticket,
         answer: Answer,
     },
+    Freight(Report),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -79,6 +93,9 @@ pub struct Loaded {
     /// Some partitions are already as of this slot. Until the rest get there, the state is not
     /// that of any one slot, and may be neither read nor compared.
     pub whole_at: Slot,
+    /// See [`Saved::base`].
+    pub base: Slot,
+    pub intake: Intake,
 }
 
 /// What came of a round, over all lanes.
@@ -91,6 +108,7 @@ pub struct Outcome {
     pub state_bytes: u64,
     /// Whether the log last said that this shard has run short of memory.
     pub cramped: bool,
+    pub intake: Intake,
 }
 
 /// How the checkpoint stands.
@@ -98,6 +116,8 @@ pub struct Outcome {
 pub struct Saved {
     /// A restart would get this far from the disk alone.
     pub durable: Slot,
+    /// The slot of the last compaction, which saved all that the shard then held or followed.
+    pub base: Slot,
     /// The disk was too slow or too full to take some applied slots. `durable` stays put until a
     /// compaction covers them.
     pub lapsed: bool,

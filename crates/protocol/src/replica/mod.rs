@@ -4,6 +4,7 @@
 //! driver, which does the [`Job`]s and reports [`Event`]s.
 
 mod download;
+mod freight;
 mod job;
 mod lend;
 mod marks;
@@ -12,20 +13,24 @@ mod peer;
 mod progress;
 mod reads;
 mod rescue;
+mod scales;
 mod serve;
 mod submit;
 
 use std::collections::VecDeque;
 
+pub use freight::{Freight, Intake, Label, Parcel, Report, Task, Wanted};
 pub use job::{Event, Job, Loaded, Outcome, Round, Saved, Unstored};
 pub use peer::{Answer, FileId, FileInfo, Question};
 
+use self::freight::{Exporter, Importer};
 use self::lend::Lender;
 use self::marks::Marks;
 use self::order::Order;
 use self::progress::Progress;
 use self::reads::{Read, Reads};
 use self::rescue::Rescue;
+use self::scales::Scales;
 use self::submit::Submitter;
 use crate::message::{Found, Message, ToLeader, ToReplica};
 use crate::status::{ReplicaStatus, Status};
@@ -49,6 +54,10 @@ pub struct Replica {
     marks: Marks,
     submitter: Submitter,
     lender: Lender,
+    intake: Intake,
+    importer: Importer,
+    exporter: Exporter,
+    scales: Scales,
     rescue: Option<Rescue>,
     helpers_tried: usize,
     next_rescue: Time,
@@ -88,6 +97,10 @@ impl Replica {
             marks: Marks::default(),
             submitter: Submitter::default(),
             lender: Lender::default(),
+            intake: Intake::default(),
+            importer: Importer::default(),
+            exporter: Exporter::default(),
+            scales: Scales::new(cx),
             rescue: None,
             helpers_tried: 0,
             next_rescue: cx.now,
@@ -126,6 +139,7 @@ impl Replica {
             }
             ToReplica::StillCopying if may_lend => self.lender.hold(cx),
             ToReplica::Answer { ticket, answer } => self.on_answer(ticket, answer, cx),
+            ToReplica::Freight(freight) => self.on_freight(from, freight, cx),
             ToReplica::Marks(_) | ToReplica::StillCopying => {}
         }
     }
@@ -158,6 +172,7 @@ impl Replica {
             Event::Saved(saved) => self.on_saved(saved, cx),
             Event::Planned { attempt, files } => self.on_planned(attempt, files),
             Event::Stored { attempt, result } => self.on_stored(attempt, result, cx),
+            Event::Freight(report) => self.on_report(report, cx),
             Event::Answered { to, ticket, answer } => {
                 self.lender.on_answered(to, ticket, answer, cx);
             }
@@ -174,6 +189,7 @@ impl Replica {
 
     pub fn on_link_down(&mut self, peer: NodeId, cx: &mut Context) {
         self.submitter.on_link_down(peer, cx);
+        self.importer.on_link_down(peer, cx);
         if self.rescue.as_ref().is_some_and(|rescue| rescue.peer() == peer) {
             self.give_up_on_helper(cx);
         }
@@ -195,10 +211,13 @@ impl Replica {
         }
         if !self.is_loading() {
             self.poll_rescue(cx);
+            self.poll_imports(cx);
+            self.scales.poll(cx);
         }
         self.sweep_reads(cx);
         self.marks.poll(self.shard, cx);
         self.lender.poll(cx);
+        self.exporter.poll(cx);
         if cx.every(&mut self.next_report, cx.patience() * 5) {
             cx.tell_leaders(ToLeader::Checkpointed { durable: self.durable() });
         }
@@ -210,6 +229,9 @@ impl Replica {
         status.waiting.extend(self.hindrance(cx));
         if let State::Damaged(why) = &self.state {
             status.waiting.push(format!("the checkpoint is damaged: {why}"));
+        }
+        if self.intake.is_awaiting {
+            status.waiting.push("copying the partitions that are moving to this shard".into());
         }
         if self.saved.lapsed {
             status.waiting.push(format!(
@@ -226,6 +248,7 @@ impl Replica {
             backlog: self.backlog(cx.now),
             state_bytes: self.state_bytes,
             marks: self.marks.own.iter().copied().collect(),
+            weights: self.scales.weights.clone(),
         });
     }
 
@@ -248,9 +271,15 @@ impl Replica {
         })
     }
 
-    /// The log must not be trimmed on the strength of a checkpoint that may be wrong.
+    /// The log must not be trimmed on the strength of a checkpoint that may be wrong, or that
+    /// lacks partitions which have been moved here. The journal alone cannot bring those back.
     fn durable(&self) -> Slot {
-        if self.marks.is_sound() { self.saved.durable } else { Slot::default() }
+        match self.marks.is_sound() {
+            false => Slot::default(),
+            true if self.saved.base < self.intake.began => self.saved.durable.min(self.saved.base),
+            // Until a round is reported, nobody knows whether a move began in it.
+            true => self.saved.durable.min(self.progress.applied),
+        }
     }
 
     fn is_loading(&self) -> bool {
@@ -276,7 +305,8 @@ impl Replica {
         self.epoch = loaded.epoch;
         self.whole_at = loaded.whole_at;
         self.progress = Progress::at(loaded.slot);
-        self.saved = Saved { durable: loaded.slot, lapsed: false, ..self.saved };
+        self.saved = Saved { durable: loaded.slot, base: loaded.base, lapsed: false, ..self.saved };
+        self.intake = loaded.intake;
         self.next_report = cx.now;
         self.submitter.on_loaded();
         self.restart_order(loaded.slot, cx);
@@ -295,6 +325,9 @@ impl Replica {
                 cx.note(Note::JournalLapses);
             }
             cx.note_many(Note::Compactions, saved.compactions - self.saved.compactions);
+            if self.saved.base < self.intake.began && self.intake.began <= saved.base {
+                self.next_report = cx.now;
+            }
             self.saved = saved;
         }
     }

@@ -29,6 +29,8 @@ pub enum Answer {
     Files {
         files: Vec<FileInfo>,
         chunk_bytes: u32,
+        /// No earlier than the last change of placement that the files reflect.
+        placed_at: Slot,
     },
     Chunk(Bytes),
     /// A compaction has replaced the file.

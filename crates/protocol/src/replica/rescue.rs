@@ -57,7 +57,9 @@ impl Rescue {
 
 impl Replica {
     pub(super) fn poll_rescue(&mut self, cx: &mut Context) {
-        if self.rescue.is_none() && self.order.is_trimmed_past() && cx.due(self.next_rescue) {
+        let is_stranded =
+            self.order.is_trimmed_past() && !cx.membership.placement.is_vacant(self.shard);
+        if self.rescue.is_none() && is_stranded && cx.due(self.next_rescue) {
             self.rescue = self.helper(cx).map(|peer| Rescue {
                 id: cx.ticket(),
                 asker: Asker::new(peer),
@@ -105,12 +107,12 @@ impl Replica {
             }
             // The journal may have brought this replica within reach of the acceptors.
             (_, Answer::Files { .. }, _) if !self.order.is_trimmed_past() => self.rescue = None,
-            (Question::After(_), Answer::Files { files, chunk_bytes }, _) => {
+            (Question::After(_), Answer::Files { files, chunk_bytes, placed_at }, _) => {
                 // The disk may be changed only once the lanes are idle. The question is repeated.
                 if self.progress.is_idle() && self.recited.is_empty() {
                     rescue.stage = Stage::Planning { chunk_bytes };
                     let attempt = rescue.id;
-                    self.on_offer(attempt, files, cx);
+                    self.on_offer(Job::Plan { attempt, files, placed_at }, cx);
                 }
             }
             (_, Answer::Chunk(bytes), Stage::Copying(download)) => {
@@ -140,12 +142,12 @@ impl Replica {
         }
     }
 
-    fn on_offer(&mut self, attempt: Ticket, files: Vec<FileInfo>, cx: &mut Context) {
+    fn on_offer(&mut self, plan: Job, cx: &mut Context) {
         if matches!(self.state, State::Damaged(_)) {
             self.wipe(cx);
         }
         self.state = State::Overtaken;
-        super::assign(Job::Plan { attempt, files }, cx);
+        super::assign(plan, cx);
     }
 
     pub(super) fn on_planned(&mut self, attempt: Ticket, files: Vec<FileInfo>) {

@@ -31,6 +31,7 @@ impl Replica {
         let applied = self.progress.applied;
         applied >= self.whole_at
             && self.order.is_caught_up(applied)
+            && !self.intake.is_lacking
             && self.rescue.is_none()
             && !self.order.is_trimmed_past()
             && self.order.known().since(applied) <= MAX_SLOTS_BEHIND
@@ -89,6 +90,7 @@ impl Replica {
         let round = self.progress.finish_round();
         cx.note_many(Note::SlotsApplied, self.progress.applied.since(before));
         self.state_bytes = outcome.state_bytes;
+        self.intake = outcome.intake;
         for mark in outcome.marks.into_iter().filter(|mark| mark.slot >= self.whole_at) {
             self.marks.on_own(mark, self.shard, cx);
         }

@@ -1,5 +1,6 @@
 //! The records that a replica itself puts in the log: halves, and how much room it has.
 
+use super::progress::MAX_ROUNDS;
 use crate::message::{Message, ToProxy};
 use crate::value::{Batch, Common};
 use crate::{Context, NodeId, Note, Role, ShardId, Time, codec};
@@ -10,6 +11,8 @@ pub(super) struct Submitter {
     turn: usize,
     /// Some halves may not have come back through the log.
     halves_pending: bool,
+    /// How many more rounds that repeat halves may have begun before the latest were added.
+    stale_repeats: usize,
     next_repeat: Time,
     next_room: Time,
 }
@@ -17,7 +20,7 @@ pub(super) struct Submitter {
 impl Submitter {
     /// A restored partition may be waiting for a half that was never sent.
     pub fn on_loaded(&mut self) {
-        self.halves_pending = true;
+        (self.halves_pending, self.stale_repeats) = (true, MAX_ROUNDS);
     }
 
     /// Whether the next round should give all unconfirmed halves again.
@@ -28,7 +31,8 @@ impl Submitter {
     /// Takes the halves of one round, which are all that are unconfirmed if it `repeated` them.
     pub fn on_halves(&mut self, halves: Vec<Batch>, repeated: bool, send: bool, cx: &mut Context) {
         if halves.is_empty() {
-            self.halves_pending &= !repeated;
+            self.halves_pending &= !repeated || self.stale_repeats > 0;
+            self.stale_repeats = self.stale_repeats.saturating_sub(repeated.into());
             return;
         }
         if !std::mem::replace(&mut self.halves_pending, true) {

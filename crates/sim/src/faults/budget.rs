@@ -86,6 +86,7 @@ impl Budget {
         let copies = |it: &Arc<Membership>| it.grid.write_quorum.min(it.replicas_of(shard).count());
         let all = log.memberships().iter().chain(self.pending(log)).chain(next);
         let is_bad = |&node: &NodeId| Some(node) == also || self.replicas.contains_key(&node);
-        Some(log.membership().replicas_of(shard).filter(is_bad).count()) < all.map(copies).min()
+        Some(log.membership().replicas_of(shard).filter(is_bad).count())
+            < all.map(copies).filter(|&it| it > 0).min()
     }
 }

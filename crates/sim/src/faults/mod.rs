@@ -3,6 +3,7 @@
 mod budget;
 mod disk;
 mod operator;
+mod sharding;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -46,6 +47,8 @@ pub enum Fault {
     Damage,
     RollBack,
     Reconfigure,
+    /// A step in adding a shard, moving partitions or draining a shard.
+    Reshard,
     Vouch,
 }
 
@@ -53,7 +56,7 @@ impl Fault {
     /// Whether it takes several of these together to break anything, so that they need more seeds.
     pub fn is_subtle(self) -> bool {
         use Fault::*;
-        matches!(self, Partition | Censor | Wipe | RollBack | Reconfigure)
+        matches!(self, Partition | Censor | Wipe | RollBack | Reconfigure | Reshard)
     }
 }
 
@@ -84,8 +87,10 @@ impl Nemesis {
                 if env.rng.random_bool(0.3) {
                     censor(Topic::Membership, nodes, env);
                 }
-                self.reconfigure(env)
+                let next = operator::draw_change(env.oracle.log.membership(), &mut env.rng);
+                self.reconfigure(next, env)
             }
+            Fault::Reshard => self.reshard(env),
             _ => nodes.get_mut(&victim).is_some_and(|node| self.strike_node(fault, node, env)),
         };
         env.count(fault.into(), happened.into());
@@ -131,9 +136,19 @@ impl Nemesis {
         true
     }
 
-    fn reconfigure(&mut self, env: &mut Env) -> bool {
-        let log = &env.oracle.log;
-        let next = Arc::new(operator::draw_change(log.membership(), &mut env.rng));
+    /// A move takes several steps, and the operator keeps pressing for the next, wisely or not.
+    pub fn reshard(&mut self, env: &mut Env) -> bool {
+        let used: Vec<_> = env.oracle.history.written().collect();
+        let next = sharding::draw_step(env.oracle.log.membership(), &used, &mut env.rng);
+        if env.rng.random_bool(0.85) {
+            let at = env.soon(PATIENCE * 4);
+            env.agenda.add(at, Event::Reshard);
+        }
+        self.reconfigure(next, env)
+    }
+
+    fn reconfigure(&mut self, next: Membership, env: &mut Env) -> bool {
+        let (log, next) = (&env.oracle.log, Arc::new(next));
         let allowed = next.check().is_ok() && self.budget.allows_change(&next, log);
         if allowed {
             env.trace(format_args!("the operator asks for {next:?}"));

@@ -1,0 +1,115 @@
+//! Partitions that the shard has been given, and whose images have yet to come.
+
+use std::collections::BTreeMap;
+
+use gridlog_protocol::{PartitionId, PartitionSet, Position, Slot, StateMachine, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::held::{Arrival, Span};
+use crate::output::{Output, Sink};
+use crate::partition::Partition;
+
+/// What the log has for one partition, with all that the common state had to say about it. So it
+/// means the same whenever it is run.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Record<'a> {
+    Command(Arrival, #[serde(borrow, with = "serde_bytes")] &'a [u8]),
+    Spanning(Arrival, #[serde(borrow, with = "serde_bytes")] &'a [u8], Span),
+    OwnHalf(Slot, Position),
+    OtherHalf(Slot, Position, #[serde(borrow, with = "serde_bytes")] &'a [u8]),
+}
+
+pub(crate) struct Awaited {
+    /// The whole shard's, not only the lane's.
+    pub partitions: PartitionSet,
+    /// Whether the shard holds any of them, and does not merely follow it.
+    pub includes_held: bool,
+    /// The backlogs have every record after this slot, so an image must be no older.
+    pub since: Slot,
+    backlogs: BTreeMap<PartitionId, Backlog>,
+    bytes: usize,
+}
+
+/// The records that a partition has missed, encoded.
+#[derive(Default)]
+pub struct Backlog(Vec<u8>);
+
+impl Record<'_> {
+    pub fn slot(&self) -> Slot {
+        match *self {
+            Record::Command(Arrival { slot, .. }, _)
+            | Record::Spanning(Arrival { slot, .. }, ..)
+            | Record::OwnHalf(slot, _)
+            | Record::OtherHalf(slot, ..) => slot,
+        }
+    }
+
+    /// A half never makes a partition: it is about a command that came before.
+    pub fn is_half(&self) -> bool {
+        matches!(self, Record::OwnHalf(..) | Record::OtherHalf(..))
+    }
+
+    pub fn run<S: StateMachine>(self, partition: &mut Partition<S>, sink: &mut Sink<'_>) {
+        let Some(partition) = partition.enter(self.slot()) else { return };
+        match self {
+            Record::Command(arrival, command) => partition.on_command(&arrival, command, sink),
+            Record::Spanning(arrival, command, span) => {
+                partition.on_spanning(arrival, command, span, sink);
+            }
+            Record::OwnHalf(_, position) => partition.on_own_half(position),
+            Record::OtherHalf(_, position, statement) => {
+                partition.on_other_half(position, statement, sink);
+            }
+        }
+    }
+}
+
+impl Awaited {
+    pub fn new(partitions: PartitionSet, since: Slot) -> Awaited {
+        Awaited { partitions, includes_held: false, since, backlogs: BTreeMap::new(), bytes: 0 }
+    }
+
+    /// Past `limit_bytes` it forgets everything, and so needs later images.
+    pub fn defer(&mut self, partition: PartitionId, record: &Record<'_>, limit_bytes: usize) {
+        let Backlog(records) = self.backlogs.entry(partition).or_default();
+        let before = records.len();
+        codec::append(record, records);
+        self.bytes += records.len() - before;
+        if self.bytes > limit_bytes {
+            (self.since, self.backlogs, self.bytes) = (record.slot(), BTreeMap::new(), 0);
+        }
+    }
+
+    pub fn take_backlog(&mut self, partition: PartitionId) -> Backlog {
+        let backlog = self.backlogs.remove(&partition).unwrap_or_default();
+        self.bytes -= backlog.size_bytes();
+        backlog
+    }
+
+    /// Stops waiting for `partitions`, and gives what was kept for them.
+    pub fn strike(&mut self, partitions: &PartitionSet) -> Vec<(PartitionId, Backlog)> {
+        self.partitions = self.partitions.without(partitions);
+        let struck: Vec<_> =
+            self.backlogs.extract_if(.., |&id, _| partitions.contains(id)).collect();
+        self.bytes -= struck.iter().map(|(_, backlog)| backlog.size_bytes()).sum::<usize>();
+        struck
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.bytes as u64
+    }
+}
+
+impl Backlog {
+    pub fn size_bytes(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Nobody hears of it: the clients were answered long ago, and halves stay in the outbox.
+    pub(crate) fn run<S: StateMachine>(self, partition: &mut Partition<S>) {
+        let sink = &mut Sink { me: None, out: &mut Output::default(), scratch: &mut Vec::new() };
+        for record in codec::decode_each::<Record>(&self.0) {
+            record.expect("it was encoded by this process").run(partition, sink);
+        }
+    }
+}

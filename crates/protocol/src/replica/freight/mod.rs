@@ -1,0 +1,147 @@
+//! State that passes between shards: partitions on the move, and the common state for a new shard.
+//!
+//! A replica that awaits partitions orders them from a replica that holds them, which packs a
+//! *parcel* of images from memory. Nothing here is durable or needs to be: an order that is cut
+//! short is placed again, and a replica counts as a copy only once a compaction has saved it all.
+
+mod export;
+mod import;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+pub(super) use self::export::Exporter;
+pub(super) use self::import::Importer;
+use super::{Job, Replica, State};
+use crate::message::{Message, ToReplica};
+use crate::status::Weight;
+use crate::{Context, NodeId, PartitionSet, ShardId, Slot, Ticket};
+
+/// What one replica wants of another.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Wanted {
+    /// Some or all of these, as of `since` or later.
+    Partitions { partitions: PartitionSet, since: Slot },
+    /// The common state, as this shard would have it while it is vacant.
+    Common(ShardId),
+}
+
+#[derive(Clone, Debug)]
+pub struct Parcel {
+    /// Nothing in it is as of a later slot.
+    pub through: Slot,
+    pub bytes: Bytes,
+    pub piece_bytes: u32,
+}
+
+/// Between the replica that orders, which chose `order`, and the one that supplies.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Freight {
+    /// Repeated until the first piece comes.
+    Order {
+        order: Ticket,
+        wanted: Wanted,
+    },
+    /// Asks for the next piece. At the end of the parcel, it lets the supplier drop it.
+    Pull {
+        order: Ticket,
+        offset: u64,
+    },
+    Packing {
+        order: Ticket,
+    },
+    Piece {
+        order: Ticket,
+        label: Label,
+        offset: u64,
+        bytes: Bytes,
+    },
+    /// Ask somebody else.
+    Unable {
+        order: Ticket,
+    },
+}
+
+/// Tells parcels apart, since a repeated order may be packed twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Label {
+    id: Ticket,
+    through: Slot,
+    bytes: u64,
+}
+
+/// Work on the lanes' partitions, done in order with the jobs that change the disk.
+#[derive(Clone, Debug)]
+pub enum Task {
+    /// Ends in `Needs`.
+    Review,
+    /// Ends in `Packed`.
+    Pack { id: Ticket, wanted: Wanted },
+    /// Takes in whatever part of a parcel of partitions is still of use. Ends in `Unpacked`.
+    Unpack(Bytes),
+    /// Replaces the whole checkpoint with a parcel of the common state. A load must follow.
+    StartFrom(Bytes),
+    /// Ends in `Weighed`.
+    Weigh,
+}
+
+#[derive(Clone, Debug)]
+pub enum Report {
+    /// What to order next, and from which shard.
+    Needs(Option<(ShardId, Wanted)>),
+    Packed {
+        id: Ticket,
+        parcel: Option<Parcel>,
+    },
+    Unpacked,
+    /// The heaviest partitions, and the sum of the rest, with the work done since the last report.
+    Weighed {
+        heaviest: Vec<(crate::PartitionId, Weight)>,
+        rest: Weight,
+    },
+}
+
+/// How the lanes stand to the partitions that have been moved to their shard.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Intake {
+    /// The last slot at which the shard began to follow partitions.
+    pub began: Slot,
+    /// Some have yet to arrive...
+    pub is_awaiting: bool,
+    /// ...and the shard holds some of those by now.
+    pub is_lacking: bool,
+}
+
+impl Replica {
+    pub(super) fn on_freight(&mut self, from: NodeId, freight: Freight, cx: &mut Context) {
+        let may_supply = matches!(self.state, State::Loaded) && self.marks.is_sound();
+        match freight {
+            Freight::Order { order, .. } | Freight::Pull { order, .. } if !may_supply => {
+                send(from, Freight::Unable { order }, cx);
+            }
+            Freight::Order { order, wanted } => self.exporter.on_order(from, order, wanted, cx),
+            Freight::Pull { order, offset } => self.exporter.on_pull(from, order, offset, cx),
+            answer => self.importer.on_answer(answer, cx),
+        }
+    }
+
+    pub(super) fn on_report(&mut self, report: Report, cx: &mut Context) {
+        match report {
+            Report::Needs(needs) => self.importer.on_needs(needs, cx),
+            Report::Packed { id, parcel } => self.exporter.on_packed(id, parcel, cx),
+            Report::Unpacked => {
+                self.importer.on_unpacked(cx);
+                self.submitter.on_loaded();
+            }
+            Report::Weighed { heaviest, rest } => self.scales.on_weighed(heaviest, rest, cx),
+        }
+    }
+}
+
+fn send(to: NodeId, freight: Freight, cx: &mut Context) {
+    cx.send(to, Message::Replica(ToReplica::Freight(freight)));
+}
+
+pub(super) fn assign(task: Task, cx: &mut Context) {
+    super::assign(Job::Freight(task), cx);
+}
