@@ -3,6 +3,7 @@
 mod commands;
 mod common;
 mod errors;
+mod mover;
 mod operator;
 mod table;
 

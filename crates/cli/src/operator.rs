@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::common::{ConfigPath, seconds};
 
-const POLL: Duration = Duration::from_millis(100);
+pub const POLL: Duration = Duration::from_millis(100);
 /// After a change, a new leader takes a moment to learn who is up, and refuses more until it has.
 const SETTLING: Duration = Duration::from_secs(3);
 const LEADERLESS: Duration = Duration::from_secs(10);
@@ -43,6 +43,11 @@ impl Operator {
         Ok(Operator { cluster, config_path, timeout, ports: Ports::default() })
     }
 
+    /// For a wait that starts now.
+    pub fn deadline(&self) -> Instant {
+ Instant::now() + self.timeout
+}
+
     /// Looks at the cluster, once it has a leader.
     pub async fn survey(&self) -> anyhow::Result<(Survey, NodeId)> {
         let deadline = Instant::now() + self.timeout.min(LEADERLESS);
@@ -66,7 +71,7 @@ impl Operator {
         &self,
         edit: impl Fn(&mut Membership) -> anyhow::Result<()>,
     ) -> anyhow::Result<Arc<Membership>> {
-        let (deadline, mut first_refused) = (Instant::now() + self.timeout, None);
+        let (deadline, mut first_refused) = (self.deadline(), None);
         loop {
             let (Survey { membership: present, .. }, leader) = self.survey().await?;
             let mut next = Membership::clone(&present);
@@ -148,7 +153,7 @@ impl Operator {
         let membership = self.membership().await?;
         let name =
             &membership.nodes.get(&node).context("the node has been removed meanwhile")?.name;
-        let (deadline, mut last_said) = (Instant::now() + self.timeout, String::new());
+        let (deadline, mut last_said) = (self.deadline(), String::new());
         loop {
             let stage = match admin::node_status(&self.cluster, &membership, node).await {
                 Ok(status) if status.replica.as_ref().is_none_or(|replica| replica.serving) => {

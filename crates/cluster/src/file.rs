@@ -72,7 +72,7 @@ struct Pin {
 impl Pin {
     fn all_of(placement: &Placement) -> Vec<Pin> {
         let mut pins = BTreeMap::<_, Vec<_>>::new();
-        for (&partition, &shard) in &placement.pinned {
+        for (&partition, &shard) in &placement.map.pinned {
             pins.entry(shard).or_default().push(partition);
         }
         pins.into_iter().map(|(shard, partitions)| Pin { shard, partitions }).collect()
@@ -111,7 +111,7 @@ impl File {
         let nodes = members(self.node)?;
         let mut placement = Placement::even(self.shards);
         for Pin { shard, partitions } in self.pin {
-            placement.pinned.extend(partitions.into_iter().map(|partition| (partition, shard)));
+            placement.map.pinned.extend(partitions.into_iter().map(|partition| (partition, shard)));
         }
         let first = Membership {
             epoch: Epoch::default(),

@@ -4,6 +4,7 @@
 //! or on a list of [`hosts`], makes a [`Config`], which every node and client reads.
 //! A [`LocalCluster`] runs one as processes on this machine.
 
+pub mod balance;
 pub mod certificates;
 mod config;
 pub mod edit;

@@ -38,9 +38,7 @@ pub fn pin(placement: &mut Placement, weights: &BTreeMap<PartitionId, Weight>) {
         let lightest = loads.iter_mut().min_by(|a, b| f64::total_cmp(&a.0, &b.0));
         let (load, shard) = lightest.expect("a placement has a shard");
         *load += share;
-        if placement.shard_of(partition) != *shard {
-            placement.pinned.insert(partition, *shard);
-        }
+        placement.map.put(partition, *shard);
     }
 }
 

@@ -3,7 +3,7 @@
 use std::io;
 
 use gridlog_cluster::Ports;
-use gridlog_protocol::{Epoch, Member, Membership, NodeId, Role};
+use gridlog_protocol::{Epoch, Member, Membership, NodeId, Role, ShardId};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
@@ -18,7 +18,9 @@ pub fn next(
     let is_unseated = |&node: &NodeId| now.grid.column_of(node).is_none();
     let spares: Vec<_> = now.with_role(Role::Acceptor).filter(is_unseated).collect();
     let count = |of: &Membership, like: &Member| {
-        of.nodes.values().filter(|it| (&it.roles, it.shard) == (&like.roles, like.shard)).count()
+        // A shard that has been added since is measured against the first.
+        let shard = like.shard.map(|it| if of.shards().contains(&it) { it } else { ShardId(0) });
+        of.nodes.values().filter(|it| (&it.roles, it.shard) == (&like.roles, shard)).count()
     };
     let extra = now.nodes.iter().filter(|(_, member)| count(now, member) > count(first, member));
     let extra = extra.map(|(&node, _)| node).filter(is_unseated).choose(rng);
@@ -55,7 +57,7 @@ pub fn next(
 }
 
 /// Adds a node with the roles and the shard of `like`, and returns its name.
-fn add(to: &mut Membership, like: &Member, ports: &mut Ports) -> io::Result<String> {
+pub fn add(to: &mut Membership, like: &Member, ports: &mut Ports) -> io::Result<String> {
     let id = to.next_id;
     let kind = like.name.split('-').next().unwrap_or_default();
     let (name, address, http) = (format!("{kind}-new{id}"), ports.take()?, ports.take()?);

@@ -6,6 +6,7 @@
 mod budget;
 mod changes;
 mod nemesis;
+mod sharding;
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -19,8 +20,8 @@ use nemesis::Nemesis;
 
 /// Run a local cluster under load and faults, then check the recorded history
 ///
-/// The faults are kills, pauses, partitions, delay and loss, wiped, damaged and old disks, and
-/// changes of membership. Without layout flags, the seed chooses the layout.
+/// The faults are kills, pauses, partitions, delay and loss, wiped, damaged and old disks, changes
+/// of membership, and moves between shards. Without layout flags, the seed chooses the layout.
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// Chooses the faults and the operations [default: random]

@@ -16,7 +16,7 @@ use rand::{Rng, SeedableRng};
 use tokio::task::JoinSet;
 
 use super::budget::Budget;
-use super::changes;
+use super::{changes, sharding};
 use crate::rig::network::{End, Impairment};
 use crate::rig::{Rig, disks};
 
@@ -60,6 +60,12 @@ impl<'a> Nemesis<'a> {
             self.note(what)?;
             self.linger(300);
         }
+        // A move takes several steps, so they come beside the faults and not in place of them.
+        let membership = &survey.membership;
+        if !membership.plain && self.rng.random_bool(0.7) {
+            let what = self.change_membership(membership, true)?;
+            self.note(what)?;
+        }
         self.linger(1_500);
         self.note("heal".into())?;
         self.rig.heal()?;
@@ -98,7 +104,7 @@ impl<'a> Nemesis<'a> {
             38..56 => self.partition(node, &membership),
             56..64 => self.impair(node, name),
             64..82 => self.spoil_disk(&membership)?,
-            _ => self.change_membership(&membership)?,
+            _ => self.change_membership(&membership, false)?,
         })
     }
 
@@ -185,12 +191,15 @@ impl<'a> Nemesis<'a> {
         Ok(format!("restart {name} with {what}"))
     }
 
-    fn change_membership(&mut self, now: &Arc<Membership>) -> Result<String> {
+    fn change_membership(&mut self, now: &Arc<Membership>, of_shards: bool) -> Result<String> {
         let Some(leader) = self.leader.filter(|_| self.budget.may_change_membership()) else {
             return Ok("leave the membership alone for now".into());
         };
         let first = self.rig.nodes.config().membership();
-        let (next, what) = changes::next(&first, now, self.rig.nodes.ports(), &mut self.rng)?;
+        let (next, what) = match of_shards {
+ true => sharding::next(now, self.rig.nodes.ports(), &mut self.rng)?,
+ false => changes::next(&first, now, self.rig.nodes.ports(), &mut self.rng)?,
+};
         self.budget.propose(next.epoch);
         let (cluster, now, asked) =
             (self.rig.cluster.clone(), now.clone(), format!("ask to {what}"));

@@ -14,9 +14,11 @@ mod member;
 mod node;
 mod pipe;
 mod restore;
+mod shard;
 mod status;
 mod up;
 mod verify;
+mod volume;
 mod vouch;
 mod watch;
 
@@ -44,6 +46,8 @@ pub enum Command {
     Kv(kv::Args),
     Member(member::Args),
     Grid(grid::Args),
+    Shard(shard::Args),
+    Volume(volume::Args),
     Vouch(vouch::Args),
     Bench(gridlog_bench::Args),
     Chaos(gridlog_check::chaos::Args),
@@ -72,6 +76,8 @@ impl Command {
             Command::Kv(args) => kv::run(args, config),
             Command::Member(args) => member::run(args, config),
             Command::Grid(args) => grid::run(args, config),
+            Command::Shard(args) => shard::run(args, config),
+            Command::Volume(args) => volume::run(args, config),
             Command::Vouch(args) => vouch::run(args, config),
             Command::Bench(args) => gridlog_bench::run(args, || config.load()),
             Command::Chaos(args) => gridlog_check::chaos::run(args, &std::env::current_exe()?),

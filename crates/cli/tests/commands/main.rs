@@ -6,4 +6,5 @@ mod harness;
 mod import;
 mod membership;
 mod pipe;
+mod shards;
 mod up;

@@ -140,7 +140,7 @@ impl Nemesis {
     pub fn reshard(&mut self, env: &mut Env) -> bool {
         let used: Vec<_> = env.oracle.history.written().collect();
         let next = sharding::draw_step(env.oracle.log.membership(), &used, &mut env.rng);
-        if env.rng.random_bool(0.85) {
+        if env.rng.random_bool(0.9) {
             let at = env.soon(PATIENCE * 4);
             env.agenda.add(at, Event::Reshard);
         }

@@ -1,0 +1,149 @@
+//! Takes a serving cluster from one placement to another.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{bail, ensure};
+use gridlog_client::admin::Survey;
+use gridlog_cluster::balance::Census;
+use gridlog_protocol::status::ReplicaStatus;
+use gridlog_protocol::{Membership, ShardId, ShardMap};
+use indicatif::HumanBytes;
+use tokio::time::{Instant, sleep};
+
+use crate::operator::{Operator, POLL};
+
+pub const RESUME: &str = "run `gridlog shard finish` or `gridlog shard cancel`";
+/// Once enough replicas are ready, how long the rest may take. One that is left behind copies from
+/// its peers afterwards, and does not serve until it has.
+const GRACE: Duration = Duration::from_secs(20);
+
+impl Operator {
+    /// Waits for a fresh weighing from every serving replica.
+    pub async fn census(&self) -> anyhow::Result<(Survey, Census)> {
+        let (first, deadline) = (self.survey().await?.0, self.deadline());
+        let serial = |survey: &Survey, node| {
+            let status = survey.nodes.get(&node)?.status.as_ref().ok()?;
+            status.replica.as_ref().filter(|it| it.serving).map(|it| it.weights.serial)
+        };
+        loop {
+            sleep(POLL).await;
+            let survey = self.survey().await?.0;
+            let is_fresh = |&node| {
+                serial(&survey, node).is_none_or(|now| Some(now) != serial(&first, node))
+            };
+            if survey.nodes.keys().all(is_fresh) {
+                let census = census_of(&survey);
+                return Ok((survey, census));
+            }
+            ensure!(Instant::now() < deadline, "the replicas did not weigh their volumes in time");
+        }
+    }
+
+    /// Moves what differs between `from`, which must be the present map, and `to`.
+    pub async fn shift(&self, from: &ShardMap, to: &ShardMap) -> anyhow::Result<()> {
+        let begin = |next: &mut Membership| {
+            let placement = &mut next.placement;
+            if placement.finished().map != *to {
+                ensure!(placement.target.is_none(), "another move is under way; {RESUME}");
+                ensure!(placement.map == *from, "the placement has changed meanwhile; retry");
+                placement.target = Some(to.clone());
+            }
+            Ok(())
+        };
+        self.change(begin).await?;
+        self.finish_move(to).await
+    }
+
+    pub async fn finish_move(&self, to: &ShardMap) -> anyhow::Result<()> {
+        let finish = |next: &mut Membership| {
+            next.placement = next.placement.finished();
+            ensure!(next.placement.map == *to, "the move has been cancelled meanwhile");
+            Ok(())
+        };
+        self.wait_for_copies().await?;
+        self.change(finish).await.map(drop)
+    }
+
+    async fn wait_for_copies(&self) -> anyhow::Result<()> {
+        let (deadline, mut enough_since) = (self.deadline(), None);
+        loop {
+            let survey = self.survey().await?.0;
+            let membership = &survey.membership;
+            let (mut lacking, mut are_all_ready) = (None, true);
+            for shard in membership.placement.followers() {
+                let up = replicas(&survey, shard).count();
+                let ready = replicas(&survey, shard).filter(|it| it.durable >= membership.since);
+                let (ready, all) = (ready.count(), membership.replicas_of(shard).count());
+                let needed = membership.grid.write_quorum.min(all);
+                lacking = lacking.or((ready < needed).then_some((shard, ready, needed)));
+                are_all_ready &= ready == up;
+            }
+            match lacking {
+                None if are_all_ready => return Ok(()),
+                None if enough_since.get_or_insert_with(Instant::now).elapsed() > GRACE => {
+                    return Ok(());
+                }
+                Some((shard, ready, needed)) if Instant::now() >= deadline => bail!(
+                    "{ready} replicas of shard {shard} have saved what is moving, and {needed} \
+                     must; the log is not trimmed until they do, so see `gridlog status`, and \
+                     {RESUME}"
+                ),
+                _ => sleep(POLL).await,
+            }
+        }
+    }
+}
+
+pub fn census_of(survey: &Survey) -> Census {
+    let mut census = Census::default();
+    for shard in survey.membership.shards() {
+        let serving = replicas(survey, shard).filter(|it| it.serving);
+        census.add(shard, &serving.map(|it| &it.weights).collect::<Vec<_>>());
+    }
+    census
+}
+
+/// Those that answered.
+pub fn replicas(survey: &Survey, shard: ShardId) -> impl Iterator<Item = &ReplicaStatus> {
+    let members = survey.up().filter(move |(_, member, _)| member.shard == Some(shard));
+    members.filter_map(|(.., status)| status.replica.as_ref())
+}
+
+/// Refuses a plan that could not finish, or that would leave a shard with no room to grow.
+pub fn check(survey: &Survey, census: &Census, steps: &[ShardMap]) -> anyhow::Result<()> {
+    let Membership { placement, .. } = &*survey.membership;
+    let now = &placement.map;
+    for step in steps {
+        for shard in now.shards().chain(step.shards()).collect::<BTreeSet<_>>() {
+            if now.held_by(shard) == step.held_by(shard) {
+                continue;
+            }
+            let serving = replicas(survey, shard).filter(|it| it.serving);
+            let Some(limit) = serving.map(|it| it.state_limit_bytes).min() else {
+                bail!("no replica of shard {shard} is serving; `gridlog status` says why");
+            };
+            let [before, after] = [now, step].map(|map| census.weight_of(shard, map, now).bytes);
+            ensure!(
+                after <= before || after < limit,
+                "shard {shard} would hold {}, and has room for {}; add a shard first",
+                HumanBytes(after),
+                HumanBytes(limit)
+            );
+        }
+    }
+    Ok(())
+}
+
+/// The present map, provided that nothing is moving.
+pub fn at_rest(membership: &Arc<Membership>) -> anyhow::Result<&ShardMap> {
+    ensure!(membership.placement.target.is_none(), "a move is under way; wait, or {RESUME}");
+    Ok(&membership.placement.map)
+}
+
+pub fn existing(membership: &Membership, shard: u16) -> anyhow::Result<ShardId> {
+    let exists = membership.shards().contains(&ShardId(shard));
+    ensure!(exists, "there is no shard {shard}; `gridlog shard list` shows them");
+    Ok(ShardId(shard))
+}

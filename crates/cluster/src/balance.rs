@@ -1,0 +1,207 @@
+//! Planning where partitions should go, by their size and their load.
+//!
+//! The heavy partitions, which replicas report by name, are placed one by one and pinned. The rest,
+//! and those yet to be made, go with their turn of the spread.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gridlog_protocol::status::{Weight, Weights};
+use gridlog_protocol::{PartitionId, ShardId, ShardMap};
+
+/// The spread is lengthened until each shard can have this many turns.
+const TURNS_PER_SHARD: usize = 16;
+/// A rebalance leaves alone a difference of less than this much of a shard's fair share.
+const TOLERANCE: f64 = 0.05;
+/// Load on a cluster this quiet is noise.
+const MIN_OPS: u64 = 1000;
+
+/// What the shards hold, as their replicas have weighed it.
+#[derive(Clone, Debug, Default)]
+pub struct Census {
+    pub heavy: BTreeMap<PartitionId, Weight>,
+    pub rest: BTreeMap<ShardId, Weight>,
+}
+
+impl Census {
+    /// Takes the mean over the `replicas` of a shard, which share its reads.
+    pub fn add(&mut self, shard: ShardId, replicas: &[&Weights]) {
+        let count = replicas.len() as u64;
+        let add_share = |to: &mut Weight, it: Weight| {
+            (to.bytes, to.ops) = (to.bytes + it.bytes / count, to.ops + it.ops / count);
+        };
+        for weights in replicas {
+            add_share(self.rest.entry(shard).or_default(), weights.rest);
+            for &(partition, weight) in &weights.heaviest {
+                add_share(self.heavy.entry(partition).or_default(), weight);
+            }
+        }
+    }
+
+    /// About what `shard` would hold under `map`, if the census was taken under `now`.
+    pub fn weight_of(&self, shard: ShardId, map: &ShardMap, now: &ShardMap) -> Weight {
+        let heavy = self.heavy.iter().filter(|&(&partition, _)| map.shard_of(partition) == shard);
+        let held = map.held_by(shard);
+        let rest = self.rest.iter().map(|(&from, rest)| {
+            let before = now.held_by(from);
+            let (kept, all) = (before.intersection(&held).count(), before.count().max(1));
+            let share = |amount: u64| amount * u64::from(kept) / u64::from(all);
+            Weight { bytes: share(rest.bytes), ops: share(rest.ops) }
+        });
+        heavy.map(|(_, &weight)| weight).chain(rest).sum()
+    }
+}
+
+/// The maps that lead from `now` to one that uses exactly `shards`, and uses them evenly.
+///
+/// Each moves about `step_bytes`, or one partition. With `even_out` off, only what is on other
+/// shards is moved.
+pub fn plan(
+    now: &ShardMap,
+    census: &Census,
+    shards: &BTreeSet<ShardId>,
+    even_out: bool,
+    step_bytes: u64,
+) -> Vec<ShardMap> {
+    let mut planner = Planner::new(now, census, shards, step_bytes);
+    planner.deal_turns(even_out);
+    planner.evacuate();
+    while even_out && let Some((partition, shard)) = planner.best_move() {
+        planner.put(partition, shard);
+    }
+    let Planner { map, mut steps, .. } = planner;
+    let last = steps.last().unwrap_or(now);
+    if shards.iter().any(|&shard| map.held_by(shard) != last.held_by(shard)) {
+        steps.push(map);
+    }
+    steps
+}
+
+/// Shares of the cluster's bytes and of its operations.
+type Shares = [f64; 2];
+
+struct Planner<'a> {
+    census: &'a Census,
+    total: Weight,
+    map: ShardMap,
+    /// The shards that are to be used.
+    loads: BTreeMap<ShardId, Shares>,
+    /// What goes with each turn of the spread.
+    turns: Vec<Weight>,
+    steps: Vec<ShardMap>,
+    step_bytes: u64,
+    unstepped_bytes: u64,
+}
+
+impl<'a> Planner<'a> {
+    fn new(now: &ShardMap, census: &'a Census, shards: &BTreeSet<ShardId>, step_bytes: u64) -> Self {
+        let repeats = (TURNS_PER_SHARD * shards.len()).div_ceil(now.spread.len());
+        let map = ShardMap { spread: now.spread.repeat(repeats), pinned: now.pinned.clone() };
+        let turn = |shard: &ShardId| {
+            let rest = census.rest.get(shard).copied().unwrap_or_default();
+            let count = map.spread.iter().filter(|&it| it == shard).count() as u64;
+            Weight { bytes: rest.bytes / count, ops: rest.ops / count }
+        };
+        let mut planner = Planner {
+            census,
+            total: census.heavy.values().chain(census.rest.values()).copied().sum(),
+            turns: map.spread.iter().map(turn).collect(),
+            map,
+            loads: BTreeMap::new(),
+            steps: Vec::new(),
+            step_bytes,
+            unstepped_bytes: 0,
+        };
+        let load = |&shard| (shard, planner.shares(census.weight_of(shard, now, now)));
+        planner.loads = shards.iter().map(load).collect();
+        planner
+    }
+
+    /// Heavy partitions are pinned where they are, so that none moves twice.
+    fn deal_turns(&mut self, even_out: bool) {
+        loop {
+            let spread = &self.map.spread;
+            let count = |&shard: &ShardId| spread.iter().filter(|&&it| it == shard).count();
+            let shards = || self.loads.keys().copied();
+            let (Some(poorest), Some(richest)) =
+                (shards().min_by_key(count), shards().max_by_key(count))
+            else {
+                return;
+            };
+            let is_uneven = even_out && count(&richest) > count(&poorest) + 1;
+            let orphan = spread.iter().position(|shard| !self.loads.contains_key(shard));
+            let surplus = spread.iter().rposition(|&shard| is_uneven && shard == richest);
+            let Some(turn) = orphan.or(surplus) else { return };
+            let heavy = self.census.heavy.keys().filter(|&&it| self.map.turn_of(it) == turn);
+            let homes: Vec<_> = heavy.map(|&it| (it, self.map.shard_of(it))).collect();
+            let from = std::mem::replace(&mut self.map.spread[turn], poorest);
+            homes.into_iter().for_each(|(partition, home)| self.map.put(partition, home));
+            self.account(self.turns[turn], from, poorest);
+        }
+    }
+
+    /// Puts what is pinned to other shards where it weighs least, the largest first.
+    fn evacuate(&mut self) {
+        let pins = self.map.pinned.iter().filter(|(_, shard)| !self.loads.contains_key(shard));
+        let mut orphans: Vec<_> = pins.map(|(&partition, _)| partition).collect();
+        orphans.sort_by_key(|&partition| std::cmp::Reverse(self.weight(partition).bytes));
+        for partition in orphans {
+            let shares = self.shares(self.weight(partition));
+            let dealt = self.map.spread[self.map.turn_of(partition)];
+            let cost = |&shard: &ShardId| (dot(shares, self.loads[&shard]), shard != dealt);
+            let order = |a: &ShardId, b: &ShardId| {
+                cost(a).partial_cmp(&cost(b)).expect("shares are numbers")
+            };
+            if let Some(shard) = self.loads.keys().copied().min_by(order) {
+                self.put(partition, shard);
+            }
+        }
+    }
+
+    /// The move that most lowers the sum of the squares of the shards' shares.
+    fn best_move(&self) -> Option<(PartitionId, ShardId)> {
+        let slack = TOLERANCE / self.loads.len() as f64;
+        let moves = self.census.heavy.iter().flat_map(|(&partition, &weight)| {
+            let (shares, from) = (self.shares(weight), self.loads[&self.map.shard_of(partition)]);
+            self.loads.iter().map(move |(&shard, to)| {
+                let gap = [0, 1].map(|it| from[it] - to[it] - shares[it] - slack);
+                (dot(shares, gap), partition, shard)
+            })
+        });
+        let (gain, partition, shard) = moves.max_by(|a, b| a.0.total_cmp(&b.0))?;
+        (gain > 0.0).then_some((partition, shard))
+    }
+
+    fn put(&mut self, partition: PartitionId, shard: ShardId) {
+        let from = self.map.shard_of(partition);
+        self.map.put(partition, shard);
+        self.account(self.weight(partition), from, shard);
+    }
+
+    fn account(&mut self, weight: Weight, from: ShardId, to: ShardId) {
+        let shares = self.shares(weight);
+        for (shard, sign) in [(from, -1.0), (to, 1.0)] {
+            self.loads
+                .entry(shard)
+                .and_modify(|load| *load = [0, 1].map(|it| load[it] + sign * shares[it]));
+        }
+        self.unstepped_bytes += weight.bytes;
+        if self.unstepped_bytes >= self.step_bytes {
+            self.steps.push(self.map.clone());
+            self.unstepped_bytes = 0;
+        }
+    }
+
+    fn weight(&self, partition: PartitionId) -> Weight {
+        self.census.heavy.get(&partition).copied().unwrap_or_default()
+    }
+
+    fn shares(&self, Weight { bytes, ops }: Weight) -> Shares {
+        let ops = if self.total.ops < MIN_OPS { 0 } else { ops };
+        [(bytes, self.total.bytes), (ops, self.total.ops)]
+            .map(|(part, whole)| part as f64 / whole.max(1) as f64)
+    }
+}
+
+fn dot(a: Shares, b: Shares) -> f64 {
+    a[0] * b[0] + a[1] * b[1]
+}
