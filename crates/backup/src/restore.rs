@@ -66,7 +66,8 @@ pub async fn restore<S: StateMachine>(
         let files = scratch.folder("shard")?;
         let donor = load::<S>(place, manifest, copy, files.clone(), progress).await?;
         common = Some(check_whole(place, manifest, donor.common())?);
-        donor.images().try_for_each(|image| recipients.give(&image))?;
+        let lacking = || incoherent(place, format!("lacks volumes of shard {}", copy.shard));
+        donor.images().ok_or_else(lacking)?.try_for_each(|image| recipients.give(&image))?;
         fs::remove_dir_all(files.path())?;
     }
     let common = common.ok_or_else(|| incoherent(place, "has no shards".into()))?;

@@ -1,13 +1,14 @@
 //! Copies one shard, as a replica with an empty disk would: a checkpoint, then the slots after it.
 
 use std::cell::Cell;
+use std::io;
 use std::time::Duration;
 
 use gridlog_client::Cluster;
 use gridlog_client::admin::{self, Borrower};
 use gridlog_protocol::replica::{Answer, FileId, FileInfo, Question};
 use gridlog_protocol::value::Value;
-use gridlog_protocol::{ShardId, Slot};
+use gridlog_protocol::{Epoch, ShardId, Slot};
 use indicatif::ProgressBar;
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::Xxh3;
@@ -27,6 +28,8 @@ const MAX_CHECKPOINTS: u32 = 32;
 /// What the copiers of one backup share.
 pub(crate) struct Common<'a> {
     pub id: &'a str,
+    /// When the backup began.
+    pub epoch: Epoch,
     pub cluster: &'a Cluster,
     pub place: &'a Place,
     pub patience: Duration,
@@ -139,6 +142,11 @@ impl<'a> Copier<'a> {
 
     async fn keep_slots(&mut self, mut values: Vec<Value>) -> Result<(), Setback> {
         values.truncate(self.common.goal.get().since(self.through) as usize);
+        // Partitions that come to a shard are not in its journal.
+        let mut changes = values.iter().filter_map(Value::membership);
+        if changes.any(|it| it.epoch > self.common.epoch && it.placement.target.is_some()) {
+            return Err(Error::Moving.into());
+        }
         let bytes = JOURNAL.encode(&values);
         self.common.progress.inc_length(bytes.len() as u64);
         let part = self.put(bytes).await?;
@@ -222,6 +230,11 @@ impl<'a> Copier<'a> {
         let turn = self.replicas_tried.checked_rem(replicas.len());
         self.replicas_tried += 1;
         let replica = replicas[turn.ok_or(admin::Error::Unreachable)?];
+        // One that has yet to save what was moved to it does not count its journal as durable.
+        let status = admin::node_status(self.common.cluster, &membership, replica).await?;
+        if status.replica.is_none_or(|it| it.durable < membership.since) {
+            return Err(io::Error::other("its replicas' checkpoints are behind").into());
+        }
         Borrower::call(self.common.cluster, &membership, replica).await
     }
 }

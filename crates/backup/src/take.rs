@@ -25,8 +25,11 @@ pub async fn take(
     let taken = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
     let goal = Cell::new(present(cluster, patience).await?);
     let membership = admin::membership(cluster).await?;
-    let id = format!("{:016x}", rand::random::<u64>());
-    let common = Common { id: &id, cluster, place, patience, progress, goal: &goal };
+    if membership.placement.target.is_some() {
+        return Err(Error::Moving);
+    }
+    let (epoch, id) = (membership.epoch, format!("{:016x}", rand::random::<u64>()));
+    let common = Common { id: &id, epoch, cluster, place, patience, progress, goal: &goal };
 
     let shards = membership.placement.shards().into_iter();
     let mut copiers: Vec<_> = shards.map(|shard| Copier::new(shard, &common)).collect();

@@ -30,9 +30,8 @@ impl Operator {
         loop {
             sleep(POLL).await;
             let survey = self.survey().await?.0;
-            let is_fresh = |&node| {
-                serial(&survey, node).is_none_or(|now| Some(now) != serial(&first, node))
-            };
+            let is_fresh =
+                |&node| serial(&survey, node).is_none_or(|now| Some(now) != serial(&first, node));
             if survey.nodes.keys().all(is_fresh) {
                 let census = census_of(&survey);
                 return Ok((survey, census));

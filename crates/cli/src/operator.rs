@@ -45,8 +45,8 @@ impl Operator {
 
     /// For a wait that starts now.
     pub fn deadline(&self) -> Instant {
- Instant::now() + self.timeout
-}
+        Instant::now() + self.timeout
+    }
 
     /// Looks at the cluster, once it has a leader.
     pub async fn survey(&self) -> anyhow::Result<(Survey, NodeId)> {

@@ -93,7 +93,12 @@ struct Planner<'a> {
 }
 
 impl<'a> Planner<'a> {
-    fn new(now: &ShardMap, census: &'a Census, shards: &BTreeSet<ShardId>, step_bytes: u64) -> Self {
+    fn new(
+        now: &ShardMap,
+        census: &'a Census,
+        shards: &BTreeSet<ShardId>,
+        step_bytes: u64,
+    ) -> Self {
         let repeats = (TURNS_PER_SHARD * shards.len()).div_ceil(now.spread.len());
         let map = ShardMap { spread: now.spread.repeat(repeats), pinned: now.pinned.clone() };
         let turn = |shard: &ShardId| {

@@ -64,6 +64,9 @@ impl<S: StateMachine> Image<S> {
             .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
         let machine = S::restore(id, from)?;
         let changed = restored.slot;
-        Ok(Image { id, partition: Partition { machine, ledger, changed, restored, work: 0, ops: 0 } })
+        Ok(Image {
+            id,
+            partition: Partition { machine, ledger, changed, restored, work: 0, ops: 0 },
+        })
     }
 }

@@ -55,12 +55,14 @@ impl<S: StateMachine, F: Fs> Donor<S, F> {
         self.keeper.lanes.common()
     }
 
-    /// The partitions that the shard holds now.
-    pub fn images(&self) -> impl Iterator<Item = Image<S>> + '_ {
-        let survey = self.keeper.lanes.survey(Slot::default());
-        let held =
-            move |&partition: &_| survey.common.placement().shard_of(partition) == self.shard;
-        survey.all.into_iter().filter(held).map(|partition| self.keeper.lanes.image(partition))
+    /// The partitions that the shard holds now, unless some were moved to it and are not here.
+    pub fn images(&self) -> Option<impl Iterator<Item = Image<S>> + '_> {
+        let lanes = self.keeper.lanes.lock_all();
+        let held = lanes[0].common().placement().map.held_by(self.shard);
+        let all = lanes.iter().flat_map(|lane| lane.changed_since(Slot::default()));
+        let partitions: Vec<_> = all.filter(|&partition| held.contains(partition)).collect();
+        let is_whole = !lanes.iter().any(|lane| lane.is_lacking());
+        is_whole.then(|| partitions.into_iter().map(|partition| self.keeper.lanes.image(partition)))
     }
 }
 

@@ -65,6 +65,7 @@ pub struct ReplicaStatus {
     /// How far behind its work it is, as it tells batchers.
     pub backlog: Duration,
     pub state_bytes: u64,
+    pub state_limit_bytes: u64,
     /// The most recent marks, oldest first.
     pub marks: Vec<Mark>,
     pub weights: Weights,

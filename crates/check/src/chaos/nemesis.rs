@@ -197,9 +197,9 @@ impl<'a> Nemesis<'a> {
         };
         let first = self.rig.nodes.config().membership();
         let (next, what) = match of_shards {
- true => sharding::next(now, self.rig.nodes.ports(), &mut self.rng)?,
- false => changes::next(&first, now, self.rig.nodes.ports(), &mut self.rng)?,
-};
+            true => sharding::next(now, self.rig.nodes.ports(), &mut self.rng)?,
+            false => changes::next(&first, now, self.rig.nodes.ports(), &mut self.rng)?,
+        };
         self.budget.propose(next.epoch);
         let (cluster, now, asked) =
             (self.rig.cluster.clone(), now.clone(), format!("ask to {what}"));

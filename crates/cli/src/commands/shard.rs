@@ -106,7 +106,10 @@ fn list(survey: &Survey) -> anyhow::Result<()> {
     let placement = &survey.membership.placement;
     show(survey, &census_of(survey), &placement.map)?;
     for shard in placement.followers() {
-        eprintln!("Volumes are moving to shard {shard}. If no command is at it, {}.", mover::RESUME);
+        eprintln!(
+            "Volumes are moving to shard {shard}. If no command is at it, {}.",
+            mover::RESUME
+        );
     }
     Ok(())
 }

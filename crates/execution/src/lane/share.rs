@@ -33,13 +33,14 @@ impl<S: StateMachine> Lane<S> {
     pub fn hand_over(&mut self, id: PartitionId, to: &mut Lane<S>) -> bool {
         assert_eq!(self.common.slot(), to.common.slot(), "lanes meet at one slot");
         let is_free = self.partitions.get(&id).is_some_and(|it| it.held_by().is_none())
- && !self.is_awaiting() && !to.is_awaiting();
+            && !self.is_awaiting()
+            && !to.is_awaiting();
         if is_free {
             to.whole_from = to.whole_from.max(self.whole_from);
             to.partitions.extend(self.partitions.swap_remove_entry(&id));
             for exceptions in [&mut self.exceptions, &mut to.exceptions] {
- exceptions.set(id, !exceptions.contains(id));
-}
+                exceptions.set(id, !exceptions.contains(id));
+            }
         }
         is_free
     }

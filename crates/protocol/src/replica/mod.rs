@@ -247,6 +247,7 @@ impl Replica {
             durable: self.durable(),
             backlog: self.backlog(cx.now),
             state_bytes: self.state_bytes,
+            state_limit_bytes: cx.settings.state_limit_bytes,
             marks: self.marks.own.iter().copied().collect(),
             weights: self.scales.weights.clone(),
         });
