@@ -113,6 +113,11 @@ impl Bench {
         self.measure_from(unix_time() + HEAD_START, rate, length).await
     }
 
+    /// As [`measure`](Self::measure), but without the digests, so that more can follow at once.
+    pub async fn offer(&mut self, rate: f64, length: Duration) -> Result<Report> {
+        self.trial(unix_time() + HEAD_START, rate, length).await
+    }
+
     /// As [`measure`](Self::measure), but the warm-up begins at a time since 1970. `rate` is for
     /// all the parts together.
     pub async fn measure_from(
@@ -159,7 +164,7 @@ impl Bench {
         length: Duration,
         points: &mut Vec<Point>,
     ) -> Result<Report> {
-        let report = self.trial(unix_time() + HEAD_START, rate, length).await?;
+        let report = self.offer(rate, length).await?;
         eprintln!("{}", report.point());
         points.push(report.point());
         Ok(report)

@@ -4,9 +4,11 @@
 //! the operations of a [`generator`], and the [`judge`] asks Porcupine whether the two agree.
 //!
 //! A [`load`] records a history from any cluster. The [`rig`] puts one on a cluster of local
-//! processes that it can break, and [`chaos`] breaks it at random.
+//! processes that it can break, and [`chaos`] breaks it at random. A [`drill`] breaks it in one
+//! known way at a time, and measures the cost.
 
 pub mod chaos;
+pub mod drill;
 pub mod generator;
 pub mod history;
 pub mod judge;

@@ -40,9 +40,10 @@ pub struct Args {
 /// `program` is the `gridlog` executable.
 pub fn run(args: Args, program: &Path) -> Result<()> {
     ensure!(args.layout.machine != Some(Machine::Kv), "chaos checks only --machine metadata");
-    ensure!(!args.layout.tls, "the relay cannot tell who is calling under TLS; leave out --tls");
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
-    let layout = if args.layout == Layout::default() { layout_for(seed) } else { args.layout };
+    let tls = args.layout.tls;
+    let is_open = args.layout == Layout { tls, ..Layout::default() };
+    let layout = if is_open { Layout { tls, ..layout_for(seed) } } else { args.layout };
     layout.membership()?;
     let parent = args.dir.unwrap_or_else(std::env::temp_dir);
     std::fs::create_dir_all(&parent)

@@ -159,6 +159,7 @@ impl<'a> Nemesis<'a> {
             delay: Duration::from_millis(self.one_of(&[5, 50, 300])),
             loss: self.one_of(&[0.0, 0.01, 0.1]),
             reset: self.one_of(&[0.0, 0.01, 0.1]),
+            ..Impairment::default()
         };
         self.rig.network.impair(node, impairment);
         format!("give {name} {impairment:?}")

@@ -18,6 +18,11 @@ pub fn wipe(folder: &Path) -> io::Result<()> {
 /// Makes `to` the same as `from`.
 pub fn copy(from: &Path, to: &Path) -> io::Result<()> {
     wipe(to)?;
+    copy_into(from, to)
+}
+
+/// `to` must exist.
+pub fn copy_into(from: &Path, to: &Path) -> io::Result<()> {
     for entry in fs::read_dir(from)? {
         let (from, to) = entry.map(|entry| (entry.path(), to.join(entry.file_name())))?;
         if from.is_dir() { copy(&from, &to)? } else { fs::copy(from, to).map(drop)? }

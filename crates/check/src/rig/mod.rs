@@ -175,7 +175,9 @@ impl Rig {
             }
             let public = self.runtime.block_on(TcpListener::bind(&member.address));
             let public = public.with_context(|| format!("cannot relay for {}", member.name))?;
-            let private = self.nodes.ports().take()?;
+            // The public port is this cluster's, so it is free on every other address too.
+            let private =
+                format!("{}:{}", network::private_address(id), public.local_addr()?.port());
             self.nodes.set_args(&member.name, ["--listen", &private]);
             let relay = self.runtime.spawn(self.network.clone().relay(id, public, private));
             relays.insert(id, relay.abort_handle());

@@ -1,14 +1,14 @@
 //! A network that can be made to fail without privileges: a TCP relay in front of each node.
 //!
-//! Each node listens on a private port, and the relay on its public one. The caller's greeting
-//! says who is at the other end.
+//! Each node listens on a loopback address of its own, and the relay on its public one. A node
+//! calls from the address that it listens on, which says who is at the other end, even under TLS.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::net::{IpAddr, Ipv4Addr};
 use std::time::Duration;
 
 use gridlog_protocol::NodeId;
-use gridlog_transport::handshake::{Greeting, Speaker};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -21,21 +21,43 @@ const CHUNKS_IN_FLIGHT: usize = 64;
 /// What a lost packet costs on Linux.
 const RETRANSMISSION: Duration = Duration::from_millis(200);
 
+/// Node `n` has the address `n` above this one.
+const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 0);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum End {
     Node(NodeId),
     Clients,
 }
 
+impl End {
+    fn at(address: IpAddr) -> End {
+        match address {
+            IpAddr::V4(address) if address >= FIRST_ADDRESS => {
+                End::Node(NodeId(address.to_bits() - FIRST_ADDRESS.to_bits()))
+            }
+            _ => End::Clients,
+        }
+    }
+}
+
+pub fn private_address(node: NodeId) -> Ipv4Addr {
+    Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + node.0)
+}
+
 /// What is wrong with the links to and from one node.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Impairment {
-    /// Each chunk waits for a random time up to this.
+    /// Each chunk waits for this long,
+    pub latency: Duration,
+    /// and for a random time up to this.
     pub delay: Duration,
     /// The chance that a chunk is lost, and holds up its stream until TCP sends it again.
     pub loss: f64,
     /// The chance that a chunk is lost for good, with its connection and all that is in flight.
     pub reset: f64,
+    /// What each direction of each connection carries at most.
+    pub bytes_per_second: Option<u32>,
 }
 
 #[derive(Debug, Default)]
@@ -77,29 +99,30 @@ impl Network {
         let mut callee = TcpStream::connect(private).await?;
         caller.set_nodelay(true)?;
         callee.set_nodelay(true)?;
-        let (from, greeting) = read_greeting(&mut caller).await?;
+        let from = End::at(caller.peer_addr()?.ip());
         let ((caller_in, caller_out), (callee_in, callee_out)) = (caller.split(), callee.split());
         tokio::select! {
-            ended = self.pump((from, to), greeting, caller_in, callee_out) => ended,
-            ended = self.pump((to, from), Vec::new(), callee_in, caller_out) => ended,
+            ended = self.pump((from, to), caller_in, callee_out) => ended,
+            ended = self.pump((to, from), callee_in, caller_out) => ended,
         }
     }
 
-    /// Carries one direction, beginning with `first`, until the connection should close.
+    /// Carries one direction, until the connection should close.
     async fn pump(
         &self,
         link: (End, End),
-        first: Vec<u8>,
         mut source: ReadHalf<'_>,
         mut sink: WriteHalf<'_>,
     ) -> io::Result<()> {
         let (sender, mut in_flight) = mpsc::channel(CHUNKS_IN_FLIGHT);
         let send = async move {
             let mut buffer = vec![0; CHUNK_BYTES];
-            let _ = sender.send((Instant::now(), first)).await;
+            let mut wire_free = Instant::now();
             while let Ok(length @ 1..) = source.read(&mut buffer).await {
-                let delay = self.delay(link).ok_or(io::ErrorKind::ConnectionReset)?;
-                let _ = sender.send((Instant::now() + delay, buffer[..length].to_vec())).await;
+                let impairment = self.impairment(link);
+                let delay = impairment.delay().ok_or(io::ErrorKind::ConnectionReset)?;
+                wire_free = wire_free.max(Instant::now()) + impairment.time_to_send(length);
+                let _ = sender.send((wire_free + delay, buffer[..length].to_vec())).await;
             }
             Ok(())
         };
@@ -118,27 +141,22 @@ impl Network {
         tokio::try_join!(send, deliver).map(drop)
     }
 
-    /// How long the next chunk takes, or `None` if it breaks the connection.
-    fn delay(&self, (from, to): (End, End)) -> Option<Duration> {
+    fn impairment(&self, (from, to): (End, End)) -> Impairment {
         let impairments = &self.0.borrow().impairments;
-        let Some(impairment) = impairments.get(&from).or(impairments.get(&to)) else {
-            return Some(Duration::ZERO);
-        };
-        let stall = RETRANSMISSION * u32::from(rand::random_bool(impairment.loss));
-        let delay = impairment.delay.mul_f64(rand::random()) + stall;
-        (!rand::random_bool(impairment.reset)).then_some(delay)
+        impairments.get(&from).or(impairments.get(&to)).copied().unwrap_or_default()
     }
 }
 
-/// Who is calling, and the bytes that were read to find out. Nonsense is the node's to refuse.
-async fn read_greeting(caller: &mut TcpStream) -> io::Result<(End, Vec<u8>)> {
-    let mut bytes = Vec::new();
-    while caller.read_buf(&mut bytes).await? > 0 {
-        match Greeting::take(&mut &bytes[..]).map(|greeting| Some(greeting?.speaker)) {
-            Ok(None) => {}
-            Ok(Some(Speaker::Node { id, .. })) => return Ok((End::Node(id), bytes)),
-            Ok(Some(Speaker::Client)) | Err(_) => return Ok((End::Clients, bytes)),
-        }
+impl Impairment {
+    /// How long the next chunk takes, or `None` if it breaks the connection.
+    fn delay(&self) -> Option<Duration> {
+        let stall = RETRANSMISSION * u32::from(rand::random_bool(self.loss));
+        let delay = self.latency + self.delay.mul_f64(rand::random()) + stall;
+        (!rand::random_bool(self.reset)).then_some(delay)
     }
-    Err(io::ErrorKind::UnexpectedEof.into())
+
+    fn time_to_send(&self, bytes: usize) -> Duration {
+        self.bytes_per_second
+            .map_or(Duration::ZERO, |rate| Duration::from_secs(bytes as u64) / rate)
+    }
 }

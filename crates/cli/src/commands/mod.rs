@@ -51,6 +51,7 @@ pub enum Command {
     Vouch(vouch::Args),
     Bench(gridlog_bench::Args),
     Chaos(gridlog_check::chaos::Args),
+    Drill(gridlog_check::drill::Args),
     History(gridlog_check::history::command::Args),
     Completions(completions::Args),
 }
@@ -81,6 +82,7 @@ impl Command {
             Command::Vouch(args) => vouch::run(args, config),
             Command::Bench(args) => gridlog_bench::run(args, || config.load()),
             Command::Chaos(args) => gridlog_check::chaos::run(args, &std::env::current_exe()?),
+            Command::Drill(args) => gridlog_check::drill::run(args, &std::env::current_exe()?),
             Command::History(args) => gridlog_check::history::command::run(args, || config.load()),
             Command::Completions(args) => completions::run(args),
         }

@@ -1,13 +1,14 @@
 //! Links to other nodes: dialled when there is something to send, and used in both directions.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use gridlog_protocol::message::Envelope;
 use gridlog_protocol::{NodeId, codec};
 use mio::net::TcpStream;
-use socket2::SockRef;
+use rustix::io::Errno;
+use socket2::{Domain, SockRef, Socket, Type};
 
 use super::book::Lookup;
 use super::connection::{Hangup, Key, LinkId, Party};
@@ -113,7 +114,7 @@ impl Endpoint {
 
     fn dial(&mut self, id: LinkId, address: SocketAddr) -> io::Result<Key> {
         self.make_room_for_link();
-        let mut stream = Stream::new(TcpStream::connect(address)?);
+        let mut stream = Stream::new(connect(self.listener.local_addr()?.ip(), address)?);
         tune(&stream.socket, self.limits.stall)?;
         if let Some(tls) = &self.tls {
             let session = rustls::ClientConnection::new(tls.client_config(), Tls::server_name());
@@ -221,6 +222,21 @@ impl Endpoint {
         link.not_before = Some(self.now + pause.min(self.limits.redial));
         link.failures = link.failures.wrapping_add(1);
         link.waiting = Outbox::default();
+    }
+}
+
+/// A node with a loopback address of its own calls from it, as it would from a machine of its own.
+/// So a firewall or a relay can tell apart the nodes of one machine.
+fn connect(own: IpAddr, to: SocketAddr) -> io::Result<TcpStream> {
+    let is_local = |ip: IpAddr| ip.is_ipv4() && ip.is_loopback();
+    if own == Ipv4Addr::LOCALHOST || !is_local(own) || !is_local(to.ip()) {
+        return TcpStream::connect(to);
+    }
+    let socket = Socket::new(Domain::IPV4, Type::STREAM.nonblocking(), None)?;
+    socket.bind(&SocketAddr::new(own, 0).into())?;
+    match socket.connect(&to.into()) {
+        Err(error) if Errno::from_io_error(&error) != Some(Errno::INPROGRESS) => Err(error),
+        _ => Ok(TcpStream::from_std(socket.into())),
     }
 }
 

@@ -1,0 +1,124 @@
+//! `gridlog drill`: one known misfortune at a time, and what it costs the clients.
+//!
+//! Drills are benchmarks. They report times and rates, and fail only for a wrong answer, a lost
+//! write, or a cluster that does not recover.
+
+mod failover;
+mod full_disk;
+mod overload;
+mod probes;
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use gridlog_bench::report::Report;
+use gridlog_bench::workload::Workload;
+use gridlog_bench::{Bench, Options};
+use gridlog_cluster::{Layout, Machine};
+
+use crate::load;
+use crate::rig::{Plan, Rig};
+
+/// Measure what a failed node, an overload or a full disk costs the clients of a local cluster
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    drill: Drill,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum Drill {
+    Failover(failover::Args),
+    Overload(overload::Args),
+    FullDisk(full_disk::Args),
+}
+
+/// `program` is the `gridlog` executable.
+pub fn run(args: Args, program: &Path) -> Result<()> {
+    match args.drill {
+        Drill::Failover(args) => args.run(program),
+        Drill::Overload(args) => args.run(program),
+        Drill::FullDisk(args) => args.run(program),
+    }
+}
+
+/// The cluster that a drill is run on, and the traffic that it carries meanwhile.
+#[derive(Debug, clap::Args)]
+struct Stage {
+    /// The traffic [default: the built-in mix, from 32 connections]
+    #[arg(long, value_name = "FILE")]
+    workload: Option<PathBuf>,
+    /// How many files to load first
+    #[arg(long, value_name = "N", default_value_t = 100_000)]
+    files: u64,
+    /// Where to make the cluster's folder, which is kept after a failure [default: temporary]
+    #[arg(long, value_name = "D")]
+    dir: Option<PathBuf>,
+    #[command(flatten)]
+    layout: Layout,
+}
+
+impl Stage {
+    /// Runs `drill` on a new cluster, beside a few clients whose history is then judged.
+    fn perform(
+        &self,
+        program: &Path,
+        relayed: bool,
+        drill: impl FnOnce(&mut Rig, &mut Traffic) -> Result<()>,
+    ) -> Result<()> {
+        ensure!(self.layout.machine != Some(Machine::Kv), "drills use only --machine metadata");
+        let workload = self.workload()?;
+        let parent = self.dir.clone().unwrap_or_else(std::env::temp_dir);
+        let dir = tempfile::TempDir::with_prefix_in("gridlog-drill-", &parent)
+            .with_context(|| format!("cannot make a folder in {}", parent.display()))?;
+        let load = load::Size { teams: 1, counters: 0 };
+        let plan = Plan { layout: self.layout.clone(), load, seed: rand::random(), relayed };
+        let outcome = Rig::launch(program, dir.path(), &plan)?.trial(|rig| {
+            let options = Options { warmup: Duration::ZERO, ..Options::default() };
+            let bench = Bench::prepare(rig.nodes.config(), workload, options);
+            let bench = rig.runtime.block_on(bench)?;
+            drill(rig, &mut Traffic(bench))
+        });
+        outcome.with_context(|| format!("the history and logs are in {}", dir.keep().display()))?;
+        println!("\nThe history is linearizable, and the replicas' digests agree.");
+        Ok(())
+    }
+
+    fn workload(&self) -> Result<Workload> {
+        let mut workload = Workload::larchmont();
+        workload.clients.connections = 32;
+        if let Some(path) = &self.workload {
+            workload = Workload::load(path)?;
+        }
+        workload.namespace.files = self.files;
+        Ok(workload)
+    }
+}
+
+/// The load generator, which checks every answer that it gets.
+struct Traffic(Bench);
+
+impl Traffic {
+    /// Offers `rate` operations a second for `length`, while `meanwhile` runs.
+    fn offer<T>(
+        &mut self,
+        rig: &mut Rig,
+        (rate, length): (f64, Duration),
+        meanwhile: impl FnOnce(&mut Rig) -> Result<T>,
+    ) -> Result<(Report, T)> {
+        let runtime = rig.runtime.handle().clone();
+        let (report, found) = std::thread::scope(|scope| {
+            let offering = scope.spawn(|| runtime.block_on(self.0.offer(rate, length)));
+            let found = meanwhile(rig);
+            (offering.join().expect("the generator does not panic"), found)
+        });
+        let report = report?;
+        ensure!(!report.is_void(), "some answers were wrong:\n{report}");
+        Ok((report, found?))
+    }
+}
+
+fn ms(span: Duration) -> f64 {
+    span.as_secs_f64() * 1e3
+}
