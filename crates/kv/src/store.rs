@@ -4,7 +4,6 @@ use std::io;
 
 use gridlog_protocol::{Moment, PartitionId, Route, Side, StateMachine, codec};
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::table::{Blob, Table};
@@ -76,17 +75,11 @@ impl StateMachine for Store {
         codec::append(&answer, result);
     }
 
-    /// Looks the keys up back to back, so that the processor waits for several at once.
     fn prefetch(upcoming: &[(&Store, &[u8])]) {
-        let keys: SmallVec<[_; 64]> = upcoming
-            .iter()
-            .filter_map(|&(store, request)| match Op::parse(request)? {
-                Op::Get { key } | Op::Put { key, .. } => Some((store, key)),
-                _ => None,
-            })
-            .collect();
-        for (store, key) in keys {
-            std::hint::black_box(store.entries.get(key));
+        for (store, request) in upcoming {
+            if let Some(Op::Get { key } | Op::Put { key, .. }) = Op::parse(request) {
+                store.entries.prefetch(key);
+            }
         }
     }
 

@@ -1,16 +1,15 @@
-//! A hash map that clones in constant time.
+//! A hash map that clones in constant time, and finds most keys with one cache miss.
 
-use std::collections::HashMap;
 use std::hash::BuildHasher;
-use std::sync::Arc;
+use std::num::NonZeroU64;
 
-use foldhash::fast::FixedState;
+use foldhash::quality::FixedState;
+use gridlog_protocol::cache::fetch_span;
 use smallvec::SmallVec;
+use triomphe::Arc;
 
 /// Short keys and values live in the map itself, so that writing them allocates nothing.
-pub(crate) type Blob = SmallVec<[u8; 24]>;
-
-type Page = HashMap<Blob, Blob, FixedState>;
+pub(crate) type Blob = SmallVec<[u8; 16]>;
 
 const PAGES: usize = 64;
 
@@ -18,37 +17,147 @@ const PAGES: usize = 64;
 /// spread over many commands, as is the cost of growing.
 #[derive(Clone)]
 pub(crate) struct Table {
-    pages: [Arc<Page>; PAGES],
+    pages: [Page; PAGES],
+}
+
+/// An entry lies at or after its home, with no free cell between. The cells are a power of two in
+/// number, and at least one is free.
+#[derive(Clone)]
+struct Page {
+    cells: Arc<[Option<Entry>]>,
+    len: usize,
+}
+
+#[derive(Clone)]
+struct Entry {
+    hash: NonZeroU64,
+    key: Blob,
+    value: Blob,
 }
 
 impl Table {
     pub fn new() -> Table {
-        let empty = Arc::new(Page::default());
+        let empty = Page::with_cells(1);
         Table { pages: std::array::from_fn(|_| empty.clone()) }
     }
 
     pub fn get(&self, key: &[u8]) -> Option<&Blob> {
-        self.pages[page_of(key)].get(key)
+        let (page, hash) = locate(key);
+        let page = &self.pages[page];
+        page.cells[page.find(hash, key)].as_ref().map(|entry| &entry.value)
+    }
+
+    pub fn prefetch(&self, key: &[u8]) {
+        let (page, hash) = locate(key);
+        let page = &self.pages[page];
+        fetch_span(&page.cells[page.wrap(hash.get() as usize)], 2 * size_of::<Entry>());
     }
 
     /// Stores or removes a value, and returns the old one.
     pub fn replace(&mut self, key: &[u8], value: Option<&[u8]>) -> Option<Blob> {
-        let page = Arc::make_mut(&mut self.pages[page_of(key)]);
-        match value {
-            Some(value) => page.insert(Blob::from_slice(key), Blob::from_slice(value)),
-            None => page.remove(key),
+        let (page, hash) = locate(key);
+        let page = &mut self.pages[page];
+        let at = page.find(hash, key);
+        match (&mut page.cells_mut()[at], value.map(Blob::from_slice)) {
+            (Some(entry), Some(value)) => return Some(std::mem::replace(&mut entry.value, value)),
+            (Some(_), None) => return page.remove(at),
+            (None, Some(value)) => page.insert(Entry { hash, key: Blob::from_slice(key), value }),
+            (None, None) => {}
         }
+        None
     }
 
     pub fn len(&self) -> usize {
-        self.pages.iter().map(|page| page.len()).sum()
+        self.pages.iter().map(|page| page.len).sum()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&Blob, &Blob)> {
-        self.pages.iter().flat_map(|page| page.iter())
+        let entries = self.pages.iter().flat_map(|page| page.cells.iter().flatten());
+        entries.map(|entry| (&entry.key, &entry.value))
     }
 }
 
-fn page_of(key: &[u8]) -> usize {
-    FixedState::with_seed(1).hash_one(key) as usize % PAGES
+impl Page {
+    fn with_cells(count: usize) -> Page {
+        Page { cells: std::iter::repeat_n(None, count).collect(), len: 0 }
+    }
+
+    /// The cell that has `key`, or else the free one that would.
+    fn find(&self, hash: NonZeroU64, key: &[u8]) -> usize {
+        let mut at = self.wrap(hash.get() as usize);
+        while self.cells[at].as_ref().is_some_and(|it| it.hash != hash || it.key[..] != *key) {
+            at = self.wrap(at + 1);
+        }
+        at
+    }
+
+    fn insert(&mut self, entry: Entry) {
+        if (self.len + 1) * 3 > self.cells.len() * 2 {
+            let mut old = std::mem::replace(self, Page::with_cells(self.cells.len() * 2));
+            old.cells_mut().iter_mut().filter_map(Option::take).for_each(|it| self.insert(it));
+        }
+        let at = self.find(entry.hash, &entry.key);
+        self.cells_mut()[at] = Some(entry);
+        self.len += 1;
+    }
+
+    /// The entries that follow move up, where they would otherwise be cut off from their homes.
+    fn remove(&mut self, at: usize) -> Option<Blob> {
+        let removed = self.cells_mut()[at].take()?;
+        self.len -= 1;
+        let mut next = self.wrap(at + 1);
+        while let Some(entry) = self.cells_mut()[next].take() {
+            let nearer = self.find(entry.hash, &entry.key);
+            self.cells_mut()[nearer] = Some(entry);
+            next = self.wrap(next + 1);
+        }
+        Some(removed.value)
+    }
+
+    fn wrap(&self, index: usize) -> usize {
+        index & (self.cells.len() - 1)
+    }
+
+    fn cells_mut(&mut self) -> &mut [Option<Entry>] {
+        if !self.cells.is_unique() {
+            self.cells = self.cells.iter().cloned().collect();
+        }
+        Arc::get_mut(&mut self.cells).expect("it was unshared or has just been copied")
+    }
+}
+
+/// The key's page, and its hash within it.
+fn locate(key: &[u8]) -> (usize, NonZeroU64) {
+    let hash = FixedState::default().hash_one(key);
+    ((hash >> 48) as usize % PAGES, NonZeroU64::new(hash).unwrap_or(NonZeroU64::MIN))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    #[test]
+    fn it_agrees_with_a_plain_map_and_leaves_its_clones_alone() {
+        let (mut table, mut plain) = (Table::new(), BTreeMap::new());
+        let mut clones = Vec::new();
+        for step in 0..100_000u32 {
+            let draw = FixedState::with_seed(7).hash_one(step);
+            let key = Blob::from_slice(&(draw % 3000).to_le_bytes());
+            let value = (draw >> 63 == 0).then(|| Blob::from_slice(&step.to_le_bytes()));
+            let old = match &value {
+                Some(value) => plain.insert(key.clone(), value.clone()),
+                None => plain.remove(&key),
+            };
+            assert_eq!(table.replace(&key, value.as_deref()), old);
+            if step % 9999 == 0 {
+                clones.push((table.clone(), plain.clone()));
+            }
+        }
+        for (table, plain) in clones {
+            assert_eq!((table.len(), table.iter().count()), (plain.len(), plain.len()));
+            assert!(plain.iter().all(|(key, value)| table.get(key) == Some(value)));
+        }
+    }
 }
