@@ -8,7 +8,7 @@ use crate::fs::is_out_of_space;
 use crate::{File, Fs};
 
 /// The reserve, and enough to even out the bursts in which segments are trimmed.
-const MAX_SPARES: usize = 6;
+const MAX_SPARES: usize = 16;
 /// A spare grows by at least this much for each sync that it costs.
 const STEP_BYTES: u64 = 256 << 10;
 const RESERVE: usize = 0;
