@@ -86,7 +86,7 @@ impl Zipf {
     #[inline]
     fn mass(&self, count: u64) -> f64 {
         let step = step_of(count);
-        self.before[step] + self.weight[step] * (count - span(step).0) as f64
+        self.before[step] + self.weight[step] * f64::from((count - span(step).0) as u32)
     }
 
     /// Draws a rank from `0..count`.
@@ -98,7 +98,7 @@ impl Zipf {
             step += 1;
         }
         let within = (mass - self.before[step]) / self.weight[step];
-        (span(step).0 + within as u64).min(count - 1)
+        (span(step).0 + u64::from(within as u32)).min(count - 1)
     }
 
     /// Deals `items` to `holders` by weight, at least one each, and says how many go to the

@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, VecDeque};
 
-use gridlog_protocol::cache::fetch_span;
+use gridlog_protocol::cache::{fetch_line, fetch_span};
 use gridlog_protocol::frontend::Refusal;
 use gridlog_protocol::{ClientId, Seq};
 use serde::{Deserialize, Serialize};
@@ -13,8 +13,8 @@ use crate::Hasher;
 /// A client with this many results waiting in one partition must collect some before it goes on.
 pub const MAX_KEPT_RESULTS: usize = 1 << 14;
 
-/// With its sequence number, a result this short fills one cache line and needs no allocation.
-type Kept = (Seq, SmallVec<[u8; 48]>);
+/// With its sequence number, a result this short fills half a cache line and needs no allocation.
+type Kept = (Seq, SmallVec<[u8; 16]>);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Results {
@@ -50,7 +50,7 @@ impl Results {
         if let Some(Window { kept, .. }) = self.clients.get(&client) {
             let (front, back) = kept.as_slices();
             let last = if back.is_empty() { front } else { back }.as_ptr_range().end;
-            fetch_span(front.as_ptr(), 2 * size_of::<Kept>());
+            fetch_line(front.as_ptr());
             fetch_span(last.wrapping_sub(1), 2 * size_of::<Kept>());
         }
     }

@@ -111,6 +111,7 @@ impl Session {
         link.heard = now;
         let mut reader = std::mem::take(&mut link.reader);
         let fed = reader.feed(bytes, |frame| {
+            self.requests.prefetch(frame);
             for response in codec::decode_each(frame) {
                 self.on_response(now, id, response?, &mut on_done);
             }

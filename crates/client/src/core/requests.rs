@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use gridlog_protocol::frontend::{MAX_COMMAND_BYTES, Refusal};
+use gridlog_protocol::frontend::{MAX_COMMAND_BYTES, Refusal, Response};
 use gridlog_protocol::{ClientId, Settings, Tag, Time, codec};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -244,6 +244,14 @@ impl Requests {
                 self.parked.drain(..).rev().for_each(|tag| self.queue.push_front(tag));
             }
             _ => {}
+        }
+    }
+
+    /// Asks for the memory of the requests that a frame answers, so that the misses overlap.
+    pub fn prefetch(&self, frame: &[u8]) {
+        for response in codec::decode_each(frame) {
+            let Ok(Response::Result { tag, .. }) = response else { return };
+            self.window.prefetch(tag);
         }
     }
 

@@ -145,6 +145,12 @@ impl Window {
         self.places.get_mut(place).filter(|it| it.stage != Stage::Vacant && tag >= it.first)
     }
 
+    /// Asks for the memory of the request that `tag` would belong to.
+    #[inline]
+    pub fn prefetch(&self, tag: Tag) {
+        fetch_span(self.places.as_ptr().wrapping_add(self.place_of(tag)), size_of::<Pending>());
+    }
+
     pub fn remove(&mut self, tag: Tag) {
         let place = self.place_of(tag);
         let pending = &mut self.places[place];
