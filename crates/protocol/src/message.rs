@@ -59,10 +59,7 @@ impl Message {
     /// Bulky messages travel on a connection of their own, so that nothing urgent waits for them.
     pub fn is_bulky(&self) -> bool {
         match self {
-            Message::Proxy(message) => {
-                matches!(message, ToProxy::Submit { .. } | ToProxy::Propose { .. })
-            }
-            Message::Leader(ToLeader::Submit { .. }) => true,
+            Message::Proxy(message) => matches!(message, ToProxy::Submit { .. }),
             Message::Acceptor(message) => matches!(message, ToAcceptor::Accept { .. }),
             Message::Found(_, found) => matches!(found, Found::Votes { .. }),
             Message::Batcher(message) => matches!(message, ToBatcher::Returned { .. }),
@@ -90,8 +87,6 @@ impl Progress {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToBatcher {
-    /// From the leader, to a batcher that does not know who leads.
-    Leading,
     /// From a proxy: the batch is in the log.
     Logged { ticket: Ticket },
     /// From an acceptor: it has acknowledged no vote above this slot.
@@ -104,8 +99,6 @@ pub enum ToBatcher {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToLeader {
-    /// From a batcher, which wants to be told who leads if it is `lost`.
-    Submit { ticket: Ticket, batch: Batch, lost: bool },
     /// From a proxy that holds a payload: give it a slot.
     Ask { ticket: Ticket },
     /// From a proxy.

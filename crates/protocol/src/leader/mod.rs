@@ -21,10 +21,9 @@ use self::term::Term;
 use self::trim::Checkpoints;
 use self::watch::Watch;
 use crate::frontend::Response;
-use crate::message::{Message, Progress, ToBatcher, ToLeader, ToProxy, ToReplica};
+use crate::message::{Message, Progress, ToLeader, ToProxy, ToReplica};
 use crate::peers::{DOWN, Pool};
 use crate::status::{LeaderStatus, Status};
-use crate::value::Batch;
 use crate::{Ballot, ConnId, Context, Membership, NodeId, Note, Role, Slot, Tag, Ticket, Time};
 
 pub(crate) struct Leader {
@@ -52,9 +51,6 @@ pub(crate) struct Leader {
     next_trim: Time,
     change: Option<Change>,
     draining: bool,
-    queue: std::collections::VecDeque<((NodeId, Ticket), Batch)>,
-    relayed: BTreeMap<(Ballot, Slot), Vec<(NodeId, Ticket)>>,
-    pace: crate::pace::Pace,
 }
 
 impl Leader {
@@ -76,22 +72,11 @@ impl Leader {
             next_trim: cx.now,
             change: None,
             draining: false,
-            queue: Default::default(),
-            relayed: BTreeMap::new(),
-            pace: Default::default(),
         }
     }
 
     pub fn on_message(&mut self, from: NodeId, message: ToLeader, cx: &mut Context) {
         match message {
-            ToLeader::Submit { ticket, batch, lost } => {
-                if self.is_in_office() && self.queue.len() < 4096 {
-                    self.queue.push_back(((from, ticket), batch));
-                    if lost {
-                        cx.send(from, Message::Batcher(ToBatcher::Leading));
-                    }
-                }
-            }
             ToLeader::Ask { ticket } => self.on_ask(from, ticket),
             ToLeader::Chosen { ballot, slot } => self.on_chosen(ballot, slot, cx),
             ToLeader::Need { slot } => self.on_need(from, slot, cx),
@@ -136,10 +121,6 @@ impl Leader {
             cx.note(Note::Reconfigurations);
             return cx.announce(next);
         }
-        for (batcher, ticket) in self.relayed.remove(&(ballot, slot)).unwrap_or_default() {
-            cx.send(batcher, Message::Batcher(ToBatcher::Logged { ticket }));
-        }
-        self.relayed.retain(|&(of, _), _| of == ballot);
         self.chosen.insert(slot);
         if term.committed() > self.progress.committed {
             self.progress.committed = term.committed();
@@ -250,27 +231,6 @@ impl Leader {
                 term.grant(proxy, *ticket, self.progress, cx);
                 *open = false;
             }
-        }
-        let proxies = cx.membership.with_role(Role::Proxy).count();
-        if !self.queue.is_empty()
-            && term.has_room()
-            && self.relayed.len() < 16 * proxies
-            && self.pace.is_ready(cx)
-        {
-            let mut bytes = 0;
-            let next = || {
-                self.queue.pop_front_if(|(_, batch)| {
-                    let fits = bytes < 1 << 20;
-                    bytes += batch.size_bytes();
-                    fits
-                })
-            };
-            let (senders, batches) = std::iter::from_fn(next).unzip();
-            term.relay(batches, self.proxies.pick(cx), self.progress, cx);
-            self.relayed.insert((term.ballot(), term.last()), senders);
-            let messages =
-                2 + 2 * cx.membership.grid.rows() + cx.membership.with_role(Role::Replica).count();
-            self.pace.spend(messages / proxies, self.proxies.round_trip() / proxies as u32, cx);
         }
         while term.has_room() && term.last() < self.wanted {
             cx.note(Note::WatermarksFilled);

@@ -8,7 +8,7 @@ use super::election::{Campaign, Roll};
 use crate::disk::Vote;
 use crate::message::{Message, Progress, ToProxy};
 use crate::survey::Sighting;
-use crate::value::{Batch, Body, Stamp, Value};
+use crate::value::{Stamp, Value};
 use crate::{Ballot, Context, Membership, NodeId, Note, Slot, Ticket, Time};
 
 /// How far past the committed slot a leader may go. This bounds the cost of Phase 1.
@@ -159,18 +159,6 @@ impl Term {
         cx.note(Note::SlotsGranted);
         let (slot, stamp) = (self.last.next(), self.stamp(Some(cx.now), cx));
         self.give(slot, proxy, ToProxy::Grant { ticket, slot, stamp, progress }, cx);
-    }
-
-    pub fn relay(
-        &mut self,
-        batches: Vec<Batch>,
-        proxy: NodeId,
-        progress: Progress,
-        cx: &mut Context,
-    ) {
-        cx.note(Note::SlotsGranted);
-        let stamp = self.stamp(Some(cx.now), cx);
-        self.propose(Value { stamp, body: Body::Batches(batches) }, proxy, progress, cx);
     }
 
     /// A no-op that carries the time.
