@@ -59,9 +59,7 @@ impl Message {
     /// Bulky messages travel on a connection of their own, so that nothing urgent waits for them.
     pub fn is_bulky(&self) -> bool {
         match self {
-            Message::Proxy(message) => {
-                matches!(message, ToProxy::Submit { .. } | ToProxy::Stow { .. })
-            }
+            Message::Proxy(message) => matches!(message, ToProxy::Submit { .. }),
             Message::Acceptor(message) => matches!(message, ToAcceptor::Accept { .. }),
             Message::Found(_, found) => matches!(found, Found::Votes { .. }),
             Message::Batcher(message) => matches!(message, ToBatcher::Returned { .. }),
@@ -89,8 +87,6 @@ impl Progress {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToBatcher {
-    /// From the leader, to a batcher that does not know who leads.
-    Leading,
     /// From a proxy: the batch is in the log.
     Logged { ticket: Ticket },
     /// From an acceptor: it has acknowledged no vote above this slot.
@@ -103,8 +99,6 @@ pub enum ToBatcher {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToLeader {
-    /// From a batcher, whose batch is on its way to `proxy`. It wants to be told who leads if it is `lost`.
-    Announce { ticket: Ticket, proxy: NodeId, lost: bool },
     /// From a proxy that holds a payload: give it a slot.
     Ask { ticket: Ticket },
     /// From a proxy.
@@ -149,10 +143,6 @@ pub struct Report {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToProxy {
-    /// From a batcher that has announced the batch to the leader.
-    Stow { ticket: Ticket, batch: Batch },
-    /// From the leader: the slot is for these batches, once they are all here.
-    Assign { batches: Vec<(NodeId, Ticket)>, slot: Slot, stamp: Stamp, progress: Progress },
     /// From a batcher, or from a replica with common records of its own, which ignores the answer.
     Submit { ticket: Ticket, batch: Batch },
     /// From the leader: the slot is for the payload behind `ticket` and no other.

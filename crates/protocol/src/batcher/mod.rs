@@ -144,7 +144,6 @@ impl Batcher {
 
     pub fn on_message(&mut self, from: NodeId, message: ToBatcher, cx: &mut Context) {
         match message {
-            ToBatcher::Leading => self.writes.leader = Some(from),
             ToBatcher::Logged { ticket } => self.writes.on_logged(ticket, cx),
             ToBatcher::Watermark { ticket, slot } => {
                 self.reads.on_watermark(from, ticket, slot, &mut self.shards, cx);

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::admission::Pressure;
 use super::outbox::Outbox;
 use super::shards::Shards;
-use crate::message::{Message, ToLeader, ToProxy};
+use crate::message::{Message, ToProxy};
 use crate::pace::Pace;
 use crate::peers::Pool;
 use crate::value::{Batch, Command, Common, Placed, Slice};
@@ -18,7 +18,6 @@ const PROXIES_PER_BATCHER: usize = 3;
 
 pub(super) struct Writes {
     pub proxies: Pool,
-    pub leader: Option<NodeId>,
     /// How often it has given up on its few proxies and taken the next few.
     moves: usize,
     last_move: Time,
@@ -49,7 +48,6 @@ impl Writes {
     pub fn new(cx: &Context) -> Writes {
         Writes {
             proxies: few_proxies(0, cx),
-            leader: None,
             moves: 0,
             last_move: cx.now,
             common: Vec::new(),
@@ -133,12 +131,7 @@ impl Writes {
             slices: slices.collect(),
         };
         let (ticket, proxy) = (cx.ticket(), self.proxies.pick(cx));
-        cx.send(proxy, Message::Proxy(ToProxy::Stow { ticket, batch: batch.clone() }));
-        let message = ToLeader::Announce { ticket, proxy, lost: self.leader.is_none() };
-        match self.leader {
-            Some(leader) => cx.send(leader, Message::Leader(message)),
-            None => cx.tell_leaders(message),
-        }
+        cx.send(proxy, Message::Proxy(ToProxy::Submit { ticket, batch: batch.clone() }));
         self.pace.spend(
             self.share_of_proxy + 2 * batch.slices.len(),
             self.proxies.round_trip(),
@@ -195,7 +188,6 @@ impl Writes {
                 continue;
             }
             cx.note(Note::BatchesResent);
-            self.leader = None;
             unlogged.sent = cx.now;
             let batch = unlogged.batch.clone();
             cx.send(unlogged.proxy, Message::Proxy(ToProxy::Submit { ticket, batch }));

@@ -21,7 +21,7 @@ use self::term::Term;
 use self::trim::Checkpoints;
 use self::watch::Watch;
 use crate::frontend::Response;
-use crate::message::{Message, Progress, ToBatcher, ToLeader, ToProxy, ToReplica};
+use crate::message::{Message, Progress, ToLeader, ToProxy, ToReplica};
 use crate::peers::{DOWN, Pool};
 use crate::status::{LeaderStatus, Status};
 use crate::{Ballot, ConnId, Context, Membership, NodeId, Note, Role, Slot, Tag, Ticket, Time};
@@ -51,7 +51,6 @@ pub(crate) struct Leader {
     next_trim: Time,
     change: Option<Change>,
     draining: bool,
-    announced: BTreeMap<NodeId, (Vec<(NodeId, Ticket)>, crate::pace::Pace)>,
 }
 
 impl Leader {
@@ -73,20 +72,11 @@ impl Leader {
             next_trim: cx.now,
             change: None,
             draining: false,
-            announced: BTreeMap::new(),
         }
     }
 
     pub fn on_message(&mut self, from: NodeId, message: ToLeader, cx: &mut Context) {
         match message {
-            ToLeader::Announce { ticket, proxy, lost } => {
-                if self.is_in_office() {
-                    self.announced.entry(proxy).or_default().0.push((from, ticket));
-                    if lost {
-                        cx.send(from, Message::Batcher(ToBatcher::Leading));
-                    }
-                }
-            }
             ToLeader::Ask { ticket } => self.on_ask(from, ticket),
             ToLeader::Chosen { ballot, slot } => self.on_chosen(ballot, slot, cx),
             ToLeader::Need { slot } => self.on_need(from, slot, cx),
@@ -240,18 +230,6 @@ impl Leader {
             if *open && term.has_room() && self.proxies.is_fit(proxy, cx) {
                 term.grant(proxy, *ticket, self.progress, cx);
                 *open = false;
-            }
-        }
-        for (&proxy, (batches, pace)) in &mut self.announced {
-            if !batches.is_empty() && term.has_room() && pace.is_ready(cx) {
-                let some = batches.drain(..batches.len().min(24)).collect();
-                term.assign(some, proxy, self.progress, cx);
-                pace.spend(
-                    2 + 2 * cx.membership.grid.rows()
-                        + cx.membership.with_role(Role::Replica).count(),
-                    self.proxies.round_trip(),
-                    cx,
-                );
             }
         }
         while term.has_room() && term.last() < self.wanted {

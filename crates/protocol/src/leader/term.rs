@@ -161,18 +161,6 @@ impl Term {
         self.give(slot, proxy, ToProxy::Grant { ticket, slot, stamp, progress }, cx);
     }
 
-    pub fn assign(
-        &mut self,
-        batches: Vec<(NodeId, Ticket)>,
-        proxy: NodeId,
-        progress: Progress,
-        cx: &mut Context,
-    ) {
-        cx.note(Note::SlotsGranted);
-        let (slot, stamp) = (self.last.next(), self.stamp(Some(cx.now), cx));
-        self.give(slot, proxy, ToProxy::Assign { batches, slot, stamp, progress }, cx);
-    }
-
     /// A no-op that carries the time.
     pub fn tick(&mut self, proxy: NodeId, progress: Progress, cx: &mut Context) {
         self.propose(Value::no_op(self.stamp(Some(cx.now), cx)), proxy, progress, cx);

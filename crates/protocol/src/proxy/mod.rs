@@ -43,8 +43,6 @@ pub(crate) struct Proxy {
     shards: BTreeMap<ShardId, Vec<NodeId>>,
     progress: Progress,
     draining: bool,
-    stowed: BTreeMap<(NodeId, Ticket), Submission>,
-    assigned: BTreeMap<Slot, (Stamp, Vec<(NodeId, Ticket)>)>,
 }
 
 struct Submission {
@@ -80,24 +78,12 @@ impl Proxy {
             shards: cx.membership.replicas_by_shard(),
             progress: Progress::default(),
             draining: false,
-            stowed: BTreeMap::new(),
-            assigned: BTreeMap::new(),
         }
     }
 
     pub fn on_message(&mut self, from: NodeId, message: ToProxy, cx: &mut Context) {
         match message {
             ToProxy::Submit { ticket, batch } => self.on_submit(from, ticket, batch, cx),
-            ToProxy::Stow { ticket, batch } => {
-                let (order, arrived) = (cx.ticket(), cx.now);
-                self.stowed
-                    .insert((from, ticket), Submission { from, ticket, batch, order, arrived });
-            }
-            ToProxy::Assign { batches, slot, stamp, progress } => {
-                if self.obeys(stamp.ballot, progress, cx) {
-                    self.assigned.insert(slot, (stamp, batches));
-                }
-            }
             ToProxy::Grant { ticket, slot, stamp, progress } => {
                 if self.obeys(stamp.ballot, progress, cx) {
                     self.on_grant(ticket, slot, stamp, cx);
@@ -262,29 +248,7 @@ impl Proxy {
         self.ask_again = None;
     }
 
-    /// Starts the slots whose batches have all come.
-    fn begin_assigned(&mut self, cx: &mut Context) {
-        let is_whole = |_: &Slot, (_, batches): &mut (Stamp, Vec<_>)| {
-            batches.iter().all(|id| self.stowed.contains_key(id))
-        };
-        let whole: Vec<_> = self.assigned.extract_if(.., is_whole).collect();
-        for (slot, (stamp, batches)) in whole {
-            let taken: Vec<_> = batches.iter().filter_map(|id| self.stowed.remove(id)).collect();
-            if taken.len() == batches.len() {
-                let body = Body::Batches(taken.iter().map(|next| next.batch.clone()).collect());
-                self.begin(
-                    Vote { slot, ballot: stamp.ballot, value: Value { stamp, body } },
-                    taken,
-                    cx,
-                );
-            }
-        }
-        self.assigned.retain(|&slot, _| slot > self.progress.committed);
-        self.stowed.retain(|_, stowed| cx.now.since(stowed.arrived) < cx.patience() * 10);
-    }
-
     pub fn poll(&mut self, cx: &mut Context) {
-        self.begin_assigned(cx);
         self.columns.pool.poll(cx, |sent| Message::Acceptor(ToAcceptor::Ping { sent }));
         for round in self.rounds.values_mut() {
             round.poll(&mut self.columns, self.progress, cx);
