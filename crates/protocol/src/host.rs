@@ -25,8 +25,6 @@ pub struct Host {
     proxy: Option<Proxy>,
     acceptor: Option<Acceptor>,
     replica: Option<Replica>,
-    /// The reads that the replica is getting watermarks for.
-    unmarked: crate::batcher::Reads,
     clients: BTreeMap<ConnId, Principal>,
     /// When each node of another epoch may next be told of this one's.
     next_gossip: BTreeMap<NodeId, Time>,
@@ -58,7 +56,6 @@ impl Host {
             proxy: roles.contains(&Role::Proxy).then(|| Proxy::new(&cx)),
             acceptor,
             replica: has_shard.then(|| Replica::new(&mut cx)),
-            unmarked: Default::default(),
             clients: BTreeMap::new(),
             next_gossip: BTreeMap::new(),
             next_hello: cx.now,
@@ -89,10 +86,6 @@ impl Host {
     fn dispatch(&mut self, from: NodeId, message: Message) -> Option<()> {
         let cx = &mut self.cx;
         match message {
-            Message::Unmarked(queries) => self.unmarked.take_on(&queries),
-            Message::Batcher(crate::message::ToBatcher::Watermark { ticket, slot }) => {
-                self.unmarked.on_watermark(from, ticket, slot, cx)
-            }
             Message::Batcher(message) => self.batcher.as_mut()?.on_message(from, message, cx),
             Message::Leader(message) => self.leader.as_mut()?.on_message(from, message, cx),
             Message::Proxy(message) => self.proxy.as_mut()?.on_message(from, message, cx),
@@ -137,7 +130,6 @@ impl Host {
         cx.membership = membership.clone();
         cx.effects.push(Effect::Membership(membership));
         self.next_gossip.clear();
-        self.unmarked.on_membership(cx);
         self.batcher.iter_mut().for_each(|batcher| batcher.on_membership(cx));
         self.leader.iter_mut().for_each(|leader| leader.on_membership(cx));
         self.proxy.iter_mut().for_each(|proxy| proxy.on_membership(cx));
@@ -242,7 +234,6 @@ impl Host {
             self.say_hello();
             let cx = &mut self.cx;
             self.batcher.iter_mut().for_each(|batcher| batcher.poll(cx));
-            self.unmarked.poll(cx);
             self.leader.iter_mut().for_each(|leader| leader.poll(cx));
             self.proxy.iter_mut().for_each(|proxy| proxy.poll(cx));
             self.acceptor.iter_mut().for_each(|acceptor| acceptor.poll(cx));

@@ -34,8 +34,6 @@ pub enum Message {
     Acceptor(ToAcceptor),
     Replica(ToReplica),
     Unbatcher(Replies),
-    /// To a replica: reads for which it is to get a watermark itself.
-    Unmarked(Bytes),
     /// An acceptor's answer to [`ToAcceptor::List`] or [`ToAcceptor::Fetch`] from this role.
     Found(Role, Found),
     Membership(Arc<Membership>),
@@ -65,7 +63,7 @@ impl Message {
             Message::Acceptor(message) => matches!(message, ToAcceptor::Accept { .. }),
             Message::Found(_, found) => matches!(found, Found::Votes { .. }),
             Message::Batcher(message) => matches!(message, ToBatcher::Returned { .. }),
-            Message::Replica(_) | Message::Unbatcher(_) | Message::Unmarked(_) => true,
+            Message::Replica(_) | Message::Unbatcher(_) => true,
             Message::Leader(_) | Message::Membership(_) | Message::Hello => false,
         }
     }

@@ -10,7 +10,7 @@ mod writes;
 use foldhash::HashMap;
 
 use self::admission::{Admission, Pressure, SessionAllowance, Usage};
-pub(crate) use self::reads::Reads;
+use self::reads::Reads;
 use self::shards::Shards;
 use self::watches::Watches;
 use self::writes::Writes;
@@ -146,7 +146,7 @@ impl Batcher {
         match message {
             ToBatcher::Logged { ticket } => self.writes.on_logged(ticket, cx),
             ToBatcher::Watermark { ticket, slot } => {
-                self.reads.on_watermark(from, ticket, slot, cx);
+                self.reads.on_watermark(from, ticket, slot, &mut self.shards, cx);
             }
             ToBatcher::Returned { queries } => {
                 cx.note(Note::ReadsReturned);
@@ -179,7 +179,7 @@ impl Batcher {
         self.admission.poll(cx);
         self.shards.poll(cx);
         self.writes.poll(&mut self.shards, cx);
-        self.reads.forward(&mut self.shards, self.writes.proxies.round_trip(), cx);
+        self.reads.poll(cx);
     }
 
     /// Whether its clients would be better off at another batcher.

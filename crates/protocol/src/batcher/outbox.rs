@@ -29,12 +29,6 @@ impl Outbox {
         self.bytes += buffer.len() - before;
     }
 
-    pub fn extend(&mut self, records: &[u8]) {
-        self.buffers.resize_with(1, Vec::new);
-        self.buffers[0].extend_from_slice(records);
-        self.bytes += records.len();
-    }
-
     pub fn take(&mut self) -> Vec<(ShardId, Bytes)> {
         self.bytes = 0;
         let filled = self.buffers.iter_mut().enumerate().filter(|(_, buffer)| !buffer.is_empty());

@@ -23,7 +23,7 @@ const MAX_WAITING_BYTES: usize = 8 << 20;
 const ROUNDS_PER_RACE: u32 = 256;
 
 #[derive(Default)]
-pub(crate) struct Reads {
+pub(super) struct Reads {
     waiting: Outbox,
     rounds: VecDeque<Round>,
     pace: Pace,
@@ -47,7 +47,7 @@ struct Round {
 
 impl Reads {
     #[inline]
-    pub(super) fn pressure(&self) -> Pressure {
+    pub fn pressure(&self) -> Pressure {
         match self.stuck {
             true => Pressure::Stuck,
             false => Pressure::of_buffer(self.waiting.size_bytes(), MAX_WAITING_BYTES),
@@ -76,7 +76,14 @@ impl Reads {
         }
     }
 
-    pub fn on_watermark(&mut self, from: NodeId, ticket: Ticket, slot: Slot, cx: &mut Context) {
+    pub fn on_watermark(
+        &mut self,
+        from: NodeId,
+        ticket: Ticket,
+        slot: Slot,
+        shards: &mut Shards,
+        cx: &mut Context,
+    ) {
         let Some(index) = self.rounds.iter().position(|r| r.ticket == ticket) else { return };
         let round = &mut self.rounds[index];
         let grid = &cx.membership.grid;
@@ -95,30 +102,12 @@ impl Reads {
         cx.time(Stage::ReadRound, self.last_round_took);
         let (epoch, watermark) = (cx.membership.epoch, round.watermark);
         // This round began after the earlier rounds' reads had arrived, so it serves them too.
-        for (_, queries) in self.rounds.drain(..=index).flat_map(|round| round.queries) {
-            cx.send(cx.me, Message::Replica(ToReplica::Read { epoch, watermark, queries }));
-        }
-        self.hedge_at = cx.now + self.hedge_delay(cx);
-    }
-
-    /// At a batcher: sends the reads on without a watermark.
-    pub(super) fn forward(&mut self, shards: &mut Shards, round_trip: Duration, cx: &mut Context) {
-        if self.waiting.size_bytes() > 0 && self.pace.is_ready(cx) {
-            let batches = self.waiting.take();
-            self.pace.spend(2 * batches.len(), round_trip, cx);
-            for (shard, queries) in batches {
-                if let Some(replica) = shards.pick(shard, cx) {
-                    cx.send(replica, Message::Unmarked(queries));
-                }
+        for (shard, queries) in self.rounds.drain(..=index).flat_map(|round| round.queries) {
+            if let Some(replica) = shards.pick(shard, cx) {
+                cx.send(replica, Message::Replica(ToReplica::Read { epoch, watermark, queries }));
             }
         }
-    }
-
-    /// At a replica: takes reads that wait for a round.
-    pub fn take_on(&mut self, queries: &[u8]) {
-        if self.waiting.size_bytes() <= MAX_WAITING_BYTES {
-            self.waiting.extend(queries);
-        }
+        self.hedge_at = cx.now + self.hedge_delay(cx);
     }
 
     pub fn poll(&mut self, cx: &mut Context) {
