@@ -1,0 +1,44 @@
+//! Commands and queries, each after its length, into both state machines by every route.
+
+#![no_main]
+
+use gridlog_metadata::api::{Op, partition_of};
+use gridlog_protocol::{Moment, PartitionId, Position, Route, Side, StateMachine, codec};
+
+fn run<S: StateMachine>(partitions: [PartitionId; 2], input: &[u8], spans: fn(&[u8]) -> bool) {
+    let (mut machines, mut position) = (partitions.map(S::new), 1);
+    for command in codec::decode_each::<&[u8]>(input).map_while(Result::ok) {
+        let (width, log_ms) = (command.len().max(1) as u32, position * 10);
+        let at = Moment { position: Position(position), width, log_ms, wall_ms: 0, may_grow: true };
+        position += u64::from(width);
+        if spans(command) {
+            let sides = [Side::First, Side::Second];
+            let facts = [0, 1].map(|i| machines[i].facts(at, sides[i], command));
+            for (machine, side) in machines.iter_mut().zip(sides) {
+                machine.conclude(at, side, command, [&facts[0], &facts[1]], &mut Vec::new());
+            }
+            continue;
+        }
+        for machine in &mut machines {
+            S::prefetch(&[(machine, command)]);
+            machine.read(log_ms, command, &mut Vec::new());
+            machine.apply(at, command, &mut Vec::new());
+        }
+    }
+    for (machine, partition) in machines.iter().zip(partitions) {
+        let mut checkpoint = Vec::new();
+        machine.checkpoint(&mut checkpoint).unwrap();
+        assert_eq!(S::restore(partition, &mut &checkpoint[..]).unwrap().digest(), machine.digest());
+    }
+}
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    // What does not decode goes either way, as a client that lies about the route could send it.
+    let spans = |command: &[u8]| match codec::decode::<Op>(command) {
+        Ok(op) => matches!(op.route(), Route::Two(..)),
+        Err(_) => command.len() % 2 == 0,
+    };
+    run::<gridlog_metadata::Namespace>(["/a", "/b"].map(partition_of), input, spans);
+    let keys = [b"a", b"b"].map(|key| gridlog_kv::partition_of(key));
+    run::<gridlog_kv::Store>(keys, input, |command| command.len() % 2 == 0);
+});

@@ -1,0 +1,126 @@
+//! A whole cluster in one node, with its real vote log and executor on a disk in memory.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use gridlog_executor::{Inline, Setup, Tuning};
+use gridlog_metadata::Namespace;
+use gridlog_protocol::frontend::{Request, Response};
+use gridlog_protocol::{
+    ClientId, ConnId, Context, Effect, Epoch, Grid, Host, Member, Membership, NodeId, Placement,
+    Principal, Role, Settings, ShardId, Slot, Tag, codec,
+};
+use gridlog_storage::{MemFs, VoteLog, VoteLogOptions};
+
+pub const ME: NodeId = NodeId(1);
+pub const CONN: ConnId = ConnId(1);
+
+pub struct Node {
+    pub host: Host,
+    pub vote_disk: MemFs,
+    pub replica_disk: MemFs,
+    /// Every frame that a client has been sent.
+    pub answers: Vec<Vec<u8>>,
+    votes: VoteLog<MemFs>,
+    executor: Inline<Namespace, MemFs>,
+}
+
+pub fn membership() -> Arc<Membership> {
+    use Role::*;
+    let member = Member {
+        name: "only".into(),
+        address: "only:1".into(),
+        http: "only:2".into(),
+        zone: String::new(),
+        roles: [Batcher, Leader, Proxy, Acceptor, Replica, Unbatcher].into(),
+        shard: Some(ShardId(0)),
+    };
+    Arc::new(Membership {
+        epoch: Epoch(0),
+        since: Slot(0),
+        nodes: [(ME, member)].into(),
+        next_id: NodeId(2),
+        grid: Grid::new(vec![vec![ME]], 1),
+        placement: Placement::even(1),
+        plain: false,
+    })
+}
+
+pub fn executor(disk: &MemFs) -> Inline<Namespace, MemFs> {
+    let setup = Setup {
+        me: ME,
+        shard: ShardId(0),
+        first: membership(),
+        session_ttl: Settings::default().session_ttl,
+        lanes: 2,
+        tuning: Tuning::tiny(),
+    };
+    Inline::new(disk.clone(), setup)
+}
+
+pub fn small_segments() -> VoteLogOptions {
+    let bytes = 2048;
+    VoteLogOptions {
+        min_segment_bytes: bytes,
+        max_segment_bytes: bytes,
+        reserve_bytes: bytes,
+        low_space_bytes: bytes,
+    }
+}
+
+impl Node {
+    /// A node that leads and serves, and the session that the client on [`CONN`] has open.
+    pub fn start() -> (Node, ClientId) {
+        let (vote_disk, replica_disk) = (MemFs::new(), MemFs::new());
+        VoteLog::format(&vote_disk, small_segments()).unwrap();
+        let (votes, recovered) = VoteLog::open(&vote_disk, small_segments(), 1).unwrap();
+        let host = Host::new(Context::new(ME, membership(), Settings::default(), 1), Some(recovered));
+        let executor = executor(&replica_disk);
+        let mut node = Node { host, vote_disk, replica_disk, answers: Vec::new(), votes, executor };
+        node.run(3, Duration::from_millis(100));
+        node.host.on_client_open(CONN, Principal(0));
+        node.host.on_request(CONN, Request::Attach { unbatcher: ME, conn: CONN });
+        node.host.on_request(CONN, Request::OpenSession { tag: Tag(0) });
+        node.run(2, Duration::from_millis(10));
+        match codec::decode(&node.answers[0]) {
+            Ok(Response::SessionOpened { client, .. }) => (node, client),
+            other => panic!("no session was opened: {other:?}"),
+        }
+    }
+
+    pub fn run(&mut self, steps: usize, step: Duration) {
+        for _ in 0..steps {
+            self.host.cx.now = self.host.cx.now + step;
+            // A forged message may ask for no end of work, such as filling the log up to a huge slot.
+            for _ in 0..20 {
+                let wake = self.host.poll();
+                let effects = std::mem::take(&mut self.host.cx.effects);
+                if effects.is_empty() && wake > self.host.cx.now {
+                    break;
+                }
+                effects.into_iter().for_each(|effect| self.carry_out(effect));
+            }
+        }
+    }
+
+    /// Syncs the replica's journal, and compacts it if that is due.
+    pub fn save(&mut self) {
+        self.executor.save().unwrap();
+        while self.executor.compact().unwrap() {}
+    }
+
+    fn carry_out(&mut self, effect: Effect) {
+        match effect {
+            Effect::Answer(_, frame) => self.answers.push(frame.to_vec()),
+            Effect::Disk(job) => {
+                let events = self.votes.run([job]).unwrap();
+                events.into_iter().for_each(|event| self.host.on_disk(event));
+            }
+            Effect::Replica(job) => {
+                let events = self.executor.run(job).unwrap();
+                events.into_iter().for_each(|event| self.host.on_replica(event));
+            }
+            _ => {}
+        }
+    }
+}
