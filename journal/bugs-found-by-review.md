@@ -5,8 +5,8 @@ lost write, a stale read, two values in a slot, a shortened lease, a wedge, an u
 panic. Each suspicion was written as a script in `crates/protocol/tests/scripts` and had to fail
 before anything was changed.
 
-No way to a wrong answer was found. Every finding is a way to stop serving, and the simulator had
-passed thousands of seeds with all of them in place.
+The reading found no way to a wrong answer, and eight ways to stop serving. The simulator had passed
+thousands of seeds with all of them in place.
 
 | What happened | Why | What changed | Test |
 | --- | --- | --- | --- |
@@ -19,6 +19,13 @@ passed thousands of seeds with all of them in place.
 | **A failover could take two elections.** | A standby kept an ask that had been sent to all leaders, and granted it on taking office. The proxy had long since spent it, so the slot was a hole. | A leader forgets asks when it takes office, and proxies ask again when it says so. | `a_new_leader_makes_no_hole_by_granting_an_ask_that_the_old_one_answered` |
 | **A removed node could panic at each start**, where it should exit. | It held both an acceptor and a replica, and its vote log knew of the removal before its cached membership did. | It starts no replica. | `a_node_that_finds_its_own_removal_in_its_vote_log_starts_and_says_so` |
 
+A ninth was suspected by the author of the model, and is the only one that could have lost data. An
+acceptor marked its disk whole after any copy for a seat, even one that a deposed leader had asked
+for. After another restart a wiped disk then passed for a merely restarted one, which `trust_disks`
+and `gridlog vouch` believe. Marking it only on hearing of the seat would strand a new grid whose
+power failed just before that. So the disk records which run copied, and is whole if the entry names
+that run (`an_empty_disk_is_not_made_whole_by_copying_for_a_change_that_does_not_name_that_run`).
+
 One script was wrong at first. To show that the vote of a dead run completes no quorum, it required
 that the proxy announce nothing at all. The proxy rightly got the batch chosen in a later slot. It
 now requires that the proxy not announce that slot in that ballot.
@@ -27,4 +34,7 @@ now requires that the proxy not announce that slot in that ballot.
 
 - A proxy looks through its whole queue to tell whether a batch is a repeat. That is quadratic during
   an outage, until batchers start refusing after a second. It was not measured.
+- A partition keeps each half until it is seen in the log, with no fixed bound. They pile up only
+  while no replica of the shard can reach any proxy and commands for two partitions still arrive.
+  None can be dropped, because the other side is waiting for it.
 - Many connections together can still fill the table of sessions. There is no quota for a principal.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::message::Progress;
 use crate::value::Value;
-use crate::{Ballot, Membership, Slot, Ticket};
+use crate::{Ballot, Incarnation, Membership, Slot, Ticket};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vote {
@@ -41,6 +41,8 @@ pub enum Record {
     Membership(Arc<Membership>),
     /// The disk lacks nothing: it was just formatted, or has caught up since it was lost.
     Whole,
+    /// This run has copied votes for a seat. That makes the disk whole if the entry names the run.
+    Inherited(Incarnation),
 }
 
 /// Jobs take effect in the order given. One that fails is fatal to the process.
@@ -69,6 +71,8 @@ pub enum DiskEvent {
 pub struct Recovered {
     /// There is a [`Record::Whole`], and no synced record has been found damaged since.
     pub whole: bool,
+    /// The last [`Record::Inherited`], if no synced record has been found damaged since.
+    pub heir: Option<Incarnation>,
     pub promised: Ballot,
     pub progress: Progress,
     pub membership: Option<Arc<Membership>>,

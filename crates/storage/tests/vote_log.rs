@@ -59,6 +59,7 @@ fn model(records: &[Record]) -> (Recovered, Vec<Vote>) {
             }
             Record::Progress(progress) => state.progress.advance(progress),
             Record::Membership(membership) => state.membership = Some(membership),
+            Record::Inherited(run) => state.heir = Some(run),
             Record::Whole => {}
         }
     }
@@ -242,6 +243,19 @@ fn damage_is_remembered_until_it_is_made_good_and_new_damage_is_noticed_again() 
     assert_eq!(contents(&fs), model(&[vote(1, 1, 40), vote(2, 1, 40), vote(3, 1, 40)]));
     damage_vote(&fs, 3);
     assert!(!open(&fs).1.whole);
+}
+
+#[test]
+fn the_run_that_inherited_is_remembered_until_the_log_is_damaged() {
+    let (fs, run) = (formatted(), gridlog_protocol::Incarnation(7));
+    let (mut log, _) = open(&fs);
+    write(&mut log, &[vote(1, 1, 40), Record::Inherited(run)]);
+    (2..50).for_each(|slot| _ = write(&mut log, &[vote(slot, 1, 400)]));
+    assert_eq!(open(&fs).1.heir, Some(run));
+    damage_vote(&fs, 1);
+    for _ in 0..2 {
+        assert_eq!(open(&fs).1.heir, None);
+    }
 }
 
 #[test]

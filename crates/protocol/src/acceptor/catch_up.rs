@@ -72,7 +72,10 @@ impl CatchUp {
                 }
                 return download.has_failed().then_some(Outcome::Failed);
             }
-            ledger.record(Record::Whole);
+            ledger.record(match self.goal {
+                Goal::Rejoin { .. } => Record::Whole,
+                Goal::Inherit { .. } => Record::Inherited(cx.incarnation),
+            });
             self.stage = Stage::Syncing(ledger.flush(cx));
         }
         let Stage::Syncing(write) = self.stage else { return None };

@@ -38,6 +38,10 @@ pub(crate) struct Acceptor {
     catch_up: Option<CatchUp>,
     /// How far it has copied for the change of grid with this ticket.
     inherited: (Ticket, Slot),
+    /// The earlier run that last copied votes onto this disk for a seat.
+    heir: Option<Incarnation>,
+    /// The write that says that the disk is whole, if taking a seat has made it so.
+    made_whole: Option<Ticket>,
     next_plea: Time,
 }
 
@@ -52,13 +56,10 @@ struct Load {
 
 impl Acceptor {
     pub fn new(disk: Recovered, cx: &Context) -> Acceptor {
-        let standing = match (disk.whole, cx.settings.trust_disks) {
-            (false, _) => Standing::Lost,
-            (true, false) => Standing::Restarted,
-            (true, true) => Standing::Vouched,
-        };
         Acceptor {
-            standing,
+            standing: if disk.whole { standing_of_whole_disk(cx) } else { Standing::Lost },
+            heir: disk.heir,
+            made_whole: None,
             ledger: Ledger::new(disk),
             last_heard: None,
             disk_full: false,
@@ -119,7 +120,8 @@ impl Acceptor {
     }
 
     fn on_watermark(&self, from: NodeId, ticket: Ticket, cx: &mut Context) {
-        if self.standing == Standing::Voter {
+        let is_whole = self.made_whole.is_none_or(|write| self.ledger.is_synced(write));
+        if self.standing == Standing::Voter && is_whole {
             let slot = self.ledger.watermark();
             cx.send(from, Message::Batcher(ToBatcher::Watermark { ticket, slot }));
         }
@@ -256,17 +258,25 @@ impl Acceptor {
     /// Having caught up in an earlier epoch says nothing of this one, in which an earlier run may
     /// have voted before the disk was rolled back. So only a run that the entry names may vote.
     pub fn on_membership(&mut self, before: Epoch, cx: &mut Context) {
-        self.ledger.record(Record::Membership(cx.membership.clone()));
         self.catch_up = None;
         let grid = &cx.membership.grid;
         let new_seat = grid.seated.get(&cx.me).filter(|(since, _)| *since > before);
         let moved = new_seat.is_some() || grid.column_of(cx.me).is_none();
         let known = grid.known_runs.get(&cx.me) == Some(&cx.incarnation);
-        if new_seat.is_some_and(|&(_, copier)| copier == cx.incarnation) {
+        let copier = new_seat.map(|&(_, run)| run);
+        let was_lost = self.standing == Standing::Lost;
+        if copier == Some(cx.incarnation) {
             self.standing = Standing::Voter;
+        } else if was_lost && copier.is_some() && copier == self.heir {
+            self.standing = standing_of_whole_disk(cx);
         } else if (moved || !known) && self.standing == Standing::Voter {
             self.standing = Standing::Restarted;
         }
+        if was_lost && self.standing != Standing::Lost {
+            self.ledger.record(Record::Whole);
+            self.made_whole = self.ledger.flush(cx);
+        }
+        self.ledger.record(Record::Membership(cx.membership.clone()));
     }
 
     /// An operator's word that the disk was not rolled back.
@@ -329,4 +339,8 @@ impl Acceptor {
             });
         }
     }
+}
+
+fn standing_of_whole_disk(cx: &Context) -> Standing {
+    if cx.settings.trust_disks { Standing::Vouched } else { Standing::Restarted }
 }

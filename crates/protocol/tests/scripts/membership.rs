@@ -4,9 +4,11 @@ use std::sync::Arc;
 
 use gridlog_protocol::disk::Record;
 use gridlog_protocol::frontend::{Admin, Request};
-use gridlog_protocol::message::{Message, ToLeader};
+use gridlog_protocol::grid::Standing;
+use gridlog_protocol::message::{Message, ToAcceptor, ToLeader};
 use gridlog_protocol::{
-    Context, Effect, Epoch, Host, Membership, NodeId, Placement, Role, Settings, ShardId,
+    Context, Effect, Epoch, Host, Membership, NodeId, Placement, Role, Settings, ShardId, Slot,
+    Ticket,
 };
 
 use crate::harness::{Cluster, Disk, GRID, MAJORITY, Shape, member};
@@ -170,4 +172,29 @@ fn a_node_that_finds_its_own_removal_in_its_vote_log_starts_and_says_so() {
     let mut host = Host::new(cx, Some(disk.recover()));
     host.poll();
     assert!(matches!(&host.cx.effects[0], Effect::Membership(told) if *told == removed));
+}
+
+#[test]
+fn an_empty_disk_is_not_made_whole_by_copying_for_a_change_that_does_not_name_that_run() {
+    let mut c = Cluster::new(Shape { spares: 1, ..MAJORITY });
+    c.start_on("a4", Disk::default());
+    let stale = ToAcceptor::Inherit { ticket: Ticket(1), columns: vec![0], through: Slot(3) };
+    c.inject("l2", "a4", Message::Acceptor(stale));
+    assert_eq!(c.node("a4").disk.votes.len(), 3);
+    c.start("a4");
+    assert_eq!(c.acceptor("a4").standing, Standing::Lost);
+}
+
+#[test]
+fn heirs_that_began_empty_and_restart_before_they_hear_of_their_seats_can_still_take_them() {
+    let mut c = Cluster::new(Shape { spares: 3, ..MAJORITY });
+    let names = ["a4", "a5", "a6"];
+    names.into_iter().for_each(|heir| c.start_on(heir, Disk::default()));
+    c.commit("x");
+    c.lose("* > a4,a5,a6 Membership");
+    let heirs = names.map(|heir| c.id(heir)).to_vec();
+    c.reconfigure(|next| next.grid.columns = vec![heirs]).unwrap();
+    names.into_iter().for_each(|heir| c.start(heir));
+    c.heal();
+    assert_eq!(c.contents(), "x");
 }

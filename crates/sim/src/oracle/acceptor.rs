@@ -77,7 +77,7 @@ impl AcceptorAudit {
                 }
                 Record::Progress(progress) => disk.trimmed = disk.trimmed.max(progress.trimmed),
                 Record::Whole => disk.whole = true,
-                Record::Membership(_) => {}
+                Record::Membership(_) | Record::Inherited(_) => {}
             }
         }
         Ok(())

@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use gridlog_protocol::disk::Record;
 use gridlog_protocol::message::Progress;
-use gridlog_protocol::{Ballot, Membership, Slot};
+use gridlog_protocol::{Ballot, Incarnation, Membership, Slot};
 use serde::{Deserialize, Serialize};
 
 /// All that must outlive the segment that it was written in.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Summary {
     pub whole: bool,
+    pub heir: Option<Incarnation>,
     pub promised: Ballot,
     pub progress: Progress,
     pub membership: Option<Arc<Membership>>,
@@ -44,12 +45,13 @@ impl Ledger {
             Record::Progress(progress) => self.advance(*progress),
             Record::Membership(membership) => self.summary.membership = Some(membership.clone()),
             Record::Whole => self.summary.whole = true,
+            Record::Inherited(run) => self.summary.heir = Some(*run),
         }
     }
 
     /// Takes in what a segment's head says of the time before it.
     pub fn resume(&mut self, summary: &Summary) {
-        self.summary.whole = summary.whole;
+        (self.summary.whole, self.summary.heir) = (summary.whole, summary.heir);
         self.summary.membership.clone_from(&summary.membership);
         self.promise(summary.promised);
         self.advance(summary.progress);

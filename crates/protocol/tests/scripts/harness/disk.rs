@@ -46,6 +46,7 @@ impl Disk {
                 self.votes.retain(|&slot, _| slot > progress.trimmed);
             }
             Record::Membership(membership) => self.rest.membership = Some(membership),
+            Record::Inherited(run) => self.rest.heir = Some(run),
             Record::Whole => self.rest.whole = true,
         }
     }
