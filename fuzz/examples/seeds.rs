@@ -16,6 +16,10 @@ use gridlog_protocol::message::{Envelope, Message, Progress, ToAcceptor, ToProxy
 use gridlog_protocol::{Epoch, Membership, Settings, ShardId, Slot, Tag, Ticket, codec};
 use gridlog_storage::VoteLog;
 
+const MANIFEST: &str = r#"{"id": "1", "slot": 9, "taken_ms": 1, "release": "1", "config": "",
+    "shards": [{"shard": 0, "journal": [],
+        "files": [{"info": {"id": "Base", "slot": 9, "bytes": 1, "hash": 1}, "parts": []}]}]}"#;
+
 fn main() -> Result<()> {
     let used = samples::used_node();
     let votes = votes_of(&used);
@@ -30,6 +34,7 @@ fn main() -> Result<()> {
     plant("commands", [samples::ops().iter().flat_map(length_first).collect()])?;
     plant("messages", messages(&votes, next))?;
     plant("images", images(&votes))?;
+    plant("manifest", [MANIFEST.into()])?;
     let layout = Layout::default().membership().expect("the default layout is sound");
     plant("config", [Config::new(layout, Machine::Metadata).to_toml().into_bytes()])?;
     let workloads = fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../workloads"))?;

@@ -18,7 +18,7 @@ fn on_done(_: u64, outcome: Result<&[u8], Failure>) {
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     on_done(0, Ok(input));
-    let _ = gridlog_kv::Answer::decode(input);
+    let _ = (gridlog_kv::Answer::decode(input), gridlog_protocol::feed::decode_page(input));
 
     let directory = Directory::new(None, Vec::new(), Settings::default());
     directory.learn(node::membership());
