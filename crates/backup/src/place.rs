@@ -46,8 +46,7 @@ impl Place {
             }
             Some(("s3", rest)) if !rest.is_empty() && !rest.starts_with('/') => {
                 let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
-                // It fails only if there is one already.
-                _ = rustls::crypto::ring::default_provider().install_default();
+                choose_cryptography();
                 let store = AmazonS3Builder::from_env().with_bucket_name(bucket).build();
                 let store = store.map_err(|cause| failed(&name, cause))?;
                 Arc::new(PrefixStore::new(store, Path::parse(prefix).map_err(|_| bad())?))
@@ -113,6 +112,12 @@ impl fmt::Display for Place {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.name.fmt(f)
     }
+}
+
+#[allow(deprecated, reason = "ring has no post-quantum key exchange; docs/security.md says so")]
+fn choose_cryptography() {
+    // It fails only if the choice has been made.
+    _ = rustls::crypto::ring::default_provider().install_default();
 }
 
 /// Resolves as much of the path as exists, since the store takes no `..`.

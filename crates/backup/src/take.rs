@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::{Duration, SystemTime};
 
 use futures_util::future::try_join_all;
-use gridlog_client::{Cluster, admin};
+use gridlog_client::{Cluster, Failure, admin};
 use gridlog_cluster::Config;
 use gridlog_protocol::{PartitionId, Slot, feed};
 use indicatif::ProgressBar;
@@ -58,6 +58,10 @@ pub async fn take(
 
 async fn present(cluster: &Cluster, patience: Duration) -> Result<Slot, Error> {
     let client = cluster.client().with_timeout(patience);
-    let answer = client.read(PartitionId(0), &feed::Question::Now.encode()).await?;
+    let answer = client.read(PartitionId(0), &feed::Question::Now.encode()).await;
+    let answer = answer.map_err(|failure| match failure {
+        Failure::Denied => Error::Admin(admin::Error::denied()),
+        _ => Error::Cluster(failure),
+    })?;
     Ok(feed::decode_now(&answer).map_err(|_| admin::Error::Unexpected)?)
 }

@@ -9,3 +9,4 @@ mod crashes;
 mod disks;
 mod freezes;
 mod trial;
+mod upgrades;

@@ -43,6 +43,12 @@ pub enum Error {
     Unreachable,
 }
 
+impl Error {
+    pub fn denied() -> Error {
+        Error::Refused("denied: this takes an operator's certificate".into())
+    }
+}
+
 /// The membership that some node has, or a later one if that was known before.
 pub async fn membership(cluster: &Cluster) -> Result<Arc<Membership>, Error> {
     let directory = cluster.directory();

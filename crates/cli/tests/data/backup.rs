@@ -1,0 +1,196 @@
+//! Backups of clusters that are at work, and the clusters that are made from them.
+
+use std::fs;
+use std::time::Duration;
+
+use gridlog_client::{Cluster, Error, Failure, Namespace, WatchError, admin};
+use gridlog_cluster::{Config, Layout, Machine, Ports, Process};
+use gridlog_metadata::{ImportBatch, NewEntry, api};
+use gridlog_protocol::{Position, Role};
+
+use crate::bucket::Bucket;
+use crate::ledger::{Writers, check_is_a_moment};
+use crate::site::{LONG, Site, gridlog, sharded, small, succeed};
+
+const BULK_FILES: u64 = 60_000;
+
+/// Makes a volume so large that it gets a checkpoint file of its own.
+async fn fill_bulk(files: &Namespace) {
+    files.mkdir("/bulk").await.unwrap();
+    for first in (0..BULK_FILES).step_by(2000) {
+        let mut batch = ImportBatch::new("/bulk");
+        for number in first..first + 2000 {
+            assert!(batch.push("/bulk", NewEntry::file(&format!("{number:032}"), 1)));
+        }
+        files.execute(batch.op()).await.unwrap();
+    }
+}
+
+async fn wait_for_checkpoints(site: &Site) {
+    site.wait_for("every replica to compact", |survey| {
+        let mut replicas = survey.up().filter(|(.., status)| status.replica.is_some());
+        let has_base = |name| site.nodes.data_dir(name).join("replica/base").exists();
+        replicas.all(|(_, member, _)| has_base(&member.name)).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_under_load_is_of_one_moment_and_restores_to_any_number_of_shards() {
+    let mut old = Site::new(&sharded(2)).await;
+    let writers = Writers::start(&old.files).await;
+    writers.advance(5).await;
+    let early = writers.steps();
+    old.run("backup --to early");
+    fill_bulk(&old.files).await;
+    wait_for_checkpoints(&old).await;
+    old.nodes.kill(&old.leader().await);
+    old.nodes.kill(&old.replicas(1)[0]);
+    let late = writers.steps();
+    old.run("backup --to late");
+    writers.stop().await;
+    old.nodes.kill_all();
+
+    let new = Site::restored(old.command("restore --from early"), "--plain").await;
+    check_is_a_moment(&new.files, early).await;
+    drop(new);
+    let new =
+        Site::restored(old.command("restore --from late"), "--shards 3 --replicas 2 --lanes 1")
+            .await;
+    assert_ne!(new.nodes.config().cluster, old.nodes.config().cluster);
+    check_is_a_moment(&new.files, late).await;
+    assert_eq!(new.files.quota_get("/bulk").await.unwrap().used_names, BULK_FILES);
+    new.check_replicas_agree().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_to_a_bucket_outlives_the_replica_that_it_reads_and_the_leader() {
+    let (mut old, bucket) = (Site::new(&sharded(1)).await, Bucket::start().await);
+    fill_bulk(&old.files).await;
+    let writers = Writers::start(&old.files).await;
+    wait_for_checkpoints(&old).await;
+    let steps = writers.steps();
+
+    let mut backup = bucket.reach(old.command("backup --to s3://vault/monday"));
+    let backup = tokio::task::spawn_blocking(move || succeed(&mut backup));
+    bucket.uploads.add_permits(1);
+    bucket.is_holding.notified().await;
+    old.nodes.kill(&old.replicas(0)[0]);
+    old.nodes.kill(&old.leader().await);
+    writers.advance(20).await;
+    bucket.uploads.add_permits(1 << 20);
+    backup.await.unwrap();
+    writers.stop().await;
+    old.nodes.kill_all();
+
+    let restore = || bucket.reach(old.command("restore --from s3://vault/monday"));
+    let stranger = restore().arg("--check").env("AWS_SECRET_ACCESS_KEY", "guess").output().unwrap();
+    assert!(String::from_utf8_lossy(&stranger.stderr).contains("cannot use s3://vault/monday"));
+    let new = Site::restored(restore(), "--shards 2 --replicas 1 --lanes 1").await;
+    check_is_a_moment(&new.files, steps).await;
+    assert_eq!(new.files.quota_get("/bulk").await.unwrap().used_names, BULK_FILES);
+}
+
+#[tokio::test]
+async fn a_restored_cluster_repeats_no_id_or_token_and_its_leases_run_on() {
+    let old = Site::new(&small()).await;
+    old.files.mkdir("/acme").await.unwrap();
+    for path in ["/acme/held", "/acme/lapsed", "/acme/free"] {
+        old.files.create(path, 0).await.unwrap();
+    }
+    let held = old.files.lease_acquire("/acme/held", LONG * 10).await.unwrap();
+    old.files.lease_acquire("/acme/lapsed", Duration::from_millis(300)).await.unwrap();
+    while old.files.stat("/acme/lapsed").await.unwrap().lease.is_some() {
+        old.files.quota_set("/acme", None, None).await.unwrap();
+    }
+    let left = async |site: &Site| {
+        site.files.stat("/acme/held").await.unwrap().lease.unwrap().remaining_ms
+    };
+    let left_before = left(&old).await;
+    old.files.watch("/acme", None).await.unwrap();
+    old.run("backup --to copy");
+    let unsaved = old.files.lease_acquire("/acme/free", LONG).await.unwrap();
+
+    let new = Site::restored(old.command("restore --from copy"), "--plain").await;
+    assert!(left(&new).await <= left_before, "log time has gone back");
+    assert_eq!(new.files.delete("/acme/held").await, Err(api::Error::LeaseHeld.into()));
+    assert_eq!(new.files.stat("/acme/lapsed").await.unwrap().lease, None);
+    assert!(new.files.lease_acquire("/acme/free", LONG).await.unwrap() > unsaved);
+    assert!(new.files.create("/acme/new", 0).await.unwrap() > unsaved);
+    let left_now = left(&new).await;
+    while left(&new).await == left_now {
+        new.files.quota_set("/acme", None, None).await.unwrap();
+    }
+    new.files.lease_release("/acme/held", held).await.unwrap();
+
+    new.files.watch("/acme", None).await.unwrap();
+    let resumed = new.files.watch("/acme", Some(Position(unsaved))).await;
+    assert!(matches!(resumed, Err(WatchError::Trimmed { .. })));
+}
+
+#[tokio::test]
+async fn a_restored_node_that_loses_its_disk_copies_a_peer_or_else_waits() {
+    let old = Site::new(&small()).await;
+    let id = old.files.mkdir("/acme").await.unwrap();
+    old.run("backup --to copy");
+    let mut new =
+        Site::restored(old.command("restore --from copy"), "--replicas 2 --lanes 1").await;
+    drop(old);
+
+    let wipe = |site: &mut Site, name: &str| {
+        site.nodes.kill(name);
+        fs::remove_dir_all(site.nodes.data_dir(name)).unwrap();
+    };
+    for name in [new.nodes.names_with(Role::Acceptor), new.replicas(0)].concat() {
+        wipe(&mut new, &name);
+        new.recover().await;
+    }
+    assert_eq!(new.files.stat("/acme").await.unwrap().id, id);
+    new.check_replicas_agree().await;
+
+    let replicas = new.replicas(0);
+    replicas.iter().for_each(|name| wipe(&mut new, name));
+    replicas.iter().for_each(|name| new.nodes.start(name).unwrap());
+    new.wait_for("the replicas to find the log trimmed", |survey| {
+        let waits =
+            survey.up().filter(|(.., it)| it.waiting.iter().any(|why| why.contains("trimmed")));
+        (waits.count() == replicas.len()).then_some(())
+    })
+    .await;
+    let brief = Namespace::from(new.files.client().with_timeout(Duration::from_millis(500)));
+    assert_eq!(brief.stat("/acme").await, Err(Error::Failed(Failure::Unavailable)));
+}
+
+#[tokio::test]
+async fn hosts_restore_their_own_nodes_and_keep_the_kind_of_machine() {
+    let old = Site::new(&Layout { machine: Some(Machine::Kv), ..small() }).await;
+    old.run("kv put greeting hello");
+    old.run("backup --to copy");
+    old.refuses("restore --from copy --data disks", "gridlog init --restore");
+
+    let (folder, hosts) = (old.dir.path(), ["127.0.0.1", "127.0.0.2", "127.0.0.3"]);
+    fs::write(folder.join("hosts"), hosts.join("\n")).unwrap();
+    old.run(
+        "init --hosts hosts --restore copy --shards 2 --replicas 2 --lanes 1 --output new.toml",
+    );
+    let (mut config, mut ports) =
+        (Config::load(folder.join("new.toml")).unwrap(), Ports::default());
+    for member in std::sync::Arc::make_mut(&mut config.first).nodes.values_mut() {
+        for address in [&mut member.address, &mut member.http] {
+            *address =
+                ports.take().unwrap().replace("127.0.0.1", address.split(':').next().unwrap());
+        }
+    }
+    config.save(folder.join("new.toml")).unwrap();
+
+    let running = hosts.map(|host| {
+        let flags = format!("--config new.toml --host {host} --data disks-{host}");
+        old.run(&format!("restore --from copy {flags}"));
+        old.refuses(&format!("restore --from copy {flags}"), "overwrites nothing");
+        let log = fs::File::create(folder.join(format!("{host}.log"))).unwrap();
+        Process::spawn(gridlog(folder, &format!("host {flags}")), log).unwrap()
+    });
+    admin::wait_ready(&Cluster::new(&config).unwrap(), LONG).await.unwrap();
+    assert_eq!(old.run("--config new.toml kv get greeting").trim(), "hello");
+    gridlog_cluster::terminate(running.into());
+}

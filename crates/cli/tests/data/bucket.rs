@@ -1,0 +1,63 @@
+//! A real S3 server, which checks signatures, and whose uploads a test can hold up.
+
+use std::process::Command;
+use std::sync::Arc;
+
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::TokioIo;
+use s3s::auth::SimpleAuth;
+use s3s::service::S3ServiceBuilder;
+use tempfile::TempDir;
+use tokio::net::TcpListener;
+use tokio::sync::{Notify, Semaphore};
+
+const KEY: &str = "operator";
+const SECRET: &str = "correct horse battery staple";
+
+/// It has one bucket, `vault`.
+pub struct Bucket {
+    endpoint: String,
+    /// Each upload takes one permit, and there are none at first.
+    pub uploads: Arc<Semaphore>,
+    pub is_holding: Arc<Notify>,
+    _root: TempDir,
+}
+
+impl Bucket {
+    pub async fn start() -> Bucket {
+        let root = tempfile::tempdir().unwrap();
+        std::fs::create_dir(root.path().join("vault")).unwrap();
+        let mut builder = S3ServiceBuilder::new(s3s_fs::FileSystem::new(root.path()).unwrap());
+        builder.set_auth(SimpleAuth::from_single(KEY, SECRET));
+        let (uploads, is_holding) = (Arc::new(Semaphore::new(0)), Arc::new(Notify::new()));
+        let parts = (builder.build(), uploads.clone(), is_holding.clone());
+        let service = service_fn(move |request: hyper::Request<hyper::body::Incoming>| {
+            let (s3, uploads, is_holding) = parts.clone();
+            async move {
+                if request.method() == hyper::Method::PUT {
+                    if uploads.available_permits() == 0 {
+                        is_holding.notify_one();
+                    }
+                    uploads.acquire().await.unwrap().forget();
+                }
+                Service::call(&s3, request).await
+            }
+        });
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(async move {
+            while let Ok((socket, _)) = listener.accept().await {
+                let http = hyper::server::conn::http1::Builder::new();
+                tokio::spawn(http.serve_connection(TokioIo::new(socket), service.clone()));
+            }
+        });
+        Bucket { endpoint, uploads, is_holding, _root: root }
+    }
+
+    pub fn reach(&self, mut command: Command) -> Command {
+        command.envs([("AWS_ACCESS_KEY_ID", KEY), ("AWS_SECRET_ACCESS_KEY", SECRET)]);
+        command.envs([("AWS_ENDPOINT", &self.endpoint[..]), ("AWS_ALLOW_HTTP", "true")]);
+        command.env("NO_PROXY", "127.0.0.1").env_remove("AWS_SESSION_TOKEN");
+        command
+    }
+}
