@@ -40,9 +40,9 @@ pub(crate) struct Common<'a> {
 
 pub(crate) struct Copier<'a> {
     common: &'a Common<'a>,
-    /// Always loadable, and then good up to `through`.
+    /// Once it has a checkpoint, it is always loadable, and good up to `through`.
     copy: ShardCopy,
-    through: Slot,
+    through: Option<Slot>,
     /// Every file copied whole so far. A later checkpoint may have the same.
     copied: Vec<FileCopy>,
     parts_put: u64,
@@ -80,7 +80,7 @@ impl<'a> Copier<'a> {
         Copier {
             common,
             copy: ShardCopy { shard, files: Vec::new(), journal: Vec::new() },
-            through: Slot::default(),
+            through: None,
             copied: Vec::new(),
             parts_put: 0,
             checkpoints: 0,
@@ -91,7 +91,7 @@ impl<'a> Copier<'a> {
     }
 
     pub fn is_at_goal(&self) -> bool {
-        self.through == self.common.goal.get()
+        self.through == Some(self.common.goal.get())
     }
 
     pub async fn reach_goal(&mut self) -> Result<(), Error> {
@@ -107,7 +107,7 @@ impl<'a> Copier<'a> {
                     continue;
                 }
                 Err(Setback::NotYet) => {
-                    format!("no replica has saved slot {}", self.through.next())
+                    format!("no replica has saved slot {}", self.common.goal.get())
                 }
                 Err(Setback::Replica(why)) => why,
             };
@@ -133,7 +133,9 @@ impl<'a> Copier<'a> {
     }
 
     async fn step(&mut self) -> Result<(), Setback> {
-        match self.ask(Question::After(self.through)).await? {
+        // A journal may reach back to the first slot, and still lack what was moved to the shard.
+        let question = self.through.map_or(Question::Checkpoint, Question::After);
+        match self.ask(question).await? {
             Answer::Slots { values, .. } if !values.is_empty() => self.keep_slots(values).await,
             Answer::Files { files, .. } => self.copy_checkpoint(files).await,
             _ => Err(Setback::NotYet),
@@ -141,7 +143,8 @@ impl<'a> Copier<'a> {
     }
 
     async fn keep_slots(&mut self, mut values: Vec<Value>) -> Result<(), Setback> {
-        values.truncate(self.common.goal.get().since(self.through) as usize);
+        let through = self.through.ok_or(Setback::NotYet)?;
+        values.truncate(self.common.goal.get().since(through) as usize);
         // Partitions that come to a shard are not in its journal.
         let mut changes = values.iter().filter_map(Value::membership);
         if changes.any(|it| it.epoch > self.common.epoch && it.placement.target.is_some()) {
@@ -151,7 +154,7 @@ impl<'a> Copier<'a> {
         self.common.progress.inc_length(bytes.len() as u64);
         let part = self.put(bytes).await?;
         self.copy.journal.push(part);
-        self.through = self.through.plus(values.len() as u64);
+        self.through = Some(through.plus(values.len() as u64));
         Ok(())
     }
 
@@ -162,7 +165,9 @@ impl<'a> Copier<'a> {
             let why = "its replicas replace their files faster than those can be copied".into();
             return Err(Error::Stalled { shard: self.copy.shard, why }.into());
         }
-        let base = listed.iter().find(|file| file.id == FileId::Base).ok_or(Setback::NotYet)?.slot;
+        let base = listed.iter().find(|file| file.id == FileId::Base).map(|file| file.slot);
+        // Without a base, the journal is the whole story.
+        let (base, listed) = base.map(|base| (base, listed)).unwrap_or_default();
         let goal = self.common.goal;
         goal.set(listed.iter().map(|file| file.slot).fold(goal.get(), Slot::max));
 
@@ -177,7 +182,7 @@ impl<'a> Copier<'a> {
         self.copy.files = files.cloned().collect();
         self.copy.files.sort_by_key(|file| file.info.id);
         self.copy.journal.clear();
-        self.through = base;
+        self.through = Some(base);
         Ok(())
     }
 

@@ -23,7 +23,8 @@ pub async fn take(
 ) -> Result<Manifest, Error> {
     place.check_empty().await?;
     let taken = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-    let goal = Cell::new(present(cluster, patience).await?);
+    // A cluster restored at slot 0 would have nothing trimmed to keep an empty replica from serving.
+    let goal = Cell::new(present(cluster, patience).await?.max(Slot(1)));
     let membership = admin::membership(cluster).await?;
     if membership.placement.target.is_some() {
         return Err(Error::Moving);

@@ -73,6 +73,9 @@ pub struct Tuning {
     pub memory_limit_mib: Option<u64>,
     /// A replica leaves a journal smaller than this uncompacted. Unset, it is 512 MiB.
     pub journal_floor_kib: Option<u64>,
+    /// How much memory a replica gives to changes that are watched. Unset, it is 256 MiB, or a
+    /// sixteenth of the memory limit if that is less.
+    pub feed_mib: Option<u64>,
 }
 
 /// The `[tls]` table.
@@ -146,7 +149,7 @@ impl Config {
     }
 
     pub fn from_toml(text: &str) -> Result<Config, String> {
-        toml::from_str::<File>(text).map_err(|error| error.to_string())?.into_config()
+        File::parse(text)?.into_config()
     }
 
     pub fn to_toml(&self) -> String {
@@ -192,6 +195,7 @@ impl Default for Tuning {
             lanes: None,
             memory_limit_mib: None,
             journal_floor_kib: None,
+            feed_mib: None,
         }
     }
 }
@@ -203,6 +207,7 @@ impl Tuning {
             ("messages_per_second", self.messages_per_second == 0),
             ("session_ttl_s", self.session_ttl_s == 0),
             ("journal_floor_kib", self.journal_floor_kib == Some(0)),
+            ("feed_mib", self.feed_mib == Some(0)),
             ("lanes", self.lanes == Some(0)),
             ("memory_limit_mib", self.memory_limit_mib == Some(0)),
         ];

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::hosts::{check_address, check_name};
 use crate::{Config, Machine, Restored, Tls, Tuning};
 
+const VERSION: u32 = 1;
 const PREAMBLE: &str = "\
 # A gridlog cluster. Give every node and client the same file.
 #
@@ -22,6 +23,8 @@ const PREAMBLE: &str = "\
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct File {
+    #[serde(default = "first_version")]
+    version: u32,
     /// In hexadecimal, because TOML's integers are signed.
     cluster: String,
     #[serde(default)]
@@ -79,12 +82,34 @@ impl Pin {
     }
 }
 
+/// All that is asked of a file of any version.
+#[derive(Deserialize)]
+struct Versioned {
+    #[serde(default = "first_version")]
+    version: u32,
+}
+
+fn first_version() -> u32 {
+    1
+}
+
 impl File {
+    pub fn parse(text: &str) -> Result<File, String> {
+        match toml::from_str(text) {
+            Ok(Versioned { version }) if version != VERSION => Err(format!(
+                "it is of format version {version}, and this release reads version {VERSION}; \
+                 run the release that wrote it"
+            )),
+            _ => toml::from_str(text).map_err(|error| error.to_string()),
+        }
+    }
+
     pub fn of(config: &Config) -> File {
         let first = &config.first;
         let names =
             |column: &Vec<NodeId>| column.iter().map(|id| first.nodes[id].name.clone()).collect();
         File {
+            version: VERSION,
             cluster: format!("{:016x}", config.cluster.0),
             machine: config.machine,
             plain: first.plain,

@@ -155,6 +155,7 @@ impl<S: StateMachine> Cell<S> {
         let &Setup { me, shard, session_ttl, lanes: count, .. } = setup;
         let lane = Lane::new(LaneConfig { me, shard, index, count, session_ttl }, common.clone());
         let lane = lane.with_backlog_limit(setup.tuning.awaited_backlog_bytes);
+        let lane = lane.with_feed_limit(setup.tuning.feed_bytes);
         Cell { lane, output: Output::default(), size_bytes: None }
     }
 }

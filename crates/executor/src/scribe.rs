@@ -148,17 +148,15 @@ impl<F: Fs> Scribe<F> {
     pub fn answer(&self, question: Question) -> io::Result<Answer> {
         let Some(Open { journal, .. }) = &*self.open.lock() else { return Ok(Answer::Unable) };
         let Tuning { page_bytes, chunk_bytes, .. } = self.tuning;
+        let checkpoint = || {
+            let files = self.files.list();
+            Answer::Files { files, chunk_bytes, placed_at: Slot(self.placed_at.load(Relaxed)) }
+        };
         Ok(match question {
+            Question::Checkpoint => checkpoint(),
             Question::After(slot) => match journal.read_after(slot, page_bytes) {
                 Ok(Some(Page { values, more })) => Answer::Slots { values, more },
-                Ok(None) if slot < journal.base() => {
-                    let files = self.files.list();
-                    Answer::Files {
-                        files,
-                        chunk_bytes,
-                        placed_at: Slot(self.placed_at.load(Relaxed)),
-                    }
-                }
+                Ok(None) if slot < journal.base() => checkpoint(),
                 Ok(None) => Answer::Unable,
                 Err(error) if is_damage(&error) => self.on_spoiled(),
                 Err(error) => return Err(error),

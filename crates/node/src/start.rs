@@ -133,12 +133,19 @@ fn executor<S: StateMachine>(
         first: config.membership(),
         session_ttl: config.settings().session_ttl,
         lanes: config.tuning.lanes.unwrap_or_else(|| default_lanes(membership, me)),
-        tuning: config.tuning.journal_floor_kib.map_or_else(Tuning::default, with_journal_floor),
+        tuning: tuning(config),
     };
     let sink = move |outcome: io::Result<_>| {
         post.send(outcome.map_or_else(|e| News::Failed(NodeError::Replica(e)), News::Replica));
     };
     Threaded::spawn::<S, _>(dir.fs().folder(crate::REPLICA_FOLDER)?, setup, sink).map(Some)
+}
+
+fn tuning(config: &Config) -> Tuning {
+    let usual = config.tuning.journal_floor_kib.map_or_else(Tuning::default, with_journal_floor);
+    let asked = config.tuning.feed_mib.map(|mib| mib.saturating_mul(1 << 20));
+    let modest = usual.feed_bytes.min(config.settings().state_limit_bytes / 16);
+    Tuning { feed_bytes: asked.unwrap_or(modest), ..usual }
 }
 
 fn with_journal_floor(kib: u64) -> Tuning {

@@ -76,7 +76,10 @@ impl DataDir {
     pub fn cached_membership(&self) -> io::Result<Option<Membership>> {
         let Some(file) = self.fs.read_file(MEMBERSHIP_FILE)? else { return Ok(None) };
         let warn = |error: &BadFrame| tracing::warn!(%error, "ignoring the cached membership");
-        Ok(MEMBERSHIP.decode(&file).inspect_err(warn).ok())
+        match MEMBERSHIP.decode(&file) {
+            Err(later @ BadFrame::UnknownVersion { .. }) => Err(later.into()),
+            decoded => Ok(decoded.inspect_err(warn).ok()),
+        }
     }
 
     /// Keeps a copy for the next start. On a full disk the older copy stays.

@@ -38,7 +38,9 @@ pub enum BadFrame {
     Damaged,
     #[error("it is another kind of file")]
     WrongKind,
-    #[error("it has format {found} but this program reads {known}; run the release that wrote it")]
+    #[error(
+        "it has format version {found}, and this program reads {known}; run the release that wrote it"
+    )]
     UnknownVersion { found: u32, known: u32 },
 }
 

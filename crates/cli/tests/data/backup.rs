@@ -194,3 +194,16 @@ async fn hosts_restore_their_own_nodes_and_keep_the_kind_of_machine() {
     assert_eq!(old.run("--config new.toml kv get greeting").trim(), "hello");
     gridlog_cluster::terminate(running.into());
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_has_the_volumes_that_were_moved_before_it() {
+    let old = Site::with_long_journals(&Layout { replicas: Some(2), ..sharded(2) }).await;
+    let writers = Writers::start(&old.files).await;
+    writers.advance(5).await;
+    [("v0", 0), ("v0", 1), ("v1", 1), ("v1", 0)].iter().for_each(|it| old.move_volume(it.0, it.1));
+    let steps = writers.steps();
+    old.run("backup --to copy");
+    writers.stop().await;
+    let new = Site::restored(old.command("restore --from copy"), "--plain").await;
+    check_is_a_moment(&new.files, steps).await;
+}

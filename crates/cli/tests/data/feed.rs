@@ -49,7 +49,7 @@ fn seen_in(directory: &str, all: &[Event]) -> Vec<Event> {
 }
 
 /// Watches three paths while writers work and `faults` strike, and checks all that was seen.
-pub async fn check_feed_through(site: &mut Site, faults: impl AsyncFnOnce(&mut Site, &Writers)) {
+async fn check_feed_through(site: &mut Site, faults: impl AsyncFnOnce(&mut Site, &Writers)) {
     let mut watchers = Vec::new();
     for (path, stint) in [("/", usize::MAX), ("/", 97), ("/v0", 13), ("/v0/d0", usize::MAX)] {
         let watch = site.files.watch(path, None).await.unwrap();
@@ -171,4 +171,16 @@ async fn a_watcher_sees_only_the_volumes_granted_to_it() {
         .for_each(|words| _ = site.run(words));
     let arrival = Change::Rename { from: None, to: Some("/acme/gift".into()) };
     assert_eq!(watch.next().await.unwrap().change, arrival);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn watchers_follow_a_volume_from_shard_to_shard() {
+    let mut site = Site::new(&Layout { replicas: Some(2), ..sharded(2) }).await;
+    check_feed_through(&mut site, async |site, writers| {
+        for shard in [0, 1, 0] {
+            site.move_volume("v0", shard);
+            writers.advance(20).await;
+        }
+    })
+    .await;
 }

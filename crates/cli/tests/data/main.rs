@@ -1,4 +1,4 @@
-//! The change feed, backups and restores, on clusters of real processes.
+//! The change feed, backups, restores and versions, on clusters of real processes.
 
 mod backup;
 mod bucket;
@@ -6,3 +6,4 @@ mod feed;
 mod ledger;
 mod refusals;
 mod site;
+mod versions;

@@ -33,21 +33,26 @@ pub fn sharded(shards: u16) -> Layout {
 impl Site {
     /// It trims and compacts within seconds.
     pub async fn new(layout: &Layout) -> Site {
-        Site::start(tempfile::tempdir().unwrap(), layout).await
+        Site::start(tempfile::tempdir().unwrap(), layout, Some(64)).await
+    }
+
+    /// Its journals reach back to the first slot for as long as any test runs.
+    pub async fn with_long_journals(layout: &Layout) -> Site {
+        Site::start(tempfile::tempdir().unwrap(), layout, None).await
     }
 
     /// Runs `gridlog restore` with these flags, and starts what it made.
     pub async fn restored(mut restore: Command, flags: &str) -> Site {
         let dir = tempfile::tempdir().unwrap();
         succeed(restore.args(flags.split(' ')).arg("--dir").arg(dir.path().join("cluster")));
-        Site::start(dir, &Layout::default()).await
+        Site::start(dir, &Layout::default(), None).await
     }
 
-    async fn start(dir: TempDir, layout: &Layout) -> Site {
+    async fn start(dir: TempDir, layout: &Layout, journal_floor_kib: Option<u64>) -> Site {
         let opened =
             LocalCluster::open_with(GRIDLOG, dir.path().join("cluster"), layout, None, |config| {
                 config.tuning.trim_slack_s = 1;
-                config.tuning.journal_floor_kib = Some(64);
+                config.tuning.journal_floor_kib = journal_floor_kib;
             });
         let nodes = opened.unwrap();
         let cluster = Cluster::new(nodes.config()).unwrap();
@@ -89,6 +94,11 @@ impl Site {
     pub fn replicas(&self, shard: u16) -> Vec<String> {
         let membership = self.nodes.membership();
         membership.replicas_of(ShardId(shard)).map(|id| membership.name_of(id).into()).collect()
+    }
+
+    /// Does nothing if it is there already.
+    pub fn move_volume(&self, volume: &str, shard: u16) {
+        self.run(&format!("volume move {volume} {shard}"));
     }
 
     pub async fn check_replicas_agree(&self) {

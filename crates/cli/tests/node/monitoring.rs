@@ -74,7 +74,7 @@ async fn every_metric_that_the_alerts_and_the_dashboard_use_exists() {
     let mut site = Site::formatted(&Layout { tls: true, ..small() });
     let mut config = site.nodes.config().clone();
     config.tuning.memory_limit_mib = Some(1024);
-    config.save(&site.nodes.config_path()).unwrap();
+    config.save(site.nodes.config_path()).unwrap();
     site.nodes.start_all().unwrap();
     admin::wait_ready(&site.cluster(), LONG).await.unwrap();
 

@@ -124,7 +124,9 @@ impl Round {
     ) -> Result<(), WatchError> {
         let page = feed::decode_page(answer).map_err(|_| WatchError::Unreadable)?;
         let page = page.map_err(|miss| explain(miss, after))?;
-        if page.through < after || page.partitions.len() != self.heard.len() {
+        let bits = page.partitions.get(usize::from(asked.0 / 8));
+        let speaks_for_it = bits.is_none_or(|bits| bits >> (asked.0 % 8) & 1 == 1);
+        if page.through < after || page.partitions.len() != self.heard.len() || !speaks_for_it {
             return Err(WatchError::Unreadable);
         }
         for entry in codec::decode_each(page.entries) {

@@ -15,8 +15,8 @@ const PAGE_BYTES: usize = 128 << 10;
 
 impl<S: StateMachine> Lane<S> {
     /// Sets how much memory the whole replica gives to recorded changes.
-    pub fn limit_feed(&mut self, replica_bytes: u64) {
-        self.feed_bytes = replica_bytes;
+    pub fn with_feed_limit(self, feed_bytes: u64) -> Self {
+        Lane { feed_bytes, ..self }
     }
 
     /// Appends the answer to `scratch`. The question was sent to a partition that this lane owns.
@@ -52,29 +52,23 @@ impl<S: StateMachine> Lane<S> {
         scope: Scope,
         after: Option<Position>,
     ) -> Result<(Vec<&Changes>, Position), Miss> {
-        let mut kept_after = self.common.watches.recorded_after(scope).ok_or(Miss::NotRecording)?;
+        let recorded_after = self.common.watches.recorded_after(scope).ok_or(Miss::NotRecording)?;
         let mut ready = self.common.last_position();
         let after = after.unwrap_or(ready);
         if after > ready {
             return Err(Miss::EndsAt(ready));
         }
-        let mut sources = Vec::new();
-        let mut consider = |partition: &'_ Partition<S>| {
-            if let Some(held) = partition.held_by() {
-                ready = ready.min(Position(held.at.position.0 - 1));
-            }
-            kept_after =
-                kept_after.max(partition.changes().map(Changes::dropped).unwrap_or_default());
-        };
-        let all = self.partitions.iter().filter(|(id, _)| self.owns(**id)).map(|(_, it)| it);
+        let owned = self.partitions.iter().filter(|(id, _)| self.owns(**id));
         let partitions: Vec<_> = match scope {
             Scope::One(id) => self.partitions.get(&id).into_iter().collect(),
-            Scope::All => all.collect(),
+            Scope::All => owned.map(|(_, partition)| partition).collect(),
         };
-        for partition in partitions {
-            consider(partition);
-            sources.extend(partition.changes().filter(|changes| changes.last() > after));
+        for held in partitions.iter().filter_map(|partition| partition.held_by()) {
+            ready = ready.min(Position(held.at.position.0 - 1));
         }
+        let records = partitions.into_iter().filter_map(Partition::changes);
+        let sources: Vec<_> = records.filter(|changes| changes.last() > after).collect();
+        let kept_after = sources.iter().map(|it| it.dropped()).fold(recorded_after, Position::max);
         if after < kept_after { Err(Miss::KeptAfter(kept_after)) } else { Ok((sources, ready)) }
     }
 

@@ -62,7 +62,8 @@ pub struct Lane<S> {
     /// How far sweeping has come, in partitions times milliseconds.
     swept: u64,
     feed_bytes: u64,
-    /// A bit for each partition that this lane owns in that epoch. Made when a watcher needs it.
+    /// A bit for each partition that this lane owns in that epoch. Made when a watcher needs it,
+    /// and forgotten at a hand-over.
     partition_map: (Option<Epoch>, Vec<u8>),
     scratch: Vec<u8>,
 }

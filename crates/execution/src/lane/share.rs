@@ -38,6 +38,7 @@ impl<S: StateMachine> Lane<S> {
         if is_free {
             to.whole_from = to.whole_from.max(self.whole_from);
             to.partitions.extend(self.partitions.swap_remove_entry(&id));
+            (self.partition_map, to.partition_map) = Default::default();
             for exceptions in [&mut self.exceptions, &mut to.exceptions] {
                 exceptions.set(id, !exceptions.contains(id));
             }

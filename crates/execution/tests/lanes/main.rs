@@ -1,6 +1,7 @@
 //! Lanes, fed a log by hand.
 
 mod equivalence;
+mod feed;
 mod harness;
 mod probe;
 mod restore;

@@ -37,6 +37,10 @@ impl StateMachine for Probe {
         codec::append(&Seen { runs: self.runs, log_ms, at: None }, result);
     }
 
+    fn describe_change(_: &[u8], result: &[u8], change: &mut Vec<u8>) {
+        change.extend_from_slice(result);
+    }
+
     fn digest(&self) -> u64 {
         self.runs
     }

@@ -16,6 +16,8 @@ pub enum Question {
     },
     /// A file did not match its hash, so write your checkpoint afresh.
     Spoiled,
+    /// What would you restart from? The answer is `Files`, however far back the journal goes.
+    Checkpoint,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,0 +1,153 @@
+//! What partitions record for the change feed.
+
+use std::collections::BTreeSet;
+
+use gridlog_execution::{Image, lane_of};
+use gridlog_protocol::feed::{self, Entry, LINGER, Miss, Question, Scope};
+use gridlog_protocol::value::Common;
+use gridlog_protocol::{ClientId, PartitionId, Position, Route, ShardId, codec};
+
+use crate::harness::{Cluster, Reply, Write, lanes, one, two};
+use crate::probe::Probe;
+
+const FIRST: Scope = Scope::One(PartitionId(1));
+
+#[derive(Debug, PartialEq)]
+struct Page {
+    changes: Vec<u64>,
+    through: u64,
+    partitions: BTreeSet<u16>,
+}
+
+fn ask(cluster: &mut Cluster<Probe>, at: u16, scope: Scope, after: u64) -> Result<Page, Miss> {
+    let (after, until) = (Some(Position(after)), Position(u64::MAX));
+    let question = Question::Changes { scope, filter: &[], after, until }.encode();
+    let tag = cluster.read_at(cluster.slot(), PartitionId(at), &question);
+    let Reply::Result(answer) = &cluster.replies[&tag] else { panic!("it was refused") };
+    let page = feed::decode_page(answer).unwrap()?;
+    let has = |id: &u16| {
+        page.partitions.get(usize::from(id / 8)).is_some_and(|it| it >> (id % 8) & 1 == 1)
+    };
+    Ok(Page {
+        changes: codec::decode_each::<Entry>(page.entries)
+            .map(|it| it.unwrap().position.0)
+            .collect(),
+        through: page.through.0,
+        partitions: (0..=u16::MAX).filter(has).collect(),
+    })
+}
+
+/// The session takes position 1, so the write numbered `n` is at `n + 1`.
+fn watched(shards: u16, lanes: usize, scope: Scope) -> (Cluster<Probe>, ClientId) {
+    let mut cluster = Cluster::new(shards, lanes);
+    let client = cluster.open();
+    cluster.add_common(Common::Watch(scope));
+    cluster.tick(0);
+    (cluster, client)
+}
+
+fn write(cluster: &mut Cluster<Probe>, client: ClientId, seq: u64, route: Route) {
+    cluster.write(&Write { floor: seq.saturating_sub(4), ..Write::new(client, seq, route) });
+}
+
+#[test]
+fn only_watched_partitions_record_and_only_from_then_on() {
+    let (mut cluster, client) = watched(1, 1, FIRST);
+    write(&mut cluster, client, 1, one(1));
+    write(&mut cluster, client, 2, one(2));
+    assert_eq!(ask(&mut cluster, 1, FIRST, 1).unwrap().changes, [2]);
+    assert_eq!(ask(&mut cluster, 1, FIRST, 0), Err(Miss::KeptAfter(Position(1))));
+    assert_eq!(ask(&mut cluster, 1, FIRST, 4), Err(Miss::EndsAt(Position(3))));
+    assert_eq!(ask(&mut cluster, 2, FIRST, 1), Err(Miss::NotRecording));
+    cluster.add_common(Common::Watch(Scope::All));
+    cluster.tick(0);
+    assert_eq!(ask(&mut cluster, 1, Scope::All, 1), Err(Miss::KeptAfter(Position(3))));
+}
+
+#[test]
+fn a_command_that_is_logged_twice_is_one_change() {
+    let (mut cluster, client) = watched(1, 1, Scope::All);
+    for (seq, route) in [(1, one(1)), (1, one(1)), (2, two(1, 2)), (2, two(1, 2))] {
+        write(&mut cluster, client, seq, route);
+        cluster.settle();
+    }
+    let page = ask(&mut cluster, 1, Scope::All, 1).unwrap();
+    assert_eq!((page.changes, page.through), (vec![2, 4], 5));
+}
+
+#[test]
+fn a_page_stops_short_of_a_command_that_is_held() {
+    let (mut cluster, client) = watched(2, 1, Scope::All);
+    for (seq, route) in [(1, one(1)), (2, two(1, 2)), (3, one(1)), (4, one(3))] {
+        write(&mut cluster, client, seq, route);
+    }
+    for scope in [FIRST, Scope::All] {
+        let page = ask(&mut cluster, 1, scope, 1).unwrap();
+        assert_eq!((page.changes, page.through), (vec![2], 2));
+    }
+    cluster.settle();
+    assert_eq!(ask(&mut cluster, 1, Scope::All, 2).unwrap().changes, [3, 4, 5]);
+    assert_eq!(ask(&mut cluster, 2, Scope::All, 2).unwrap().changes, [3]);
+}
+
+#[test]
+fn changes_go_with_the_image() {
+    let (mut cluster, client) = watched(1, 1, FIRST);
+    (1..=500).for_each(|seq| write(&mut cluster, client, seq, one(1)));
+    let mut bytes = Vec::new();
+    cluster.lanes[0].image(PartitionId(1)).unwrap().write_to(&mut bytes).unwrap();
+    cluster.lanes = lanes(ShardId(0), 1, cluster.lanes[0].common());
+    cluster.lanes[0].install(Image::read_from(&mut &bytes[..]).unwrap());
+    assert_eq!(ask(&mut cluster, 1, FIRST, 300).unwrap().changes, Vec::from_iter(301..=501));
+}
+
+#[test]
+fn a_lane_speaks_for_a_partition_only_while_it_runs_it() {
+    let (mut cluster, client) = watched(1, 2, Scope::All);
+    write(&mut cluster, client, 1, one(1));
+    let from = lane_of(PartitionId(1), 2);
+    let neighbour = (2..).find(|&id| lane_of(PartitionId(id), 2) == from).unwrap();
+    assert!(ask(&mut cluster, neighbour, Scope::All, 1).unwrap().partitions.contains(&1));
+    let [giver, taker] = cluster.lanes.get_disjoint_mut([from, 1 - from]).unwrap();
+    assert!(giver.hand_over(PartitionId(1), taker));
+
+    let [left, moved] = [neighbour, 1].map(|id| ask(&mut cluster, id, Scope::All, 1).unwrap());
+    assert!(left.changes.is_empty() && !left.partitions.contains(&1));
+    assert!(moved.changes == [2] && moved.partitions.contains(&1));
+}
+
+#[test]
+fn the_oldest_changes_give_way_and_a_watcher_of_them_is_told() {
+    let (mut cluster, client) = watched(1, 1, Scope::All);
+    cluster.lanes = cluster.lanes.into_iter().map(|lane| lane.with_feed_limit(32 << 10)).collect();
+    (1..=8000).for_each(|seq| write(&mut cluster, client, seq, one(1 + seq as u16 % 2)));
+    assert!(cluster.lanes[0].size_bytes() > 128 << 10);
+    cluster.tick(500);
+    assert!(cluster.lanes[0].size_bytes() < 33 << 10);
+    let Err(Miss::KeptAfter(Position(kept))) = ask(&mut cluster, 1, Scope::All, 1) else {
+        panic!("the oldest changes are still there");
+    };
+    assert!(kept < 7900);
+    assert_eq!(
+        ask(&mut cluster, 1, Scope::All, kept).unwrap().changes,
+        Vec::from_iter(kept + 1..=8001)
+    );
+}
+
+#[test]
+fn recording_ends_when_nobody_has_asked_for_long_enough() {
+    let (mut cluster, client) = watched(1, 1, FIRST);
+    write(&mut cluster, client, 1, one(1));
+    let linger_ms = LINGER.as_millis() as u64;
+    cluster.tick(linger_ms);
+    cluster.add_common(Common::Watch(FIRST));
+    cluster.tick(0);
+    cluster.tick(linger_ms);
+    assert_eq!(ask(&mut cluster, 1, FIRST, 1).unwrap().changes, [2]);
+    cluster.tick(500);
+    assert_eq!(ask(&mut cluster, 1, FIRST, 1), Err(Miss::NotRecording));
+    assert_eq!(cluster.lanes[0].size_bytes(), 0);
+    cluster.add_common(Common::Watch(FIRST));
+    cluster.tick(0);
+    assert_eq!(ask(&mut cluster, 1, FIRST, 1), Err(Miss::KeptAfter(Position(2))));
+}
