@@ -82,6 +82,7 @@ impl Shard {
         };
         (0..replicas as usize).for_each(|index| shard.start(index));
         shard.run_until(|shard| (0..shard.nodes.len()).all(|index| shard.replica(index).serving));
+        assert!(shard.now <= Time(0) + shard.settings.patience, "new replicas were slow to serve");
         shard
     }
 
