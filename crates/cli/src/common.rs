@@ -12,6 +12,8 @@ use tokio::signal::unix::{SignalKind, signal};
 
 /// Where a bare `gridlog up` keeps its cluster.
 pub const DEFAULT_DIR: &str = "gridlog-data";
+/// The exit status of a node that has been removed, so that its keeper does not start it for ever.
+pub const EXIT_REMOVED: u8 = 3;
 
 /// `println!`, but a reader that has gone away is an error and not a panic.
 macro_rules! say {

@@ -11,6 +11,7 @@ use std::io;
 use std::process::ExitCode;
 
 use clap::Parser;
+use gridlog_node::NodeError;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -35,7 +36,10 @@ fn main() -> ExitCode {
         Err(error) if is_closed_output(&error) => ExitCode::FAILURE,
         Err(error) => {
             eprintln!("error: {error:#}");
-            ExitCode::FAILURE
+            match error.downcast_ref() {
+                Some(NodeError::Removed(_)) => ExitCode::from(common::EXIT_REMOVED),
+                _ => ExitCode::FAILURE,
+            }
         }
     }
 }

@@ -9,7 +9,7 @@ use gridlog_cluster::hosts::split_address;
 use gridlog_cluster::{Config, Process, terminate};
 use gridlog_protocol::{Member, Role};
 
-use crate::common::{ConfigPath, block_on, interrupted, say};
+use crate::common::{ConfigPath, EXIT_REMOVED, block_on, interrupted, say};
 
 const POLL: Duration = Duration::from_secs(1);
 
@@ -73,9 +73,11 @@ impl Launcher<'_> {
         let started = names.map(|name| Ok((name, self.start(name)?)));
         let mut nodes = started.collect::<anyhow::Result<Vec<_>>>()?;
         while !nodes.is_empty() && tokio::time::timeout(POLL, &mut interrupted).await.is_err() {
-            // A node that exits cleanly has been stopped or removed on purpose.
+            // A node that exits cleanly has been stopped on purpose.
             nodes.retain_mut(|(_, process)| {
-                process.exit_status().is_none_or(|exit| !exit.success())
+                process
+                    .exit_status()
+                    .is_none_or(|exit| !exit.success() && exit.code() != Some(EXIT_REMOVED.into()))
             });
             for (name, process) in &mut nodes {
                 if let Some(exit) = process.exit_status() {

@@ -43,6 +43,7 @@ async fn a_node_joins_by_asking_and_exits_for_good_when_it_is_removed() {
     eventually(|| late.try_wait().unwrap().is_some());
     assert!(late.wait().unwrap().success());
     site.refuses(start, "has been removed");
+    assert_eq!(site.command(start).output().unwrap().status.code(), Some(3));
 }
 
 #[tokio::test]
