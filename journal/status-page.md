@@ -28,3 +28,7 @@ scrapers and `promtool` accept.
 the tall side boxes pushed the leader and the grid far apart, and sixteen columns did not fit in a row.
 The unbatchers' figure was labelled "replies" and read 38,000 a second beside 100,000 requests: the
 counter counts sends, each of which may carry several answers.
+
+**What trying the operator's guide found.** After `member replace`, a restart of `gridlog host` started
+the removed node every second for ever: it is still in the first membership, and refused with status 1
+like any crash. That refusal now has a status of its own, which `host` and the systemd unit respect.
