@@ -32,3 +32,9 @@ counter counts sends, each of which may carry several answers.
 **What trying the operator's guide found.** After `member replace`, a restart of `gridlog host` started
 the removed node every second for ever: it is still in the first membership, and refused with status 1
 like any crash. That refusal now has a status of its own, which `host` and the systemd unit respect.
+
+**What the page showed.** With 307 processes, seven of them killed or frozen, on a machine whose load
+average was over 100, it read "no leader": there were 57 elections in about half a minute, and batches
+took seconds to be logged. The cause was not traced. The picture in the documents was then taken with
+`patience_ms = 500`, where there were two. An earlier run at the default, with the load average near
+50, also had two.
