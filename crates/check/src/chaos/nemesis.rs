@@ -55,16 +55,16 @@ impl<'a> Nemesis<'a> {
         let survey = self.rig.survey()?;
         self.budget.review(&survey);
         self.leader = survey.leader();
+        // A move takes several steps, so one comes before most episodes, whose faults then hit it.
+        if !survey.membership.plain && self.rng.random_bool(0.8) {
+            let what = self.change_membership(&survey.membership, true)?;
+            self.note(what)?;
+            self.linger(300);
+        }
         for _ in 0..self.rng.random_range(1..=4) {
             let what = self.fault()?;
             self.note(what)?;
             self.linger(300);
-        }
-        // A move takes several steps, so they come beside the faults and not in place of them.
-        let membership = &survey.membership;
-        if !membership.plain && self.rng.random_bool(0.7) {
-            let what = self.change_membership(membership, true)?;
-            self.note(what)?;
         }
         self.linger(1_500);
         self.note("heal".into())?;

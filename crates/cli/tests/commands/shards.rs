@@ -64,10 +64,9 @@ fn every_volume_can_leave_the_first_shard_and_the_cluster_still_resumes() {
     });
     assert_eq!(shell.run("shard list").lines().count(), 2);
     eventually("the first shard is gone", || !first.into_iter().any(is_running));
+    let pids: Vec<_> = shell.nodes().iter().map(pid_of).collect();
     shell.end_up(Signal::KILL);
-    eventually("the nodes are gone", || {
-        !shell.command("status").output().unwrap().status.success()
-    });
+    eventually("the nodes are gone", || !pids.iter().copied().any(is_running));
     shell.up("");
     assert_eq!(count_files(&shell), files);
 }

@@ -154,6 +154,8 @@ impl<S: StateMachine> Cluster<S> {
         if let Route::Two(_, second) = route {
             let (partitions, responder) = ([partition, second], replica_of(shard));
             self.add_common(Common::Spanning { partitions, responder, command });
+        } else if self.membership.placement.is_moving(partition) {
+            self.add_common(Common::Moving { partition, responder: replica_of(shard), command });
         } else {
             let placed =
                 Placed { partition, offset: self.batch.width - self.batch.common_width, command };

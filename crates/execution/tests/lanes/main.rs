@@ -3,6 +3,7 @@
 mod equivalence;
 mod feed;
 mod harness;
+mod moves;
 mod probe;
 mod restore;
 mod routing;

@@ -1,0 +1,122 @@
+//! Partition 1 on its way from shard 1 to shard 0. Each shard has one lane.
+
+use std::sync::Arc;
+
+use gridlog_execution::Image;
+use gridlog_protocol::frontend::Refusal;
+use gridlog_protocol::value::{Body, Value};
+use gridlog_protocol::{ClientId, PartitionId, Placement, ShardId};
+
+use crate::harness::{Cluster, Write, one, stamp, two};
+use crate::probe::Probe;
+
+const MOVING: PartitionId = PartitionId(1);
+
+fn place(cluster: &mut Cluster<Probe>, placement: Placement) {
+    cluster.membership.epoch.0 += 1;
+    cluster.membership.placement = placement;
+    let body = Body::Reconfigure(Arc::new(cluster.membership.clone()));
+    cluster.apply(Value { stamp: stamp(1, None), body });
+}
+
+/// The partition has run one write, and the move has begun.
+fn begun() -> (Cluster<Probe>, ClientId) {
+    let mut cluster = Cluster::new(2, 1);
+    let client = cluster.open();
+    cluster.write(&Write::new(client, 1, one(1)));
+    let mut placement = cluster.membership.placement.clone();
+    placement.target.insert(placement.map.clone()).put(MOVING, ShardId(0));
+    place(&mut cluster, placement);
+    (cluster, client)
+}
+
+fn finish(cluster: &mut Cluster<Probe>) {
+    let placement = cluster.membership.placement.finished();
+    place(cluster, placement);
+}
+
+fn image(cluster: &Cluster<Probe>) -> Image<Probe> {
+    cluster.lanes[1].image(MOVING).unwrap()
+}
+
+fn admit(cluster: &mut Cluster<Probe>, image: Image<Probe>) {
+    let lane = &mut cluster.lanes[0];
+    assert!(lane.can_admit(image.slot(), image.slot()));
+    let awaited = lane.awaited().unwrap().0.clone();
+    lane.admit(image);
+    lane.admit_rest(&awaited);
+}
+
+#[test]
+fn writes_before_during_and_after_the_copy_run_once_however_they_are_retried() {
+    let (mut cluster, client) = begun();
+    cluster.write(&Write::new(client, 2, one(1)));
+    let image = image(&cluster);
+    cluster.write(&Write::new(client, 3, one(1)));
+    admit(&mut cluster, image);
+    cluster.write(&Write::new(client, 4, one(1)));
+    let digests = cluster.digests();
+    assert_eq!(cluster.lanes[0].digest(), 0, "a follower's mark leaves the partition out");
+    finish(&mut cluster);
+
+    assert_eq!((cluster.digests(), cluster.lanes[1].digest()), (digests, 0));
+    let retries = [1, 2, 3, 4, 5].map(|seq| cluster.write(&Write::new(client, seq, one(1))));
+    assert_eq!(retries.map(|tag| cluster.seen(tag).runs), [1, 2, 3, 4, 5]);
+    assert_eq!((cluster.runs(1), cluster.lanes[1].take_departed().len()), (5, 1));
+}
+
+#[test]
+fn a_write_that_only_the_old_shard_was_sent_does_not_run() {
+    let (mut cluster, client) = begun();
+    cluster.membership.placement.target = None;
+    let stale = cluster.write(&Write::new(client, 2, one(1)));
+    assert_eq!((cluster.refusal(stale), cluster.runs(1)), (Some(Refusal::Again), 1));
+}
+
+#[test]
+fn a_command_that_is_held_as_the_move_ends_concludes_on_the_new_shard() {
+    let (mut cluster, client) = begun();
+    let image = image(&cluster);
+    let spanning = Write::new(client, 2, two(1, 3));
+    let first = cluster.write(&spanning);
+    admit(&mut cluster, image);
+    cluster.halves.clear();
+    finish(&mut cluster);
+    assert_eq!(cluster.refusal(first), Some(Refusal::Again));
+
+    let unconfirmed = cluster.lanes.iter().flat_map(|lane| lane.unconfirmed_halves()).collect();
+    cluster.halves = crate::harness::records(unconfirmed);
+    let retry = cluster.write(&spanning);
+    cluster.settle();
+    assert_eq!((cluster.seen(retry).runs, cluster.runs(1), cluster.runs(3)), (2, 2, 1));
+}
+
+#[test]
+fn a_replica_that_the_move_left_behind_neither_answers_nor_marks_until_it_has_the_partition() {
+    let (mut cluster, client) = begun();
+    let image = image(&cluster);
+    finish(&mut cluster);
+    let requests = [cluster.write(&Write::new(client, 2, one(1))), cluster.read(1)];
+    assert_eq!(requests.map(|tag| cluster.refusal(tag)), [Some(Refusal::Again); 2]);
+    cluster.write(&Write::new(client, 3, one(2)));
+    cluster.tick(1000);
+    assert_eq!(cluster.marks[&cluster.slot()], 0, "only the empty shard may take a mark");
+
+    admit(&mut cluster, image);
+    assert_eq!(cluster.runs(1), 2);
+}
+
+#[test]
+fn a_backlog_that_outgrows_its_limit_calls_for_a_later_image() {
+    let (mut cluster, client) = begun();
+    let follower = cluster.lanes.remove(0).with_backlog_limit(0);
+    cluster.lanes.insert(0, follower);
+    let early = image(&cluster).slot();
+    cluster.write(&Write::new(client, 2, one(1)));
+    assert!(!cluster.lanes[0].can_admit(early, early));
+
+    let later = image(&cluster);
+    admit(&mut cluster, later);
+    finish(&mut cluster);
+    assert_eq!(cluster.runs(1), 2);
+}
