@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use gridlog_cluster::{Config, ConfigError};
-use gridlog_protocol::Settings;
+use gridlog_protocol::{Principal, Settings};
 use gridlog_transport::tls::{Tls, TlsFiles};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
@@ -19,6 +19,7 @@ use crate::{Client, Options, Pipeline};
 pub struct Cluster {
     directory: Arc<Directory>,
     tls: Option<Tls>,
+    pub(crate) acting_for: Option<Principal>,
 }
 
 pub(crate) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -36,7 +37,7 @@ impl Cluster {
     pub fn with_tls(config: &Config, tls: Option<Tls>) -> Cluster {
         let directory = Directory::new(Some(config.cluster), config.seeds(), config.settings());
         directory.learn(config.membership());
-        Cluster { directory: Arc::new(directory), tls }
+        Cluster { directory: Arc::new(directory), tls, acting_for: None }
     }
 
     /// From a `cluster.toml`.
@@ -47,12 +48,18 @@ impl Cluster {
     /// From the `HOST:PORT` of a few of its nodes, of any role.
     pub fn from_seeds(seeds: impl IntoIterator<Item: Into<String>>) -> Cluster {
         let seeds = seeds.into_iter().map(Into::into).collect();
-        Cluster { directory: Arc::new(Directory::new(None, seeds, Settings::default())), tls: None }
+        let directory = Directory::new(None, seeds, Settings::default());
+        Cluster { directory: Arc::new(directory), tls: None, acting_for: None }
     }
 
     /// Calls the cluster over TLS from now on, as the holder of this certificate.
     pub fn secured(self, tls: Tls) -> Cluster {
         Cluster { tls: Some(tls), ..self }
+    }
+
+    /// Opens and uses sessions as `principal`. Nodes heed this only from a gateway's certificate.
+    pub fn acting_for(self, principal: Principal) -> Cluster {
+        Cluster { acting_for: Some(principal), ..self }
     }
 
     pub fn directory(&self) -> &Arc<Directory> {

@@ -52,7 +52,8 @@ impl Pipeline {
     /// It must be made inside a tokio runtime.
     pub fn new(cluster: &Cluster, options: Options) -> Pipeline {
         Pipeline {
-            session: Session::new(cluster.directory().clone(), options, rand::random()),
+            session: Session::new(cluster.directory().clone(), options, rand::random())
+                .acting_for(cluster.acting_for),
             cluster: cluster.clone(),
             sockets: Vec::new(),
             timer: Box::pin(tokio::time::sleep(LONGEST_SLEEP)),

@@ -13,7 +13,7 @@ use rustix::process::{Pid, Signal, kill_process};
 const GRACE: Duration = Duration::from_secs(5);
 pub(crate) const POLL: Duration = Duration::from_millis(10);
 /// Tells a process that its standard input is a pipe from its launcher.
-const LIFELINE: &str = "GRIDLOG_LIFELINE";
+pub(crate) const LIFELINE: &str = "GRIDLOG_LIFELINE";
 
 /// In a process that a [`LocalCluster`](crate::LocalCluster) started, arranges to exit when the
 /// launcher does, even if that is killed: the kernel then closes the pipe between them.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use gridlog_protocol::codec::{self, Malformed};
 use gridlog_protocol::frontend::{Refusal, Request, Response};
 use gridlog_protocol::message::Envelope;
@@ -21,13 +21,15 @@ pub struct Edge {
     pub gauges: Gauges,
     pub requests_denied: u64,
     gate: Gate,
-    /// Of connections with a client's certificate. The others may do anything.
+    /// Of connections with a client's or a gateway's certificate. The others may do anything.
     grants: HashMap<ConnId, Grant>,
+    gateways: HashSet<ConnId>,
 }
 
 impl Edge {
     pub fn new(host: Host, gauges: Gauges, gate: Gate) -> Edge {
-        Edge { host, gauges, requests_denied: 0, gate, grants: HashMap::default() }
+        let (grants, gateways) = Default::default();
+        Edge { host, gauges, requests_denied: 0, gate, grants, gateways }
     }
 }
 
@@ -43,8 +45,13 @@ impl Handler for Edge {
     fn on_client_open(&mut self, conn: ConnId, holder: Option<Holder>) {
         self.host.cx.process.clients += 1;
         self.host.on_client_open(conn, holder.as_ref().map(Holder::principal).unwrap_or_default());
-        if let Some(Holder { kind: Kind::Client(grant), .. }) = holder {
-            self.grants.insert(conn, grant);
+        match holder.map(|holder| holder.kind) {
+            Some(Kind::Client(grant)) => _ = self.grants.insert(conn, grant),
+            Some(Kind::Gateway) => {
+                self.grants.insert(conn, Grant::All);
+                self.gateways.insert(conn);
+            }
+            Some(Kind::Node | Kind::Admin) | None => {}
         }
     }
 
@@ -58,6 +65,12 @@ impl Handler for Edge {
                 self.host.cx.answer(conn, &Response::Refused { tag, why: Refusal::Denied });
                 continue;
             }
+            if let Request::ActFor { principal } = request {
+                if self.gateways.contains(&conn) {
+                    self.host.on_client_open(conn, principal);
+                }
+                continue;
+            }
             if let Request::Admin { .. } = request {
                 self.gauges.read(&mut self.host.cx.process);
             }
@@ -69,6 +82,7 @@ impl Handler for Edge {
     fn on_client_close(&mut self, conn: ConnId) {
         self.host.cx.process.clients -= 1;
         self.grants.remove(&conn);
+        self.gateways.remove(&conn);
         self.host.on_client_close(conn);
     }
 }
@@ -80,6 +94,7 @@ fn permits(grant: &Grant, request: &Request<'_>, gate: Gate) -> bool {
         Request::Admin { .. } => return false,
         // Replicas check that a session is its principal's own.
         Request::OpenSession { .. } | Request::Renew { .. } => return true,
+        Request::ActFor { .. } => return true,
         Request::Hello { .. } | Request::Attach { .. } | Request::Membership { .. } => return true,
     };
     match grant {

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::replica::{Answer, Question};
 use crate::status::Status;
-use crate::{ClientId, ConnId, Epoch, Membership, NodeId, PartitionId, Route, Seq, Tag};
+use crate::{ClientId, ConnId, Epoch, Membership, NodeId, PartitionId, Principal, Route, Seq, Tag};
 
 /// No command or query is larger.
 pub const MAX_COMMAND_BYTES: usize = 256 << 10;
@@ -59,6 +59,11 @@ pub enum Request<'a> {
         tag: Tag,
         order: Admin,
     },
+    /// From a gateway, before it attaches: this connection opens and uses that principal's
+    /// sessions. From anybody else it means nothing.
+    ActFor {
+        principal: Principal,
+    },
 }
 
 impl Request<'_> {
@@ -71,7 +76,7 @@ impl Request<'_> {
             | Request::Hello { tag }
             | Request::Membership { tag }
             | Request::Admin { tag, .. } => Some(tag),
-            Request::Renew { .. } | Request::Attach { .. } => None,
+            Request::Renew { .. } | Request::Attach { .. } | Request::ActFor { .. } => None,
         }
     }
 }

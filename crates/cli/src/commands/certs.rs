@@ -31,6 +31,11 @@ enum Order {
     Node { name: String },
     /// For an operator, who may inspect and change the cluster and use every volume
     Admin { name: String },
+    /// For a gateway, which acts for its callers and so may use every volume and session
+    Gateway {
+        #[arg(default_value = gridlog_gateway::DEFAULT_HOLDER)]
+        name: String,
+    },
     /// For a client, which may use only the volumes granted to it
     Client {
         name: String,
@@ -63,6 +68,7 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
         }
         Some(Order::Node { name }) => one(name, Kind::Node)?,
         Some(Order::Admin { name }) => one(name, Kind::Admin)?,
+        Some(Order::Gateway { name }) => one(name, Kind::Gateway)?,
         Some(Order::Client { name, all_volumes: true, .. }) => one(name, Kind::Client(Grant::All))?,
         Some(Order::Client { name, volumes, .. }) => {
             one(name, Kind::Client(Grant::Only(volumes.into_iter().collect())))?

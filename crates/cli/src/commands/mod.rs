@@ -5,6 +5,7 @@ mod certs;
 mod completions;
 mod demo;
 mod files;
+mod gateway;
 mod grid;
 mod host;
 mod import;
@@ -34,6 +35,7 @@ pub enum Command {
     Format(node::FormatArgs),
     Node(node::Args),
     Host(host::Args),
+    Gateway(gateway::Args),
     Status(status::Args),
     Verify(verify::Args),
     #[command(flatten)]
@@ -66,6 +68,7 @@ impl Command {
             Command::Format(args) => node::format(args, config),
             Command::Node(args) => node::run(args, config),
             Command::Host(args) => host::run(args, config),
+            Command::Gateway(args) => gateway::run(args, config),
             Command::Status(args) => status::run(args, config),
             Command::Verify(args) => verify::run(args, config),
             Command::Files(command) => files::run(command, config),

@@ -85,7 +85,7 @@ pub fn format(FormatArgs { node }: FormatArgs, config: &ConfigPath) -> anyhow::R
     Ok(gridlog_node::format(&config.load()?, &Options::new(node.name, node.data))?)
 }
 
-fn start_logging(filter: &str, json: bool) -> anyhow::Result<()> {
+pub(super) fn start_logging(filter: &str, json: bool) -> anyhow::Result<()> {
     let logs = tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::try_new(filter)?)
         .with_writer(io::stderr)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gridlog_protocol::frontend::{MAX_COMMAND_BYTES, MAX_REQUEST_FRAME_BYTES, Request, Welcome};
-use gridlog_protocol::{ClusterId, NodeId, Tag, Time, codec};
+use gridlog_protocol::{ClusterId, NodeId, Principal, Tag, Time, codec};
 use gridlog_transport::frame;
 use gridlog_transport::handshake::{CallerReader, Greeting};
 
@@ -46,6 +46,7 @@ pub struct Link {
 pub(super) struct Dialler {
     pub cluster: Option<ClusterId>,
     pub last: LinkId,
+    pub acting_for: Option<Principal>,
 }
 
 impl Dialler {
@@ -53,7 +54,7 @@ impl Dialler {
         self.last.0 += 1;
         let mut output = Vec::new();
         Greeting::client(self.cluster, node).append(&mut output);
-        Link {
+        let mut link = Link {
             id: self.last,
             address,
             node,
@@ -68,7 +69,11 @@ impl Dialler {
             awaits_pong: false,
             round_trip: Duration::ZERO,
             slow_pongs: 0,
+        };
+        if let Some(principal) = self.acting_for {
+            link.send(&Request::ActFor { principal });
         }
+        link
     }
 }
 

@@ -23,7 +23,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gridlog_protocol::frontend::Response;
-use gridlog_protocol::{ClientId, NodeId, Time, codec};
+use gridlog_protocol::{ClientId, NodeId, Principal, Time, codec};
 
 use self::alarm::Alarm;
 pub use self::call::{Call, Failure, Full, Identity, Options, Token};
@@ -50,6 +50,12 @@ impl Session {
             steering: Steering::new(directory.clone(), options.home, seed),
             requests: Requests::new(options, directory.settings.clone(), !seed),
         }
+    }
+
+    /// See [`Cluster::acting_for`](crate::Cluster::acting_for).
+    pub(crate) fn acting_for(mut self, principal: Option<Principal>) -> Session {
+        self.steering.dialler.acting_for = principal;
+        self
     }
 
     /// Takes a request. Its timeout runs from the next poll.

@@ -54,6 +54,8 @@ impl Folder {
     /// `gridlog VERB` for one node.
     pub fn command(&self, program: &Path, verb: &str, config: &Path, name: &str) -> Command {
         let mut command = Command::new(program);
+        // The launcher's own lifeline, if it has one, is not theirs.
+        command.env_remove(crate::process::LIFELINE);
         command.arg(verb).arg("--config").arg(config).args(["--name", name]);
         command.arg("--data").arg(self.data_dir(name));
         command

@@ -13,7 +13,7 @@ use rcgen::{
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
-use super::{Fault, Holder, Kind, NODE_DNS_NAME, TlsError, TlsFiles, read};
+use super::{Fault, GATEWAY_DNS_NAME, Holder, Kind, NODE_DNS_NAME, TlsError, TlsFiles, read};
 
 const AUTHORITY_LIFETIME: Duration = Duration::from_secs(20 * 365 * 24 * 3600);
 /// A new certificate must be good on a machine whose clock is behind.
@@ -72,9 +72,14 @@ impl Authority {
         for uri in holder.uris() {
             params.subject_alt_names.push(SanType::URI(uri.try_into()?));
         }
-        if holder.kind == Kind::Node {
+        let dns_name = match holder.kind {
+            Kind::Node => Some(NODE_DNS_NAME),
+            Kind::Gateway => Some(GATEWAY_DNS_NAME),
+            Kind::Admin | Kind::Client(_) => None,
+        };
+        if let Some(name) = dns_name {
             params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
-            params.subject_alt_names.push(SanType::DnsName(NODE_DNS_NAME.try_into()?));
+            params.subject_alt_names.push(SanType::DnsName(name.try_into()?));
         }
         let key = new_key()?;
         let pem = params.signed_by(&key, &self.issuer)?.pem() + &key.serialize_pem();

@@ -1,8 +1,9 @@
 //! What a certificate says of its holder.
 //!
 //! It says so in URI subject alternative names, which any certificate authority can issue: one of
-//! `gridlog:node:NAME`, `gridlog:admin:NAME` and `gridlog:client:NAME`, and for a client either
-//! `gridlog:volumes:all` or any number of `gridlog:volume:NAME`. Names are percent-encoded.
+//! `gridlog:node:NAME`, `gridlog:admin:NAME`, `gridlog:gateway:NAME` and `gridlog:client:NAME`, and
+//! for a client either `gridlog:volumes:all` or any number of `gridlog:volume:NAME`. Names are
+//! percent-encoded.
 
 use std::collections::BTreeSet;
 
@@ -25,6 +26,8 @@ pub enum Kind {
     Node,
     /// May inspect and change the cluster, and use every volume.
     Admin,
+    /// May use every volume, and any session on behalf of its owner. It may give no orders.
+    Gateway,
     Client(Grant),
 }
 
@@ -63,6 +66,7 @@ impl Holder {
         let kind = match key {
             "node" => Kind::Node,
             "admin" => Kind::Admin,
+            "gateway" => Kind::Gateway,
             "client" => Kind::Client(if all { Grant::All } else { Grant::Only(volumes) }),
             _ => return None,
         };
@@ -72,7 +76,7 @@ impl Holder {
     pub(super) fn uris(&self) -> Vec<String> {
         let mut uris = vec![self.title()];
         match &self.kind {
-            Kind::Node | Kind::Admin => {}
+            Kind::Node | Kind::Admin | Kind::Gateway => {}
             Kind::Client(Grant::All) => uris.push(uri("volumes", "all")),
             Kind::Client(Grant::Only(names)) => {
                 uris.extend(names.iter().map(|name| uri("volume", name)));
@@ -85,6 +89,7 @@ impl Holder {
         let key = match self.kind {
             Kind::Node => "node",
             Kind::Admin => "admin",
+            Kind::Gateway => "gateway",
             Kind::Client(_) => "client",
         };
         uri(key, &self.name)

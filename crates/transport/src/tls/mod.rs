@@ -21,6 +21,8 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 /// The DNS name in every node's certificate and in no other. Callers ask for it whatever address
 /// they dial, so a node can move without a new certificate.
 const NODE_DNS_NAME: &str = "node.gridlog";
+/// The same for gateways.
+pub const GATEWAY_DNS_NAME: &str = "gateway.gridlog";
 
 type Fault = Box<dyn std::error::Error + Send + Sync>;
 

@@ -1,0 +1,37 @@
+use gridlog_gateway::{Gateway, Options};
+
+use super::node::start_logging;
+use crate::common::{ConfigPath, interrupted, say};
+
+/// Serve the metadata service over gRPC, with reflection and health checks
+///
+/// A gateway keeps no state: run as many as you like, anywhere. It prints `ready HOST:PORT` once it
+/// listens, and SIGTERM lets its calls finish. If the cluster uses TLS, so must its callers, and it
+/// shows the certificate that `gridlog certs gateway` makes, or the one named by --as.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Port 0 takes any that is free
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:50051")]
+    listen: String,
+    /// Listen beyond loopback without TLS: anybody who can connect may then change every volume
+    #[arg(long, env = "GRIDLOG_INSECURE", value_parser = clap::builder::BoolishValueParser::new())]
+    insecure: bool,
+    /// What to log: a level, or a list such as info,gridlog_gateway=debug
+    #[arg(long, env = "GRIDLOG_LOG", default_value = "info", value_name = "FILTER")]
+    log: String,
+    /// Log one JSON object a line
+    #[arg(long)]
+    log_json: bool,
+}
+
+pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
+    let config = config.load()?;
+    start_logging(&args.log, args.log_json)?;
+    let options = Options { listen: args.listen, insecure: args.insecure };
+    tokio::runtime::Runtime::new()?.block_on(async {
+        let stop = interrupted()?;
+        let gateway = Gateway::bind(&config, &options).await?;
+        say!("ready {}", gateway.address())?;
+        Ok(gateway.serve(stop).await?)
+    })
+}

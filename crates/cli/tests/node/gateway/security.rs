@@ -1,0 +1,119 @@
+use std::io::Read;
+use std::net::TcpStream;
+
+use gridlog_client::{Cluster, Error, Failure, admin};
+use gridlog_cluster::Layout;
+use gridlog_metadata::api::{Answer, Op};
+use gridlog_transport::tls::{Grant, Holder, Kind};
+
+use super::*;
+
+async fn secured() -> (Site, Gateway) {
+    let site = Site::serving(&Layout { tls: true, ..small() }).await;
+    site.run("certs gateway");
+    site.run("certs client shop --volume acme");
+    let gateway = Gateway::start(&site);
+    (site, gateway)
+}
+
+fn directly(site: &Site, holder: &str) -> Cluster {
+    let mut config = site.nodes.config().clone();
+    config.tls.as_mut().unwrap().client = Some(holder.into());
+    Cluster::new(&config).unwrap()
+}
+
+#[tokio::test]
+async fn a_caller_reaches_only_the_volumes_in_the_certificate_that_it_showed() {
+    let (site, gateway) = secured().await;
+    ["mkdir /acme", "mkdir /rival", "create /rival/secret"].iter().for_each(|it| site.run(it));
+    let mut shop = gateway.files_as(&site, Some("certs/shop"));
+    shop.create(request!(CreateRequest, "/acme/a")).await.unwrap();
+
+    // A wider certificate of the same name does not widen the first one's connection.
+    site.run("certs client shop --all-volumes");
+    let mut wider = gateway.files_as(&site, Some("certs/shop"));
+    wider.stat(request!(StatRequest, "/rival/secret")).await.unwrap();
+
+    assert_eq!(error(shop.stat(request!(StatRequest, "/rival/secret")).await), "denied");
+    assert_eq!(error(shop.delete(request!(DeleteRequest, "/rival/secret")).await), "denied");
+    assert_eq!(error(shop.list(request!(ListRequest, "/")).await), "denied");
+    for (from, to) in [("/rival/secret", "/acme/loot"), ("/acme/a", "/rival/a")] {
+        assert_eq!(error(shop.rename(request!(RenameRequest, from, to: to)).await), "denied");
+    }
+    let kind = pb::Kind::File.into();
+    let entry =
+        pb::NewEntry { directory: "/rival".into(), name: "x".into(), kind, ..<_>::default() };
+    let smuggled = request!(ImportRequest, "/acme", entries: [entry]);
+    assert_eq!(error(shop.import(smuggled).await), "invalid");
+}
+
+#[tokio::test]
+async fn a_session_is_its_owners_alone_by_any_way_in() {
+    let (site, gateway) = secured().await;
+    site.run("certs client thief --volume acme");
+    let mut shop = gateway.files_as(&site, Some("certs/shop"));
+    let identity = first_identity(&mut shop).await;
+    let mkdir = request!(MkdirRequest, "/acme", identity: identity);
+    let id = shop.mkdir(mkdir.clone()).await.unwrap().into_inner().id;
+
+    for holder in ["certs/thief", "certs/admin"] {
+        assert_eq!(
+            error(gateway.files_as(&site, Some(holder)).mkdir(mkdir.clone()).await),
+            "denied"
+        );
+    }
+    let op = Op::Mkdir { path: "/acme", mode: None, owner: None };
+    let repeat = async |cluster| namespace(&cluster).execute_as(Some(identity.into()), op).await;
+    assert_eq!(repeat(directly(&site, "shop")).await, Ok(Answer::Created { id }));
+    let owner = Holder { name: "shop".into(), kind: Kind::Client(Grant::All) }.principal();
+    let pretending = directly(&site, "thief").acting_for(owner);
+    assert_eq!(repeat(pretending).await, Err(Error::Failed(Failure::Denied)));
+}
+
+#[tokio::test]
+async fn a_gateways_certificate_gives_no_orders() {
+    let (site, _gateway) = secured().await;
+    let membership = site.nodes.membership();
+    let node = *membership.nodes.keys().next().unwrap();
+    let vouched = admin::vouch(&directly(&site, "gateway"), membership, node).await;
+    assert!(vouched.unwrap_err().to_string().contains("denied"));
+}
+
+#[tokio::test]
+async fn strangers_get_no_answers_and_cannot_keep_a_caller_out() {
+    let (site, gateway) = secured().await;
+    site.run("certs --dir foreign admin mallory");
+    let strangers = [None, Some("foreign/mallory")].map(|holder| gateway.files_as(&site, holder));
+    for mut files in strangers.into_iter().chain([gateway.files()]) {
+        assert_eq!(error(files.mkdir(request!(MkdirRequest, "/acme")).await), "");
+    }
+
+    let silent: Vec<_> = (0..600).map(|_| TcpStream::connect(&gateway.address).unwrap()).collect();
+    let mut shop = gateway.files_as(&site, Some("certs/shop"));
+    shop.mkdir(request!(MkdirRequest, "/acme")).await.unwrap();
+    for mut socket in silent {
+        socket.set_read_timeout(Some(LONG)).unwrap();
+        assert_eq!(socket.read(&mut [0]).unwrap(), 0);
+    }
+}
+
+#[tokio::test]
+async fn a_gateway_moves_to_a_new_authority_without_a_restart() {
+    let (site, gateway) = secured().await;
+    std::fs::rename(site.dir.path().join("certs"), site.dir.path().join("old")).unwrap();
+    site.run("certs");
+    site.run("certs gateway");
+    let stat =
+        async |holder| gateway.files_as(&site, Some(holder)).stat(request!(StatRequest, "/")).await;
+    let renewed = async { while stat("certs/admin").await.is_err() {} };
+    tokio::time::timeout(LONG, renewed).await.unwrap();
+    assert_eq!(error(stat("old/admin").await), "");
+}
+
+#[test]
+fn a_gateway_does_not_start_unprotected() {
+    Site::formatted(&small()).refuses("gateway --listen 0.0.0.0:0", "--insecure");
+    let site = Site::formatted(&Layout { tls: true, ..small() });
+    site.refuses("gateway --listen 127.0.0.1:0", "gridlog certs gateway");
+    site.refuses("gateway --listen 127.0.0.1:0 --as admin", "not a gateway's certificate");
+}

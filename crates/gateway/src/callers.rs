@@ -1,0 +1,101 @@
+//! Who is calling, and the way to the cluster that is theirs alone.
+//!
+//! Each certificate name gets its own connections to the cluster, on which the gateway says whom
+//! it acts for. Replicas therefore check who owns a session, and batchers share out capacity,
+//! exactly as if the caller had come directly.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use gridlog_client::{Client, Cluster, Failure, Options};
+use gridlog_metadata::api::Op;
+use gridlog_protocol::{Principal, codec};
+use gridlog_transport::tls::{Grant, Holder, Kind};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
+
+/// One name's unfinished calls. More are refused, not queued.
+const CALLS_AT_ONCE: usize = 8192;
+/// A tool that connects for each call should not open a session for each.
+const LINGER: Duration = Duration::from_secs(60);
+
+pub struct Callers {
+    cluster: Cluster,
+    connections_each: usize,
+    upstreams: Mutex<HashMap<Principal, (Arc<Upstream>, Instant)>>,
+}
+
+struct Upstream {
+    client: Client,
+    calls: Arc<Semaphore>,
+    connections: Arc<Semaphore>,
+}
+
+/// The far end of one connection.
+pub struct Caller {
+    /// From this connection's certificate. Another of the same name may grant other volumes.
+    only: Option<BTreeSet<String>>,
+    upstream: Arc<Upstream>,
+    _connection: OwnedSemaphorePermit,
+}
+
+impl Callers {
+    pub fn new(cluster: Cluster, connections_each: usize) -> Callers {
+        Callers { cluster, connections_each, upstreams: Mutex::default() }
+    }
+
+    /// There is no holder without TLS. Returns `None` if it has all the connections that it may.
+    pub fn admit(&self, holder: Option<Holder>) -> Option<Caller> {
+        let principal = holder.as_ref().map(Holder::principal).unwrap_or_default();
+        let mut upstreams = self.upstreams.lock();
+        let (upstream, in_use_at) =
+            upstreams.entry(principal).or_insert_with(|| (self.connect(principal), Instant::now()));
+        *in_use_at = Instant::now();
+        let only = match holder.map(|holder| holder.kind) {
+            Some(Kind::Client(Grant::Only(volumes))) => Some(volumes),
+            Some(Kind::Client(Grant::All) | Kind::Gateway | Kind::Admin | Kind::Node) | None => {
+                None
+            }
+        };
+        let connection = upstream.connections.clone().try_acquire_owned().ok()?;
+        Some(Caller { only, upstream: upstream.clone(), _connection: connection })
+    }
+
+    pub fn forget_idle(&self) {
+        self.upstreams.lock().retain(|_, (upstream, in_use_at)| {
+            if Arc::strong_count(upstream) > 1 {
+                *in_use_at = Instant::now();
+            }
+            in_use_at.elapsed() < LINGER
+        });
+    }
+
+    fn connect(&self, principal: Principal) -> Arc<Upstream> {
+        let options = Options { window: CALLS_AT_ONCE, ..Options::default() };
+        Arc::new(Upstream {
+            client: Client::new(&self.cluster.clone().acting_for(principal), options),
+            calls: Arc::new(Semaphore::new(CALLS_AT_ONCE)),
+            connections: Arc::new(Semaphore::new(self.connections_each)),
+        })
+    }
+}
+
+impl Caller {
+    /// The same test that a node puts to a client that comes directly.
+    pub fn check(&self, op: Op<'_>) -> Result<(), Failure> {
+        let covers =
+            |volumes| gridlog_metadata::stays_within(volumes, op.route(), &codec::encode(&op));
+        self.only.as_ref().is_none_or(covers).then_some(()).ok_or(Failure::Denied)
+    }
+
+    /// Leave to make one call, which lasts until it is dropped.
+    pub fn turn(&self) -> Result<OwnedSemaphorePermit, Failure> {
+        self.upstream.calls.clone().try_acquire_owned().map_err(|_| Failure::Overloaded)
+    }
+
+    pub fn client(&self) -> &Client {
+        &self.upstream.client
+    }
+}

@@ -1,0 +1,71 @@
+//! Between the service's own types and their messages.
+
+use gridlog_client::{Failure, Identity};
+use gridlog_metadata::{ImportBatch, NewEntry, api};
+use gridlog_protocol::{ClientId, Seq};
+
+use crate::{pb, refusal};
+
+impl From<pb::Identity> for Identity {
+    fn from(pb::Identity { client, seq }: pb::Identity) -> Identity {
+        Identity { client: ClientId(client), seq: Seq(seq) }
+    }
+}
+
+impl From<api::Kind> for pb::Kind {
+    fn from(kind: api::Kind) -> pb::Kind {
+        match kind {
+            api::Kind::File => pb::Kind::File,
+            api::Kind::Directory => pb::Kind::Directory,
+        }
+    }
+}
+
+impl From<api::Attributes> for pb::Attributes {
+    fn from(attributes: api::Attributes) -> pb::Attributes {
+        let api::Attributes { kind, id, size, mode, owner, mtime_ms, version, lease } = attributes;
+        let kind = pb::Kind::from(kind).into();
+        let lease =
+            lease.map(|api::Lease { token, remaining_ms }| pb::Lease { token, remaining_ms });
+        pb::Attributes { kind, id, size, mode, owner, mtime_ms, version, lease }
+    }
+}
+
+impl From<api::Entry> for pb::Entry {
+    fn from(api::Entry { name, attributes }: api::Entry) -> pb::Entry {
+        pb::Entry { name, attributes: Some(attributes.into()) }
+    }
+}
+
+impl From<api::Quota> for pb::QuotaGetResponse {
+    fn from(api::Quota { names, bytes, used_names, used_bytes }: api::Quota) -> Self {
+        pb::QuotaGetResponse { names, bytes, used_names, used_bytes }
+    }
+}
+
+impl From<api::Imported> for pb::ImportResponse {
+    fn from(api::Imported { created, skipped, stopped }: api::Imported) -> Self {
+        let stopped = stopped.map_or("", |error| refusal::classify(error.into()).0).into();
+        pb::ImportResponse { created, skipped, stopped }
+    }
+}
+
+impl TryFrom<&pb::ImportRequest> for ImportBatch {
+    type Error = Failure;
+
+    fn try_from(request: &pb::ImportRequest) -> Result<ImportBatch, Failure> {
+        let mut batch = ImportBatch::new(&request.path);
+        for entry in &request.entries {
+            let kind = match entry.kind() {
+                pb::Kind::File => api::Kind::File,
+                pb::Kind::Directory => api::Kind::Directory,
+                pb::Kind::Unspecified => return Err(Failure::Invalid),
+            };
+            let &pb::NewEntry { ref directory, ref name, size, mode, owner, mtime_ms, .. } = entry;
+            if !batch.push(directory, NewEntry { name, kind, size, mode, owner, mtime_ms }) {
+                return Err(Failure::Invalid);
+            }
+        }
+        Ok(batch)
+    }
+}

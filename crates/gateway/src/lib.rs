@@ -1,0 +1,24 @@
+//! A gRPC gateway to the file-metadata service.
+//!
+//! It keeps nothing that an answer depends on. Sessions live in the replicas, so a caller may
+//! repeat a write through any gateway, and a gateway may be killed at any moment.
+
+mod callers;
+mod convert;
+mod door;
+mod refusal;
+mod server;
+mod service;
+
+pub use self::refusal::ERROR_TRAILER;
+pub use self::server::{Gateway, GatewayError, Options};
+
+/// The certificate that a gateway shows unless it is given another.
+pub const DEFAULT_HOLDER: &str = "gateway";
+
+/// The messages, client and server of `proto/gridlog/v1/namespace.proto`.
+pub mod pb {
+    tonic::include_proto!("gridlog.v1");
+
+    pub(crate) const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");
+}

@@ -1,0 +1,200 @@
+//! Starting, tending and stopping a gateway.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::stream;
+use gridlog_client::{Cluster, admin};
+use gridlog_cluster::{Config, Machine};
+use gridlog_transport::tls::{Kind, Tls, TlsError, TlsFiles};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::net::TcpListener;
+use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::time::sleep;
+use tonic::service::Routes;
+use tonic::transport::Server;
+use tonic_health::ServingStatus;
+use tonic_health::server::HealthReporter;
+
+use crate::callers::Callers;
+use crate::door::Door;
+use crate::pb::namespace_server::{NamespaceServer, SERVICE_NAME};
+use crate::service::{LONGEST_CALL, Service};
+use crate::{DEFAULT_HOLDER, pb};
+
+const STRANGERS: usize = 512;
+const CONNECTIONS: usize = 1 << 15;
+const CALLS_ON_A_CONNECTION: u32 = 1024;
+const REQUEST_BYTES: usize = 1 << 20;
+/// A caller that has vanished gives up its connection after twice this.
+const KEEPALIVE: Duration = Duration::from_secs(20);
+const TENDING: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    pub listen: String,
+    /// Allows listening beyond loopback without TLS.
+    pub insecure: bool,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum GatewayError {
+    #[error("the gateway serves the metadata service, and this is a {0} cluster")]
+    OtherMachine(Machine),
+    #[error("{0} (for a gateway, `gridlog certs gateway`)")]
+    Tls(#[from] TlsError),
+    #[error("{0} is not a gateway's certificate; make one with `gridlog certs gateway`")]
+    NotAGateway(String),
+    #[error("cannot listen on {0}: {1}; choose another address with --listen")]
+    Listen(String, io::Error),
+    #[error(
+        "without TLS, anybody who can reach {0} could read and change every volume; \
+         set it up with `gridlog certs`, or pass --insecure"
+    )]
+    Insecure(SocketAddr),
+    #[error("the server failed: {0}")]
+    Server(#[from] tonic::transport::Error),
+}
+
+/// A gateway that is listening, and has yet to [`serve`](Self::serve).
+pub struct Gateway {
+    listener: TcpListener,
+    address: SocketAddr,
+    cluster: Cluster,
+    tls: Option<Tls>,
+    session_ttl: Duration,
+}
+
+impl Gateway {
+    pub async fn bind(config: &Config, options: &Options) -> Result<Gateway, GatewayError> {
+        if config.machine != Machine::Metadata {
+            return Err(GatewayError::OtherMachine(config.machine));
+        }
+        let tls = config.tls.as_ref().map(credentials).transpose()?;
+        let deaf = |error| GatewayError::Listen(options.listen.clone(), error);
+        let listener = TcpListener::bind(&options.listen).await.map_err(deaf)?;
+        let address = listener.local_addr().map_err(deaf)?;
+        if tls.is_none() && !address.ip().is_loopback() && !options.insecure {
+            return Err(GatewayError::Insecure(address));
+        }
+        let cluster = Cluster::with_tls(config, tls.clone());
+        Ok(Gateway { listener, address, cluster, tls, session_ttl: config.settings().session_ttl })
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Serves until `stop`, and then finishes the calls that it has begun.
+    pub async fn serve(self, stop: impl Future<Output = ()>) -> Result<(), GatewayError> {
+        let Gateway { listener, cluster, tls, session_ttl, .. } = self;
+        let seats = seats();
+        // Without TLS all callers are one, and there is nobody to leave room for.
+        let each = if tls.is_some() { seats / 2 } else { seats };
+        let callers = Arc::new(Callers::new(cluster.clone(), each));
+        let (admitted, mut connections) = mpsc::channel(1);
+        let door = Door {
+            tls: tls.clone(),
+            callers: callers.clone(),
+            strangers: Arc::new(Semaphore::new(STRANGERS.min(seats))),
+            seats: Arc::new(Semaphore::new(seats)),
+            admitted,
+        };
+        let (health, health_service) = tonic_health::server::health_reporter();
+        report(&health, ServingStatus::Serving).await;
+        let (stopping, mut is_stopping) = watch::channel(false);
+        let service = NamespaceServer::new(Service { session_ttl });
+        let routes = reflection()
+            .add_service(health_service)
+            .add_service(service.max_decoding_message_size(REQUEST_BYTES));
+
+        let incoming = stream::poll_fn(|cx| {
+            connections.poll_recv(cx).map(|next| next.map(Ok::<_, io::Error>))
+        });
+        let serving = Server::builder()
+            .max_concurrent_streams(CALLS_ON_A_CONNECTION)
+            .http2_keepalive_interval(Some(KEEPALIVE))
+            .http2_keepalive_timeout(Some(KEEPALIVE))
+            .add_routes(routes)
+            .serve_with_incoming_shutdown(incoming, async { _ = is_stopping.changed().await });
+        let running = async {
+            tokio::select! {
+                () = stop => {}
+                () = door.keep(listener) => {}
+                () = tend(&cluster, tls.as_ref(), &callers, &health) => {}
+            }
+            report(&health, ServingStatus::NotServing).await;
+            stopping.send_replace(true);
+            // A stream that its caller never closes must not keep the gateway from stopping.
+            sleep(LONGEST_CALL + TENDING).await;
+        };
+        tokio::select! {
+            served = serving => Ok(served?),
+            () = running => Ok(()),
+        }
+    }
+}
+
+fn credentials(config: &gridlog_cluster::Tls) -> Result<Tls, GatewayError> {
+    let name = config.client.as_deref().unwrap_or(DEFAULT_HOLDER);
+    let tls = Tls::load(TlsFiles::in_folder(&config.dir, name))?;
+    // Nodes would take all the callers of any other holder for one, with one set of sessions.
+    let is_gateway = tls.holder().kind == Kind::Gateway;
+    is_gateway.then_some(tls).ok_or_else(|| GatewayError::NotAGateway(name.into()))
+}
+
+/// Raises the limit on open files, and leaves most of it for connections to the cluster.
+fn seats() -> usize {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    getrlimit(Resource::Nofile).current.map_or(CONNECTIONS, |it| CONNECTIONS.min(it as usize / 4))
+}
+
+/// Both versions, since tools differ in which they ask for.
+fn reflection() -> Routes {
+    let builder = || {
+        tonic_reflection::server::Builder::configure()
+            .register_encoded_file_descriptor_set(pb::DESCRIPTORS)
+            .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
+    };
+    Routes::new(builder().build_v1().expect("the build made the descriptors"))
+        .add_service(builder().build_v1alpha().expect("the build made the descriptors"))
+}
+
+/// Keeps the certificate and the health report up to date, until it is dropped.
+///
+/// Healthy means that some node answers. A real read would be a stricter test, but then one dead
+/// shard would take every gateway out of service, for the volumes of all the others too.
+async fn tend(cluster: &Cluster, tls: Option<&Tls>, callers: &Callers, health: &HealthReporter) {
+    let mut was_reachable = true;
+    loop {
+        match tls.map(Tls::reload) {
+            Some(Ok(true)) => tracing::info!("took up a new certificate"),
+            Some(Err(error)) => tracing::warn!(%error, "keeping the old certificate"),
+            Some(Ok(false)) | None => {}
+        }
+        callers.forget_idle();
+        let reached = admin::membership(cluster).await;
+        match (&reached, was_reachable) {
+            (Ok(_), false) => {
+                tracing::info!("the cluster answers again");
+                report(health, ServingStatus::Serving).await;
+            }
+            (Err(error), true) => {
+                tracing::warn!(%error, "cut off from the cluster");
+                report(health, ServingStatus::NotServing).await;
+            }
+            _ => {}
+        }
+        was_reachable = reached.is_ok();
+        sleep(TENDING).await;
+    }
+}
+
+async fn report(health: &HealthReporter, status: ServingStatus) {
+    for service in ["", SERVICE_NAME] {
+        health.set_service_status(service, status).await;
+    }
+}
