@@ -1,0 +1,108 @@
+// Package gridlog is a client of the gridlog file-metadata service, by way of its gateways.
+//
+// Every call is retried over all the gateways until its context ends, and a write runs at most
+// once however often it is sent. See [MayHaveHappened] for what a failure means.
+package gridlog
+
+import (
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+)
+
+// A page of 1,000 long names fits many times over.
+const maxAnswerBytes = 64 << 20
+
+// Config says where the gateways are, and how to call them.
+type Config struct {
+	// Gateways holds the HOST:PORT of one or more.
+	Gateways []string
+	// TLS is nil for a cluster without it. See [LoadTLS].
+	TLS *tls.Config
+	// Timeout limits a call whose context has no deadline. The default is 10 s.
+	Timeout time.Duration
+	// DialOptions are added to the client's own.
+	DialOptions []grpc.DialOption
+}
+
+// A Client is safe for concurrent use. Calls in flight together may take effect in any order.
+type Client struct {
+	gateways []*gateway
+	// turn, modulo their number, is the gateway in use.
+	turn     atomic.Uint64
+	timeout  time.Duration
+	sessions sessions
+}
+
+// New makes a client. It connects when it is first used.
+func New(config Config) (*Client, error) {
+	if len(config.Gateways) == 0 {
+		return nil, errors.New("gridlog: give the address of at least one gateway")
+	}
+	security := insecure.NewCredentials()
+	if config.TLS != nil {
+		security = credentials.NewTLS(config.TLS)
+	}
+	redial := backoff.DefaultConfig
+	redial.BaseDelay, redial.MaxDelay = shortestPause, longestPause
+	options := append([]grpc.DialOption{
+		grpc.WithTransportCredentials(security),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: redial, MinConnectTimeout: 5 * time.Second}),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxAnswerBytes)),
+	}, config.DialOptions...)
+
+	c := &Client{timeout: cmp.Or(config.Timeout, 10*time.Second)}
+	c.sessions.opening = make(chan struct{}, 1)
+	for _, address := range config.Gateways {
+		conn, err := grpc.NewClient(address, options...)
+		if err != nil {
+			return nil, errors.Join(fmt.Errorf("gridlog: %s: %w", address, err), c.Close())
+		}
+		c.gateways = append(c.gateways, &gateway{conn: conn})
+	}
+	return c, nil
+}
+
+// Close ends its connections. Leases that have not been released run out.
+func (c *Client) Close() (err error) {
+	for _, g := range c.gateways {
+		err = errors.Join(err, g.conn.Close())
+	}
+	return err
+}
+
+// LoadTLS reads the ca.pem and NAME.pem that `gridlog certs` makes. The second is read afresh for
+// each connection, so it can be renewed in place.
+func LoadTLS(authorityFile, identityFile string) (*tls.Config, error) {
+	authorities, err := os.ReadFile(authorityFile)
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(authorities) {
+		return nil, fmt.Errorf("gridlog: %s holds no certificate", authorityFile)
+	}
+	identity := func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		certificate, err := tls.LoadX509KeyPair(identityFile, identityFile)
+		return &certificate, err
+	}
+	if _, err := identity(nil); err != nil {
+		return nil, err
+	}
+	return &tls.Config{
+		MinVersion:           tls.VersionTLS13,
+		ServerName:           "gateway.gridlog",
+		RootCAs:              roots,
+		GetClientCertificate: identity,
+	}, nil
+}

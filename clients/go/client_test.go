@@ -1,0 +1,203 @@
+package gridlog_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"gridlog"
+	"gridlog/pb"
+)
+
+const file = "/acme/file"
+
+var (
+	none   gridlog.Attrs
+	always gridlog.If
+)
+
+func fails(t *testing.T, err error, want gridlog.Code) {
+	t.Helper()
+	if !errors.Is(err, want) {
+		t.Fatalf("got %v, want %v", err, want)
+	}
+}
+
+func failure[T any](_ T, err error) error { return err }
+
+// losingAnswers lets each SetAttr run, and then loses its answer if lose says so.
+func losingAnswers(lose func(*pb.SetAttrRequest) bool) grpc.DialOption {
+	return grpc.WithUnaryInterceptor(func(
+		ctx context.Context, method string, request, answer any,
+		conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+	) error {
+		err := invoke(ctx, method, request, answer, conn, options...)
+		if q, ok := request.(*pb.SetAttrRequest); ok && err == nil && lose(q) {
+			return status.Error(codes.Unavailable, "the connection broke")
+		}
+		return err
+	})
+}
+
+func TestOperationsAnswerOrFailWithTypedErrors(t *testing.T) {
+	ctx, files := t.Context(), start(t).client()
+	must(files.Mkdir(ctx, "/acme/d", none))(t)
+	id := must(files.Create(ctx, file, gridlog.Attrs{Size: proto.Uint64(7)}))(t)
+	fails(t, failure(files.Create(ctx, file, none)), gridlog.ErrExists)
+	fails(t, files.Delete(ctx, file, gridlog.If{Version: 2}), gridlog.ErrVersionMismatch)
+	fails(t, failure(files.Stat(ctx, "/rival")), gridlog.ErrDenied)
+	fails(t, failure(files.Create(ctx, strings.Repeat("/acme", 1<<18), none)), gridlog.ErrInvalid)
+	check(t, files.Rename(ctx, file, "/acme/d/moved", gridlog.RenameOptions{}))
+	equal(t, must(files.Stat(ctx, "/acme/d/moved"))(t).Id, id)
+
+	check(t, files.SetQuota(ctx, "/acme/d", nil, proto.Uint64(7)))
+	equal(t, must(files.Quota(ctx, "/acme/d"))(t).UsedBytes, 7)
+	fails(t, failure(files.Create(ctx, "/acme/d/more", gridlog.Attrs{Size: proto.Uint64(1)})), gridlog.ErrQuotaExceeded)
+	check(t, files.Delete(ctx, "/acme/d/moved", gridlog.If{Version: 1}))
+
+	var entries []*pb.NewEntry
+	for i := range 2500 {
+		entries = append(entries, &pb.NewEntry{Directory: "/acme/d", Name: fmt.Sprintf("%04d", i), Kind: pb.Kind_KIND_FILE})
+	}
+	must(files.Import(ctx, "/acme", entries))(t)
+	listed := 0
+	for entry, err := range files.List(ctx, "/acme/d") {
+		equal(t, must(entry, err)(t).Name, entries[listed].Name)
+		listed++
+	}
+	equal(t, listed, len(entries))
+}
+
+func TestEveryWriteRunsOnceThroughALeaderKillAndAGatewayKill(t *testing.T) {
+	ctx, c := t.Context(), start(t)
+	files := c.client()
+	must(files.Create(ctx, file, none))(t)
+	var (
+		writers sync.WaitGroup
+		stop    atomic.Bool
+		count   atomic.Uint64
+		seen    sync.Map
+	)
+	halt := func() { stop.Store(true); writers.Wait() }
+	defer halt()
+	for range 16 {
+		writers.Go(func() {
+			for !stop.Load() {
+				version, err := files.SetAttr(ctx, file, none, always)
+				if _, twice := seen.LoadOrStore(version, true); err != nil || twice {
+					t.Errorf("version %d: %v", version, err)
+					return
+				}
+				count.Add(1)
+			}
+		})
+	}
+	progress := func() {
+		before := count.Load()
+		eventually(t, func() bool { return count.Load() > before+200 })
+	}
+	progress()
+	c.killLeader()
+	progress()
+	// The client may be on either, so it is frozen out of one before the other is killed.
+	check(t, c.gateways[1].Signal(syscall.SIGSTOP))
+	progress()
+	check(t, c.gateways[1].Signal(syscall.SIGCONT))
+	check(t, c.gateways[0].Kill())
+	progress()
+	halt()
+	equal(t, must(files.Stat(ctx, file))(t).Version, 1+count.Load())
+}
+
+func TestAWriteWhoseAnswersAreLostRunsOnceHoweverManyOthersPassIt(t *testing.T) {
+	var sent, losing atomic.Bool
+	losing.Store(true)
+	ctx, files := t.Context(), start(t).client(losingAnswers(func(q *pb.SetAttrRequest) bool {
+		sent.Store(true)
+		return q.Path == file && losing.Load()
+	}))
+	must(files.Create(ctx, file, none))(t)
+	stuck := make(chan error)
+	go func() { stuck <- failure(files.SetAttr(ctx, file, none, always)) }()
+	eventually(t, sent.Load)
+	var others sync.WaitGroup
+	for range 50 {
+		others.Go(func() {
+			for range 30 {
+				if _, err := files.SetAttr(ctx, "/acme", none, always); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	others.Wait()
+	// The session's floor follows its writes about once a second. This one would have raised it.
+	time.Sleep(time.Second)
+	must(files.SetAttr(ctx, "/acme", none, always))(t)
+	losing.Store(false)
+	check(t, <-stuck)
+	equal(t, must(files.Stat(ctx, file))(t).Version, 2)
+}
+
+func TestUnknownIsToldFromDidNotHappen(t *testing.T) {
+	c := start(t)
+	first, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	var lost atomic.Bool
+	files := c.client(losingAnswers(func(*pb.SetAttrRequest) bool {
+		if !lost.Swap(true) {
+			for _, gateway := range c.gateways {
+				check(t, gateway.Kill())
+			}
+			// Long enough for later attempts to be refused, which must not clear the doubt.
+			time.AfterFunc(500*time.Millisecond, giveUp)
+		}
+		return true
+	}))
+	must(files.Create(first, file, none))(t)
+	_, err := files.SetAttr(first, file, none, always)
+	fails(t, err, gridlog.ErrUnknown)
+	equal(t, gridlog.MayHaveHappened(err), true)
+
+	second, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	_, err = files.SetAttr(second, file, none, always)
+	fails(t, err, gridlog.ErrUnavailable)
+	equal(t, gridlog.MayHaveHappened(err), false)
+}
+
+func TestALeaseIsRenewedThroughFaultsAndItsHolderHearsWhenItCannotBe(t *testing.T) {
+	const ttl = 5 * time.Second
+	ctx, c := t.Context(), start(t)
+	files := c.client()
+	must(files.Create(ctx, file, none))(t)
+	lease := must(files.Acquire(ctx, file, ttl))(t)
+	acquired := time.Now()
+	c.killLeader()
+	check(t, c.gateways[0].Kill())
+	eventually(t, func() bool {
+		fails(t, failure(files.SetAttr(ctx, file, none, always)), gridlog.ErrLeaseHeld)
+		return time.Since(acquired) > ttl+time.Second
+	})
+	equal(t, lease.Held(), true)
+	must(files.SetAttr(ctx, file, none, gridlog.If{Token: lease.Token}))(t)
+	check(t, lease.Release(ctx))
+
+	lease = must(files.Acquire(ctx, file, time.Second))(t)
+	check(t, c.gateways[1].Kill())
+	eventually(t, func() bool { return !strings.Contains(string(c.run("stat", file)), "lease") })
+	equal(t, lease.Held(), false)
+	<-lease.Context().Done()
+	fails(t, context.Cause(lease.Context()), gridlog.ErrLeaseLost)
+}

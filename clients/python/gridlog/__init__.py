@@ -1,0 +1,8 @@
+"""A client of the gridlog file-metadata service, by way of its gateways."""
+
+from . import errors
+from ._gateways import Tls
+from .client import Client
+from .lease import Lease
+
+__all__ = ["Client", "Lease", "Tls", "errors"]

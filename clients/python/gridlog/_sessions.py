@@ -1,0 +1,63 @@
+"""Numbering writes, so that the replicas can tell a repeat."""
+
+import threading
+import time
+from dataclasses import dataclass, field
+
+from . import errors
+from ._gateways import Gateways
+from .v1 import namespace_pb2 as pb
+
+
+@dataclass
+class Session:
+    client: int
+    remembered: int
+    idle: float
+    # No later than when the cluster last heard of it.
+    touched: float
+    last: int = 0
+    unfinished: set[int] = field(default_factory=set)
+
+    def takes_more(self) -> bool:
+        """Not if it may soon expire, or if one more write would push out an unfinished one."""
+        is_fresh = time.monotonic() - self.touched < self.idle / 2
+        return is_fresh and self.last + 1 - self.remembered not in self.unfinished
+
+
+class Sessions:
+    def __init__(self, gateways: Gateways):
+        self._gateways = gateways
+        self._current: Session | None = None
+        self._lock = threading.Lock()
+
+    def write(self, method: str, request, deadline: float):
+        """Gives the request an identity, and keeps that for every attempt."""
+        session, seq = self._number(deadline)
+        request.identity.client, request.identity.seq = session.client, seq
+        began = time.monotonic()
+        # These updates race without the lock, but at worst a session is replaced early.
+        try:
+            answer = self._gateways.call(method, request, deadline, is_write=True)
+        except errors.SessionExpired:
+            session.idle = 0
+            raise
+        finally:
+            session.unfinished.discard(seq)
+        session.touched = max(session.touched, began)
+        return answer
+
+    def _number(self, deadline: float) -> tuple[Session, int]:
+        if not self._lock.acquire(timeout=max(0, deadline - time.monotonic())):
+            raise errors.Unavailable("no session was opened in time")
+        try:
+            if not (self._current and self._current.takes_more()):
+                began = time.monotonic()
+                new = self._gateways.call("OpenSession", pb.OpenSessionRequest(), deadline)
+                self._current = Session(new.client, new.remembered, new.idle_ms / 1000, began)
+            session = self._current
+            session.last += 1
+            session.unfinished.add(session.last)
+            return session, session.last
+        finally:
+            self._lock.release()

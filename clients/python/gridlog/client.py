@@ -1,0 +1,111 @@
+"""The operations."""
+
+import time
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Self
+
+from ._gateways import Gateways, Tls
+from ._sessions import Sessions
+from .lease import Lease
+from .v1 import namespace_pb2 as pb
+
+
+class Client:
+    """Retries each call over all the gateways for `timeout` seconds. A write runs at most once.
+
+    Threads may share a client. Calls in flight together may take effect in any order.
+    """
+
+    def __init__(self, gateways: Sequence[str], *, tls: Tls | None = None, timeout: float = 10):
+        self.timeout = timeout
+        self._gateways = Gateways(gateways, tls)
+        self._sessions = Sessions(self._gateways)
+
+    def close(self) -> None:
+        """Ends its connections. Leases that have not been released run out."""
+        self._gateways.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_) -> None:
+        self.close()
+
+    def mkdir(self, path: str, *, mode: int | None = None, owner: int | None = None) -> int:
+        """Makes a directory, or at the top level a volume, and returns its ID."""
+        return self._write("Mkdir", pb.MkdirRequest(path=path, mode=mode, owner=owner)).id
+
+    def create(
+        self, path: str, *, size: int = 0, mode: int | None = None, owner: int | None = None
+    ) -> int:
+        """Makes a file, and returns its ID."""
+        request = pb.CreateRequest(path=path, size=size, mode=mode, owner=owner)
+        return self._write("Create", request).id
+
+    def set_attr(
+        self,
+        path: str,
+        *,
+        size: int | None = None,
+        mode: int | None = None,
+        owner: int | None = None,
+        if_version: int | None = None,
+        token: int | None = None,
+    ) -> int:
+        """Raises the version by one, and returns it."""
+        request = pb.SetAttrRequest(
+            path=path, size=size, mode=mode, owner=owner, if_version=if_version, token=token
+        )
+        return self._write("SetAttr", request).version
+
+    def delete(self, path: str, *, if_version: int | None = None, token: int | None = None) -> None:
+        """Removes a file or an empty directory."""
+        self._write("Delete", pb.DeleteRequest(path=path, if_version=if_version, token=token))
+
+    def rename(
+        self,
+        path: str,
+        to: str,
+        *,
+        replace: bool = False,
+        token: int | None = None,
+        to_token: int | None = None,
+    ) -> None:
+        """Atomic. Only files may cross volumes."""
+        request = pb.RenameRequest(
+            path=path, to=to, replace=replace, token=token, to_token=to_token
+        )
+        self._write("Rename", request)
+
+    def import_entries(self, volume: str, entries: Iterable[pb.NewEntry]) -> pb.ImportResponse:
+        """Adds up to 256 KiB of entries, skipping those whose names are taken."""
+        return self._write("Import", pb.ImportRequest(path=volume, entries=entries))
+
+    def stat(self, path: str) -> pb.Attributes:
+        return self._read("Stat", pb.StatRequest(path=path)).attributes
+
+    def list(self, path: str, *, after: str | None = None) -> Iterator[pb.Entry]:
+        """A directory's entries in byte order. Each page of 1,000 is a read of its own."""
+        while True:
+            page = self._read("List", pb.ListRequest(path=path, after=after))
+            yield from page.entries
+            if not page.more:
+                return
+            after = page.entries[-1].name
+
+    def lease(self, path: str, ttl: float) -> Lease:
+        """Takes the lease on a file for `ttl` seconds at a time, or raises `LeaseHeld`."""
+        return Lease(self._sessions, path, ttl, self.timeout)
+
+    def set_quota(self, path: str, *, names: int | None = None, bytes: int | None = None) -> None:
+        """Replaces both limits on what is below a directory."""
+        self._write("QuotaSet", pb.QuotaSetRequest(path=path, names=names, bytes=bytes))
+
+    def quota(self, path: str) -> pb.QuotaGetResponse:
+        return self._read("QuotaGet", pb.QuotaGetRequest(path=path))
+
+    def _read(self, method: str, request):
+        return self._gateways.call(method, request, time.monotonic() + self.timeout)
+
+    def _write(self, method: str, request):
+        return self._sessions.write(method, request, time.monotonic() + self.timeout)

@@ -1,0 +1,102 @@
+"""Every failure is either `NoEffect` or `MayHaveHappened`."""
+
+
+class Error(Exception):
+    """Any failure of an operation."""
+
+
+class NoEffect(Error):
+    """The operation had no effect, and never will."""
+
+
+class MayHaveHappened(Error):
+    """The write may have happened, once, or may yet. Calling again is a new write."""
+
+
+class Unknown(MayHaveHappened):
+    """No answer came in time."""
+
+
+class SessionExpired(MayHaveHappened):
+    """The session has forgotten the write."""
+
+
+class NotFound(NoEffect):
+    """No such file or directory."""
+
+
+class Exists(NoEffect):
+    """That name is taken."""
+
+
+class NotADirectory(NoEffect):
+    """A directory is needed, but this is a file."""
+
+
+class IsADirectory(NoEffect):
+    """A file is needed, but this is a directory."""
+
+
+class NotEmpty(NoEffect):
+    """The directory is not empty."""
+
+
+class Invalid(NoEffect):
+    """The request makes no sense, or is too large."""
+
+
+class CrossVolume(NoEffect):
+    """Only files can move between volumes."""
+
+
+class VersionMismatch(NoEffect):
+    """The version has changed."""
+
+
+class LeaseHeld(NoEffect):
+    """The file is leased, and no token was given."""
+
+
+class LeaseLost(NoEffect):
+    """That lease has ended."""
+
+
+class QuotaExceeded(NoEffect):
+    """A quota would be exceeded."""
+
+
+class NoSpace(NoEffect):
+    """The shard is short of memory."""
+
+
+class Denied(NoEffect):
+    """The certificate does not cover that volume."""
+
+
+class Overloaded(NoEffect):
+    """The cluster had too much load."""
+
+
+class Unavailable(NoEffect):
+    """No gateway, or not enough of the cluster, could be reached."""
+
+
+BY_NAME: dict[str, type[Error]] = {
+    "unknown": Unknown,
+    "session_expired": SessionExpired,
+    "not_found": NotFound,
+    "exists": Exists,
+    "not_a_directory": NotADirectory,
+    "is_a_directory": IsADirectory,
+    "not_empty": NotEmpty,
+    "invalid": Invalid,
+    "cross_volume": CrossVolume,
+    "version_mismatch": VersionMismatch,
+    "lease_held": LeaseHeld,
+    "lease_lost": LeaseLost,
+    "quota_exceeded": QuotaExceeded,
+    "no_space": NoSpace,
+    "denied": Denied,
+    "overloaded": Overloaded,
+    "unavailable": Unavailable,
+}

@@ -1,0 +1,125 @@
+import signal
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from conftest import LONG, eventually
+
+from gridlog import errors
+from gridlog._gateways import Gateway
+from gridlog.v1 import namespace_pb2 as pb
+
+FILE = "/acme/file"
+
+
+def lose_answers(monkeypatch, lose):
+    """Lets each SetAttr run, and then loses its answer if `lose` says so."""
+    attempt = Gateway.attempt
+
+    def lossy(gateway, method, request, deadline):
+        answer = attempt(gateway, method, request, deadline)
+        if method == "SetAttr" and lose(request):
+            raise errors.Unknown("the connection broke")
+        return answer
+
+    monkeypatch.setattr(Gateway, "attempt", lossy)
+
+
+def test_operations_answer_or_raise_typed_errors(files):
+    files.mkdir("/acme/d")
+    made = files.create(FILE, size=7)
+    pytest.raises(errors.Exists, files.create, FILE)
+    pytest.raises(errors.VersionMismatch, files.delete, FILE, if_version=2)
+    pytest.raises(errors.Denied, files.stat, "/rival")
+    pytest.raises(errors.Invalid, files.create, "/acme" * 2**18)
+    files.rename(FILE, "/acme/d/moved")
+    assert files.stat("/acme/d/moved").id == made
+
+    files.set_quota("/acme/d", bytes=7)
+    assert files.quota("/acme/d").used_bytes == 7
+    pytest.raises(errors.QuotaExceeded, files.create, "/acme/d/more", size=1)
+    files.delete("/acme/d/moved", if_version=1)
+
+    names = [f"{n:04}" for n in range(2500)]
+    entries = [pb.NewEntry(directory="/acme/d", name=name, kind=pb.KIND_FILE) for name in names]
+    files.import_entries("/acme", entries)
+    assert [entry.name for entry in files.list("/acme/d")] == names
+
+
+def test_every_write_runs_once_through_a_leader_kill_and_a_gateway_kill(cluster, files):
+    files.create(FILE)
+    versions, stop = [], threading.Event()
+
+    def write():
+        while not stop.is_set():
+            versions.append(files.set_attr(FILE))
+
+    def progress():
+        before = len(versions)
+        eventually(lambda: len(versions) > before + 200)
+
+    with ThreadPoolExecutor(16) as pool:
+        writers = [pool.submit(write) for _ in range(16)]
+        try:
+            progress()
+            cluster.kill_leader()
+            progress()
+            # The client may be on either, so it is frozen out of one before the other is killed.
+            cluster.gateways[1].send_signal(signal.SIGSTOP)
+            progress()
+            cluster.gateways[1].send_signal(signal.SIGCONT)
+            cluster.gateways[0].kill()
+            progress()
+        finally:
+            stop.set()
+    for writer in writers:
+        writer.result()
+    assert sorted(versions) == list(range(2, files.stat(FILE).version + 1))
+
+
+def test_a_write_whose_answers_are_lost_runs_once_however_many_others_pass_it(files, monkeypatch):
+    files.create(FILE)
+    passed = threading.Event()
+    lose_answers(monkeypatch, lambda request: request.path == FILE and not passed.is_set())
+    with ThreadPoolExecutor(32) as pool:
+        stuck = pool.submit(files.set_attr, FILE)
+        eventually(lambda: files.stat(FILE).version == 2)
+        list(pool.map(files.set_attr, ["/acme"] * 1500))
+        # The session's floor follows its writes about once a second. This one would have raised it.
+        time.sleep(1)
+        files.set_attr("/acme")
+        passed.set()
+    assert stuck.result() == files.stat(FILE).version == 2
+
+
+def test_unknown_is_told_from_did_not_happen(cluster, files, monkeypatch):
+    def kill_gateways(_):
+        for gateway in cluster.gateways:
+            gateway.kill()
+            gateway.wait()
+        return True
+
+    files.create(FILE)
+    lose_answers(monkeypatch, kill_gateways)
+    files.timeout = 1
+    pytest.raises(errors.MayHaveHappened, files.set_attr, FILE)
+    pytest.raises(errors.Unavailable, files.set_attr, FILE)
+
+
+def test_a_lease_is_renewed_through_faults_and_its_holder_hears_when_it_cannot_be(cluster, files):
+    files.create(FILE)
+    with files.lease(FILE, ttl=5) as lease:
+        past_the_first_term = time.monotonic() + 6
+        cluster.kill_leader()
+        cluster.gateways[0].kill()
+        while time.monotonic() < past_the_first_term:
+            pytest.raises(errors.LeaseHeld, files.set_attr, FILE)
+        assert lease.held
+        files.set_attr(FILE, token=lease.token)
+
+    lease = files.lease(FILE, ttl=1)
+    cluster.gateways[1].kill()
+    eventually(lambda: "lease" not in cluster.run("stat", FILE))
+    assert not lease.held
+    assert lease.lost.wait(LONG)
