@@ -201,3 +201,34 @@ func TestALeaseIsRenewedThroughFaultsAndItsHolderHearsWhenItCannotBe(t *testing.
 	<-lease.Context().Done()
 	fails(t, context.Cause(lease.Context()), gridlog.ErrLeaseLost)
 }
+
+func TestAWatchSeesEachChangeOnceThroughALeaderKillAndAGatewayKill(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), long)
+	defer cancel()
+	c := start(t)
+	files := c.client()
+	must(files.Create(ctx, file, none))(t)
+	watch := must(files.Watch(ctx, file))(t)
+	fails(t, failure(files.Watch(ctx, "/")), gridlog.ErrDenied)
+	for _, err := range files.Resume(file, 0).Changes(ctx) {
+		fails(t, err, gridlog.ErrTrimmed)
+	}
+
+	version := must(files.SetAttr(ctx, file, none, always))(t)
+	for change, err := range watch.Changes(ctx) {
+		equal(t, must(change, err)(t).Version, version)
+		if version == 10 {
+			check(t, c.gateways[0].Kill())
+		} else if version == 20 {
+			c.killLeader()
+		} else if version == 30 {
+			break
+		}
+		version = must(files.SetAttr(ctx, file, none, always))(t)
+	}
+	check(t, files.Delete(ctx, file, always))
+	for change, err := range c.client().Resume(file, watch.Position()).Changes(ctx) {
+		equal(t, must(change, err)(t).Op, pb.Change_OP_DELETE)
+		break
+	}
+}

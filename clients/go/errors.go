@@ -35,6 +35,14 @@ const (
 	ErrSessionExpired Code = "session_expired"
 )
 
+// A watch cannot go on from its position.
+const (
+	// Those changes are no longer kept. Start a new watch, and then list what it covers.
+	ErrTrimmed Code = "trimmed"
+	// The position is beyond the end of this cluster's log.
+	ErrFuture Code = "future"
+)
+
 // MayHaveHappened reports whether a write that failed with err may still have taken effect.
 func MayHaveHappened(err error) bool {
 	return errors.Is(err, ErrUnknown) || errors.Is(err, ErrSessionExpired)

@@ -73,6 +73,80 @@ func (Kind) EnumDescriptor() ([]byte, []int) {
 	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{0}
 }
 
+type Change_Op int32
+
+const (
+	Change_OP_UNSPECIFIED   Change_Op = 0
+	Change_OP_MKDIR         Change_Op = 1
+	Change_OP_CREATE        Change_Op = 2
+	Change_OP_SET_ATTR      Change_Op = 3
+	Change_OP_DELETE        Change_Op = 4
+	Change_OP_RENAME        Change_Op = 5
+	Change_OP_LEASE_ACQUIRE Change_Op = 6
+	Change_OP_LEASE_RENEW   Change_Op = 7
+	Change_OP_LEASE_RELEASE Change_Op = 8
+	Change_OP_QUOTA_SET     Change_Op = 9
+	// Entries were added somewhere in the volume at `path`.
+	Change_OP_IMPORT Change_Op = 10
+)
+
+// Enum value maps for Change_Op.
+var (
+	Change_Op_name = map[int32]string{
+		0:  "OP_UNSPECIFIED",
+		1:  "OP_MKDIR",
+		2:  "OP_CREATE",
+		3:  "OP_SET_ATTR",
+		4:  "OP_DELETE",
+		5:  "OP_RENAME",
+		6:  "OP_LEASE_ACQUIRE",
+		7:  "OP_LEASE_RENEW",
+		8:  "OP_LEASE_RELEASE",
+		9:  "OP_QUOTA_SET",
+		10: "OP_IMPORT",
+	}
+	Change_Op_value = map[string]int32{
+		"OP_UNSPECIFIED":   0,
+		"OP_MKDIR":         1,
+		"OP_CREATE":        2,
+		"OP_SET_ATTR":      3,
+		"OP_DELETE":        4,
+		"OP_RENAME":        5,
+		"OP_LEASE_ACQUIRE": 6,
+		"OP_LEASE_RENEW":   7,
+		"OP_LEASE_RELEASE": 8,
+		"OP_QUOTA_SET":     9,
+		"OP_IMPORT":        10,
+	}
+)
+
+func (x Change_Op) Enum() *Change_Op {
+	p := new(Change_Op)
+	*p = x
+	return p
+}
+
+func (x Change_Op) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Change_Op) Descriptor() protoreflect.EnumDescriptor {
+	return file_gridlog_v1_namespace_proto_enumTypes[1].Descriptor()
+}
+
+func (Change_Op) Type() protoreflect.EnumType {
+	return &file_gridlog_v1_namespace_proto_enumTypes[1]
+}
+
+func (x Change_Op) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Change_Op.Descriptor instead.
+func (Change_Op) EnumDescriptor() ([]byte, []int) {
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{35, 0}
+}
+
 // Names one write for good: it runs at most once, and a repeat gets the first answer. Never give
 // two different writes one identity. A write without one runs at most once for each call.
 type Identity struct {
@@ -1968,6 +2042,257 @@ func (x *QuotaGetResponse) GetUsedBytes() uint64 {
 	return 0
 }
 
+type WatchRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It need not exist.
+	Path string `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// By default, from now: every write that begins after the first response is seen.
+	After         *uint64 `protobuf:"varint,2,opt,name=after,proto3,oneof" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchRequest) Reset() {
+	*x = WatchRequest{}
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchRequest) ProtoMessage() {}
+
+func (x *WatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
+func (*WatchRequest) Descriptor() ([]byte, []int) {
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *WatchRequest) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *WatchRequest) GetAfter() uint64 {
+	if x != nil && x.After != nil {
+		return *x.After
+	}
+	return 0
+}
+
+// The first comes at once and has no changes. While nothing changes, one comes every second.
+type WatchResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Changes []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	// Resume after this, through any gateway, to miss nothing and repeat nothing.
+	Position      uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchResponse) Reset() {
+	*x = WatchResponse{}
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchResponse) ProtoMessage() {}
+
+func (x *WatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
+func (*WatchResponse) Descriptor() ([]byte, []int) {
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *WatchResponse) GetChanges() []*Change {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *WatchResponse) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+// A write that succeeded. It has the fields that its request and its response had.
+type Change struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Rises from each change to the next, and is the same for every watcher.
+	Position uint64    `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Op       Change_Op `protobuf:"varint,2,opt,name=op,proto3,enum=gridlog.v1.Change_Op" json:"op,omitempty"`
+	// An end of a rename that is in another volume is empty, but for watchers of `/`.
+	Path          string  `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
+	To            string  `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
+	Id            uint64  `protobuf:"varint,5,opt,name=id,proto3" json:"id,omitempty"`
+	Version       uint64  `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
+	Size          *uint64 `protobuf:"varint,7,opt,name=size,proto3,oneof" json:"size,omitempty"`
+	Mode          *uint32 `protobuf:"varint,8,opt,name=mode,proto3,oneof" json:"mode,omitempty"`
+	Owner         *uint32 `protobuf:"varint,9,opt,name=owner,proto3,oneof" json:"owner,omitempty"`
+	Token         uint64  `protobuf:"varint,10,opt,name=token,proto3" json:"token,omitempty"`
+	Names         *uint64 `protobuf:"varint,11,opt,name=names,proto3,oneof" json:"names,omitempty"`
+	Bytes         *uint64 `protobuf:"varint,12,opt,name=bytes,proto3,oneof" json:"bytes,omitempty"`
+	Created       uint32  `protobuf:"varint,13,opt,name=created,proto3" json:"created,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change) Reset() {
+	*x = Change{}
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change) ProtoMessage() {}
+
+func (x *Change) ProtoReflect() protoreflect.Message {
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change.ProtoReflect.Descriptor instead.
+func (*Change) Descriptor() ([]byte, []int) {
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *Change) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Change) GetOp() Change_Op {
+	if x != nil {
+		return x.Op
+	}
+	return Change_OP_UNSPECIFIED
+}
+
+func (x *Change) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *Change) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *Change) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Change) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Change) GetSize() uint64 {
+	if x != nil && x.Size != nil {
+		return *x.Size
+	}
+	return 0
+}
+
+func (x *Change) GetMode() uint32 {
+	if x != nil && x.Mode != nil {
+		return *x.Mode
+	}
+	return 0
+}
+
+func (x *Change) GetOwner() uint32 {
+	if x != nil && x.Owner != nil {
+		return *x.Owner
+	}
+	return 0
+}
+
+func (x *Change) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *Change) GetNames() uint64 {
+	if x != nil && x.Names != nil {
+		return *x.Names
+	}
+	return 0
+}
+
+func (x *Change) GetBytes() uint64 {
+	if x != nil && x.Bytes != nil {
+		return *x.Bytes
+	}
+	return 0
+}
+
+func (x *Change) GetCreated() uint32 {
+	if x != nil {
+		return x.Created
+	}
+	return 0
+}
+
 var File_gridlog_v1_namespace_proto protoreflect.FileDescriptor
 
 const file_gridlog_v1_namespace_proto_rawDesc = "" +
@@ -2127,11 +2452,51 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"\n" +
 	"used_bytes\x18\x04 \x01(\x04R\tusedBytesB\b\n" +
 	"\x06_namesB\b\n" +
+	"\x06_bytes\"G\n" +
+	"\fWatchRequest\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x19\n" +
+	"\x05after\x18\x02 \x01(\x04H\x00R\x05after\x88\x01\x01B\b\n" +
+	"\x06_after\"Y\n" +
+	"\rWatchResponse\x12,\n" +
+	"\achanges\x18\x01 \x03(\v2\x12.gridlog.v1.ChangeR\achanges\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\xc4\x04\n" +
+	"\x06Change\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12%\n" +
+	"\x02op\x18\x02 \x01(\x0e2\x15.gridlog.v1.Change.OpR\x02op\x12\x12\n" +
+	"\x04path\x18\x03 \x01(\tR\x04path\x12\x0e\n" +
+	"\x02to\x18\x04 \x01(\tR\x02to\x12\x0e\n" +
+	"\x02id\x18\x05 \x01(\x04R\x02id\x12\x18\n" +
+	"\aversion\x18\x06 \x01(\x04R\aversion\x12\x17\n" +
+	"\x04size\x18\a \x01(\x04H\x00R\x04size\x88\x01\x01\x12\x17\n" +
+	"\x04mode\x18\b \x01(\rH\x01R\x04mode\x88\x01\x01\x12\x19\n" +
+	"\x05owner\x18\t \x01(\rH\x02R\x05owner\x88\x01\x01\x12\x14\n" +
+	"\x05token\x18\n" +
+	" \x01(\x04R\x05token\x12\x19\n" +
+	"\x05names\x18\v \x01(\x04H\x03R\x05names\x88\x01\x01\x12\x19\n" +
+	"\x05bytes\x18\f \x01(\x04H\x04R\x05bytes\x88\x01\x01\x12\x18\n" +
+	"\acreated\x18\r \x01(\rR\acreated\"\xc5\x01\n" +
+	"\x02Op\x12\x12\n" +
+	"\x0eOP_UNSPECIFIED\x10\x00\x12\f\n" +
+	"\bOP_MKDIR\x10\x01\x12\r\n" +
+	"\tOP_CREATE\x10\x02\x12\x0f\n" +
+	"\vOP_SET_ATTR\x10\x03\x12\r\n" +
+	"\tOP_DELETE\x10\x04\x12\r\n" +
+	"\tOP_RENAME\x10\x05\x12\x14\n" +
+	"\x10OP_LEASE_ACQUIRE\x10\x06\x12\x12\n" +
+	"\x0eOP_LEASE_RENEW\x10\a\x12\x14\n" +
+	"\x10OP_LEASE_RELEASE\x10\b\x12\x10\n" +
+	"\fOP_QUOTA_SET\x10\t\x12\r\n" +
+	"\tOP_IMPORT\x10\n" +
+	"B\a\n" +
+	"\x05_sizeB\a\n" +
+	"\x05_modeB\b\n" +
+	"\x06_ownerB\b\n" +
+	"\x06_namesB\b\n" +
 	"\x06_bytes*?\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tKIND_FILE\x10\x01\x12\x12\n" +
-	"\x0eKIND_DIRECTORY\x10\x022\xd8\a\n" +
+	"\x0eKIND_DIRECTORY\x10\x022\x98\b\n" +
 	"\tNamespace\x12N\n" +
 	"\vOpenSession\x12\x1e.gridlog.v1.OpenSessionRequest\x1a\x1f.gridlog.v1.OpenSessionResponse\x12<\n" +
 	"\x05Mkdir\x12\x18.gridlog.v1.MkdirRequest\x1a\x19.gridlog.v1.MkdirResponse\x12?\n" +
@@ -2147,7 +2512,8 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"LeaseRenew\x12\x1d.gridlog.v1.LeaseRenewRequest\x1a\x1e.gridlog.v1.LeaseRenewResponse\x12Q\n" +
 	"\fLeaseRelease\x12\x1f.gridlog.v1.LeaseReleaseRequest\x1a .gridlog.v1.LeaseReleaseResponse\x12E\n" +
 	"\bQuotaSet\x12\x1b.gridlog.v1.QuotaSetRequest\x1a\x1c.gridlog.v1.QuotaSetResponse\x12E\n" +
-	"\bQuotaGet\x12\x1b.gridlog.v1.QuotaGetRequest\x1a\x1c.gridlog.v1.QuotaGetResponseB\fZ\n" +
+	"\bQuotaGet\x12\x1b.gridlog.v1.QuotaGetRequest\x1a\x1c.gridlog.v1.QuotaGetResponse\x12>\n" +
+	"\x05Watch\x12\x18.gridlog.v1.WatchRequest\x1a\x19.gridlog.v1.WatchResponse0\x01B\fZ\n" +
 	"gridlog/pbb\x06proto3"
 
 var (
@@ -2162,95 +2528,103 @@ func file_gridlog_v1_namespace_proto_rawDescGZIP() []byte {
 	return file_gridlog_v1_namespace_proto_rawDescData
 }
 
-var file_gridlog_v1_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_gridlog_v1_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_gridlog_v1_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_gridlog_v1_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_gridlog_v1_namespace_proto_goTypes = []any{
 	(Kind)(0),                    // 0: gridlog.v1.Kind
-	(*Identity)(nil),             // 1: gridlog.v1.Identity
-	(*OpenSessionRequest)(nil),   // 2: gridlog.v1.OpenSessionRequest
-	(*OpenSessionResponse)(nil),  // 3: gridlog.v1.OpenSessionResponse
-	(*Attributes)(nil),           // 4: gridlog.v1.Attributes
-	(*Lease)(nil),                // 5: gridlog.v1.Lease
-	(*MkdirRequest)(nil),         // 6: gridlog.v1.MkdirRequest
-	(*MkdirResponse)(nil),        // 7: gridlog.v1.MkdirResponse
-	(*CreateRequest)(nil),        // 8: gridlog.v1.CreateRequest
-	(*CreateResponse)(nil),       // 9: gridlog.v1.CreateResponse
-	(*SetAttrRequest)(nil),       // 10: gridlog.v1.SetAttrRequest
-	(*SetAttrResponse)(nil),      // 11: gridlog.v1.SetAttrResponse
-	(*DeleteRequest)(nil),        // 12: gridlog.v1.DeleteRequest
-	(*DeleteResponse)(nil),       // 13: gridlog.v1.DeleteResponse
-	(*RenameRequest)(nil),        // 14: gridlog.v1.RenameRequest
-	(*RenameResponse)(nil),       // 15: gridlog.v1.RenameResponse
-	(*ImportRequest)(nil),        // 16: gridlog.v1.ImportRequest
-	(*NewEntry)(nil),             // 17: gridlog.v1.NewEntry
-	(*ImportResponse)(nil),       // 18: gridlog.v1.ImportResponse
-	(*StatRequest)(nil),          // 19: gridlog.v1.StatRequest
-	(*StatResponse)(nil),         // 20: gridlog.v1.StatResponse
-	(*ListRequest)(nil),          // 21: gridlog.v1.ListRequest
-	(*ListResponse)(nil),         // 22: gridlog.v1.ListResponse
-	(*Entry)(nil),                // 23: gridlog.v1.Entry
-	(*LeaseAcquireRequest)(nil),  // 24: gridlog.v1.LeaseAcquireRequest
-	(*LeaseAcquireResponse)(nil), // 25: gridlog.v1.LeaseAcquireResponse
-	(*LeaseRenewRequest)(nil),    // 26: gridlog.v1.LeaseRenewRequest
-	(*LeaseRenewResponse)(nil),   // 27: gridlog.v1.LeaseRenewResponse
-	(*LeaseReleaseRequest)(nil),  // 28: gridlog.v1.LeaseReleaseRequest
-	(*LeaseReleaseResponse)(nil), // 29: gridlog.v1.LeaseReleaseResponse
-	(*QuotaSetRequest)(nil),      // 30: gridlog.v1.QuotaSetRequest
-	(*QuotaSetResponse)(nil),     // 31: gridlog.v1.QuotaSetResponse
-	(*QuotaGetRequest)(nil),      // 32: gridlog.v1.QuotaGetRequest
-	(*QuotaGetResponse)(nil),     // 33: gridlog.v1.QuotaGetResponse
+	(Change_Op)(0),               // 1: gridlog.v1.Change.Op
+	(*Identity)(nil),             // 2: gridlog.v1.Identity
+	(*OpenSessionRequest)(nil),   // 3: gridlog.v1.OpenSessionRequest
+	(*OpenSessionResponse)(nil),  // 4: gridlog.v1.OpenSessionResponse
+	(*Attributes)(nil),           // 5: gridlog.v1.Attributes
+	(*Lease)(nil),                // 6: gridlog.v1.Lease
+	(*MkdirRequest)(nil),         // 7: gridlog.v1.MkdirRequest
+	(*MkdirResponse)(nil),        // 8: gridlog.v1.MkdirResponse
+	(*CreateRequest)(nil),        // 9: gridlog.v1.CreateRequest
+	(*CreateResponse)(nil),       // 10: gridlog.v1.CreateResponse
+	(*SetAttrRequest)(nil),       // 11: gridlog.v1.SetAttrRequest
+	(*SetAttrResponse)(nil),      // 12: gridlog.v1.SetAttrResponse
+	(*DeleteRequest)(nil),        // 13: gridlog.v1.DeleteRequest
+	(*DeleteResponse)(nil),       // 14: gridlog.v1.DeleteResponse
+	(*RenameRequest)(nil),        // 15: gridlog.v1.RenameRequest
+	(*RenameResponse)(nil),       // 16: gridlog.v1.RenameResponse
+	(*ImportRequest)(nil),        // 17: gridlog.v1.ImportRequest
+	(*NewEntry)(nil),             // 18: gridlog.v1.NewEntry
+	(*ImportResponse)(nil),       // 19: gridlog.v1.ImportResponse
+	(*StatRequest)(nil),          // 20: gridlog.v1.StatRequest
+	(*StatResponse)(nil),         // 21: gridlog.v1.StatResponse
+	(*ListRequest)(nil),          // 22: gridlog.v1.ListRequest
+	(*ListResponse)(nil),         // 23: gridlog.v1.ListResponse
+	(*Entry)(nil),                // 24: gridlog.v1.Entry
+	(*LeaseAcquireRequest)(nil),  // 25: gridlog.v1.LeaseAcquireRequest
+	(*LeaseAcquireResponse)(nil), // 26: gridlog.v1.LeaseAcquireResponse
+	(*LeaseRenewRequest)(nil),    // 27: gridlog.v1.LeaseRenewRequest
+	(*LeaseRenewResponse)(nil),   // 28: gridlog.v1.LeaseRenewResponse
+	(*LeaseReleaseRequest)(nil),  // 29: gridlog.v1.LeaseReleaseRequest
+	(*LeaseReleaseResponse)(nil), // 30: gridlog.v1.LeaseReleaseResponse
+	(*QuotaSetRequest)(nil),      // 31: gridlog.v1.QuotaSetRequest
+	(*QuotaSetResponse)(nil),     // 32: gridlog.v1.QuotaSetResponse
+	(*QuotaGetRequest)(nil),      // 33: gridlog.v1.QuotaGetRequest
+	(*QuotaGetResponse)(nil),     // 34: gridlog.v1.QuotaGetResponse
+	(*WatchRequest)(nil),         // 35: gridlog.v1.WatchRequest
+	(*WatchResponse)(nil),        // 36: gridlog.v1.WatchResponse
+	(*Change)(nil),               // 37: gridlog.v1.Change
 }
 var file_gridlog_v1_namespace_proto_depIdxs = []int32{
 	0,  // 0: gridlog.v1.Attributes.kind:type_name -> gridlog.v1.Kind
-	5,  // 1: gridlog.v1.Attributes.lease:type_name -> gridlog.v1.Lease
-	1,  // 2: gridlog.v1.MkdirRequest.identity:type_name -> gridlog.v1.Identity
-	1,  // 3: gridlog.v1.CreateRequest.identity:type_name -> gridlog.v1.Identity
-	1,  // 4: gridlog.v1.SetAttrRequest.identity:type_name -> gridlog.v1.Identity
-	1,  // 5: gridlog.v1.DeleteRequest.identity:type_name -> gridlog.v1.Identity
-	1,  // 6: gridlog.v1.RenameRequest.identity:type_name -> gridlog.v1.Identity
-	1,  // 7: gridlog.v1.ImportRequest.identity:type_name -> gridlog.v1.Identity
-	17, // 8: gridlog.v1.ImportRequest.entries:type_name -> gridlog.v1.NewEntry
+	6,  // 1: gridlog.v1.Attributes.lease:type_name -> gridlog.v1.Lease
+	2,  // 2: gridlog.v1.MkdirRequest.identity:type_name -> gridlog.v1.Identity
+	2,  // 3: gridlog.v1.CreateRequest.identity:type_name -> gridlog.v1.Identity
+	2,  // 4: gridlog.v1.SetAttrRequest.identity:type_name -> gridlog.v1.Identity
+	2,  // 5: gridlog.v1.DeleteRequest.identity:type_name -> gridlog.v1.Identity
+	2,  // 6: gridlog.v1.RenameRequest.identity:type_name -> gridlog.v1.Identity
+	2,  // 7: gridlog.v1.ImportRequest.identity:type_name -> gridlog.v1.Identity
+	18, // 8: gridlog.v1.ImportRequest.entries:type_name -> gridlog.v1.NewEntry
 	0,  // 9: gridlog.v1.NewEntry.kind:type_name -> gridlog.v1.Kind
-	4,  // 10: gridlog.v1.StatResponse.attributes:type_name -> gridlog.v1.Attributes
-	23, // 11: gridlog.v1.ListResponse.entries:type_name -> gridlog.v1.Entry
-	4,  // 12: gridlog.v1.Entry.attributes:type_name -> gridlog.v1.Attributes
-	1,  // 13: gridlog.v1.LeaseAcquireRequest.identity:type_name -> gridlog.v1.Identity
-	1,  // 14: gridlog.v1.LeaseRenewRequest.identity:type_name -> gridlog.v1.Identity
-	1,  // 15: gridlog.v1.LeaseReleaseRequest.identity:type_name -> gridlog.v1.Identity
-	1,  // 16: gridlog.v1.QuotaSetRequest.identity:type_name -> gridlog.v1.Identity
-	2,  // 17: gridlog.v1.Namespace.OpenSession:input_type -> gridlog.v1.OpenSessionRequest
-	6,  // 18: gridlog.v1.Namespace.Mkdir:input_type -> gridlog.v1.MkdirRequest
-	8,  // 19: gridlog.v1.Namespace.Create:input_type -> gridlog.v1.CreateRequest
-	10, // 20: gridlog.v1.Namespace.SetAttr:input_type -> gridlog.v1.SetAttrRequest
-	12, // 21: gridlog.v1.Namespace.Delete:input_type -> gridlog.v1.DeleteRequest
-	14, // 22: gridlog.v1.Namespace.Rename:input_type -> gridlog.v1.RenameRequest
-	16, // 23: gridlog.v1.Namespace.Import:input_type -> gridlog.v1.ImportRequest
-	19, // 24: gridlog.v1.Namespace.Stat:input_type -> gridlog.v1.StatRequest
-	21, // 25: gridlog.v1.Namespace.List:input_type -> gridlog.v1.ListRequest
-	24, // 26: gridlog.v1.Namespace.LeaseAcquire:input_type -> gridlog.v1.LeaseAcquireRequest
-	26, // 27: gridlog.v1.Namespace.LeaseRenew:input_type -> gridlog.v1.LeaseRenewRequest
-	28, // 28: gridlog.v1.Namespace.LeaseRelease:input_type -> gridlog.v1.LeaseReleaseRequest
-	30, // 29: gridlog.v1.Namespace.QuotaSet:input_type -> gridlog.v1.QuotaSetRequest
-	32, // 30: gridlog.v1.Namespace.QuotaGet:input_type -> gridlog.v1.QuotaGetRequest
-	3,  // 31: gridlog.v1.Namespace.OpenSession:output_type -> gridlog.v1.OpenSessionResponse
-	7,  // 32: gridlog.v1.Namespace.Mkdir:output_type -> gridlog.v1.MkdirResponse
-	9,  // 33: gridlog.v1.Namespace.Create:output_type -> gridlog.v1.CreateResponse
-	11, // 34: gridlog.v1.Namespace.SetAttr:output_type -> gridlog.v1.SetAttrResponse
-	13, // 35: gridlog.v1.Namespace.Delete:output_type -> gridlog.v1.DeleteResponse
-	15, // 36: gridlog.v1.Namespace.Rename:output_type -> gridlog.v1.RenameResponse
-	18, // 37: gridlog.v1.Namespace.Import:output_type -> gridlog.v1.ImportResponse
-	20, // 38: gridlog.v1.Namespace.Stat:output_type -> gridlog.v1.StatResponse
-	22, // 39: gridlog.v1.Namespace.List:output_type -> gridlog.v1.ListResponse
-	25, // 40: gridlog.v1.Namespace.LeaseAcquire:output_type -> gridlog.v1.LeaseAcquireResponse
-	27, // 41: gridlog.v1.Namespace.LeaseRenew:output_type -> gridlog.v1.LeaseRenewResponse
-	29, // 42: gridlog.v1.Namespace.LeaseRelease:output_type -> gridlog.v1.LeaseReleaseResponse
-	31, // 43: gridlog.v1.Namespace.QuotaSet:output_type -> gridlog.v1.QuotaSetResponse
-	33, // 44: gridlog.v1.Namespace.QuotaGet:output_type -> gridlog.v1.QuotaGetResponse
-	31, // [31:45] is the sub-list for method output_type
-	17, // [17:31] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	5,  // 10: gridlog.v1.StatResponse.attributes:type_name -> gridlog.v1.Attributes
+	24, // 11: gridlog.v1.ListResponse.entries:type_name -> gridlog.v1.Entry
+	5,  // 12: gridlog.v1.Entry.attributes:type_name -> gridlog.v1.Attributes
+	2,  // 13: gridlog.v1.LeaseAcquireRequest.identity:type_name -> gridlog.v1.Identity
+	2,  // 14: gridlog.v1.LeaseRenewRequest.identity:type_name -> gridlog.v1.Identity
+	2,  // 15: gridlog.v1.LeaseReleaseRequest.identity:type_name -> gridlog.v1.Identity
+	2,  // 16: gridlog.v1.QuotaSetRequest.identity:type_name -> gridlog.v1.Identity
+	37, // 17: gridlog.v1.WatchResponse.changes:type_name -> gridlog.v1.Change
+	1,  // 18: gridlog.v1.Change.op:type_name -> gridlog.v1.Change.Op
+	3,  // 19: gridlog.v1.Namespace.OpenSession:input_type -> gridlog.v1.OpenSessionRequest
+	7,  // 20: gridlog.v1.Namespace.Mkdir:input_type -> gridlog.v1.MkdirRequest
+	9,  // 21: gridlog.v1.Namespace.Create:input_type -> gridlog.v1.CreateRequest
+	11, // 22: gridlog.v1.Namespace.SetAttr:input_type -> gridlog.v1.SetAttrRequest
+	13, // 23: gridlog.v1.Namespace.Delete:input_type -> gridlog.v1.DeleteRequest
+	15, // 24: gridlog.v1.Namespace.Rename:input_type -> gridlog.v1.RenameRequest
+	17, // 25: gridlog.v1.Namespace.Import:input_type -> gridlog.v1.ImportRequest
+	20, // 26: gridlog.v1.Namespace.Stat:input_type -> gridlog.v1.StatRequest
+	22, // 27: gridlog.v1.Namespace.List:input_type -> gridlog.v1.ListRequest
+	25, // 28: gridlog.v1.Namespace.LeaseAcquire:input_type -> gridlog.v1.LeaseAcquireRequest
+	27, // 29: gridlog.v1.Namespace.LeaseRenew:input_type -> gridlog.v1.LeaseRenewRequest
+	29, // 30: gridlog.v1.Namespace.LeaseRelease:input_type -> gridlog.v1.LeaseReleaseRequest
+	31, // 31: gridlog.v1.Namespace.QuotaSet:input_type -> gridlog.v1.QuotaSetRequest
+	33, // 32: gridlog.v1.Namespace.QuotaGet:input_type -> gridlog.v1.QuotaGetRequest
+	35, // 33: gridlog.v1.Namespace.Watch:input_type -> gridlog.v1.WatchRequest
+	4,  // 34: gridlog.v1.Namespace.OpenSession:output_type -> gridlog.v1.OpenSessionResponse
+	8,  // 35: gridlog.v1.Namespace.Mkdir:output_type -> gridlog.v1.MkdirResponse
+	10, // 36: gridlog.v1.Namespace.Create:output_type -> gridlog.v1.CreateResponse
+	12, // 37: gridlog.v1.Namespace.SetAttr:output_type -> gridlog.v1.SetAttrResponse
+	14, // 38: gridlog.v1.Namespace.Delete:output_type -> gridlog.v1.DeleteResponse
+	16, // 39: gridlog.v1.Namespace.Rename:output_type -> gridlog.v1.RenameResponse
+	19, // 40: gridlog.v1.Namespace.Import:output_type -> gridlog.v1.ImportResponse
+	21, // 41: gridlog.v1.Namespace.Stat:output_type -> gridlog.v1.StatResponse
+	23, // 42: gridlog.v1.Namespace.List:output_type -> gridlog.v1.ListResponse
+	26, // 43: gridlog.v1.Namespace.LeaseAcquire:output_type -> gridlog.v1.LeaseAcquireResponse
+	28, // 44: gridlog.v1.Namespace.LeaseRenew:output_type -> gridlog.v1.LeaseRenewResponse
+	30, // 45: gridlog.v1.Namespace.LeaseRelease:output_type -> gridlog.v1.LeaseReleaseResponse
+	32, // 46: gridlog.v1.Namespace.QuotaSet:output_type -> gridlog.v1.QuotaSetResponse
+	34, // 47: gridlog.v1.Namespace.QuotaGet:output_type -> gridlog.v1.QuotaGetResponse
+	36, // 48: gridlog.v1.Namespace.Watch:output_type -> gridlog.v1.WatchResponse
+	34, // [34:49] is the sub-list for method output_type
+	19, // [19:34] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_gridlog_v1_namespace_proto_init() }
@@ -2268,13 +2642,15 @@ func file_gridlog_v1_namespace_proto_init() {
 	file_gridlog_v1_namespace_proto_msgTypes[25].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[29].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[32].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[33].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gridlog_v1_namespace_proto_rawDesc), len(file_gridlog_v1_namespace_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   33,
+			NumEnums:      2,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

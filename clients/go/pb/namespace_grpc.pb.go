@@ -36,6 +36,7 @@ const (
 	Namespace_LeaseRelease_FullMethodName = "/gridlog.v1.Namespace/LeaseRelease"
 	Namespace_QuotaSet_FullMethodName     = "/gridlog.v1.Namespace/QuotaSet"
 	Namespace_QuotaGet_FullMethodName     = "/gridlog.v1.Namespace/QuotaGet"
+	Namespace_Watch_FullMethodName        = "/gridlog.v1.Namespace/Watch"
 )
 
 // NamespaceClient is the client API for Namespace service.
@@ -77,6 +78,9 @@ type NamespaceClient interface {
 	// Replaces both limits. One that is not given is removed.
 	QuotaSet(ctx context.Context, in *QuotaSetRequest, opts ...grpc.CallOption) (*QuotaSetResponse, error)
 	QuotaGet(ctx context.Context, in *QuotaGetRequest, opts ...grpc.CallOption) (*QuotaGetResponse, error)
+	// The committed changes at or below a path, in log order. It ends only with an error: `trimmed`
+	// if the changes asked for are no longer kept, `future` if the log has not come that far.
+	Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchResponse], error)
 }
 
 type namespaceClient struct {
@@ -227,6 +231,25 @@ func (c *namespaceClient) QuotaGet(ctx context.Context, in *QuotaGetRequest, opt
 	return out, nil
 }
 
+func (c *namespaceClient) Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Namespace_ServiceDesc.Streams[0], Namespace_Watch_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[WatchRequest, WatchResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Namespace_WatchClient = grpc.ServerStreamingClient[WatchResponse]
+
 // NamespaceServer is the server API for Namespace service.
 // All implementations must embed UnimplementedNamespaceServer
 // for forward compatibility.
@@ -266,6 +289,9 @@ type NamespaceServer interface {
 	// Replaces both limits. One that is not given is removed.
 	QuotaSet(context.Context, *QuotaSetRequest) (*QuotaSetResponse, error)
 	QuotaGet(context.Context, *QuotaGetRequest) (*QuotaGetResponse, error)
+	// The committed changes at or below a path, in log order. It ends only with an error: `trimmed`
+	// if the changes asked for are no longer kept, `future` if the log has not come that far.
+	Watch(*WatchRequest, grpc.ServerStreamingServer[WatchResponse]) error
 	mustEmbedUnimplementedNamespaceServer()
 }
 
@@ -317,6 +343,9 @@ func (UnimplementedNamespaceServer) QuotaSet(context.Context, *QuotaSetRequest) 
 }
 func (UnimplementedNamespaceServer) QuotaGet(context.Context, *QuotaGetRequest) (*QuotaGetResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method QuotaGet not implemented")
+}
+func (UnimplementedNamespaceServer) Watch(*WatchRequest, grpc.ServerStreamingServer[WatchResponse]) error {
+	return status.Error(codes.Unimplemented, "method Watch not implemented")
 }
 func (UnimplementedNamespaceServer) mustEmbedUnimplementedNamespaceServer() {}
 func (UnimplementedNamespaceServer) testEmbeddedByValue()                   {}
@@ -591,6 +620,17 @@ func _Namespace_QuotaGet_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Namespace_Watch_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(WatchRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(NamespaceServer).Watch(m, &grpc.GenericServerStream[WatchRequest, WatchResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Namespace_WatchServer = grpc.ServerStreamingServer[WatchResponse]
+
 // Namespace_ServiceDesc is the grpc.ServiceDesc for Namespace service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -655,6 +695,12 @@ var Namespace_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Namespace_QuotaGet_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "Watch",
+			Handler:       _Namespace_Watch_Handler,
+			ServerStreams: true,
+		},
+	},
 	Metadata: "gridlog/v1/namespace.proto",
 }

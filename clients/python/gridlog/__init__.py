@@ -4,5 +4,6 @@ from . import errors
 from ._gateways import Tls
 from .client import Client
 from .lease import Lease
+from .watch import Watch
 
-__all__ = ["Client", "Lease", "Tls", "errors"]
+__all__ = ["Client", "Lease", "Tls", "Watch", "errors"]

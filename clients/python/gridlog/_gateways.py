@@ -2,7 +2,7 @@
 
 import random
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -69,12 +69,13 @@ class Gateway:
         self.answering = True
 
     def attempt(self, method: str, request, deadline: float):
-        """Makes one call. What it raises is what is known of this attempt alone."""
+        """One call, or a stream's first message. What it raises speaks for this attempt alone."""
         self.check(deadline - time.monotonic())
         if (timeout := deadline - time.monotonic()) <= 0:
             raise errors.Unavailable("there was no time left to send it")
         try:
-            return getattr(self.stub, method)(request, timeout=timeout)
+            answer = getattr(self.stub, method)(request, timeout=timeout)
+            return next(answer) if isinstance(answer, Iterator) else answer
         except grpc.RpcError as error:
             raise self.verdict(error) from error
 

@@ -8,6 +8,7 @@ from ._gateways import Gateways, Tls
 from ._sessions import Sessions
 from .lease import Lease
 from .v1 import namespace_pb2 as pb
+from .watch import Watch
 
 
 class Client:
@@ -103,6 +104,10 @@ class Client:
 
     def quota(self, path: str) -> pb.QuotaGetResponse:
         return self._read("QuotaGet", pb.QuotaGetRequest(path=path))
+
+    def watch(self, path: str, *, after: int | None = None) -> Watch:
+        """Follows the changes at or below `path`, after a position or else from now."""
+        return Watch(self._gateways, path, after, self.timeout)
 
     def _read(self, method: str, request):
         return self._gateways.call(method, request, time.monotonic() + self.timeout)

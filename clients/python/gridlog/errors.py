@@ -81,6 +81,14 @@ class Unavailable(NoEffect):
     """No gateway, or not enough of the cluster, could be reached."""
 
 
+class Trimmed(NoEffect):
+    """Those changes are no longer kept. Start a new watch, and then list what it covers."""
+
+
+class Future(NoEffect):
+    """The position is beyond the end of this cluster's log."""
+
+
 BY_NAME: dict[str, type[Error]] = {
     "unknown": Unknown,
     "session_expired": SessionExpired,
@@ -99,4 +107,6 @@ BY_NAME: dict[str, type[Error]] = {
     "denied": Denied,
     "overloaded": Overloaded,
     "unavailable": Unavailable,
+    "trimmed": Trimmed,
+    "future": Future,
 }

@@ -123,3 +123,18 @@ def test_a_lease_is_renewed_through_faults_and_its_holder_hears_when_it_cannot_b
     eventually(lambda: "lease" not in cluster.run("stat", FILE))
     assert not lease.held
     assert lease.lost.wait(LONG)
+
+
+def test_a_watch_sees_each_change_once_through_a_leader_kill_and_a_gateway_kill(cluster, files):
+    files.create(FILE)
+    watch = files.watch(FILE)
+    pytest.raises(errors.Denied, files.watch, "/")
+    pytest.raises(errors.Trimmed, files.watch, FILE, after=0)
+
+    changes, faults = iter(watch), {10: cluster.gateways[0].kill, 20: cluster.kill_leader}
+    for step in range(30):
+        if step in faults:
+            faults[step]()
+        assert files.set_attr(FILE) == next(changes).version
+    files.delete(FILE)
+    assert next(iter(files.watch(FILE, after=watch.position))).op == pb.Change.OP_DELETE

@@ -6,6 +6,7 @@
 mod callers;
 mod convert;
 mod door;
+mod feed;
 mod refusal;
 mod server;
 mod service;

@@ -105,7 +105,8 @@ impl Gateway {
         let (health, health_service) = tonic_health::server::health_reporter();
         report(&health, ServingStatus::Serving).await;
         let (stopping, mut is_stopping) = watch::channel(false);
-        let service = NamespaceServer::new(Service { session_ttl });
+        let service =
+            NamespaceServer::new(Service { session_ttl, is_stopping: is_stopping.clone() });
         let routes = reflection()
             .add_service(health_service)
             .add_service(service.max_decoding_message_size(REQUEST_BYTES));

@@ -6,9 +6,12 @@ use std::time::Duration;
 use gridlog_client::{Error, Identity, Namespace};
 use gridlog_metadata::ImportBatch;
 use gridlog_metadata::api::{Answer, Op};
+use gridlog_protocol::Position;
+use tokio::sync::watch;
 use tonic::{Request, Response, Status};
 
 use crate::callers::Caller;
+use crate::feed::{self, Feed};
 use crate::pb;
 use crate::refusal::status;
 
@@ -17,6 +20,7 @@ pub const LONGEST_CALL: Duration = Duration::from_secs(10);
 
 pub struct Service {
     pub session_ttl: Duration,
+    pub is_stopping: watch::Receiver<bool>,
 }
 
 type Reply<T> = Result<Response<T>, Status>;
@@ -142,6 +146,19 @@ impl pb::namespace_server::Namespace for Service {
         let pb::QuotaGetRequest { ref path } = *request.get_ref();
         let op = Op::QuotaGet { path };
         answer!(request, None, op, Answer::Quota(quota) => quota.into())
+    }
+
+    type WatchStream = feed::Responses;
+
+    async fn watch(&self, request: Request<pb::WatchRequest>) -> Reply<feed::Responses> {
+        let (caller, pb::WatchRequest { path, after }) = (caller(&request), request.get_ref());
+        // A watcher is shown nothing from outside the volume of its path.
+        caller.check(Op::Stat { path }).map_err(status)?;
+        let turn = caller.turn().map_err(status)?;
+        let namespace = Namespace::from(caller.client().with_timeout(patience(&request)));
+        let watch = namespace.watch(path, after.map(Position)).await.map_err(feed::status)?;
+        let feed = Feed { watch, is_stopping: self.is_stopping.clone(), _turn: turn };
+        Ok(Response::new(feed.into_stream()))
     }
 }
 

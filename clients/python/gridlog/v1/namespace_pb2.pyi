@@ -319,3 +319,73 @@ class QuotaGetResponse(_message.Message):
     used_names: int
     used_bytes: int
     def __init__(self, names: _Optional[int] = ..., bytes: _Optional[int] = ..., used_names: _Optional[int] = ..., used_bytes: _Optional[int] = ...) -> None: ...
+
+class WatchRequest(_message.Message):
+    __slots__ = ("path", "after")
+    PATH_FIELD_NUMBER: _ClassVar[int]
+    AFTER_FIELD_NUMBER: _ClassVar[int]
+    path: str
+    after: int
+    def __init__(self, path: _Optional[str] = ..., after: _Optional[int] = ...) -> None: ...
+
+class WatchResponse(_message.Message):
+    __slots__ = ("changes", "position")
+    CHANGES_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    changes: _containers.RepeatedCompositeFieldContainer[Change]
+    position: int
+    def __init__(self, changes: _Optional[_Iterable[_Union[Change, _Mapping]]] = ..., position: _Optional[int] = ...) -> None: ...
+
+class Change(_message.Message):
+    __slots__ = ("position", "op", "path", "to", "id", "version", "size", "mode", "owner", "token", "names", "bytes", "created")
+    class Op(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        OP_UNSPECIFIED: _ClassVar[Change.Op]
+        OP_MKDIR: _ClassVar[Change.Op]
+        OP_CREATE: _ClassVar[Change.Op]
+        OP_SET_ATTR: _ClassVar[Change.Op]
+        OP_DELETE: _ClassVar[Change.Op]
+        OP_RENAME: _ClassVar[Change.Op]
+        OP_LEASE_ACQUIRE: _ClassVar[Change.Op]
+        OP_LEASE_RENEW: _ClassVar[Change.Op]
+        OP_LEASE_RELEASE: _ClassVar[Change.Op]
+        OP_QUOTA_SET: _ClassVar[Change.Op]
+        OP_IMPORT: _ClassVar[Change.Op]
+    OP_UNSPECIFIED: Change.Op
+    OP_MKDIR: Change.Op
+    OP_CREATE: Change.Op
+    OP_SET_ATTR: Change.Op
+    OP_DELETE: Change.Op
+    OP_RENAME: Change.Op
+    OP_LEASE_ACQUIRE: Change.Op
+    OP_LEASE_RENEW: Change.Op
+    OP_LEASE_RELEASE: Change.Op
+    OP_QUOTA_SET: Change.Op
+    OP_IMPORT: Change.Op
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    OP_FIELD_NUMBER: _ClassVar[int]
+    PATH_FIELD_NUMBER: _ClassVar[int]
+    TO_FIELD_NUMBER: _ClassVar[int]
+    ID_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    SIZE_FIELD_NUMBER: _ClassVar[int]
+    MODE_FIELD_NUMBER: _ClassVar[int]
+    OWNER_FIELD_NUMBER: _ClassVar[int]
+    TOKEN_FIELD_NUMBER: _ClassVar[int]
+    NAMES_FIELD_NUMBER: _ClassVar[int]
+    BYTES_FIELD_NUMBER: _ClassVar[int]
+    CREATED_FIELD_NUMBER: _ClassVar[int]
+    position: int
+    op: Change.Op
+    path: str
+    to: str
+    id: int
+    version: int
+    size: int
+    mode: int
+    owner: int
+    token: int
+    names: int
+    bytes: int
+    created: int
+    def __init__(self, position: _Optional[int] = ..., op: _Optional[_Union[Change.Op, str]] = ..., path: _Optional[str] = ..., to: _Optional[str] = ..., id: _Optional[int] = ..., version: _Optional[int] = ..., size: _Optional[int] = ..., mode: _Optional[int] = ..., owner: _Optional[int] = ..., token: _Optional[int] = ..., names: _Optional[int] = ..., bytes: _Optional[int] = ..., created: _Optional[int] = ...) -> None: ...

@@ -115,6 +115,11 @@ class NamespaceStub:
                 request_serializer=gridlog_dot_v1_dot_namespace__pb2.QuotaGetRequest.SerializeToString,
                 response_deserializer=gridlog_dot_v1_dot_namespace__pb2.QuotaGetResponse.FromString,
                 _registered_method=True)
+        self.Watch = channel.unary_stream(
+                '/gridlog.v1.Namespace/Watch',
+                request_serializer=gridlog_dot_v1_dot_namespace__pb2.WatchRequest.SerializeToString,
+                response_deserializer=gridlog_dot_v1_dot_namespace__pb2.WatchResponse.FromString,
+                _registered_method=True)
 
 
 class NamespaceServicer:
@@ -224,6 +229,14 @@ class NamespaceServicer:
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def Watch(self, request, context):
+        """The committed changes at or below a path, in log order. It ends only with an error: `trimmed`
+        if the changes asked for are no longer kept, `future` if the log has not come that far.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
 
 def add_NamespaceServicer_to_server(servicer, server):
     rpc_method_handlers = {
@@ -296,6 +309,11 @@ def add_NamespaceServicer_to_server(servicer, server):
                     servicer.QuotaGet,
                     request_deserializer=gridlog_dot_v1_dot_namespace__pb2.QuotaGetRequest.FromString,
                     response_serializer=gridlog_dot_v1_dot_namespace__pb2.QuotaGetResponse.SerializeToString,
+            ),
+            'Watch': grpc.unary_stream_rpc_method_handler(
+                    servicer.Watch,
+                    request_deserializer=gridlog_dot_v1_dot_namespace__pb2.WatchRequest.FromString,
+                    response_serializer=gridlog_dot_v1_dot_namespace__pb2.WatchResponse.SerializeToString,
             ),
     }
     generic_handler = grpc.method_handlers_generic_handler(
@@ -687,6 +705,33 @@ class Namespace:
             '/gridlog.v1.Namespace/QuotaGet',
             gridlog_dot_v1_dot_namespace__pb2.QuotaGetRequest.SerializeToString,
             gridlog_dot_v1_dot_namespace__pb2.QuotaGetResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def Watch(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_stream(
+            request,
+            target,
+            '/gridlog.v1.Namespace/Watch',
+            gridlog_dot_v1_dot_namespace__pb2.WatchRequest.SerializeToString,
+            gridlog_dot_v1_dot_namespace__pb2.WatchResponse.FromString,
             options,
             channel_credentials,
             insecure,

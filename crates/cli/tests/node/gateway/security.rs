@@ -37,6 +37,10 @@ async fn a_caller_reaches_only_the_volumes_in_the_certificate_that_it_showed() {
     assert_eq!(error(shop.stat(request!(StatRequest, "/rival/secret")).await), "denied");
     assert_eq!(error(shop.delete(request!(DeleteRequest, "/rival/secret")).await), "denied");
     assert_eq!(error(shop.list(request!(ListRequest, "/")).await), "denied");
+    for path in ["/", "/rival", "/rival/secret"] {
+        assert_eq!(error(shop.watch(request!(WatchRequest, path)).await), "denied");
+    }
+    shop.watch(request!(WatchRequest, "/acme")).await.unwrap();
     for (from, to) in [("/rival/secret", "/acme/loot"), ("/acme/a", "/rival/a")] {
         assert_eq!(error(shop.rename(request!(RenameRequest, from, to: to)).await), "denied");
     }

@@ -169,3 +169,43 @@ async fn reflection_names_and_describes_the_service() -> Outcome {
     assert!(matches!(answer, Some(MessageResponse::FileDescriptorResponse(_))), "{answer:?}");
     Ok(())
 }
+
+#[tokio::test]
+async fn a_watch_ends_with_its_gateway_and_resumes_at_another_with_no_gap_or_repeat() -> Outcome {
+    let site = Site::serving(&small()).await;
+    let (first, second) = (Gateway::start(&site), Gateway::start(&site));
+    let mut files = second.files();
+    let mut stream = first.files().watch(request!(WatchRequest, "/v")).await?.into_inner();
+    let mut position = stream.message().await?.unwrap().position;
+    files.mkdir(request!(MkdirRequest, "/v")).await?;
+    let mut seen = Vec::new();
+    for step in 0..600 {
+        if step == 20 {
+            kill_process(Pid::from_child(&first.process), Signal::TERM).unwrap();
+        }
+        files.set_attr(request!(SetAttrRequest, "/v")).await?;
+    }
+    let end = loop {
+        match stream.message().await {
+            Ok(Some(response)) => {
+                seen.extend(response.changes);
+                position = response.position;
+            }
+            end => break end,
+        }
+    };
+    assert_eq!(error(end), "unavailable");
+
+    let mut stream = files.watch(request!(WatchRequest, "/v", after: position)).await?.into_inner();
+    let rest = async {
+        while seen.len() < 601 {
+            seen.extend(stream.message().await.unwrap().unwrap().changes);
+        }
+    };
+    timeout(LONG, rest).await.unwrap();
+    assert_eq!((seen[0].op(), &*seen[0].path), (pb::change::Op::Mkdir, "/v"));
+    assert!(seen[1..].iter().map(|change| change.version).eq(2..=601));
+    assert_eq!(error(files.watch(request!(WatchRequest, "/v", after: 0)).await), "trimmed");
+    assert_eq!(error(files.watch(request!(WatchRequest, "/v", after: 1 << 50)).await), "future");
+    Ok(())
+}
