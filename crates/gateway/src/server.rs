@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::stream;
+use futures_util::{Stream, future, stream};
 use gridlog_client::{Cluster, admin};
 use gridlog_cluster::{Config, Machine};
 use gridlog_transport::tls::{Kind, Tls, TlsError, TlsFiles};
@@ -19,7 +19,7 @@ use tonic_health::ServingStatus;
 use tonic_health::server::HealthReporter;
 
 use crate::callers::Callers;
-use crate::door::Door;
+use crate::door::{Connection, Door};
 use crate::pb::namespace_server::{NamespaceServer, SERVICE_NAME};
 use crate::service::{LONGEST_CALL, Service};
 use crate::{DEFAULT_HOLDER, pb};
@@ -94,7 +94,7 @@ impl Gateway {
         // Without TLS all callers are one, and there is nobody to leave room for.
         let each = if tls.is_some() { seats / 2 } else { seats };
         let callers = Arc::new(Callers::new(cluster.clone(), each));
-        let (admitted, mut connections) = mpsc::channel(1);
+        let (admitted, connections) = mpsc::channel(1);
         let door = Door {
             tls: tls.clone(),
             callers: callers.clone(),
@@ -104,22 +104,19 @@ impl Gateway {
         };
         let (health, health_service) = tonic_health::server::health_reporter();
         report(&health, ServingStatus::Serving).await;
-        let (stopping, mut is_stopping) = watch::channel(false);
+        let (stopping, is_stopping) = watch::channel(false);
         let service =
             NamespaceServer::new(Service { session_ttl, is_stopping: is_stopping.clone() });
         let routes = reflection()
             .add_service(health_service)
             .add_service(service.max_decoding_message_size(REQUEST_BYTES));
 
-        let incoming = stream::poll_fn(|cx| {
-            connections.poll_recv(cx).map(|next| next.map(Ok::<_, io::Error>))
-        });
         let serving = Server::builder()
             .max_concurrent_streams(CALLS_ON_A_CONNECTION)
             .http2_keepalive_interval(Some(KEEPALIVE))
             .http2_keepalive_timeout(Some(KEEPALIVE))
             .add_routes(routes)
-            .serve_with_incoming_shutdown(incoming, async { _ = is_stopping.changed().await });
+            .serve_with_incoming_shutdown(incoming(connections, is_stopping), future::pending());
         let running = async {
             tokio::select! {
                 () = stop => {}
@@ -136,6 +133,21 @@ impl Gateway {
             () = running => Ok(()),
         }
     }
+}
+
+/// The server begins to stop when this ends. Ending closes the connections that were still on
+/// their way in, whose callers would otherwise hear nothing until the process exits.
+fn incoming(
+    connections: mpsc::Receiver<Connection>,
+    is_stopping: watch::Receiver<bool>,
+) -> impl Stream<Item = io::Result<Connection>> {
+    stream::unfold((connections, is_stopping), |(mut connections, mut is_stopping)| async {
+        let next = tokio::select! {
+            next = connections.recv() => next?,
+            _ = is_stopping.changed() => return None,
+        };
+        Some((Ok(next), (connections, is_stopping)))
+    })
 }
 
 fn credentials(config: &gridlog_cluster::Tls) -> Result<Tls, GatewayError> {
