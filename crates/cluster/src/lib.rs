@@ -14,6 +14,7 @@ mod layout;
 mod local;
 mod ports;
 mod process;
+mod sizing;
 mod tolerance;
 mod volumes;
 

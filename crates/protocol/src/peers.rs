@@ -11,6 +11,9 @@ use crate::{Context, NodeId, Time};
 /// The delay of a peer that has stopped answering.
 pub(crate) const DOWN: Duration = Duration::from_secs(3600);
 
+/// Pings slow down by one step for each of this many links, so that their rate at a node is bounded.
+const LINKS_PER_PING_STEP: usize = 64;
+
 pub(crate) struct Pool {
     peers: Vec<Peer>,
     /// Between pings while the pool is in use, in quarters of the patience.
@@ -32,7 +35,8 @@ struct Peer {
 }
 
 impl Pool {
-    pub fn new(peers: impl IntoIterator<Item = NodeId>, period: u32, cx: &Context) -> Pool {
+    /// `links` is how many such pairs the busier end of a ping is part of.
+    pub fn new(peers: impl IntoIterator<Item = NodeId>, links: usize, cx: &Context) -> Pool {
         let peer = |id| Peer {
             id,
             samples: [Duration::ZERO; 2],
@@ -43,7 +47,7 @@ impl Pool {
         };
         Pool {
             peers: peers.into_iter().map(peer).collect(),
-            period,
+            period: 1 + (links / LINKS_PER_PING_STEP) as u32,
             last_used: None,
             next_ping: cx.now,
             last_ping: cx.now,
@@ -54,9 +58,15 @@ impl Pool {
     /// Pings everyone when it is time: often while the pool is in use, and seldom otherwise.
     pub fn poll(&mut self, cx: &mut Context, ping: impl Fn(Time) -> Message) {
         let in_use = self.last_used.is_some_and(|at| cx.now.since(at) < cx.patience() * 5);
-        let doubtful = |peer: &Peer| peer.silent_since.is_some() && peer.delay(cx) < DOWN;
         let often = cx.patience() / 4 * self.period;
-        let period = if in_use || self.peers.iter().any(doubtful) { often } else { often * 10 };
+        // One lost ping must not be enough to give a peer up.
+        let awaited =
+            self.peers.iter().any(|peer| peer.silent_since.is_some() && peer.delay(cx) < DOWN);
+        let doubtful = awaited && cx.due(self.last_ping + often.min(cx.patience()));
+        let period = if in_use { often } else { often * 10 };
+        if doubtful {
+            self.next_ping = cx.now;
+        }
         self.next_ping = self.next_ping.min(self.last_ping + period);
         if cx.every(&mut self.next_ping, period) {
             self.last_ping = cx.now;

@@ -11,6 +11,7 @@ use rand::rngs::SmallRng;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::agenda::{Agenda, Event, Packet};
+use crate::census::Traffic;
 use crate::connections::Connections;
 use crate::network::{Network, Topic};
 use crate::oracle::Oracle;
@@ -31,6 +32,8 @@ pub struct Env {
     pub counts: BTreeMap<&'static str, u64>,
     /// Of every byte sent, and when.
     pub fingerprint: u64,
+    /// Kept only for a census.
+    pub traffic: Option<Traffic>,
     is_tracing: bool,
 }
 
@@ -45,6 +48,7 @@ impl Env {
             oracle: Oracle::new(scenario.first.clone()),
             counts: BTreeMap::new(),
             fingerprint: 0,
+            traffic: None,
             is_tracing,
             scenario,
         }
@@ -70,6 +74,7 @@ impl Env {
     pub fn send(&mut self, from: NodeId, to: NodeId, envelope: &Envelope) {
         let bytes = codec::encode(envelope);
         self.absorb(&bytes);
+        self.traffic.iter_mut().for_each(|traffic| traffic.on_message(from, to, self.now));
         if is_delicate(&envelope.message) {
             self.consider_ambush(from, 1.0);
         }

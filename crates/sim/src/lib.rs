@@ -11,6 +11,7 @@
 
 mod agenda;
 mod campaign;
+mod census;
 mod client;
 mod connections;
 mod env;
@@ -24,5 +25,6 @@ mod workload;
 mod world;
 
 pub use campaign::{Campaign, Failed, Reach, current_seed, run_seeds};
+pub use census::{Busiest, Census, census};
 pub use oracle::{Promise, Violation};
 pub use world::{Run, simulate};

@@ -5,7 +5,7 @@ use std::time::Instant;
 use std::{panic, thread};
 
 use clap::Parser;
-use gridlog_sim::{Campaign, current_seed, run_seeds, simulate};
+use gridlog_sim::{Campaign, census, current_seed, run_seeds, simulate};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -28,13 +28,17 @@ struct Args {
     /// Print every event of the replay
     #[arg(long, requires = "seed")]
     trace: bool,
+    /// Instead, count each role's messages in a cluster of this many nodes, idle and under load
+    #[arg(long, value_name = "NODES", exclusive = true)]
+    census: Option<usize>,
 }
 
 fn main() -> ExitCode {
     let args = Args::parse();
-    let passed = match args.seed {
-        Some(seed) => replay(seed, args.trace),
-        None => explore(&args),
+    let passed = match (args.seed, args.census) {
+        (Some(seed), _) => replay(seed, args.trace),
+        (None, Some(nodes)) => count(nodes),
+        (None, None) => explore(&args),
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
@@ -46,6 +50,13 @@ fn replay(seed: u64, trace: bool) -> bool {
         Err(violation) => println!("seed {seed}: {violation}"),
     }
     outcome.is_ok()
+}
+
+fn count(nodes: usize) -> bool {
+    [("idle", false), ("under load", true)].into_iter().all(|(name, loaded)| {
+        let counted = census(nodes, loaded).inspect_err(|violation| println!("{violation}"));
+        counted.inspect(|census| println!("{nodes} nodes, {name}\n{census}")).is_ok()
+    })
 }
 
 fn explore(args: &Args) -> bool {

@@ -76,6 +76,37 @@ impl Scenario {
             uses_namespace: rng.random_bool(0.15),
         }
     }
+
+    /// No faults, and roles in the proportions that many frontends need: mostly batchers.
+    pub fn large(nodes: usize, loaded: bool) -> Scenario {
+        let (shards, columns) = (nodes.div_ceil(16) as u16, nodes.div_ceil(250));
+        let mut first = unstaffed(shards, 2, false);
+        let mut hire = |roles, shard| enrol(&mut first, roles, shard);
+        let mut column = || (0..3).map(|_| hire(&[Role::Acceptor], None)).collect();
+        let columns = (0..columns).map(|_| column()).collect();
+        (0..3).for_each(|_| _ = hire(&[Role::Leader], None));
+        (0..2 + nodes / 100).for_each(|_| _ = hire(&[Role::Proxy], None));
+        (0..3 * shards).for_each(|copy| _ = hire(&[Role::Replica], Some(ShardId(copy / 3))));
+        first.grid.columns = columns;
+        let batchers = nodes.saturating_sub(first.nodes.len()).max(1);
+        (0..batchers).for_each(|_| _ = enrol(&mut first, &[Role::Batcher, Role::Unbatcher], None));
+        Scenario {
+            first: Arc::new(first),
+            settings: Settings::default(),
+            weather: Weather::FAIR,
+            disk_delay: Duration::from_millis(1),
+            faults: Vec::new(),
+            fault_gap: PATIENCE * 1000,
+            ambush_chance: 0.0,
+            calm_at: Time::NEVER,
+            clients: if loaded { 4 * batchers } else { 0 },
+            think: PATIENCE / 10,
+            read_share: 0.77,
+            pair_share: 0.0,
+            partitions: 4 * shards,
+            uses_namespace: false,
+        }
+    }
 }
 
 pub fn pick<T: Copy, const N: usize>(rng: &mut SmallRng, choices: [T; N]) -> T {
@@ -97,20 +128,24 @@ pub fn enrol(membership: &mut Membership, roles: &[Role], shard: Option<ShardId>
     id
 }
 
+fn unstaffed(shards: u16, write_quorum: usize, plain: bool) -> Membership {
+    Membership {
+        epoch: Epoch::default(),
+        since: Slot::default(),
+        nodes: BTreeMap::new(),
+        next_id: NodeId(1),
+        grid: Grid::new(Vec::new(), write_quorum),
+        placement: Placement::even(shards),
+        plain,
+    }
+}
+
 fn layout(rng: &mut SmallRng) -> Membership {
     let plain = rng.random_bool(0.1);
     let rows = pick(rng, [1, 2, 2, 3, 3, 3, 3, 4, 5]);
     let columns = if plain { 1 } else { pick(rng, [1, 1, 1, 2, 2, 3]) };
     let shards = if plain { 1 } else { pick(rng, [1, 1, 1, 2, 2, 3, 4]) };
-    let mut membership = Membership {
-        epoch: Epoch::default(),
-        since: Slot::default(),
-        nodes: BTreeMap::new(),
-        next_id: NodeId(1),
-        grid: Grid::new(Vec::new(), write_quorum(rows, rng)),
-        placement: Placement::even(shards),
-        plain,
-    };
+    let mut membership = unstaffed(shards, write_quorum(rows, rng), plain);
     let acceptors = rows * columns + pick(rng, [0, 0, 1, 2]);
     if plain {
         for _ in 0..acceptors {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::Write;
 
 use gridlog_protocol::grid::Standing;
-use gridlog_protocol::{NodeId, Slot};
+use gridlog_protocol::{NodeId, Slot, Time};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -54,6 +54,16 @@ pub fn simulate(seed: u64, trace: bool) -> Result<Run, Violation> {
     env.count("moves_finished", finished as u64);
     nodes.values().for_each(|node| node.count_notes(&mut env));
     Ok(Run { counts: env.counts, fingerprint: env.fingerprint })
+}
+
+/// Runs a world, with every check, up to a time rather than to its end.
+pub fn run_until(env: Env, end: Time) -> Result<Env, Violation> {
+    let mut world = World::new(env);
+    while let Some((at, event)) = world.env.agenda.pop().filter(|&(at, _)| at < end) {
+        world.env.now = at;
+        world.step(event)?;
+    }
+    Ok(world.env)
 }
 
 struct World {

@@ -179,7 +179,7 @@ impl Batcher {
         self.admission.poll(cx);
         self.shards.poll(cx);
         self.writes.poll(&mut self.shards, cx);
-        self.reads.poll(cx);
+        self.reads.poll(&self.shards, cx);
     }
 
     /// Whether its clients would be better off at another batcher.

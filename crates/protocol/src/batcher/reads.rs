@@ -110,11 +110,11 @@ impl Reads {
         self.hedge_at = cx.now + self.hedge_delay(cx);
     }
 
-    pub fn poll(&mut self, cx: &mut Context) {
+    pub fn poll(&mut self, shards: &Shards, cx: &mut Context) {
         let has_room = self.rounds.len() < MAX_ROUNDS;
         let is_current = cx.membership.epoch >= self.rumoured;
         if self.waiting.size_bytes() > 0 && has_room && is_current && self.pace.is_ready(cx) {
-            self.begin_round(cx);
+            self.begin_round(shards, cx);
         }
         let waited = self.rounds.front().map_or(Duration::ZERO, |r| cx.now.since(r.began));
         self.stuck = waited > cx.patience() * 5;
@@ -129,7 +129,7 @@ impl Reads {
         }
     }
 
-    fn begin_round(&mut self, cx: &mut Context) {
+    fn begin_round(&mut self, shards: &Shards, cx: &mut Context) {
         let (ticket, queries) = (cx.ticket(), self.waiting.take());
         self.rounds_begun = self.rounds_begun.wrapping_add(1);
         if self.quickest.is_empty() || self.rounds_begun.is_multiple_of(ROUNDS_PER_RACE) {
@@ -137,7 +137,8 @@ impl Reads {
         } else {
             ask(self.quickest.iter().copied(), ticket, cx);
         }
-        self.pace.spend(2 * (self.quickest.len() + queries.len()), self.last_round_took, cx);
+        let messages = (2 * (self.quickest.len() + queries.len())).max(shards.fan_in);
+        self.pace.spend(messages, self.last_round_took, cx);
         if self.rounds.is_empty() {
             self.hedge_at = cx.now + self.hedge_delay(cx);
         }

@@ -5,15 +5,14 @@ use std::time::Duration;
 use super::admission::Pressure;
 use crate::message::{Message, ToReplica};
 use crate::peers::Pool;
-use crate::{Context, NodeId, PartitionId, ShardId, Time};
-
-/// Pings slow down by one step for each of this many replicas, to bound their rate.
-const REPLICAS_PER_PING_STEP: usize = 32;
+use crate::{Context, NodeId, PartitionId, Role, ShardId, Time};
 
 pub(super) struct Shards {
     /// Indexed by shard.
     shards: Vec<Option<Shard>>,
     next_review: Time,
+    /// If every batcher sends one batch, the busiest node behind them gets this many messages.
+    pub fan_in: usize,
 }
 
 struct Shard {
@@ -24,16 +23,17 @@ struct Shard {
 
 impl Shards {
     pub fn new(cx: &Context) -> Shards {
-        let step = cx.membership.with_role(crate::Role::Replica).count() / REPLICAS_PER_PING_STEP;
+        let count = |role| cx.membership.with_role(role).count();
+        let links = count(Role::Replica).max(count(Role::Batcher));
         let mut shards = Vec::new();
         let mut in_use = cx.membership.replicas_by_shard();
         in_use.retain(|&id, _| cx.membership.placement.map.shards().any(|shard| shard == id));
         for (id, replicas) in in_use {
-            let replicas = Pool::new(replicas, 1 + step as u32, cx);
+            let replicas = Pool::new(replicas, links, cx);
             shards.resize_with(usize::from(id.0), || None);
             shards.push(Some(Shard { replicas, pressure: Pressure::None, asked_for: false }));
         }
-        Shards { shards, next_review: cx.now }
+        Shards { shards, next_review: cx.now, fan_in: fan_in(cx) }
     }
 
     #[inline]
@@ -91,6 +91,15 @@ impl Shards {
     fn get(&mut self, id: ShardId) -> Option<&mut Shard> {
         self.shards.get_mut(usize::from(id.0))?.as_mut()
     }
+}
+
+/// A batch goes to one of the proxies, one replica of each shard, or a read quorum of each column.
+fn fan_in(cx: &Context) -> usize {
+    let (membership, grid) = (&cx.membership, &cx.membership.grid);
+    let batchers = membership.with_role(Role::Batcher).count();
+    let copies = membership.replicas_by_shard().values().map(Vec::len).min().unwrap_or(1);
+    let at_proxy_or_replica = batchers / copies.min(membership.with_role(Role::Proxy).count());
+    at_proxy_or_replica.max(batchers * grid.read_quorum() / grid.rows())
 }
 
 impl Shard {

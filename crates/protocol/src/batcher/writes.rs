@@ -26,8 +26,6 @@ pub(super) struct Writes {
     slices: Outbox,
     slices_width: u32,
     pace: Pace,
-    /// What a batch costs in messages at a proxy, were every batcher to send one.
-    share_of_proxy: usize,
     unlogged: BTreeMap<Ticket, Unlogged>,
     unlogged_bytes: usize,
     last_logged: Time,
@@ -55,7 +53,6 @@ impl Writes {
             slices: Outbox::default(),
             slices_width: 0,
             pace: Pace::default(),
-            share_of_proxy: share_of_proxy(cx),
             unlogged: BTreeMap::new(),
             unlogged_bytes: 0,
             last_logged: cx.now,
@@ -132,11 +129,8 @@ impl Writes {
         };
         let (ticket, proxy) = (cx.ticket(), self.proxies.pick(cx));
         cx.send(proxy, Message::Proxy(ToProxy::Submit { ticket, batch: batch.clone() }));
-        self.pace.spend(
-            self.share_of_proxy + 2 * batch.slices.len(),
-            self.proxies.round_trip(),
-            cx,
-        );
+        let messages = (2 + 2 * batch.slices.len()).max(shards.fan_in);
+        self.pace.spend(messages, self.proxies.round_trip(), cx);
         self.unlogged_bytes += batch.size_bytes();
         self.unlogged.insert(ticket, Unlogged { batch, sealed: cx.now, proxy, sent: cx.now });
     }
@@ -153,7 +147,6 @@ impl Writes {
 
     pub fn on_membership(&mut self, cx: &Context) {
         self.proxies = few_proxies(self.moves, cx);
-        self.share_of_proxy = share_of_proxy(cx);
     }
 
     pub fn poll(&mut self, shards: &mut Shards, cx: &mut Context) {
@@ -212,16 +205,12 @@ impl Writes {
     }
 }
 
-fn share_of_proxy(cx: &Context) -> usize {
-    let count = |role| cx.membership.with_role(role).count();
-    2 * count(Role::Batcher).div_ceil(count(Role::Proxy))
-}
-
 fn few_proxies(moves: usize, cx: &Context) -> Pool {
     let all: Vec<_> = cx.membership.with_role(Role::Proxy).collect();
     let rank = cx.membership.with_role(Role::Batcher).position(|node| node == cx.me).unwrap_or(0);
     let own = all.iter().position(|&node| node == cx.me);
     let first = own.unwrap_or(rank * PROXIES_PER_BATCHER) + moves * PROXIES_PER_BATCHER;
     let few = (first..).take(PROXIES_PER_BATCHER.min(all.len())).map(|i| all[i % all.len()]);
-    Pool::new(few, 1, cx)
+    let batchers = cx.membership.with_role(Role::Batcher).count();
+    Pool::new(few, batchers * PROXIES_PER_BATCHER / all.len(), cx)
 }

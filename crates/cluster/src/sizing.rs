@@ -1,0 +1,63 @@
+//! A layout for a wanted rate and size, from what small virtual machines were measured to do.
+//!
+//! `docs/sizing.md` has the measurements.
+
+use crate::{Layout, Shape};
+
+const WRITE_SHARE: f64 = 0.23;
+/// Frontends send each request in a packet of its own, and packets run out before CPU does.
+const REQUESTS_PER_BATCHER: f64 = 25_000.0;
+const WRITES_PER_PROXY: f64 = 150_000.0;
+const WRITES_PER_COLUMN: f64 = 250_000.0;
+const WRITES_PER_SHARD: f64 = 100_000.0;
+/// What fits a replica with 8 GiB of disk and 8 GiB of memory.
+const FILES_PER_SHARD: f64 = 80e6;
+
+impl Layout {
+    /// Fills in the counts that were left open, and returns the reason for each.
+    pub fn size_for(&mut self, operations_per_second: u64, files: u64) -> Vec<String> {
+        let (rate, files) = (operations_per_second as f64, files as f64);
+        let writes = rate * WRITE_SHARE;
+        let mut reasons = Vec::new();
+        let mut settle = |count: &mut Option<u16>, wanted: u16, reason: String| {
+            if count.is_none() {
+                *count = Some(wanted);
+                reasons.push(format!("{wanted} {reason}"));
+            }
+        };
+        let for_each = |load: f64, each: f64| (load / each).ceil().clamp(1.0, 10_000.0) as u16;
+
+        let batchers = for_each(rate, REQUESTS_PER_BATCHER);
+        let why = format!("batchers: {REQUESTS_PER_BATCHER} requests a second each, and spares");
+        settle(&mut self.batchers, batchers + batchers.div_ceil(20), why);
+        let why = "unbatchers of their own: each batcher answers its clients, which saves packets";
+        settle(&mut self.unbatchers, 0, why.into());
+        let why = format!("proxy leaders: {WRITES_PER_PROXY} writes a second each, and a spare");
+        settle(&mut self.proxies, for_each(writes, WRITES_PER_PROXY) + 1, why);
+        let shards = for_each(files, FILES_PER_SHARD).max(for_each(writes, WRITES_PER_SHARD));
+        let why = format!(
+            "shards: up to {FILES_PER_SHARD} files and {WRITES_PER_SHARD} writes a second each"
+        );
+        settle(&mut self.shards, shards, why);
+        let mut columns = self.grid.map(|grid| grid.columns);
+        let why = format!("columns of 3 acceptors: {WRITES_PER_COLUMN} writes a second each");
+        settle(&mut columns, for_each(writes, WRITES_PER_COLUMN), why);
+        self.grid = self.grid.or(columns.map(|columns| Shape { rows: 3, columns }));
+        reasons
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sizing_follows_rate_and_files_and_keeps_what_was_asked_for() {
+        let mut layout = Layout { proxies: Some(3), ..Layout::default() };
+        let reasons = layout.size_for(3_900_000, 2_000_000_000);
+        assert_eq!((layout.shards, layout.proxies), (Some(25), Some(3)));
+        assert_eq!(layout.grid, Some(Shape { rows: 3, columns: 4 }));
+        assert!(reasons.iter().all(|reason| !reason.contains("proxy")));
+        layout.membership().expect("the layout is sound");
+    }
+}
