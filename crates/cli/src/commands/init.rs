@@ -17,6 +17,12 @@ pub struct Args {
     /// A line for each machine: HOST [ZONE [ROLE,ROLE...]]. Roles keep the host for those alone
     #[arg(long, value_name = "FILE")]
     hosts: PathBuf,
+    /// Size the layout for this many operations a second, of which about a quarter are writes
+    #[arg(long, value_name = "OPS", conflicts_with = "plain")]
+    rate: Option<u64>,
+    /// Size the layout for this many files
+    #[arg(long, value_name = "N", conflicts_with = "plain")]
+    files: Option<u64>,
     /// Where to write the configuration
     #[arg(long, short, value_name = "FILE", default_value = CONFIG_FILE)]
     output: PathBuf,
@@ -30,7 +36,11 @@ pub struct Args {
     layout: Layout,
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
+pub fn run(mut args: Args) -> anyhow::Result<()> {
+    let sizing = match (args.rate, args.files) {
+        (None, None) => Vec::new(),
+        (rate, files) => args.layout.size_for(rate.unwrap_or(0), files.unwrap_or(0)),
+    };
     let (listing, output) = (args.hosts.display(), args.output.display());
     let text = fs::read_to_string(&args.hosts).with_context(|| format!("cannot read {listing}"))?;
     let hosts = hosts::parse(&text).map_err(|fault| anyhow!("{listing}: {fault}"))?;
@@ -44,6 +54,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         "{output} exists, and may be a cluster's only configuration; move it, or choose another --output"
     );
     config.save(&args.output)?;
+    sizing.iter().try_for_each(|reason| say!("{reason}"))?;
+    if !sizing.is_empty() && hosts.len() < config.first.nodes.len() {
+        say!("Those figures are for a machine a node. With {} hosts, expect less.", hosts.len())?;
+    }
     explain(&config.first, &args.output, args.restore.as_deref())?;
     secure(&Config::load(&args.output)?)
 }
