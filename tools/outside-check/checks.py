@@ -1,0 +1,288 @@
+"""Judges a record. Each check yields `(promise, evidence)` for every violation that it finds.
+
+No check searches. Versions, hops and log positions tell the order in which the service says
+things happened, so it is enough to hold that order against real time.
+"""
+
+import bisect
+import heapq
+import math
+from collections import defaultdict
+from dataclasses import replace
+
+from feed_check import check_feed
+from history import READS
+from workloads import FILE_BYTES, ROOM, VOLUMES
+
+# Leases are timed by the leader's clock and judged by ours, and two clocks differ in rate.
+CLOCK_RATE = 0.999
+
+
+def grouped(calls, key):
+    groups = defaultdict(list)
+    for call in calls:
+        groups[key(call)].append(call)
+    return groups
+
+
+def check_rising(promise, calls, place):
+    """Checks calls on a value that only rises, in the order in which they began.
+
+    `place(call, floor)` is the least value, from `floor` up, that explains the call, or None.
+    Taking the least leaves the most room for later calls, so a failure here is a real one.
+    """
+    running, floor, witness = [], 0, None
+    for index, call in enumerate(calls):
+        while running and running[0][0] < call.t0:
+            _, _, value, ended = heapq.heappop(running)
+            if value > floor:
+                floor, witness = value, ended
+        value = place(call, floor)
+        if value is None:
+            yield promise, f"{call}\n  cannot follow {witness}"
+        else:
+            heapq.heappush(running, (call.t1, index, value, call))
+
+
+def check_order(history):
+    """IDs and tokens are log positions: unique, and rising with real time over all shards."""
+    def position(call):
+        return call.ans.get("id") or call.ans.get("token") or call.ans.get("client")
+
+    makers = {"create", "mkdir", "lease_acquire", "open_session"}
+    calls = [c for c in history.calls if c.ok and c.op in makers and "seq" not in c.req]
+    yield from check_rising("one order", calls, lambda c, floor: position(c) if position(c) > floor else None)
+    for same in grouped(calls, position).values():
+        if len(same) > 1:
+            yield "one order", f"{same[0]}\n  shares its position with {same[1]}"
+
+
+def check_registers(history):
+    for calls in grouped(history.of("register"), lambda call: call.path).values():
+        writes = {call.req["size"]: call for call in calls if call.op == "set_attr"}
+        yield from check_versions(calls, writes)
+        # A version is reached only once enough writes that may have happened have begun.
+        begun = [write.t0 for write in writes.values() if write.may_have_happened]
+
+        def place(call, floor):
+            if call.error == "version_mismatch":
+                version = max(floor, call.req["if_version"] + 1)
+            elif call.ok and call.ans["version"] >= floor + (call.op == "set_attr"):
+                version = call.ans["version"]
+            else:
+                return floor if call.error == "lease_lost" and "token" in call.req else None
+            return version if version <= 1 + bisect.bisect(begun, call.t1) else None
+
+        yield from check_rising("linearizable", [call for call in calls if call.settled], place)
+
+
+def check_versions(calls, writes):
+    """Every write has a size of its own, so sizes and versions must pair off."""
+    version_of, size_of = {0: 1}, {1: 0}
+    for call in (call for call in calls if call.ok):
+        size, version = (call.req if call.op == "set_attr" else call.ans)["size"], call.ans["version"]
+        if version_of.setdefault(size, version) != version:
+            yield "at most once", f"{call}\n  but that write made version {version_of[size]}"
+        if size_of.setdefault(version, size) != size:
+            yield "one order", f"{call}\n  but that version had size {size_of[version]}"
+        write = writes.get(size)
+        if size and (write is None or write.t0 > call.t1):
+            yield "linearizable", f"{call}\n  shows a size that nobody had sent"
+        elif size and not write.may_have_happened:
+            yield "definite errors", f"{call}\n  shows the effect of {write}"
+        elif size and write.req.get("if_version", version - 1) != version - 1:
+            yield "linearizable", f"{call}\n  passed the guard of {write}"
+
+
+class Life:
+    """When a name, made once and deleted once, may have existed and when it surely did."""
+
+    def __init__(self, calls):
+        creates = [c for c in calls if c.op == "create"]
+        deletes = [c for c in calls if c.op == "delete"]
+        self.first = creates[0]
+        self.made = next((c for c in creates if c.ok), None)
+        self.may_from = min((c.t0 for c in creates if c.may_have_happened), default=math.inf)
+        gone = [c.t1 for c in deletes if c.ok or (c.error == "not_found" and self.made)]
+        self.may_until = min(gone, default=math.inf)
+        if any(c.error == "quota_exceeded" for c in creates):
+            self.may_from = math.inf  # The answer for the identity, whatever doubt came before.
+        self.sure_from = self.made.t1 if self.made else math.inf
+        self.sure_until = min((c.t0 for c in deletes if c.may_have_happened), default=math.inf)
+
+    def judge(self, call, found):
+        if not found and self.sure_from < call.t0 and call.t1 < self.sure_until:
+            yield "durable", f"{call}\n  misses {self.made}"
+        if found and self.may_from == math.inf:
+            yield "definite errors", f"{call}\n  shows the effect of {self.first}"
+        elif found and (call.t1 < self.may_from or self.may_until < call.t0):
+            yield "linearizable", f"{call}\n  shows {self.first.path} outside its life"
+        elif found and self.made and found.get("id", self.made.ans["id"]) != self.made.ans["id"]:
+            yield "one order", f"{call}\n  has another id than {self.made}"
+
+
+def check_names(history):
+    calls = history.of("names")
+    writes = grouped((c for c in calls if c.op not in READS), lambda call: call.path)
+    folders = defaultdict(dict)
+    for path, group in writes.items():
+        folder, name = path.rsplit("/", 1)
+        folders[folder][name] = Life(group)
+    counts = {folder: Census(lives.values()) for folder, lives in folders.items()}
+    for call in (call for call in calls if call.settled):
+        folder, name = call.path.rsplit("/", 1)
+        if call.op in ("stat", "delete") and (call.ok or call.error == "not_found"):
+            yield from folders[folder][name].judge(call, call.ok and call.ans)
+        elif call.op == "create" and (call.ok or call.error == "quota_exceeded"):
+            # A repeat gets the answer of whichever attempt ran.
+            attempts = replace(call, t0=folders[folder][name].first.t0)
+            yield from counts[folder].judge_create(attempts, is_limited=not folder.endswith("/kept"))
+        elif call.op == "quota_get" and call.ok:
+            yield from counts.get(call.path, Census([])).judge_use(call)
+        elif call.op == "list" and call.ok:
+            yield from check_page(call, folders[call.path])
+        else:
+            yield "at most once" if call.error == "exists" else "durable", f"{call}\n  has no explanation"
+
+
+def check_page(call, lives):
+    entries = {entry["name"]: entry for entry in call.ans["entries"]}
+    if list(entries) != sorted(entries) or not entries.keys() <= lives.keys():
+        yield "linearizable", f"{call}\n  is out of order, or has a name that nobody made"
+    last = max(entries) if call.ans["more"] else None
+    for name, life in lives.items():
+        if name > call.req.get("after", "") and (last is None or name <= last):
+            yield from life.judge(call, entries.get(name))
+
+
+class Census:
+    """Bounds on how many files a directory had at some moment of a call."""
+
+    def __init__(self, lives):
+        lives = [life for life in lives if life.may_from < math.inf]
+        self.may_from = sorted(life.may_from for life in lives)
+        self.may_until = sorted(life.may_until for life in lives)
+        self.sure_from = sorted(life.sure_from for life in lives if life.made)
+        self.sure_until = sorted(life.sure_until for life in lives if life.made)
+
+    def least(self, call):
+        return bisect.bisect(self.sure_from, call.t0) - bisect.bisect(self.sure_until, call.t1)
+
+    def most(self, call):
+        return bisect.bisect(self.may_from, call.t1) - bisect.bisect(self.may_until, call.t0)
+
+    def judge_create(self, call, is_limited):
+        if call.ok and is_limited and self.least(call) >= ROOM:
+            yield "exact quotas", f"{call}\n  passed a full quota"
+        if not call.ok and not (is_limited and self.most(call) >= ROOM):
+            yield "exact quotas", f"{call}\n  was refused with at most {self.most(call)} files there"
+
+    def judge_use(self, call):
+        used, least, most = call.ans["used_names"], self.least(call), self.most(call)
+        if not call.path.endswith("/kept"):
+            most = min(most, ROOM)
+        if not least <= used <= most or call.ans["used_bytes"] != used * FILE_BYTES:
+            yield "exact quotas", f"{call}\n  but there were {least} to {most} files"
+
+
+def check_shuttles(history):
+    """At every moment a shuttle is in exactly one volume: at the hop that it has reached."""
+    for calls in grouped(history.of("shuttle"), lambda call: call.path.split("/")[2]).values():
+        renames = [c for c in calls if c.op == "rename" and c.may_have_happened]
+        begun = [call.t0 for call in renames]
+
+        def place(call, floor):
+            index = bisect.bisect(begun, call.t1)
+            ceiling = hop_of(renames[index - 1].req["to"]) if index else 0
+            return next((hop for hop in range(floor, ceiling + 1) if fits(call, hop, floor)), None)
+
+        yield from check_rising("atomic rename", [call for call in calls if call.settled], place)
+        copied = [len(call.ans.get("entries", [])) for call in calls if call.copy]
+        if copied and sum(copied) != 1:
+            yield "backup", f"a restored backup has {sum(copied)} of the shuttle in {calls[0].path}"
+
+
+def hop_of(path):
+    return int(path.rsplit("/", 1)[-1])
+
+
+def fits(call, hop, floor):
+    if call.op == "rename":
+        return hop == hop_of(call.req["to"]) and (hop > floor if call.ok else call.error == "not_found")
+    is_here = call.path.split("/")[1].endswith(f"-{hop % VOLUMES}")
+    if not call.ok:
+        return False
+    if call.op == "list":
+        return [entry["name"] for entry in call.ans["entries"]] == [str(hop)] * is_here
+    return (call.ans["used_names"], call.ans["used_bytes"]) == (is_here, is_here * FILE_BYTES)
+
+
+def check_once(history):
+    """A session's writes are sent one after another, so each has exactly one right answer."""
+    for calls in grouped(history.of("once"), lambda call: call.req["client"]).values():
+        answers, alive_at = {}, calls[0].t0
+        for call in calls:
+            if call.error == "session_expired" and call.t1 - alive_at < 60:
+                yield "at most once", f"{call}\n  but the session was in use at {alive_at:.3f}"
+            if not call.settled:
+                continue
+            if call.req["seq"] not in answers:
+                alive_at = call.t0
+            first = answers.setdefault(call.req["seq"], call)
+            right = call.error == ("exists" if "mode" in call.req else None)
+            if call.op == "set_attr":
+                right = right and call.ans["version"] == 1 + call.req["seq"] // 5
+            if not right or call.ans != first.ans:
+                yield "at most once", f"{call}\n  is wrong; the first answer was {first}"
+
+
+def check_leases(history):
+    calls = history.of("lease") + [call for call in history.of("register") if "token" in call.req]
+    for calls in grouped(calls, lambda call: call.path).values():
+        uses = grouped(calls, lambda call: call.req.get("token"))
+        grants = sorted((c for c in uses[None] if c.ok), key=lambda call: call.ans["token"])
+        for grant, successor in zip(grants, grants[1:] + [None]):
+            mine = uses[grant.ans["token"]]
+            since = max(c.t0 for c in [grant, *mine] if c.ok and c.op in ("lease_acquire", "lease_renew"))
+            releases = [c.t0 for c in mine if c.op == "lease_release" and c.may_have_happened]
+            until = min([since + grant.req["ttl_ms"] / 1000 * CLOCK_RATE, *releases])
+            for end in [successor, *(c for c in mine if c.error == "lease_lost")]:
+                if end and end.t1 < until:
+                    yield "leases", f"{end}\n  ended {grant} before {until:.4f}"
+            for use in mine:
+                if use.ok and successor and successor.t1 < use.t0:
+                    yield "fencing", f"{use}\n  was let through after {successor}"
+        writes = sorted((c for c in calls if c.op == "set_attr" and c.ok), key=lambda c: c.ans["version"])
+        for earlier, later in zip(writes, writes[1:]):
+            if later.req["token"] < earlier.req["token"]:
+                yield "fencing", f"{later}\n  has an older token than {earlier}"
+
+
+def check_silences(history):
+    """While only a node that has not caught up could make a quorum, nothing may be answered."""
+    for silence in history.notes("silence"):
+        for call in history.calls:
+            is_new = "seq" not in call.req and not call.copy and (silence["writes"] or call.op in READS)
+            if is_new and call.settled and silence["since"] < call.t0 and call.t1 < silence["t"]:
+                yield "catches up first", f"{call}\n  was answered although {silence['why']}"
+
+
+def check_notes(history):
+    for note in history.notes("verify"):
+        if note["status"] != 0:
+            yield "replicas agree", note["said"]
+    for note in history.notes("trouble"):
+        yield "keeps working", f"at {note['t']:.1f}: {note['what']}"
+    if not history.notes("end"):
+        yield "keeps working", "the record stops before its last reads"
+    for work in ("register", "names", "shuttle", "once", "lease"):
+        if not any(call.ok and call.op not in READS for call in history.of(work)):
+            yield "keeps working", f"no write of the workload `{work}` succeeded, so it proves nothing"
+
+
+CHECKS = [check_order, check_registers, check_names, check_shuttles, check_once, check_leases,
+          check_feed, check_silences, check_notes]
+
+
+def violations(history):
+    return [violation for check in CHECKS for violation in check(history)]

@@ -1,0 +1,145 @@
+"""A cluster on this machine whose processes, disks and links the check can break."""
+
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+from program import Program
+
+# A node's packets are told from another's by the user that it runs as.
+FIRST_UID = 61000
+
+
+def wait_for(condition, seconds):
+    deadline = time.monotonic() + seconds
+    while not (result := condition()) and time.monotonic() < deadline:
+        time.sleep(0.1)
+    return result
+
+
+def ip(*commands):
+    subprocess.run(["ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+
+
+def prepare_network():
+    """In a network namespace of our own, makes room for rules ahead of loopback's routes."""
+    ip("link set lo up", "rule add pref 100 lookup local", "rule del pref 0")
+
+
+def bring_up(binary, folder, *layout):
+    up = subprocess.Popen([binary, "up", "--dir", folder, *layout], stdout=subprocess.PIPE,
+                          stderr=subprocess.DEVNULL, text=True)
+    if not any(line.startswith("ready") for line in up.stdout):
+        raise RuntimeError(f"`gridlog up --dir {folder}` ended without being ready")
+    return up
+
+
+class Cluster:
+    def __init__(self, binary, folder, layout, can_cut):
+        self.folder, self.can_cut = Path(folder), can_cut
+        self.program = Program(binary, str(self.folder / "cluster.toml"))
+        self.processes, self.uids, self.rules, self.node_args = {}, {}, [], []
+        up = bring_up(binary, folder, *layout)
+        self.look()
+        up.terminate()
+        up.wait()
+        # Trim and compact within seconds, so that nodes come back to a log that has moved on.
+        config = Path(self.program.config)
+        config.write_text(config.read_text().replace("trim_slack_s = 20", "trim_slack_s = 1\njournal_floor_kib = 512"))
+        for name in self.nodes:
+            self.keep_image(name)
+            self.start(name)
+
+    def look(self):
+        answer = self.program.run("status", "--json")
+        self.status = json.loads(answer.stdout)
+        self.nodes = {node["name"]: node for node in self.status["nodes"]}
+        return self.nodes
+
+    def named(self, role):
+        return [name for name, node in self.nodes.items() if role in node["roles"]]
+
+    def is_whole(self):
+        return all(node["up"] and not node["waiting"] and node["epoch"] == self.status["epoch"]
+                   for node in self.look().values()) and self.status["leader"]
+
+    def wait_until_whole(self, seconds):
+        """Whole, and every replica's disk has what it had applied: only then may a disk go bad."""
+        if not wait_for(self.is_whole, seconds):
+            return False
+        applied = {name: self.nodes[name]["replica"]["applied"] for name in self.named("replica")}
+        durable = lambda name: (self.nodes[name].get("replica") or {}).get("durable", 0)
+        return wait_for(lambda: self.look() and all(durable(n) >= applied[n] for n in applied), seconds)
+
+    def start(self, name):
+        data, certs = self.folder / name, self.folder / "certs"
+        data.mkdir(exist_ok=True)
+        if certs.exists() and not (certs / f"{name}.pem").exists():
+            self.program.run("certs", "node", name)
+        uid = self.uids.setdefault(name, FIRST_UID + len(self.uids)) if self.can_cut else None
+        if uid:
+            for path in [data, *data.rglob("*"), *certs.glob(f"{name}.pem")]:
+                os.chown(path, uid, -1)
+        with open(self.folder / f"{name}.log", "a") as log:
+            self.processes[name] = self.program.spawn("node", "--name", name, "--data", data, *self.node_args,
+                                                      stdin=subprocess.DEVNULL, stdout=log, stderr=log, user=uid)
+
+    def start_newcomers(self):
+        for name in self.look().keys() - self.uids.keys() - self.processes.keys():
+            self.start(name)
+
+    def send(self, names, number):
+        for name in names:
+            self.processes[name].send_signal(number)
+
+    def kill(self, names, number=signal.SIGKILL):
+        self.send(names, number)
+        for name in names:
+            self.processes.pop(name).wait()
+
+    def close(self):
+        self.kill(list(self.processes))
+
+    def keep_image(self, name):
+        image = self.folder / f"{name}.image"
+        shutil.rmtree(image, ignore_errors=True)
+        shutil.copytree(self.folder / name, image)
+
+    def wipe(self, name):
+        shutil.rmtree(self.folder / name)
+
+    def roll_back(self, name):
+        self.wipe(name)
+        if (image := self.folder / f"{name}.image").exists():
+            shutil.copytree(image, self.folder / name)
+
+    def damage(self, name):
+        """Flips a byte of, cuts short or deletes one file of votes or of a checkpoint."""
+        files = [p for p in (self.folder / name).glob("*/*") if p.stat().st_size and "spare" not in p.name]
+        if not files:
+            return
+        path = random.choice(files)
+        data = bytearray(path.read_bytes())
+        at = random.randrange(len(data.rstrip(b"\0")) or 1)
+        data[at] ^= 0x40
+        random.choice([lambda: path.write_bytes(data), lambda: path.write_bytes(data[:at]), path.unlink])()
+
+    def port(self, name):
+        return self.nodes[name]["address"].rsplit(":", 1)[1]
+
+    def cut(self, senders, receivers):
+        """Drops what `senders` send to the ports of `receivers`. The sender None is the clients."""
+        uids = [self.uids[name] if name else os.getuid() for name in senders]
+        rules = [f"pref 10 uidrange {uid}-{uid} dport {self.port(name)} blackhole" for uid in uids for name in receivers]
+        ip(*(f"rule add {rule}" for rule in rules))
+        self.rules += rules
+
+    def heal(self):
+        if self.rules:
+            ip(*(f"rule del {rule}" for rule in self.rules))
+        self.rules = []

@@ -1,0 +1,147 @@
+"""Shows that the checks can fail: tells one lie at a time in a clean record, and expects it caught."""
+
+import checks
+from history import History
+
+
+def middle(lines, work, op, where=lambda line: line["ans"]["ok"]):
+    found = [line for line in lines if line.get("work") == work and line["req"]["op"] == op and where(line)]
+    return found[len(found) // 2]
+
+
+def failing(error):
+    return lambda line: line["ans"].get("error") == error
+
+
+def rewrite(lines, line, **fields):
+    return [line | fields if other is line else other for other in lines]
+
+
+def answer(lines, line, **fields):
+    return rewrite(lines, line, ans=line["ans"] | fields)
+
+
+def again_at_the_end(lines, line):
+    end = max(other.get("t1", 0) for other in lines)
+    return [*lines, line | {"t0": end + 1, "t1": end + 2}]
+
+
+def last_page(lines):
+    return [l for l in lines if l.get("work") == "names" and l["req"]["op"] == "list"
+            and l["req"]["path"].endswith("/kept") and l["ans"].get("entries") and not l.get("copy")][-1]
+
+
+def stale_read(lines):
+    return again_at_the_end(lines, middle(lines, "register", "stat"))
+
+
+def lost_files(lines):
+    page = last_page(lines)
+    return answer(lines, page, entries=[], more=False)
+
+
+def refused_write_happens(lines):
+    page = last_page(lines)
+    paths = {f"{page['req']['path']}/{entry['name']}" for entry in page["ans"]["entries"]}
+    create = middle(lines, "names", "create", lambda line: line["req"]["path"] in paths)
+    return rewrite(lines, create, ans={"ok": False, "error": "unavailable"})
+
+
+def write_runs_twice(lines):
+    read = middle(lines, "register", "stat")
+    return answer(lines, read, version=read["ans"]["version"] + 1)
+
+
+def repeat_runs_again(lines):
+    repeat = middle(lines, "once", "create")
+    return [*lines, repeat | {"ans": repeat["ans"] | {"id": repeat["ans"]["id"] + 1}}]
+
+
+def position_goes_back(lines):
+    return answer(lines, middle(lines, "names", "create", lambda l: l["ans"]["ok"] and "seq" not in l["req"]), id=1)
+
+
+def last_stop(lines, is_occupied):
+    return [l for l in lines if l.get("work") == "shuttle" and l["req"]["op"] == "list" and l["ans"]["ok"]
+            and bool(l["ans"]["entries"]) == is_occupied and not l.get("copy")][-1]
+
+
+def file_in_two_volumes(lines):
+    return answer(lines, last_stop(lines, False), entries=last_stop(lines, True)["ans"]["entries"])
+
+
+def file_in_no_volume(lines):
+    return answer(lines, last_stop(lines, True), entries=[])
+
+
+def use_off_by_one(lines):
+    use = [l for l in lines if l.get("work") == "names" and "used_names" in l["ans"] and not l.get("copy")][-1]
+    return answer(lines, use, used_names=use["ans"]["used_names"] + 1, used_bytes=use["ans"]["used_bytes"] + 10)
+
+
+def quota_passed(lines):
+    refused = [l for l in lines if l.get("work") == "names" and failing("quota_exceeded")(l)]
+    return rewrite(lines, refused[0], ans={"ok": True, "id": 1})
+
+
+def lease_ends_early(lines):
+    lost = middle(lines, "register", "set_attr", failing("lease_lost"))
+    grant = middle(lines, "lease", "lease_acquire", lambda line: line["ans"].get("token") == lost["req"]["token"])
+    return rewrite(lines, grant, req=grant["req"] | {"ttl_ms": 1_000_000})
+
+
+def old_token_passes(lines):
+    return again_at_the_end(lines, middle(lines, "register", "set_attr", lambda l: l["ans"]["ok"] and "token" in l["req"]))
+
+
+def a_change(lines):
+    made = {l["req"]["path"] for l in lines if l.get("work") == "names" and l["ans"]["ok"]}
+    changes = [l for l in lines if l.get("note") == "change" and l["path"] == "/"]
+    stretches = [line["stretch"] for line in changes]
+    longest = max(set(stretches), key=stretches.count)
+    changes = [l for l in changes if l["stretch"] == longest and l["change"]["op"] == "create" and l["change"]["path"] in made]
+    return lines.index(changes[len(changes) // 2])
+
+
+def feed_has_a_gap(lines):
+    index = a_change(lines)
+    return lines[:index] + lines[index + 1:]
+
+
+def feed_repeats(lines):
+    index = a_change(lines)
+    return lines[:index + 1] + lines[index:]
+
+
+def answers_without_a_quorum(lines):
+    read = middle(lines, "register", "stat")
+    return [*lines, {"note": "silence", "since": read["t0"] - 1e-6, "t": read["t1"] + 1e-6, "why": "", "writes": False}]
+
+
+def digests_differ(lines):
+    return [*lines, {"note": "verify", "status": 1, "said": "differ"}]
+
+
+LIES = [
+    (stale_read, checks.check_registers, "linearizable"),
+    (lost_files, checks.check_names, "durable"),
+    (refused_write_happens, checks.check_names, "definite errors"),
+    (write_runs_twice, checks.check_registers, "at most once"),
+    (repeat_runs_again, checks.check_once, "at most once"),
+    (position_goes_back, checks.check_order, "one order"),
+    (file_in_two_volumes, checks.check_shuttles, "atomic rename"),
+    (file_in_no_volume, checks.check_shuttles, "atomic rename"),
+    (use_off_by_one, checks.check_names, "exact quotas"),
+    (quota_passed, checks.check_names, "exact quotas"),
+    (lease_ends_early, checks.check_leases, "leases"),
+    (old_token_passes, checks.check_leases, "fencing"),
+    (feed_has_a_gap, checks.check_feed, "change feed"),
+    (feed_repeats, checks.check_feed, "change feed"),
+    (answers_without_a_quorum, checks.check_silences, "catches up first"),
+    (digests_differ, checks.check_notes, "replicas agree"),
+]
+
+
+def uncaught(history):
+    return [lie.__name__ for lie, check, promise in LIES
+            if not any(broken == promise for broken, _ in check(History(lie(history.lines))))]

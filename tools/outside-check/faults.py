@@ -1,0 +1,230 @@
+"""What is done to a cluster. No more than one disk is bad at a time, which is what Q = 2 allows."""
+
+import random
+import signal
+import time
+
+from cluster import wait_for
+from program import Pipe
+
+RECOVERY_SECONDS = 40
+
+
+def linger():
+    time.sleep(random.uniform(0.4, 1.6))
+
+
+class Faults:
+    def __init__(self, cluster, recording):
+        self.cluster, self.recorder, self.places = cluster, recording.recorder, recording.places
+        self.probe = Pipe(cluster.program, self.recorder, 1)
+        self.backup = None
+
+    def deck(self):
+        cluster = self.cluster
+        deck = [self.kill_one, self.kill_leader, self.kill_several, self.kill_all, self.pause, self.pause_leader,
+                self.spoil_acceptor, self.spoil_replica, self.forgetful_quorum, self.take_backup]
+        if cluster.can_cut:
+            deck += [self.partition, self.cut_off_leader]
+        if not cluster.status["plain"]:
+            deck += [self.lone_old_replica, self.replace_acceptor, self.replace_other]
+        if cluster.status["shards"] > 1:
+            deck += [self.move_volume] * 3
+        if len(cluster.status["grid"]["columns"]) > 1:
+            deck += [self.reshape]
+        return random.sample(deck, len(deck))
+
+    def run(self, seconds, only):
+        deadline, deck = time.monotonic() + seconds, []
+        while time.monotonic() < deadline:
+            deck = deck or [fault for fault in self.deck() if not only or fault.__name__ in only]
+            fault = deck.pop()
+            self.recorder.note("fault", what=fault.__name__)
+            fault()
+            if not self.recovers(fault.__name__):
+                break
+            time.sleep(0.3)
+        self.probe.close()
+
+    def recovers(self, fault):
+        cluster = self.cluster
+        is_whole = cluster.wait_until_whole(RECOVERY_SECONDS)
+        for name, process in list(cluster.processes.items()):
+            if name not in cluster.nodes:
+                cluster.kill([name])
+            elif process.poll() is not None:
+                self.trouble(f"{name} ended by itself with status {process.returncode} after {fault}")
+        if not is_whole:
+            waiting = {name: node["up"] and node["waiting"] for name, node in cluster.nodes.items()
+                       if not node["up"] or node["waiting"]}
+            self.trouble(f"not whole {RECOVERY_SECONDS} s after {fault}: {waiting}")
+        return is_whole
+
+    def trouble(self, what):
+        self.recorder.note("trouble", what=what)
+
+    def say(self, what, names):
+        self.recorder.note("step", what=what, names=names)
+        return names
+
+    def some(self, most):
+        names = list(self.cluster.nodes)
+        return random.sample(names, random.randint(1, min(most, len(names))))
+
+    def must_serve(self, despite):
+        try:
+            for volume in self.places.volumes:
+                self.probe.insist("setup", "stat", patience=RECOVERY_SECONDS, path=volume)
+            self.probe.insist("setup", "open_session", patience=RECOVERY_SECONDS)
+        except TimeoutError as error:
+            self.trouble(f"stopped serving for want of {despite} alone: {error}")
+
+    def must_be_silent(self, why, writes):
+        since = self.recorder.now()
+        time.sleep(2)
+        self.recorder.note("silence", since=since, why=why, writes=writes)
+
+    def restart(self, names, number=signal.SIGKILL):
+        self.cluster.kill(self.say(f"end by {number.name}", names), number)
+        if len(names) == 1:
+            self.must_serve(names)
+        linger()
+        for name in random.sample(names, len(names)):
+            if random.random() < 0.3:
+                self.cluster.keep_image(name)
+            self.cluster.start(name)
+
+    def kill_one(self):
+        self.restart(self.some(1), random.choice([signal.SIGKILL, signal.SIGTERM]))
+
+    def leader(self):
+        return self.cluster.status["leader"] or self.cluster.named("leader")[0]
+
+    def kill_leader(self):
+        self.restart([self.leader()])
+
+    def kill_several(self):
+        self.restart(self.some(8))
+
+    def kill_all(self):
+        """Everything dies at once, and one acceptor's disk does not come back as it was."""
+        cluster = self.cluster
+        cluster.kill(list(cluster.nodes))
+        self.spoil(random.choice(cluster.named("acceptor")))
+        for name in random.sample(list(cluster.nodes), len(cluster.nodes)):
+            cluster.start(name)
+
+    def pause(self, names=None):
+        names = self.say("pause", names or self.some(4))
+        self.cluster.send(names, signal.SIGSTOP)
+        if len(names) == 1:
+            self.must_serve(names)
+        linger()
+        self.cluster.send(names, signal.SIGCONT)
+
+    def pause_leader(self):
+        self.pause([self.leader()])
+
+    def partition(self, side=None):
+        """Clients mostly still reach both sides, which is when a stale answer could be given."""
+        cluster = self.cluster
+        side = self.say("cut off", side or self.some(len(cluster.nodes) // 2))
+        rest = [name for name in cluster.nodes if name not in side]
+        for senders, receivers in random.sample([(side, rest), (rest, side)], random.choice([1, 2, 2])):
+            cluster.cut(self.say("mute towards the other side", senders), receivers)
+        if random.random() < 0.3:
+            cluster.cut([None], self.say("hide from clients", side))
+        if len(side) == 1:
+            self.must_serve(side)
+        linger()
+        linger()
+        cluster.heal()
+
+    def cut_off_leader(self):
+        """The old leader keeps one node of every other role for company, but no quorum."""
+        cluster = self.cluster
+        roles = [] if cluster.status["plain"] else ["batcher", "proxy", "acceptor", "replica", "unbatcher"]
+        self.partition([self.leader(), *(random.choice(cluster.named(role)) for role in roles)])
+
+    def spoil(self, name):
+        how = random.choice([self.cluster.wipe, self.cluster.roll_back, self.cluster.damage])
+        self.say(how.__name__, [name])
+        how(name)
+
+    def restart_spoiled(self, name):
+        self.cluster.kill([name])
+        self.spoil(name)
+        self.cluster.start(name)
+
+    def spoil_acceptor(self):
+        self.restart_spoiled(random.choice(self.cluster.named("acceptor")))
+
+    def spoil_replica(self):
+        self.restart_spoiled(random.choice(self.cluster.named("replica")))
+
+    def forgetful_quorum(self):
+        """Two acceptors choose writes. One freezes and one forgets, which leaves the one that missed them."""
+        cluster, columns = self.cluster, self.cluster.status["grid"]["columns"]
+        absent, frozen, forgetful = self.say("absent, frozen, forgetful", random.sample(random.choice(columns), 3))
+        cluster.send([absent], signal.SIGSTOP)
+        linger()
+        cluster.kill([forgetful])
+        cluster.send([frozen], signal.SIGSTOP)
+        random.choice([cluster.wipe, cluster.roll_back])(forgetful)
+        cluster.start(forgetful)
+        cluster.send([absent], signal.SIGCONT)
+        self.must_be_silent(f"{forgetful} had lost its votes and {frozen} was frozen", writes=len(columns) == 1)
+        cluster.send([frozen], signal.SIGCONT)
+
+    def lone_old_replica(self):
+        """The only replica of a shard that can answer is one that has gone back in time."""
+        cluster = self.cluster
+        old = random.choice(cluster.named("replica"))
+        peers = [n for n in cluster.named("replica") if n != old and cluster.nodes[n]["shard"] == cluster.nodes[old]["shard"]]
+        cluster.send(self.say("pause", peers), signal.SIGSTOP)
+        self.restart_spoiled(old)
+        time.sleep(2)
+        cluster.send(peers, signal.SIGCONT)
+
+    def order(self, *args, crash=False):
+        """Runs an operator's command, starting the nodes that it adds, with perhaps a crash in its way."""
+        cluster = self.cluster
+        command = cluster.program.spawn(*args, "--timeout", RECOVERY_SECONDS)
+        if crash:
+            time.sleep(random.uniform(0, 0.3))
+            victim = self.say("crash meanwhile", [random.choice([self.leader(), *cluster.named("replica")])])
+            cluster.kill(victim)
+            cluster.start(victim[0])
+        wait_for(lambda: cluster.start_newcomers() or command.poll() is not None, 4 * RECOVERY_SECONDS)
+        command.kill()
+        said = "".join(command.communicate())
+        self.recorder.note("order", args=args, status=command.returncode, said=said)
+        if command.returncode != 0 and not crash:
+            self.trouble(f"`gridlog {' '.join(map(str, args))}` failed on a whole cluster: {said}")
+        cluster.start_newcomers()
+        return command.returncode == 0
+
+    def replace_acceptor(self):
+        self.order("member", "replace", random.choice(sum(self.cluster.status["grid"]["columns"], [])))
+
+    def replace_other(self):
+        self.order("member", "replace", random.choice(self.cluster.named(random.choice(["replica", "leader", "proxy"]))))
+
+    def reshape(self):
+        self.order("grid", "reshape", "3x1")
+        if self.recovers("reshape"):
+            self.order("grid", "reshape", "3x2")
+
+    def move_volume(self):
+        for volume in random.sample(self.places.volumes, 2):
+            shard = random.randrange(self.cluster.status["shards"])
+            if not self.order("volume", "move", volume, shard, crash=random.random() < 0.5):
+                self.order("shard", "finish")
+            if not self.recovers("move_volume"):
+                return
+
+    def take_backup(self):
+        place = self.cluster.folder / f"backup-{self.recorder.now():.0f}"
+        t0 = self.recorder.now()
+        if self.order("backup", "--to", place.as_posix()):
+            self.backup = place, t0, self.recorder.now()

@@ -1,0 +1,76 @@
+"""The record: one JSON object a line, timed by the recording machine's monotonic clock.
+
+A line with `req` is a call: `work` names its workload, `t0` is from before it was sent and `t1`
+from after its answer `ans` was read. Any other line is a note of the kind `note`. Every record
+has volumes of its own, so records from different machines need no common clock.
+"""
+
+import json
+import threading
+import time
+from dataclasses import dataclass
+
+REFUSALS = {"overloaded", "unavailable"}
+DOUBTS = {"unknown", "session_expired"}
+READS = {"stat", "list", "quota_get"}
+
+
+def is_settled(answer):
+    """Whether the service ran the request, and so the answer says something about its state."""
+    return answer.get("error") not in REFUSALS | DOUBTS
+
+
+@dataclass(eq=False)
+class Call:
+    work: str
+    t0: float
+    t1: float
+    req: dict
+    ans: dict
+    copy: bool = False  # Read from a restored backup; t0 and t1 are then the backup's.
+
+    def __post_init__(self):
+        self.op = self.req["op"]
+        self.path = self.req.get("path") or self.req.get("from")
+        self.ok = self.ans["ok"]
+        self.error = self.ans.get("error")
+        self.settled = is_settled(self.ans)
+        self.may_have_happened = self.ok or self.error in DOUBTS
+
+    def __str__(self):
+        return f"[{self.t0:.4f}, {self.t1:.4f}] {json.dumps(self.req)} -> {json.dumps(self.ans)[:300]}"
+
+
+class Recorder:
+    def __init__(self, path, resume_at=None):
+        self.file = open(path, "w" if resume_at is None else "a", buffering=1)
+        self.origin = time.monotonic() - (resume_at or 0)
+        self.lock = threading.Lock()
+
+    def now(self):
+        return time.monotonic() - self.origin
+
+    def write(self, **line):
+        with self.lock:
+            self.file.write(json.dumps(line, separators=(",", ":")) + "\n")
+
+    def note(self, kind, **fields):
+        self.write(note=kind, t=self.now(), **fields)
+
+
+class History:
+    def __init__(self, lines):
+        self.lines = lines
+        self.calls = [Call(**line) for line in lines if "req" in line]
+        self.calls.sort(key=lambda call: call.t0)
+
+    @classmethod
+    def load(cls, path):
+        with open(path) as file:
+            return cls([json.loads(line) for line in file])
+
+    def notes(self, kind):
+        return [line for line in self.lines if line.get("note") == kind]
+
+    def of(self, work):
+        return [call for call in self.calls if call.work == work]

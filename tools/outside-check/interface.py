@@ -1,0 +1,231 @@
+"""Tries the names and shapes that scripts rely on, and the odd input that scripts send."""
+
+import errno
+import json
+import os
+import random
+import re
+import signal
+import subprocess
+import tempfile
+import urllib.request
+
+from cluster import bring_up, wait_for
+from program import Program
+
+FLAGS = {
+    "demo": "",
+    "up": "--dir --base-port --restart --batchers --leaders --proxies --grid --write-quorum --shards --replicas --unbatchers --plain",
+    "init": "--hosts --grid --plain",
+    "node": "--config --name --data",
+    "status": "--json",
+    "bench": "--workload --files --rate --seconds --connections --seed --json",
+    "backup": "--to",
+    "restore": "--from --dir --shards --plain",
+    "chaos": "--seed --seconds",
+    "pipe": "--timeout",
+    **dict.fromkeys(["verify", "mkdir", "create", "stat", "ls", "mv", "rm", "lease", "quota"], ""),
+}
+ROLES = {"batcher", "leader", "proxy", "acceptor", "replica", "unbatcher"}
+ATTRIBUTES = {"kind", "id", "size", "mode", "owner", "mtime_ms", "version"}
+LIMIT = 2**53
+
+BAD_LINES = [
+    b"", b" ", b"{", b"null", b"[]", b"7", b'"stat"', b"{}", b"\xff\xfe", b"\0", b"[" * 100_000, b"x" * 5_000_000,
+    b'{"op":"stat"}', b'{"op":"STAT","path":"/"}', b'{"op":7}', b'{"op":"stat","path":7}', b'["stat","/"]',
+    b'{"op":"stat","path":"/"} x', b'{"op":"stat","path":"/\\ud800"}', b'{"op":"stat","path":"/\xff"}',
+    b'{"op":"create","path":"/v/bad","size":-1}', b'{"op":"create","path":"/v/bad","size":1.5}',
+    b'{"op":"create","path":"/v/bad","size":"7"}', b'{"op":"create","path":"/v/bad","size":1e999}',
+    b'{"op":"create","path":"/v/bad","size":9007199254740992}', b'{"op":"create","path":"/v/bad","mode":4294967296}',
+    b'{"op":"create","path":"/v/bad","seq":1}', b'{"op":"create","path":"/v/bad","client":1}',
+    b'{"op":"create","path":"/v/bad","client":1,"seq":0}', b'{"op":"lease_acquire","path":"/v/f"}',
+    b'{"op":"lease_acquire","path":"/v/f","ttl_ms":0}', b'{"op":"list","path":"/","limit":-1}',
+    b'{"op":"rename","from":"/v/f","to":"/v/bad","replace":"yes"}', b'{"op":"delete","path":"/v/f","if_verison":9}',
+]
+BAD_PATHS = ["", "v", "/v/", "//v", "/v//f", "/v/.", "/v/..", "/v/a\0b", "/v/" + "x" * 256, "/v/" + "é" * 128, "/v" + "/x" * 2048]
+ODD_NAMES = ["x" * 255, "é" * 127, " ", "a\nb", '"\\', "...", "-", "\U0001f600", "\uffff", "Z", "\x01"]
+ERRNO = {"ENOENT": "not_found", "EEXIST": "exists", "ENOTDIR": "not_a_directory", "EISDIR": "is_a_directory",
+         "ENOTEMPTY": "not_empty", "EINVAL": "invalid"}
+
+
+class Trial:
+    def __init__(self, program):
+        self.program, self.count, self.failures = program, 0, []
+        self.pipe = subprocess.Popen(program.command("pipe", "--timeout", 30), stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+
+    def holds(self, condition, what):
+        self.count += 1
+        if not condition:
+            self.failures.append(what[:400])
+
+    def line(self, line, error):
+        self.pipe.stdin.write(line + b"\n")
+        self.pipe.stdin.flush()
+        answer = json.loads(self.pipe.stdout.readline())
+        shaped = answer["ok"] is True if error is None else answer["ok"] is False and answer["message"]
+        self.holds(shaped and answer.get("error") == error, f"{line[:200]} gave {answer}, not {error or 'ok'}")
+        return answer
+
+    def ask(self, op, path=None, error=None, gives=(), **fields):
+        ends = {"from": path[0], "to": path[1]} if op == "rename" else {} if path is None else {"path": path}
+        answer = self.line(json.dumps({"op": op, **ends, **fields}).encode(), error)
+        self.holds(dict(gives).items() <= answer.items(), f"{op} {path} gave {answer}, without {gives}")
+        return answer
+
+
+def odd_input(t):
+    t.ask("mkdir", "/v", mode=0o700, owner=5)
+    made = t.ask("create", "/v/f", size=7)
+    stat = t.ask("stat", "/v/f", gives={"kind": "file", "id": made["id"], "size": 7, "version": 1})
+    t.holds(ATTRIBUTES <= stat.keys(), f"stat gave {stat}")
+    t.ask("stat", "/v", gives={"kind": "directory", "mode": 0o700, "owner": 5})
+    for line in BAD_LINES:
+        t.line(line, "invalid")
+    t.line(b' {"path":"/v/f", "op":"stat"}\r', None)
+    t.ask("set_attr", "/v/f", size=LIMIT - 1, if_version=None, token=None, gives={"version": 2})
+    t.ask("set_attr", "/v/f", size=7, if_version=2)
+    t.ask("stat", "/v/bad", "not_found")
+    t.ask("create", "/top", "invalid")
+    for path in BAD_PATHS:
+        for op in ("mkdir", "stat", "delete", "list"):
+            t.ask(op, path, "invalid")
+        t.ask("rename", ("/v/f", path), "invalid")
+    t.ask("stat", "/v" + "/x" * 2047, "not_found")
+
+
+def pages(t):
+    t.ask("mkdir", "/pages")
+    names = sorted(ODD_NAMES + [f"n{i}" for i in range(1000)], key=str.encode)
+    for name in names:
+        t.ask("create", f"/pages/{name}")
+    for limit in ({}, {"limit": 1000}, {"limit": 5000}, {"limit": LIMIT - 1}):
+        page = t.ask("list", "/pages", gives={"more": True}, **limit).get("entries", [])
+        t.holds([entry["name"] for entry in page] == names[:1000], f"the first page with {limit}")
+    rest = t.ask("list", "/pages", after=names[999], limit=len(ODD_NAMES), gives={"more": False})["entries"]
+    t.holds([e["name"] for e in rest] == names[1000:] and ATTRIBUTES <= rest[0].keys(), f"the last page is {rest}")
+    t.holds([e["name"] for e in t.ask("list", "/", after="")["entries"]] == ["pages", "v"], "the list of volumes")
+
+
+def leases_and_quotas(t):
+    for path in ("/a", "/b", "/a/d", "/a/d/e"):
+        t.ask("mkdir", path)
+    t.ask("create", "/a/d/f", size=10)
+    t.ask("create", "/a/g")
+    token = t.ask("lease_acquire", "/a/d/f", ttl_ms=LIMIT - 1)["token"]
+    t.holds(t.ask("stat", "/a/d/f")["lease"]["remaining_ms"] < LIMIT, "a number reached 2^53")
+    t.ask("lease_acquire", "/a/d/f", "lease_held", ttl_ms=1)
+    t.ask("set_attr", "/a/d/f", "version_mismatch", if_version=9)
+    t.ask("delete", "/a/d/f", "lease_held")
+    t.ask("delete", "/a/d/f", "lease_lost", token=token - 1)
+    t.ask("rename", ("/a/g", "/a/d/f"), "lease_held", replace=True)
+    t.ask("rename", ("/a/d", "/b/d"), "cross_volume")
+    t.ask("rename", ("/a", "/c"), "cross_volume")
+    t.ask("rename", ("/a/d", "/a/moved"))
+    t.ask("quota_set", "/b", bytes=9)
+    t.ask("rename", ("/a/moved/f", "/b/f"), "lease_held")
+    t.ask("rename", ("/a/moved/f", "/b/f"), "quota_exceeded", token=token)
+    t.ask("quota_set", "/b")
+    t.ask("rename", ("/a/moved/f", "/b/f"), token=token)
+    t.ask("lease_renew", "/b/f", token=token)
+    t.ask("lease_renew", "/b/f", token=token, ttl_ms=60_000)
+    t.ask("stat", "/b/f", gives={"version": 1})
+    t.ask("quota_set", "/b", names=0, bytes=0)
+    t.ask("quota_get", "/b", gives={"names": 0, "bytes": 0, "used_names": 1, "used_bytes": 10})
+    t.ask("set_attr", "/b/f", size=5, token=token)
+    t.ask("lease_release", "/b/f", token=token, ttl_ms=5)
+    t.ask("lease_release", "/b/f", "lease_lost", token=token)
+    last = t.ask("lease_acquire", "/b/f", ttl_ms=60_000)["token"]
+    t.holds(last > token, "a token did not rise")
+    t.ask("rename", ("/a/g", "/b/f"), replace=True, to_token=last)
+    t.ask("quota_get", "/b", gives={"used_names": 1, "used_bytes": 0})
+
+
+def identities(t):
+    client = t.ask("open_session")["client"]
+    first = t.ask("mkdir", "/gone", client=client, seq=1)
+    t.ask("delete", "/gone")
+    t.ask("mkdir", "/gone", client=client, seq=1, gives=first)
+    t.ask("stat", "/gone", "not_found")
+    t.ask("create", "/v/counter")
+    order = random.Random(1).sample(range(2, 1026), 1024)
+    answers = [t.ask("set_attr", "/v/counter", client=client, seq=seq) for seq in order]
+    for seq, answer in zip(order, answers):
+        t.ask("set_attr", "/v/counter", client=client, seq=seq, gives=answer)
+    t.ask("stat", "/v/counter", gives={"version": 1025})
+    t.ask("create", "/v/never", "session_expired", client=LIMIT - 1, seq=1)
+    # A script may number its writes by the clock, or leave gaps for any other reason.
+    client = t.ask("open_session")["client"]
+    answers = {seq: t.ask("set_attr", "/v/counter", client=client, seq=seq) for seq in (1, 5000, 10**12, LIMIT - 1)}
+    for seq, answer in answers.items():
+        t.ask("set_attr", "/v/counter", client=client, seq=seq, gives=answer)
+
+
+def like_linux(t):
+    """The same random operations on this machine's own file system must end the same way."""
+    def remove(path):
+        (os.rmdir if os.path.isdir(path) else os.unlink)(path)
+
+    calls = {"mkdir": os.mkdir, "create": lambda p: open(p, "x").close(), "delete": remove,
+             "stat": os.stat, "list": os.listdir, "rename": os.rename}
+    draw = random.Random(1)
+    t.ask("mkdir", "/linux")
+    with tempfile.TemporaryDirectory() as root:
+        os.mkdir(f"{root}/linux")
+        for op in draw.choices(list(calls), [2, 1, 2, 1, 1, 4], k=2000):
+            paths = ["/linux/" + "/".join(draw.choices("ab", k=draw.randint(1, 3))) for _ in range(1 + (op == "rename"))]
+            try:
+                calls[op](*(root + path for path in paths))
+                error = None
+            except OSError as failure:
+                error = ERRNO[errno.errorcode[failure.errno]]
+            t.ask(op, paths, error, replace=True) if op == "rename" else t.ask(op, paths[0], error)
+
+
+def commands(t):
+    for command, flags in FLAGS.items():
+        said = t.program.run(command, "--help")
+        t.holds(said.returncode == 0 and set(flags.split()) <= set(re.findall(r"--[a-z-]+", said.stdout)), f"{command} --help")
+    missing = t.program.run("stat", "/v/missing")
+    t.holds(missing.returncode != 0 and missing.stderr and not missing.stdout, f"a failing stat gave {missing}")
+    by_default = subprocess.run([t.program.binary, "ls", "/v"], capture_output=True, env={"GRIDLOG_CONFIG": t.program.config})
+    t.holds(by_default.returncode == 0 and by_default.stdout, f"with GRIDLOG_CONFIG, {by_default}")
+    t.holds(t.program.run("verify").returncode == 0, "verify failed")
+    nodes = json.loads(t.program.run("status", "--json").stdout)["nodes"]
+    t.holds({role for node in nodes for role in node["roles"]} == ROLES, "the roles in status")
+    t.holds(sum(node["leading"] is True for node in nodes) <= 1, "several nodes lead")
+    for node in nodes:
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{node['http']}/metrics") as page:
+            t.holds(b"gridlog_" in page.read() and node["up"] is True and node["pid"] > 0, f"{node['name']} in status")
+    return nodes
+
+
+def when_stopped(t, nodes):
+    t.holds(wait_for(lambda: not any(os.path.exists(f"/proc/{node['pid']}") for node in nodes), 10), "nodes outlived `up`")
+    status = json.loads(t.program.run("status", "--json").stdout)["nodes"]
+    t.holds(all({"name", "roles", "pid", "http"} <= n.keys() and n["up"] is n["leading"] is False for n in status), f"{status}")
+    t.holds(t.program.run("verify", "--timeout", 1).returncode != 0, "verify passed with nothing running")
+    last_line = '{"op":"create","path":"/v/late"}'
+    said = t.program.spawn("pipe", "--timeout", 0.5).communicate(last_line)[0]
+    t.holds(json.loads(said).get("error") == "unavailable", f"with nothing running, pipe said {said}")
+
+
+def run(binary):
+    with tempfile.TemporaryDirectory() as folder:
+        up = bring_up(binary, folder, "--shards", "2", "--lanes", "2")
+        try:
+            t = Trial(Program(binary, f"{folder}/cluster.toml"))
+            for part in (odd_input, pages, leases_and_quotas, identities, like_linux):
+                part(t)
+            nodes = commands(t)
+            up.send_signal(signal.SIGINT)
+            t.holds(up.wait() == 0, "`up` failed on SIGINT")
+            when_stopped(t, nodes)
+            up = bring_up(binary, folder)
+            t.ask("stat", "/v/f", gives={"version": 3})
+            t.ask("stat", "/v/late", "not_found")
+            t.pipe.communicate()
+        finally:
+            up.terminate()
+            up.wait()
+    print(f"interface: {t.count - len(t.failures)} of {t.count} expectations met", *t.failures[:20], sep="\n  ")
+    return not t.failures

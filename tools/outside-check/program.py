@@ -1,0 +1,57 @@
+"""The `gridlog` program, as a script sees it."""
+
+import json
+import subprocess
+import time
+from dataclasses import dataclass
+
+from history import is_settled
+
+
+@dataclass
+class Program:
+    binary: str
+    config: str
+
+    def command(self, *args):
+        return [self.binary, "--config", self.config, *map(str, args)]
+
+    def run(self, *args, timeout=120):
+        return subprocess.run(self.command(*args), capture_output=True, text=True, timeout=timeout)
+
+    def spawn(self, *args, **options):
+        streams = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+        return subprocess.Popen(self.command(*args), text=True, **streams | options)
+
+
+class Pipe:
+    """One `gridlog pipe` process, whose every request and answer is recorded."""
+
+    def __init__(self, program, recorder, timeout):
+        self.recorder = recorder
+        self.process = program.spawn("pipe", "--timeout", timeout, stderr=None)
+
+    def exchange(self, request):
+        self.process.stdin.write(json.dumps(request) + "\n")
+        self.process.stdin.flush()
+        return json.loads(self.process.stdout.readline())
+
+    def call(self, work, op, **fields):
+        request = {"op": op, **fields}
+        t0 = self.recorder.now()
+        answer = self.exchange(request)
+        self.recorder.write(work=work, t0=t0, t1=self.recorder.now(), req=request, ans=answer)
+        return answer
+
+    def insist(self, work, op, patience=120, **fields):
+        """Calls until the service has run the request, or `patience` seconds have passed."""
+        deadline = time.monotonic() + patience
+        while not is_settled(answer := self.call(work, op, **fields)):
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"no answer in {patience} s to {op} {fields}: {answer}")
+            time.sleep(0.02)
+        return answer
+
+    def close(self):
+        self.process.stdin.close()
+        self.process.wait()

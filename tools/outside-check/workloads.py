@@ -1,0 +1,194 @@
+"""Clients, each its own process, whose requests are made so that a wrong answer shows."""
+
+import collections
+import itertools
+import random
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from history import is_settled
+from program import Pipe
+
+VOLUMES = 4
+SHUTTLES = 2
+ROOM = 6  # Files that fit under each quota.
+FILE_BYTES = 10
+PAUSE = 0.01
+
+
+class Places:
+    """Where each workload works. Several volumes, so that there are several shards."""
+
+    def __init__(self, tag):
+        self.volumes = v = [f"/{tag}-{index}" for index in range(VOLUMES)]
+        self.registers = [f"{volume}/register" for volume in v]
+        self.kept = [f"{volume}/kept" for volume in v]
+        self.leased = [f"{v[0]}/leased", f"{v[3]}/leased"]
+        self.limited = [f"{v[1]}/few-names", f"{v[2]}/few-bytes/inner"]
+        self.shuttles = [[f"{volume}/shuttle{n}" for volume in v] for n in range(SHUTTLES)]
+
+    def stop(self, shuttle, hop):
+        """A shuttle is one file that moves round the volumes, under a new name at every hop."""
+        return f"{self.shuttles[shuttle][hop % VOLUMES]}/{hop}"
+
+    def make(self, pipe):
+        outer = self.limited[1].removesuffix("/inner")
+        for path in [*self.volumes, *self.kept, outer, *self.limited, *sum(self.shuttles, [])]:
+            pipe.insist("setup", "mkdir", path=path)
+        for path in self.registers + self.leased:
+            pipe.insist("setup", "create", path=path)
+        for shuttle in range(SHUTTLES):
+            pipe.insist("setup", "create", path=self.stop(shuttle, 0), size=FILE_BYTES)
+        pipe.insist("setup", "quota_set", path=self.limited[0], names=ROOM)
+        pipe.insist("setup", "quota_set", path=outer, bytes=ROOM * FILE_BYTES)
+
+    def read_all(self, ask):
+        for path in self.registers + self.leased:
+            ask("register", "stat", path=path)
+        for path in sum(self.shuttles, []):
+            ask("shuttle", "list", path=path)
+        for path in self.kept + self.limited:
+            ask("names", "quota_get", path=path)
+            page = ask("names", "list", path=path)
+            while page.get("more"):
+                page = ask("names", "list", path=path, after=page["entries"][-1]["name"])
+
+
+class Clients:
+    def __init__(self, program, recorder, places):
+        self.program, self.recorder, self.places = program, recorder, places
+        self.unique = itertools.count(1)
+        self.touched = collections.deque(maxlen=4)
+        self.done = threading.Event()
+        self.threads = []
+
+    def start(self):
+        jobs = [(self.write_registers,)] * 3 + [(self.read,)] * 4 + [(self.keep_names,)] * 2
+        jobs += [(self.fill, path) for path in self.places.limited * 2]
+        jobs += [(self.hold_leases, path) for path in self.places.leased * 2]
+        jobs += [(self.shuttle, n) for n in range(SHUTTLES)] + [(self.repeat,)]
+        for index, job in enumerate(jobs):
+            # Impatient clients are the ones that get `unknown` and `unavailable`.
+            thread = threading.Thread(target=self.run, args=(5 if index % 2 else 0.3, *job), daemon=True)
+            thread.start()
+            self.threads.append(thread)
+
+    def run(self, timeout, job, *args):
+        pipe = Pipe(self.program, self.recorder, timeout)
+        try:
+            job(pipe, *args)
+            pipe.close()
+        except (OSError, ValueError, KeyError) as error:
+            self.recorder.note("trouble", what=f"the client {job.__name__} failed: {error!r}")
+
+    def finish(self):
+        self.done.set()
+        for thread in self.threads:
+            thread.join()
+
+    def going(self):
+        return not self.done.wait(random.random() * 2 * PAUSE)
+
+    def write_registers(self, pipe):
+        seen = {}
+        while self.going():
+            path = random.choice(self.places.registers)
+            guard = {"if_version": seen[path]} if path in seen and random.random() < 0.3 else {}
+            answer = pipe.call("register", "set_attr", path=path, size=next(self.unique), **guard)
+            if answer["ok"]:
+                seen[path] = answer["version"]
+
+    def read(self, pipe):
+        places = self.places
+        while self.going():
+            pipe.call("register", "stat", path=random.choice(places.registers))
+            if self.touched:
+                pipe.call("names", "stat", path=self.touched[-1])
+            pipe.call("names", "list" if random.random() < 0.03 else "quota_get", path=random.choice(places.limited))
+            for path in random.sample(random.choice(places.shuttles), VOLUMES):
+                pipe.call("shuttle", random.choice(["list", "list", "quota_get"]), path=path)
+
+    def keep_names(self, pipe):
+        """Leaves most of its files for good, whatever the answer, for the last reads to judge."""
+        while self.going():
+            path = f"{random.choice(self.places.kept)}/{next(self.unique)}"
+            made = pipe.call("names", "create", path=path, size=FILE_BYTES)
+            self.touched.append(path)
+            if made["ok"] and random.random() < 0.3:
+                pipe.call("names", "delete", path=path)
+
+    def fill(self, pipe, directory):
+        mine = collections.deque()
+        while self.going():
+            if mine and random.random() < 0.35:
+                pipe.insist("names", "delete", path=mine.popleft())
+                continue
+            path = f"{directory}/{next(self.unique)}"
+            # Under an identity, so that no doubt is left to blur the count.
+            identity = self.identity(pipe)
+            if pipe.insist("names", "create", path=path, size=FILE_BYTES, **identity)["ok"]:
+                mine.append(path)
+
+    def identity(self, pipe):
+        if getattr(pipe, "opened", 0) < time.monotonic() - 20:
+            pipe.client, pipe.opened = pipe.insist("setup", "open_session")["client"], time.monotonic()
+            pipe.seqs = itertools.count(1)
+        return {"client": pipe.client, "seq": next(pipe.seqs)}
+
+    def hold_leases(self, pipe, path):
+        while self.going():
+            term = random.choice([100, 400, 1500])
+            lease = pipe.call("lease", "lease_acquire", path=path, ttl_ms=term)
+            if not lease["ok"]:
+                continue
+            held = {"path": path, "token": lease["token"]}
+            if random.random() < 0.3:
+                pipe.call("lease", "lease_renew", **held)
+            # Most holders write on until they are fenced.
+            writes = random.choice([3, 10_000, 10_000])
+            for _ in range(writes):
+                answer = pipe.call("register", "set_attr", size=next(self.unique), **held)
+                if answer.get("error") == "lease_lost" or not self.going():
+                    break
+            else:
+                pipe.call("lease", "lease_release", **held)
+
+    def shuttle(self, pipe, n):
+        for hop in itertools.count(1):
+            if not self.going():
+                return
+            ends = {"from": self.places.stop(n, hop - 1), "to": self.places.stop(n, hop)}
+            pipe.insist("shuttle", "rename", **ends)
+
+    def repeat(self, pipe):
+        """Sends every write from two processes at once, and old ones again from a third."""
+        twin, latecomer = Pipe(self.program, self.recorder, 2), Pipe(self.program, self.recorder, 1)
+        with ThreadPoolExecutor(2) as pool:
+            while self.going():
+                client, sent = pipe.insist("setup", "open_session")["client"], []
+                for seq, request in enumerate(self.errands(client), 1):
+                    sent.append(request | {"client": client, "seq": seq})
+                    both = list(pool.map(lambda p: p.call("once", **sent[-1]), [pipe, twin]))
+                    while not any(map(is_final, both)) and self.going():
+                        both = [twin.call("once", **sent[-1])]
+                    latecomer.call("once", **random.choice(sent[-1024:]))
+                    if not any(map(is_settled, both)) or not self.going():
+                        break
+        twin.close()
+        latecomer.close()
+
+    def errands(self, client):
+        """Writes whose answers would change if one of them ran twice, or not at all."""
+        here, there, counter = (f"{volume}/once{client}" for volume in random.sample(self.places.volumes, 3))
+        yield {"op": "create", "path": counter}
+        while True:
+            yield {"op": "create", "path": here}
+            yield {"op": "create", "path": here, "mode": 0}
+            yield {"op": "rename", "from": here, "to": there}
+            yield {"op": "set_attr", "path": counter}
+            yield {"op": "delete", "path": there}
+
+
+def is_final(answer):
+    return is_settled(answer) or answer["error"] == "session_expired"
