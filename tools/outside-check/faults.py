@@ -128,7 +128,7 @@ class Faults:
     def partition(self, side=None):
         """Clients mostly still reach both sides, which is when a stale answer could be given."""
         cluster = self.cluster
-        side = self.say("cut off", side or self.some(len(cluster.nodes) // 2))
+        side = self.say("cut off", sorted(set(side or self.some(len(cluster.nodes) // 2))))
         rest = [name for name in cluster.nodes if name not in side]
         for senders, receivers in random.sample([(side, rest), (rest, side)], random.choice([1, 2, 2])):
             cluster.cut(self.say("mute towards the other side", senders), receivers)

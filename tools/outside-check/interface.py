@@ -8,6 +8,7 @@ import re
 import signal
 import subprocess
 import tempfile
+import time
 import urllib.request
 
 from cluster import bring_up, wait_for
@@ -153,11 +154,28 @@ def identities(t):
         t.ask("set_attr", "/v/counter", client=client, seq=seq, gives=answer)
     t.ask("stat", "/v/counter", gives={"version": 1025})
     t.ask("create", "/v/never", "session_expired", client=LIMIT - 1, seq=1)
-    # A script may number its writes by the clock, or leave gaps for any other reason.
+    # What is kept goes by number. So a script that leaves gaps loses old answers, but no write runs twice.
     client = t.ask("open_session")["client"]
-    answers = {seq: t.ask("set_attr", "/v/counter", client=client, seq=seq) for seq in (1, 5000, 10**12, LIMIT - 1)}
+    answers = {seq: t.ask("set_attr", "/v/counter", client=client, seq=seq) for seq in (1, 5000, LIMIT - 1024, LIMIT - 1)}
     for seq, answer in answers.items():
-        t.ask("set_attr", "/v/counter", client=client, seq=seq, gives=answer)
+        expected = {"gives": answer} if seq >= LIMIT - 1024 else {"error": "session_expired"}
+        t.ask("set_attr", "/v/counter", client=client, seq=seq, **expected)
+    t.ask("stat", "/v/counter", gives={"version": 1029})
+
+
+def credentials(t):
+    t.program.run("certs", "client", "shop", "--volume", "v")
+    t.holds(t.program.run("--as", "shop", "stat", "/v/f").returncode == 0, "a client was kept from its own volume")
+    client = t.ask("open_session")["client"]
+    forbidden = [{"op": "list", "path": "/"}, {"op": "stat", "path": "/b"}, {"op": "mkdir", "path": "/v2"},
+                 {"op": "rename", "from": "/v/f", "to": "/b/loot"}, {"op": "rename", "from": "/b/f", "to": "/v/loot"},
+                 {"op": "create", "path": "/v/loot", "client": client, "seq": 1}]
+    said = t.program.spawn("--as", "shop", "pipe").communicate("\n".join(map(json.dumps, forbidden)))[0]
+    t.holds([json.loads(line).get("error") for line in said.splitlines()] == ["denied"] * len(forbidden), said)
+    for path in ("/v2", "/b/loot", "/v/loot"):
+        t.ask("stat", path, "not_found")
+    for args in (["watch", "/"], ["watch", "/b"], ["verify"], ["backup", "--to", f"{t.program.config}.loot"]):
+        t.holds(t.program.run("--as", "shop", *args, "--timeout", 2).returncode != 0, f"a client may {args}")
 
 
 def like_linux(t):
@@ -209,12 +227,24 @@ def when_stopped(t, nodes):
     t.holds(json.loads(said).get("error") == "unavailable", f"with nothing running, pipe said {said}")
 
 
+def when_idle(t):
+    """A session outlives 60 idle seconds. Meanwhile a node dies, which `up` must leave dead."""
+    identity = {"client": t.ask("open_session")["client"], "seq": 1}
+    first, since = t.ask("mkdir", "/idle", **identity), time.monotonic()
+    nodes = lambda: json.loads(t.program.run("status", "--json").stdout)["nodes"]
+    victim = next(node for node in nodes() if "leader" in node["roles"] and node["pid"])
+    os.kill(victim["pid"], signal.SIGKILL)
+    time.sleep(since + 60 - time.monotonic())
+    t.ask("mkdir", "/idle", **identity, gives=first)
+    t.holds(not next(node["up"] for node in nodes() if node["name"] == victim["name"]), "`up` restarted a node unasked")
+
+
 def run(binary):
     with tempfile.TemporaryDirectory() as folder:
-        up = bring_up(binary, folder, "--shards", "2", "--lanes", "2")
+        up = bring_up(binary, folder, "--shards", "2", "--lanes", "2", "--tls")
         try:
             t = Trial(Program(binary, f"{folder}/cluster.toml"))
-            for part in (odd_input, pages, leases_and_quotas, identities, like_linux):
+            for part in (odd_input, pages, leases_and_quotas, identities, credentials, like_linux):
                 part(t)
             nodes = commands(t)
             up.send_signal(signal.SIGINT)
@@ -223,6 +253,7 @@ def run(binary):
             up = bring_up(binary, folder)
             t.ask("stat", "/v/f", gives={"version": 3})
             t.ask("stat", "/v/late", "not_found")
+            when_idle(t)
             t.pipe.communicate()
         finally:
             up.terminate()

@@ -39,7 +39,7 @@ pub struct Identity {
 }
 
 impl Identity {
-    /// A repeat gets the first answer if it is among this many of its session's newest writes.
+    /// A repeat gets the first answer if its number is within this of its session's highest.
     pub const REMEMBERED: u64 = 1024;
 }
 
