@@ -4,16 +4,19 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::value::{Command, Placed, Query, ReplyTo};
-use crate::{ClientId, PartitionId, Principal, Seq, codec};
+use crate::{ClientId, ConnId, NodeId, PartitionId, Principal, Seq, Tag, codec};
 
-/// Room for the longest encoding of a [`PlacedHead`].
-const MAX_HEAD_BYTES: usize = 3 * 5 + 8 + 5 * 10;
+/// Room for the longest encoding of a [`Sender`] or a head.
+const MAX_PART_BYTES: usize = 5 + 8 + 3 * 10;
 
 /// A [`Placed`] or a [`Query`] as it is encoded.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Record<'a> {
     pub partition: PartitionId,
-    /// All its other fields.
+    /// A command's [`Sender`]. It is left out where it would repeat the one before.
+    #[serde(with = "serde_bytes")]
+    sender: &'a [u8],
+    /// All the other fields.
     #[serde(with = "serde_bytes")]
     head: &'a [u8],
     /// What the state machine is given.
@@ -21,43 +24,76 @@ pub struct Record<'a> {
     pub bytes: &'a [u8],
 }
 
+/// What the commands of one packet have in common. It would be a third of a small command.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sender {
+    unbatcher: NodeId,
+    conn: ConnId,
+    principal: Principal,
+    client: ClientId,
+    floor: Seq,
+}
+
 #[derive(Serialize, Deserialize)]
 struct PlacedHead {
-    client: ClientId,
+    tag: Tag,
     seq: Seq,
-    floor: Seq,
     offset: u32,
     width: u32,
-    principal: Principal,
-    reply_to: ReplyTo,
+}
+
+/// A command that is encoded for one place in a slice. See [`Placed::after`].
+struct Sequel<'a> {
+    placed: Placed<'a>,
+    sender: Option<Sender>,
 }
 
 impl<'a> Record<'a> {
     /// Ends at the first that is garbled.
     #[inline]
     pub fn each(mut rest: &'a [u8]) -> impl Iterator<Item = Record<'a>> {
+        let mut sender = &[][..];
         std::iter::from_fn(move || {
             let mut from = std::mem::take(&mut rest);
             let partition = PartitionId(take_number(&mut from)?.try_into().ok()?);
+            sender = Some(take_bytes(&mut from)?).filter(|own| !own.is_empty()).unwrap_or(sender);
             let (head, bytes) = (take_bytes(&mut from)?, take_bytes(&mut from)?);
             rest = from;
-            Some(Record { partition, head, bytes })
+            Some(Record { partition, sender, head, bytes })
+        })
+    }
+
+    /// Decodes commands, and passes over any that are garbled.
+    #[inline]
+    pub fn commands(records: impl Iterator<Item = Self>) -> impl Iterator<Item = Placed<'a>> {
+        let mut last: (&[u8], Option<Sender>) = (&[], None);
+        records.filter_map(move |Record { partition, sender, head, bytes }| {
+            if !std::ptr::eq(sender, last.0) {
+                last = (sender, codec::decode(sender).ok());
+            }
+            let Sender { unbatcher, conn, principal, client, floor } = last.1?;
+            let PlacedHead { tag, seq, offset, width } = codec::decode(head).ok()?;
+            let reply_to = ReplyTo { unbatcher, conn, tag };
+            let command = Command { reply_to, principal, client, seq, floor, width, bytes };
+            Some(Placed { partition, offset, command })
         })
     }
 
     #[inline]
-    pub fn placed(self) -> Option<Placed<'a>> {
-        let Record { partition, head, bytes } = self;
-        let PlacedHead { client, seq, floor, offset, width, principal, reply_to } =
-            codec::decode(head).ok()?;
-        let command = Command { reply_to, principal, client, seq, floor, width, bytes };
-        Some(Placed { partition, offset, command })
-    }
-
-    #[inline]
     pub fn query(self) -> Option<Query<'a>> {
-        let Record { partition, head, bytes } = self;
+        let Record { partition, head, bytes, .. } = self;
         Some(Query { partition, reply_to: codec::decode(head).ok()?, bytes })
+    }
+}
+
+impl<'a> Placed<'a> {
+    /// A shorter encoding, for the end of a slice whose last command had the sender `last`.
+    #[inline]
+    pub fn after(self, last: &mut Option<Sender>) -> impl Serialize + use<'a> {
+        let Command { reply_to, principal, client, floor, .. } = self.command;
+        let ReplyTo { unbatcher, conn, .. } = reply_to;
+        let sender = Sender { unbatcher, conn, principal, client, floor };
+        Sequel { placed: self, sender: (last.replace(sender) != Some(sender)).then_some(sender) }
     }
 }
 
@@ -82,37 +118,33 @@ fn take_bytes<'a>(from: &mut &'a [u8]) -> Option<&'a [u8]> {
 }
 
 #[inline]
-fn serialize<S: Serializer>(
-    partition: PartitionId,
-    head: &impl Serialize,
-    bytes: &[u8],
-    to: S,
-) -> Result<S::Ok, S::Error> {
-    let mut buffer = [0; MAX_HEAD_BYTES];
-    let head = postcard::to_slice(head, &mut buffer).expect("any head fits");
-    Record { partition, head, bytes }.serialize(to)
+fn encode<'a>(part: &impl Serialize, buffer: &'a mut [u8; MAX_PART_BYTES]) -> &'a [u8] {
+    postcard::to_slice(part, buffer).expect("any part fits")
+}
+
+impl Serialize for Sequel<'_> {
+    #[inline]
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let Placed { partition, offset, command } = self.placed;
+        let Command { reply_to, seq, width, bytes, .. } = command;
+        let [for_sender, for_head] = &mut [[0; MAX_PART_BYTES]; 2];
+        let sender = self.sender.map_or(&[][..], |sender| encode(&sender, for_sender));
+        let head = encode(&PlacedHead { tag: reply_to.tag, seq, offset, width }, for_head);
+        Record { partition, sender, head, bytes }.serialize(to)
+    }
 }
 
 impl Serialize for Placed<'_> {
-    #[inline]
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        let Command { reply_to, principal, client, seq, floor, width, bytes } = self.command;
-        let head =
-            PlacedHead { client, seq, floor, offset: self.offset, width, principal, reply_to };
-        serialize(self.partition, &head, bytes, to)
+        self.after(&mut None).serialize(to)
     }
 }
 
 impl Serialize for Query<'_> {
     #[inline]
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        serialize(self.partition, &self.reply_to, self.bytes, to)
-    }
-}
-
-impl<'de: 'a, 'a> Deserialize<'de> for Placed<'a> {
-    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        Record::deserialize(from)?.placed().ok_or_else(|| de::Error::custom("a garbled command"))
+        let (Query { partition, reply_to, bytes }, buffer) = (*self, &mut [0; MAX_PART_BYTES]);
+        Record { partition, sender: &[], head: encode(&reply_to, buffer), bytes }.serialize(to)
     }
 }
 
@@ -126,10 +158,9 @@ impl<'de: 'a, 'a> Deserialize<'de> for Query<'a> {
 mod tests {
     use super::*;
     use crate::frontend::MAX_COMMAND_BYTES;
-    use crate::{ConnId, NodeId, Tag};
 
     #[test]
-    fn the_largest_command_reads_back_both_ways() {
+    fn the_largest_commands_read_back_though_senders_are_left_out() {
         let (most, bytes) = (u64::MAX, &vec![7; MAX_COMMAND_BYTES][..]);
         let command = Command {
             reply_to: ReplyTo { unbatcher: NodeId(u32::MAX), conn: ConnId(most), tag: Tag(most) },
@@ -141,9 +172,12 @@ mod tests {
             bytes,
         };
         let placed = Placed { partition: PartitionId(u16::MAX), offset: u32::MAX - 1, command };
-        let encoded = codec::encode(&(placed, placed));
-        assert!(Record::each(&encoded).map(Record::placed).eq([Some(placed); 2]));
-        assert!(codec::decode_each(&encoded).eq([Ok(placed), Ok(placed)]));
-        assert_eq!(Record::each(&encoded[..encoded.len() - 1]).count(), 1);
+        let other = Placed { command: Command { floor: Seq(1), ..command }, ..placed };
+        let (all, mut last, mut encoded) = ([placed, placed, other, placed], None, Vec::new());
+        all.iter().for_each(|placed| codec::append(&placed.after(&mut last), &mut encoded));
+        assert!(Record::commands(Record::each(&encoded)).eq(all));
+        assert!(Record::commands(Record::each(&encoded).skip(1)).eq(all[1..].iter().copied()));
+        assert!(encoded.len() < codec::encode(&all).len());
+        assert_eq!(Record::each(&encoded[..encoded.len() - 1]).count(), 3);
     }
 }

@@ -1,6 +1,7 @@
 //! A batch's records, taken to the sessions and the partitions.
 
 use gridlog_protocol::frontend::{Refusal, Response};
+use gridlog_protocol::record;
 use gridlog_protocol::value::{Batch, Command, Common, Placed, ReplyTo};
 use gridlog_protocol::{
     ClientId, NodeId, PartitionId, Position, Principal, ShardId, Side, StateMachine, codec,
@@ -34,7 +35,8 @@ impl<S: StateMachine> Lane<S> {
         let shard = self.config.shard;
         for slice in batch.slices.iter().filter(|slice| slice.shard == shard) {
             self.for_each_group(&slice.commands, |lane, group| {
-                let group: Group<Placed> = group.iter().filter_map(|it| it.placed()).collect();
+                let group: Group<Placed> =
+                    record::Record::commands(group.iter().copied()).collect();
                 lane.prefetch_results(&group);
                 for placed in &group {
                     let position = common_end + u64::from(placed.offset);

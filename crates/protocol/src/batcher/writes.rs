@@ -84,7 +84,8 @@ impl Writes {
                 self.push_common(&Common::Moving { partition, responder, command });
             }
             Route::One(partition) => {
-                self.slices.push(shard, &Placed { partition, offset: self.slices_width, command });
+                self.slices
+                    .push_command(shard, Placed { partition, offset: self.slices_width, command });
                 self.slices_width += command.width;
             }
             Route::Two(first, second) => {

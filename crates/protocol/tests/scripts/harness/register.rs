@@ -2,6 +2,7 @@
 
 use gridlog_protocol::frontend::Response;
 use gridlog_protocol::message::Replies;
+use gridlog_protocol::record::Record;
 use gridlog_protocol::replica::{Answer, Event, Job, Loaded, Outcome, Round};
 use gridlog_protocol::value::{Placed, Query, ReplyTo, Value};
 use gridlog_protocol::{NodeId, codec};
@@ -59,6 +60,6 @@ pub fn writes(value: &Value) -> Vec<String> {
 
 fn commands(value: &Value) -> impl Iterator<Item = (NodeId, Placed<'_>)> {
     value.batches().iter().flat_map(|batch| &batch.slices).flat_map(|slice| {
-        codec::decode_each(&slice.commands).map(|placed| (slice.responder, placed.unwrap()))
+        Record::commands(Record::each(&slice.commands)).map(|placed| (slice.responder, placed))
     })
 }
