@@ -38,14 +38,12 @@ impl<'a> Glimpse<'a> {
             Stat(path) => to_entry(path, Reach::Entry),
             List(path, after) => Some(Errand::new(store, path, after.unwrap_or(&[]), Reach::Page)),
             QuotaGet(path) | QuotaSet(path) => Some(Errand::new(store, path, &[], Reach::Entry)),
-            Mkdir(path)
-            | Create(path)
-            | SetAttr(path)
-            | Delete(path)
-            | Rename(path, _)
-            | LeaseAcquire(path)
-            | LeaseRenew(path)
-            | LeaseRelease(path) => to_entry(path, Reach::Change),
+            SetAttr(path) | LeaseAcquire(path) | LeaseRenew(path) | LeaseRelease(path) => {
+                to_entry(path, Reach::Value)
+            }
+            Mkdir(path) | Create(path) | Delete(path) | Rename(path, _) => {
+                to_entry(path, Reach::Change)
+            }
         });
         if let Rename(_, to) = self {
             errands.extend(to_entry(to, Reach::Change));

@@ -31,19 +31,23 @@ impl DirectoryId {
     pub const ROOT: DirectoryId = DirectoryId(0);
 }
 
+/// Two cache lines, of which a lookup that only passes through reads the first.
 #[derive(Clone)]
+#[repr(C, align(64))]
 pub struct Directory {
+    /// Its name in its parent, for checking hints. Empty for the root and for a free place.
+    name: SmallVec<[u8; 48]>,
+    /// For a free place, the next free one.
+    parent: DirectoryId,
+    /// The id that clients see, which ties its entries to it in the digest.
+    id: u64,
     pub entries: Tree,
     /// All that is below it. Every directory keeps this, so a new quota has nothing to count.
     pub used: Usage,
     pub limits: Usage,
-    /// The id that clients see, which ties its entries to it in the digest.
-    id: u64,
-    /// For a free place, the next free one.
-    parent: DirectoryId,
-    /// Its name in its parent, for checking hints. Empty for the root and for a free place.
-    name: SmallVec<[u8; 40]>,
 }
+
+const _: () = assert!(size_of::<Directory>() == 128);
 
 impl Directory {
     fn new(id: u64, parent: DirectoryId, name: &str) -> Self {

@@ -4,7 +4,7 @@
 //! link of its chain and asks for the memory that the next will read, which has arrived by the time
 //! its turn comes again. Nothing is checked or changed, and a wrong turn only wastes a fetch.
 
-use gridlog_protocol::cache::{LINE_BYTES, fetch, fetch_span};
+use gridlog_protocol::cache::{LINE_BYTES, fetch, fetch_line, fetch_span};
 
 use super::hints::PathHash;
 use super::{Directory, DirectoryId, Store};
@@ -16,12 +16,14 @@ const MOST_FETCHED_BYTES: usize = 48 * LINE_BYTES;
 /// A stale guess may lead anywhere, so the climb needs a bound.
 const MOST_ROUNDS: usize = 24;
 
-/// How much of a leaf an operation reads.
+/// How much of a leaf an operation reads or writes.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Reach {
     Entry,
     Page,
-    /// The page, and all that shows whether the directories are shared with a clone.
+    /// To replace an entry's value, which may move the cells that follow.
+    Value,
+    /// To add or remove an entry.
     Change,
 }
 
@@ -58,7 +60,7 @@ impl<'a> Errand<'a> {
         match link {
             Link::Hint(path) => {
                 self.up = self.fetch_directory(self.store.hints.guess(path)?);
-                self.up.map(|directory| Link::Node(&directory.entries))
+                self.up.map(|directory| Link::Node(fetch(&directory.entries)))
             }
             Link::Node(Tree::Branch(branch)) => Some(Link::Branch(fetch(branch))),
             Link::Branch(branch) => {
@@ -67,7 +69,7 @@ impl<'a> Errand<'a> {
             }
             Link::Separators(branch) => Some(Link::Node(fetch(branch.child(self.name)))),
             Link::Node(Tree::Leaf(page)) => match self.reach {
-                Reach::Entry => {
+                Reach::Entry | Reach::Value => {
                     fetch_page(page, PAGE_HEAD_BYTES);
                     Some(Link::Leaf(page))
                 }
@@ -77,7 +79,10 @@ impl<'a> Errand<'a> {
                 }
             },
             Link::Leaf(page) => {
-                fetch(page.likely_cell(self.name)?);
+                let cell = page.likely_cell(self.name)?;
+                let to_end = page.as_bytes().as_ptr_range().end.addr() - cell.as_ptr().addr();
+                let length = if self.reach == Reach::Value { to_end } else { cell.len() };
+                fetch_span(cell.as_ptr(), length.min(MOST_FETCHED_BYTES));
                 None
             }
         }
@@ -85,10 +90,16 @@ impl<'a> Errand<'a> {
 
     #[inline]
     fn fetch_directory(&self, id: DirectoryId) -> Option<&'a Directory> {
-        if self.reach == Reach::Change {
+        if id == DirectoryId::ROOT {
+            return None;
+        }
+        let directory = self.store.directory(id);
+        fetch_line(directory);
+        if matches!(self.reach, Reach::Value | Reach::Change) {
+            fetch_line(&directory.used);
             self.store.directories.prefetch_for_change(id.0 as usize);
         }
-        (id != DirectoryId::ROOT).then(|| fetch(self.store.directory(id)))
+        Some(directory)
     }
 }
 
