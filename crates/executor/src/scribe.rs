@@ -89,6 +89,10 @@ impl<F: Fs> Scribe<F> {
         }
     }
 
+    pub fn backlog_bytes(&self) -> usize {
+        self.backlog.lock().bytes
+    }
+
     /// Writes and syncs what has been offered.
     pub fn save(&self) -> io::Result<Option<Saved>> {
         let Some(open) = &mut *self.open.lock() else { return Ok(None) };

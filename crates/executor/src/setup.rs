@@ -36,7 +36,7 @@ pub struct Tuning {
     pub parcel_bytes: u64,
     /// How much of the log a lane keeps for partitions that have yet to arrive.
     pub awaited_backlog_bytes: usize,
-    /// How fast a compaction writes, unless the disk is filling up.
+    /// How fast a compaction writes, unless the journal grows fast or the disk is filling up.
     pub compaction_bytes_per_second: u64,
     /// How much memory the change feed may take.
     pub feed_bytes: u64,
@@ -54,7 +54,7 @@ impl Default for Tuning {
             chunk_bytes: 256 << 10,
             parcel_bytes: 64 << 20,
             awaited_backlog_bytes: 512 << 20,
-            compaction_bytes_per_second: 200 << 20,
+            compaction_bytes_per_second: 48 << 20,
             feed_bytes: gridlog_execution::DEFAULT_FEED_BYTES,
         }
     }

@@ -19,7 +19,13 @@ use crate::keeper::{Keeper, Step};
 use crate::lanes::{Lanes, merge};
 use crate::scribe::{Need, Scribe};
 
-const SAVE_INTERVAL: Duration = Duration::from_millis(100);
+/// The journal is saved about whenever this much has been applied, within these intervals. Votes
+/// that share the disk wait behind it, so it goes in small pieces.
+const SAVE_BYTES: f64 = (384 << 10) as f64;
+const SHORTEST_SAVE_INTERVAL: Duration = Duration::from_millis(5);
+const LONGEST_SAVE_INTERVAL: Duration = Duration::from_millis(100);
+/// A compaction writes at least this many times as fast as the journal grows.
+const COMPACTION_LEAD: u64 = 2;
 /// How often the keeper looks whether a compaction is due.
 const KEEPER_INTERVAL: Duration = Duration::from_millis(250);
 const BALANCE_INTERVAL: Duration = Duration::from_millis(500);
@@ -39,6 +45,7 @@ struct Board {
     sink: Box<dyn Fn(io::Result<Event>) + Send + Sync>,
     unfinished_rounds: AtomicUsize,
     busy_nanos: Vec<AtomicU64>,
+    journal_bytes_per_second: AtomicU64,
     stopping: AtomicBool,
 }
 
@@ -69,6 +76,7 @@ impl Threaded {
             sink: Box::new(sink),
             unfinished_rounds: AtomicUsize::new(0),
             busy_nanos: (0..setup.lanes).map(|_| AtomicU64::new(0)).collect(),
+            journal_bytes_per_second: AtomicU64::new(0),
             stopping: AtomicBool::new(false),
         });
         let (lanes, scribe) = (keeper.lanes.clone(), keeper.scribe.clone());
@@ -186,10 +194,11 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
     }
 
     fn run_scribe(&self, questions: Receiver<(NodeId, Ticket, Question)>) -> io::Result<()> {
-        let mut next_save = Instant::now();
+        let (mut last_save, mut next_save) = (Instant::now(), Instant::now());
         loop {
             if Instant::now() >= next_save {
-                next_save = Instant::now() + SAVE_INTERVAL;
+                let elapsed = std::mem::replace(&mut last_save, Instant::now()).elapsed();
+                next_save = last_save + self.save_interval(elapsed);
                 self.scribe.save()?.into_iter().for_each(|saved| self.emit(Event::Saved(saved)));
             }
             match questions.recv_timeout(next_save.saturating_duration_since(Instant::now())) {
@@ -201,6 +210,15 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
                 Err(RecvTimeoutError::Disconnected) => return self.scribe.save().map(drop),
             }
         }
+    }
+
+    /// Takes note of how much was applied in the time `elapsed` since the last save.
+    fn save_interval(&self, elapsed: Duration) -> Duration {
+        let latest = self.scribe.backlog_bytes() as f64 / elapsed.as_secs_f64().max(1e-3);
+        let rate = (self.board.journal_bytes_per_second.load(Relaxed) * 3 + latest as u64) / 4;
+        self.board.journal_bytes_per_second.store(rate, Relaxed);
+        Duration::from_secs_f64(SAVE_BYTES / rate.max(1) as f64)
+            .clamp(SHORTEST_SAVE_INTERVAL, LONGEST_SAVE_INTERVAL)
     }
 
     fn run_keeper(&self, mut keeper: Keeper<S, F>, jobs: Receiver<Job>) -> io::Result<()> {
@@ -229,7 +247,8 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
             return Err(io::Error::other("the replica is stopping"));
         }
         if need != Need::Urgent {
-            let rate = self.scribe.tuning.compaction_bytes_per_second as f64;
+            let leading = self.board.journal_bytes_per_second.load(Relaxed) * COMPACTION_LEAD;
+            let rate = self.scribe.tuning.compaction_bytes_per_second.max(leading) as f64;
             let share = Duration::from_secs_f64(bytes as f64 / rate);
             thread::sleep(share.saturating_sub(since.elapsed()));
         }

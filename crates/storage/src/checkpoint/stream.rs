@@ -14,7 +14,7 @@ use crate::frame::{self, BadFrame, Format, Salt};
 pub const IMAGE_FORMAT: Format = Format { kind: *b"glimages", version: 1 };
 const BLOCK_BYTES: usize = 256 << 10;
 /// Whoever else syncs on this disk waits for at most this much of a checkpoint.
-const SYNC_BYTES: u64 = 2 << 20;
+const SYNC_BYTES: u64 = 512 << 10;
 
 /// Is told of each stretch of bytes that has reached the disk. It may wait, or fail the write.
 pub type Pace<'a> = &'a mut dyn FnMut(u64) -> io::Result<()>;
