@@ -21,7 +21,7 @@ const READY_WITHIN: Duration = Duration::from_secs(30);
 const HEAD_START: Duration = Duration::from_millis(50);
 const SEARCH_TRIAL: Duration = Duration::from_secs(4);
 /// The generator takes a thread for this many cores, and leaves the rest to the cluster.
-const CORES_PER_THREAD: usize = 4;
+const CORES_PER_THREAD: usize = 3;
 const SEED_BITS: u32 = 53;
 
 #[derive(Clone, Debug)]

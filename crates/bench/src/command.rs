@@ -47,7 +47,7 @@ pub struct Args {
     /// Seed of the traffic [default: fresh]
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
-    /// Threads that generate load [default: a quarter of the cores; use all on a machine of its own]
+    /// Threads that generate load [default: a third of the cores; use all on a machine of its own]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<u32>>,
     /// Be generator I, from 0, of N that share the loading, the rate and the connections
