@@ -20,6 +20,8 @@ const MESSAGE_BYTES: usize = 512 << 10;
 pub struct Output {
     open: IndexMap<NodeId, Draft, Hasher>,
     closed: Vec<(NodeId, Replies)>,
+    /// A draft starts with this much room, so that it is seldom copied as it grows.
+    usual_bytes: usize,
     pub(crate) halves: Halves,
     pub(crate) marks: Vec<Mark>,
 }
@@ -48,6 +50,8 @@ impl Output {
     pub fn take_replies(&mut self) -> Vec<(NodeId, Replies)> {
         let open = self.open.drain(..).filter(|(_, draft)| !draft.runs.is_empty());
         self.closed.extend(open.map(|(unbatcher, draft)| (unbatcher, draft.close())));
+        let largest = self.closed.iter().map(|(_, replies)| replies.bytes.len()).max();
+        self.usual_bytes = largest.unwrap_or(0).max(self.usual_bytes - self.usual_bytes / 8);
         take(&mut self.closed)
     }
 
@@ -70,7 +74,10 @@ impl Output {
     }
 
     pub(crate) fn respond(&mut self, to: ReplyTo, response: &Response<'_>) {
-        let draft = self.open.entry(to.unbatcher).or_default();
+        let draft = self.open.entry(to.unbatcher).or_insert_with(|| Draft {
+            runs: Vec::new(),
+            bytes: Vec::with_capacity(self.usual_bytes),
+        });
         let start = draft.bytes.len();
         codec::append(response, &mut draft.bytes);
         let length = (draft.bytes.len() - start) as u32;

@@ -13,8 +13,9 @@ use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use crate::Setup;
 use crate::balance::{self, Move};
 
-/// Replies are merged into messages of up to about this size.
-const MESSAGE_BYTES: usize = 512 << 10;
+/// Replies are merged into messages of up to about this size. Beyond it, copying costs more than
+/// another message does.
+const MESSAGE_BYTES: usize = 4 << 10;
 
 /// Each lane is locked by its own thread for a round at a time, and by a compaction for as long as
 /// it takes to clone one partition. The locks are fair, so a busy lane cannot starve that.
