@@ -6,21 +6,11 @@
 #
 # GRIDLOG names the program. TMPDIR must be on a real disk.
 set -euo pipefail
-gridlog=${GRIDLOG:-target/release/gridlog}
+source "$(dirname "$0")/cluster.sh"
+
 read -ra layout <<<"$1"
-shift
-
-dir=$(mktemp -d)
-"$gridlog" up --dir "$dir/cluster" "${layout[@]}" >"$dir/up.log" 2>&1 &
-up=$!
-trap 'kill $up 2>/dev/null; wait $up || true; rm -rf "$dir"' EXIT
-until grep -q '^ready' "$dir/up.log"; do
-  kill -0 $up 2>/dev/null || { cat "$dir/up.log" >&2; exit 1; }
-  sleep 0.1
-done
-
-export GRIDLOG_CONFIG=$dir/cluster/cluster.toml
-for run in "$@"; do
+start_cluster "${layout[@]}"
+for run in "${@:2}"; do
   read -ra arguments <<<"$run"
   "$gridlog" bench "${arguments[@]}"
 done

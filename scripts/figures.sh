@@ -1,0 +1,227 @@
+#!/usr/bin/env bash
+# Usage: scripts/figures.sh FIGURE [ARGUMENTS]
+#
+# Takes one figure of docs/performance.md on a fresh cluster, and prints a line for each result.
+# The figures are the functions below. Run it from the repository's root; it needs jq and curl, and
+# its defaults suit 32 cores.
+#
+#   GRIDLOG  the program, which may be an older build
+#   LAYOUT   flags for `gridlog up`
+#   BENCH    more flags for `gridlog bench`
+#   TRIAL    the seconds of each trial in a search (default 5)
+#   REPORTS  a folder in which to keep the plots and JSON of each result
+# shellcheck disable=SC2086
+set -euo pipefail
+source scripts/cluster.sh
+layout=${LAYOUT:---shards 4 --replicas 2 --lanes 2 --batchers 3 --unbatchers 3}
+mix=workloads/larchmont.toml
+
+# trial WORKLOAD RATE SECONDS [FLAGS]. A wrong answer or differing replicas end the script.
+trial() {
+  "$gridlog" bench --workload "$1" --rate "$2" --seconds "$3" ${BENCH:-} "${@:4}" \
+    --report "$scratch/last" >"$scratch/bench.log" 2>&1 || { tail -n 8 "$scratch/bench.log"; exit 1; }
+}
+load() { "$gridlog" bench --workload "$1" --load-only ${BENCH:-} "${@:2}" &>"$scratch/bench.log"; }
+last() { jq -L scripts -r "include \"report\"; $1" "$scratch/last/report.json"; }
+
+# show LABEL [MORE]
+show() {
+  echo "$1: $(last line)${2:+; $2}"
+  [[ -z ${REPORTS:-} ]] || { mkdir -p "$REPORTS" && cp -rT "$scratch/last" "$REPORTS/${1// /-}"; }
+}
+
+# search LABEL WORKLOAD GUESS [FLAGS] finds the highest rate that holds, to within 10%. Starting
+# from a guess, it needs a quarter of the trials of `gridlog bench`, which ages the namespace less.
+search() {
+  local rate=$3 held=0 failed=0 retried=0 above=
+  while ((held == 0 || failed == 0 || failed * 10 > held * 11)); do
+    trial "$2" $rate "${TRIAL:-5}" --warmup "${WARMUP:-1}" "${@:4}"
+    if [[ $(last .holds) == true ]]; then
+      held=$rate
+      cp -rT "$scratch/last" "$scratch/best"
+    elif [[ $retried != "$rate" && $(last stalled) == true ]]; then
+      retried=$rate
+      continue
+    else
+      failed=$rate above=$(last failure)
+      ((rate * 8 > $3)) || { show "$1" "no rate held"; return; }
+    fi
+    rate=$((failed == 0 ? held * 6 / 5 : held == 0 ? failed * 3 / 4 : (held + failed) / 2))
+  done
+  cp -rT "$scratch/best" "$scratch/last"
+  show "$1" "$above"
+}
+
+# number WORKLOAD GUESS [FLAGS]: the highest rate of a workload that holds.
+number() {
+  start_cluster $layout
+  search "$1" "workloads/$1.toml" "${@:2}"
+}
+
+# hold WORKLOAD SECONDS RATE...: given rates, one after the other.
+hold() {
+  start_cluster $layout
+  for rate in "${@:3}"; do
+    trial "workloads/$1.toml" "$rate" "$2"
+    show "$1 $rate" "$(last '"p99.9 \(.writes.p999_ms | places(0))/\(.reads.p999_ms | places(0)), pages of \(.mean_page_entries | round)"')"
+  done
+}
+
+# idle: latency at 100 requests a second, and then CPU with none.
+idle() {
+  start_cluster $layout
+  trial $mix 100 8 --files 100000 --connections 1 --threads 1
+  local times='[.nodes[].process | [.cpu_ms, .uptime_ms]]' before
+  before=$(ask -c "$times")
+  sleep 6
+  show idle "$(ask "[$times, $before] | transpose | map((.[0][0] - .[1][0]) / (.[0][1] - .[1][1]) * 1000)
+    | \"with no load, the busiest node \(max | round / 10)% of a core, the mean \(add / length | round / 10)%\"")"
+}
+
+# leader RATE: the leader's CPU with twice the acceptors and replicas, and with names 4 times as long.
+leader() {
+  local doubled=${layout/--replicas 2/--replicas 4 --grid 3x2} case
+  printf '[namespace]\nname_bytes = [48, 160]\n' >"$scratch/long-names.toml"
+  for case in "usual $mix $layout" "doubled $mix $doubled" "long-names $scratch/long-names.toml $layout"; do
+    read -r label workload flags <<<"$case"
+    start_cluster $flags
+    trial "$workload" "$1" 6 --files 2000000
+    show "leader $label" "the one that leads $(last '[.cluster.nodes[] | select(.role == "leader").cores] | max | places(3)')"
+    stop_cluster
+  done
+}
+
+# kills RATE: a node of each role is killed 4 s into 14 s of load, and stays dead until the end.
+kills() {
+  local name pid begin
+  start_cluster $layout
+  load $mix
+  for name in leader proxy-0 acceptor-0-0 replica-0-0 batcher-0 unbatcher-0; do
+    local role=${name%%-*}
+    [[ $name != leader ]] || name=$(ask .leader)
+    pid=$(node_has "$name" .pid) begin=$((EPOCHSECONDS + 2))
+    trial $mix "$1" 14 --start-at $begin --warmup 1 &
+    local running=$!
+    sleep "$(jq -n "$begin + 5 - now")"
+    kill -9 "$pid"
+    sleep 10.2
+    start_node "$name"
+    wait $running
+    show "killed $role" "$(last 'recovery(40)')"
+    sleep 2
+  done
+}
+
+# connections GUESS: the number from 30,000 frontends, and the memory that they take.
+connections() {
+  start_cluster $layout
+  trial $mix 10000 1
+  local few
+  few=$(last 'resident("batcher")')
+  WARMUP=3 search frontends workloads/frontends.toml "$1"
+  last "\"batchers and unbatchers: \((resident(\"batcher\") - $few) / 30000 | round) more bytes a client\""
+}
+
+# ablation WORKLOAD GUESS [STEP...]: plain MultiPaxos, and then one more role at a time in processes
+# of its own. The last step is sharding. Each search starts where the one before ended.
+ablation() {
+  local guess=$2 step steps=(
+    "plain 3:leader+batcher+unbatcher+replica+acceptor+proxy"
+    "proxies 3:leader+batcher+unbatcher+replica+acceptor 2:proxy"
+    "acceptors 3:leader+batcher+unbatcher+replica 3:acceptor 2:proxy"
+    "replicas 3:leader+batcher+unbatcher 3:replica 3:acceptor 2:proxy"
+    "unbatchers 3:leader+batcher 3:unbatcher 3:replica 3:acceptor 2:proxy"
+    "batchers 2:leader 3:batcher 3:unbatcher 3:replica 3:acceptor 2:proxy"
+    shards)
+  for step in "${steps[@]}"; do
+    read -r label groups <<<"$step"
+    (($# == 2)) || [[ " ${*:3} " == *" $label "* ]] || continue
+    if [[ -z $groups ]]; then start_cluster $layout; else write_cluster $groups && start_cluster; fi
+    search "$1 $label" "workloads/$1.toml" "$guess"
+    guess=$(last .offered)
+    stop_cluster
+  done
+}
+
+# secure GUESS: the number with TLS, while every node's metrics are read once a second.
+secure() {
+  start_cluster $layout --tls
+  local pages
+  pages=$(ask '.nodes[] | "http://\(.http)/metrics"')
+  curl -sSf $pages >/dev/null
+  while sleep 1; do curl -s $pages >/dev/null; done &
+  started+=($!)
+  search "tls and metrics" $mix "$1"
+}
+
+# shards COUNT GUESS: writes alone. Each replica has one core, and all else has the upper 16.
+shards() {
+  local workload=$scratch/writes.toml core=0 pid
+  printf '%s\n' [namespace] 'files = 4_000_000' [mix] create=26.0 delete=22.0 rename=13.0 \
+    set_attr=17.4 lease=19.5 mkdir=1.7 quota_set=0.4 >"$workload"
+  "$gridlog" bench volumes "$workload" >"$scratch/volumes"
+  taskset -cp 16-31 $$ >/dev/null
+  start_cluster --shards "$1" --replicas 2 --lanes 1 --batchers 3 --unbatchers 2 --volumes "$scratch/volumes"
+  for pid in $(ask '.nodes[] | select(.replica).pid'); do taskset -acp $((core++)) "$pid" >/dev/null; done
+  search "writes on $1 shards" "$workload" "$2" --threads 6
+}
+
+# Loads FILES files, and says what they take in memory.
+fill() {
+  local began=$SECONDS
+  load $mix --files "$1"
+  ask "[.nodes[] | select(.replica)] | (length / (map(.shard) | unique | length)) as \$copies
+    | \"$1 files loaded in $((SECONDS - began)) s: \(map(.process.resident_bytes) | add / \$copies / $1 * 10 | round / 10) resident bytes a file,\"
+    + \" \(map(.replica.state_bytes) | add / \$copies / $1 * 10 | round / 10) of them state\""
+}
+
+# Kills a replica that holds its share of FILES files, and starts it on four cores.
+restart() {
+  local files
+  files=$(ask "[.nodes[] | select(.name | test(\"^replica-.*-0\")).replica.state_bytes] | .[0] / add * $1 | round")
+  kill_node replica-0-0
+  start_node replica-0-0 taskset -c 0-3
+  echo "a replica of about $files files, $(du -sm "$cluster/replica-0-0" | cut -f1) MiB on disk, serves again after $(time_to_serve replica-0-0)"
+  taskset -acp "0-$(($(nproc) - 1))" "${started[-1]}" >/dev/null
+}
+
+# large FILES GUESS: memory, the number and a restart, on a large namespace.
+large() {
+  start_cluster $layout
+  fill "$1"
+  sleep 15
+  search "$1 files" $mix "$2" --files "$1"
+  last "\"then \(resident(\"replica\") / 2 / $1 | places(1)) resident bytes a file\""
+  restart "$1"
+}
+
+# small_disk RATE SECONDS: 80 million files on a replica whose disk is 8 GiB, under load. Then it is
+# restarted, and then wiped and rebuilt under load. Mounting the disk needs root.
+small_disk() {
+  local files=80000000 name=replica-0-0
+  start_cluster --replicas 2 --lanes 4
+  kill_node $name
+  truncate -s 8G "$scratch/disk" && mkfs.ext4 -q -m 0 "$scratch/disk"
+  mount -o loop "$scratch/disk" "$cluster/$name" && rmdir "$cluster/$name/lost+found"
+  start_node $name
+  while sleep 0.2; do df -m --output=used "$cluster/$name" | tail -n 1; done >"$scratch/used" &
+  started+=($!)
+  fill $files
+  trial $mix "$1" "$2" --files $files
+  show "small disk" "at most $(sort -n "$scratch/used" | tail -n 1) MiB used, $(node_has $name '.replica | .applied - .durable') slots not durable"
+  restart $files
+  trial $mix "$1" 60 --files $files &
+  local running=$!
+  sleep 8
+  kill_node $name
+  rm -rf "${cluster:?}/$name"/*
+  start_node $name
+  echo "wiped 5 s into the next load, it serves again after $(time_to_serve $name)"
+  wait $running
+  show rebuild
+}
+
+case ${1:-} in
+  number | hold | idle | leader | kills | connections | ablation | secure | shards | large | small_disk) "$@" ;;
+  *) sed -n '2,/^# shellcheck/{/shellcheck/d;s/^# \?//p}' "$0" >&2; exit 2 ;;
+esac
