@@ -144,11 +144,11 @@ impl<S: StateMachine> Lanes<S> {
         Report::Weighed { heaviest, rest: all.into_iter().map(|(_, weight)| weight).sum() }
     }
 
-    pub fn free_departed(&self) {
-        for index in 0..self.count() {
-            let departed = self.lock(index).take_departed();
-            drop(departed);
-        }
+    /// Says whether there were any.
+    pub fn free_departed(&self) -> bool {
+        let departed: Vec<_> =
+            (0..self.count()).flat_map(|index| self.lock(index).take_departed()).collect();
+        !departed.is_empty()
     }
 }
 

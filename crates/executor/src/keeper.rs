@@ -15,6 +15,7 @@ use crate::Setup;
 use crate::compaction::Compaction;
 use crate::lanes::Lanes;
 use crate::load::Loader;
+use crate::memory::Release;
 use crate::scribe::{Need, Scribe};
 
 pub(crate) struct Keeper<S, F: Fs> {
@@ -27,6 +28,7 @@ pub(crate) struct Keeper<S, F: Fs> {
     outdated: Vec<PartitionId>,
     compaction: Option<Compaction>,
     incoming: Option<(Ticket, Incoming<F>)>,
+    release: Release,
 }
 
 /// What came of a call to [`Keeper::compact`].
@@ -48,6 +50,7 @@ impl<S: StateMachine, F: Fs> Keeper<S, F> {
             outdated: Vec::new(),
             compaction: None,
             incoming: None,
+            release: Release::default(),
         }
     }
 
@@ -75,6 +78,11 @@ impl<S: StateMachine, F: Fs> Keeper<S, F> {
     }
 
     fn handle(&mut self, task: Task) -> io::Result<Option<Report>> {
+        match task {
+            Task::Weigh if self.parallel => self.release.tick(),
+            Task::Pack { .. } | Task::Unpack(_) => self.release.schedule(),
+            _ => {}
+        }
         Ok(Some(match task {
             Task::Review => Report::Needs(self.lanes.needs(self.shard)),
             Task::Pack { id, wanted } => {
@@ -150,7 +158,9 @@ impl<S: StateMachine, F: Fs> Keeper<S, F> {
         &mut self,
         pace: &mut dyn FnMut(u64, Need) -> io::Result<()>,
     ) -> io::Result<Step> {
-        self.lanes.free_departed();
+        if self.lanes.free_departed() {
+            self.release.schedule();
+        }
         let reshuffled_at = self.lanes.lock(0).common().reshuffled_at();
         let need = self.scribe.need(reshuffled_at)?;
         // Going on would replace the files that a peer is copying, and the journal that it needs next.

@@ -16,6 +16,7 @@ mod inline;
 mod keeper;
 mod lanes;
 mod load;
+mod memory;
 mod scribe;
 mod setup;
 mod threaded;
