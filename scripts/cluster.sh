@@ -36,7 +36,7 @@ kill_node() {
   local pid
   pid=$(node_has "$1" .pid)
   kill -9 "$pid"
-  tail --pid="$pid" -s 0.05 -f /dev/null
+  { wait "$pid" || tail --pid="$pid" -s 0.05 -f /dev/null; } 2>/dev/null
 }
 
 # Anything after the name, such as `taskset -c 0-3`, goes before the command.
