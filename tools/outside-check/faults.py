@@ -1,4 +1,4 @@
-"""What is done to a cluster. No more than one disk is bad at a time, which is what Q = 2 allows."""
+"""What is done to a cluster. A column or a shard has at most one bad disk at a time, as Q = 2 allows."""
 
 import random
 import signal
@@ -29,7 +29,7 @@ class Faults:
         if not cluster.status["plain"]:
             deck += [self.lone_old_replica, self.replace_acceptor, self.replace_other]
         if cluster.status["shards"] > 1:
-            deck += [self.move_volume] * 3
+            deck += [self.move_volume, self.move_volume, self.replace_shard]
         if len(cluster.status["grid"]["columns"]) > 1:
             deck += [self.reshape]
         return random.sample(deck, len(deck))
@@ -107,10 +107,11 @@ class Faults:
         self.restart(self.some(8))
 
     def kill_all(self):
-        """Everything dies at once, and one acceptor's disk does not come back as it was."""
+        """Everything dies at once, and the disks of an acceptor and a replica do not come back as they were."""
         cluster = self.cluster
         cluster.kill(list(cluster.nodes))
-        self.spoil(random.choice(cluster.named("acceptor")))
+        for role in ["acceptor"] if cluster.status["plain"] else ["acceptor", "replica"]:
+            self.spoil(random.choice(cluster.named(role)))
         for name in random.sample(list(cluster.nodes), len(cluster.nodes)):
             cluster.start(name)
 
@@ -192,9 +193,10 @@ class Faults:
         command = cluster.program.spawn(*args, "--timeout", RECOVERY_SECONDS)
         if crash:
             time.sleep(random.uniform(0, 0.3))
-            victim = self.say("crash meanwhile", [random.choice([self.leader(), *cluster.named("replica")])])
-            cluster.kill(victim)
-            cluster.start(victim[0])
+            victims = self.say("crash meanwhile", random.choice([[self.leader()], self.some(3), list(cluster.nodes)]))
+            cluster.kill(victims)
+            for name in victims:
+                cluster.start(name)
         wait_for(lambda: cluster.start_newcomers() or command.poll() is not None, 4 * RECOVERY_SECONDS)
         command.kill()
         said = "".join(command.communicate())
@@ -205,7 +207,8 @@ class Faults:
         return command.returncode == 0
 
     def replace_acceptor(self):
-        self.order("member", "replace", random.choice(sum(self.cluster.status["grid"]["columns"], [])))
+        seated = sum(self.cluster.status["grid"]["columns"], [])
+        self.order("member", "replace", random.choice(seated), crash=random.random() < 0.5)
 
     def replace_other(self):
         self.order("member", "replace", random.choice(self.cluster.named(random.choice(["replica", "leader", "proxy"]))))
@@ -215,9 +218,17 @@ class Faults:
         if self.recovers("reshape"):
             self.order("grid", "reshape", "3x2")
 
+    def shards(self):
+        return sorted({self.cluster.nodes[name]["shard"] for name in self.cluster.named("replica")})
+
+    def replace_shard(self):
+        old = random.choice(self.shards())
+        if self.order("shard", "add") and self.recovers("adding a shard"):
+            self.order("shard", "drain", old)
+
     def move_volume(self):
         for volume in random.sample(self.places.volumes, 2):
-            shard = random.randrange(self.cluster.status["shards"])
+            shard = random.choice(self.shards())
             if not self.order("volume", "move", volume, shard, crash=random.random() < 0.5):
                 self.order("shard", "finish")
             if not self.recovers("move_volume"):
