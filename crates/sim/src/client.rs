@@ -17,11 +17,13 @@ use crate::oracle::{Request, Verdict};
 use crate::scenario::pick;
 use crate::workload::Workload;
 
-/// Stands for any present member. Without it, a client could not outlast every node that it knew.
+/// Leads to a present member, but only once a client has outlasted every node that it knew. Until
+/// then the client must find its way by what it has learned.
 const SERVICE_NAME: &str = "any";
 
 pub struct Client {
     index: usize,
+    directory: Arc<Directory>,
     session: Session,
     workload: Workload,
     conns: BTreeMap<LinkId, ConnId>,
@@ -33,7 +35,8 @@ impl Client {
     pub fn new(index: usize, env: &mut Env) -> Client {
         let first = env.scenario.first.nodes.values().map(|node| node.address.clone());
         let seeds = first.chain([SERVICE_NAME.into()]).collect();
-        let directory = Directory::new(Some(CLUSTER), seeds, env.scenario.settings.clone());
+        let directory =
+            Arc::new(Directory::new(Some(CLUSTER), seeds, env.scenario.settings.clone()));
         let options = Options {
             window: pick(&mut env.rng, [1, 4, 32]),
             timeout: PATIENCE * pick(&mut env.rng, [3, 20, 100]),
@@ -43,7 +46,8 @@ impl Client {
         env.agenda.add(env.now, Event::Submit(index));
         Client {
             index,
-            session: Session::new(Arc::new(directory), options, env.rng.random()),
+            session: Session::new(directory.clone(), options, env.rng.random()),
+            directory,
             workload: Workload::new(env.rng.random()),
             conns: BTreeMap::new(),
             done: Vec::new(),
@@ -118,7 +122,7 @@ impl Client {
         let mut unwanted = std::mem::take(&mut self.conns);
         for link in self.session.links() {
             let conn = unwanted.remove(&link.id()).unwrap_or_else(|| {
-                let node = resolve(link.address(), env);
+                let node = resolve(link.address(), &self.directory, env);
                 env.connect(self.index, link.id(), node)
             });
             self.conns.insert(link.id(), conn);
@@ -132,9 +136,13 @@ impl Client {
     }
 }
 
-fn resolve(address: &str, env: &mut Env) -> NodeId {
+fn resolve(address: &str, directory: &Directory, env: &mut Env) -> NodeId {
     if address == SERVICE_NAME {
-        let members = env.oracle.log.membership().nodes.keys();
+        let (first, present) = (&env.scenario.first, env.oracle.log.membership());
+        let learned = directory.membership();
+        let mut known = learned.iter().chain([first]).flat_map(|known| known.nodes.keys());
+        let is_lost = !known.any(|node| present.nodes.contains_key(node));
+        let members = if is_lost { present } else { first }.nodes.keys();
         return *members.choose(&mut env.rng).expect("a cluster has members");
     }
     NodeId(address.parse().expect("an address is an ID"))

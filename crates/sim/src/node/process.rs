@@ -75,7 +75,7 @@ impl Process {
         let (votes, recovered) =
             is_acceptor.then(|| Votes::open(&disk.fs, env)).transpose()?.unzip();
         if let Some(recovered) = &recovered {
-            audit.on_start(recovered, disk.is_harmed, disk.is_old)?;
+            audit.on_start(recovered, disk.is_harmed, disk.is_old, &mut env.oracle.log)?;
         }
         let executor = member.shard.map(|it| Executor::new(me, it, &disk.fs, env)).transpose()?;
         (disk.is_harmed, disk.is_old) = (false, false);

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use gridlog_protocol::disk::{Record, Recovered};
+use gridlog_protocol::disk::{Record, Recovered, Vote};
 use gridlog_protocol::message::{Envelope, Message, ToBatcher, ToLeader, ToProxy};
 use gridlog_protocol::{Ballot, Epoch, NodeId, Slot, Ticket};
 
@@ -36,7 +36,13 @@ impl AcceptorAudit {
     }
 
     /// A disk may have forgotten only if it was rolled back, or if it owns up to being harmed.
-    pub fn on_start(&mut self, found: &Recovered, is_harmed: bool, is_old: bool) -> Verdict {
+    pub fn on_start(
+        &mut self,
+        found: &Recovered,
+        is_harmed: bool,
+        is_old: bool,
+        log: &mut Log,
+    ) -> Verdict {
         let Recovered { whole, promised, progress, ref votes, .. } = *found;
         let votes = votes.iter().map(|vote| (vote.slot, vote.ballot)).collect();
         let (node, now) = (self.node, Disk { whole, promised, trimmed: progress.trimmed, votes });
@@ -46,6 +52,20 @@ impl AcceptorAudit {
             && before.votes.iter().all(|(&slot, &ballot)| now.covers(slot, ballot));
         let is_excused = is_old || (is_harmed && !whole);
         require!(Durability, remembers || is_excused, "node {node} has forgotten: {found:?}");
+        // A vote that reached the disk helps to choose, though the run that cast it was never told.
+        let mut promised = before.promised;
+        for (_, record) in &self.unsynced {
+            match record {
+                Record::Promise(ballot) => promised = promised.max(*ballot),
+                Record::Vote(Vote { slot, ballot, .. }) if *ballot >= promised => {
+                    promised = *ballot;
+                    if now.whole && now.votes.get(slot) == Some(ballot) {
+                        log.on_voted(node, *slot, *ballot)?;
+                    }
+                }
+                _ => {}
+            }
+        }
         *self = AcceptorAudit { synced: now, ..AcceptorAudit::new(node) };
         Ok(())
     }
