@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use gridlog_client::admin::Survey;
 use gridlog_protocol::grid::Standing;
 use gridlog_protocol::status::Status;
-use gridlog_protocol::{Epoch, Membership, NodeId, Slot};
+use gridlog_protocol::{Epoch, Membership, NodeId, Role, Slot};
 
 #[derive(Default)]
 pub struct Budget {
@@ -14,6 +14,9 @@ pub struct Budget {
     spoiled: BTreeMap<NodeId, Option<Slot>>,
     /// A change of membership that may yet be made, and may regroup the disks.
     proposed: Option<Epoch>,
+    /// The columns of the present grid, and those of the grid before it.
+    columns: Vec<Vec<NodeId>>,
+    former_columns: Vec<Vec<NodeId>>,
 }
 
 impl Budget {
@@ -32,8 +35,13 @@ impl Budget {
             let copies: Vec<_> = membership.replicas_of(shard).collect();
             !is_changing && spoiled_with_it(&copies) < grid.write_quorum.min(copies.len())
         });
-        let has_data = grid.column_of(node).is_some() || member.shard.is_some();
-        has_data && column_allows && shard_allows
+        // Enough old disks of a retired column could carry on its epoch as if it had never ended.
+        let earlier = self.columns.iter().chain(&self.former_columns);
+        let earlier_allow = earlier
+            .filter(|column| column.contains(&node))
+            .all(|column| spoiled_with_it(column) < grid.write_quorum);
+        let has_data = member.roles.contains(&Role::Acceptor) || member.shard.is_some();
+        has_data && column_allows && earlier_allow && shard_allows
     }
 
     pub fn spoil(&mut self, node: NodeId) {
@@ -50,6 +58,10 @@ impl Budget {
 
     /// Forgets the disks that have been made up for.
     pub fn review(&mut self, survey: &Survey) {
+        if self.columns != survey.membership.grid.columns {
+            let present = survey.membership.grid.columns.clone();
+            self.former_columns = std::mem::replace(&mut self.columns, present);
+        }
         self.spoiled.retain(|node, _| survey.nodes.contains_key(node));
         if survey.up().count() < survey.nodes.len() {
             return;
@@ -60,10 +72,14 @@ impl Budget {
             let Some(goal) = self.spoiled.get_mut(&node) else { continue };
             let goal = *goal.get_or_insert(frontier.unwrap_or_default());
             let is_seated = survey.membership.grid.column_of(node).is_some();
-            let votes = status.acceptor.as_ref().is_some_and(|it| it.standing == Standing::Voter);
+            // A spare never votes, but once it has heard of this epoch it cannot go back to its own.
+            let is_excused = !is_seated && status.epoch == survey.membership.epoch;
+            // A voter of an earlier epoch has yet to show that it holds what this one chose.
+            let votes = status.epoch == survey.membership.epoch
+                && status.acceptor.as_ref().is_some_and(|it| it.standing == Standing::Voter);
             let has_copy =
                 status.replica.as_ref().is_none_or(|it| it.serving && it.durable >= goal);
-            if (votes || !is_seated) && has_copy {
+            if (votes || is_excused) && has_copy {
                 self.spoiled.remove(&node);
             }
         }

@@ -65,9 +65,7 @@ fn torment(program: &Path, dir: &Path, plan: &Plan, duration: Duration) -> Resul
         }
         nemesis.settle()
     })?;
-    let notes = rig.counts().into_iter().filter(|&(_, count)| count > 0);
-    let notes: Vec<_> = notes.map(|(note, count)| format!("{note} {count}")).collect();
-    eprintln!("the nodes counted: {}", notes.join(", "));
+    eprintln!("the nodes counted: {}", rig.describe_counts());
     println!("seed {} passed, and the replicas' digests agree\n{summary}", plan.seed);
     Ok(())
 }

@@ -55,41 +55,52 @@ impl Args {
     pub(super) fn run(&self, program: &Path) -> Result<()> {
         self.stage.perform(program, self.bottleneck == Bottleneck::Log, |rig, traffic| {
             self.bottleneck.narrow(rig)?;
+            let options = Options { retry_refusals: false, ..Options::default() };
+            let (probes, mut measured) = (Probes::start(rig, PROBES, &options)?, Vec::new());
             let usual = capacity(rig, traffic)?;
             println!(
-                "| Phase | Offered | Answered | Of the usual | Most memory | Quiet: failed \
+                "| Phase | Offered | Answered | Writes | Most memory | Quiet: failed \
                  | Quiet: write p99 | Quiet: read p99 |"
             );
             println!("| --- | --: | --: | --: | --: | --: | --: | --: |");
             let overload = Duration::from_secs(self.seconds as u64);
             let phases =
                 [("before", 0.5, STEP), ("overload", OVERLOAD, overload), ("after", 0.5, STEP)];
-            let options = Options { retry_refusals: false, ..Options::default() };
-            let (probes, mut measured) = (Probes::start(rig, PROBES, &options)?, Vec::new());
             for (name, factor, length) in phases {
                 let began = Instant::now();
-                let (report, bytes) =
-                    traffic.offer(rig, (usual * factor, length), |rig| most_memory(rig, length))?;
+                let (report, bytes) = traffic
+                    .offer(rig, (usual.all * factor, length), |rig| most_memory(rig, length))?;
                 measured.push(Phase { name, began, length, report, bytes });
             }
             let timings = probes.stop(rig);
-            measured.iter().for_each(|phase| println!("{}", phase.row(usual, &timings)));
+            measured.iter().for_each(|phase| println!("{}", phase.row(&usual, &timings)));
+            eprintln!("the nodes counted: {}", rig.describe_counts());
             Ok(())
         })
     }
 }
 
-/// The most that is answered, as the rate rises until it is twice not carried.
-fn capacity(rig: &mut Rig, traffic: &mut Traffic) -> Result<f64> {
-    let (mut rate, mut most, mut misses) = (FIRST_RATE, 0.0, 0);
+/// Operations a second, when the most writes were answered.
+#[derive(Default)]
+struct Capacity {
+    all: f64,
+    writes: f64,
+}
+
+/// Raises the rate until it is twice not carried. Reads may go on rising when the log is full, so
+/// it goes by the writes.
+fn capacity(rig: &mut Rig, traffic: &mut Traffic) -> Result<Capacity> {
+    let (mut rate, mut most, mut misses) = (FIRST_RATE, Capacity::default(), 0);
     while misses < 2 {
         let (report, ()) = traffic.offer(rig, (rate, STEP), |_| Ok(()))?;
         eprintln!("{}", report.point());
-        most = report.achieved.max(most);
+        if report.writes.rate > most.writes {
+            most = Capacity { all: report.achieved, writes: report.writes.rate };
+        }
         misses = if report.achieved < rate * CARRIED { misses + 1 } else { 0 };
         rate *= RATE_STEP;
     }
-    ensure!(most > 0.0, "the cluster answered nothing");
+    ensure!(most.writes > 0.0, "the cluster answered no write");
     Ok(most)
 }
 
@@ -113,18 +124,20 @@ struct Phase {
 }
 
 impl Phase {
-    fn row(&self, usual: f64, quiet: &Timings) -> String {
+    fn row(&self, usual: &Capacity, quiet: &Timings) -> String {
         let span = self.began..self.began + self.length;
         let outcomes = [Kind::Write, Kind::Read].map(|kind| quiet.outcomes(kind, &span));
         let outcomes = outcomes.iter().flatten();
         let all: usize = outcomes.clone().map(|(_, count)| count).sum();
         let failed: usize = outcomes.filter(|(error, _)| error.is_some()).map(|it| it.1).sum();
         format!(
-            "| {} | {:.0}/s | {:.0}/s | {:.0}% | {} MiB | {failed} of {all} | {:.0} ms | {:.0} ms |",
+            "| {} | {:.0}/s | {:.0}/s ({:.0}%) | {:.0}/s ({:.0}%) | {} MiB | {failed} of {all} | {:.0} ms | {:.0} ms |",
             self.name,
             self.report.run.offered,
             self.report.achieved,
-            100.0 * self.report.achieved / usual,
+            100.0 * self.report.achieved / usual.all,
+            self.report.writes.rate,
+            100.0 * self.report.writes.rate / usual.writes,
             self.bytes >> 20,
             ms(quiet.worst_latency(Kind::Write, 0.99, &span)),
             ms(quiet.worst_latency(Kind::Read, 0.99, &span)),

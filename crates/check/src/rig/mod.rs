@@ -158,6 +158,11 @@ impl Rig {
         totals
     }
 
+    pub fn describe_counts(&self) -> String {
+        let notes = self.counts().into_iter().filter(|&(_, count)| count > 0);
+        notes.map(|(note, count)| format!("{note} {count}")).collect::<Vec<_>>().join(", ")
+    }
+
     /// Where a copy of the node's disk may be kept, to be brought back later.
     pub fn old_disk(&self, name: &str) -> PathBuf {
         self.dir.join(format!("{name}.old"))
