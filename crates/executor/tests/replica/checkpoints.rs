@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use gridlog_kv::Op;
-use gridlog_protocol::{Note, Slot};
+use gridlog_protocol::{Note, PartitionId, Slot};
 use gridlog_storage::Fs;
+use gridlog_storage::checkpoint::pack_of;
 
 use crate::shard::Shard;
 
@@ -167,4 +168,38 @@ fn a_damaged_checkpoint_is_kept_while_nothing_can_replace_it() {
     shard.nodes[0].fs.damage("pack-000", 100).unwrap();
     shard.start(0);
     shard.assert_catches_up(0);
+}
+
+#[test]
+fn an_image_that_goes_missing_before_any_base_names_it_is_noticed() {
+    let name = format!("image-{:05}", gridlog_kv::partition_of(b"key").0);
+    let home = gridlog_kv::partition_of(b"key");
+    let find = |wanted: &dyn Fn(u16) -> bool| {
+        let mut keys = (0..u32::MAX).map(u32::to_le_bytes);
+        keys.find(|key| wanted(gridlog_kv::partition_of(key).0)).unwrap()
+    };
+    // One makes the partition outgrow its pack, and the other has the pack rewritten without it.
+    let big = find(&|it| it == home.0);
+    let small = find(&|it| it != home.0 && pack_of(PartitionId(it)) == pack_of(home));
+    let mut lost = 0;
+    for steps in 0..200 {
+        let mut shard = Shard::new(1);
+        shard.reseed(steps);
+        while shard.count(0, Note::Compactions) == 0 {
+            shard.log.write(Op::Put { key: b"key", value: &[1; 10] });
+            shard.tick();
+        }
+        assert_eq!(shard.nodes[0].fs.read_file(&name).unwrap(), None, "it starts in a pack");
+        shard.log.write(Op::Put { key: &big, value: &[2; 1500] });
+        shard.log.write(Op::Put { key: &small, value: &[2; 10] });
+        shard.nodes[0].fs.fail_after(Some(steps));
+        while shard.is_up(0) {
+            shard.log.write(Op::Put { key: b"other", value: &[3; 300] });
+            shard.tick();
+        }
+        lost += u32::from(shard.nodes[0].fs.remove(&name).is_ok());
+        shard.start(0);
+        shard.assert_catches_up(0);
+    }
+    assert!(lost > 0, "the steps must reach the compaction");
 }

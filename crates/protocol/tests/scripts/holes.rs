@@ -1,7 +1,7 @@
 //! Slots that were given out and never finished, and replicas that never heard.
 
 use gridlog_protocol::disk::{Record, Vote};
-use gridlog_protocol::message::{Found, Message, ToAcceptor, ToProxy};
+use gridlog_protocol::message::{Found, Message, Progress, ToAcceptor, ToLeader, ToProxy};
 use gridlog_protocol::value::{Stamp, Value};
 use gridlog_protocol::{Ballot, Note, Role, Slot, Ticket};
 
@@ -166,4 +166,19 @@ fn a_new_leader_makes_no_hole_by_granting_an_ask_that_the_old_one_answered() {
     c.crash("l1");
     c.run_ms(2000);
     assert_eq!((c.count("l2", Note::ElectionsWon), c.count("l2", Note::SlotsOverdue)), (1, 0));
+}
+
+#[test]
+fn a_proxy_tells_a_leader_that_knows_less_that_the_slot_to_recover_is_chosen() {
+    let mut c = Cluster::new(Shape { proxies: 1, ..MAJORITY });
+    c.commit("x");
+    c.after_tick();
+    c.forget_sent();
+    let (ballot, holder, slot) = (c.ballot("l1"), c.id("a1"), Slot(1));
+    c.lose("p > a Fetch");
+    let progress = Progress::default();
+    let recover = ToProxy::Recover { ballot, slot, voted: ballot, holder, progress };
+    c.inject("l1", "p1", Message::Proxy(recover));
+    let answer = c.sent("p1 > l1 Chosen").pop().expect("an answer");
+    assert_eq!(answer.message(), &Message::Leader(ToLeader::Chosen { ballot, slot }));
 }

@@ -182,3 +182,16 @@ fn a_read_with_a_watermark_from_a_retired_grid_is_sent_back() {
     c.heal();
     assert_eq!(c.result(read), "new");
 }
+
+#[test]
+fn a_read_that_was_sent_back_waits_for_the_membership_and_does_not_bounce() {
+    let mut c = Cluster::new(Shape { spares: 3, ..MAJORITY });
+    c.lose("* > a1,a2,a3,b2 Membership");
+    let heirs = vec![c.id("a4"), c.id("a5"), c.id("a6")];
+    c.reconfigure(|next| next.grid.columns = vec![heirs]).unwrap();
+    let read = c.read();
+    c.run_ms(200);
+    assert!(c.sent("r > b2 Returned").len() <= 1);
+    c.heal();
+    assert_eq!(c.result(read), "");
+}
