@@ -12,6 +12,7 @@ use crate::message::{Envelope, Found, Message};
 use crate::proxy::Proxy;
 use crate::replica::{self, Replica};
 use crate::status::Status;
+use crate::unbatcher::Unbatcher;
 use crate::{
     ConnId, Context, Effect, Membership, NodeId, Note, Principal, Role, Tag, Time, unbatcher,
 };
@@ -25,6 +26,7 @@ pub struct Host {
     proxy: Option<Proxy>,
     acceptor: Option<Acceptor>,
     replica: Option<Replica>,
+    unbatcher: Option<Unbatcher>,
     clients: BTreeMap<ConnId, Principal>,
     /// When each node of another epoch may next be told of this one's.
     next_gossip: BTreeMap<NodeId, Time>,
@@ -56,6 +58,7 @@ impl Host {
             proxy: roles.contains(&Role::Proxy).then(|| Proxy::new(&cx)),
             acceptor,
             replica: has_shard.then(|| Replica::new(&mut cx)),
+            unbatcher: roles.contains(&Role::Unbatcher).then(Unbatcher::default),
             clients: BTreeMap::new(),
             next_gossip: BTreeMap::new(),
             next_hello: cx.now,
@@ -66,6 +69,7 @@ impl Host {
 
     pub fn on_message(&mut self, from: NodeId, Envelope { epoch, message }: Envelope) {
         self.cx.note(Note::MessagesReceived);
+        self.unbatcher.iter_mut().for_each(|unbatcher| unbatcher.on_word_from(from, &self.cx));
         if let Message::Membership(membership) = message {
             return self.adopt(membership);
         }
@@ -186,13 +190,16 @@ impl Host {
         }
     }
 
-    /// Whether this is a batcher that has nowhere to send its clients' requests.
+    /// Whether this is a batcher that has nowhere to send its clients' requests, or an unbatcher
+    /// that their results cannot reach.
     pub fn is_cut_off(&self) -> bool {
         self.batcher.as_ref().is_some_and(|batcher| batcher.is_cut_off(&self.cx))
+            || self.unbatcher.as_ref().is_some_and(|unbatcher| unbatcher.is_cut_off(&self.cx))
     }
 
     fn welcome(&mut self, conn: ConnId, tag: Tag) {
         let (cut_off, cx) = (self.is_cut_off(), &mut self.cx);
+        self.unbatcher.iter_mut().for_each(|unbatcher| unbatcher.on_hello(cx));
         let leader = self.leader.as_ref().and_then(|leader| leader.leader(cx));
         let welcome = Welcome {
             node: cx.me,
@@ -238,6 +245,7 @@ impl Host {
             self.proxy.iter_mut().for_each(|proxy| proxy.poll(cx));
             self.acceptor.iter_mut().for_each(|acceptor| acceptor.poll(cx));
             self.replica.iter_mut().for_each(|replica| replica.poll(cx));
+            self.unbatcher.iter_mut().for_each(|unbatcher| unbatcher.poll(cx));
             if cx.to_self.is_empty() {
                 return cx.take_wake();
             }

@@ -13,6 +13,7 @@
 
 mod acceptor;
 mod batcher;
+mod flow;
 mod host;
 mod leader;
 mod pace;

@@ -30,7 +30,7 @@ pub use self::call::{Call, Failure, Full, Identity, Options, Token};
 pub use self::directory::Directory;
 pub use self::link::{Link, LinkId};
 use self::requests::Requests;
-use self::steering::Steering;
+use self::steering::{Motive, Steering};
 
 /// Is given the outcome of each request, exactly once.
 pub trait OnDone: FnMut(Token, Result<&[u8], Failure>) {}
@@ -152,7 +152,10 @@ impl Session {
             self.steering.release_retired(oldest_attempt);
         }
         let demand = self.requests.demand();
-        if self.steering.poll(demand, &mut alarm).is_some_and(|motive| !motive.is_orderly()) {
+        let moved = self.steering.poll(demand, &mut alarm);
+        // A node that sends its clients away while their results are late is probably cut off.
+        let is_cut_off = moved == Some(Motive::Dismissed) && demand.overdue_since.is_some();
+        if is_cut_off || moved.is_some_and(|motive| !motive.is_orderly()) {
             self.requests.resend_all();
         }
         if !demand.is_busy {

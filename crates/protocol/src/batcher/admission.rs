@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::throttle::Throttle;
 use crate::frontend::Refusal;
 use crate::{Context, PartitionId, Time};
 
@@ -49,6 +50,13 @@ impl Pressure {
     }
 }
 
+/// Reads bypass the log, so either may be overloaded while the other is not.
+#[derive(Clone, Copy, Default)]
+pub(super) struct ByKind<T> {
+    pub reads: T,
+    pub writes: T,
+}
+
 /// What one client has been allowed in the current window.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Usage {
@@ -91,6 +99,7 @@ pub(super) struct Admission {
     by_partition: [u32; PARTITION_BUCKETS],
     client_share: u32,
     partition_share: u32,
+    throttle: Throttle,
 }
 
 impl Default for Admission {
@@ -103,6 +112,7 @@ impl Default for Admission {
             by_partition: [0; PARTITION_BUCKETS],
             client_share: 1,
             partition_share: 1,
+            throttle: Throttle::default(),
         }
     }
 }
@@ -122,12 +132,15 @@ impl Admission {
         }
         let of_partition = &mut self.by_partition[usize::from(partition.0) % PARTITION_BUCKETS];
         let busy = (usage.requests >= self.client_share, *of_partition >= self.partition_share);
-        pressure.must_be_below(match busy {
+        let limit = match busy {
+            (true, _) if !self.throttle.has_room(pressure) => Pressure::None,
             (true, true) => Pressure::Rising,
             (true, false) => Pressure::High,
             (false, _) => Pressure::Overwhelming,
-        })?;
+        };
+        pressure.must_be_below(limit).inspect_err(|_| self.throttle.on_refused(pressure))?;
         let weight = 1 + (bytes / BYTES_PER_REQUEST) as u32;
+        self.throttle.on_admitted(weight);
         usage.requests += weight;
         *of_partition += weight;
         self.requests += weight;
@@ -136,14 +149,19 @@ impl Admission {
 
     /// A client's share is half the last window's mean, so lasting pressure halves it each time.
     pub fn poll(&mut self, cx: &Context) {
+        let length = cx.patience() / 2;
         if cx.now >= self.window_ends {
+            self.throttle.end_window();
             *self = Admission {
                 window: self.window.wrapping_add(1),
-                window_ends: cx.now + cx.patience() / 2,
+                window_ends: cx.now + length,
                 client_share: (self.requests / self.clients.max(1) / 2).max(1),
                 partition_share: (self.requests / BUSY_PARTITION_DIVISOR).max(1),
+                throttle: std::mem::take(&mut self.throttle),
                 ..Admission::default()
             };
         }
+        let elapsed = 1.0 - self.window_ends.since(cx.now).div_duration_f32(length);
+        self.throttle.advance(elapsed);
     }
 }

@@ -4,12 +4,13 @@ mod admission;
 mod outbox;
 mod reads;
 mod shards;
+mod throttle;
 mod watches;
 mod writes;
 
 use foldhash::HashMap;
 
-use self::admission::{Admission, Pressure, SessionAllowance, Usage};
+use self::admission::{Admission, ByKind, Pressure, SessionAllowance, Usage};
 use self::reads::Reads;
 use self::shards::Shards;
 use self::watches::Watches;
@@ -26,7 +27,7 @@ pub(crate) struct Batcher {
     writes: Writes,
     reads: Reads,
     shards: Shards,
-    admission: Admission,
+    admission: ByKind<Admission>,
     watches: Watches,
 }
 
@@ -37,7 +38,7 @@ struct Client {
     conn: ConnId,
     /// The session last renewed for it, and when that is next due.
     renewed: (ClientId, Time),
-    usage: Usage,
+    usage: ByKind<Usage>,
     sessions: SessionAllowance,
 }
 
@@ -62,7 +63,7 @@ impl Batcher {
             writes: Writes::new(cx),
             reads: Reads::default(),
             shards: Shards::new(cx),
-            admission: Admission::default(),
+            admission: ByKind::default(),
             watches: Watches::default(),
         }
     }
@@ -98,7 +99,7 @@ impl Batcher {
                 check(query.len() <= MAX_COMMAND_BYTES)?;
                 let shard = shards.home_of(partition, cx);
                 let pressure = reads.pressure().max(shards.pressure(shard));
-                admission.admit(&mut sender.usage, partition, query.len(), pressure)?;
+                admission.reads.admit(&mut sender.usage.reads, partition, query.len(), pressure)?;
                 cx.note(Note::ReadsAdmitted);
                 watches.on_query(query, writes, cx);
                 reads.push(
@@ -117,7 +118,7 @@ impl Batcher {
                     let other = shards.home_of(second, cx);
                     pressure = pressure.max(shards.pressure(other));
                 }
-                admission.admit(&mut sender.usage, first, bytes.len(), pressure)?;
+                admission.writes.admit(&mut sender.usage.writes, first, bytes.len(), pressure)?;
                 cx.note(Note::WritesAdmitted);
                 sender.renew(client, floor, writes, cx);
                 let reply_to = sender.reply_to(tag);
@@ -125,7 +126,12 @@ impl Batcher {
                 writes.push(route, shard, command, shards, cx);
             }
             Request::OpenSession { tag } => {
-                admission.admit(&mut sender.usage, PartitionId(0), 0, writes.pressure())?;
+                admission.writes.admit(
+                    &mut sender.usage.writes,
+                    PartitionId(0),
+                    0,
+                    writes.pressure(),
+                )?;
                 let responder = shards.any_replica(cx).ok_or(Refusal::Unavailable)?;
                 sender.sessions.take(cx)?;
                 let reply_to = sender.reply_to(tag);
@@ -133,7 +139,12 @@ impl Batcher {
                 writes.seal_if_full(shards, cx);
             }
             Request::Renew { client, floor } => {
-                admission.admit(&mut sender.usage, PartitionId(0), 0, writes.pressure())?;
+                admission.writes.admit(
+                    &mut sender.usage.writes,
+                    PartitionId(0),
+                    0,
+                    writes.pressure(),
+                )?;
                 sender.renew(client, floor, writes, cx);
                 writes.seal_if_full(shards, cx);
             }
@@ -176,7 +187,8 @@ impl Batcher {
     }
 
     pub fn poll(&mut self, cx: &mut Context) {
-        self.admission.poll(cx);
+        self.admission.reads.poll(cx);
+        self.admission.writes.poll(cx);
         self.shards.poll(cx);
         self.writes.poll(&mut self.shards, cx);
         self.reads.poll(&self.shards, cx);

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use super::admission::Pressure;
 use super::outbox::Outbox;
 use super::shards::Shards;
+use crate::flow::Flow;
 use crate::message::{Message, ToProxy};
 use crate::pace::Pace;
 use crate::peers::Pool;
@@ -28,7 +29,10 @@ pub(super) struct Writes {
     pace: Pace,
     unlogged: BTreeMap<Ticket, Unlogged>,
     unlogged_bytes: usize,
+    logged: Flow,
     last_logged: Time,
+    /// When each proxy last logged a batch.
+    last_logged_by: BTreeMap<NodeId, Time>,
     /// Since when every batch has been slow to be logged.
     slow_since: Option<Time>,
     next_review: Time,
@@ -55,7 +59,9 @@ impl Writes {
             pace: Pace::default(),
             unlogged: BTreeMap::new(),
             unlogged_bytes: 0,
+            logged: Flow::default(),
             last_logged: cx.now,
+            last_logged_by: BTreeMap::new(),
             slow_since: None,
             next_review: cx.now,
             pressure: Pressure::None,
@@ -139,7 +145,9 @@ impl Writes {
     pub fn on_logged(&mut self, ticket: Ticket, cx: &mut Context) {
         if let Some(logged) = self.unlogged.remove(&ticket) {
             self.unlogged_bytes -= logged.batch.size_bytes();
+            self.logged.add(logged.batch.size_bytes(), cx.patience() * 2, cx.now);
             self.last_logged = cx.now;
+            self.last_logged_by.insert(logged.proxy, cx.now);
             cx.time(Stage::LogBatch, cx.now.since(logged.sealed));
             let slow = cx.now.since(logged.sealed) > cx.patience() / 4;
             self.slow_since = slow.then(|| self.slow_since.unwrap_or(cx.now));
@@ -148,6 +156,7 @@ impl Writes {
 
     pub fn on_membership(&mut self, cx: &Context) {
         self.proxies = few_proxies(self.moves, cx);
+        self.last_logged_by.clear();
     }
 
     pub fn poll(&mut self, shards: &mut Shards, cx: &mut Context) {
@@ -170,13 +179,16 @@ impl Writes {
     }
 
     /// While the leader changes every proxy is equally late, and copies would only add load. So a
-    /// batch moves only when its proxy falls behind the others. Otherwise, after long enough to have
-    /// been lost, it goes again to the same proxy, which can tell a repeat.
+    /// batch moves only when its proxy has fallen behind the others and is not working off its
+    /// queue. Otherwise, after long enough to have been lost, it goes again to the same proxy,
+    /// which can tell a repeat.
     fn resend(&mut self, cx: &mut Context) {
         for (&ticket, unlogged) in &mut self.unlogged {
             let waited = cx.now.since(unlogged.sent);
             let earlier = unlogged.sent.since(unlogged.sealed);
-            if waited > cx.patience() / 2 && !self.proxies.is_fit(unlogged.proxy, cx) {
+            let moved = self.last_logged_by.get(&unlogged.proxy).copied().unwrap_or_default();
+            let is_stalled = waited.min(cx.now.since(moved)) > cx.patience() / 2;
+            if is_stalled && !self.proxies.is_fit(unlogged.proxy, cx) {
                 unlogged.proxy = self.proxies.pick(cx);
             } else if waited < earlier.clamp(cx.patience() * 4, cx.patience() * 20) {
                 continue;
@@ -191,15 +203,17 @@ impl Writes {
     /// A queue that keeps moving too slowly is overload. One that has stopped is a failover, which
     /// is worth waiting out.
     fn judge_pressure(&self, cx: &Context) -> Pressure {
-        // The median, so that a few lost batches do not count as a queue.
-        let median = self.unlogged.values().nth(self.unlogged.len() / 2).expect("not empty");
         let oldest = self.unlogged.values().next().expect("not empty");
         if cx.now.since(self.last_logged.max(oldest.sealed)) > cx.patience() * 10 {
             return Pressure::Stuck;
         }
         match self.slow_since {
             Some(since) if self.last_logged.since(since) > cx.patience() / 2 => {
-                Pressure::of_backlog(cx.now.since(median.sealed), cx)
+                // Half the wait that a new write can expect. The ages of those in the queue would
+                // tell the same, but only once they had waited. And a queue is no older than its head.
+                let spans = self.unlogged_bytes as f32 / self.logged.bytes().max(1) as f32;
+                let backlog = cx.patience().mul_f32(spans).min(cx.now.since(oldest.sealed));
+                Pressure::of_backlog(backlog, cx)
             }
             _ => Pressure::None,
         }

@@ -8,11 +8,28 @@ use crate::peers::{self, Pool};
 pub(super) struct Columns {
     pub pool: Pool,
     turn: usize,
+    /// How long the last two rounds took.
+    rounds: [Duration; 2],
 }
 
 impl Columns {
     pub fn new(cx: &Context) -> Columns {
-        Columns { pool: Pool::new(cx.membership.grid.acceptors(), 1, cx), turn: cx.me.0 as usize }
+        Columns {
+            pool: Pool::new(cx.membership.grid.acceptors(), 1, cx),
+            turn: cx.me.0 as usize,
+            rounds: Default::default(),
+        }
+    }
+
+    pub fn on_chosen(&mut self, took: Duration) {
+        self.rounds = [took, self.rounds[0]];
+    }
+
+    /// About how long the next round will take. Pings overtake payloads, so they cannot show that
+    /// a link is full.
+    pub fn usual(&self, cx: &Context) -> Duration {
+        let recent = self.rounds[0].min(self.rounds[1]) / 2;
+        self.quickest(cx).max(recent).min(cx.patience() * 2)
     }
 
     /// About how long a vote takes in the best column.

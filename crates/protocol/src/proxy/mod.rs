@@ -11,6 +11,7 @@ use std::time::Duration;
 use self::columns::Columns;
 use self::round::Round;
 use crate::disk::Vote;
+use crate::flow::Flow;
 use crate::message::{
     Found, Message, Progress, ToAcceptor, ToBatcher, ToLeader, ToProxy, ToReplica,
 };
@@ -20,11 +21,10 @@ use crate::value::{Batch, Body, Stamp, Value};
 use crate::{Ballot, Context, NodeId, Note, Role, ShardId, Slot, Ticket, Time};
 
 const MAX_QUEUED_BYTES: usize = 64 << 20;
-const MAX_VALUE_BYTES: usize = 1 << 20;
-/// No new slot is asked for while this much is being voted on. A queue does no harm here, but once
-/// it has slots it holds up everyone, and a change of ballot has to vote on it all again.
+/// No new slot is asked for while this many are being voted on.
 const MAX_ROUNDS: usize = 16;
-const MAX_VOTING_BYTES: usize = 2 << 20;
+const MIN_WINDOW_BYTES: usize = 64 << 10;
+const MAX_WINDOW_BYTES: usize = 2 << 20;
 const MAX_OPEN_ASKS: usize = 64;
 
 pub(crate) struct Proxy {
@@ -38,6 +38,7 @@ pub(crate) struct Proxy {
     leader: Option<NodeId>,
     pace: Pace,
     rounds: BTreeMap<Slot, Round>,
+    chosen: Flow,
     recoveries: BTreeMap<Slot, Recovery>,
     columns: Columns,
     shards: BTreeMap<ShardId, Vec<NodeId>>,
@@ -73,6 +74,7 @@ impl Proxy {
             leader: None,
             pace: Pace::default(),
             rounds: BTreeMap::new(),
+            chosen: Flow::default(),
             recoveries: BTreeMap::new(),
             columns: Columns::new(cx),
             shards: cx.membership.replicas_by_shard(),
@@ -141,9 +143,8 @@ impl Proxy {
         let Some(index) = self.asks.iter().position(|&open| open == ask) else { return };
         self.asks.remove(index);
         self.ask_again = None;
-        let (mut taken, mut bytes) = (Vec::new(), 0);
-        while let Some(next) = self.queue.pop_front_if(|s| s.order < ask && bytes < MAX_VALUE_BYTES)
-        {
+        let (mut taken, mut bytes, full) = (Vec::new(), 0, self.window_bytes() / 2);
+        while let Some(next) = self.queue.pop_front_if(|s| s.order < ask && bytes < full) {
             bytes += next.batch.size_bytes();
             taken.push(next);
         }
@@ -168,7 +169,7 @@ impl Proxy {
         if self.rounds.get(&vote.slot).is_some_and(|round| round.vote.ballot >= vote.ballot) {
             return self.requeue(submissions, cx);
         }
-        let (slot, mut round) = (vote.slot, Round::new(vote, submissions));
+        let (slot, mut round) = (vote.slot, Round::new(vote, submissions, cx.now));
         round.poll(&mut self.columns, self.progress, cx);
         if let Some(outranked) = self.rounds.insert(slot, round) {
             self.requeue(outranked.submissions, cx);
@@ -180,8 +181,13 @@ impl Proxy {
         if !chosen {
             return;
         }
+        self.columns.on_chosen(self.rounds[&slot].age(cx.now));
+        let column = cx.membership.grid.column_of(from);
+        self.rounds.range_mut(slot..).for_each(|(_, later)| later.on_line_moved(column, cx.now));
         let Round { vote, submissions, .. } = self.rounds.remove(&slot).expect("just counted");
         cx.note(Note::SlotsChosen);
+        let span = cx.patience() / 2 + self.columns.quickest(cx) * 4;
+        self.chosen.add(vote.value.size_bytes(), span, cx.now);
         let (epoch, committed) = (ballot.epoch, self.progress.committed);
         for (&shard, replicas) in &self.shards {
             let chosen =
@@ -270,9 +276,16 @@ impl Proxy {
         }
     }
 
+    /// How much may be in voting: what the acceptors get through in a few round trips. A queue does
+    /// no harm here, but once it has slots it holds up everyone, the leader may take it for a hole,
+    /// and a change of ballot has to vote on it all again.
+    fn window_bytes(&self) -> usize {
+        self.chosen.bytes().clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
+    }
+
     fn has_room(&self) -> bool {
         let voting_bytes: usize = self.rounds.values().map(|r| r.vote.value.size_bytes()).sum();
-        self.rounds.len() < MAX_ROUNDS && voting_bytes < MAX_VOTING_BYTES
+        self.rounds.len() < MAX_ROUNDS && voting_bytes < self.window_bytes()
     }
 
     /// The first slot that is only waiting for acceptors that are there.

@@ -1,6 +1,7 @@
 //! Phase 2 for one slot in one ballot.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use super::Submission;
 use super::columns::Columns;
@@ -14,13 +15,27 @@ pub(super) struct Round {
     voters: BTreeSet<NodeId>,
     column: Option<usize>,
     attempts: u32,
+    began: Time,
     resend: Time,
+    /// How long the present attempt is given.
+    wait: Duration,
 }
 
 impl Round {
-    pub fn new(vote: Vote, submissions: Vec<Submission>) -> Round {
-        let (voters, resend) = (BTreeSet::new(), Time::default());
-        Round { vote, submissions, voters, column: None, attempts: 0, resend }
+    pub fn new(vote: Vote, submissions: Vec<Submission>, began: Time) -> Round {
+        let (voters, resend, wait) = (BTreeSet::new(), Time::default(), Duration::ZERO);
+        Round { vote, submissions, voters, column: None, attempts: 0, began, resend, wait }
+    }
+
+    pub fn age(&self, now: Time) -> Duration {
+        now.since(self.began)
+    }
+
+    /// An earlier slot has only now been chosen in `column`, so this one is in line, and not lost.
+    pub fn on_line_moved(&mut self, column: Option<usize>, now: Time) {
+        if self.column == column {
+            self.resend = self.resend.max(now + self.wait);
+        }
     }
 
     /// Counts a vote, and says whether the value is now chosen.
@@ -39,8 +54,8 @@ impl Round {
         if !cx.due(self.resend) {
             return;
         }
-        let usual = columns.quickest(cx).min(cx.patience() * 2);
-        cx.every(&mut self.resend, (cx.patience() / 4 + usual * 4) * (1 << laps.min(4)));
+        self.wait = (cx.patience() / 4 + columns.usual(cx) * 4) * (1 << laps.min(4));
+        cx.every(&mut self.resend, self.wait);
         let column = columns.next(self.column, cx);
         if self.column.replace(column).is_some_and(|late| late != column) {
             cx.note(Note::ColumnsSkipped);

@@ -131,3 +131,15 @@ fn a_request_beyond_the_limits_is_invalid() {
     let write = c.write(&"x".repeat(MAX_COMMAND_BYTES + 1));
     assert_eq!(c.wait_for(write), Reply::Refused(Refusal::Invalid));
 }
+
+#[test]
+fn a_lasting_overload_is_not_let_in_whole_when_the_pressure_first_eases() {
+    let mut c = one_replica();
+    let load = [(c.connect("b1", 1), 1000), (c.connect("b1", 2), 1)];
+    offer(&mut c, &load, 0);
+    (0..4).for_each(|_| _ = offer(&mut c, &load, 75));
+    let refused = offer(&mut c, &load, 0);
+    assert!(refused[0] > 500 && refused[1] == 0, "{refused:?}");
+    (0..12).for_each(|_| _ = offer(&mut c, &load, 0));
+    assert_eq!(offer(&mut c, &load, 0), [0, 0]);
+}

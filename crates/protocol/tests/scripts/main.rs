@@ -7,6 +7,7 @@ mod harness;
 mod holes;
 mod membership;
 mod reads;
+mod slow_parts;
 mod stamps;
 mod thin_leader;
 mod transcripts;

@@ -1,0 +1,49 @@
+//! Telling what is slow from what is lost, and what is cut off from what is waiting.
+
+use gridlog_protocol::frontend::Request;
+use gridlog_protocol::{ConnId, Tag};
+
+use crate::harness::{Cluster, MAJORITY, Shape};
+
+fn say_hello(c: &mut Cluster) {
+    c.host("u1").on_request(ConnId(0), Request::Hello { tag: Tag(0) });
+    c.run_ms(200);
+}
+
+#[test]
+fn an_unbatcher_that_no_replica_can_reach_sends_its_clients_away_until_one_can() {
+    let mut c = Cluster::new(MAJORITY);
+    c.lose("r > u1");
+    say_hello(&mut c);
+    assert!(c.host("u1").is_cut_off());
+    c.heal();
+    c.run_ms(100);
+    assert!(!c.host("u1").is_cut_off());
+}
+
+#[test]
+fn an_unbatcher_keeps_its_clients_while_there_is_no_leader_or_one_replica_is_down() {
+    let mut c = Cluster::new(MAJORITY);
+    ["l1", "l2", "r1"].into_iter().for_each(|name| c.crash(name));
+    say_hello(&mut c);
+    assert!(!c.host("u1").is_cut_off());
+}
+
+#[test]
+fn a_payload_is_not_sent_again_while_those_ahead_of_it_are_getting_through() {
+    let mut c = Cluster::new(Shape { proxies: 1, ..MAJORITY });
+    c.hold("a > p1 Accepted");
+    let mut slots = Vec::new();
+    for text in ["w", "x", "y", "z"] {
+        c.write(text);
+        slots.push(c.next("p1 > a1 Accept").proposal().expect("an accept").slot);
+    }
+    let votes = c.sent("a > p1 Accepted");
+    for quorum in votes.chunks(3) {
+        c.run_ms(30);
+        quorum.iter().for_each(|vote| c.deliver(vote.clone()));
+    }
+    let sent = c.sent("p1 > a1 Accept");
+    let copies = |slot| sent.iter().filter(|it| it.proposal().unwrap().slot == slot).count();
+    assert_eq!(slots.into_iter().map(copies).collect::<Vec<_>>(), [1; 4]);
+}
