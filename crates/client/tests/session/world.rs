@@ -282,7 +282,7 @@ impl World {
                 self.attempts.push(Attempt { at_ms, batcher, client, seq: seq.0, floor: floor.0 });
                 self.execute(link, tag, command);
             }
-            Request::Admin { .. } => panic!("a session gives no orders"),
+            Request::Admin { .. } | Request::ActFor { .. } => panic!("a session gives no orders"),
         }
     }
 
