@@ -17,6 +17,7 @@ mod gauges;
 mod inbox;
 mod joining;
 mod monitor;
+mod share;
 mod start;
 mod votes;
 

@@ -1,9 +1,9 @@
 //! Puts a node together. Whatever an operator may have got wrong is found before any slow work.
 
+use std::io;
 use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::Instant;
-use std::{io, thread};
 
 use gridlog_client::Cluster;
 use gridlog_cluster::Config;
@@ -20,6 +20,7 @@ use crate::edge::Edge;
 use crate::event_loop::{EventLoop, Phase};
 use crate::gauges::Gauges;
 use crate::inbox::{News, Post, inbox};
+use crate::share::Share;
 use crate::votes::VoteWriter;
 use crate::{NodeError, Options, joining, monitor};
 
@@ -27,8 +28,6 @@ use crate::{NodeError, Options, joining, monitor};
 const FILES_RESERVED: u64 = 192;
 /// The same for a node with data, which holds a file open for each segment.
 const FILES_RESERVED_WITH_DATA: u64 = 2048;
-/// Every lane passes through every slot, so more must be asked for.
-const MOST_LANES_BY_DEFAULT: usize = 8;
 
 pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<EventLoop, NodeError> {
     let started = Instant::now();
@@ -55,6 +54,9 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
     };
     let executor = executor::<S>(config, &membership, me, &dir, post.clone());
     let mut settings = config.settings();
+    if config.tuning.memory_limit_mib.is_none() {
+        settings.state_limit_bytes = Share::of(me, &membership).state_bytes;
+    }
     settings.trust_disks |= options.trust_disk;
     let host = Host::new(Context::new(me, membership.clone(), settings, rand::random()), recovered);
 
@@ -132,7 +134,7 @@ fn executor<S: StateMachine>(
         shard,
         first: config.membership(),
         session_ttl: config.settings().session_ttl,
-        lanes: config.tuning.lanes.unwrap_or_else(|| default_lanes(membership, me)),
+        lanes: config.tuning.lanes.unwrap_or_else(|| Share::of(me, membership).lanes),
         tuning: tuning(config),
     };
     let sink = move |outcome: io::Result<_>| {
@@ -152,17 +154,4 @@ fn with_journal_floor(kib: u64) -> Tuning {
     let (usual, journal_floor_bytes) = (Tuning::default(), kib.saturating_mul(1 << 10));
     let segment_bytes = usual.segment_bytes.min(journal_floor_bytes / 4);
     Tuning { journal_floor_bytes, segment_bytes, ..usual }
-}
-
-/// A lane a core. On a machine with other nodes, its replicas share half of the cores.
-fn default_lanes(membership: &Membership, me: NodeId) -> usize {
-    fn host(member: &Member) -> Option<&str> {
-        member.address.rsplit_once(':').map(|(host, _)| host)
-    }
-    let mine = host(&membership.nodes[&me]);
-    let here: Vec<_> = membership.nodes.values().filter(|member| host(member) == mine).collect();
-    let replicas = here.iter().filter(|member| member.shard.is_some()).count();
-    let cores = thread::available_parallelism().map_or(1, usize::from);
-    let share = if here.len() == 1 { cores } else { cores / 2 / replicas };
-    share.clamp(1, MOST_LANES_BY_DEFAULT)
 }

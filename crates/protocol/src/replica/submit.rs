@@ -15,6 +15,9 @@ pub(super) struct Submitter {
     stale_repeats: usize,
     next_repeat: Time,
     next_room: Time,
+    /// The size at which this replica last saw the shard free to grow. A peer with less memory may
+    /// be what stopped it, so there is room again only below that.
+    stopped_at: Option<u64>,
 }
 
 impl Submitter {
@@ -51,7 +54,12 @@ impl Submitter {
     /// whose sizes differ a little do not contradict each other.
     pub fn on_size(&mut self, shard: ShardId, state_bytes: u64, cramped: bool, cx: &mut Context) {
         let limit = cx.settings.state_limit_bytes;
-        let wrong = if cramped { state_bytes < limit - limit / 10 } else { state_bytes >= limit };
+        if !cramped {
+            self.stopped_at = Some(state_bytes);
+        }
+        let ceiling = limit.min(self.stopped_at.unwrap_or(limit));
+        let wrong =
+            if cramped { state_bytes < ceiling - ceiling / 10 } else { state_bytes >= limit };
         if wrong && cx.now >= self.next_room {
             self.next_room = cx.now + cx.patience();
             self.turn += 1;

@@ -1,0 +1,44 @@
+//! How much of its machine a replica takes, unless it is told.
+
+use std::{fs, thread};
+
+use gridlog_protocol::{Member, Membership, NodeId};
+
+/// Every lane passes through every slot, so more must be asked for.
+const MOST_LANES: usize = 8;
+/// The rest is for buffers, the change feed, and pages that a checkpoint holds on to.
+const STATE_PERCENT: u64 = 70;
+
+pub struct Share {
+    pub lanes: usize,
+    pub state_bytes: u64,
+}
+
+impl Share {
+    /// A lane a core. On a machine with other nodes, its replicas share half of the cores.
+    pub fn of(me: NodeId, membership: &Membership) -> Share {
+        let mine = host(&membership.nodes[&me]);
+        let here: Vec<_> = membership.nodes.values().filter(|it| host(it) == mine).collect();
+        let replicas = here.iter().filter(|member| member.shard.is_some()).count().max(1);
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let lanes = if here.len() == 1 { cores } else { cores / 2 / replicas };
+        Share {
+            lanes: lanes.clamp(1, MOST_LANES),
+            state_bytes: memory_bytes() / 100 * STATE_PERCENT / replicas as u64,
+        }
+    }
+}
+
+fn host(member: &Member) -> Option<&str> {
+    member.address.rsplit_once(':').map(|(host, _)| host)
+}
+
+/// The machine's, or the limit on this process's control group if that is less.
+fn memory_bytes() -> u64 {
+    let machine = rustix::system::sysinfo();
+    let machine = machine.totalram * u64::from(machine.mem_unit);
+    let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let group = groups.lines().find_map(|line| line.strip_prefix("0::")).unwrap_or_default();
+    let limit = fs::read_to_string(format!("/sys/fs/cgroup{group}/memory.max")).unwrap_or_default();
+    limit.trim().parse().map_or(machine, |limit: u64| limit.min(machine))
+}
