@@ -31,6 +31,11 @@ impl Schedule {
         self.due
     }
 
+    /// About how long it takes for this many more requests to come due.
+    pub fn time_for(&self, requests: usize) -> Nanos {
+        (self.mean_gap * requests as f64) as Nanos
+    }
+
     #[inline]
     pub fn advance(&mut self) {
         self.steady += self.mean_gap * self.rng.sample::<f64, _>(Exp1);

@@ -209,6 +209,10 @@ impl<T: Traffic + 'static> Worker<T> {
         let packet = self.plan.workload.clients.requests_per_packet as usize;
         let (mut books, mut sent, mut full) = (self.books.borrow_mut(), 0, 0);
         while schedule.due() <= until && sent < REQUESTS_PER_TURN && full < self.connections.len() {
+            // What is left over from full packets waits for the next turn, where it starts one.
+            if sent > 0 && schedule.due() + schedule.time_for(packet - 1) > until {
+                break;
+            }
             self.turn = (self.turn + 1) % self.connections.len();
             let connection = &self.connections[self.turn];
             let (mut pipeline, before) = (connection.pipeline.borrow_mut(), sent);
