@@ -97,6 +97,10 @@ impl<F: Fs> Scribe<F> {
     pub fn save(&self) -> io::Result<Option<Saved>> {
         let Some(open) = &mut *self.open.lock() else { return Ok(None) };
         let backlog = std::mem::take(&mut *self.backlog.lock());
+        // Spent segments go before their room could make the disk seem to be filling.
+        let wanted = open.journal.bytes() + open.journal.spent_bytes() + backlog.bytes as u64;
+        let images: u64 = self.files.list().iter().map(|file| file.bytes).sum();
+        open.journal.set_recycling(self.room_bytes()? > images + 2 * wanted)?;
         if !backlog.slots.is_empty() && self.room_bytes()? >= backlog.bytes as u64 {
             open.journal.append(&backlog.slots)?;
         }

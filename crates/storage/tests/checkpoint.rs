@@ -54,6 +54,38 @@ fn nothing_after_a_gap_is_durable_until_the_base_has_passed_it() {
 }
 
 #[test]
+fn spent_segments_are_written_over_while_there_is_room() {
+    let fs = MemFs::new();
+    let (mut journal, _) = open(&fs, 0);
+    journal.set_recycling(true).unwrap();
+    journal.append(&slots(1..=60)).unwrap();
+    let files = fs.list().unwrap().len();
+    journal.advance_base(Slot(60))().unwrap();
+    (61..=75).for_each(|slot| journal.append(&slots(slot..=slot)).unwrap());
+    assert_eq!(fs.list().unwrap().len(), files);
+
+    let with_spent = fs.snapshot();
+    journal.set_recycling(false).unwrap();
+    assert!(fs.list().unwrap().len() < files);
+    fs.restore(with_spent);
+    assert_eq!(open(&fs, 60).1, slots(61..=75));
+}
+
+#[test]
+fn a_large_file_that_is_replaced_is_freed_a_piece_at_a_time() {
+    let fs = MemFs::new();
+    let (files, mut pauses) = (Files::new(fs.clone()), 0);
+    write(&files, &vec![1; 5 << 20]).unwrap();
+    let mut pace = |_| {
+        pauses += 1;
+        Ok(())
+    };
+    files.write(PACK, &mut pace, |to| to.write_all(b"new").map(|()| Slot(7))).unwrap();
+    assert!(pauses > 5);
+    assert_eq!(read(&fs).unwrap(), b"new");
+}
+
+#[test]
 fn the_journal_ends_at_any_damaged_byte_and_carries_on_from_there() {
     let fs = MemFs::new();
     open(&fs, 0).0.append(&slots(1..=30)).unwrap();

@@ -16,6 +16,8 @@ use crate::{File, Fs};
 
 const PARTITIONS_PER_PACK: u16 = 512;
 /// The one file that is being written.
+/// How much of a replaced file is freed at a time.
+const FREE_BYTES: u64 = 1 << 20;
 const DRAFT: &str = "draft";
 
 /// Where a partition is kept unless it has a file of its own.
@@ -112,11 +114,14 @@ impl<F: Fs> Files<F> {
         pace: Pace,
         fill: impl FnOnce(&mut dyn Write) -> io::Result<Slot>,
     ) -> io::Result<()> {
-        let mut writer = FileWriter::new(self.fs.create(DRAFT)?, pace);
-        match fill(&mut writer).and_then(|slot| writer.finish(id, slot)) {
-            Ok(info) => self.install(info),
-            Err(error) => self.discard_draft().and(Err(error)),
-        }
+        let mut writer = FileWriter::new(self.fs.create(DRAFT)?, &mut *pace);
+        let info = fill(&mut writer)
+            .and_then(|slot| writer.finish(id, slot))
+            .or_else(|error| self.discard_draft().and(Err(error)))?;
+        let is_large = self.get(id).is_some_and(|old| old.bytes > FREE_BYTES);
+        let replaced = is_large.then(|| self.fs.open(&name(id)).ok()).flatten();
+        self.install(info)?;
+        replaced.map_or(Ok(()), |file| free_gradually(&file, pace))
     }
 
     /// Moves the base on. Every change up to `slot` must be in the images and packs by now.
@@ -145,7 +150,8 @@ impl<F: Fs> Files<F> {
         // A file that has been cut short is padded, and so fails its hash like any other damage.
         let mut chunk = vec![0; info.bytes.saturating_sub(offset).min(bytes.into()) as usize];
         file.read_at(offset, &mut chunk)?;
-        Ok(Some(chunk))
+        // If it was replaced meanwhile, it may have been shrinking.
+        Ok((self.get(info.id) == Some(info)).then_some(chunk))
     }
 
     /// Prepares to take over a peer's checkpoint, whose base must be later than this disk's journal.
@@ -220,6 +226,16 @@ impl<F: Fs> Files<F> {
 }
 
 /// The names of images and packs sort as their IDs do.
+/// On a disk that is told of freed blocks, freeing takes as long as writing, and all who sync wait.
+fn free_gradually(file: &impl File, pace: Pace) -> io::Result<()> {
+    for pieces in (1..file.size()?.div_ceil(FREE_BYTES)).rev() {
+        file.truncate(pieces * FREE_BYTES)?;
+        file.sync().map_err(fatal)?;
+        pace(FREE_BYTES / 2)?;
+    }
+    Ok(())
+}
+
 fn name(id: FileId) -> String {
     match id {
         FileId::Image(partition) => format!("image-{:05}", partition.0),

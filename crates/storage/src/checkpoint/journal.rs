@@ -2,6 +2,9 @@
 //!
 //! Unlike a vote, a slot here can be had again from the acceptors or from a peer. So a torn tail,
 //! damage and slots that were never written are all one thing: the place where the journal ends.
+//!
+//! Freeing a large file can stall a disk for all who use it, so while there is room, new segments
+//! are written over spent ones. Until then those keep their names, and a restart removes them.
 
 use std::collections::VecDeque;
 use std::io::{self, BufReader};
@@ -30,6 +33,9 @@ pub struct Journal<F: Fs> {
     segments: VecDeque<Segment>,
     /// The last segment, if it may still grow.
     open: Option<F::File>,
+    /// Segments that the base has passed.
+    spent: Vec<Segment>,
+    recycles: bool,
 }
 
 /// A file of consecutive slots.
@@ -59,8 +65,9 @@ impl<F: Fs> Journal<F> {
     ) -> io::Result<Self> {
         let first_of = |name: &String| name.strip_prefix(PREFIX)?.parse().ok().map(Slot);
         let firsts: Vec<Slot> = fs.list()?.iter().filter_map(first_of).collect();
+        let (segments, spent) = (VecDeque::new(), Vec::new());
         let mut journal =
-            Journal { fs, segment_bytes, base, segments: VecDeque::new(), open: None };
+            Journal { fs, segment_bytes, base, segments, open: None, spent, recycles: false };
         let mut through = base;
         for (index, &first) in firsts.iter().enumerate() {
             let superseded = firsts.get(index + 1).is_some_and(|&next| next <= base.next());
@@ -144,7 +151,7 @@ impl<F: Fs> Journal<F> {
         let is_new = open.is_none();
         let (file, offset) = match open.zip(self.segments.back()) {
             Some((file, segment)) => (file, segment.bytes),
-            None => (self.fs.create(&name(first))?, 0),
+            None => (self.begin_segment(first)?, 0),
         };
         let mut ends = Vec::new();
         if let Err(error) = write_run(&file, offset, limit, slots, &mut ends) {
@@ -163,12 +170,36 @@ impl<F: Fs> Journal<F> {
         Ok(ends.len())
     }
 
+    /// Records are salted with their slots, so none from a file's earlier use can pass for new.
+    fn begin_segment(&mut self, first: Slot) -> io::Result<F::File> {
+        let Some(spent) = self.spent.pop() else { return self.fs.create(&name(first)) };
+        match self.fs.rename(&name(spent.first), &name(first)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => self.fs.create(&name(first)),
+            renamed => renamed.and_then(|()| self.fs.open(&name(first))),
+        }
+    }
+
+    /// How much of the disk spent segments are keeping.
+    pub fn spent_bytes(&self) -> u64 {
+        self.spent.iter().map(|segment| segment.bytes).sum()
+    }
+
+    /// Says whether the disk has room for spent segments. If not, they go at once.
+    pub fn set_recycling(&mut self, has_room: bool) -> io::Result<()> {
+        self.recycles = has_room;
+        let surplus = self.spent.extract_if(.., |_| !has_room);
+        surplus.map(|old| name(old.first)).try_for_each(|name| self.fs.remove(&name))
+    }
+
     /// Forgets the segments that a new, durable base has made needless. Removing files is slow, so
     /// that is left to the returned closure.
     pub fn advance_base(&mut self, base: Slot) -> impl FnOnce() -> io::Result<()> + use<F> {
         self.base = base;
         let needless = self.segments.iter().take_while(|segment| segment.last <= base).count();
-        let names: Vec<_> = self.segments.drain(..needless).map(|old| name(old.first)).collect();
+        self.spent.extend(self.segments.drain(..needless));
+        // Until the next compaction, about as many will be wanted as since the last.
+        let kept = if self.recycles { self.spent.len().min(needless + needless / 4) } else { 0 };
+        let names: Vec<_> = self.spent.drain(kept..).map(|old| name(old.first)).collect();
         if self.segments.is_empty() {
             self.open = None;
         }
@@ -219,6 +250,10 @@ fn write_run(
         }
         frame::append_value(Salt(slot.0), &mut bytes, value);
         ends.push(offset + bytes.len() as u64);
+    }
+    // A restart must not look at what a file held before: a command there could imitate a record.
+    if file.size()? > offset + bytes.len() as u64 {
+        bytes.extend_from_slice(&[0; HEADER_BYTES]);
     }
     file.write_at(offset, &bytes)
 }
