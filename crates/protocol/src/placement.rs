@@ -20,9 +20,16 @@ pub struct Placement {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardMap {
     /// Partitions are dealt over these shards in turn...
+    #[serde(deserialize_with = "at_least_one")]
     pub spread: Vec<ShardId>,
     /// ...except for these.
     pub pinned: BTreeMap<PartitionId, ShardId>,
+}
+
+/// Every lookup divides by the length.
+fn at_least_one<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Vec<ShardId>, D::Error> {
+    let shards = Vec::deserialize(from)?;
+    (!shards.is_empty()).then_some(shards).ok_or_else(|| serde::de::Error::custom("no shards"))
 }
 
 impl Placement {

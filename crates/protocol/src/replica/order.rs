@@ -29,6 +29,8 @@ pub struct Order {
     /// The slot that is missing, and when to do something about it.
     stall: Option<(Slot, Time)>,
     repair: Option<Repair>,
+    /// Where the last survey began.
+    surveyed: Slot,
     trimmed: Slot,
 }
 
@@ -52,6 +54,7 @@ impl Order {
             wanted: Slot::default(),
             stall: None,
             repair: None,
+            surveyed: Slot::default(),
             trimmed: Slot::default(),
         }
     }
@@ -165,7 +168,8 @@ impl Order {
         let grace = cx.patience() / 5;
         let deadline = self.stall.filter(|&(slot, _)| slot == next).map(|(_, at)| at);
         let mut deadline = deadline.unwrap_or(cx.now + grace);
-        let far_behind = self.committed.since(next) > SLOTS_PER_SURVEY / 4;
+        // Waiting would only slow a long catch-up, unless the last survey got nowhere.
+        let far_behind = self.committed.since(next) > SLOTS_PER_SURVEY / 4 && self.surveyed != next;
         let overdue = cx.every(&mut deadline, grace);
         self.stall = Some((next, deadline));
         if overdue && self.committed < next {
@@ -175,7 +179,7 @@ impl Order {
             let mut survey = Survey::new(Role::Replica, next, through, cx);
             cx.membership.grid.acceptors().for_each(|node| survey.include(node, Expect::AnyVoter));
             survey.poll(cx);
-            self.repair = Some(Repair::Surveying(survey));
+            (self.repair, self.surveyed) = (Some(Repair::Surveying(survey)), next);
         }
     }
 

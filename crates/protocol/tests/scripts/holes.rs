@@ -1,7 +1,9 @@
 //! Slots that were given out and never finished, and replicas that never heard.
 
 use gridlog_protocol::disk::{Record, Vote};
-use gridlog_protocol::message::{Found, Message, Progress, ToAcceptor, ToLeader, ToProxy};
+use gridlog_protocol::message::{
+    Found, Message, Progress, ToAcceptor, ToLeader, ToProxy, ToReplica,
+};
 use gridlog_protocol::value::{Stamp, Value};
 use gridlog_protocol::{Ballot, Note, Role, Slot, Ticket};
 
@@ -181,4 +183,13 @@ fn a_proxy_tells_a_leader_that_knows_less_that_the_slot_to_recover_is_chosen() {
     c.inject("l1", "p1", Message::Proxy(recover));
     let answer = c.sent("p1 > l1 Chosen").pop().expect("an answer");
     assert_eq!(answer.message(), &Message::Leader(ToLeader::Chosen { ballot, slot }));
+}
+
+#[test]
+fn a_replica_that_is_far_behind_does_not_spin_over_a_slot_that_no_acceptor_has() {
+    let mut c = Cluster::new(MAJORITY);
+    c.isolate("l,p");
+    c.inject("l1", "r2", Message::Replica(ToReplica::Committed(Slot(100_000))));
+    c.run_ms(100);
+    assert!((1..10).contains(&c.sent("r2 > a1 List").len()));
 }

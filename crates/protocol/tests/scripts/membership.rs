@@ -8,7 +8,7 @@ use gridlog_protocol::grid::Standing;
 use gridlog_protocol::message::{Message, ToAcceptor, ToLeader};
 use gridlog_protocol::{
     Context, Effect, Epoch, Host, Membership, NodeId, Placement, Role, Settings, ShardId, Slot,
-    Ticket,
+    Ticket, codec,
 };
 
 use crate::harness::{Cluster, Disk, GRID, MAJORITY, Shape, member};
@@ -197,4 +197,10 @@ fn heirs_that_began_empty_and_restart_before_they_hear_of_their_seats_can_still_
     names.into_iter().for_each(|heir| c.start(heir));
     c.heal();
     assert_eq!(c.contents(), "x");
+}
+
+#[test]
+fn a_membership_that_deals_partitions_to_no_shard_does_not_decode() {
+    let empty = Membership { placement: Placement::even(0), ..MAJORITY.membership() };
+    assert!(codec::decode::<Membership>(&codec::encode(&empty)).is_err());
 }

@@ -208,7 +208,7 @@ impl Cluster {
     /// Runs until there is nothing more to do at this instant.
     fn settle(&mut self) {
         let names: Vec<_> = self.nodes.keys().cloned().collect();
-        loop {
+        for _ in 0..10_000 {
             while let Some(Sent { from, to, envelope, .. }) = self.in_flight.pop_front() {
                 let (from, now) = (self.id(&from), self.now);
                 if let Some(host) = self.nodes.get_mut(&to).and_then(|node| node.host.as_mut()) {
@@ -220,6 +220,7 @@ impl Cluster {
                 return;
             }
         }
+        panic!("the cluster is spinning");
     }
 
     /// Gives a node one turn, and says whether it did anything.
