@@ -96,6 +96,19 @@ fn a_repeat_from_another_process_gets_the_first_answer_for_1024_writes_and_acros
 }
 
 #[test]
+fn a_repeat_gets_its_first_answer_though_its_volume_has_been_deleted() {
+    let shell = Shell::with_cluster("--plain");
+    let mut pipe = shell.pipe("");
+    let client = &pipe.ok(json!({"op": "open_session"}))["client"];
+    let mkdir = json!({"op": "mkdir", "path": "/v", "client": client, "seq": 1});
+    let first = pipe.ok(mkdir.clone());
+    pipe.ok(json!({"op": "delete", "path": "/v"}));
+
+    assert_eq!(pipe.ask(mkdir), first);
+    pipe.refused(json!({"op": "stat", "path": "/v"}), "not_found");
+}
+
+#[test]
 fn a_pipe_outlives_an_outage() {
     let mut shell = Shell::with_cluster("--plain");
     let mut pipe = shell.pipe("--timeout 1");
