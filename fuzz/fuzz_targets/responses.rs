@@ -25,7 +25,9 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let mut session = Session::new(Arc::new(directory), Options::default(), 1);
     let partition = PartitionId(1);
     session.submit(Call::Read { partition, query: b"?" }, 1).unwrap();
-    session.submit(Call::Write { route: Route::One(partition), width: 1, command: b"!" }, 2).unwrap();
+    session
+        .submit(Call::Write { route: Route::One(partition), width: 1, command: b"!" }, 2)
+        .unwrap();
 
     let (mut now, mut greeted) = (Time::default(), Vec::new());
     for response in codec::decode_each::<Response>(input).map_while(Result::ok) {

@@ -60,7 +60,9 @@ fn forge(framed: &mut [u8], salt: Salt, offset: usize, byte: u8) {
 
 /// Finds each frame's salt by trying what the files make them from: an offset, or a slot.
 fn frames(file: &str, bytes: &[u8]) -> Vec<Frame> {
-    let Some(&own) = bytes.get(..PREAMBLE_BYTES).and_then(<[u8]>::last_chunk) else { return vec![] };
+    let Some(&own) = bytes.get(..PREAMBLE_BYTES).and_then(<[u8]>::last_chunk) else {
+        return vec![];
+    };
     let (own, mut found, mut start) = (Salt(u64::from_le_bytes(own)), Vec::new(), 0);
     loop {
         let by_slot = (0..1000).flat_map(|slot| [Salt(slot), own.at(slot)]);

@@ -58,8 +58,12 @@ pub fn executor(disk: &MemFs) -> Inline<Namespace, MemFs> {
     Inline::new(disk.clone(), setup)
 }
 
+/// So that a few commands fill several.
 pub fn small_segments() -> VoteLogOptions {
-    let bytes = 2048;
+    segments_of(2048)
+}
+
+fn segments_of(bytes: u64) -> VoteLogOptions {
     VoteLogOptions {
         min_segment_bytes: bytes,
         max_segment_bytes: bytes,
@@ -71,10 +75,15 @@ pub fn small_segments() -> VoteLogOptions {
 impl Node {
     /// A node that leads and serves, and the session that the client on [`CONN`] has open.
     pub fn start() -> (Node, ClientId) {
+        Node::start_with(segments_of(64 << 10))
+    }
+
+    pub fn start_with(options: VoteLogOptions) -> (Node, ClientId) {
         let (vote_disk, replica_disk) = (MemFs::new(), MemFs::new());
-        VoteLog::format(&vote_disk, small_segments()).unwrap();
-        let (votes, recovered) = VoteLog::open(&vote_disk, small_segments(), 1).unwrap();
-        let host = Host::new(Context::new(ME, membership(), Settings::default(), 1), Some(recovered));
+        VoteLog::format(&vote_disk, options.clone()).unwrap();
+        let (votes, recovered) = VoteLog::open(&vote_disk, options, 1).unwrap();
+        let host =
+            Host::new(Context::new(ME, membership(), Settings::default(), 1), Some(recovered));
         let executor = executor(&replica_disk);
         let mut node = Node { host, vote_disk, replica_disk, answers: Vec::new(), votes, executor };
         node.run(3, Duration::from_millis(100));

@@ -6,7 +6,7 @@ use gridlog_metadata::api::Op;
 use gridlog_protocol::frontend::Request;
 use gridlog_protocol::{ClientId, Route, Seq, Tag, codec};
 
-use crate::node::{CONN, Node};
+use crate::node::{CONN, Node, small_segments};
 
 /// One of most kinds, in an order in which they succeed.
 pub fn ops() -> Vec<Op<'static>> {
@@ -48,7 +48,7 @@ pub fn requests(client: ClientId, first: u64) -> Vec<Vec<u8>> {
 
 /// Its disks hold several segments of votes, images, and a journal that carries on from them.
 pub fn used_node() -> Node {
-    let (mut node, client) = Node::start();
+    let (mut node, client) = Node::start_with(small_segments());
     for first in [1, 101, 201] {
         for request in requests(client, first) {
             node.host.on_request(CONN, codec::decode(&request).unwrap());
