@@ -114,7 +114,7 @@ pub fn replicas(survey: &Survey, shard: ShardId) -> impl Iterator<Item = &Replic
 pub fn check(survey: &Survey, census: &Census, steps: &[ShardMap]) -> anyhow::Result<()> {
     let Membership { placement, .. } = &*survey.membership;
     let now = &placement.map;
-    for step in steps {
+    for (previous, step) in std::iter::once(now).chain(steps).zip(steps) {
         for shard in now.shards().chain(step.shards()).collect::<BTreeSet<_>>() {
             if now.held_by(shard) == step.held_by(shard) {
                 continue;
@@ -128,6 +128,15 @@ pub fn check(survey: &Survey, census: &Census, steps: &[ShardMap]) -> anyhow::Re
                 after <= before || after < limit,
                 "shard {shard} would hold {}, and has room for {}; add a shard first",
                 HumanBytes(after),
+                HumanBytes(limit)
+            );
+            // Either end holds a copy of what it is moving. The limit leaves some room for that.
+            let peak = before.max(after) + census.largest_move(shard, previous, step);
+            ensure!(
+                peak < limit.saturating_add(limit / 4),
+                "shard {shard} would need {} during the move, and its limit is {}; \
+                 move smaller volumes off it first",
+                HumanBytes(peak),
                 HumanBytes(limit)
             );
         }

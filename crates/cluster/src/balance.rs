@@ -49,6 +49,13 @@ impl Census {
         });
         heavy.map(|(_, &weight)| weight).chain(rest).sum()
     }
+
+    /// The size of the largest partition that enters or leaves `shard` between two maps.
+    pub fn largest_move(&self, shard: ShardId, from: &ShardMap, to: &ShardMap) -> u64 {
+        let moves = |id| (from.shard_of(id) == shard) != (to.shard_of(id) == shard);
+        let moving = self.heavy.iter().filter(|&(&partition, _)| moves(partition));
+        moving.map(|(_, weight)| weight.bytes).max().unwrap_or(0)
+    }
 }
 
 /// The maps that lead from `now` to one that uses exactly `shards`, and uses them evenly.
