@@ -42,12 +42,31 @@ withheld. In the one examined (10260), a batcher of the old epoch sent reads to 
 one, which sent them back, at once and without end, and every duplicated message multiplied them. A
 batcher that has heard of a later epoch now holds its reads until it has the membership.
 
-## Mistakes in the simulator itself
+## Their tests
 
-Both corrections await an independent review.
+| Bug | Test |
+| --- | --- |
+| A ballot never opened | `a_proxy_tells_a_leader_that_knows_less_that_the_slot_to_recover_is_chosen` |
+| Both removals of a replica | `a_replica_cannot_be_removed_while_the_others_are_down_or_have_less_on_disk` |
+| A missing image | `an_image_that_goes_missing_before_any_base_names_it_is_noticed` |
+| Reads multiplied | `a_read_that_was_sent_back_waits_for_the_membership_and_does_not_bounce` |
+
+## Mistakes in the simulator itself
 
 - It held a watermark against votes that were synced but not yet acknowledged, which an acceptor
   need not cover (14 of the first 500 seeds). A sync now counts from the moment that the acceptor is
   told of it. That also made the check for replies before their sync stricter.
 - In seed 11128 every node that two clients had ever heard of was replaced, which no client can
   survive. Clients now also have one seed that names any present member, as a DNS name would.
+
+An independent review agreed that both were mistakes, but found that each correction had let a
+little go, and took it back:
+
+- A vote that reached the disk just before a crash was never counted, since its acceptor was never
+  told. A value chosen with its help was not held against later ballots. It now counts when the
+  acceptor starts and finds it. (The version before the correction was never committed, so this was
+  judged from its description.)
+- The new seed always led to a present member, so a client that ignored the members it had learned of
+  would still have passed. It now does so only for a client that knows no present member.
+
+With both, the first 5,000 seeds pass.

@@ -185,8 +185,9 @@ fn an_image_that_goes_missing_before_any_base_names_it_is_noticed() {
     for steps in 0..200 {
         let mut shard = Shard::new(1);
         shard.reseed(steps);
+        shard.log.write(Op::Put { key: b"key", value: b"only an image holds this" });
         while shard.count(0, Note::Compactions) == 0 {
-            shard.log.write(Op::Put { key: b"key", value: &[1; 10] });
+            shard.log.write(Op::Put { key: b"other", value: &[1; 300] });
             shard.tick();
         }
         assert_eq!(shard.nodes[0].fs.read_file(&name).unwrap(), None, "it starts in a pack");
