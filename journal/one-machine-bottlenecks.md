@@ -67,17 +67,26 @@ Then runs stalled for 150 to 380 ms, at about the time when a journal reached 51
 dropped. The file system is mounted with `discard`, and `/proc/diskstats` showed 1.4 s for each GB
 freed. New segments are now written over spent ones while the disk has room, and a replaced image is
 freed 1 MiB at a time. Acceptors, which wrote 1.45 times as much as the journals, keep 16 spare
-segments in place of 6.
+segments in place of 6. The cause is inferred from the timing: the quiet machine was not free to
+measure this cure, or the generator's held-back remainder.
 
 ## What is left
 
 - **The mix is short of CPU on the quiet machine.** 3.9 million a second at 7.5 µs is 29 of 32 cores.
 - **One volume is one thread.** With 5 replicas to share the reads it saturated at about 240,000 writes
   a second with their reads. Parsing and prefetching could move to a second thread; that was not built.
+- **Other workloads,** at 700,000 a second on the busy machine. `read-heavy` and `lease-heavy` held.
+  `giant-directory` is one volume, and its lane was at 99%. `rename-heavy` held 300,000 and collapsed
+  to 200,000: probably because each rename between volumes holds both for a trip through the log, and
+  the busiest volume is in a quarter of them. `deep-paths` held 200,000 and collapsed to 150,000 with
+  its lanes mostly idle; its paths are about nine times as long, so we suspect the disk.
 - **Restart.** 10 million files with the journal of a 20 s run took 3.4 s on 4 cores: 1.2 s for the
   images and 2.1 s for the journal. The journal may grow to one and a half times the images, or to
   512 MiB and half the images, so 5 million records a second holds only where it is shorter.
 - **Memory.** A replica of 10 million files was resident in 82 bytes a file after loading and 87 under
   load, with everything counted. An empty node is about 25 MB, or 2.5 of those bytes.
+
+The balancing had a bug that another piece of work found: the change feed caches which partitions a
+lane runs, and a hand-over did not reset that, so watchers of `/` missed changes.
 
 A wiped replica of that size served again after 11 s, while a million operations a second went on.
