@@ -20,3 +20,9 @@ trimmed past the old disk. Having heard nothing of the log yet, the replica took
 with it. Reads were safe, since each waits for its watermark, but a rolling restart that trusts
 readiness would have done just what the test did. Now a replica serves only once it has heard how
 far the log is committed, and has applied that far.
+
+**A rename between volumes could hang for as long as one of two proxies was down.** Found later, when
+the tests that kill and that stop each role failed together; the replicas had repeated a half 600 times.
+A replica moved to the next proxy for each repeat, and again for each refused connection. Two steps
+round a ring of two led back to the dead one every time. A proxy is now passed over only once it has
+been tried.

@@ -9,6 +9,9 @@ use crate::{Context, NodeId, Note, Role, ShardId, Time, codec};
 pub(super) struct Submitter {
     /// Counts the proxies that have been given up on.
     turn: usize,
+    /// Whether the proxy whose turn it is has been sent anything. One that has not is not given up
+    /// on: otherwise a repeat and a failed link would each take a step, past the only live proxy.
+    is_tried: bool,
     /// Some halves may not have come back through the log.
     halves_pending: bool,
     /// How many more rounds that repeat halves may have begun before the latest were added.
@@ -42,7 +45,7 @@ impl Submitter {
             self.next_repeat = cx.now + cx.patience();
         }
         if repeated {
-            self.turn += 1;
+            self.give_up_on_proxy();
             cx.note(Note::HalvesRepeated);
         }
         if send {
@@ -62,7 +65,7 @@ impl Submitter {
             if cramped { state_bytes < ceiling - ceiling / 10 } else { state_bytes >= limit };
         if wrong && cx.now >= self.next_room {
             self.next_room = cx.now + cx.patience();
-            self.turn += 1;
+            self.give_up_on_proxy();
             cx.note(Note::RoomReported);
             let common = codec::encode(&Common::Room { shard, may_grow: cramped }).into();
             self.submit(Batch { common, ..Batch::default() }, cx);
@@ -71,8 +74,12 @@ impl Submitter {
 
     pub fn on_link_down(&mut self, peer: NodeId, cx: &Context) {
         if peer == self.proxy(cx) {
-            self.turn += 1;
+            (self.turn, self.is_tried) = (self.turn + 1, false);
         }
+    }
+
+    fn give_up_on_proxy(&mut self) {
+        self.turn += usize::from(std::mem::take(&mut self.is_tried));
     }
 
     fn proxy(&self, cx: &Context) -> NodeId {
@@ -80,8 +87,12 @@ impl Submitter {
         proxies[(cx.me.0 as usize + self.turn) % proxies.len()]
     }
 
-    fn submit(&self, batch: Batch, cx: &mut Context) {
+    fn submit(&mut self, batch: Batch, cx: &mut Context) {
+        self.is_tried = true;
         let ticket = cx.ticket();
         cx.send(self.proxy(cx), Message::Proxy(ToProxy::Submit { ticket, batch }));
     }
 }
+
+#[cfg(test)]
+mod tests;
