@@ -51,6 +51,19 @@ batcher that has heard of a later epoch now holds its reads until it has the mem
 | A missing image | `an_image_that_goes_missing_before_any_base_names_it_is_noticed` |
 | Reads multiplied | `a_read_that_was_sent_back_waits_for_the_membership_and_does_not_bounce` |
 
+## A damaged seal hid the write after it
+
+Seed 2719 failed once during the speed work, and passed again after unrelated changes had shifted its
+random draws. That cleared nothing, so we read the trace. A byte of a seal was damaged while the
+acceptor ran. It then synced a promise, and a power cut took that write's own seal, which is not
+synced. Recovery saw a bad frame with no seal beyond it, took it for a torn tail, erased the promise
+and called the disk whole. Without `trust_disks` that is an old disk, which elections allow for. With
+it, a confirmed vote could have been lost.
+
+A seal says nothing but where it is, and no other frame is as short. So a gap of exactly that length
+before a good frame is now read as a seal. The test is
+`a_damaged_seal_does_not_cost_the_write_after_it_even_if_that_one_loses_its_own`.
+
 ## Mistakes in the simulator itself
 
 - It held a watermark against votes that were synced but not yet acknowledged, which an acceptor

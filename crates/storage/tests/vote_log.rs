@@ -228,6 +228,26 @@ fn damage_to_the_last_write_is_noticed_after_a_power_cut_once_the_log_has_been_i
 }
 
 #[test]
+fn a_damaged_seal_does_not_cost_the_write_after_it_even_if_that_one_loses_its_own() {
+    let before = formatted();
+    write(&mut open(&before).0, &[vote(1, 1, 40)]);
+    let name = segments(&before).pop().unwrap();
+    for (offset, seed) in (0..400).zip(0..) {
+        let fs = MemFs::default();
+        fs.restore(before.snapshot());
+        let (mut log, _) = open(&fs);
+        fs.damage(&name, offset).unwrap();
+        assert!(synced(&write(&mut log, &[vote(2, 1, 40)])));
+        fs.crash(&mut SmallRng::seed_from_u64(seed));
+        let Ok((_, found)) = VoteLog::open(&fs, TINY, 0) else { continue };
+        assert!(
+            !found.whole || found.votes.len() == 2,
+            "a vote vanished, after damage at {offset}"
+        );
+    }
+}
+
+#[test]
 fn damage_is_remembered_until_it_is_made_good_and_new_damage_is_noticed_again() {
     let fs = formatted();
     let (mut log, _) = open(&fs);

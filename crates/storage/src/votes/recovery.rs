@@ -9,8 +9,10 @@ use gridlog_protocol::disk::{Record, Recovered, VoteHeader};
 use super::VoteLogError;
 use super::ledger::{Ledger, Place, Summary};
 use super::segment::{Entry, FORMAT, Head, Manifest, Name, Segment, entry_at};
-use crate::frame::{BadFrame, PREAMBLE_BYTES, Salt};
+use crate::frame::{BadFrame, HEADER_BYTES, PREAMBLE_BYTES, Salt};
 use crate::{File, Fs};
+
+const SEAL_BYTES: u64 = HEADER_BYTES as u64 + 1;
 
 pub struct Found<F> {
     pub recovered: Recovered,
@@ -70,6 +72,7 @@ impl Scan {
         while offset < scan.file_bytes {
             match entry_at(salt, offset, &file[offset as usize..]) {
                 Some((entry, bytes)) => {
+                    scan.mend_seal(offset);
                     scan.entries.push((Place { segment, offset, bytes }, entry));
                     offset += bytes;
                 }
@@ -77,6 +80,17 @@ impl Scan {
             }
         }
         Ok(scan)
+    }
+
+    /// Only a seal is so short. One that was lost or damaged must not hide the write after it,
+    /// which may have been synced, and which is proof that the seal was written.
+    fn mend_seal(&mut self, next: u64) {
+        if let Some(&(Place { segment, offset, bytes }, _)) = self.entries.last()
+            && offset + bytes + SEAL_BYTES == next
+        {
+            let gap = Place { segment, offset: offset + bytes, bytes: SEAL_BYTES };
+            self.entries.push((gap, Entry::Seal));
+        }
     }
 
     /// How many entries come before the first bad frame, and where they end.
