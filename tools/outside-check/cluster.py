@@ -73,8 +73,8 @@ class Cluster:
         if not wait_for(self.is_whole, seconds):
             return False
         applied = {name: self.nodes[name]["replica"]["applied"] for name in self.named("replica")}
-        durable = lambda name: (self.nodes[name].get("replica") or {}).get("durable", 0)
-        return wait_for(lambda: self.look() and all(durable(n) >= applied[n] for n in applied), seconds)
+        durable = lambda name: (self.nodes.get(name, {}).get("replica") or {}).get("durable", 0)
+        return wait_for(lambda: self.is_whole() and all(durable(n) >= applied[n] for n in applied), seconds)
 
     def start(self, name):
         data, certs = self.folder / name, self.folder / "certs"

@@ -187,10 +187,16 @@ class Faults:
         time.sleep(2)
         cluster.send(peers, signal.SIGCONT)
 
-    def order(self, *args, crash=False):
-        """Runs an operator's command, starting the nodes that it adds, with perhaps a crash in its way."""
+    def order(self, *args, crash=False, stall=False):
+        """Runs an operator's command, starting the nodes that it adds, perhaps with a fault in its way."""
         cluster = self.cluster
         command = cluster.program.spawn(*args, "--timeout", RECOVERY_SECONDS)
+        if stall:
+            epoch = cluster.status["epoch"]
+            wait_for(lambda: cluster.look() and cluster.status["epoch"] > epoch or command.poll() is not None, 10)
+            cluster.send(cluster.processes, signal.SIGSTOP)
+            time.sleep(3)
+            cluster.send(cluster.processes, signal.SIGCONT)
         if crash:
             time.sleep(random.uniform(0, 0.3))
             victims = self.say("crash meanwhile", random.choice([[self.leader()], self.some(3), list(cluster.nodes)]))
@@ -224,7 +230,7 @@ class Faults:
     def replace_shard(self):
         old = random.choice(self.shards())
         if self.order("shard", "add") and self.recovers("adding a shard"):
-            self.order("shard", "drain", old)
+            self.order("shard", "drain", old, stall=True)
 
     def move_volume(self):
         for volume in random.sample(self.places.volumes, 2):

@@ -6,6 +6,8 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -33,6 +35,7 @@ pub struct Operator {
     pub cluster: Cluster,
     config_path: PathBuf,
     timeout: Duration,
+    has_begun: AtomicBool,
     /// Held until the nodes that were given them have started.
     ports: Ports,
 }
@@ -40,7 +43,8 @@ pub struct Operator {
 impl Operator {
     pub fn new(config: &ConfigPath, Patience { timeout }: Patience) -> anyhow::Result<Operator> {
         let (cluster, config_path) = (config.cluster()?, config.path());
-        Ok(Operator { cluster, config_path, timeout, ports: Ports::default() })
+        let (has_begun, ports) = Default::default();
+        Ok(Operator { cluster, config_path, timeout, has_begun, ports })
     }
 
     /// For a wait that starts now.
@@ -49,15 +53,23 @@ impl Operator {
     }
 
     /// Looks at the cluster, once it has a leader.
+    ///
+    /// The first look gives up early, as the configuration may be wrong. Later ones wait out an
+    /// outage, so that a command is not left half done.
     pub async fn survey(&self) -> anyhow::Result<(Survey, NodeId)> {
-        let deadline = Instant::now() + self.timeout.min(LEADERLESS);
+        let has_begun = self.has_begun.load(Relaxed);
+        let patience = if has_begun { self.timeout } else { self.timeout.min(LEADERLESS) };
+        let deadline = Instant::now() + patience;
         loop {
             let survey = admin::status(&self.cluster).await?;
-            ensure!(survey.up().next().is_some(), admin::Error::Unreachable);
             if let Some(leader) = survey.leader() {
+                self.has_begun.store(true, Relaxed);
                 return Ok((survey, leader));
             }
-            ensure!(Instant::now() < deadline, "no leader is active; `gridlog status` says why");
+            let has_time = Instant::now() < deadline;
+            let any_answers = survey.up().next().is_some();
+            ensure!(any_answers || (has_begun && has_time), admin::Error::Unreachable);
+            ensure!(has_time, "no leader is active; `gridlog status` says why");
             sleep(POLL).await;
         }
     }
