@@ -12,6 +12,8 @@ use crate::Cluster;
 
 /// Below the usual limit of 1,024 open files.
 const NODES_AT_ONCE: usize = 512;
+/// A node that has just given its status may still fail to give its membership.
+const NODES_TO_TRY: usize = 4;
 
 #[derive(Debug)]
 pub struct Survey {
@@ -40,11 +42,19 @@ pub async fn status_in_turns(cluster: &Cluster, at_once: usize) -> Result<Survey
     let mut survey = Survey::take(cluster, known, at_once).await;
     loop {
         // A failure here leaves the survey as the best that can be had.
-        let _ = match survey.up().max_by_key(|(.., status)| status.epoch) {
-            Some((.., status)) if status.epoch <= survey.membership.epoch => return Ok(survey),
-            Some((_, member, _)) => membership_at(cluster, &member.address).await,
-            None => membership(cluster).await.map(drop),
-        };
+        match survey.up().map(|(.., status)| status.epoch).max() {
+            Some(latest) if latest <= survey.membership.epoch => return Ok(survey),
+            Some(latest) => {
+                let informed = survey.up().filter(|(.., status)| status.epoch == latest);
+                let addresses: Vec<_> = informed.map(|(_, member, _)| &member.address).collect();
+                for address in addresses.into_iter().take(NODES_TO_TRY) {
+                    if membership_at(cluster, address).await.is_ok() {
+                        break;
+                    }
+                }
+            }
+            None => drop(membership(cluster).await),
+        }
         match cluster.directory().membership() {
             Some(later) if later.epoch > survey.membership.epoch => {
                 survey = Survey::take(cluster, later, at_once).await
