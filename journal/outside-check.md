@@ -1,0 +1,98 @@
+# An independent check, from outside
+
+The simulator, the model and `gridlog chaos` were written beside the system and may share its blind
+spots. [`tools/outside-check`](../tools/outside-check) was written by a reviewer who had written none
+of it and did not read `crates/check`. It is Python, and knows only the command line. The system's
+source was opened only to learn the feed's JSON, two settings and the `shard` and `volume` commands
+before they were documented, and to find the causes below.
+
+```sh
+cargo build --release
+tools/outside-check/run                    # two to three minutes
+
+# Against a cluster whose faults come from elsewhere. Any number of machines may record at once.
+tools/outside-check/run record --config cluster.toml --gridlog BIN --seconds 120 --out a.jsonl
+tools/outside-check/run reread --config cluster.toml --gridlog BIN a.jsonl    # after later faults
+tools/outside-check/run check a.jsonl b.jsonl
+```
+
+The recording machine must stay up, and no outage may last two minutes.
+
+## What is promised, and how each was checked
+
+Twenty clients and two watchers, each its own process, work in four volumes. Half of the clients give
+up after 0.3 s, so that `unknown` and `unavailable` are common. Requests are made so that the answers
+reveal the order which the service claims. No search is needed: that order is held against real time.
+
+| Promise | Check |
+| --- | --- |
+| One agreed order | IDs, tokens and session IDs are unique and rise with real time over all shards. No version of a file has two values |
+| Replicas never disagree | `verify` at the end; no node may exit by itself; every read below goes to any replica |
+| An acknowledged write is never lost | Files are made and left. Each acknowledged one is in every later `stat` and listing, with its ID |
+| Reads are linearizable | Writes carry unique sizes. No call sees a version older than one seen by a call that ended before it began, or a write not yet sent |
+| At most once | Sizes and versions pair off. Each write of a session is sent from two processes at once and again from a third, in a cycle where a second run would change an answer |
+| A definite error has no effect, ever | Its size or name appears in no read, listing, backup or change |
+| A node with an old, empty or damaged disk catches up first | One acceptor misses writes, a second freezes, the third loses its disk: nothing may be answered. A spoiled replica is left as its shard's only one: its answers must still be right |
+| Any one node may be down | While one is dead, frozen or cut off, a write and a read of every volume succeed. After any fault the cluster is whole in 40 s, unaided |
+| Renames between volumes are atomic | A file circles the volumes under a new name at each hop. All listings and `quota_get`s must fit one rising hop |
+| Quotas are exact | Writers crowd a limit on names and a nested one on bytes. Each use, success and refusal must fit the files that could have been there |
+| Leases never end early; tokens rise and fence | No new grant or `lease_lost` before the term, counted from the request. No write passes after a later grant |
+| The feed has no gap or repeat | Watchers of `/` and of a volume stop and resume all the time. Every acknowledged create, `set_attr`, rename and delete of the other rows' writers appears once and in order, and no refused one does. Lease events and the repeated session are not matched |
+| A backup is one moment, with all that was acknowledged before | The last one is restored to another layout, and its contents are judged as reads made while `backup` ran |
+| Membership and moves do not show | All of the above, during `member replace`, `grid reshape`, `volume move`, `shard add` and `shard drain` |
+| Commands, flags, JSON and errors are as documented | 10,477 expectations: bad lines, odd names, limits, pages, the order of errors, `denied`, 1,024 repeats, 60 idle seconds, and 2,000 random operations compared with Linux |
+
+Four layouts run side by side: the default, `--plain`, three shards with TLS, and a 3×2 grid with two
+shards. Each has `gridlog bench` at 5,000 operations a second behind it, and trims and compacts every
+few seconds. Faults are dealt from a shuffled deck: kills of one, several or all nodes; freezes; one-way
+and two-way partitions, which clients can mostly see across; wiped, rolled-back and damaged disks; and
+the operator's commands, some with a crash or a stall in their way. Partitions are routing rules in a
+private network namespace, so they need root.
+
+## The checks can fail
+
+- Sixteen lies are told in a clean record, one at a time, and each must be caught under the right
+  promise. This is part of every run.
+- `--lie-about-disks` restarts rolled-back acceptors with `--trust-disk`. In 30 s the real cluster gave
+  7,246 answers at times when it must be silent.
+
+## Findings
+
+1. **A watcher of `/` silently lost changes.** It missed up to a second of one volume, in every layout:
+   540 changes in one run. A lane told watchers which partitions it spoke for from a cached map, which
+   went stale when lanes traded a partition. The build that was checked predated d20964c, which
+   clears that map. No build since has lost a change.
+2. **A stall of one second aborted an operator's command.** The machine froze during `shard drain`, one
+   round of status questions went unanswered, and the command quit with "no node answers" whatever its
+   `--timeout`. It left the move under way, and so the log untrimmed. Once a command has reached the
+   cluster it now waits out an outage. The check now freezes every node during each drain, which made
+   the old build fail at the first try.
+3. **"The newest 1,024 writes" of a session means numbers, not writes.** A script that used 1, 5000 and
+   10^12 as `seq` got `session_expired` for a repeat of each once it had gone higher. Nothing ran twice.
+   Counting writes instead would keep up to 1,024 answers in every partition that a session has touched,
+   so the behaviour stays, and the documents and `pipe --help` now say it. The expectation was changed to
+   match: old numbers must be refused, recent ones answered, and none run twice.
+4. **`status --json` once listed an old membership,** without a replica that had been added, and so crashed
+   the check. The likely cause, not confirmed: it starts from the first membership and asked just one node
+   for the present one. It now tries four. If all fail, its `epoch` is lower than its nodes' own.
+
+A wrong turn: finding 1 seemed to survive its fix, because the second run had used the old program.
+
+## Counts
+
+The last run, after these fixes, with 100 s of faults on a busy shared machine. Every promise held.
+
+| Layout | Faults | Calls | Writes acknowledged | In doubt | Refused | Changes watched |
+| --- | --- | --- | --- | --- | --- | --- |
+| Default | 51 | 138,862 | 51,583 | 461 | 605 | 60,294 |
+| Plain | 43 | 145,818 | 56,519 | 509 | 315 | 65,676 |
+| Three shards, TLS | 38 | 125,186 | 48,611 | 590 | 397 | 56,949 |
+| 3×2 grid, two shards | 40 | 141,920 | 59,117 | 475 | 347 | 68,970 |
+
+None of the earlier runs, at load averages of up to 160, showed a lost write, a stale read, a write that ran twice or differing digests.
+
+## Not covered
+
+Real power loss (a killed process keeps its unsynced writes), full disks, stepped clocks, packet loss and
+delay, grids with `Q` other than 2, the gateway, the key-value machine, S3, and states of more than a few
+megabytes. Catching up is judged by answers alone: a premature vote that changes none would not be seen.
