@@ -29,3 +29,24 @@ committed, and one always was.
 
 On the same busy machine the same run then did 230,000 writes a second with one election. Offered three
 million operations a second, it completed 2.5 million and refused the rest.
+
+## The same again, with slow messages
+
+A cluster that was starved of CPU still kept electing: 57 times in 30 s with 307 processes on one busy
+machine, and gaps of 18 to 26 s in a chaos run at low priority. The simulator showed it with no fault
+at all, once every message was slow. Elections in 60 s, for three seeds:
+
+| One way, up to | Before | After |
+| --- | --- | --- |
+| 30 ms | 1 to 2 | 1 to 2 |
+| 60 ms | 100 to 103 | 1 to 2 |
+| 100 ms | 69 to 70 | 1 to 2 |
+| 200 ms | 34 to 36 | 1 to 2 |
+| 400 ms | none ever finished | 10 to 12, and hardly any service |
+
+Every timeout is a multiple of one setting, the patience. We first meant to give the leader a memory of
+recent elections, but each of its timeouts would have needed its own rule, and proxies and batchers
+misjudge in the same way. Now the patience itself is at least three round trips to the *quickest* peer,
+so one slow node stretches nobody's but its own. Acceptors and replicas ping nobody and keep the
+configured value, which is probably why 400 ms still fails: set `patience_ms` for such a network. The
+starved real cluster was not run again.

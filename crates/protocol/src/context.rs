@@ -16,6 +16,9 @@ use crate::message::{Envelope, Message, ToLeader};
 use crate::status::ProcessStatus;
 use crate::{ConnId, Incarnation, Membership, NodeId, Role, Settings, Ticket, Time, codec};
 
+const PATIENCE_IN_ROUND_TRIPS: u32 = 3;
+const MOST_STRETCH: u32 = 20;
+
 /// Something for the driver to do.
 #[derive(Debug)]
 pub enum Effect {
@@ -106,6 +109,8 @@ pub struct Context {
     pub(crate) to_self: VecDeque<Envelope>,
     /// A membership that a role has just seen chosen.
     pub(crate) announced: Option<Arc<Membership>>,
+    /// A moving average.
+    round_trip: Duration,
     wake: Time,
     tickets: u64,
     counts: [u64; Note::COUNT],
@@ -129,6 +134,7 @@ impl Context {
             rng,
             to_self: VecDeque::new(),
             announced: None,
+            round_trip: Duration::ZERO,
             wake: Time::NEVER,
             counts: [0; Note::COUNT],
             latencies: Default::default(),
@@ -174,8 +180,17 @@ impl Context {
         Ticket(self.tickets)
     }
 
+    /// The configured patience, or more while even the quickest peers are slow to answer. Timeouts
+    /// that are shorter than the round trip find faults everywhere, and the remedies add load.
     pub fn patience(&self) -> Duration {
-        self.settings.patience
+        let configured = self.settings.patience;
+        (self.round_trip * PATIENCE_IN_ROUND_TRIPS).clamp(configured, configured * MOST_STRETCH)
+    }
+
+    /// Takes the round trip to the quickest of some peers. One long one, as after a pause of this
+    /// process, has little weight.
+    pub(crate) fn observe_round_trip(&mut self, quickest: Duration) {
+        self.round_trip = (self.round_trip * 7 + quickest.min(self.patience())) / 8;
     }
 
     /// Whether `deadline` has come. If it has not, the role is polled again when it does.

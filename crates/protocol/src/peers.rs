@@ -22,6 +22,7 @@ pub(crate) struct Pool {
     next_ping: Time,
     last_ping: Time,
     turn: usize,
+    sets_patience: bool,
 }
 
 struct Peer {
@@ -52,7 +53,13 @@ impl Pool {
             next_ping: cx.now,
             last_ping: cx.now,
             turn: cx.me.0 as usize,
+            sets_patience: false,
         }
+    }
+
+    /// Makes these peers the node's measure of how slow the whole cluster is.
+    pub fn setting_patience(self) -> Pool {
+        Pool { sets_patience: true, ..self }
     }
 
     /// Pings everyone when it is time: often while the pool is in use, and seldom otherwise.
@@ -77,13 +84,17 @@ impl Pool {
         }
     }
 
-    pub fn on_pong(&mut self, from: NodeId, sent: Time, backlog: Duration, cx: &Context) {
+    pub fn on_pong(&mut self, from: NodeId, sent: Time, backlog: Duration, cx: &mut Context) {
         let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == from) else { return };
         peer.samples = [cx.now.since(sent).saturating_add(backlog).min(DOWN), peer.samples[0]];
         peer.backlog = backlog;
         peer.round_trip = (from != cx.me).then(|| cx.now.since(sent));
         peer.silent_since = (sent < self.last_ping).then_some(self.last_ping);
         peer.link_down = false;
+        // One slow shard must not make a batcher patient with everything.
+        if self.sets_patience {
+            cx.observe_round_trip(self.round_trip());
+        }
     }
 
     pub fn on_link_down(&mut self, node: NodeId) {
@@ -113,7 +124,12 @@ impl Pool {
 
     /// The shortest recent round trip to another process, leaving out time spent in backlogs.
     pub fn round_trip(&self) -> Duration {
-        self.peers.iter().filter_map(|peer| peer.round_trip).min().unwrap_or_default()
+        self.peers
+            .iter()
+            .filter(|peer| !peer.link_down)
+            .filter_map(|peer| peer.round_trip)
+            .min()
+            .unwrap_or_default()
     }
 
     /// The shortest backlog that a live peer has reported.

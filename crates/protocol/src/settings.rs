@@ -5,7 +5,7 @@ use std::time::Duration;
 #[derive(Clone, Debug, PartialEq)]
 pub struct Settings {
     /// How long a silent peer is given before its work goes to another. Every other timeout
-    /// between nodes is a multiple of this.
+    /// between nodes is a multiple of this. It stretches by itself while round trips are long.
     pub patience: Duration,
     /// Batches grow so that a batcher or a proxy sends about this many messages a second at most.
     pub messages_per_second: u32,

@@ -27,4 +27,4 @@ mod world;
 pub use campaign::{Campaign, Failed, Reach, current_seed, run_seeds};
 pub use census::{Busiest, Census, census};
 pub use oracle::{Promise, Violation};
-pub use world::{Run, simulate};
+pub use world::{Run, simulate, simulate_slow};

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
+use std::time::Duration;
 
 use gridlog_protocol::grid::Standing;
 use gridlog_protocol::{NodeId, Slot, Time};
@@ -56,6 +57,15 @@ pub fn simulate(seed: u64, trace: bool) -> Result<Run, Violation> {
     Ok(Run { counts: env.counts, fingerprint: env.fingerprint })
 }
 
+/// Runs a small cluster for `length` with no fault but that every message takes about `delay`.
+pub fn simulate_slow(delay: Duration, length: Duration, seed: u64) -> Result<Run, Violation> {
+    let weather = Weather { delay, ..Weather::FAIR };
+    let scenario = Scenario { weather, think: PATIENCE * 10, ..Scenario::large(14, true) };
+    let env = Env::new(scenario, SmallRng::seed_from_u64(seed), false);
+    let env = run_until(env, Time::default() + length)?;
+    Ok(Run { counts: env.counts, fingerprint: env.fingerprint })
+}
+
 /// Runs a world, with every check, up to a time rather than to its end.
 pub fn run_until(env: Env, end: Time) -> Result<Env, Violation> {
     let mut world = World::new(env);
@@ -63,6 +73,7 @@ pub fn run_until(env: Env, end: Time) -> Result<Env, Violation> {
         world.env.now = at;
         world.step(event)?;
     }
+    world.nodes.values().for_each(|node| node.count_notes(&mut world.env));
     Ok(world.env)
 }
 

@@ -62,7 +62,7 @@ impl Shards {
         (!quickest.is_down(cx)).then_some(replica)
     }
 
-    pub fn on_pong(&mut self, from: NodeId, sent: Time, backlog: Duration, cx: &Context) {
+    pub fn on_pong(&mut self, from: NodeId, sent: Time, backlog: Duration, cx: &mut Context) {
         let id = cx.membership.nodes.get(&from).and_then(|member| member.shard);
         if let Some(shard) = id.and_then(|id| self.get(id)) {
             shard.replicas.on_pong(from, sent, backlog, cx);

@@ -227,5 +227,5 @@ fn few_proxies(moves: usize, cx: &Context) -> Pool {
     let first = own.unwrap_or(rank * PROXIES_PER_BATCHER) + moves * PROXIES_PER_BATCHER;
     let few = (first..).take(PROXIES_PER_BATCHER.min(all.len())).map(|i| all[i % all.len()]);
     let batchers = cx.membership.with_role(Role::Batcher).count();
-    Pool::new(few, batchers * PROXIES_PER_BATCHER / all.len(), cx)
+    Pool::new(few, batchers * PROXIES_PER_BATCHER / all.len(), cx).setting_patience()
 }

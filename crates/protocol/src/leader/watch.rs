@@ -84,7 +84,8 @@ impl Watch {
     /// Whether this node has been the slow one for long enough that `standby` should lead.
     pub fn is_outdone_by(&self, standby: NodeId, cx: &Context) -> bool {
         let since = self.standbys.get(&standby).and_then(|standby| standby.quicker_since);
-        since.is_some_and(|since| cx.now.since(since) > cx.patience() * 2)
+        // Its own patience stretches with the very slowness that is in question.
+        since.is_some_and(|since| cx.now.since(since) > cx.settings.patience * 2)
     }
 }
 

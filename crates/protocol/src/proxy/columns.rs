@@ -15,7 +15,7 @@ pub(super) struct Columns {
 impl Columns {
     pub fn new(cx: &Context) -> Columns {
         Columns {
-            pool: Pool::new(cx.membership.grid.acceptors(), 1, cx),
+            pool: Pool::new(cx.membership.grid.acceptors(), 1, cx).setting_patience(),
             turn: cx.me.0 as usize,
             rounds: Default::default(),
         }
