@@ -50,3 +50,7 @@ misjudge in the same way. Now the patience itself is at least three round trips 
 so one slow node stretches nobody's but its own. Acceptors and replicas ping nobody and keep the
 configured value, which is probably why 400 ms still fails: set `patience_ms` for such a network. The
 starved real cluster was not run again.
+
+The first version stretched every period, and one simulator seed in 70,000 (1017228) failed to mend: a
+node that was slow for a moment had put off its next compaction for a minute. Housekeeping now keeps
+to the configured patience.

@@ -182,6 +182,7 @@ impl Context {
 
     /// The configured patience, or more while even the quickest peers are slow to answer. Timeouts
     /// that are shorter than the round trip find faults everywhere, and the remedies add load.
+    /// Housekeeping uses the configured value, or a slow moment would put it off for minutes.
     pub fn patience(&self) -> Duration {
         let configured = self.settings.patience;
         (self.round_trip * PATIENCE_IN_ROUND_TRIPS).clamp(configured, configured * MOST_STRETCH)

@@ -255,7 +255,7 @@ impl Host {
     /// A spare, or a node that has been removed, may have no other way to hear of a change.
     fn say_hello(&mut self) {
         let cx = &mut self.cx;
-        if cx.every(&mut self.next_hello, cx.patience() * 10) {
+        if cx.every(&mut self.next_hello, cx.settings.patience * 10) {
             let (me, membership) = (cx.me, cx.membership.clone());
             let ring = membership.nodes.range(me..).chain(membership.nodes.range(..me));
             let neighbours = ring.map(|(&node, _)| node).filter(|&node| node != me).take(2);

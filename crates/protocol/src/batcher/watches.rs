@@ -22,7 +22,7 @@ impl Watches {
         let Some(Question::Changes { scope, .. }) = Question::decode(query) else { return };
         let due = self.next_reminder.entry(scope).or_default();
         if *due <= cx.now {
-            *due = cx.now + cx.patience() * PATIENCES_PER_REMINDER;
+            *due = cx.now + cx.settings.patience * PATIENCES_PER_REMINDER;
             writes.push_common(&Common::Watch(scope));
         }
     }

@@ -26,7 +26,7 @@ impl Checkpoints {
     /// What the replica has on its disk, if it has said so lately.
     pub fn durable(&self, replica: NodeId, cx: &Context) -> Option<Slot> {
         let &(slot, at) = self.reports.get(&replica)?;
-        (cx.now.since(at) < cx.patience() * 20).then_some(slot)
+        (cx.now.since(at) < cx.settings.patience * 20).then_some(slot)
     }
 
     /// How far the log may be trimmed now.

@@ -55,7 +55,7 @@ impl Lender {
     }
 
     pub fn hold(&mut self, cx: &mut Context) {
-        if self.held_until.replace(cx.now + cx.patience() * 30).is_none() {
+        if self.held_until.replace(cx.now + cx.settings.patience * 30).is_none() {
             cx.effects.push(Effect::Replica(Job::Hold(true)));
         }
     }

@@ -57,7 +57,7 @@ impl Marks {
     }
 
     pub fn poll(&mut self, shard: ShardId, cx: &mut Context) {
-        if !cx.every(&mut self.next_send, cx.patience() * 10) {
+        if !cx.every(&mut self.next_send, cx.settings.patience * 10) {
             return;
         }
         // One that is known to be wrong withdraws its marks, so that they silence nobody else.

@@ -218,7 +218,7 @@ impl Replica {
         self.marks.poll(self.shard, cx);
         self.lender.poll(cx);
         self.exporter.poll(cx);
-        if cx.every(&mut self.next_report, cx.patience() * 5) {
+        if cx.every(&mut self.next_report, cx.settings.patience * 5) {
             cx.tell_leaders(ToLeader::Checkpointed { durable: self.durable() });
         }
     }

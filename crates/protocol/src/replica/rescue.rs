@@ -180,7 +180,7 @@ impl Replica {
                 tracing::warn!("no room for a peer's checkpoint; emptying the disk to try again");
                 self.wipe(cx);
                 self.rescue = None;
-                self.next_rescue = cx.now + cx.patience() * 10;
+                self.next_rescue = cx.now + cx.settings.patience * 10;
                 cx.due(self.next_rescue);
             }
         }

@@ -36,6 +36,6 @@ impl Scales {
             weight.ops = (weight.ops * 1000).checked_div(elapsed_ms).unwrap_or(0);
         }
         self.weights = Weights { heaviest, rest, serial: self.weights.serial + 1 };
-        self.next = Some(cx.now + cx.patience() * 20);
+        self.next = Some(cx.now + cx.settings.patience * 20);
     }
 }
