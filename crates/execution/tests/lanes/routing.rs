@@ -37,10 +37,11 @@ fn a_request_routed_by_an_old_placement_leaves_no_trace() {
 
     let stale = [cluster.write(&Write::new(client, 1, one(1))), cluster.read(1)];
     assert_eq!(stale.map(|tag| cluster.refusal(tag)), [Some(Refusal::Again); 2]);
-    assert!(cluster.lanes.iter().all(|lane| lane.changed_since(Slot(0)).is_empty()));
-
+    // Admitting runs whatever was kept for the partition, so a trace would show there too.
     let held = next.placement.map.held_by(ShardId(0));
     cluster.lanes.iter_mut().for_each(|lane| lane.admit_rest(&held));
+    assert!(cluster.lanes.iter().all(|lane| lane.changed_since(Slot(0)).is_empty()));
+
     cluster.membership = next;
     let retry = cluster.write(&Write::new(client, 1, one(1)));
     assert_eq!((cluster.seen(retry).runs, cluster.lanes[0].common().epoch()), (1, Epoch(1)));
