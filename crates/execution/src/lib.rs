@@ -21,6 +21,7 @@ mod image;
 mod lane;
 mod output;
 mod partition;
+mod ration;
 mod reads;
 mod results;
 mod sessions;

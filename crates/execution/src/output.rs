@@ -5,15 +5,18 @@ use std::mem::take;
 use gridlog_protocol::frontend::{Refusal, Response};
 use gridlog_protocol::message::Replies;
 use gridlog_protocol::status::Mark;
-use gridlog_protocol::value::{Batch, ReplyTo};
+use gridlog_protocol::value::{Batch, Query, ReplyTo};
 use gridlog_protocol::{ConnId, NodeId, codec};
 use indexmap::IndexMap;
 
 use crate::Hasher;
 use crate::held::Arrival;
+use crate::ration::Ration;
 
 /// A message is closed once it is this large.
 const MESSAGE_BYTES: usize = 512 << 10;
+/// Drafts get room in advance only up to this in all, since clients say who their unbatchers are.
+const MOST_RESERVED_BYTES: usize = 8 << 20;
 
 /// Collects over any number of calls, so that replies share messages. Keep one and reuse it.
 #[derive(Debug, Default)]
@@ -22,6 +25,7 @@ pub struct Output {
     closed: Vec<(NodeId, Replies)>,
     /// A draft starts with this much room, so that it is seldom copied as it grows.
     usual_bytes: usize,
+    pub(crate) ration: Ration,
     pub(crate) halves: Halves,
     pub(crate) marks: Vec<Mark>,
 }
@@ -52,6 +56,7 @@ impl Output {
         self.closed.extend(open.map(|(unbatcher, draft)| (unbatcher, draft.close())));
         let largest = self.closed.iter().map(|(_, replies)| replies.bytes.len()).max();
         self.usual_bytes = largest.unwrap_or(0).max(self.usual_bytes - self.usual_bytes / 8);
+        self.ration.renew();
         take(&mut self.closed)
     }
 
@@ -73,10 +78,17 @@ impl Output {
         }
     }
 
+    #[inline]
+    pub(crate) fn answer_query(&mut self, query: &Query<'_>, answer: &[u8]) {
+        self.ration.charge(query.partition, answer.len());
+        self.answer(query.reply_to, Ok(answer));
+    }
+
     pub(crate) fn respond(&mut self, to: ReplyTo, response: &Response<'_>) {
-        let draft = self.open.entry(to.unbatcher).or_insert_with(|| Draft {
-            runs: Vec::new(),
-            bytes: Vec::with_capacity(self.usual_bytes),
+        let drafts = self.open.len();
+        let draft = self.open.entry(to.unbatcher).or_insert_with(|| {
+            let left = MOST_RESERVED_BYTES.saturating_sub(drafts * self.usual_bytes);
+            Draft { runs: Vec::new(), bytes: Vec::with_capacity(self.usual_bytes.min(left)) }
         });
         let start = draft.bytes.len();
         codec::append(response, &mut draft.bytes);

@@ -34,6 +34,9 @@ impl<S: StateMachine> Lane<S> {
         if !self.common.holds(self.config.shard, query.partition) || self.awaits(query.partition) {
             return out.answer(query.reply_to, Err(Refusal::Again));
         }
+        if out.ration.is_spent(query.partition) {
+            return out.answer(query.reply_to, Err(Refusal::Overloaded));
+        }
         self.scratch.clear();
         if let Some(question) = Question::decode(query.bytes) {
             // It may be about every partition of the lane.
@@ -41,7 +44,7 @@ impl<S: StateMachine> Lane<S> {
                 return out.answer(query.reply_to, Err(Refusal::Again));
             }
             self.answer_feed(query.partition, question);
-            return out.answer(query.reply_to, Ok(&self.scratch));
+            return out.answer_query(query, &self.scratch);
         }
         match self.partitions.get_mut(&query.partition) {
             None => {
@@ -60,6 +63,6 @@ impl<S: StateMachine> Lane<S> {
                 partition.machine.read(log_ms, query.bytes, &mut self.scratch);
             }
         }
-        out.answer(query.reply_to, Ok(&self.scratch));
+        out.answer_query(query, &self.scratch);
     }
 }

@@ -1,5 +1,6 @@
 //! Lanes, fed a log by hand.
 
+mod answers;
 mod equivalence;
 mod feed;
 mod harness;
