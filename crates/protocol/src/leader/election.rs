@@ -16,17 +16,27 @@ pub(super) struct Probe {
     reports: BTreeMap<NodeId, Report>,
     /// When to stop waiting for stragglers, once there is a quorum.
     settles: Option<Time>,
+    /// Whether an answer to an earlier probe has come meanwhile.
+    pub has_heard_late: bool,
 }
 
 impl Probe {
     pub fn new(cx: &mut Context) -> Probe {
-        let reports = BTreeMap::new();
-        Probe { ticket: cx.ticket(), began: cx.now, resend: cx.now, reports, settles: None }
+        Probe {
+            ticket: cx.ticket(),
+            began: cx.now,
+            resend: cx.now,
+            reports: BTreeMap::new(),
+            settles: None,
+            has_heard_late: false,
+        }
     }
 
     pub fn on_report(&mut self, from: NodeId, ticket: Ticket, report: Report) {
         if ticket == self.ticket {
             self.reports.insert(from, report);
+        } else {
+            self.has_heard_late = true;
         }
     }
 

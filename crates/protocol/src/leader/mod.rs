@@ -34,6 +34,8 @@ pub(crate) struct Leader {
     ballot: Ballot,
     /// Ballots taken since the log last moved. Each makes the next one more patient.
     strikes: u32,
+    /// How often the wait for a probe has been doubled, because answers came after it.
+    probe_doublings: u32,
     /// When the log last moved, or a ballot was taken to move it.
     active_at: Time,
     /// Why the last probe found no quorum.
@@ -60,6 +62,7 @@ impl Leader {
             election: None,
             ballot: Ballot::default(),
             strikes: 0,
+            probe_doublings: 0,
             active_at: cx.now,
             obstacle: None,
             progress: Progress::default(),

@@ -11,6 +11,7 @@ use crate::{Ballot, Context, Incarnation, NodeId, Note, Role, Ticket};
 
 /// After this many fruitless ballots in a row, the fault may be this node's: let another try.
 const STRIKES_PER_TURN: u32 = 3;
+const MAX_PROBE_DOUBLINGS: u32 = 3;
 
 pub(super) enum Election {
     Probing(Motive, Probe),
@@ -162,8 +163,12 @@ impl Leader {
     fn poll_probe(&mut self, motive: Motive, mut probe: Probe, cx: &mut Context) {
         let ready = probe.poll(cx)
             && !matches!(motive, Motive::Rejoin(acceptor) if !probe.has_heard(acceptor));
+        let usual_wait = cx.patience() * 3;
         if !ready {
-            if cx.due(probe.began + cx.patience() * 3) {
+            if cx.due(probe.began + usual_wait * (1 << self.probe_doublings)) {
+                // Acceptors that are always slower than the wait would otherwise never be heard.
+                let doublings = self.probe_doublings + u32::from(probe.has_heard_late);
+                self.probe_doublings = doublings.min(MAX_PROBE_DOUBLINGS);
                 self.obstacle = probe.obstacle(cx);
                 cx.wake_soon();
             } else {
@@ -172,6 +177,9 @@ impl Leader {
             return;
         }
         self.obstacle = None;
+        if cx.now.since(probe.began) < usual_wait / 2 {
+            self.probe_doublings = 0;
+        }
         match motive {
             Motive::Rejoin(acceptor) if probe.standing(acceptor) == Some(Standing::Voter) => {}
             Motive::Invited => self.campaign(probe, cx),

@@ -106,7 +106,7 @@ impl Proxy {
             ToProxy::Accepted { ballot, slot } => self.on_accepted(from, ballot, slot, cx),
             ToProxy::Ballot(ballot) => self.on_ballot(from, ballot, cx),
             ToProxy::Ping { asker, sent } => self.on_ping(from, asker, sent, cx),
-            ToProxy::Pong { sent, backlog } => self.columns.pool.on_pong(from, sent, backlog, cx),
+            ToProxy::Pong { sent, backlog } => self.on_pong(from, sent, backlog, cx),
         }
     }
 
@@ -241,6 +241,16 @@ impl Proxy {
         let queueing = self.queue.front().map_or(Duration::ZERO, |s| cx.now.since(s.arrived));
         let backlog = if self.draining { DOWN / 2 } else { voting + queueing };
         cx.send(from, Message::Batcher(ToBatcher::Pong { role: Role::Proxy, sent, backlog }));
+    }
+
+    /// Only a voter answers. One that was down, or a witness, has dropped what it was sent, and the
+    /// rounds' own timers may have backed off to many seconds meanwhile.
+    fn on_pong(&mut self, acceptor: NodeId, sent: Time, backlog: Duration, cx: &mut Context) {
+        let was_down = self.columns.pool.delay(acceptor, cx) >= DOWN;
+        self.columns.pool.on_pong(acceptor, sent, backlog, cx);
+        if was_down && self.columns.pool.delay(acceptor, cx) < DOWN {
+            self.rounds.values().for_each(|round| round.offer(acceptor, self.progress, cx));
+        }
     }
 
     pub fn on_link_down(&mut self, peer: NodeId) {

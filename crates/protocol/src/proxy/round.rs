@@ -64,7 +64,12 @@ impl Round {
         if !self.submissions.is_empty() {
             columns.pool.touch(cx);
         }
-        for &acceptor in grid.columns[column].iter().filter(|node| !self.voters.contains(node)) {
+        grid.columns[column].iter().for_each(|&acceptor| self.offer(acceptor, progress, cx));
+    }
+
+    /// Sends the value to one acceptor, unless it has voted.
+    pub fn offer(&self, acceptor: NodeId, progress: Progress, cx: &mut Context) {
+        if !self.voters.contains(&acceptor) {
             let accept = ToAcceptor::Accept { vote: self.vote.clone(), progress };
             cx.send(acceptor, Message::Acceptor(accept));
         }

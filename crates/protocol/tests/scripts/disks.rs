@@ -4,7 +4,7 @@ use gridlog_protocol::disk::Vote;
 use gridlog_protocol::frontend::Admin;
 use gridlog_protocol::message::{Message, ToLeader};
 
-use crate::harness::{Cluster, Disk, MAJORITY};
+use crate::harness::{Cluster, Disk, MAJORITY, Reply};
 
 #[test]
 fn a_vote_is_acknowledged_only_once_it_is_synced() {
@@ -132,4 +132,23 @@ fn an_operator_can_vouch_for_a_restarted_disk_but_not_for_an_empty_one() {
 
     c.start_on("a3", Disk::default());
     assert!(c.order("a3", Admin::Vouch).is_err());
+}
+
+#[test]
+fn restarts_that_outrun_catching_up_stop_the_log_only_until_the_disks_are_back() {
+    let mut c = Cluster::new(MAJORITY);
+    c.commit("x");
+    for name in ["a1", "a2", "a3"] {
+        c.start(name);
+        c.node(name).disk_stalled = true;
+        c.run_ms(2700);
+    }
+    assert!(["a1", "a2", "a3"].iter().all(|name| !c.is_voter(name)));
+    ["a1", "a2", "a3"].iter().for_each(|name| c.node(name).disk_stalled = false);
+    // Eight seconds of fruitless elections must not have made anybody slow to try again.
+    c.run_ms(1000);
+    let write = c.write("y");
+    c.run_ms(10);
+    assert_eq!(c.reply(write), Some(Reply::Result("y".into())));
+    assert_eq!(c.writes("r1"), ["x", "y"]);
 }

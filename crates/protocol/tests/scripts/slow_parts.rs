@@ -1,5 +1,7 @@
 //! Telling what is slow from what is lost, and what is cut off from what is waiting.
 
+use std::collections::VecDeque;
+
 use gridlog_protocol::frontend::Request;
 use gridlog_protocol::{ConnId, Tag};
 
@@ -46,4 +48,21 @@ fn a_payload_is_not_sent_again_while_those_ahead_of_it_are_getting_through() {
     let sent = c.sent("p1 > a1 Accept");
     let copies = |slot| sent.iter().filter(|it| it.proposal().unwrap().slot == slot).count();
     assert_eq!(slots.into_iter().map(copies).collect::<Vec<_>>(), [1; 4]);
+}
+
+#[test]
+fn a_leader_is_elected_though_every_report_takes_longer_than_a_probe_first_waits() {
+    const DELAY_MS: usize = 400;
+    let mut c = Cluster::new(MAJORITY);
+    c.lose("a > l2 Report");
+    c.crash("l1");
+    let mut on_the_way = VecDeque::from(vec![Vec::new(); DELAY_MS]);
+    for _ in 0..3000 {
+        c.forget_sent();
+        c.run_ms(1);
+        on_the_way.push_back(c.sent("a > l2 Report"));
+        on_the_way.pop_front().into_iter().flatten().for_each(|report| c.deliver(report));
+    }
+    assert!(c.leads("l2"), "{:?}", c.host("l2").status().waiting);
+    c.commit("x");
 }
