@@ -28,8 +28,9 @@ const MAX_CHECKPOINTS: u32 = 32;
 /// What the copiers of one backup share.
 pub(crate) struct Common<'a> {
     pub id: &'a str,
-    /// When the backup began.
+    /// The epoch in which the backup began, and its first slot.
     pub epoch: Epoch,
+    pub since: Slot,
     pub cluster: &'a Cluster,
     pub place: &'a Place,
     pub patience: Duration,
@@ -137,6 +138,10 @@ impl<'a> Copier<'a> {
         let question = self.through.map_or(Question::Checkpoint, Question::After);
         match self.ask(question).await? {
             Answer::Slots { values, .. } if !values.is_empty() => self.keep_slots(values).await,
+            // The goal may fall within a move that a checkpoint has passed over.
+            Answer::Files { placed_at, .. } if placed_at > self.common.since => {
+                Err(Error::Moving.into())
+            }
             Answer::Files { files, .. } => self.copy_checkpoint(files).await,
             _ => Err(Setback::NotYet),
         }

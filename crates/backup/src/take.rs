@@ -24,13 +24,16 @@ pub async fn take(
     place.check_empty().await?;
     let taken = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
     // A cluster restored at slot 0 would have nothing trimmed to keep an empty replica from serving.
-    let goal = Cell::new(present(cluster, patience).await?.max(Slot(1)));
+    let present = present(cluster, patience).await?.max(Slot(1));
     let membership = admin::membership(cluster).await?;
     if membership.placement.target.is_some() {
         return Err(Error::Moving);
     }
-    let (epoch, id) = (membership.epoch, format!("{:016x}", rand::random::<u64>()));
-    let common = Common { id: &id, epoch, cluster, place, patience, progress, goal: &goal };
+    let (epoch, since) = (membership.epoch, membership.since);
+    // A move may have only just ended, and before that other shards were needed.
+    let goal = Cell::new(present.max(since));
+    let id = format!("{:016x}", rand::random::<u64>());
+    let common = Common { id: &id, epoch, since, cluster, place, patience, progress, goal: &goal };
 
     let shards = membership.placement.shards().into_iter();
     let mut copiers: Vec<_> = shards.map(|shard| Copier::new(shard, &common)).collect();

@@ -15,7 +15,7 @@ use crate::site::{LONG, Site, gridlog, sharded, small, succeed};
 const BULK_FILES: u64 = 60_000;
 
 /// Makes a volume so large that it gets a checkpoint file of its own.
-async fn fill_bulk(files: &Namespace) {
+pub async fn fill_bulk(files: &Namespace) {
     files.mkdir("/bulk").await.unwrap();
     for first in (0..BULK_FILES).step_by(2000) {
         let mut batch = ImportBatch::new("/bulk");
@@ -26,7 +26,7 @@ async fn fill_bulk(files: &Namespace) {
     }
 }
 
-async fn wait_for_checkpoints(site: &Site) {
+pub async fn wait_for_checkpoints(site: &Site) {
     site.wait_for("every replica to compact", |survey| {
         let mut replicas = survey.up().filter(|(.., status)| status.replica.is_some());
         let has_base = |name| site.nodes.data_dir(name).join("replica/base").exists();

@@ -4,6 +4,7 @@ mod backup;
 mod bucket;
 mod feed;
 mod ledger;
+mod moves;
 mod refusals;
 mod site;
 mod versions;

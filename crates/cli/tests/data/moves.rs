@@ -1,0 +1,90 @@
+//! A backup and a move of a volume exclude each other, whichever comes first.
+
+use gridlog_client::admin;
+use gridlog_cluster::Layout;
+use gridlog_metadata::api::partition_of;
+use gridlog_protocol::{Membership, ShardId};
+
+use crate::backup::{fill_bulk, wait_for_checkpoints};
+use crate::bucket::Bucket;
+use crate::site::{LONG, Site, sharded};
+
+const REFUSAL: &str = "volumes were moving";
+
+/// The volume `v` is on shard 0, with all the rest. Shard 1 is vacant, so a backup leaves it out.
+async fn with_a_vacant_shard() -> Site {
+    let site = Site::new(&Layout { replicas: Some(1), ..sharded(2) }).await;
+    site.run("shard drain 1 --keep");
+    site.run("mkdir /v");
+    site
+}
+
+/// Takes only the first of a move's two steps.
+async fn begin_move(site: &Site) {
+    let find = |survey: &admin::Survey| {
+        Some((survey.membership.clone(), survey.membership.id_of(survey.leader_name()?)?))
+    };
+    let (now, leader) = site.wait_for("a leader", find).await;
+    let mut next = Membership::clone(&now);
+    next.epoch.0 += 1;
+    next.placement.target.insert(now.placement.map.clone()).put(partition_of("/v"), ShardId(1));
+    admin::reconfigure(&site.cluster, &now, leader, next, LONG).await.unwrap();
+    wait_until_all_know(site).await;
+}
+
+/// A backup may ask any node for the membership.
+async fn wait_until_all_know(site: &Site) {
+    site.wait_for("every node to reach the epoch", |survey| {
+        let current = survey.up().filter(|(.., status)| status.epoch == survey.membership.epoch);
+        (current.count() == survey.nodes.len()).then_some(())
+    })
+    .await;
+}
+
+async fn assert_a_backup_is_spoiled_by(site: &Site, interruption: impl Future<Output = ()>) {
+    let bucket = Bucket::start().await;
+    let mut backup = bucket.reach(site.command("backup --to s3://vault/monday"));
+    let backup = tokio::task::spawn_blocking(move || backup.output().unwrap());
+    bucket.is_holding.notified().await;
+    interruption.await;
+    bucket.uploads.add_permits(1 << 20);
+    let ended = backup.await.unwrap();
+    let said = String::from_utf8_lossy(&ended.stderr);
+    assert!(ended.status.code() == Some(1) && said.contains(REFUSAL), "{}: {said}", ended.status);
+
+    let check = bucket.reach(site.command("restore --from s3://vault/monday --check")).output();
+    assert!(String::from_utf8_lossy(&check.unwrap().stderr).contains("never finished"));
+}
+
+#[tokio::test]
+async fn no_backup_is_taken_until_a_move_has_ended() {
+    let site = with_a_vacant_shard().await;
+    begin_move(&site).await;
+    site.refuses("backup --to copy", REFUSAL);
+    site.refuses("restore --from copy --check", "never finished");
+    site.run("shard finish");
+    wait_until_all_know(&site).await;
+    site.run("backup --to copy");
+    let new = Site::restored(site.command("restore --from copy"), "--plain").await;
+    assert_eq!(new.files.stat("/v").await.unwrap(), site.files.stat("/v").await.unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_fails_if_a_move_begins_meanwhile() {
+    let site = with_a_vacant_shard().await;
+    assert_a_backup_is_spoiled_by(&site, begin_move(&site)).await;
+}
+
+/// The placement is then as it was, and a later checkpoint hides the slots that changed it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_fails_if_a_volume_goes_and_comes_back_meanwhile() {
+    let site = with_a_vacant_shard().await;
+    fill_bulk(&site.files).await;
+    wait_for_checkpoints(&site).await;
+    let there_and_back = async {
+        site.move_volume("v", 1);
+        site.move_volume("v", 0);
+        wait_until_all_know(&site).await;
+    };
+    assert_a_backup_is_spoiled_by(&site, there_and_back).await;
+}
