@@ -47,5 +47,5 @@ Stopping each node in turn, and waiting until it is at work again, failed no req
 test, and needed no change. It also passed once with the client's retries of refusals turned off.
 With the load generator, which does not retry, 40 of 701,000 requests were refused on a machine with a
 load average of 100, and the longest gap was 200 ms. An earlier run that stopped a node every 2.7 s
-without waiting, at a load average of 140, had a gap of 11 s and refused half of all requests. That
-was not traced.
+without waiting, at a load average of 140, had a gap of 11 s and refused half of all requests. A
+later review [traced it](bugs-found-by-review.md#the-gap-of-11-seconds).

@@ -30,6 +30,63 @@ One script was wrong at first. To show that the vote of a dead run completes no 
 that the proxy announce nothing at all. The proxy rightly got the batch chosen in a later slot. It
 now requires that the proxy not announce that slot in that ballot.
 
+## A second review
+
+Another reader took what the first had not: moves, admission, execution and its threads, the client's
+verdicts, the change feed, backups and the gateway. It too found no way to a wrong answer, a lost
+write or a command that runs twice. Each test below failed before its fix.
+
+| What happened | Why | What changed | Test |
+| --- | --- | --- | --- |
+| **Any client could exhaust a replica's memory with reads.** | Admission weighs queries, and nothing weighed answers. One frame holds tens of thousands of listings, each of up to about 300 KiB, and a round built them all. | A partition gets 8 MiB of long answers a round, and a lane about 32 MiB. Its further reads are refused as overloaded. | `a_flood_of_long_answers_is_cut_short_and_only_for_its_own_partition`, and the same spread over partitions |
+| **A thousand tiny reads made a lane reserve 500 MiB.** | A client names its own unbatcher, and each name got a buffer as large as the last round's largest. | At most 8 MiB is reserved in advance. | `naming_a_new_unbatcher_for_each_read_reserves_little_memory` |
+| **The log stood still for seconds after its acceptors were voting again.** | See below. | A proxy sends its open slots to an acceptor as soon as that answers again. | `restarts_that_outrun_catching_up_stop_the_log_only_until_the_disks_are_back` |
+| **No leader was ever elected while acceptors took over 300 ms to answer.** | A probe was dropped after a fixed wait, and the next ignored its answers. | Late answers double the wait, up to eight times as long. Silence does not. | `a_leader_is_elected_though_every_report_takes_longer_than_a_probe_first_waits` |
+| **A backup could miss a whole move.** | It compared the placement at its start and end, and looked for moves in the journal. A volume that went and came back behind a later checkpoint passed both. | A checkpoint from after a change of placement is refused. | `a_backup_fails_if_a_volume_goes_and_comes_back_meanwhile` |
+
+That last test shows only that the move went unnoticed. By reading, a backup whose slot fell while
+the volume was on a shard that it had left out would be called a success, and refused at restore. So
+would one begun just as a drain ended, which is why its slot is now never before its membership's.
+Neither race was reproduced.
+
+### The gap of 11 seconds
+
+Restarting a node every 2.7 s on a starved machine had once [stopped writes for 11 s](backups.md).
+Some gap is by design: the three acceptors come one after another, and if one has not caught up when
+the next stops, there is no quorum. But the gap outlasted its cause. A witness drops what it is sent
+and answers no ping. With no quorum answering, a proxy takes a vote to be as slow as it ever allows,
+and repeats a slot after 1.65 s, then 3.3, 6.6 and 13.2. Meanwhile it tells the leader that it has
+the slot in hand. In a script, all three acceptors were voting within 50 ms and the log stood for
+1.65 s. The first three waits come to 11.55 s, so this is the likely cause, though the original run
+left nothing to prove it by.
+
+The fixed wait for a probe turned up in trying to repeat that run, at 10,000 operations a second,
+with every process frozen again and again for a random time between spells of 20 ms. One run each:
+
+| Frozen for up to | `patience_ms` | Build | Longest gap in writes |
+| --- | --- | --- | --- |
+| Never, at 20,000 a second | 100 | Before, release | 40 ms |
+| 200 ms | 100 | Before, release | 2.9 s |
+| 500 ms | 100 | Before, release | 45 s |
+| 500 ms | 100 | Longer probes and prompt repeats, dev | 45 s |
+| 500 ms | 500 | The same | 16 s |
+
+So the fixes do not rescue a cluster in which every process stalls for several times its patience.
+That was not traced further. No answer was wrong in any run.
+
+### Changes to tests that it checked
+
+- The test of a request routed by an old placement must now admit the partition before it retries. It
+  looked for traces before that, and would have missed one kept for an awaited partition. It now
+  looks afterwards.
+- The test that drains a shard waits until every process has gone, where it had waited for `status` to
+  fail. That is stricter.
+- The script about the vote of a dead run still forbids the claim, and still requires a no-op in the slot.
+- The fuzzed node's larger segments remove a timeout that real sizes cannot reach. The targets that
+  damage files keep the small ones.
+- Both tightenings of the simulator hold. A client that never learned of a new member at all would
+  still be rescued by the last seed.
+
 ## Seen and left
 
 - A proxy looks through its whole queue to tell whether a batch is a repeat. That is quadratic during
@@ -38,3 +95,5 @@ now requires that the proxy not announce that slot in that ballot.
   while no replica of the shard can reach any proxy and commands for two partitions still arrive.
   None can be dropped, because the other side is waiting for it.
 - Many connections together can still fill the table of sessions. There is no quota for a principal.
+- A client that asks for all the long answers it may, round after round, can still fill the link from a
+  replica to its unbatcher. Other clients' answers are then dropped, and they ask again.
