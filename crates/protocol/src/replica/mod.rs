@@ -59,7 +59,7 @@ pub struct Replica {
     exporter: Exporter,
     scales: Scales,
     rescue: Option<Rescue>,
-    helpers_tried: usize,
+    donors_tried: usize,
     next_rescue: Time,
     next_reminder: Time,
     next_report: Time,
@@ -102,7 +102,7 @@ impl Replica {
             exporter: Exporter::default(),
             scales: Scales::new(cx),
             rescue: None,
-            helpers_tried: 0,
+            donors_tried: 0,
             next_rescue: cx.now,
             next_reminder: cx.now,
             next_report: cx.now,
@@ -191,7 +191,7 @@ impl Replica {
         self.submitter.on_link_down(peer, cx);
         self.importer.on_link_down(peer, cx);
         if self.rescue.as_ref().is_some_and(|rescue| rescue.peer() == peer) {
-            self.give_up_on_helper(cx);
+            self.give_up_on_donor(cx);
         }
     }
 

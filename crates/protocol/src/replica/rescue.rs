@@ -60,7 +60,7 @@ impl Replica {
         let is_stranded =
             self.order.is_trimmed_past() && !cx.membership.placement.is_vacant(self.shard);
         if self.rescue.is_none() && is_stranded && cx.due(self.next_rescue) {
-            self.rescue = self.helper(cx).map(|peer| Rescue {
+            self.rescue = self.donor(cx).map(|peer| Rescue {
                 id: cx.ticket(),
                 asker: Asker::new(peer),
                 stage: Stage::Asking,
@@ -85,7 +85,7 @@ impl Replica {
             Stage::Copying(download) => download.fill_window(asker, cx),
         }
         if !asker.poll(cx) {
-            self.give_up_on_helper(cx);
+            self.give_up_on_donor(cx);
         }
     }
 
@@ -122,7 +122,7 @@ impl Replica {
                 cx.note(Note::CopiesRestarted);
                 self.rescue = None;
             }
-            _ => self.give_up_on_helper(cx),
+            _ => self.give_up_on_donor(cx),
         }
     }
 
@@ -173,7 +173,7 @@ impl Replica {
             (Err(Unstored::Spoiled), _) => {
                 tracing::warn!(peer = %rescue.peer(), "a peer's checkpoint file is damaged");
                 rescue.asker.ask(Question::Spoiled, cx);
-                self.give_up_on_helper(cx);
+                self.give_up_on_donor(cx);
             }
             (Err(Unstored::DiskFull), _) => {
                 // What is here is older than the trimmed log, so no promise rests on it.
@@ -186,16 +186,16 @@ impl Replica {
         }
     }
 
-    pub(super) fn give_up_on_helper(&mut self, cx: &mut Context) {
+    pub(super) fn give_up_on_donor(&mut self, cx: &mut Context) {
         self.rescue = None;
-        self.helpers_tried += 1;
+        self.donors_tried += 1;
         self.next_rescue = cx.now + cx.patience();
         cx.due(self.next_rescue);
     }
 
-    fn helper(&self, cx: &Context) -> Option<NodeId> {
+    fn donor(&self, cx: &Context) -> Option<NodeId> {
         let peers = super::peers(self.shard, cx);
-        let turn = (cx.me.0 as usize + self.helpers_tried).checked_rem(peers.len())?;
+        let turn = (cx.me.0 as usize + self.donors_tried).checked_rem(peers.len())?;
         Some(peers[turn])
     }
 }

@@ -1,0 +1,43 @@
+# The journal
+
+One file for each decision or hunt: the problem, what was tried with its numbers, and what we got wrong.
+Figures here were taken to find things. The repeated ones are in [docs/performance.md](../docs/performance.md).
+
+**The protocol**
+
+- [A restarted acceptor rejoins through an election](rejoining-by-election.md)
+- [Log time](log-time.md), and three ways in which a lease could have been shortened
+- [Where the payload, the slot and the watermark go](trade-offs.md): each built both ways
+- [A slow slot is not a hole](slow-is-not-lost.md): two storms of elections
+- [Batches size themselves by who must receive them](fan-in.md)
+- [Failover, overload and full disks](failover-and-overload.md)
+
+**Execution and storage**
+
+- [Sessions and results](sessions-and-results.md)
+- [Commands for two partitions](partitions-and-halves.md)
+- [Moving volumes between shards](moving-volumes.md)
+- [The vote log](vote-log.md)
+- [Checkpoints](checkpoints.md)
+- [How the namespace is stored](namespace-store.md), against RocksDB, and [how a directory is found](namespace-lookups.md)
+
+**Around the core**
+
+- [The event loop](event-loop.md), [the client](client.md) and [TLS](tls.md)
+- [The change feed](change-feed.md), [backups](backups.md) and [the gateway](gateway.md)
+- [The status page](status-page.md)
+
+**Speed**
+
+- [The baseline](baseline.md)
+- [The load generator](load-generator.md)
+- [The bottlenecks on one machine, in turn](one-machine-bottlenecks.md)
+
+**Checks, and what they found**
+
+- [The simulator](simulator.md), and [its bugs](bugs-found-by-simulation.md)
+- [Model checking](model-checking.md)
+- [Judging histories](judging-histories.md), and [bugs found with real processes](bugs-found-with-real-processes.md)
+- [Bugs found by review](bugs-found-by-review.md)
+- [Fuzzing](fuzzing.md) and [planted bugs](planted-bugs.md)
+- [An independent check, from outside](outside-check.md)
