@@ -31,7 +31,7 @@ pub use common::CommonState;
 pub use feed::DEFAULT_FEED_BYTES;
 pub use held::MAX_HELD_COMMANDS;
 pub use image::Image;
-pub use lane::{Lane, LaneConfig, lane_of};
+pub use lane::{Lane, LaneConfig, Leftovers, lane_of};
 pub use output::Output;
 pub use reads::MAX_WAITING_READS;
 pub use results::MAX_KEPT_RESULTS;

@@ -1,6 +1,7 @@
 //! A replica's lanes, and how their parts of a round add up.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use gridlog_execution::{CommonState, Image, Lane, LaneConfig, Output, lane_of};
 use gridlog_protocol::message::Replies;
@@ -8,10 +9,13 @@ use gridlog_protocol::replica::{Intake, Outcome, Round};
 use gridlog_protocol::status::Mark;
 use gridlog_protocol::value::Value;
 use gridlog_protocol::{NodeId, PartitionId, Slot, StateMachine};
-use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use parking_lot::{
+    MappedRwLockWriteGuard, Mutex, RwLock, RwLockUpgradableReadGuard, RwLockWriteGuard,
+};
 
 use crate::Setup;
 use crate::balance::{self, Move};
+use crate::shared_reads::{Done, Helpers, Nobody, SharedReads};
 
 /// Replies are merged into messages of up to about this size. Beyond it, copying costs more than
 /// another message does.
@@ -19,9 +23,10 @@ const MESSAGE_BYTES: usize = 4 << 10;
 
 /// Each lane is locked by its own thread for a round at a time, and by a compaction for as long as
 /// it takes to clone one partition. The locks are fair, so a busy lane cannot starve that.
+/// Only lanes that help with another's reads lock for reading.
 pub(crate) struct Lanes<S> {
     setup: Setup,
-    cells: Vec<Mutex<Cell<S>>>,
+    cells: Vec<RwLock<Cell<S>>>,
     /// The lanes of the partitions that have been handed over. Locked before any cell, by whoever
     /// needs them to stay put.
     moved: Mutex<BTreeMap<PartitionId, usize>>,
@@ -47,7 +52,7 @@ pub(crate) struct Survey {
 impl<S: StateMachine> Lanes<S> {
     pub fn new(setup: &Setup) -> Self {
         let genesis = CommonState::genesis(&setup.first);
-        let cells = (0..setup.lanes).map(|index| Mutex::new(Cell::new(setup, index, &genesis)));
+        let cells = (0..setup.lanes).map(|index| RwLock::new(Cell::new(setup, index, &genesis)));
         Lanes { setup: setup.clone(), cells: cells.collect(), moved: Mutex::default() }
     }
 
@@ -56,16 +61,16 @@ impl<S: StateMachine> Lanes<S> {
     }
 
     /// Hold no other lane's lock meanwhile.
-    pub fn lock(&self, index: usize) -> MappedMutexGuard<'_, Lane<S>> {
-        MutexGuard::map(self.cells[index].lock(), |cell| &mut cell.lane)
+    pub fn lock(&self, index: usize) -> MappedRwLockWriteGuard<'_, Lane<S>> {
+        RwLockWriteGuard::map(self.cells[index].write(), |cell| &mut cell.lane)
     }
 
-    pub fn lock_all(&self) -> Vec<MappedMutexGuard<'_, Lane<S>>> {
+    pub fn lock_all(&self) -> Vec<MappedRwLockWriteGuard<'_, Lane<S>>> {
         let _staying_put = self.moved.lock();
         (0..self.count()).map(|index| self.lock(index)).collect()
     }
 
-    pub fn lock_for(&self, partition: PartitionId) -> MappedMutexGuard<'_, Lane<S>> {
+    pub fn lock_for(&self, partition: PartitionId) -> MappedRwLockWriteGuard<'_, Lane<S>> {
         let moved = self.moved.lock();
         self.lock(moved.get(&partition).copied().unwrap_or(lane_of(partition, self.count())))
     }
@@ -74,7 +79,7 @@ impl<S: StateMachine> Lanes<S> {
     pub fn reset(&self, common: &CommonState) {
         self.moved.lock().clear();
         for (index, cell) in self.cells.iter().enumerate() {
-            *cell.lock() = Cell::new(&self.setup, index, common);
+            *cell.write() = Cell::new(&self.setup, index, common);
         }
     }
 
@@ -85,31 +90,47 @@ impl<S: StateMachine> Lanes<S> {
     /// Moves partitions from busy lanes to idle ones. All must be between the same two rounds.
     pub fn balance(&self) {
         let mut moved = self.moved.lock();
-        let work = self.cells.iter().map(|cell| cell.lock().lane.take_work());
+        let work = self.cells.iter().map(|cell| cell.write().lane.take_work());
         for Move { partition, from, to } in balance::plan(work.collect()) {
-            if self.cells[from].lock().lane.hand_over(partition, &mut self.cells[to].lock().lane) {
+            if self.cells[from].write().lane.hand_over(partition, &mut self.cells[to].write().lane)
+            {
                 moved.insert(partition, to);
             }
         }
     }
 
     pub fn replay(&self, index: usize, slots: &[(Slot, Value)]) {
-        let lane = &mut self.cells[index].lock().lane;
+        let lane = &mut self.cells[index].write().lane;
         let mut unheard = Output::default();
         slots.iter().for_each(|(slot, value)| lane.replay(*slot, value, &mut unheard));
     }
 
     /// Does one lane's part of a round.
-    pub fn run(&self, index: usize, round: &Round) -> Outcome {
-        let Cell { lane, output, size_bytes } = &mut *self.cells[index].lock();
+    pub fn run(&self, index: usize, round: &Round, helpers: &impl Helpers) -> Outcome {
+        let mut cell = self.cells[index].write();
+        let Cell { lane, output, .. } = &mut *cell;
         round.slots.iter().for_each(|(slot, value)| lane.apply(*slot, value, output));
-        round.reads.iter().for_each(|(watermark, queries)| lane.read(*watermark, queries, output));
+        let mut reads = &round.reads[..];
+        while let [(watermark, queries), rest @ ..] = reads
+            && !(helpers.are_free() && SharedReads::are_worthwhile(reads))
+        {
+            lane.read(*watermark, queries, output);
+            reads = rest;
+        }
+        let mut done = Done::default();
+        if !reads.is_empty() {
+            (cell, done) = share(cell, Arc::new(SharedReads::new(index, reads)), helpers);
+        }
+
+        let Cell { lane, output, size_bytes } = &mut *cell;
+        done.leftovers.into_iter().for_each(|leftovers| lane.settle(leftovers, output));
+        done.replies.extend(output.take_replies());
         let (fresh, marks) = (output.take_halves(), output.take_marks());
         if !marks.is_empty() {
             *size_bytes = None;
         }
         Outcome {
-            replies: output.take_replies(),
+            replies: done.replies,
             halves: if round.repeat_halves { lane.unconfirmed_halves() } else { fresh },
             marks,
             state_bytes: *size_bytes.get_or_insert_with(|| lane.size_bytes()),
@@ -118,13 +139,22 @@ impl<S: StateMachine> Lanes<S> {
         }
     }
 
+    /// Answers some of another lane's reads, if any are left.
+    pub fn help(&self, reads: &SharedReads, output: &mut Output) {
+        if reads.batches_left() > 0
+            && let Some(cell) = self.cells[reads.lane].try_read()
+        {
+            reads.work(&cell.lane, output);
+        }
+    }
+
     /// Does a whole round on this thread.
     pub fn run_all(&self, round: &Round) -> Outcome {
-        merge((0..self.count()).map(|index| self.run(index, round)).collect())
+        merge((0..self.count()).map(|index| self.run(index, round, &Nobody)).collect())
     }
 
     pub fn common(&self) -> CommonState {
-        self.cells[0].lock().lane.common().clone()
+        self.cells[0].write().lane.common().clone()
     }
 
     /// `None` while partitions have yet to arrive: a base must have all that its placement says.
@@ -132,7 +162,7 @@ impl<S: StateMachine> Lanes<S> {
         let _staying_put = self.moved.lock();
         let mut survey = Survey { common: self.common(), all: Vec::new(), changed: Vec::new() };
         for cell in &self.cells {
-            let lane = &cell.lock().lane;
+            let lane = &cell.write().lane;
             if lane.is_awaiting() || lane.common().placed_at() != survey.common.placed_at() {
                 return None;
             }
@@ -159,6 +189,21 @@ impl<S: StateMachine> Cell<S> {
         let lane = lane.with_feed_limit(setup.tuning.feed_bytes);
         Cell { lane, output: Output::default(), size_bytes: None }
     }
+}
+
+/// The lock is never given up, so the lane holds still until every batch has been answered.
+fn share<'a, S: StateMachine>(
+    mut cell: RwLockWriteGuard<'a, Cell<S>>,
+    reads: Arc<SharedReads>,
+    helpers: &impl Helpers,
+) -> (RwLockWriteGuard<'a, Cell<S>>, Done) {
+    let mut output = std::mem::take(&mut cell.output);
+    let shared = RwLockWriteGuard::downgrade_to_upgradable(cell);
+    helpers.call(&reads);
+    reads.work(&shared.lane, &mut output);
+    let mut cell = RwLockUpgradableReadGuard::upgrade(shared);
+    cell.output = output;
+    (cell, reads.take_done())
 }
 
 pub(crate) fn intake<S: StateMachine>(lane: &Lane<S>) -> Intake {

@@ -19,6 +19,7 @@ mod load;
 mod memory;
 mod scribe;
 mod setup;
+mod shared_reads;
 mod threaded;
 mod transplant;
 

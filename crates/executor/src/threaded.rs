@@ -9,6 +9,7 @@ use std::sync::{Arc, Barrier};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
+use gridlog_execution::Output;
 use gridlog_protocol::replica::{Event, Job, Outcome, Question, Round};
 use gridlog_protocol::{NodeId, StateMachine, Ticket};
 use gridlog_storage::Fs;
@@ -18,6 +19,7 @@ use crate::Setup;
 use crate::keeper::{Keeper, Step};
 use crate::lanes::{Lanes, merge};
 use crate::scribe::{Need, Scribe};
+use crate::shared_reads::{Helpers, SharedReads};
 
 /// The journal is saved about whenever this much has been applied, within these intervals. Votes
 /// that share the disk wait behind it, so it goes in small pieces.
@@ -52,9 +54,31 @@ struct Board {
 /// A round on its way through the lanes. The last to finish reports for all.
 struct Running {
     round: Arc<Round>,
-    parts: Mutex<Vec<Outcome>>,
+    queues: Queues,
+    /// Each with the lane that made it.
+    parts: Mutex<Vec<(usize, Outcome)>>,
     /// Now and then, the lanes meet before a round to even out their work.
     meeting: Option<Barrier>,
+}
+
+enum Task {
+    Run(Arc<Running>),
+    Help(Arc<SharedReads>),
+}
+
+/// One for each lane.
+type Queues = Arc<[Sender<Task>]>;
+
+impl Helpers for Running {
+    fn are_free(&self) -> bool {
+        !self.parts.lock().is_empty()
+    }
+
+    fn call(&self, reads: &Arc<SharedReads>) {
+        for &(lane, _) in self.parts.lock().iter().take(reads.batches_left() - 1) {
+            _ = self.queues[lane].send(Task::Help(reads.clone()));
+        }
+    }
 }
 
 struct Crew<S, F: Fs> {
@@ -85,9 +109,10 @@ impl Threaded {
         let mut threads = Vec::new();
         let mut lanes = Vec::new();
         for index in 0..setup.lanes {
-            let work = move |crew: &Crew<S, F>, rounds| crew.run_lane(index, rounds);
+            let work = move |crew: &Crew<S, F>, tasks| crew.run_lane(index, tasks);
             lanes.push(crew.hire(format!("lane-{index}"), &mut threads, work)?);
         }
+        let lanes = Queues::from(lanes);
         let scribe = crew.hire("journal".to_owned(), &mut threads, Crew::run_scribe)?;
         let work = move |crew: &Crew<S, F>, jobs| crew.run_keeper(keeper, jobs);
         let keeper = crew.hire("compaction".to_owned(), &mut threads, work)?;
@@ -146,12 +171,7 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
         Ok(sender)
     }
 
-    fn start(
-        &self,
-        round: Arc<Round>,
-        lanes: &[Sender<Arc<Running>>],
-        next_balance: &Cell<Instant>,
-    ) {
+    fn start(&self, round: Arc<Round>, lanes: &Queues, next_balance: &Cell<Instant>) {
         let alone = self.board.unfinished_rounds.fetch_add(1, AcqRel) == 0;
         if alone && !round.repeat_halves && round.size_bytes() <= SMALL_ROUND_BYTES {
             return self.finish(&round, self.lanes.run_all(&round));
@@ -162,8 +182,8 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
             next_balance.set(now + BALANCE_INTERVAL);
             Barrier::new(lanes.len())
         });
-        let running = Arc::new(Running { round, parts, meeting });
-        lanes.iter().for_each(|lane| _ = lane.send(running.clone()));
+        let running = Arc::new(Running { round, queues: lanes.clone(), parts, meeting });
+        lanes.iter().for_each(|lane| _ = lane.send(Task::Run(running.clone())));
     }
 
     /// Rounds get here in order, because whoever finishes one has its part of the next still to do.
@@ -173,24 +193,36 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
         self.board.unfinished_rounds.fetch_sub(1, AcqRel);
     }
 
-    fn run_lane(&self, index: usize, rounds: Receiver<Arc<Running>>) -> io::Result<()> {
-        for running in rounds {
-            if let Some(meeting) = &running.meeting {
-                if meeting.wait().is_leader() {
-                    self.lanes.balance();
-                }
-                meeting.wait();
+    fn run_lane(&self, index: usize, tasks: Receiver<Task>) -> io::Result<()> {
+        let mut output = Output::default();
+        for task in tasks {
+            if let Task::Run(running) = &task {
+                running.meeting.iter().for_each(|meeting| self.meet(meeting));
             }
             let start = Instant::now();
-            let part = self.lanes.run(index, &running.round);
-            let mut parts = running.parts.lock();
-            parts.push(part);
-            if parts.len() == self.lanes.count() {
-                self.finish(&running.round, merge(std::mem::take(&mut parts)));
+            match task {
+                Task::Run(running) => self.run_part(index, &running),
+                Task::Help(reads) => self.lanes.help(&reads, &mut output),
             }
             self.board.busy_nanos[index].fetch_add(start.elapsed().as_nanos() as u64, Relaxed);
         }
         Ok(())
+    }
+
+    fn meet(&self, meeting: &Barrier) {
+        if meeting.wait().is_leader() {
+            self.lanes.balance();
+        }
+        meeting.wait();
+    }
+
+    fn run_part(&self, index: usize, running: &Running) {
+        let part = self.lanes.run(index, &running.round, running);
+        let mut parts = running.parts.lock();
+        parts.push((index, part));
+        if parts.len() == self.lanes.count() {
+            self.finish(&running.round, merge(parts.drain(..).map(|(_, part)| part).collect()));
+        }
     }
 
     fn run_scribe(&self, questions: Receiver<(NodeId, Ticket, Question)>) -> io::Result<()> {

@@ -50,8 +50,8 @@ pub struct Moment {
 /// lie about the route, so check that a command belongs here.
 ///
 /// A checkpoint is a clone that another thread saves while commands go on, so `clone` should take
-/// constant time and share its memory.
-pub trait StateMachine: Clone + Send + 'static {
+/// constant time and share its memory. Between commands, several threads may read at once.
+pub trait StateMachine: Clone + Send + Sync + 'static {
     /// An empty partition. There may be tens of thousands, so it should be small.
     fn new(partition: PartitionId) -> Self;
 

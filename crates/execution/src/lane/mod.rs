@@ -16,6 +16,7 @@ use gridlog_protocol::{Epoch, NodeId, PartitionId, PartitionSet, ShardId, Slot, 
 use indexmap::IndexMap;
 use smallvec::SmallVec;
 
+pub use self::read::Leftovers;
 pub use self::share::lane_of;
 use crate::awaited::Awaited;
 use crate::output::{Halves, Sink};
@@ -185,28 +186,20 @@ impl<S: StateMachine> Lane<S> {
         self.swept = reached % (count.max(1) * SWEEP_INTERVAL_MS);
     }
 
-    /// Calls `each` with this lane's own among `records`, in groups that have been announced to the
-    /// state machine.
+    /// Refills `group` with this lane's own among `records`, and announces them to the state
+    /// machine. Returns false once there are none.
     #[inline]
-    fn for_each_group<'a>(
-        &mut self,
-        records: &'a [u8],
-        mut each: impl FnMut(&mut Self, &[Record<'a>]),
-    ) {
-        // Each record says where the next begins, so the processor cannot run ahead by itself.
-        fetch_span(records.as_ptr(), records.len().min(MOST_FETCHED_BYTES));
-        let mut records = Record::each(records);
-        let mut group = Group::new();
-        loop {
-            let own = records.by_ref().filter(|record| self.runs(record.partition));
-            group.extend(own.take(PREFETCH_GROUP));
-            if group.is_empty() {
-                return;
-            }
-            self.prefetch(&group);
-            each(self, &group);
-            group.clear();
+    fn next_group<'a>(
+        &self,
+        records: &mut impl Iterator<Item = Record<'a>>,
+        group: &mut Group<Record<'a>>,
+    ) -> bool {
+        group.clear();
+        group.extend(records.filter(|record| self.runs(record.partition)).take(PREFETCH_GROUP));
+        if !group.is_empty() {
+            self.prefetch(group);
         }
+        !group.is_empty()
     }
 
     fn prefetch(&self, group: &[Record<'_>]) {
@@ -216,4 +209,11 @@ impl<S: StateMachine> Lane<S> {
             .collect();
         S::prefetch(&upcoming);
     }
+}
+
+#[inline]
+fn records_of(bytes: &[u8]) -> impl Iterator<Item = Record<'_>> {
+    // Each record says where the next begins, so the processor cannot run ahead by itself.
+    fetch_span(bytes.as_ptr(), bytes.len().min(MOST_FETCHED_BYTES));
+    Record::each(bytes)
 }

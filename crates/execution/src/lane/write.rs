@@ -7,7 +7,7 @@ use gridlog_protocol::{
     ClientId, NodeId, PartitionId, Position, Principal, ShardId, Side, StateMachine, codec,
 };
 
-use super::{Group, Lane};
+use super::{Group, Lane, records_of};
 use crate::awaited::Record;
 use crate::held::{Arrival, Span};
 use crate::output::Sink;
@@ -34,17 +34,18 @@ impl<S: StateMachine> Lane<S> {
 
         let shard = self.config.shard;
         for slice in batch.slices.iter().filter(|slice| slice.shard == shard) {
-            self.for_each_group(&slice.commands, |lane, group| {
+            let (mut records, mut group) = (records_of(&slice.commands), Group::new());
+            while self.next_group(&mut records, &mut group) {
                 let group: Group<Placed> =
                     record::Record::commands(group.iter().copied()).collect();
-                lane.prefetch_results(&group);
+                self.prefetch_results(&group);
                 for placed in &group {
                     let position = common_end + u64::from(placed.offset);
                     if position + u64::from(placed.command.width) <= end {
-                        lane.apply_placed(placed, Position(position), slice.responder, sink);
+                        self.apply_placed(placed, Position(position), slice.responder, sink);
                     }
                 }
-            });
+            }
         }
     }
 

@@ -5,14 +5,16 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
 
+use bytes::Bytes;
 use gridlog_executor::{Threaded, Tuning};
-use gridlog_kv::Store;
+use gridlog_kv::{Answer, Op, Store};
+use gridlog_protocol::frontend::Response;
 use gridlog_protocol::replica::{Event, Job, Round};
 use gridlog_protocol::status::Mark;
-use gridlog_protocol::{NodeId, Slot};
+use gridlog_protocol::{NodeId, Slot, codec};
 use gridlog_storage::{Fs, MemFs, RealFs};
 
-use crate::log::{Log, membership, setup};
+use crate::log::{Log, get, membership, setup};
 
 struct Driver {
     executor: Threaded,
@@ -46,6 +48,21 @@ impl Driver {
             self.executor.submit(Job::Run(Arc::new(Round { slots, ..Round::default() })));
             self.dispatched = through;
         }
+    }
+
+    /// Waits for the next round, all of whose answers must be `expected`.
+    fn tags_answered_with(&mut self, expected: Answer<'_>) -> Vec<u64> {
+        let replies = self.wait_for(|event| match event {
+            Ok(Event::Ran(outcome)) => Some(outcome.replies.clone()),
+            _ => None,
+        });
+        let expected = codec::encode(&expected);
+        let responses = replies.iter().flat_map(|(_, replies)| codec::decode_each(&replies.bytes));
+        let tag_of = |response| match response {
+            Ok(Response::Result { tag, result }) if result == expected => tag.0,
+            other => panic!("{other:?} is not {expected:?}"),
+        };
+        responses.map(tag_of).collect()
     }
 
     fn wait_for<T>(&mut self, wanted: impl Fn(&io::Result<Event>) -> Option<T>) -> T {
@@ -84,6 +101,38 @@ fn threads_reach_the_same_marks_through_compactions_and_restarts_with_other_numb
         }
     }
     assert_eq!(marks, log.marks);
+}
+
+/// One lane alone answers in order, so answers that are out of order show that it had help.
+#[test]
+fn idle_lanes_answer_a_busy_one_s_reads_once_each_and_from_the_state_of_their_round() {
+    const BATCHES: u64 = 12;
+    const READS: u64 = 400;
+    const IN_FLIGHT: u64 = 3;
+    let mut driver = Driver::load(MemFs::new(), NodeId(2));
+    let mut log = Log::new(&Arc::new(membership(1)));
+    let batch = |n| (n * READS..(n + 1) * READS).flat_map(|tag| get(tag, b"hot")).collect();
+    let batches: Vec<Bytes> = (0..BATCHES).map(batch).collect();
+    driver.apply(&log);
+    driver.wait_for(|event| matches!(event, Ok(Event::Ran(_))).then_some(()));
+
+    let (mut count, mut helped) = (0u64, 0);
+    while helped < 50 {
+        assert!(count < 30_000, "the lane has had help in only {helped} rounds");
+        for _ in 0..IN_FLIGHT {
+            log.write(Op::Increment { key: b"hot", by: 1 });
+            let slots = vec![(log.end(), log.value(log.end()))];
+            let reads = batches.iter().map(|queries| (log.end(), queries.clone())).collect();
+            driver.executor.submit(Job::Run(Arc::new(Round { slots, reads, ..Round::default() })));
+        }
+        for _ in 0..IN_FLIGHT {
+            count += 1;
+            let mut tags = driver.tags_answered_with(Answer::Value(Some(&count.to_le_bytes())));
+            helped += u32::from(!tags.is_sorted());
+            tags.sort();
+            assert!(tags.into_iter().eq(0..BATCHES * READS));
+        }
+    }
 }
 
 #[test]

@@ -2,10 +2,13 @@
 //!
 //! Walking down costs three cache misses a level. Checking a guess, by climbing from it and
 //! comparing names, costs one. Every guess is checked, so hints are no part of the state: nothing
-//! has to tell them of a rename, and they may be dropped at any time.
+//! has to tell them of a rename, and they may be dropped at any time. For the same reason
+//! readers that race to leave one need no lock.
 
-use std::cell::RefCell;
 use std::hash::{BuildHasher, Hasher};
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use foldhash::quality::FixedState;
 use gridlog_protocol::cache::fetch;
@@ -15,7 +18,7 @@ use super::DirectoryId;
 const WAYS: usize = 4;
 
 /// Newest first. A hint has half of a path's hash above a directory's place, and zero is no hint.
-type Bucket = [u64; WAYS];
+type Bucket = [AtomicU64; WAYS];
 
 #[derive(Clone, Copy)]
 pub struct PathHash(u64);
@@ -28,10 +31,10 @@ impl PathHash {
         PathHash(hasher.finish())
     }
 
-    /// `buckets` is a power of two, or zero, and then any index is out of range.
+    /// `buckets` is a power of two.
     #[inline]
     fn index(self, buckets: usize) -> usize {
-        self.0 as usize & buckets.wrapping_sub(1)
+        self.0 as usize & (buckets - 1)
     }
 
     #[inline]
@@ -41,7 +44,7 @@ impl PathHash {
 }
 
 #[derive(Default)]
-pub struct Hints(RefCell<Vec<Bucket>>);
+pub struct Hints(OnceLock<Box<[Bucket]>>);
 
 /// A clone starts without hints, so that it takes constant time.
 impl Clone for Hints {
@@ -53,31 +56,41 @@ impl Clone for Hints {
 impl Hints {
     #[inline]
     pub fn guess(&self, path: PathHash) -> Option<DirectoryId> {
-        let buckets = self.0.borrow();
-        let bucket = buckets.get(path.index(buckets.len()))?;
+        let hints = self.bucket(path)?.iter().map(|hint| hint.load(Relaxed));
         // No early exit: which way matches cannot be predicted.
-        let hint =
-            bucket.iter().fold(0, |found, &hint| if path.matches(hint) { hint } else { found });
+        let hint = hints.fold(0, |found, hint| if path.matches(hint) { hint } else { found });
         (hint != 0).then_some(DirectoryId(hint as u32))
     }
 
     #[inline]
     pub fn prefetch(&self, path: PathHash) {
-        let buckets = self.0.borrow();
-        buckets.get(path.index(buckets.len())).map(fetch);
+        self.bucket(path).map(fetch);
+    }
+
+    pub fn remember(&self, path: PathHash, directory: DirectoryId, directories: usize) {
+        let empty = || (0..buckets_for(directories)).map(|_| Bucket::default()).collect();
+        let buckets = self.0.get_or_init(empty);
+        let bucket = &buckets[path.index(buckets.len())];
+        let dropped = bucket.iter().position(|hint| path.matches(hint.load(Relaxed)));
+        for way in (0..dropped.unwrap_or(WAYS - 1)).rev() {
+            bucket[way + 1].store(bucket[way].load(Relaxed), Relaxed);
+        }
+        bucket[0].store(path.0 >> 32 << 32 | u64::from(directory.0), Relaxed);
     }
 
     /// A table too small for `directories` is dropped rather than rehashed, so there is no pause.
-    pub fn remember(&self, path: PathHash, directory: DirectoryId, directories: usize) {
-        let mut buckets = self.0.borrow_mut();
-        let wanted = (directories * 2 / WAYS).next_power_of_two();
-        if buckets.len() < wanted {
-            *buckets = vec![[0; WAYS]; wanted];
+    pub fn make_room(&mut self, directories: usize) {
+        if self.0.get().is_some_and(|buckets| buckets.len() < buckets_for(directories)) {
+            self.0.take();
         }
-        let index = path.index(buckets.len());
-        let bucket = &mut buckets[index];
-        let dropped = bucket.iter().position(|&hint| path.matches(hint)).unwrap_or(WAYS - 1);
-        bucket.copy_within(..dropped, 1);
-        bucket[0] = path.0 >> 32 << 32 | u64::from(directory.0);
     }
+
+    #[inline]
+    fn bucket(&self, path: PathHash) -> Option<&Bucket> {
+        self.0.get().map(|buckets| &buckets[path.index(buckets.len())])
+    }
+}
+
+fn buckets_for(directories: usize) -> usize {
+    (directories * 2 / WAYS).next_power_of_two()
 }

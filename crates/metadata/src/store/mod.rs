@@ -300,6 +300,7 @@ impl Store {
         if place == DirectoryId::ROOT {
             let place = u32::try_from(self.directories.len()).expect("memory runs out long before");
             self.directories.push(directory);
+            self.hints.make_room(self.directories.len());
             return DirectoryId(place);
         }
         self.free = std::mem::replace(self.directory_mut(place), directory).parent;

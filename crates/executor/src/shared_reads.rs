@@ -1,0 +1,77 @@
+//! Lets lanes that are done with a round answer the reads of one that is not.
+//!
+//! One partition's commands run on one thread, but between them its state holds still, and any
+//! number can read it. A helper that comes late finds nothing left, and nobody has waited for it.
+
+use std::sync::Arc;
+use std::vec;
+
+use bytes::Bytes;
+use gridlog_execution::{Lane, Leftovers, Output};
+use gridlog_protocol::message::Replies;
+use gridlog_protocol::{NodeId, Slot, StateMachine};
+use parking_lot::Mutex;
+
+/// Fewer reads than this take less time than waking a helper does.
+const LEAST_SHARED_BYTES: usize = 16 << 10;
+
+/// The threads that a lane may ask for help.
+pub(crate) trait Helpers {
+    fn are_free(&self) -> bool;
+    fn call(&self, reads: &Arc<SharedReads>);
+}
+
+pub(crate) struct Nobody;
+
+impl Helpers for Nobody {
+    fn are_free(&self) -> bool {
+        false
+    }
+
+    fn call(&self, _: &Arc<SharedReads>) {}
+}
+
+/// The batches of reads that one lane has left of a round.
+pub(crate) struct SharedReads {
+    pub lane: usize,
+    waiting: Mutex<vec::IntoIter<(Slot, Bytes)>>,
+    done: Mutex<Done>,
+}
+
+#[derive(Default)]
+pub(crate) struct Done {
+    pub replies: Vec<(NodeId, Replies)>,
+    pub leftovers: Vec<Leftovers>,
+}
+
+impl SharedReads {
+    /// Whether there is enough for others beyond the first batch, which the lane will take itself.
+    pub fn are_worthwhile(reads: &[(Slot, Bytes)]) -> bool {
+        reads.iter().skip(1).map(|(_, queries)| queries.len()).sum::<usize>() >= LEAST_SHARED_BYTES
+    }
+
+    pub fn new(lane: usize, reads: &[(Slot, Bytes)]) -> SharedReads {
+        let waiting = Mutex::new(Vec::from(reads).into_iter());
+        SharedReads { lane, waiting, done: Mutex::default() }
+    }
+
+    pub fn batches_left(&self) -> usize {
+        self.waiting.lock().len()
+    }
+
+    /// Answers batches until none is left. The results are in before `lane` is let go, so its
+    /// owner has them all once it can change the lane again.
+    pub fn work<S: StateMachine>(&self, lane: &Lane<S>, output: &mut Output) {
+        let batches = std::iter::from_fn(|| self.waiting.lock().next());
+        let answer =
+            |(watermark, queries): (_, Bytes)| lane.read_shared(watermark, &queries, output);
+        let leftovers: Vec<_> = batches.map(answer).collect();
+        let mut done = self.done.lock();
+        done.leftovers.extend(leftovers);
+        done.replies.extend(output.take_replies());
+    }
+
+    pub fn take_done(&self) -> Done {
+        std::mem::take(&mut self.done.lock())
+    }
+}
