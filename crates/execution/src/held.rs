@@ -1,6 +1,7 @@
 //! Commands that wait while their partition is in the middle of a spanning command.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use gridlog_protocol::value::{Common, ReplyTo};
 use gridlog_protocol::{ClientId, Moment, NodeId, PartitionId, Position, Seq, Side, Slot, codec};
@@ -85,6 +86,14 @@ impl Queue {
 
     pub fn arrivals(&self) -> impl Iterator<Item = &Arrival> {
         self.commands.iter().map(|held| &held.arrival)
+    }
+
+    /// The log time between the first command and the last.
+    pub fn length(&self) -> Duration {
+        let ends = self.front().zip(self.commands.back().map(|held| &held.arrival));
+        Duration::from_millis(
+            ends.map_or(0, |(first, last)| last.at.log_ms.saturating_sub(first.at.log_ms)),
+        )
     }
 
     pub fn is_full(&self) -> bool {

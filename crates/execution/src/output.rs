@@ -1,6 +1,7 @@
 //! What a lane has to say.
 
 use std::mem::take;
+use std::time::Duration;
 
 use gridlog_protocol::frontend::{Refusal, Response};
 use gridlog_protocol::message::Replies;
@@ -27,6 +28,7 @@ pub struct Output {
     usual_bytes: usize,
     pub(crate) ration: Ration,
     pub(crate) halves: Halves,
+    pub(crate) longest_line: Duration,
     pub(crate) marks: Vec<Mark>,
 }
 
@@ -63,6 +65,11 @@ impl Output {
     /// Batches of halves, to submit to a proxy at once: partitions are held until they are logged.
     pub fn take_halves(&mut self) -> Vec<Batch> {
         take(&mut self.halves).into_batches()
+    }
+
+    /// Of the lines of held commands that have moved, the most log time between first and last.
+    pub fn take_longest_line(&mut self) -> Duration {
+        take(&mut self.longest_line)
     }
 
     /// This lane's part of each mark. A replica's `state` is the wrapping sum over its lanes.

@@ -116,7 +116,11 @@ impl<S: StateMachine> Partition<S> {
             && span.theirs.is_none()
         {
             span.theirs = codec::decode(statement).ok();
+            let is_first = self.held_by().is_some_and(|first| first.at.position == position);
             self.drain(sink);
+            if is_first {
+                sink.out.longest_line = sink.out.longest_line.max(self.ledger.queue.length());
+            }
         }
     }
 

@@ -1,7 +1,7 @@
 //! A replica's lanes, and how their parts of a round add up.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Barrier};
 
 use gridlog_execution::{CommonState, Image, Lane, LaneConfig, Output, lane_of};
 use gridlog_protocol::message::Replies;
@@ -99,6 +99,14 @@ impl<S: StateMachine> Lanes<S> {
         }
     }
 
+    /// Has every lane's thread wait while one of them [balances](Self::balance) the lanes.
+    pub fn meet(&self, meeting: &Barrier) {
+        if meeting.wait().is_leader() {
+            self.balance();
+        }
+        meeting.wait();
+    }
+
     pub fn replay(&self, index: usize, slots: &[(Slot, Value)]) {
         let lane = &mut self.cells[index].write().lane;
         let mut unheard = Output::default();
@@ -132,6 +140,7 @@ impl<S: StateMachine> Lanes<S> {
         Outcome {
             replies: done.replies,
             halves: if round.repeat_halves { lane.unconfirmed_halves() } else { fresh },
+            longest_line: output.take_longest_line(),
             marks,
             state_bytes: *size_bytes.get_or_insert_with(|| lane.size_bytes()),
             cramped: !lane.common().may_grow(self.setup.shard),
@@ -221,6 +230,7 @@ pub(crate) fn merge(parts: Vec<Outcome>) -> Outcome {
         part.replies.into_iter().for_each(|(to, some)| replies.entry(to).or_default().push(some));
         marks.extend(part.marks);
         whole.halves.extend(part.halves);
+        whole.longest_line = whole.longest_line.max(part.longest_line);
         whole.state_bytes += part.state_bytes;
         whole.cramped = part.cramped;
         whole.intake.began = part.intake.began;

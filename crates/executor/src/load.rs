@@ -3,7 +3,8 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, mpsc};
+use std::sync::mpsc::{self, Receiver};
+use std::sync::{Arc, Barrier};
 use std::{io, thread};
 
 use gridlog_execution::{CommonState, Image};
@@ -19,6 +20,8 @@ use crate::scribe::Scribe;
 
 /// How far reading the journal may run ahead of the slowest lane.
 const PAGES_AHEAD: usize = 8;
+/// Images are read by this many threads if there are cores for them, however few the lanes are.
+const MOST_READERS: usize = 4;
 
 type Page = Arc<[(Slot, Value)]>;
 
@@ -26,7 +29,7 @@ pub(crate) struct Loader<'a, S, F: Fs> {
     pub lanes: &'a Lanes<S>,
     pub scribe: &'a Scribe<F>,
     pub genesis: &'a CommonState,
-    /// Whether to use a thread for each lane.
+    /// Whether to use threads.
     pub parallel: bool,
 }
 
@@ -67,7 +70,7 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
         ids.sort_by_cached_key(|&id| Reverse(self.scribe.files.size_on_disk(id).unwrap_or(0)));
         let (queue, read) = (Mutex::new(ids.into_iter()), Mutex::new(Vec::new()));
         let next = || queue.lock().next();
-        self.on_each_lane(|_| {
+        self.on_each_core(|| {
             while let Some(id) = next() {
                 let images = read_images::<S, F>(&self.scribe.files, id, is_missing);
                 read.lock().push(images);
@@ -86,15 +89,26 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
             let apply = |page: Page| lanes.clone().for_each(|lane| self.lanes.replay(lane, &page));
             return self.read_journal(base, apply);
         }
+        let meeting = &Barrier::new(self.lanes.count());
         thread::scope(|scope| {
             let start = |lane| {
                 let (queue, pages) = mpsc::sync_channel::<Page>(PAGES_AHEAD);
-                scope.spawn(move || pages.iter().for_each(|page| self.lanes.replay(lane, &page)));
+                scope.spawn(move || self.replay_lane(lane, pages, meeting));
                 queue
             };
             let queues: Vec<_> = lanes.map(start).collect();
             self.read_journal(base, |page| queues.iter().for_each(|to| _ = to.send(page.clone())))
         })
+    }
+
+    /// Meetings keep the lanes in step, so they grow rarer once the busy partitions are known.
+    fn replay_lane(&self, lane: usize, pages: Receiver<Page>, meeting: &Barrier) {
+        for (page, number) in pages.iter().zip(1u64..) {
+            self.lanes.replay(lane, &page);
+            if number.is_power_of_two() {
+                self.lanes.meet(meeting);
+            }
+        }
     }
 
     fn read_journal(&self, base: Slot, apply: impl Fn(Page)) -> io::Result<Journal<F>> {
@@ -112,17 +126,14 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
         Ok(journal)
     }
 
-    fn on_each_lane(&self, work: impl Fn(usize) + Sync) {
-        let lanes = 0..self.lanes.count();
+    /// A replica that shares its machine has few lanes, but is of no use until it has loaded.
+    fn on_each_core(&self, work: impl Fn() + Sync) {
         if !self.parallel {
-            return lanes.for_each(work);
+            return work();
         }
-        thread::scope(|scope| {
-            for lane in lanes {
-                let work = &work;
-                scope.spawn(move || work(lane));
-            }
-        });
+        let cores = thread::available_parallelism().map_or(1, usize::from).min(MOST_READERS);
+        let readers = cores.max(self.lanes.count());
+        thread::scope(|scope| (0..readers).for_each(|_| _ = scope.spawn(&work)));
     }
 }
 

@@ -39,6 +39,8 @@ pub mod record;
 pub mod replica;
 pub mod settings;
 pub mod status;
+#[cfg(test)]
+mod testing;
 pub mod time;
 pub mod value;
 

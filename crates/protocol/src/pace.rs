@@ -6,23 +6,61 @@
 //!
 //! The pause is also at least a round trip. Sending more often saves a request little of its
 //! journey, and a network that is short of packets shows it by longer round trips.
+//!
+//! A machine that is short of CPU shows it too: a role gets to send some time after its pause has
+//! ended. Every hop of a request then waits about as long, so the pause grows with it.
+//! Fewer, larger messages give CPU back, and the pause shrinks again once there is enough.
 
 use std::time::Duration;
 
 use crate::{Context, Time};
 
+/// A pause is at least this many times the usual lateness.
+const PAUSE_IN_LATENESSES: u32 = 16;
+/// An idle machine may be this late too, so it does not count.
+const WAKING: Duration = Duration::from_micros(100);
+/// How many sends the lateness is averaged over.
+const MEMORY: u32 = 32;
+
 #[derive(Default)]
 pub(crate) struct Pace {
+    /// When the last send's messages have been paid for.
+    paid: Time,
     next: Time,
+    /// Whether something has been kept waiting for `next`.
+    is_awaited: bool,
+    lateness: Duration,
 }
 
 impl Pace {
-    pub fn is_ready(&self, cx: &mut Context) -> bool {
-        cx.due(self.next)
+    /// Ask only when there is something to send.
+    pub fn is_ready(&mut self, cx: &mut Context) -> bool {
+        let is_ready = cx.due(self.next);
+        self.is_awaited |= !is_ready;
+        is_ready
+    }
+
+    /// For what holds up other requests while it waits. Only the rate of messages limits it.
+    pub fn is_ready_for_urgent(&self, cx: &mut Context) -> bool {
+        cx.due(self.paid)
     }
 
     pub fn spend(&mut self, messages: usize, round_trip: Duration, cx: &Context) {
+        let longest = cx.settings.patience / 32;
+        // An urgent send that goes early tells nothing of lateness.
+        if !self.is_awaited || cx.now >= self.next {
+            let late =
+                if self.is_awaited { cx.now.since(self.next + WAKING) } else { Duration::ZERO };
+            self.lateness = (self.lateness * (MEMORY - 1) + late.min(longest)) / MEMORY;
+        }
+        let for_cpu = (self.lateness * PAUSE_IN_LATENESSES).min(longest);
+        let for_network = round_trip.min(cx.patience() / 50);
         let cost = Duration::from_secs(messages as u64) / cx.settings.messages_per_second.max(1);
-        self.next = cx.now + cost.max(round_trip.min(cx.patience() / 50));
+        self.paid = cx.now + cost;
+        self.next = cx.now + cost.max(for_network).max(for_cpu);
+        self.is_awaited = false;
     }
 }
+
+#[cfg(test)]
+mod tests;

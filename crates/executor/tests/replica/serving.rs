@@ -144,6 +144,20 @@ fn halves_go_to_one_proxy_after_another_until_they_are_logged_even_across_a_rest
 }
 
 #[test]
+fn held_commands_are_a_backlog_only_while_their_line_moves() {
+    let mut shard = Shard::new(1);
+    (0..40).for_each(|_| shard.log.write(Op::Swap { first: b"a", second: b"b" }));
+    shard.run_for(PATIENCE * 3);
+    for _ in 0..20 {
+        shard.log_submitted();
+        shard.run_for(PATIENCE / 10);
+    }
+    assert_eq!(shard.ping(), Some(PATIENCE * 2));
+    shard.run_for(PATIENCE);
+    assert_eq!(shard.ping(), Some(Duration::ZERO));
+}
+
+#[test]
 fn growth_stops_at_the_limit_and_resumes_only_well_below_it() {
     let mut shard = Shard::new(1);
     shard.settings.state_limit_bytes = 100_000;

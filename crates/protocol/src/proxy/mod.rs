@@ -37,6 +37,8 @@ pub(crate) struct Proxy {
     ask_again: Option<Time>,
     leader: Option<NodeId>,
     pace: Pace,
+    /// Whether a replica's batch has come since the last ask. Partitions are held until it is logged.
+    has_halves: bool,
     rounds: BTreeMap<Slot, Round>,
     chosen: Flow,
     recoveries: BTreeMap<Slot, Recovery>,
@@ -73,6 +75,7 @@ impl Proxy {
             ask_again: None,
             leader: None,
             pace: Pace::default(),
+            has_halves: false,
             rounds: BTreeMap::new(),
             chosen: Flow::default(),
             recoveries: BTreeMap::new(),
@@ -116,6 +119,7 @@ impl Proxy {
         let is_repeat = held.any(|other| (other.from, other.ticket) == (from, ticket));
         if !is_repeat && self.queued_bytes < MAX_QUEUED_BYTES {
             self.queued_bytes += batch.size_bytes();
+            self.has_halves |= batch.width == 0 && is_replica(from, cx);
             let (order, arrived) = (cx.ticket(), cx.now);
             self.queue.push_back(Submission { from, ticket, batch, order, arrived });
         }
@@ -308,7 +312,9 @@ impl Proxy {
     }
 
     fn ask(&mut self, cx: &mut Context) {
-        if !self.pace.is_ready(cx) || self.ask_again.is_some_and(|at| !cx.due(at)) {
+        let is_ready =
+            self.pace.is_ready(cx) || self.has_halves && self.pace.is_ready_for_urgent(cx);
+        if !is_ready || self.ask_again.is_some_and(|at| !cx.due(at)) {
             return;
         }
         let ticket = cx.ticket();
@@ -320,6 +326,7 @@ impl Proxy {
             self.asks.pop_front();
         }
         self.asks.push_back(ticket);
+        self.has_halves = false;
         cx.every(self.ask_again.insert(cx.now), cx.patience() / 2);
         let replicas: usize = self.shards.values().map(Vec::len).sum();
         self.pace.spend(
@@ -337,4 +344,8 @@ impl Proxy {
     pub fn is_idle(&self) -> bool {
         self.queue.is_empty() && self.rounds.is_empty()
     }
+}
+
+fn is_replica(node: NodeId, cx: &Context) -> bool {
+    cx.membership.nodes.get(&node).is_some_and(|member| member.shard.is_some())
 }

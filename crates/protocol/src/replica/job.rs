@@ -1,6 +1,7 @@
 //! What the replica role asks of whatever holds its state and its disk, and what it hears back.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -104,6 +105,8 @@ pub struct Outcome {
     pub replies: Vec<(NodeId, Replies)>,
     /// Batches of [`Common::Half`](crate::value::Common::Half) records.
     pub halves: Vec<Batch>,
+    /// Of the lines of held commands that moved, the most log time between first and last.
+    pub longest_line: Duration,
     pub marks: Vec<Mark>,
     pub state_bytes: u64,
     /// Whether the log last said that this shard has run short of memory.

@@ -5,6 +5,7 @@
 
 mod download;
 mod freight;
+mod holds;
 mod job;
 mod lend;
 mod marks;
@@ -24,6 +25,7 @@ pub use job::{Event, Job, Loaded, Outcome, Round, Saved, Unstored};
 pub use peer::{Answer, FileId, FileInfo, Question};
 
 use self::freight::{Exporter, Importer};
+use self::holds::Holds;
 use self::lend::Lender;
 use self::marks::Marks;
 use self::order::Order;
@@ -51,6 +53,7 @@ pub struct Replica {
     saved: Saved,
     state_bytes: u64,
     reads: Reads,
+    holds: Holds,
     marks: Marks,
     submitter: Submitter,
     lender: Lender,
@@ -94,6 +97,7 @@ impl Replica {
             saved: Saved::default(),
             state_bytes: 0,
             reads: Reads::default(),
+            holds: Holds::default(),
             marks: Marks::default(),
             submitter: Submitter::default(),
             lender: Lender::default(),
@@ -245,7 +249,7 @@ impl Replica {
             known: self.order.known(),
             applied: self.progress.applied,
             durable: self.durable(),
-            backlog: self.backlog(cx.now),
+            backlog: self.backlog(cx),
             state_bytes: self.state_bytes,
             state_limit_bytes: cx.settings.state_limit_bytes,
             marks: self.marks.own.iter().copied().collect(),

@@ -19,8 +19,8 @@ const MAX_SLOTS_BEHIND: u64 = 20_000;
 const MAX_LAG_IN_PATIENCES: u32 = 20;
 
 impl Replica {
-    pub(super) fn backlog(&self, now: Time) -> Duration {
-        self.delay(now).max(self.progress.lag(now))
+    pub(super) fn backlog(&self, cx: &Context) -> Duration {
+        self.delay(cx.now).max(self.progress.lag(cx.now)).max(self.holds.backlog(cx))
     }
 
     pub(super) fn is_serving(&self, cx: &Context) -> bool {
@@ -40,7 +40,7 @@ impl Replica {
 
     pub(super) fn on_ping(&mut self, batcher: NodeId, sent: Time, cx: &mut Context) {
         if self.is_serving(cx) {
-            let backlog = self.backlog(cx.now);
+            let backlog = self.backlog(cx);
             let pong = ToBatcher::Pong { role: Role::Replica, sent, backlog };
             cx.send(batcher, Message::Batcher(pong));
         }
@@ -91,6 +91,7 @@ impl Replica {
         cx.note_many(Note::SlotsApplied, self.progress.applied.since(before));
         self.state_bytes = outcome.state_bytes;
         self.intake = outcome.intake;
+        self.holds.on_line_moved(outcome.longest_line, cx);
         for mark in outcome.marks.into_iter().filter(|mark| mark.slot >= self.whole_at) {
             self.marks.on_own(mark, self.shard, cx);
         }

@@ -1,26 +1,7 @@
-use std::sync::Arc;
-
 use super::Submitter;
+use crate::testing::two_proxies;
 use crate::value::Batch;
-use crate::{Context, Effect, Grid, Member, Membership, NodeId, Placement, Role, Settings};
-
-fn two_proxies() -> Context {
-    let proxy = |id: u32| {
-        let (name, zone, roles) = (format!("p{id}"), String::new(), [Role::Proxy].into());
-        let (address, http) = (format!("{name}:1"), format!("{name}:2"));
-        (NodeId(id), Member { name, address, http, zone, roles, shard: None })
-    };
-    let membership = Membership {
-        epoch: Default::default(),
-        since: Default::default(),
-        next_id: NodeId(4),
-        nodes: [proxy(1), proxy(2)].into(),
-        grid: Grid::new(Vec::new(), 1),
-        placement: Placement::even(1),
-        plain: false,
-    };
-    Context::new(NodeId(3), Arc::new(membership), Settings::default(), 1)
-}
+use crate::{Effect, NodeId};
 
 #[test]
 fn a_repeated_half_reaches_the_live_one_of_two_proxies() {

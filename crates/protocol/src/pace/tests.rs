@@ -1,0 +1,49 @@
+use std::time::Duration;
+
+use super::Pace;
+use crate::Context;
+use crate::testing::two_proxies;
+
+const MESSAGES: usize = 10;
+const COST: Duration = Duration::from_micros(500);
+
+/// Sends many times, each `late` after the pause has ended, and gives the last pause.
+fn keep_busy(pace: &mut Pace, late: Duration, cx: &mut Context) -> Duration {
+    for _ in 0..500 {
+        pace.is_ready(cx);
+        cx.now = pace.next.max(cx.now) + late;
+        assert!(pace.is_ready(cx));
+        pace.spend(MESSAGES, Duration::ZERO, cx);
+    }
+    pace.next.since(cx.now)
+}
+
+#[test]
+fn the_pause_grows_within_a_bound_while_cpu_is_scarce_and_then_shrinks() {
+    let (mut pace, mut cx) = (Pace::default(), two_proxies());
+    let mut pause_if = |micros| keep_busy(&mut pace, Duration::from_micros(micros), &mut cx);
+    let [prompt, tardy, starved, again] = [60, 200, 50_000, 60].map(&mut pause_if);
+    assert_eq!((prompt, again), (COST, COST));
+    assert!(COST < tardy && tardy < starved, "{tardy:?}, {starved:?}");
+    assert_eq!(starved, cx.patience() / 32);
+}
+
+#[test]
+fn having_had_nothing_to_send_is_not_being_late() {
+    let (mut pace, mut cx) = (Pace::default(), two_proxies());
+    for _ in 0..500 {
+        cx.now = cx.now + Duration::from_millis(10);
+        assert!(pace.is_ready(&mut cx));
+        pace.spend(MESSAGES, Duration::ZERO, &cx);
+    }
+    assert_eq!(pace.next.since(cx.now), COST);
+}
+
+#[test]
+fn an_urgent_send_waits_only_for_the_rate_of_messages() {
+    let (mut pace, mut cx) = (Pace::default(), two_proxies());
+    keep_busy(&mut pace, Duration::from_millis(1), &mut cx);
+    assert!(!pace.is_ready_for_urgent(&mut cx));
+    cx.now = cx.now + COST;
+    assert!(pace.is_ready_for_urgent(&mut cx) && !pace.is_ready(&mut cx));
+}
