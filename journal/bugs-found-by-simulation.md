@@ -64,6 +64,19 @@ A seal says nothing but where it is, and no other frame is as short. So a gap of
 before a good frame is now read as a seal. The test is
 `a_damaged_seal_does_not_cost_the_write_after_it_even_if_that_one_loses_its_own`.
 
+## A grid that came back to life
+
+In seed 1194775 a column of two, with `Q = 2`, had one seat given to another acceptor. Later the one
+that stayed was rolled back to before the change, the one that had left was wiped, and everything lost
+power. The two started before anyone who knew better, elected a leader in the old epoch and voted again
+in old slots.
+
+We found no defence. From inside, that is exactly a first epoch with one restarted disk and one empty
+one, which must recover by itself. It is `Q` bad disks in one column, beyond what is promised, and
+[the guarantees](../docs/guarantees.md) already counted a retired acceptor. The simulator's budget
+stopped counting it too soon. It now refuses only a fault that would leave `Q` of a past column all
+unaware that the column has ended.
+
 ## Mistakes in the simulator itself
 
 - It held a watermark against votes that were synced but not yet acknowledged, which an acceptor

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use gridlog_protocol::grid::Standing;
-use gridlog_protocol::{Membership, NodeId, ShardId, Slot};
+use gridlog_protocol::{Epoch, Membership, NodeId, ShardId, Slot};
 
 use crate::agenda::RunNumber;
 use crate::node::Node;
@@ -14,6 +14,8 @@ use crate::oracle::Log;
 pub struct Budget {
     /// Until a later run is a voter.
     acceptors: BTreeMap<NodeId, RunNumber>,
+    /// Until a later run knows of this epoch again, and so cannot help to revive an earlier one.
+    unaware: BTreeMap<NodeId, (RunNumber, Epoch)>,
     /// Until a later run has this slot on disk, which is all that it can have reported before.
     replicas: BTreeMap<NodeId, (RunNumber, Slot)>,
     /// What the operator has asked for. Any of those for the next epoch may yet be chosen.
@@ -36,6 +38,7 @@ impl Budget {
         let mut relevant = in_force.chain(self.pending(log));
         let shard = all.iter().find_map(|membership| membership.nodes.get(&node)?.shard);
         relevant.all(|membership| self.grid_survives(membership, Some(node)))
+            && all.iter().all(|past| self.end_is_remembered(past, node))
             && shard.is_none_or(|shard| self.shard_survives(shard, Some(node), None, log))
     }
 
@@ -50,12 +53,20 @@ impl Budget {
 
     pub fn on_harm(&mut self, node: &Node, log: &Log) {
         self.acceptors.insert(node.id, node.run);
+        self.unaware.insert(node.id, (node.run, log.membership().epoch));
         self.replicas.insert(node.id, (node.run, log.end()));
     }
 
     /// Takes a node off the books once it has caught up.
     pub fn review(&mut self, node: &Node) {
-        let Some(status) = self.is_bad(node.id).then(|| node.status()).flatten() else { return };
+        let Some(status) = (self.is_bad(node.id) || self.unaware.contains_key(&node.id))
+            .then(|| node.status())
+            .flatten()
+        else {
+            return;
+        };
+        self.unaware
+            .retain(|&id, (run, epoch)| id != node.id || *run == node.run || status.epoch < *epoch);
         let is_voter = status.acceptor.is_none_or(|it| it.standing == Standing::Voter);
         self.acceptors.retain(|&id, run| id != node.id || *run == node.run || !is_voter);
         let durable = status.replica.map_or(Slot::MAX, |it| it.durable);
@@ -73,6 +84,13 @@ impl Budget {
         let is_bad = |&&node: &&NodeId| Some(node) == also || self.has_bad_votes(node);
         let grid = &membership.grid;
         grid.columns.iter().all(|column| column.iter().filter(is_bad).count() < grid.write_quorum)
+    }
+
+    /// If a whole write quorum of a past grid forgets that it ended, the grid comes back to life.
+    fn end_is_remembered(&self, past: &Membership, also: NodeId) -> bool {
+        let forgets = |&&node: &&NodeId| node == also || self.unaware.contains_key(&node);
+        let its_own = past.grid.columns.iter().find(|column| column.contains(&also));
+        its_own.is_none_or(|column| column.iter().filter(forgets).count() < past.grid.write_quorum)
     }
 
     /// Fewer than the copies that any membership has trimmed the log on the strength of.
