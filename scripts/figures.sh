@@ -16,12 +16,13 @@ source scripts/cluster.sh
 layout=${LAYOUT:---shards 4 --replicas 2 --lanes 2 --batchers 3 --unbatchers 3}
 mix=workloads/larchmont.toml
 
-# trial WORKLOAD RATE SECONDS [FLAGS]. A wrong answer or differing replicas end the script.
-trial() {
-  "$gridlog" bench --workload "$1" --rate "$2" --seconds "$3" ${BENCH:-} "${@:4}" \
-    --report "$scratch/last" >"$scratch/bench.log" 2>&1 || { tail -n 8 "$scratch/bench.log"; exit 1; }
+# A wrong answer or differing replicas end the script.
+bench() {
+  "$gridlog" bench --workload "$@" ${BENCH:-} --report "$scratch/last" &>"$scratch/bench.log" ||
+    { tail -n 8 "$scratch/bench.log"; exit 1; }
 }
-load() { "$gridlog" bench --workload "$1" --load-only ${BENCH:-} "${@:2}" &>"$scratch/bench.log"; }
+trial() { bench "$1" --rate "$2" --seconds "$3" "${@:4}"; }
+load() { bench "$@" --load-only; }
 last() { jq -L scripts -r "include \"report\"; $1" "$scratch/last/report.json"; }
 
 # show LABEL [MORE]
@@ -34,8 +35,14 @@ show() {
 # from a guess, it needs a quarter of the trials of `gridlog bench`, which ages the namespace less.
 search() {
   local rate=$3 held=0 failed=0 retried=0 above=
+  # Opening their connections anew for each trial would use up the machine's ports.
+  if [[ $2 == *frontends* ]]; then
+    bench "$2" --seconds "${TRIAL:-5}" --warmup 1
+    show "$1" "$(last tried)"
+    return
+  fi
   while ((held == 0 || failed == 0 || failed * 10 > held * 11)); do
-    trial "$2" $rate "${TRIAL:-5}" --warmup "${WARMUP:-1}" "${@:4}"
+    trial "$2" $rate "${TRIAL:-5}" --warmup 1 "${@:4}"
     if [[ $(last .holds) == true ]]; then
       held=$rate
       cp -rT "$scratch/last" "$scratch/best"
@@ -70,7 +77,7 @@ hold() {
 # idle: latency at 100 requests a second, and then CPU with none.
 idle() {
   start_cluster $layout
-  trial $mix 100 8 --files 100000 --connections 1 --threads 1
+  BENCH='--threads 1' trial $mix 100 8 --files 100000 --connections 1
   local times='[.nodes[].process | [.cpu_ms, .uptime_ms]]' before
   before=$(ask -c "$times")
   sleep 6
@@ -112,13 +119,13 @@ kills() {
   done
 }
 
-# connections GUESS: the number from 30,000 frontends, and the memory that they take.
+# connections: the number from 30,000 frontends, and the memory that they take.
 connections() {
   start_cluster $layout
   trial $mix 10000 1
   local few
   few=$(last 'resident("batcher")')
-  WARMUP=3 search frontends workloads/frontends.toml "$1"
+  search frontends workloads/frontends.toml 0
   last "\"batchers and unbatchers: \((resident(\"batcher\") - $few) / 30000 | round) more bytes a client\""
 }
 

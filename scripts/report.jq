@@ -17,6 +17,7 @@ def line: "\(.offered | rate) \(.seconds)s \(if .holds then "holds" else "FAILS"
   + " \([.cpu[].us_per_op] | add | places(2))us/op: \(.cpu | to_entries | map(use) | join(" "))";
 
 def failure: "\(.offered | rate) gave \(.achieved | rate) p99 \(p99s) \(busiest)";
+def tried: "did not hold: \([.search[] | select(.holds | not).offered] | unique | map(rate) | join(" "))";
 
 # Whether a failed trial may have been one stall, and not overload.
 def stalled: (.writes.p50_ms // infinite) < 10 and (.reads.p50_ms // infinite) < 10;
