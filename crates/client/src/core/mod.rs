@@ -116,6 +116,7 @@ impl Session {
         let Some(link) = self.steering.link(id).filter(|link| !link.is_broken) else { return };
         link.heard = now;
         let mut reader = std::mem::take(&mut link.reader);
+        let in_flight = self.requests.in_flight();
         let fed = reader.feed(bytes, |frame| {
             self.requests.prefetch(frame);
             for response in codec::decode_each(frame) {
@@ -123,6 +124,9 @@ impl Session {
             }
             Ok(())
         });
+        if self.requests.in_flight() < in_flight {
+            self.steering.on_outcomes(id, now);
+        }
         match (fed, self.steering.link(id)) {
             (Ok(()), Some(link)) => link.reader = reader,
             (Ok(()), None) => {}

@@ -131,6 +131,14 @@ impl Steering {
         }
     }
 
+    /// Requests have had outcomes on that link, so the batcher that goes with it is alive. Its pong
+    /// may be far behind the session's own requests, and to leave would mean sending them all again.
+    pub fn on_outcomes(&mut self, id: LinkId, now: Time) {
+        if let Some(pair) = self.active.as_mut().filter(|pair| pair.any(|link| link.id() == id)) {
+            pair.batcher.heard = now;
+        }
+    }
+
     /// No request is waiting for an attempt that was made before `oldest`.
     pub fn release_retired(&mut self, oldest: Time) {
         if oldest > self.adopted {

@@ -55,6 +55,22 @@ fn it_leaves_a_slow_node() {
 }
 
 #[test]
+fn it_stays_with_a_silent_batcher_for_as_long_as_results_keep_coming() {
+    for mut world in worlds(Layout::default()) {
+        world.read_for(1_500);
+        let batcher = world.batcher();
+        world.script = (1..=30).map(|place| Answered(place * 15)).collect();
+        (0..30).for_each(|_| _ = world.submit(READ));
+        world.run_for(1);
+        world.health.insert(batcher, Health::Frozen);
+        world.run_for(450);
+        assert_eq!(world.batcher(), batcher);
+        world.call(READ).0.unwrap();
+        assert_ne!(world.batcher(), batcher);
+    }
+}
+
+#[test]
 fn it_leaves_a_node_that_sends_nonsense() {
     let mut world = World::new();
     let before = world.session.attachment();
