@@ -21,6 +21,9 @@ pub(super) struct Submitter {
     /// The size at which this replica last saw the shard free to grow. A peer with less memory may
     /// be what stopped it, so there is room again only below that.
     stopped_at: Option<u64>,
+    /// This replica has asked for a stop that is yet to be chosen. Its own limit is then the
+    /// measure, however far the shard shrinks meanwhile.
+    is_stopping: bool,
 }
 
 impl Submitter {
@@ -57,8 +60,9 @@ impl Submitter {
     /// whose sizes differ a little do not contradict each other.
     pub fn on_size(&mut self, shard: ShardId, state_bytes: u64, cramped: bool, cx: &mut Context) {
         let limit = cx.settings.state_limit_bytes;
+        self.is_stopping = !cramped && (self.is_stopping || state_bytes >= limit);
         if !cramped {
-            self.stopped_at = Some(state_bytes);
+            self.stopped_at = Some(if self.is_stopping { limit } else { state_bytes });
         }
         let ceiling = limit.min(self.stopped_at.unwrap_or(limit));
         let wrong =

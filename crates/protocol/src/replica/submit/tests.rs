@@ -1,7 +1,7 @@
 use super::Submitter;
 use crate::testing::two_proxies;
 use crate::value::Batch;
-use crate::{Effect, NodeId};
+use crate::{Effect, NodeId, ShardId};
 
 #[test]
 fn a_repeated_half_reaches_the_live_one_of_two_proxies() {
@@ -14,4 +14,22 @@ fn a_repeated_half_reaches_the_live_one_of_two_proxies() {
         }
         assert!(cx.effects.iter().any(|it| matches!(it, Effect::Send(to, _) if *to != dead)));
     }
+}
+
+#[test]
+fn a_shard_that_shrinks_before_its_own_stop_is_chosen_is_let_grow_again() {
+    let (mut submitter, mut cx) = (Submitter::default(), two_proxies());
+    cx.settings.state_limit_bytes = 1000;
+    let mut asks = |state_bytes, cramped| {
+        cx.now = cx.now + cx.patience();
+        submitter.on_size(ShardId(0), state_bytes, cramped, &mut cx);
+        cx.effects.pop().is_some()
+    };
+    assert!(asks(1000, false));
+    assert!(!asks(100, false));
+    assert!(asks(100, true));
+
+    // This stop is a smaller peer's, and is not to be contradicted.
+    assert!(!asks(500, false));
+    assert!(!asks(500, true));
 }
