@@ -8,11 +8,9 @@ use gridlog_protocol::disk::{Record, Recovered, VoteHeader};
 
 use super::VoteLogError;
 use super::ledger::{Ledger, Place, Summary};
-use super::segment::{Entry, FORMAT, Head, Manifest, Name, Segment, entry_at};
-use crate::frame::{BadFrame, HEADER_BYTES, PREAMBLE_BYTES, Salt};
+use super::segment::{Entry, FORMAT, Head, Manifest, Name, SEAL_BYTES, Segment, entry_at};
+use crate::frame::{BadFrame, PREAMBLE_BYTES, Salt};
 use crate::{File, Fs};
-
-const SEAL_BYTES: u64 = HEADER_BYTES as u64 + 1;
 
 pub struct Found<F> {
     pub recovered: Recovered,
