@@ -68,14 +68,20 @@ before a good frame is now read as a seal. The test is
 
 In seed 1194775 a column of two, with `Q = 2`, had one seat given to another acceptor. Later the one
 that stayed was rolled back to before the change, the one that had left was wiped, and everything lost
-power. The two started before anyone who knew better, elected a leader in the old epoch and voted again
-in old slots.
+power. The two never got the new membership, elected a leader in the old epoch and voted again in old
+slots.
 
-We found no defence. From inside, that is exactly a first epoch with one restarted disk and one empty
-one, which must recover by itself. It is `Q` bad disks in one column, beyond what is promised, and
-[the guarantees](../docs/guarantees.md) already counted a retired acceptor. The simulator's budget
-stopped counting it too soon. It now refuses only a fault that would leave `Q` of a past column all
-unaware that the column has ended.
+At first we found no defence: from inside, that looks like a first epoch with one restarted disk and
+one empty one, which must recover by itself. We called it `Q` bad disks in one column, and made the
+simulator's budget count a retired acceptor for longer.
+
+An independent review agreed only in part: the two had been getting pings stamped with the later epoch
+all along, so now an acceptor that is not a voter stays out of elections for ten patiences after such a
+message, and with that alone the seed passes under the old budget. If they hear from nobody there is
+indeed no defence, but [the guarantees](../docs/guarantees.md) had counted only an acceptor that had
+*just* left, so this is a limit newly found, and is now stated as one. The new budget also refused too
+much (faults that left the change on the disk, and columns that were only wiped), and now refuses only
+a fault that leaves `Q` of a past column unaware of its end, not all of them empty.
 
 ## Mistakes in the simulator itself
 

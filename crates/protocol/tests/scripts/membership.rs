@@ -5,13 +5,13 @@ use std::sync::Arc;
 use gridlog_protocol::disk::Record;
 use gridlog_protocol::frontend::{Admin, Request};
 use gridlog_protocol::grid::Standing;
-use gridlog_protocol::message::{Message, ToAcceptor, ToLeader};
+use gridlog_protocol::message::{Envelope, Message, ToAcceptor, ToLeader};
 use gridlog_protocol::{
     Context, Effect, Epoch, Host, Membership, NodeId, Placement, Role, Settings, ShardId, Slot,
     Ticket, codec,
 };
 
-use crate::harness::{Cluster, Disk, GRID, MAJORITY, Shape, member};
+use crate::harness::{Cluster, Disk, GRID, MAJORITY, Sent, Shape, member};
 
 fn add_a_spare(next: &mut Membership) {
     next.nodes.insert(next.next_id, member(Role::Acceptor, 9, None));
@@ -72,6 +72,38 @@ fn an_acceptor_that_the_entry_does_not_name_enters_the_epoch_as_a_witness() {
     assert!(c.is_voter("a1"));
     c.inject("l1", "a1", Message::Membership(Arc::new(entry)));
     assert!(!c.is_voter("a1"));
+}
+
+#[test]
+fn bad_disks_do_not_revive_a_past_grid_while_they_hear_from_a_later_epoch() {
+    let mut c = Cluster::new(Shape { columns: 1, spares: 1, ..GRID });
+    let (image, a3) = (c.node("a1").disk.clone(), c.id("a3"));
+    c.commit("x");
+    c.reconfigure(|next| next.grid.columns[0][1] = a3).unwrap();
+    c.run_ms(500);
+
+    c.lose("* > a1,a2,l2 Membership");
+    c.start_on("a1", image);
+    c.start_on("a2", Disk::default());
+    c.crash("l1");
+    c.next("p > a1 Ping");
+    c.start("l2");
+    c.next("l2 > a1 Probe");
+    c.run_ms(3000);
+    assert!(!c.is_voter("a1") && !c.is_voter("a2"));
+
+    c.heal();
+    assert_eq!(c.contents(), "x");
+}
+
+#[test]
+fn word_of_a_later_epoch_from_a_node_that_then_dies_only_delays_an_election() {
+    let mut c = Cluster::new(MAJORITY);
+    c.commit("x");
+    c.crash("p2");
+    ["a1", "a2", "a3"].into_iter().for_each(|node| c.start(node));
+    c.deliver(Sent::new("p2", "a1", Envelope { epoch: Epoch(1), message: Message::Hello }));
+    assert_eq!(c.contents(), "x");
 }
 
 #[test]

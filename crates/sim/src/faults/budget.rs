@@ -14,12 +14,26 @@ use crate::oracle::Log;
 pub struct Budget {
     /// Until a later run is a voter.
     acceptors: BTreeMap<NodeId, RunNumber>,
-    /// Until a later run knows of this epoch again, and so cannot help to revive an earlier one.
-    unaware: BTreeMap<NodeId, (RunNumber, Epoch)>,
+    /// Until a later run knows again what the fault made it forget.
+    unaware: BTreeMap<NodeId, Amnesia>,
     /// Until a later run has this slot on disk, which is all that it can have reported before.
     replicas: BTreeMap<NodeId, (RunNumber, Slot)>,
     /// What the operator has asked for. Any of those for the next epoch may yet be chosen.
     proposed: Vec<Arc<Membership>>,
+}
+
+/// What a fault leaves on a disk.
+#[derive(Clone, Copy)]
+pub struct Remains {
+    pub epoch: Epoch,
+    /// Then it cannot pass for a sound one.
+    pub is_empty: bool,
+}
+
+struct Amnesia {
+    run: RunNumber,
+    remains: Remains,
+    forgotten: Epoch,
 }
 
 impl Budget {
@@ -31,14 +45,14 @@ impl Budget {
         self.has_bad_votes(node) || self.replicas.contains_key(&node)
     }
 
-    pub fn allows_harm(&self, node: NodeId, log: &Log) -> bool {
+    pub fn allows_harm(&self, node: NodeId, remains: Remains, log: &Log) -> bool {
         let all = log.memberships();
         // The old grid alone holds the change until the new one has chosen something.
-        let in_force = all[log.ballot.epoch.0 as usize..].iter();
-        let mut relevant = in_force.chain(self.pending(log));
+        let (ended, in_force) = all.split_at(log.ballot.epoch.0 as usize);
+        let mut relevant = in_force.iter().chain(self.pending(log));
         let shard = all.iter().find_map(|membership| membership.nodes.get(&node)?.shard);
         relevant.all(|membership| self.grid_survives(membership, Some(node)))
-            && all.iter().all(|past| self.end_is_remembered(past, node))
+            && !ended.iter().any(|past| self.could_revive(past, node, remains))
             && shard.is_none_or(|shard| self.shard_survives(shard, Some(node), None, log))
     }
 
@@ -51,9 +65,10 @@ impl Budget {
         allowed
     }
 
-    pub fn on_harm(&mut self, node: &Node, log: &Log) {
+    pub fn on_harm(&mut self, node: &Node, remains: Remains, log: &Log) {
         self.acceptors.insert(node.id, node.run);
-        self.unaware.insert(node.id, (node.run, log.membership().epoch));
+        let forgotten = log.membership().epoch;
+        self.unaware.insert(node.id, Amnesia { run: node.run, remains, forgotten });
         self.replicas.insert(node.id, (node.run, log.end()));
     }
 
@@ -66,7 +81,7 @@ impl Budget {
             return;
         };
         self.unaware
-            .retain(|&id, (run, epoch)| id != node.id || *run == node.run || status.epoch < *epoch);
+            .retain(|&id, it| id != node.id || it.run == node.run || status.epoch < it.forgotten);
         let is_voter = status.acceptor.is_none_or(|it| it.standing == Standing::Voter);
         self.acceptors.retain(|&id, run| id != node.id || *run == node.run || !is_voter);
         let durable = status.replica.map_or(Slot::MAX, |it| it.durable);
@@ -86,11 +101,17 @@ impl Budget {
         grid.columns.iter().all(|column| column.iter().filter(is_bad).count() < grid.write_quorum)
     }
 
-    /// If a whole write quorum of a past grid forgets that it ended, the grid comes back to life.
-    fn end_is_remembered(&self, past: &Membership, also: NodeId) -> bool {
-        let forgets = |&&node: &&NodeId| node == also || self.unaware.contains_key(&node);
-        let its_own = past.grid.columns.iter().find(|column| column.contains(&also));
-        its_own.is_none_or(|column| column.iter().filter(forgets).count() < past.grid.write_quorum)
+    /// A past grid may come back to life if `Q` of one column forget that it ended, unless all of
+    /// those are plainly empty.
+    fn could_revive(&self, past: &Membership, also: NodeId, remains: Remains) -> bool {
+        let Some(column) = past.grid.column_of(also) else { return false };
+        let others = past.grid.columns[column].iter().filter(|&&node| node != also);
+        let harmed = others.filter_map(|node| self.unaware.get(node)).map(|it| it.remains);
+        let forgetful: Vec<_> =
+            harmed.chain([remains]).filter(|it| it.epoch <= past.epoch).collect();
+        remains.epoch <= past.epoch
+            && forgetful.len() >= past.grid.write_quorum
+            && !forgetful.iter().all(|it| it.is_empty)
     }
 
     /// Fewer than the copies that any membership has trimmed the log on the strength of.

@@ -4,6 +4,7 @@ use gridlog_storage::{File, Fs, MemFs};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
+use super::budget::Remains;
 use super::{Fault, Nemesis, Nodes};
 use crate::agenda::Event;
 use crate::env::Env;
@@ -24,7 +25,13 @@ impl Nemesis {
         if fault == Fault::RollBack && !has_backup {
             return false;
         }
-        if !self.budget.allows_harm(node.id, &env.oracle.log) {
+        let backup = self.backups.get(&node.id).filter(|_| fault == Fault::RollBack);
+        let known = match fault {
+            Fault::Damage => &node.disk.membership,
+            _ => backup.map_or(&node.configured, |(_, membership)| membership),
+        };
+        let remains = Remains { epoch: known.epoch, is_empty: fault == Fault::Wipe };
+        if !self.budget.allows_harm(node.id, remains, &env.oracle.log) {
             return false;
         }
         match fault {
@@ -32,7 +39,6 @@ impl Nemesis {
             Fault::Damage => {}
             _ => {
                 let blank = (Default::default(), node.configured.clone());
-                let backup = self.backups.get(&node.id).filter(|_| fault == Fault::RollBack);
                 let (files, membership) = backup.cloned().unwrap_or(blank);
                 node.stop(Ending::PowerCut, env);
                 node.disk.fs.restore(files);
@@ -40,7 +46,7 @@ impl Nemesis {
             }
         }
         node.disk.is_harmed = true;
-        self.budget.on_harm(node, &env.oracle.log);
+        self.budget.on_harm(node, remains, &env.oracle.log);
         true
     }
 }
