@@ -83,6 +83,13 @@ indeed no defence, but [the guarantees](../docs/guarantees.md) had counted only 
 much (faults that left the change on the disk, and columns that were only wiped), and now refuses only
 a fault that leaves `Q` of a past column unaware of its end, not all of them empty.
 
+## Clients that stayed with a removed node
+
+In seed 1606975 a node was removed while it was cut off, and every node that it knew of went too, so
+nobody ever told it. Its clients got `unavailable` for ever: it answered their pings, and a client looked
+for a newer membership only when pings went unanswered. Now a batcher that can reach no shard sends its
+clients away, and a client that is sent away and finds no better batcher asks its seeds.
+
 ## Mistakes in the simulator itself
 
 - It held a watermark against votes that were synced but not yet acknowledged, which an acceptor

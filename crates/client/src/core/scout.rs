@@ -14,6 +14,16 @@ use super::link::{Dialler, Link, LinkId, NO_TAG};
 /// Enough to get past a few seeds that hang, and still to wait for a slow one.
 const MAX_LINKS: usize = 4;
 
+/// How likely it is that an old membership explains a session's trouble.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Doubt {
+    None,
+    /// Its nodes answer, but cannot serve. Most often the whole cluster cannot, so ask seldom.
+    Slight,
+    /// No node that it knows answers.
+    Strong,
+}
+
 pub struct Scout {
     pub directory: Arc<Directory>,
     /// The directory's, when last looked at.
@@ -52,16 +62,17 @@ impl Scout {
         self.view.as_ref().map(|view| view.membership.epoch)
     }
 
-    /// Asks for the membership if ours is missing or old, or if the session `is_lost`, which an
-    /// old one would explain. Says whether there is a new one.
+    /// Asks for the membership if ours is missing or old, or if there is `doubt` of it.
+    /// Says whether there is a new one.
     pub fn poll(
         &mut self,
-        is_lost: bool,
+        doubt: Doubt,
         dialler: &mut Dialler,
         rng: &mut SmallRng,
         alarm: &mut Alarm,
     ) -> bool {
-        if !is_lost && self.epoch() >= Some(self.rumoured) {
+        let is_current = self.epoch() >= Some(self.rumoured);
+        if doubt == Doubt::None && is_current {
             self.links.clear();
             self.tries = 0;
             return false;
@@ -70,6 +81,9 @@ impl Scout {
         let is_news = self.refresh();
         if !is_news && alarm.due(self.next_try) {
             self.ask(dialler, rng, alarm.now);
+            if doubt == Doubt::Slight && is_current {
+                self.next_try = alarm.now + jittered(self.directory.settings.patience * 20, rng);
+            }
             alarm.due(self.next_try);
         }
         is_news

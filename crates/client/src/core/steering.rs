@@ -17,7 +17,7 @@ use super::backoff::{doubled, jittered};
 use super::directory::{Directory, Permit};
 use super::link::{Dialler, Link, LinkId};
 use super::pair::{Chooser, Pair};
-use super::scout::Scout;
+use super::scout::{Doubt, Scout};
 
 // In multiples of the cluster's patience.
 const SILENCE: u32 = 2;
@@ -154,10 +154,14 @@ impl Steering {
         }
         self.retired.take_if(|pair| pair.links().all(is_broken));
         let moved = self.judge_candidate(demand, alarm);
-        // A pair that answers pings would have told us of a new epoch.
-        let is_lost = self.failures >= QUICK_FAILURES
-            && self.motive(demand, alarm).is_some_and(|motive| motive <= Motive::Silent);
-        if self.scout.poll(is_lost, &mut self.dialler, &mut self.rng, alarm) {
+        // A pair that serves would have told us of a new epoch. One that is cut off may have been
+        // removed without ever hearing of it.
+        let doubt = match self.motive(demand, alarm).filter(|_| self.failures >= QUICK_FAILURES) {
+            Some(Motive::Lost | Motive::Silent) => Doubt::Strong,
+            Some(Motive::Starved | Motive::Dismissed) => Doubt::Slight,
+            _ => Doubt::None,
+        };
+        if self.scout.poll(doubt, &mut self.dialler, &mut self.rng, alarm) {
             self.failures = 0;
             self.next_homing = alarm.now + (self.patience * BUSY_PING).mul_f64(self.rng.random());
         }

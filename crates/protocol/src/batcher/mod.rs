@@ -196,7 +196,9 @@ impl Batcher {
 
     /// Whether its clients would be better off at another batcher.
     pub fn is_cut_off(&self, cx: &Context) -> bool {
-        self.writes.proxies.is_down(cx) || self.reads.pressure() == Pressure::Stuck
+        self.writes.proxies.is_down(cx)
+            || self.shards.are_all_down(cx)
+            || self.reads.pressure() == Pressure::Stuck
     }
 }
 

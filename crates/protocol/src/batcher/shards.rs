@@ -62,6 +62,10 @@ impl Shards {
         (!quickest.is_down(cx)).then_some(replica)
     }
 
+    pub fn are_all_down(&self, cx: &Context) -> bool {
+        self.shards.iter().flatten().all(|shard| shard.replicas.is_down(cx))
+    }
+
     pub fn on_pong(&mut self, from: NodeId, sent: Time, backlog: Duration, cx: &mut Context) {
         let id = cx.membership.nodes.get(&from).and_then(|member| member.shard);
         if let Some(shard) = id.and_then(|id| self.get(id)) {
