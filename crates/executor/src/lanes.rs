@@ -1,7 +1,7 @@
 //! A replica's lanes, and how their parts of a round add up.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Barrier};
+use std::sync::Arc;
 
 use gridlog_execution::{CommonState, Image, Lane, LaneConfig, Output, lane_of};
 use gridlog_protocol::message::Replies;
@@ -97,14 +97,6 @@ impl<S: StateMachine> Lanes<S> {
                 moved.insert(partition, to);
             }
         }
-    }
-
-    /// Has every lane's thread wait while one of them [balances](Self::balance) the lanes.
-    pub fn meet(&self, meeting: &Barrier) {
-        if meeting.wait().is_leader() {
-            self.balance();
-        }
-        meeting.wait();
     }
 
     pub fn replay(&self, index: usize, slots: &[(Slot, Value)]) {

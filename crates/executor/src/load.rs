@@ -3,8 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::{self, Receiver};
-use std::sync::{Arc, Barrier};
+use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
 use gridlog_execution::{CommonState, Image};
@@ -89,26 +88,15 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
             let apply = |page: Page| lanes.clone().for_each(|lane| self.lanes.replay(lane, &page));
             return self.read_journal(base, apply);
         }
-        let meeting = &Barrier::new(self.lanes.count());
         thread::scope(|scope| {
             let start = |lane| {
                 let (queue, pages) = mpsc::sync_channel::<Page>(PAGES_AHEAD);
-                scope.spawn(move || self.replay_lane(lane, pages, meeting));
+                scope.spawn(move || pages.iter().for_each(|page| self.lanes.replay(lane, &page)));
                 queue
             };
             let queues: Vec<_> = lanes.map(start).collect();
             self.read_journal(base, |page| queues.iter().for_each(|to| _ = to.send(page.clone())))
         })
-    }
-
-    /// Meetings keep the lanes in step, so they grow rarer once the busy partitions are known.
-    fn replay_lane(&self, lane: usize, pages: Receiver<Page>, meeting: &Barrier) {
-        for (page, number) in pages.iter().zip(1u64..) {
-            self.lanes.replay(lane, &page);
-            if number.is_power_of_two() {
-                self.lanes.meet(meeting);
-            }
-        }
     }
 
     fn read_journal(&self, base: Slot, apply: impl Fn(Page)) -> io::Result<Journal<F>> {

@@ -197,7 +197,7 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
         let mut output = Output::default();
         for task in tasks {
             if let Task::Run(running) = &task {
-                running.meeting.iter().for_each(|meeting| self.lanes.meet(meeting));
+                running.meeting.iter().for_each(|meeting| self.meet(meeting));
             }
             let start = Instant::now();
             match task {
@@ -207,6 +207,13 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
             self.board.busy_nanos[index].fetch_add(start.elapsed().as_nanos() as u64, Relaxed);
         }
         Ok(())
+    }
+
+    fn meet(&self, meeting: &Barrier) {
+        if meeting.wait().is_leader() {
+            self.lanes.balance();
+        }
+        meeting.wait();
     }
 
     fn run_part(&self, index: usize, running: &Running) {

@@ -203,12 +203,11 @@ impl<S: StateMachine> Lane<S> {
     }
 
     fn prefetch(&self, group: &[Record<'_>]) {
-        let upcoming = group.iter().filter_map(|record| {
-            let partition = self.partitions.get(&record.partition)?;
-            let is_ahead = partition.restored.slot > self.common.slot();
-            (!is_ahead).then_some((&partition.machine, record.bytes))
-        });
-        S::prefetch(&upcoming.collect::<Group<_>>());
+        let upcoming: Group<(&S, &[u8])> = group
+            .iter()
+            .filter_map(|it| Some((&self.partitions.get(&it.partition)?.machine, it.bytes)))
+            .collect();
+        S::prefetch(&upcoming);
     }
 }
 
