@@ -142,7 +142,7 @@ impl<S: StateMachine> Lanes<S> {
 
     /// Answers some of another lane's reads, if any are left.
     pub fn help(&self, reads: &SharedReads, output: &mut Output) {
-        if reads.batches_left() > 0
+        if reads.pieces_left() > 0
             && let Some(cell) = self.cells[reads.lane].try_read()
         {
             reads.work(&cell.lane, output);
@@ -192,7 +192,7 @@ impl<S: StateMachine> Cell<S> {
     }
 }
 
-/// The lock is never given up, so the lane holds still until every batch has been answered.
+/// The lock is never given up, so the lane holds still until every read has been answered.
 fn share<'a, S: StateMachine>(
     mut cell: RwLockWriteGuard<'a, Cell<S>>,
     reads: Arc<SharedReads>,

@@ -9,11 +9,14 @@ use std::vec;
 use bytes::Bytes;
 use gridlog_execution::{Lane, Leftovers, Output};
 use gridlog_protocol::message::Replies;
+use gridlog_protocol::record::Record;
 use gridlog_protocol::{NodeId, Slot, StateMachine};
 use parking_lot::Mutex;
 
 /// Fewer reads than this take less time than waking a helper does.
-const LEAST_SHARED_BYTES: usize = 16 << 10;
+const LEAST_SHARED_BYTES: usize = 32 << 10;
+/// A round may have only one batch, so batches are cut into pieces of this many reads.
+const PIECE_READS: usize = 128;
 
 /// The threads that a lane may ask for help.
 pub(crate) trait Helpers {
@@ -31,7 +34,7 @@ impl Helpers for Nobody {
     fn call(&self, _: &Arc<SharedReads>) {}
 }
 
-/// The batches of reads that one lane has left of a round.
+/// The reads that one lane has left of a round.
 pub(crate) struct SharedReads {
     pub lane: usize,
     waiting: Mutex<vec::IntoIter<(Slot, Bytes)>>,
@@ -45,27 +48,32 @@ pub(crate) struct Done {
 }
 
 impl SharedReads {
-    /// Whether there is enough for others beyond the first batch, which the lane will take itself.
     pub fn are_worthwhile(reads: &[(Slot, Bytes)]) -> bool {
-        reads.iter().skip(1).map(|(_, queries)| queries.len()).sum::<usize>() >= LEAST_SHARED_BYTES
+        reads.iter().map(|(_, queries)| queries.len()).sum::<usize>() >= LEAST_SHARED_BYTES
     }
 
     pub fn new(lane: usize, reads: &[(Slot, Bytes)]) -> SharedReads {
-        let waiting = Mutex::new(Vec::from(reads).into_iter());
+        let mut pieces = Vec::new();
+        for (watermark, mut rest) in reads.iter().cloned() {
+            while !rest.is_empty() {
+                pieces.push((watermark, rest.split_to(piece_bytes(&rest))));
+            }
+        }
+        let waiting = Mutex::new(pieces.into_iter());
         SharedReads { lane, waiting, done: Mutex::default() }
     }
 
-    pub fn batches_left(&self) -> usize {
+    pub fn pieces_left(&self) -> usize {
         self.waiting.lock().len()
     }
 
-    /// Answers batches until none is left. The results are in before `lane` is let go, so its
+    /// Answers pieces until none is left. The results are in before `lane` is let go, so its
     /// owner has them all once it can change the lane again.
     pub fn work<S: StateMachine>(&self, lane: &Lane<S>, output: &mut Output) {
-        let batches = std::iter::from_fn(|| self.waiting.lock().next());
+        let pieces = std::iter::from_fn(|| self.waiting.lock().next());
         let answer =
             |(watermark, queries): (_, Bytes)| lane.read_shared(watermark, &queries, output);
-        let leftovers: Vec<_> = batches.map(answer).collect();
+        let leftovers: Vec<_> = pieces.map(answer).collect();
         let mut done = self.done.lock();
         done.leftovers.extend(leftovers);
         done.replies.extend(output.take_replies());
@@ -74,4 +82,12 @@ impl SharedReads {
     pub fn take_done(&self) -> Done {
         std::mem::take(&mut self.done.lock())
     }
+}
+
+/// A record ends where its `bytes` do.
+fn piece_bytes(queries: &[u8]) -> usize {
+    let last = Record::each(queries).nth(PIECE_READS - 1);
+    last.map_or(queries.len(), |last| {
+        last.bytes.as_ptr_range().end.addr() - queries.as_ptr().addr()
+    })
 }

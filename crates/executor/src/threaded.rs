@@ -75,7 +75,7 @@ impl Helpers for Running {
     }
 
     fn call(&self, reads: &Arc<SharedReads>) {
-        for &(lane, _) in self.parts.lock().iter().take(reads.batches_left() - 1) {
+        for &(lane, _) in self.parts.lock().iter().take(reads.pieces_left() - 1) {
             _ = self.queues[lane].send(Task::Help(reads.clone()));
         }
     }

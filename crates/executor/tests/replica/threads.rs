@@ -106,13 +106,11 @@ fn threads_reach_the_same_marks_through_compactions_and_restarts_with_other_numb
 /// One lane alone answers in order, so answers that are out of order show that it had help.
 #[test]
 fn idle_lanes_answer_a_busy_one_s_reads_once_each_and_from_the_state_of_their_round() {
-    const BATCHES: u64 = 12;
-    const READS: u64 = 400;
+    const READS: u64 = 4800;
     const IN_FLIGHT: u64 = 3;
     let mut driver = Driver::load(MemFs::new(), NodeId(2));
     let mut log = Log::new(&Arc::new(membership(1)));
-    let batch = |n| (n * READS..(n + 1) * READS).flat_map(|tag| get(tag, b"hot")).collect();
-    let batches: Vec<Bytes> = (0..BATCHES).map(batch).collect();
+    let queries: Bytes = (0..READS).flat_map(|tag| get(tag, b"hot")).collect();
     driver.apply(&log);
     driver.wait_for(|event| matches!(event, Ok(Event::Ran(_))).then_some(()));
 
@@ -122,7 +120,7 @@ fn idle_lanes_answer_a_busy_one_s_reads_once_each_and_from_the_state_of_their_ro
         for _ in 0..IN_FLIGHT {
             log.write(Op::Increment { key: b"hot", by: 1 });
             let slots = vec![(log.end(), log.value(log.end()))];
-            let reads = batches.iter().map(|queries| (log.end(), queries.clone())).collect();
+            let reads = vec![(log.end(), queries.clone())];
             driver.executor.submit(Job::Run(Arc::new(Round { slots, reads, ..Round::default() })));
         }
         for _ in 0..IN_FLIGHT {
@@ -130,7 +128,7 @@ fn idle_lanes_answer_a_busy_one_s_reads_once_each_and_from_the_state_of_their_ro
             let mut tags = driver.tags_answered_with(Answer::Value(Some(&count.to_le_bytes())));
             helped += u32::from(!tags.is_sorted());
             tags.sort();
-            assert!(tags.into_iter().eq(0..BATCHES * READS));
+            assert!(tags.into_iter().eq(0..READS));
         }
     }
 }
