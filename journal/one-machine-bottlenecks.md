@@ -70,16 +70,91 @@ freed 1 MiB at a time. Acceptors, which wrote 1.45 times as much as the journals
 segments in place of 6. The cause is inferred from the timing: the quiet machine was not free to
 measure this cure, or the generator's held-back remainder.
 
+## A second pass
+
+All of this was measured on the busy machine, mostly on 12 cores that other work kept taking, in runs
+of 3 or 4 s on 1 to 4 million files. Identical runs differed by up to a factor of two, so small
+differences mean nothing.
+
+### 6. Pauses that follow the CPU
+
+A fixed longer pause costs latency at low load. So a role now measures how late it gets to send after
+a pause has ended, and pauses for 16 times the mean beyond 100 µs, up to 3 ms. The mix on 2 shards,
+in the calmest series:
+
+| Pause | 200,000/s: median write, CPU | 700,000/s: median write, p99, CPU |
+| --- | --- | --- |
+| As before | 2.4 ms, 26.5 µs | 4.1 ms, 18 ms, 9.5 µs |
+| Always four times as long | 3.7 ms, 17.5 µs | 4.9 ms, 13 ms, 7.7 µs |
+| At least 6 times the lateness | 2.2 ms, 26.3 µs | 3.5 ms, 15 ms, 10.0 µs |
+
+In the most starved series, 700,000 offered gave 319,000, 443,000 and 427,000. On all 32 cores at 3.3
+million, factors of 0, 6, 12 and 24 and the fixed long pause gave 3.10, 3.12, 3.19, 3.09 and 2.99
+million, which tells nothing. So the rule does no harm at low load and seems to help when starved,
+but **a gain at the peak is not shown**. The 16 and the 100 µs are a judgement: the second keeps an
+idle machine's slow wakeups from slowing a client that asks one thing after another.
+
+### 7. One volume
+
+A snapshot after each round would make every write copy its pages, so we did not build that. Instead,
+once a lane has applied a round's writes, lanes that are done with the round take pieces of its reads
+under a shared lock. Thousands of writes a second, with their reads, on 2 replicas of 3 lanes:
+
+| Series | Before | After |
+| --- | --- | --- |
+| Sharing whole batches | 154, 170, 140, 236 | 210, 175, 175, 253 |
+| The same, with longer pauses and more load | 235, 220, 247, 200 | 223, 239, 226, 220 |
+| Pieces of 128 reads, while the machine's load fell away | 184, 267 | 169, 187, 138 |
+| Pieces of 128 reads, calmer, alternating | 251, 201 | 329, 249 |
+
+We put the second row down to longer pauses leaving one batch in a round, and nothing to share. The
+last row is the only evidence for the cure. It cannot help while other work has the cores.
+
+### 8. Renames between volumes
+
+With 15% of renames crossing, 80,000 a second waited for seconds behind holds, and admission, which
+looked only at the lanes' delay, let them in. A line of held commands that stays over 50 ms long,
+and keeps moving, now counts as the replica's backlog.
+
+| | Answered a second | Median write |
+| --- | --- | --- |
+| Before | 33,000 | 3,291 ms |
+| Halves skip all pacing | 34,000 | 2,691 ms |
+| Halves wait only for the rate of messages | 26,000 | 4,370 ms |
+| Lines count as backlog | 57,000 | 93 ms |
+| The last two together (kept) | 68,000 | 28 ms |
+
+`rename-heavy` itself, offered 700,000, went from 408,000 at 848 ms to 642,000 at 18 ms, in one pair
+of runs of which the second had the calmer machine.
+
+### 9. Deep paths
+
+It was not the disk. Offered 800,000 a second, two batchers' threads were over 80% busy, mostly copying
+and checksumming, and each let in about 200,000. Yet only 30,000 to 120,000 were answered, and one batcher's
+connections grew from 247 to 1,472 in five seconds. A session's ping waited behind its own requests,
+so it took the batcher for dead, moved, and sent everything again, while the batcher went on serving the
+connection that it had left. Results now count as signs of the batcher's life. The same overload then
+gave 379,000, 395,000 and, on a starved machine, 152,000. Not moving for slow pongs either gave 35,000
+and 283,000 on a starved machine, and was dropped. Admission still does not see a queue in the
+sockets, so this overload shows as seconds of waiting and not as refusals.
+
+### 10. Restart
+
+10 million files with 800 MiB of journal, much of it their import, took 2.4 to 2.8 s on 4 calm cores:
+0.9 s for the images, and 8 s of CPU in all, with no function above 15%. Balancing the lanes during
+replay, and not prefetching for images that are ahead, gave 1.60, 1.58 and 1.67 s for the journal
+against 1.41, 1.65 and 1.80, and were dropped. Images are now read by four threads even with fewer
+lanes (with 2 lanes, 1.0 and 1.5 s against 1.9 and 3.4). What remains is to compact sooner, which would
+spend the disk that the peak needs; that was not tried.
+
 ## What is left
 
 - **The mix is short of CPU on the quiet machine.** 3.9 million a second at 7.5 µs is 29 of 32 cores.
-- **One volume is one thread.** With 5 replicas to share the reads it saturated at about 240,000 writes
-  a second with their reads. Parsing and prefetching could move to a second thread; that was not built.
-- **Other workloads,** at 700,000 a second on the busy machine. `read-heavy` and `lease-heavy` held.
-  `giant-directory` is one volume, and its lane was at 99%. `rename-heavy` held 300,000 and collapsed
-  to 200,000: probably because each rename between volumes holds both for a trip through the log, and
-  the busiest volume is in a quarter of them. `deep-paths` held 200,000 and collapsed to 150,000 with
-  its lanes mostly idle; its paths are about nine times as long, so we suspect the disk.
+- **One volume's writes are one thread,** which also takes its share of the reads. The best run had
+  329,000 writes a second with their reads. `giant-directory` is one volume too. Parsing and
+  prefetching could move to a second thread; that was not built. A round's replies still leave together.
+- **Other workloads.** `read-heavy` and `lease-heavy` held 700,000 a second on the busy machine.
+  `rename-heavy` is bounded by its holds, and `deep-paths` by the number of batchers.
 - **Restart.** 10 million files with the journal of a 20 s run took 3.4 s on 4 cores: 1.2 s for the
   images and 2.1 s for the journal. The journal may grow to one and a half times the images, or to
   512 MiB and half the images, so 5 million records a second holds only where it is shorter.
