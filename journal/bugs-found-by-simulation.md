@@ -90,6 +90,14 @@ nobody ever told it. Its clients got `unavailable` for ever: it answered their p
 for a newer membership only when pings went unanswered. Now a batcher that can reach no shard sends its
 clients away, and a client that is sent away and finds no better batcher asks its seeds.
 
+## The first million
+
+`gridlog-sim --from 1000000 --seeds 1000000` at commit 71f8b01 took 25 minutes on 30 threads.
+[The report](../docs/results/million-seeds.txt) says how often each recovery path was reached: all but
+`divergences`, which only a broken replica reaches. Three seeds failed. Two are the entries above.
+The third, 1844118, is the revived grid again: the only acceptor of a past grid with `Q = 1` was rolled
+back to before it lost its seat. Nothing can defend that, and the budget now refuses it.
+
 ## Mistakes in the simulator itself
 
 - It held a watermark against votes that were synced but not yet acknowledged, which an acceptor
