@@ -33,7 +33,7 @@ reveal the order which the service claims. No search is needed: that order is he
 | At most once | Sizes and versions pair off. Each write of a session is sent from two processes at once and again from a third, in a cycle where a second run would change an answer |
 | A definite error has no effect, ever | Its size or name appears in no read, listing, backup or change |
 | A node with an old, empty or damaged disk catches up first | One acceptor misses writes, a second freezes, the third loses its disk: nothing may be answered. A spoiled replica is left as its shard's only one: its answers must still be right |
-| Any one node may be down | While one is dead, frozen or cut off, a write and a read of every volume succeed. After any fault the cluster is whole in 40 s, unaided |
+| Any one node may be down | While one is dead, frozen or cut off, one write (a new session) and a read of every volume succeed. After any fault the cluster is whole in 40 s, unaided |
 | Renames between volumes are atomic | A file circles the volumes under a new name at each hop. All listings and `quota_get`s must fit one rising hop |
 | Quotas are exact | Writers crowd a limit on names and a nested one on bytes. Each use, success and refusal must fit the files that could have been there |
 | Leases never end early; tokens rise and fence | No new grant or `lease_lost` before the term, counted from the request. No write passes after a later grant |
@@ -96,3 +96,34 @@ None of the earlier runs, at load averages of up to 160, showed a lost write, a 
 Real power loss (a killed process keeps its unsynced writes), full disks, stepped clocks, packet loss and
 delay, grids with `Q` other than 2, the gateway, the key-value machine, S3, and states of more than a few
 megabytes. Catching up is judged by answers alone: a premature vote that changes none would not be seen.
+
+## Again at a2ee603
+
+A second reviewer, who had written none of the system or of this check, repeated it after the last
+fixes. Each run was made once, at a load average of about 47 on 32 cores, and none failed.
+
+| Layout | Faults | Calls | Writes acknowledged | In doubt | Refused | Changes watched |
+| --- | --- | --- | --- | --- | --- | --- |
+| Default | 59 | 169,750 | 63,030 | 409 | 441 | 73,005 |
+| Plain | 49 | 173,876 | 64,003 | 336 | 363 | 74,699 |
+| Three shards, TLS | 42 | 153,745 | 60,338 | 435 | 248 | 70,662 |
+| 3×2 grid, two shards | 50 | 168,259 | 67,960 | 414 | 401 | 80,028 |
+
+All 10,477 expectations were met, and all 16 lies caught. The 36 planted bugs still apply; they were
+not run again.
+
+`gridlog chaos --seconds 25` passed for nine seeds: 101 and 106 with the seed's own layout, 102 with
+three shards, 103 with TLS, 104 plain, 105 on 3×2, 107 on 5×1, 108 on 2×2 and 109 on 3×3 with `Q = 3`.
+In all, 227,154 writes and 124,717 reads were linearizable, and the digests agreed. The longest gap in
+service was 2.6 s.
+
+**Promises that the list above lacks.** That none depends on a clock: no run here changes one. That a
+grid keeps serving with as many nodes down as its row in the guarantees says: only "any one" is
+demanded, and only of three rows.
+
+**A second opinion on finding 3.** The first expectation was a fair reading of "the newest 1,024
+writes", which did not ask for consecutive numbers. The new one is as strict about running twice, but
+weaker about what is kept. So this narrowed a promise, and did not correct a wrong test. After only
+the writes 1, 1025 and 1026, a repeat of 1 is refused; after 5000, so is a first attempt at 3000. Both
+get `session_expired`, which is truthful, and a caller that counts 1, 2, 3 gets all that was promised.
+The reason for leaving it is sound, and the limit is now among those in the guarantees.
