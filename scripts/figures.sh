@@ -179,7 +179,7 @@ fill() {
   load $mix --files "$1"
   ask "[.nodes[] | select(.replica)] | (length / (map(.shard) | unique | length)) as \$copies
     | \"$1 files loaded in $((SECONDS - began)) s: \(map(.process.resident_bytes) | add / \$copies / $1 * 10 | round / 10) resident bytes a file,\"
-    + \" \(map(.replica.state_bytes) | add / \$copies / $1 * 10 | round / 10) of them state\""
+    + \" \(map(.replica.state_bytes) | add / \$copies / $1 * 10 | round / 10) by the store's own count\""
 }
 
 # Kills a replica that holds its share of FILES files, and starts it on four cores.
