@@ -203,7 +203,7 @@ large() {
 }
 
 # small_disk RATE SECONDS: 80 million files on a replica whose disk is 8 GiB, under load. Then it is
-# restarted, and then wiped and rebuilt under load. Mounting the disk needs root.
+# restarted. Mounting the disk needs root.
 small_disk() {
   local files=80000000 name=replica-0-0
   start_cluster --replicas 2 --lanes 4
@@ -217,18 +217,25 @@ small_disk() {
   trial $mix "$1" "$2" --files $files
   show "small disk" "at most $(sort -n "$scratch/used" | tail -n 1) MiB used, $(node_has $name '.replica | .applied - .durable') slots not durable"
   restart $files
-  trial $mix "$1" 60 --files $files &
+}
+
+# rebuild RATE SECONDS: a replica of 80 million files loses its disk 5 s into the load.
+rebuild() {
+  local files=80000000 name=replica-0-0
+  start_cluster --replicas 3 --lanes 4
+  fill $files
+  trial $mix "$1" "$2" --files $files &
   local running=$!
   sleep 8
   kill_node $name
   rm -rf "${cluster:?}/$name"/*
   start_node $name
-  echo "wiped 5 s into the next load, it serves again after $(time_to_serve $name)"
+  echo "wiped 5 s into the load, it serves again after $(time_to_serve $name)"
   wait $running
   show rebuild
 }
 
 case ${1:-} in
-  number | hold | idle | leader | kills | connections | ablation | secure | shards | large | small_disk) "$@" ;;
+  number | hold | idle | leader | kills | connections | ablation | secure | shards | large | small_disk | rebuild) "$@" ;;
   *) sed -n '2,/^# shellcheck/{/shellcheck/d;s/^# \?//p}' "$0" >&2; exit 2 ;;
 esac

@@ -25,9 +25,11 @@ class Watcher:
         self.thread.start()
 
     def run(self):
+        is_behind = False
         while not self.done.wait(0.05):
             resume = [] if self.position is None else ["--from", self.position]
-            count = random.choice([50, 2000])
+            # Starting a process for every thousand changes cannot keep up with a busy cluster.
+            count, began = 20000 if is_behind else random.choice([50, 2000]), time.monotonic()
             self.process = self.program.spawn("watch", self.path, "--json", "--count", count, *resume)
             if self.done.is_set():
                 self.process.kill()
@@ -38,6 +40,7 @@ class Watcher:
             for line in self.process.stdout:
                 if line.endswith("\n"):
                     self.take(line)
+            is_behind = count > 50 and time.monotonic() - began < count / 4000
             said = first + self.process.stderr.read()
             if self.process.wait() > 0:
                 self.note("watch-failed", said=said)
