@@ -25,11 +25,11 @@ class Watcher:
         self.thread.start()
 
     def run(self):
-        is_behind = False
+        planned = []
         while not self.done.wait(0.05):
             resume = [] if self.position is None else ["--from", self.position]
-            # Starting a process for every thousand changes cannot keep up with a busy cluster.
-            count, began = 20000 if is_behind else random.choice([50, 2000]), time.monotonic()
+            count = planned.pop() if planned else random.choice([50, 2000])
+            began, received = time.monotonic(), 0
             self.process = self.program.spawn("watch", self.path, "--json", "--count", count, *resume)
             if self.done.is_set():
                 self.process.kill()
@@ -39,8 +39,11 @@ class Watcher:
                 self.note("watching", after=self.position)
             for line in self.process.stdout:
                 if line.endswith("\n"):
+                    received += 1
                     self.take(line)
-            is_behind = count > 50 and time.monotonic() - began < count / 4000
+            # Starting a process for every thousand changes cannot keep up with a busy cluster.
+            if received == count == 2000 and time.monotonic() - began < 0.5:
+                planned = [50, 50, 50, 20000]
             said = first + self.process.stderr.read()
             if self.process.wait() > 0:
                 self.note("watch-failed", said=said)
