@@ -93,10 +93,18 @@ clients away, and a client that is sent away and finds no better batcher asks it
 ## The first million
 
 `gridlog-sim --from 1000000 --seeds 1000000` at commit 71f8b01 took 25 minutes on 30 threads.
-[The report](../docs/results/million-seeds.txt) says how often each recovery path was reached: all but
+It reached every recovery path but
 `divergences`, which only a broken replica reaches. Three seeds failed. Two are the entries above.
 The third, 1844118, is the revived grid again: the only acceptor of a past grid with `Q = 1` was rolled
 back to before it lost its seat. Nothing can defend that, and the budget now refuses it.
+
+## The second million
+
+`--from 2000000 --seeds 1000000` at commit 219b09b: 999,999 passed, and
+[the report](../docs/results/million-seeds.txt) says how often each recovery path was reached.
+In seed 2697927 an empty replica waited 32 s before it asked its peer again. Its node had been paused,
+the late answers to its pings had stretched its patience to the limit, and the wait was fixed at that
+moment. The wait now follows the patience as it shrinks, and the seed passes.
 
 ## Mistakes in the simulator itself
 

@@ -16,19 +16,20 @@ const MAX_SILENCES: u32 = 4;
 pub(super) struct Asker {
     pub peer: NodeId,
     open: Vec<(Ticket, Question)>,
-    deadline: Time,
+    /// When the peer was last asked, or last answered.
+    since: Time,
     silences: u32,
 }
 
 impl Asker {
     pub fn new(peer: NodeId) -> Asker {
-        Asker { peer, open: Vec::new(), deadline: Time::NEVER, silences: 0 }
+        Asker { peer, open: Vec::new(), since: Time::NEVER, silences: 0 }
     }
 
     pub fn ask(&mut self, question: Question, cx: &mut Context) -> Ticket {
         let ticket = cx.ticket();
         if self.open.is_empty() {
-            self.wind(cx);
+            self.since = cx.now;
         }
         self.open.push((ticket, question.clone()));
         cx.send(self.peer, Message::Replica(ToReplica::Question { ticket, question }));
@@ -42,20 +43,19 @@ impl Asker {
     /// The question behind `ticket`, unless it has been answered before.
     pub fn settle(&mut self, ticket: Ticket, cx: &Context) -> Option<Question> {
         let index = self.open.iter().position(|&(open, _)| open == ticket)?;
-        self.silences = 0;
-        self.wind(cx);
+        (self.silences, self.since) = (0, cx.now);
         Some(self.open.remove(index).1)
     }
 
     /// Repeats what is overdue. False once the peer is taken for dead.
     pub fn poll(&mut self, cx: &mut Context) -> bool {
-        if self.is_waiting() && cx.due(self.deadline) {
+        if self.is_waiting() && cx.due(self.deadline(cx)) {
             self.silences += 1;
             if self.silences == MAX_SILENCES {
                 return false;
             }
-            self.wind(cx);
-            cx.due(self.deadline);
+            self.since = cx.now;
+            cx.due(self.deadline(cx));
             for (ticket, question) in self.open.iter().cloned() {
                 cx.send(self.peer, Message::Replica(ToReplica::Question { ticket, question }));
             }
@@ -63,8 +63,9 @@ impl Asker {
         true
     }
 
-    fn wind(&mut self, cx: &Context) {
-        self.deadline = cx.now + cx.patience() * (2 << self.silences);
+    /// Worked out afresh, so that it does not outlast a moment in which the patience was stretched.
+    fn deadline(&self, cx: &Context) -> Time {
+        self.since + cx.patience() * (2 << self.silences)
     }
 }
 
