@@ -127,3 +127,18 @@ weaker about what is kept. So this narrowed a promise, and did not correct a wro
 the writes 1, 1025 and 1026, a repeat of 1 is refused; after 5000, so is a first attempt at 3000. Both
 get `session_expired`, which is truthful, and a caller that counts 1, 2, 3 gets all that was promised.
 The reason for leaving it is sound, and the limit is now among those in the guarantees.
+
+## On separate machines
+
+`run record`, `reread` and `check`, with TLS and three shards, through real power cuts and a destroyed
+machine ([the faults](../docs/performance-cluster.md#faults)), at `a2ee603`.
+
+The first run lost nothing and gave no wrong answer, but failed "keeps working": the watcher of `/` never
+reached the end of the feed. It had fallen behind at a steady pace from the start, faults or none. The
+harness starts a new `gridlog watch` every thousand changes or so, and could not keep up with 4,600
+writes a second; one long-lived `watch` on the same cluster kept up with 13,800, and read 100,000 kept
+changes in 1.2 s. Why each start took about 0.4 s was not traced.
+
+So the harness now takes one long read when it is behind. An independent review found that the first
+version of this resumed ten times less often, and it was tightened. With the same faults and load, every
+promise held: for 78,466 calls under the first version, and 72,280 under the second.
