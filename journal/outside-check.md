@@ -142,3 +142,12 @@ changes in 1.2 s. Why each start took about 0.4 s was not traced.
 So the harness now takes one long read when it is behind. An independent review found that the first
 version of this resumed ten times less often, and it was tightened. With the same faults and load, every
 promise held: for 78,466 calls under the first version, and 72,280 under the second.
+
+A second review judged the tightened harness **not quite as strict** in one respect. Its judging is
+unchanged, and so is all else until it falls behind, but from then on it resumes about once in 3,700
+changes, not once in 1,000.
+
+## After the last fix
+
+`tools/outside-check/run` at `29ff543`, once: four layouts, 209 faults, 644,748 calls and 248,545
+acknowledged writes. Every promise held, and all 16 doctored records were caught.
