@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use gridlog_client::Cluster;
 use gridlog_client::admin::{self, Survey};
+use gridlog_cluster::hosts::split_address;
 use gridlog_protocol::{Membership, Role};
 
 use crate::report::{ClusterInfo, Digests, NodeUse};
@@ -44,7 +45,7 @@ pub fn cluster_info(before: &Survey, after: &Survey, round_trip_ms: f64) -> Clus
     let members = after.membership.nodes.values();
     let names = members.clone().map(|member| member.name.clone());
     let unmeasured = names.filter(|name| nodes.iter().all(|node| node.name != *name)).collect();
-    let hosts = members.map(|member| member.address.rsplit_once(':').map(|(host, _)| host));
+    let hosts = members.map(|member| split_address(&member.address).map(|(host, _)| host));
     ClusterInfo {
         layout: layout(&after.membership),
         machines: hosts.collect::<BTreeSet<_>>().len(),

@@ -2,6 +2,7 @@
 
 use std::{fs, thread};
 
+use gridlog_cluster::hosts::split_address;
 use gridlog_protocol::{Member, Membership, NodeId};
 
 /// Every lane passes through every slot, so more must be asked for.
@@ -30,7 +31,7 @@ impl Share {
 }
 
 fn host(member: &Member) -> Option<&str> {
-    member.address.rsplit_once(':').map(|(host, _)| host)
+    split_address(&member.address).map(|(host, _)| host)
 }
 
 /// The machine's, or the limit on this process's control group if that is less.

@@ -120,7 +120,7 @@ impl Replica {
         match message {
             ToReplica::Chosen { .. } | ToReplica::Committed(_) if self.is_loading() => {}
             ToReplica::Chosen { epoch, slot, value, committed } => {
-                self.order.on_chosen(epoch, slot, value, committed, cx);
+                self.order.on_chosen(epoch, slot, value, committed);
             }
             ToReplica::Committed(slot) => {
                 self.order.on_committed(slot);
@@ -184,7 +184,7 @@ impl Replica {
     }
 
     pub fn on_membership(&mut self, cx: &mut Context) {
-        self.order.on_membership(cx);
+        self.order.on_membership();
         self.marks.on_membership(self.shard, cx);
         for read in self.reads.take_if(|read| read.epoch < cx.membership.epoch) {
             read.send_back(cx);
@@ -314,12 +314,11 @@ impl Replica {
         self.intake = loaded.intake;
         self.next_report = cx.now;
         self.submitter.on_loaded();
-        self.restart_order(loaded.slot, cx);
+        self.restart_order(loaded.slot);
     }
 
-    fn restart_order(&mut self, after: Slot, cx: &mut Context) {
+    fn restart_order(&mut self, after: Slot) {
         self.order = Order::new(self.shard, after, self.epoch);
-        self.order.on_membership(cx);
     }
 
     fn on_saved(&mut self, saved: Saved, cx: &mut Context) {

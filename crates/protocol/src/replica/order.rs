@@ -84,14 +84,7 @@ impl Order {
         self.wanted = self.wanted.max(slot);
     }
 
-    pub fn on_chosen(
-        &mut self,
-        epoch: Epoch,
-        slot: Slot,
-        value: Value,
-        committed: Slot,
-        _cx: &mut Context,
-    ) {
+    pub fn on_chosen(&mut self, epoch: Epoch, slot: Slot, value: Value, committed: Slot) {
         self.highest_chosen = self.highest_chosen.max(slot);
         self.on_committed(committed);
         self.insert(epoch, slot, value);
@@ -117,7 +110,7 @@ impl Order {
         }
     }
 
-    pub fn on_membership(&mut self, _cx: &mut Context) {
+    pub fn on_membership(&mut self) {
         self.repair = None;
     }
 

@@ -136,7 +136,7 @@ impl Replica {
             self.epoch = value.membership().map_or(self.epoch, |membership| membership.epoch);
             self.recited.push_back((slot, value));
         }
-        self.restart_order(slot, cx);
+        self.restart_order(slot);
         if !more {
             self.rescue = None;
         }
