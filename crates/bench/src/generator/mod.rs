@@ -2,6 +2,7 @@
 
 mod alarm;
 mod child;
+mod packets;
 mod team;
 mod worker;
 

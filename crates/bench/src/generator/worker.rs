@@ -3,6 +3,8 @@
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::io;
+use std::mem::take;
+use std::ops::Range;
 use std::rc::Rc;
 use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
@@ -12,9 +14,9 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use gridlog_client::{Cluster, Failure, Options, Pipeline, Token};
 use gridlog_protocol::Route;
 use rustix::time::{ClockId, clock_gettime};
-use slab::Slab;
 
 use super::alarm::Alarm;
+use super::packets::Packets;
 use super::{Plan, Trial};
 use crate::random::hash;
 use crate::schedule::Schedule;
@@ -28,6 +30,8 @@ const SEND_EVERY: Nanos = 500_000;
 const REQUESTS_PER_TURN: usize = 1024;
 /// What has not been sent this long after a trial's end is counted as refused.
 const GRACE: Nanos = 500 * MILLISECOND;
+/// Answers are settled in groups, which share a reading of the clock and overlap their cache misses.
+const ANSWERS_PER_GROUP: usize = 32;
 const CONNECTING_AT_ONCE: usize = 64;
 const CONNECT_WITHIN: Duration = Duration::from_secs(30);
 
@@ -44,7 +48,10 @@ pub struct Worker<T: Traffic> {
 /// What the sending task shares with the connections' tasks.
 struct Books<T: Traffic> {
     traffic: T,
-    outstanding: Slab<Outstanding<T::Ticket>>,
+    outstanding: Packets<Outstanding<T::Ticket>>,
+    /// Outcomes that are yet to be settled, and the bytes of their results.
+    received: Vec<(Token, Result<Range<usize>, Failure>)>,
+    results: Vec<u8>,
     tally: Tally,
     origin: Instant,
     /// When the present trial's warm-up ends.
@@ -72,8 +79,32 @@ impl<T: Traffic> Books<T> {
     }
 
     #[inline]
+    fn receive(&mut self, token: Token, outcome: Result<&[u8], Failure>) {
+        self.outstanding.prefetch(token);
+        let start = self.results.len();
+        self.results.extend_from_slice(outcome.unwrap_or_default());
+        self.received.push((token, outcome.map(|_| start..self.results.len())));
+        if self.received.len() == ANSWERS_PER_GROUP {
+            self.settle_received();
+        }
+    }
+
+    fn settle_received(&mut self) {
+        if self.received.is_empty() {
+            return;
+        }
+        let (mut received, mut results) = (take(&mut self.received), take(&mut self.results));
+        let now = self.now();
+        for (token, outcome) in received.drain(..) {
+            self.settle(token, now, outcome.map(|range| &results[range]));
+        }
+        results.clear();
+        (self.received, self.results) = (received, results);
+    }
+
+    #[inline]
     fn settle(&mut self, token: Token, now: Nanos, outcome: Result<&[u8], Failure>) {
-        let Outstanding { verb, due, ticket } = self.outstanding.remove(token as usize);
+        let Outstanding { verb, due, ticket } = self.outstanding.remove(token);
         let (due, at) = (self.offset(due), self.offset(now));
         match outcome {
             Ok(result) => {
@@ -87,7 +118,7 @@ impl<T: Traffic> Books<T> {
     fn send(&mut self, due: Nanos, now: Nanos, command: &mut Vec<u8>, pipeline: &mut Pipeline) {
         command.clear();
         let Request { verb, route, ticket } = self.traffic.next(now, command);
-        let token = self.outstanding.insert(Outstanding { verb, due, ticket }) as Token;
+        let token = self.outstanding.insert(Outstanding { verb, due, ticket });
         self.tally.on_due(self.offset(due));
         let taken = match route {
             Route::One(partition) if verb.is_read() => {
@@ -126,18 +157,11 @@ impl Connection {
     }
 
     async fn drive<T: Traffic>(self: Rc<Self>, books: Rc<RefCell<Books<T>>>) {
-        /// Reading the clock for every answer would cost as much as checking it.
-        const ANSWERS_PER_READING: u32 = 16;
         poll_fn(|cx| {
             self.task.set(Some(cx.waker().clone()));
-            let (mut books, mut answers, mut now) = (books.borrow_mut(), 0, 0);
-            let _ = self.pipeline.borrow_mut().poll_drive(cx, |token, outcome| {
-                if answers % ANSWERS_PER_READING == 0 {
-                    now = books.now();
-                }
-                answers += 1;
-                books.settle(token, now, outcome);
-            });
+            let (mut books, mut pipeline) = (books.borrow_mut(), self.pipeline.borrow_mut());
+            let _ = pipeline.poll_drive(cx, |token, outcome| books.receive(token, outcome));
+            books.settle_received();
             Poll::Pending
         })
         .await
@@ -147,8 +171,15 @@ impl Connection {
 impl<T: Traffic + 'static> Worker<T> {
     /// It must be made, and used, inside a `LocalSet`.
     pub async fn connect(cluster: &Cluster, plan: Plan, traffic: T) -> Result<Worker<T>> {
-        let (outstanding, tally, origin) = (Slab::new(), Tally::new(0), Instant::now());
-        let books = Rc::new(RefCell::new(Books { traffic, outstanding, tally, origin, start: 0 }));
+        let books = Rc::new(RefCell::new(Books {
+            traffic,
+            outstanding: Packets::new(),
+            received: Vec::new(),
+            results: Vec::new(),
+            tally: Tally::new(0),
+            origin: Instant::now(),
+            start: 0,
+        }));
         let clients = &plan.workload.clients;
         let options = |connection| Options {
             window: clients.in_flight as usize,
@@ -221,6 +252,7 @@ impl<T: Traffic + 'static> Worker<T> {
                 schedule.advance();
                 sent += 1;
             }
+            books.outstanding.close();
             if sent == before {
                 full += 1;
             } else if let Some(task) = connection.task.take() {

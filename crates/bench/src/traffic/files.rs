@@ -10,14 +10,13 @@ use rand::{Rng, SeedableRng};
 
 use super::own::{Own, Place, Pools, Sort};
 use super::page::PageChecker;
+use super::popular::{Popular, WATCHED};
 use super::register::{Recent, Register};
 use super::{Nanos, Request, Traffic, Verb, Verdict, Wrong};
 use crate::namespace::{FileSeed, Folder, Model, SIZE_BITS, quota_limits, text};
-use crate::random::{Zipf, scatter};
+use crate::random::Zipf;
 use crate::workload::Workload;
 
-/// The hottest files of the hottest folders of the hottest volumes each have a [`Register`].
-const WATCHED: [u64; 3] = [8, 8, 4];
 /// One new directory in this many gets a file and stays. The others are deleted again.
 const KEPT_DIRECTORIES: u64 = 8;
 /// In the order of the mix's shares. `LeaseAcquire` stands for all three steps of a lease.
@@ -41,9 +40,9 @@ pub struct Shared {
     pub(super) registers: Vec<Register>,
     /// The running total of the mix's shares, scaled to all of `u32`.
     thresholds: [u64; 10],
-    volumes: Zipf,
-    folders: Zipf,
-    files: Zipf,
+    pub(super) volumes: Zipf,
+    pub(super) folders: Zipf,
+    pub(super) files: Zipf,
 }
 
 impl Shared {
@@ -112,6 +111,7 @@ pub struct FileTraffic {
     pub(super) leases: VecDeque<Resting>,
     pub(super) recent: Recent,
     pub(super) pages: PageChecker,
+    popular: Popular,
     rng: SmallRng,
     path: Vec<u8>,
     other: Vec<u8>,
@@ -127,6 +127,7 @@ impl FileTraffic {
             pools: Pools::new(names),
             leases: VecDeque::new(),
             recent: Recent::new(),
+            popular: Popular::default(),
             rng: SmallRng::seed_from_u64(seed),
             path: Vec::new(),
             other: Vec::new(),
@@ -143,20 +144,12 @@ impl FileTraffic {
     }
 
     fn draw_volume(&mut self) -> u32 {
-        let volumes = self.shared.model.shape().volumes;
-        self.shared.volumes.sample(&mut self.rng, volumes.into()) as u32
+        self.shared.draw_volume(&mut self.rng)
     }
 
-    /// A folder, and its rank by popularity, which has nothing to do with its size.
-    fn draw_folder_in(&mut self, volume: u32) -> (Folder, u64) {
-        let model = self.shared.model.volume(volume);
-        let rank = self.shared.folders.sample(&mut self.rng, model.folders);
-        (Folder { volume, number: scatter(rank, model.folders, model.seed) as u32 }, rank)
-    }
-
+    /// Every folder has a file, so a popular file's folder is drawn as it should be.
     fn draw_folder(&mut self) -> Folder {
-        let volume = self.draw_volume();
-        self.draw_folder_in(volume).0
+        self.popular.next(&self.shared, &mut self.rng).0.folder
     }
 
     fn draw_place(&mut self) -> Place {
@@ -169,16 +162,9 @@ impl FileTraffic {
 
     /// Draws a file by popularity, and leaves its path in `self.path`.
     fn draw_target(&mut self) -> Target {
-        let volume = self.draw_volume();
-        let (folder, folder_rank) = self.draw_folder_in(volume);
-        let Shared { model, files: popularity, .. } = &*self.shared;
-        let files = model.files_in(folder);
-        let rank = popularity.sample(&mut self.rng, files.count);
-        let file = scatter(rank, files.count, files.seed);
-        let seed = model.file_path(folder, files, file, &mut self.path);
-        let mut ranks = [volume.into(), folder_rank, rank].into_iter().zip(WATCHED);
-        let register = ranks.try_fold(0, |at, (rank, of)| (rank < of).then_some(at * of + rank));
-        Target { folder, file: file as u32, register: register.map(|at| at as u8), seed }
+        let (target, files) = self.popular.next(&self.shared, &mut self.rng);
+        self.shared.model.file_path(target.folder, files, target.file.into(), &mut self.path);
+        target
     }
 
     /// As [`draw_target`](Self::draw_target), but evenly within a volume.
@@ -280,7 +266,7 @@ impl FileTraffic {
             volume = self.draw_volume();
             volume = (volume + u32::from(volume == home.volume)) % volumes;
         }
-        let (folder, _) = self.draw_folder_in(volume);
+        let (folder, _) = self.shared.draw_folder_in(volume, &mut self.rng);
         let number = u64::from(folder.number) + u64::from(folder == home);
         Folder { volume, number: (number % self.shared.model.volume(volume).folders) as u32 }
     }

@@ -5,6 +5,7 @@ mod judge;
 mod keys;
 mod own;
 mod page;
+mod popular;
 mod register;
 #[cfg(test)]
 mod tests;

@@ -15,7 +15,9 @@ mod numbering;
 mod pair;
 mod requests;
 mod scout;
+mod shelf;
 mod steering;
+mod vacancies;
 mod window;
 
 use std::fmt::Display;

@@ -21,7 +21,7 @@ pub struct Requests {
     settings: Settings,
     window: Window,
     /// Submitted since the last poll, and so not yet given deadlines.
-    fresh: Vec<(Tag, Validity)>,
+    fresh: Vec<(Tag, Duration, Validity)>,
     /// To be sent, in order.
     queue: VecDeque<Tag>,
     /// Writes that wait for a session.
@@ -108,13 +108,13 @@ impl Requests {
         } else {
             (bytes, Validity::Valid)
         };
-        self.fresh.push((self.window.insert(kind, bytes, token, timeout), validity));
+        self.fresh.push((self.window.insert(kind, bytes, token), timeout, validity));
         Ok(())
     }
 
     pub fn open_own_session(&mut self) {
         if self.numbering.is_none() && !std::mem::replace(&mut self.is_opening, true) {
-            let tag = self.window.insert(Kind::OpenOwnSession, &[], 0, Duration::MAX);
+            let tag = self.window.insert(Kind::OpenOwnSession, &[], 0);
             self.queue.push_back(tag);
         }
     }
@@ -122,11 +122,11 @@ impl Requests {
     /// Starts the clocks of the requests that are new.
     pub fn admit(&mut self, now: Time, on_done: &mut impl OnDone) {
         let mut fresh = std::mem::take(&mut self.fresh);
-        for (tag, validity) in fresh.drain(..) {
+        for (tag, timeout, validity) in fresh.drain(..) {
             if validity == Validity::Invalid {
                 self.finish(tag, Err(Failure::Invalid), now, on_done);
             } else if let Some(pending) = self.window.get(tag) {
-                pending.deadline = now + pending.timeout;
+                pending.deadline = now + timeout;
                 self.next_sweep = self.next_sweep.min(pending.deadline);
                 self.queue.push_back(tag);
             }
@@ -153,11 +153,11 @@ impl Requests {
             }
             let due = match pending.silences {
                 0 => first_due,
-                silences => now + self.backoff.after_silence(silences),
+                silences => now + self.backoff.after_silence(silences.into()),
             };
             pending.stage = Stage::Sent { at: now, due };
-            pending.waiting_since.get_or_insert(now);
-            batcher.send(&pending.attempt());
+            pending.waiting_since = pending.waiting_since.min(now);
+            batcher.send(&self.window.attempt(tag));
             self.next_sweep = self.next_sweep.min(watch);
         }
     }
@@ -192,14 +192,16 @@ impl Requests {
         let (mut oldest_wait, mut oldest_attempt) = (Time::NEVER, Time::NEVER);
         for pending in self.window.iter_mut() {
             if alarm.due(pending.deadline) {
-                self.fruitless_since = self.fruitless_since.or(pending.waiting_since);
+                let since = Some(pending.waiting_since).filter(|&since| since != Time::NEVER);
+                self.fruitless_since = self.fruitless_since.or(since);
                 expired.push((pending.first, pending.excuse));
                 continue;
             }
-            oldest_wait = oldest_wait.min(pending.waiting_since.unwrap_or(Time::NEVER));
+            oldest_wait = oldest_wait.min(pending.waiting_since);
             match pending.stage {
                 Stage::Sent { due, .. } | Stage::Resting { due } if alarm.due(due) => {
-                    pending.silences += u32::from(matches!(pending.stage, Stage::Sent { .. }));
+                    let was_sent = matches!(pending.stage, Stage::Sent { .. });
+                    pending.silences = pending.silences.saturating_add(was_sent.into());
                     pending.stage = Stage::Queued;
                     self.queue.push_back(pending.first);
                 }
@@ -259,8 +261,8 @@ impl Requests {
     pub fn on_result(&mut self, tag: Tag, result: &[u8], now: Time, on_done: &mut impl OnDone) {
         self.fruitless_since = None;
         let Some(pending) = self.window.get(tag) else { return };
-        if let Some(since) = pending.waiting_since.filter(|_| tag == pending.first) {
-            self.backoff.observe(now.0.saturating_sub(since.0));
+        if tag == pending.first && pending.waiting_since != Time::NEVER {
+            self.backoff.observe(now.0.saturating_sub(pending.waiting_since.0));
         }
         if matches!(pending.kind, Kind::Read(_) | Kind::Write { .. }) {
             self.finish(tag, Ok(result), now, on_done);
@@ -290,11 +292,11 @@ impl Requests {
         }
         pending.excuse = failure;
         if why == Refusal::Overloaded {
-            (pending.waiting_since, self.fruitless_since) = (None, None);
+            (pending.waiting_since, self.fruitless_since) = (Time::NEVER, None);
         }
         if is_latest && matches!(pending.stage, Stage::Sent { .. }) {
-            let due = now + self.backoff.after_refusal(why, pending.refusals, &mut self.rng);
-            pending.refusals += 1;
+            let due = now + self.backoff.after_refusal(why, pending.refusals.into(), &mut self.rng);
+            pending.refusals = pending.refusals.saturating_add(1);
             pending.stage = Stage::Resting { due };
             self.next_sweep = self.next_sweep.min(due);
         }

@@ -1,22 +1,20 @@
 //! The unfinished requests, found by tag without hashing.
 
-use std::time::Duration;
-
-use gridlog_protocol::cache::fetch_span;
+use gridlog_protocol::cache::fetch;
 use gridlog_protocol::frontend::Request;
 use gridlog_protocol::{PartitionId, Route, Seq, Tag, Time};
 
+use super::shelf::{Shelf, Span};
+use super::vacancies::Vacancies;
 use super::{Failure, Identity, Token};
-
-/// A place keeps its buffer for the next request, unless it has grown past this.
-const KEPT_BUFFER_BYTES: usize = 1024;
 
 /// A tag is a place in the window and a count of the tags that the place has used. Each attempt
 /// takes a new one, so a response says which attempt it is for, and a late one matches nothing.
 pub struct Window {
     places: Vec<Pending>,
-    vacant: Vec<usize>,
-    place_bits: u32,
+    vacancies: Vacancies,
+    shelf: Shelf,
+    place_bits: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,86 +54,79 @@ pub enum Stage {
     },
 }
 
+/// Two cache lines. A process with many sessions has seldom kept them, so each one counts.
+#[repr(align(64))]
 pub struct Pending {
     pub stage: Stage,
     pub kind: Kind,
     pub token: Token,
-    pub timeout: Duration,
     pub deadline: Time,
     /// Since when it has waited for the cluster, not counting time spent backing off from load.
-    pub waiting_since: Option<Time>,
+    /// [`Time::NEVER`] while it is not waiting.
+    pub waiting_since: Time,
     /// How many attempts have gone unanswered, and how many have been refused.
-    pub silences: u32,
-    pub refusals: u32,
+    pub silences: u8,
+    pub refusals: u8,
     /// What to report at the deadline, if it is certain that nothing was done.
     pub excuse: Failure,
     /// The tag of its first attempt, which also names the request.
     pub first: Tag,
-    /// The tag of the next attempt from this place.
-    next: Tag,
-    stride: u64,
-    /// The attempts that may have taken effect. The latest is apart, so that one needs no heap.
-    latest_in_doubt: Option<Tag>,
-    earlier_in_doubt: Vec<Tag>,
-    bytes: Vec<u8>,
+    attempts: u32,
+    /// A bit for each attempt that may have taken effect, the latest lowest. See [`LONG_AGO`].
+    doubts: u32,
+    place_bits: u8,
+    bytes: Span,
 }
+
+const _: () = assert!(size_of::<Pending>() == 128);
+
+/// Stands for all the attempts that are older than the other bits. Nothing clears it, so a refusal
+/// that comes so late leaves the write in doubt, which is never wrong.
+const LONG_AGO: u32 = 1 << 31;
 
 impl Window {
     pub fn new(capacity: usize) -> Window {
-        let place_bits = capacity.next_power_of_two().trailing_zeros();
-        Window { places: Vec::new(), vacant: Vec::new(), place_bits }
+        let place_bits = capacity.next_power_of_two().trailing_zeros() as u8;
+        let (places, vacancies, shelf) = Default::default();
+        Window { places, vacancies, shelf, place_bits }
     }
 
     pub fn len(&self) -> usize {
-        self.places.len() - self.vacant.len()
+        self.vacancies.taken()
     }
 
-    pub fn insert(&mut self, kind: Kind, bytes: &[u8], token: Token, timeout: Duration) -> Tag {
-        let place = self.vacant.pop().unwrap_or_else(|| self.grow());
-        self.prefetch_vacant();
-        let pending = &mut self.places[place];
-        (pending.stage, pending.kind, pending.token) = (Stage::Queued, kind, token);
-        (pending.timeout, pending.deadline, pending.waiting_since) = (timeout, Time::NEVER, None);
-        (pending.silences, pending.refusals, pending.excuse) = (0, 0, Failure::Unavailable);
-        pending.first = pending.next;
-        pending.bytes.extend_from_slice(bytes);
-        pending.first
-    }
-
-    /// A process with many sessions has seldom kept their places in its cache. Asks for one a few
-    /// inserts ahead, and for the buffer of one that was asked for earlier.
     #[inline]
-    fn prefetch_vacant(&self) {
-        let ahead = |inserts| self.vacant.iter().nth_back(inserts).map(|&at| &self.places[at]);
-        if let Some(pending) = ahead(3) {
-            fetch_span(pending, size_of::<Pending>());
-        }
-        if let Some(Pending { bytes, .. }) = ahead(1) {
-            fetch_span(bytes.as_ptr(), bytes.capacity());
-        }
-    }
-
-    fn grow(&mut self) -> usize {
-        let place = self.places.len();
+    pub fn insert(&mut self, kind: Kind, bytes: &[u8], token: Token) -> Tag {
+        /// How many inserts ahead a place is asked for.
+        const AHEAD: usize = 4;
+        let place = self.vacancies.take();
         assert!(place >> self.place_bits == 0, "the window is over its capacity");
-        self.places.push(Pending {
-            stage: Stage::Vacant,
-            kind: Kind::OpenSession,
-            token: 0,
-            timeout: Duration::ZERO,
+        if let Some(later) = self.places.get(place + AHEAD) {
+            fetch(later);
+        }
+        // Even a request that was never sent uses up a tag, which may still be in a queue.
+        let after = |last: &Pending| last.tag_of(last.attempts.max(1));
+        let first = self.places.get(place).map_or(Tag(place as u64), after);
+        let pending = Pending {
+            stage: Stage::Queued,
+            kind,
+            token,
             deadline: Time::NEVER,
-            waiting_since: None,
+            waiting_since: Time::NEVER,
             silences: 0,
             refusals: 0,
             excuse: Failure::Unavailable,
-            first: Tag(place as u64),
-            next: Tag(place as u64),
-            stride: 1 << self.place_bits,
-            latest_in_doubt: None,
-            earlier_in_doubt: Vec::new(),
-            bytes: Vec::new(),
-        });
-        place
+            first,
+            attempts: 0,
+            doubts: 0,
+            place_bits: self.place_bits,
+            bytes: self.shelf.put(bytes),
+        };
+        match self.places.get_mut(place) {
+            Some(vacant) => *vacant = pending,
+            None => self.places.push(pending),
+        }
+        first
     }
 
     /// The unfinished request that `tag` belongs to.
@@ -148,70 +139,111 @@ impl Window {
     /// Asks for the memory of the request that `tag` would belong to.
     #[inline]
     pub fn prefetch(&self, tag: Tag) {
-        fetch_span(self.places.as_ptr().wrapping_add(self.place_of(tag)), size_of::<Pending>());
+        if let Some(pending) = self.places.get(self.place_of(tag)) {
+            fetch(pending);
+        }
     }
 
+    /// Begins another attempt at an unfinished request.
+    #[inline]
+    pub fn attempt(&mut self, request: Tag) -> Request<'_> {
+        let place = self.place_of(request);
+        let pending = &mut self.places[place];
+        let (tag, bytes) = (pending.begin_attempt(), self.shelf.get(pending.bytes));
+        match pending.kind {
+            Kind::Read(partition) => Request::Read { tag, partition, query: bytes },
+            Kind::Write { route, width, number } => {
+                let Number { identity: Identity { client, seq }, floor, .. } =
+                    number.expect("a write is numbered before it is sent");
+                Request::Write { tag, client, seq, floor, route, width, command: bytes }
+            }
+            Kind::OpenSession | Kind::OpenOwnSession => Request::OpenSession { tag },
+        }
+    }
+
+    #[inline]
     pub fn remove(&mut self, tag: Tag) {
         let place = self.place_of(tag);
         let pending = &mut self.places[place];
         assert_ne!(pending.stage, Stage::Vacant, "a request finishes once");
         pending.stage = Stage::Vacant;
-        // Even a request that was never sent uses up a tag, which may still be in a queue.
-        pending.next = pending.next.max(Tag(pending.first.0 + pending.stride));
-        pending.latest_in_doubt = None;
-        pending.earlier_in_doubt.clear();
-        pending.bytes.clear();
-        pending.bytes.shrink_to(KEPT_BUFFER_BYTES);
-        self.vacant.push(place);
+        self.shelf.release(pending.bytes);
+        self.vacancies.give_back(place);
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Pending> {
         self.places.iter_mut().filter(|pending| pending.stage != Stage::Vacant)
     }
 
+    #[inline]
     fn place_of(&self, tag: Tag) -> usize {
         (tag.0 & ((1 << self.place_bits) - 1)) as usize
     }
 }
 
 impl Pending {
-    /// Begins another attempt.
     #[inline]
-    pub fn attempt(&mut self) -> Request<'_> {
-        let tag = self.next;
-        self.next.0 += self.stride;
-        if let Some(earlier) = self.latest_in_doubt.replace(tag) {
-            self.earlier_in_doubt.push(earlier);
-        }
-        match self.kind {
-            Kind::Read(partition) => Request::Read { tag, partition, query: &self.bytes },
-            Kind::Write { route, width, number } => {
-                let Number { identity: Identity { client, seq }, floor, .. } =
-                    number.expect("a write is numbered before it is sent");
-                Request::Write { tag, client, seq, floor, route, width, command: &self.bytes }
-            }
-            Kind::OpenSession | Kind::OpenOwnSession => Request::OpenSession { tag },
-        }
+    fn tag_of(&self, attempt: u32) -> Tag {
+        Tag(self.first.0 + (u64::from(attempt) << self.place_bits))
     }
 
+    #[inline]
+    fn begin_attempt(&mut self) -> Tag {
+        self.doubts = self.doubts & LONG_AGO | self.doubts << 1 | 1;
+        self.attempts += 1;
+        self.tag_of(self.attempts - 1)
+    }
+
+    /// The bit that is this attempt's alone, or none.
+    fn doubt_of(&self, tag: Tag) -> u32 {
+        let attempt = (tag.0 - self.first.0) >> self.place_bits;
+        let age = u64::from(self.attempts).checked_sub(attempt.saturating_add(1));
+        age.filter(|&age| age < LONG_AGO.ilog2().into()).map_or(0, |age| 1 << age)
+    }
+
+    /// Whether this is the latest attempt, and has not been ruled out.
     pub fn is_latest(&self, tag: Tag) -> bool {
-        self.latest_in_doubt == Some(tag)
+        self.doubts & self.doubt_of(tag) == 1
     }
 
     /// Records that this attempt had no effect, and never will.
     pub fn rule_out(&mut self, tag: Tag) {
-        self.latest_in_doubt.take_if(|latest| *latest == tag);
-        self.earlier_in_doubt.retain(|&earlier| earlier != tag);
+        self.doubts &= !self.doubt_of(tag);
     }
 
     /// Whether it is a write that may have taken effect, or may yet.
     pub fn is_in_doubt(&self) -> bool {
-        matches!(self.kind, Kind::Write { .. })
-            && (self.latest_in_doubt.is_some() || !self.earlier_in_doubt.is_empty())
+        matches!(self.kind, Kind::Write { .. }) && self.doubts != 0
     }
 
     /// What the caller is told if the request is given up because of `failure`.
     pub fn verdict(&self, failure: Failure) -> Failure {
         if failure.is_definite() && self.is_in_doubt() { Failure::Unknown } else { failure }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_unanswered_attempt_leaves_a_write_in_doubt_however_many_others_are_refused() {
+        let write = Kind::Write { route: Route::One(PartitionId(1)), width: 1, number: None };
+        for unanswered in [None, Some(0), Some(68), Some(69), Some(99)] {
+            let mut window = Window::new(4);
+            let request = window.insert(write, b"write", 0);
+            let pending = window.get(request).unwrap();
+            for attempt in 0..100 {
+                let tag = pending.begin_attempt();
+                assert!(pending.is_latest(tag));
+                if Some(attempt) != unanswered {
+                    pending.rule_out(tag);
+                }
+                // Nor does a repeat of an old refusal clear another attempt.
+                let refused = (0..attempt).filter(|&earlier| Some(earlier) != unanswered);
+                refused.for_each(|earlier| pending.rule_out(pending.tag_of(earlier)));
+            }
+            assert_eq!(pending.is_in_doubt(), unanswered.is_some());
+        }
     }
 }
