@@ -47,11 +47,11 @@ impl<S: StateMachine> Image<S> {
     }
 
     /// Makes many small writes, and adds no checksum: both are for the caller to mend.
-    pub fn write_to(&self, to: &mut dyn Write) -> io::Result<()> {
+    pub fn write_to(self, to: &mut dyn Write) -> io::Result<()> {
         let head = codec::encode(&(self.id, self.partition.restored, &self.partition.ledger));
         to.write_all(&(head.len() as u64).to_le_bytes())?;
         to.write_all(&head)?;
-        self.partition.machine.checkpoint(to)
+        self.partition.machine.into_checkpoint(to)
     }
 
     /// Reads exactly the bytes that [`write_to`](Self::write_to) wrote.

@@ -19,6 +19,8 @@ pub(crate) struct Compaction {
     all: Vec<PartitionId>,
     /// What remains to be written. A file leaves only once it has been, so a step can be retried.
     files: BTreeSet<FileId>,
+    /// Those of which a second copy would not fit in memory.
+    bulky: BTreeSet<FileId>,
     is_repair: bool,
 }
 
@@ -27,19 +29,23 @@ impl Compaction {
     pub fn plan<S: StateMachine, F: Fs>(
         lanes: &Lanes<S>,
         scribe: &Scribe<F>,
-        Survey { common, mut all, changed }: Survey,
+        Survey { common, mut all, changed, state_bytes }: Survey,
         also: Vec<PartitionId>,
     ) -> Compaction {
         scribe.placed_at.store(common.placed_at().0, Relaxed);
         all.sort();
+        let mut bulky = BTreeSet::new();
         let file_of = |partition| {
-            let own = FileId::Image(partition);
-            let is_large = scribe.files.get(own).is_some()
-                || lanes.image(partition).size_bytes() >= scribe.tuning.large_partition_bytes;
+            let (own, bytes) = (FileId::Image(partition), lanes.image(partition).size_bytes());
+            if state_bytes + bytes > scribe.tuning.state_limit_bytes && bytes > state_bytes / 8 {
+                bulky.insert(own);
+            }
+            let is_large =
+                scribe.files.get(own).is_some() || bytes >= scribe.tuning.large_partition_bytes;
             if is_large { own } else { pack_of(partition) }
         };
         let files = changed.into_iter().chain(also).map(file_of).chain([FileId::Base]).collect();
-        Compaction { common, all, files, is_repair: false }
+        Compaction { common, all, files, bulky, is_repair: false }
     }
 
     /// Covers every file, since any may be damaged.
@@ -61,6 +67,12 @@ impl Compaction {
 
     pub fn is_repair(&self) -> bool {
         self.is_repair
+    }
+
+    /// Whether the next file must be written as fast as can be. Until a page has been written, a
+    /// change to it makes a copy, so the memory that this takes grows with the time.
+    pub fn is_pressed_for_memory(&self) -> bool {
+        self.files.first().is_some_and(|next| self.bulky.contains(next))
     }
 
     pub fn is_done(&self) -> bool {
@@ -113,7 +125,7 @@ fn write_images<S: StateMachine>(
 ) -> io::Result<Slot> {
     partitions.into_iter().try_fold(Slot::default(), |latest, partition| {
         let image = lanes.image(partition);
-        image.write_to(to)?;
-        Ok(latest.max(image.slot()))
+        let slot = latest.max(image.slot());
+        image.write_to(to).map(|()| slot)
     })
 }

@@ -18,6 +18,9 @@ use crate::load::Loader;
 use crate::memory::Release;
 use crate::scribe::{Need, Scribe};
 
+/// One file may take minutes, so whether to hurry is decided again after this much of it.
+const REVIEW_BYTES: u64 = 16 << 20;
+
 pub(crate) struct Keeper<S, F: Fs> {
     pub lanes: Arc<Lanes<S>>,
     pub scribe: Arc<Scribe<F>>,
@@ -176,7 +179,15 @@ impl<S: StateMachine, F: Fs> Keeper<S, F> {
                 None => return Ok(Step::Idle),
             },
         };
-        let pace: Pace = &mut |bytes| pace(bytes, need);
+        let mut need = if compaction.is_pressed_for_memory() { Need::Urgent } else { need };
+        let mut unreviewed_bytes = 0;
+        let pace: Pace = &mut |bytes| {
+            unreviewed_bytes += bytes;
+            if unreviewed_bytes >= REVIEW_BYTES && need != Need::Urgent {
+                (need, unreviewed_bytes) = (self.scribe.need(reshuffled_at)?, 0);
+            }
+            pace(bytes, need)
+        };
         let step = match compaction.step(&self.lanes, &self.scribe, pace) {
             Ok(()) => Step::Wrote,
             Err(error) if is_out_of_space(&error) => Step::DiskFull,

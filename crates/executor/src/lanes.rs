@@ -47,6 +47,7 @@ pub(crate) struct Survey {
     pub common: CommonState,
     pub all: Vec<PartitionId>,
     pub changed: Vec<PartitionId>,
+    pub state_bytes: u64,
 }
 
 impl<S: StateMachine> Lanes<S> {
@@ -161,7 +162,8 @@ impl<S: StateMachine> Lanes<S> {
     /// `None` while partitions have yet to arrive: a base must have all that its placement says.
     pub fn survey(&self, since: Slot) -> Option<Survey> {
         let _staying_put = self.moved.lock();
-        let mut survey = Survey { common: self.common(), all: Vec::new(), changed: Vec::new() };
+        let mut survey =
+            Survey { common: self.common(), all: Vec::new(), changed: Vec::new(), state_bytes: 0 };
         for cell in &self.cells {
             let lane = &cell.write().lane;
             if lane.is_awaiting() || lane.common().placed_at() != survey.common.placed_at() {
@@ -172,6 +174,7 @@ impl<S: StateMachine> Lanes<S> {
             }
             survey.all.extend(lane.changed_since(Slot::default()));
             survey.changed.extend(lane.changed_since(since));
+            survey.state_bytes += lane.size_bytes();
         }
         Some(survey)
     }

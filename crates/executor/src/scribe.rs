@@ -117,7 +117,8 @@ impl<F: Fs> Scribe<F> {
     /// How much the journal may still take, without leaving a compaction too little to finish.
     fn room_bytes(&self) -> io::Result<u64> {
         let largest = self.files.list().iter().map(|file| file.bytes).max().unwrap_or(0);
-        Ok(self.fs.free_bytes()?.saturating_sub(largest + self.tuning.reserve_bytes))
+        let wanted = largest.saturating_sub(self.files.surplus_bytes()) + self.tuning.reserve_bytes;
+        Ok(self.fs.free_bytes()?.saturating_sub(wanted))
     }
 
     /// Only a compaction saves the partitions that came at `reshuffled_at`, or frees those that went.

@@ -38,6 +38,8 @@ pub struct Tuning {
     pub awaited_backlog_bytes: usize,
     /// How fast a compaction writes, unless the journal grows fast or the disk is filling up.
     pub compaction_bytes_per_second: u64,
+    /// How much memory the state may take. A compaction hurries if its copies could pass that.
+    pub state_limit_bytes: u64,
     /// How much memory the change feed may take.
     pub feed_bytes: u64,
 }
@@ -55,6 +57,7 @@ impl Default for Tuning {
             parcel_bytes: 64 << 20,
             awaited_backlog_bytes: 512 << 20,
             compaction_bytes_per_second: 48 << 20,
+            state_limit_bytes: u64::MAX,
             feed_bytes: gridlog_execution::DEFAULT_FEED_BYTES,
         }
     }

@@ -90,7 +90,7 @@ impl<F: Fs> Recipients<F> {
         let shard = self.first.placement.shard_of(image.partition());
         let Some(replicas) = self.replicas.get(&shard) else { return Ok(()) };
         if image.size_bytes() >= Tuning::default().large_partition_bytes {
-            let fill = |to: &mut dyn Write| image.write_to(to).map(|()| image.slot());
+            let fill = |to: &mut dyn Write| image.clone().write_to(to).map(|()| image.slot());
             let own = FileId::Image(image.partition());
             return replicas.iter().try_for_each(|files| files.write(own, &mut |_| Ok(()), fill));
         }
@@ -102,7 +102,7 @@ impl<F: Fs> Recipients<F> {
             self.scratch.open(&name)
         }?;
         let mut bytes = Vec::new();
-        image.write_to(&mut bytes)?;
+        image.clone().write_to(&mut bytes)?;
         file.write_at(file.size()?, &bytes)
     }
 

@@ -52,12 +52,13 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
     } else {
         (None, None)
     };
-    let executor = executor::<S>(config, &membership, me, &dir, post.clone());
     let mut settings = config.settings();
     if config.tuning.memory_limit_mib.is_none() {
         settings.state_limit_bytes = Share::of(me, &membership).state_bytes;
     }
     settings.trust_disks |= options.trust_disk;
+    let tuning = tuning(config, settings.state_limit_bytes);
+    let executor = executor::<S>(config, tuning, &membership, me, &dir, post.clone());
     let host = Host::new(Context::new(me, membership.clone(), settings, rand::random()), recovered);
 
     let (address, roles) = (endpoint.local_address()?, &member.roles);
@@ -123,6 +124,7 @@ fn socket_budget(member: &Member) -> usize {
 
 fn executor<S: StateMachine>(
     config: &Config,
+    tuning: Tuning,
     membership: &Arc<Membership>,
     me: NodeId,
     dir: &DataDir,
@@ -135,7 +137,7 @@ fn executor<S: StateMachine>(
         first: config.membership(),
         session_ttl: config.settings().session_ttl,
         lanes: config.tuning.lanes.unwrap_or_else(|| Share::of(me, membership).lanes),
-        tuning: tuning(config),
+        tuning,
     };
     let sink = move |outcome: io::Result<_>| {
         post.send(outcome.map_or_else(|e| News::Failed(NodeError::Replica(e)), News::Replica));
@@ -143,11 +145,11 @@ fn executor<S: StateMachine>(
     Threaded::spawn::<S, _>(dir.fs().folder(crate::REPLICA_FOLDER)?, setup, sink).map(Some)
 }
 
-fn tuning(config: &Config) -> Tuning {
+fn tuning(config: &Config, state_limit_bytes: u64) -> Tuning {
     let usual = config.tuning.journal_floor_kib.map_or_else(Tuning::default, with_journal_floor);
     let asked = config.tuning.feed_mib.map(|mib| mib.saturating_mul(1 << 20));
     let modest = usual.feed_bytes.min(config.settings().state_limit_bytes / 16);
-    Tuning { feed_bytes: asked.unwrap_or(modest), ..usual }
+    Tuning { state_limit_bytes, feed_bytes: asked.unwrap_or(modest), ..usual }
 }
 
 fn with_journal_floor(kib: u64) -> Tuning {

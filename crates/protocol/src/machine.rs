@@ -101,6 +101,12 @@ pub trait StateMachine: Clone + Send + Sync + 'static {
 
     fn checkpoint(&self, to: &mut dyn io::Write) -> io::Result<()>;
 
+    /// Writes the same bytes as [`checkpoint`](Self::checkpoint). A large state machine should let
+    /// go of each part once it is written, so that its original need no longer copy it to change it.
+    fn into_checkpoint(self, to: &mut dyn io::Write) -> io::Result<()> {
+        self.checkpoint(to)
+    }
+
     /// Reads back exactly the bytes that [`checkpoint`](Self::checkpoint) wrote.
     fn restore(partition: PartitionId, from: &mut dyn io::BufRead) -> io::Result<Self>;
 }

@@ -91,7 +91,11 @@ impl StateMachine for Namespace {
     }
 
     fn checkpoint(&self, to: &mut dyn io::Write) -> io::Result<()> {
-        self.store.checkpoint(to)
+        self.clone().into_checkpoint(to)
+    }
+
+    fn into_checkpoint(self, to: &mut dyn io::Write) -> io::Result<()> {
+        self.store.into_checkpoint(to)
     }
 
     fn restore(partition: PartitionId, from: &mut dyn io::BufRead) -> io::Result<Self> {

@@ -32,12 +32,14 @@ const MAX_BLOCK_BYTES: usize = 2 * BLOCK_BYTES;
 type Limits = (Option<u64>, Option<u64>);
 
 impl Store {
-    pub fn checkpoint(&self, to: &mut dyn Write) -> io::Result<()> {
+    /// Lets go of each leaf once it is written.
+    pub fn into_checkpoint(mut self, to: &mut dyn Write) -> io::Result<()> {
         to.write_all(&[FORMAT])?;
         let mut block = Vec::new();
         let mut waiting = VecDeque::from([DirectoryId::ROOT]);
         while let Some(directory) = waiting.pop_front() {
-            let scanned = self.directory(directory).entries.scan(&[], &mut |name, value| {
+            let entries = std::mem::take(&mut self.directory_mut(directory).entries);
+            let scanned = entries.drain(&mut |name, value| {
                 codec::append(serde_bytes::Bytes::new(name), &mut block);
                 block.extend_from_slice(Packed(value).logical());
                 if let Some(contents) = Packed(value).contents() {

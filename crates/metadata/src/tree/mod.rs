@@ -96,6 +96,19 @@ impl Tree {
         }
     }
 
+    /// Visits every entry in order, and lets go of each node that it has passed.
+    pub fn drain<B>(
+        self,
+        visit: &mut impl FnMut(&[u8], &[u8]) -> ControlFlow<B>,
+    ) -> ControlFlow<B> {
+        match self {
+            Tree::Leaf(_) => self.scan(&[], visit),
+            Tree::Branch(branch) => {
+                Arc::unwrap_or_clone(branch).children.into_iter().try_for_each(|it| it.drain(visit))
+            }
+        }
+    }
+
     fn edit(&mut self, name: &[u8], change: impl FnOnce(&mut Page)) {
         self.edit_below(name, change);
         self.mend_root();

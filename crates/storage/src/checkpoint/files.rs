@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, Read, Write};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard};
 
 use gridlog_protocol::replica::{FileId, FileInfo};
@@ -15,9 +17,9 @@ use crate::frame::BadFrame;
 use crate::{File, Fs};
 
 const PARTITIONS_PER_PACK: u16 = 512;
-/// The one file that is being written.
 /// How much of a replaced file is freed at a time.
 const FREE_BYTES: u64 = 1 << 20;
+/// The one file that is being written.
 const DRAFT: &str = "draft";
 
 /// Where a partition is kept unless it has a file of its own.
@@ -30,6 +32,7 @@ pub struct Files<F> {
     fs: F,
     /// The files that have been written, received or read in full since [`scan`](Self::scan).
     catalog: Mutex<BTreeMap<FileId, FileInfo>>,
+    surplus_bytes: AtomicU64,
 }
 
 /// A peer's files, on their way in.
@@ -46,7 +49,7 @@ impl<F: Fs> Incoming<F> {
 
 impl<F: Fs> Files<F> {
     pub fn new(fs: F) -> Self {
-        Files { fs, catalog: Mutex::default() }
+        Files { fs, catalog: Mutex::default(), surplus_bytes: AtomicU64::new(0) }
     }
 
     /// Starts afresh from the disk, and names its images and packs.
@@ -114,14 +117,47 @@ impl<F: Fs> Files<F> {
         pace: Pace,
         fill: impl FnOnce(&mut dyn Write) -> io::Result<Slot>,
     ) -> io::Result<()> {
-        let mut writer = FileWriter::new(self.fs.create(DRAFT)?, &mut *pace);
+        let written = self.try_write(id, pace, fill);
+        self.surplus_bytes.store(0, Relaxed);
+        written
+    }
+
+    /// How much of the disk a [`write`](Self::write) is taking for now: first for its draft, and
+    /// then for the file that it has replaced.
+    pub fn surplus_bytes(&self) -> u64 {
+        self.surplus_bytes.load(Relaxed)
+    }
+
+    fn try_write(
+        &self,
+        id: FileId,
+        pace: Pace,
+        fill: impl FnOnce(&mut dyn Write) -> io::Result<Slot>,
+    ) -> io::Result<()> {
+        let counted: Pace = &mut |bytes| {
+            self.surplus_bytes.fetch_add(bytes, Relaxed);
+            pace(bytes)
+        };
+        let mut writer = FileWriter::new(self.fs.create(DRAFT)?, counted);
         let info = fill(&mut writer)
             .and_then(|slot| writer.finish(id, slot))
             .or_else(|error| self.discard_draft().and(Err(error)))?;
         let is_large = self.get(id).is_some_and(|old| old.bytes > FREE_BYTES);
         let replaced = is_large.then(|| self.fs.open(&name(id)).ok()).flatten();
         self.install(info)?;
-        replaced.map_or(Ok(()), |file| free_gradually(&file, pace))
+        replaced.map_or(Ok(()), |file| self.free_gradually(&file, pace))
+    }
+
+    /// On a disk that is told of freed blocks, freeing takes as long as writing, and all who sync
+    /// wait.
+    fn free_gradually(&self, file: &F::File, pace: Pace) -> io::Result<()> {
+        for pieces in (1..file.size()?.div_ceil(FREE_BYTES)).rev() {
+            self.surplus_bytes.store(pieces * FREE_BYTES, Relaxed);
+            file.truncate(pieces * FREE_BYTES)?;
+            file.sync().map_err(fatal)?;
+            pace(FREE_BYTES / 2)?;
+        }
+        Ok(())
     }
 
     /// Moves the base on. Every change up to `slot` must be in the images and packs by now.
@@ -226,16 +262,6 @@ impl<F: Fs> Files<F> {
 }
 
 /// The names of images and packs sort as their IDs do.
-/// On a disk that is told of freed blocks, freeing takes as long as writing, and all who sync wait.
-fn free_gradually(file: &impl File, pace: Pace) -> io::Result<()> {
-    for pieces in (1..file.size()?.div_ceil(FREE_BYTES)).rev() {
-        file.truncate(pieces * FREE_BYTES)?;
-        file.sync().map_err(fatal)?;
-        pace(FREE_BYTES / 2)?;
-    }
-    Ok(())
-}
-
 fn name(id: FileId) -> String {
     match id {
         FileId::Image(partition) => format!("image-{:05}", partition.0),
