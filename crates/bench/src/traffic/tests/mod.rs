@@ -68,7 +68,10 @@ fn the_requests_are_the_stated_mix() {
         assert_near(&format!("{verb:?}"), seen, percent, 0.1);
     }
     // Most volumes of so small a namespace have one directory, and nowhere to move a file to.
-    assert_near("the share of renames across directories", moves / renames, 0.47, 0.1);
+    let model = Model::new(&workload.namespace);
+    let roomy = (0..workload.namespace.volumes).filter(|&volume| model.volume(volume).folders > 1);
+    let can_move = roomy.map(|volume| 1.0 / f64::from(volume + 1)).sum::<f64>() / 7.485;
+    assert_near("the share of renames across directories", moves / renames, can_move / 2.0, 0.03);
     assert!((1..10).contains(&crossings), "{crossings} renames crossed volumes");
     let busiest = f64::from(*volumes.values().max().unwrap()) / requests as f64;
     assert_near("the busiest volume's share", busiest, 1.0 / 7.485, 0.03);
