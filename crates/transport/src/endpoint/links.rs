@@ -1,18 +1,16 @@
 //! Links to other nodes: dialled when there is something to send, and used in both directions.
 
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use gridlog_protocol::message::Envelope;
 use gridlog_protocol::{NodeId, codec};
-use mio::net::TcpStream;
-use rustix::io::Errno;
-use socket2::{Domain, SockRef, Socket, Type};
 
 use super::book::Lookup;
 use super::connection::{Hangup, Key, LinkId, Party};
 use super::outbox::Outbox;
+use super::socket::{connect, tune_link};
 use super::stream::Stream;
 use super::{Endpoint, Notice};
 use crate::handshake::{Class, Greeting, Rejection, Reply, Speaker, WireError};
@@ -115,7 +113,7 @@ impl Endpoint {
     fn dial(&mut self, id: LinkId, address: SocketAddr) -> io::Result<Key> {
         self.make_room_for_link();
         let mut stream = Stream::new(connect(self.listener.local_addr()?.ip(), address)?);
-        tune(&stream.socket, self.limits.stall)?;
+        tune_link(&stream.socket, self.limits.stall)?;
         if let Some(tls) = &self.tls {
             let session = rustls::ClientConnection::new(tls.client_config(), Tls::server_name());
             stream.start_tls(session.map_err(io::Error::other)?);
@@ -151,7 +149,7 @@ impl Endpoint {
     /// Takes a call from another node, even one that has joined since our membership was chosen.
     pub(super) fn accept_link(&mut self, key: Key, id: LinkId) -> Result<(), Hangup> {
         self.check_certificate(key, id.node).map_err(Hangup::Refused)?;
-        tune(&self.connections[key].stream.socket, self.limits.stall)?;
+        tune_link(&self.connections[key].stream.socket, self.limits.stall)?;
         self.make_room_for_link();
         self.welcome(key, Party::Node(id));
 
@@ -223,27 +221,4 @@ impl Endpoint {
         link.failures = link.failures.wrapping_add(1);
         link.waiting = Outbox::default();
     }
-}
-
-/// A node with a loopback address of its own calls from it, as it would from a machine of its own.
-/// So a firewall or a relay can tell apart the nodes of one machine.
-fn connect(own: IpAddr, to: SocketAddr) -> io::Result<TcpStream> {
-    let is_local = |ip: IpAddr| ip.is_ipv4() && ip.is_loopback();
-    if own == Ipv4Addr::LOCALHOST || !is_local(own) || !is_local(to.ip()) {
-        return TcpStream::connect(to);
-    }
-    let socket = Socket::new(Domain::IPV4, Type::STREAM.nonblocking(), None)?;
-    socket.bind(&SocketAddr::new(own, 0).into())?;
-    match socket.connect(&to.into()) {
-        Err(error) if Errno::from_io_error(&error) != Some(Errno::INPROGRESS) => Err(error),
-        _ => Ok(TcpStream::from_std(socket.into())),
-    }
-}
-
-fn tune(socket: &TcpStream, stall: Duration) -> io::Result<()> {
-    let socket = SockRef::from(socket);
-    socket.set_tcp_nodelay(true)?;
-    // Under so short a timeout, one lost probe would end a healthy idle link.
-    socket.set_keepalive(false)?;
-    socket.set_tcp_user_timeout(Some(stall))
 }

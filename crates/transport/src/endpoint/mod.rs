@@ -9,6 +9,7 @@ mod outbox;
 mod poller;
 mod reading;
 mod resolver;
+mod socket;
 mod strangers;
 mod stream;
 
@@ -121,7 +122,7 @@ impl Endpoint {
         tls: Option<Tls>,
     ) -> io::Result<Endpoint> {
         let poller = Poller::new()?;
-        let mut listener = strangers::listen(address)?;
+        let mut listener = socket::listen(address)?;
         poller.register(&mut listener, LISTENER)?;
         let book = AddressBook::new(Resolver::start(poller.waker())?);
         let now = Instant::now();

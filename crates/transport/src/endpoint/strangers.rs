@@ -1,11 +1,7 @@
 //! The listening port, and callers who have not yet said who they are.
 
 use std::io::{self, ErrorKind};
-use std::net::SocketAddr;
 use std::time::Duration;
-
-use mio::net::TcpListener;
-use socket2::{Domain, Socket, TcpKeepalive, Type};
 
 use super::Endpoint;
 use super::connection::{Hangup, Key, LinkId, Party};
@@ -13,29 +9,10 @@ use super::stream::Stream;
 use crate::handshake::{Greeting, MAGIC, Rejection, Reply, Speaker, WireError};
 
 const ACCEPTS_PER_ROUND: usize = 64;
-/// The kernel lowers it to its own limit.
-const BACKLOG: i32 = 65_535;
 /// When strangers fill their room, the oldest gives way to a new caller, but not before it has had
 /// this long: in a storm, nobody would otherwise stay long enough to finish.
 const GRACE: Duration = Duration::from_millis(250);
 const ACCEPT_RETRY: Duration = Duration::from_millis(20);
-/// A client whose machine has been silent for this long, or has taken no byte, is gone.
-const CLIENT_SILENCE: Duration = Duration::from_secs(60);
-
-/// Accepted sockets inherit the listener's options, which saves setting them on each.
-pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
-    socket.set_reuse_address(true)?;
-    socket.set_nonblocking(true)?;
-    socket.set_tcp_nodelay(true)?;
-    let probes =
-        TcpKeepalive::new().with_time(CLIENT_SILENCE / 2).with_interval(CLIENT_SILENCE / 6);
-    socket.set_tcp_keepalive(&probes)?;
-    socket.set_tcp_user_timeout(Some(CLIENT_SILENCE))?;
-    socket.bind(&address.into())?;
-    socket.listen(BACKLOG)?;
-    Ok(TcpListener::from_std(socket.into()))
-}
 
 impl Endpoint {
     pub(super) fn accept_callers(&mut self) {

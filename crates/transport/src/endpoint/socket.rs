@@ -1,0 +1,62 @@
+//! Opening sockets, and what the kernel is told about them.
+
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::time::Duration;
+
+use mio::net::{TcpListener, TcpStream};
+use nix::sys::socket::setsockopt;
+use nix::{setsockopt_impl, sockopt_impl};
+use rustix::io::Errno;
+use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
+
+/// The kernel lowers it to its own limit.
+const BACKLOG: i32 = 65_535;
+/// A client whose machine has been silent for this long, or has taken no byte, is gone.
+const CLIENT_SILENCE: Duration = Duration::from_secs(60);
+/// Added to the round trip before a packet is sent again. By default it is 200 ms, and when the
+/// packet is a slot's, the whole log waits that long.
+const RETRANSMIT_FLOOR_US: usize = 10_000;
+const TCP_RTO_MIN_US: i32 = 45;
+
+sockopt_impl!(RetransmitFloor, SetOnly, libc::IPPROTO_TCP, TCP_RTO_MIN_US, usize);
+
+/// Accepted sockets inherit the listener's options, which saves setting them on each.
+pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    socket.set_nonblocking(true)?;
+    socket.set_tcp_nodelay(true)?;
+    let probes =
+        TcpKeepalive::new().with_time(CLIENT_SILENCE / 2).with_interval(CLIENT_SILENCE / 6);
+    socket.set_tcp_keepalive(&probes)?;
+    socket.set_tcp_user_timeout(Some(CLIENT_SILENCE))?;
+    socket.bind(&address.into())?;
+    socket.listen(BACKLOG)?;
+    Ok(TcpListener::from_std(socket.into()))
+}
+
+/// A node with a loopback address of its own calls from it, as it would from a machine of its own.
+/// So a firewall or a relay can tell apart the nodes of one machine.
+pub fn connect(own: IpAddr, to: SocketAddr) -> io::Result<TcpStream> {
+    let is_local = |ip: IpAddr| ip.is_ipv4() && ip.is_loopback();
+    if own == Ipv4Addr::LOCALHOST || !is_local(own) || !is_local(to.ip()) {
+        return TcpStream::connect(to);
+    }
+    let socket = Socket::new(Domain::IPV4, Type::STREAM.nonblocking(), None)?;
+    socket.bind(&SocketAddr::new(own, 0).into())?;
+    match socket.connect(&to.into()) {
+        Err(error) if Errno::from_io_error(&error) != Some(Errno::INPROGRESS) => Err(error),
+        _ => Ok(TcpStream::from_std(socket.into())),
+    }
+}
+
+pub fn tune_link(socket: &TcpStream, stall: Duration) -> io::Result<()> {
+    // Linux before 6.15 lacks the option, and then a lost packet only costs more.
+    _ = setsockopt(socket, RetransmitFloor, &RETRANSMIT_FLOOR_US);
+    let socket = SockRef::from(socket);
+    socket.set_tcp_nodelay(true)?;
+    // Under so short a timeout, one lost probe would end a healthy idle link.
+    socket.set_keepalive(false)?;
+    socket.set_tcp_user_timeout(Some(stall))
+}
