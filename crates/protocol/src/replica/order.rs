@@ -63,6 +63,11 @@ impl Order {
         self.delivered
     }
 
+    /// Every slot up to this one is known to be chosen.
+    pub fn committed(&self) -> Slot {
+        self.committed
+    }
+
     /// The highest slot that is known to be chosen.
     pub fn known(&self) -> Slot {
         self.committed.max(self.highest_chosen)

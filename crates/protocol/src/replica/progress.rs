@@ -18,7 +18,9 @@ pub(super) struct Progress {
     /// The last slot that all lanes are done with.
     pub applied: Slot,
     rounds: VecDeque<Running>,
-    /// When some of the slots that are not yet applied were first known to be chosen.
+    /// When the lanes were last given a round with none before it.
+    busy_since: Time,
+    /// When some of the slots that are not yet applied were first known to be committed.
     samples: VecDeque<(Slot, Time)>,
 }
 
@@ -42,6 +44,9 @@ impl Progress {
     }
 
     pub fn start_round(&mut self, now: Time, repeats_halves: bool) {
+        if self.is_idle() {
+            self.busy_since = now;
+        }
         self.rounds.push_back(Running { through: self.dispatched, since: now, repeats_halves });
     }
 
@@ -52,14 +57,16 @@ impl Progress {
         round
     }
 
-    pub fn observe(&mut self, known: Slot, now: Time) {
-        let new = |&(slot, at): &(Slot, Time)| known > slot && now.since(at) >= SAMPLE_GAP;
-        if known > self.applied && self.samples.back().is_none_or(new) {
+    /// Slots chosen beyond a hole do not count. No replica can apply them, so they tell of a
+    /// failover, which clients should wait out, and not of load.
+    pub fn observe(&mut self, committed: Slot, now: Time) {
+        let new = |&(slot, at): &(Slot, Time)| committed > slot && now.since(at) >= SAMPLE_GAP;
+        if committed > self.applied && self.samples.back().is_none_or(new) {
             if self.samples.len() == MAX_SAMPLES {
                 // Forgetting a sample makes the lag look shorter, so keep both ends.
                 self.samples.remove(MAX_SAMPLES / 2);
             }
-            self.samples.push_back((known, now));
+            self.samples.push_back((committed, now));
         }
     }
 
@@ -68,7 +75,12 @@ impl Progress {
         self.rounds.front().map_or(Duration::ZERO, |round| now.since(round.since))
     }
 
-    /// How long it has been since everything known to be chosen was applied.
+    /// Nothing can have waited for the lanes longer than this.
+    pub fn busy_for(&self, now: Time) -> Duration {
+        if self.is_idle() { Duration::ZERO } else { now.since(self.busy_since) }
+    }
+
+    /// How long it has been since everything known to be committed was applied.
     pub fn lag(&self, now: Time) -> Duration {
         self.samples.front().map_or(Duration::ZERO, |&(_, at)| now.since(at))
     }

@@ -71,7 +71,7 @@ impl Replica {
     }
 
     pub(super) fn dispatch(&mut self, cx: &mut Context) {
-        self.progress.observe(self.order.known(), cx.now);
+        self.progress.observe(self.order.committed(), cx.now);
         while self.progress.has_room() {
             let mut round = Round::default();
             self.take_slots(&mut round, cx);
@@ -151,6 +151,7 @@ impl Replica {
 
     /// How long the lanes are keeping work waiting.
     fn delay(&self, now: Time) -> Duration {
-        self.progress.delay(now).max(self.reads.delay(self.progress.dispatched, now))
+        let reads = self.reads.delay(self.progress.dispatched, now);
+        self.progress.delay(now).max(reads.min(self.progress.busy_for(now)))
     }
 }

@@ -113,6 +113,26 @@ fn writes_wait_out_a_failover_and_are_refused_in_an_outage() {
 }
 
 #[test]
+fn a_hole_in_the_log_is_waited_out_and_not_taken_for_overload() {
+    let mut c = Cluster::new(MAJORITY);
+    c.commit("w");
+    c.lose("p > a Accept");
+    let (proxy, hole) = c.propose("x");
+    c.heal();
+    c.isolate(&proxy);
+    c.lose("a > l Report");
+    let mut tags = Vec::new();
+    for _ in 0..400 {
+        tags.extend([c.write("y"), c.read()]);
+        c.run_ms(1);
+    }
+    assert!(c.applied("r1") < hole.slot);
+    c.heal();
+    c.value_at("r1", hole.slot);
+    assert_eq!(refusals(&c, &tags), 0);
+}
+
+#[test]
 fn a_stalled_acceptor_or_a_deaf_replica_delays_no_write() {
     let mut c = Cluster::new(MAJORITY);
     c.node("a1").disk_stalled = true;
