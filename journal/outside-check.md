@@ -70,8 +70,10 @@ private network namespace, so they need root.
 3. **"The newest 1,024 writes" of a session means numbers, not writes.** A script that used 1, 5000 and
    10^12 as `seq` got `session_expired` for a repeat of each once it had gone higher. Nothing ran twice.
    Counting writes instead would keep up to 1,024 answers in every partition that a session has touched,
-   so the behaviour stays, and the documents and `pipe --help` now say it. The expectation was changed to
-   match: old numbers must be refused, recent ones answered, and none run twice.
+   so the behaviour stayed, and the documents and `pipe --help` said it. The expectation was changed to
+   match: old numbers must be refused, recent ones answered, and none run twice. That narrowed a promise
+   (see below), so later [the system was changed](sessions-and-results.md#a-caller-that-numbers-its-own-writes)
+   and the first expectation put back.
 4. **`status --json` once listed an old membership,** without a replica that had been added, and so crashed
    the check. The likely cause, not confirmed: it starts from the first membership and asked just one node
    for the present one. It now tries four. If all fail, its `epoch` is lower than its nodes' own.
@@ -126,7 +128,7 @@ writes", which did not ask for consecutive numbers. The new one is as strict abo
 weaker about what is kept. So this narrowed a promise, and did not correct a wrong test. After only
 the writes 1, 1025 and 1026, a repeat of 1 is refused; after 5000, so is a first attempt at 3000. Both
 get `session_expired`, which is truthful, and a caller that counts 1, 2, 3 gets all that was promised.
-The reason for leaving it is sound, and the limit is now among those in the guarantees.
+The reviewer thought the reason for leaving it sound. It has since been fixed.
 
 ## On separate machines
 

@@ -22,6 +22,25 @@ nothing that one shard learns from its own commands may change what another part
   command is exempt: otherwise a client whose oldest command was delayed could never raise its floor.
 - A session ends at a log time, not when it is removed. Removal is 256 a slot.
 
+## A caller that numbers its own writes
+
+Such a caller says nothing of what it has collected, and is promised its newest 1,024 answers. At
+first the library sent `seq - 1024` as the floor. The [outside check](outside-check.md) showed that
+this counts numbers and not writes.
+
+- *Count in the session.* Every shard would have to see every such write, and every lane would keep
+  8 KiB for each session. Not built.
+- *Keep a partition's 1,024 highest.* A late write with a low number is among the newest, and would be
+  forgotten at once.
+- *Keep its 1,024 newest.* Forgetting a result must raise the floor past it, so one stray high number
+  would in time shut out every lower one.
+- **Keep both,** which is what a command with no floor now gets. A session's newest 1,024 are among
+  the newest 1,024 of their own partitions, so no partition needs to hear of another.
+
+The price is up to 2,048 results in each partition that the session has written to, until it ends.
+That is below the 16,384 that any client may leave there, but too much for 30,000 frontends whose
+sessions last for months. So the gateway, whose callers count by one, still sends a floor.
+
 ## Checking the tests
 
 Six conditions in the lanes were removed one at a time. The tests caught five. The sixth was that a

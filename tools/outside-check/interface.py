@@ -154,12 +154,11 @@ def identities(t):
         t.ask("set_attr", "/v/counter", client=client, seq=seq, gives=answer)
     t.ask("stat", "/v/counter", gives={"version": 1025})
     t.ask("create", "/v/never", "session_expired", client=LIMIT - 1, seq=1)
-    # What is kept goes by number. So a script that leaves gaps loses old answers, but no write runs twice.
+    # A script may number its writes by the clock, or leave gaps for any other reason.
     client = t.ask("open_session")["client"]
-    answers = {seq: t.ask("set_attr", "/v/counter", client=client, seq=seq) for seq in (1, 5000, LIMIT - 1024, LIMIT - 1)}
+    answers = {seq: t.ask("set_attr", "/v/counter", client=client, seq=seq) for seq in (1, 5000, 10**12, LIMIT - 1)}
     for seq, answer in answers.items():
-        expected = {"gives": answer} if seq >= LIMIT - 1024 else {"error": "session_expired"}
-        t.ask("set_attr", "/v/counter", client=client, seq=seq, **expected)
+        t.ask("set_attr", "/v/counter", client=client, seq=seq, gives=answer)
     t.ask("stat", "/v/counter", gives={"version": 1029})
 
 

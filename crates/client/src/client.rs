@@ -5,6 +5,7 @@ use std::future::poll_fn;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use gridlog_protocol::frontend::NO_FLOOR;
 use gridlog_protocol::{ClientId, PartitionId, Route, codec};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
@@ -71,7 +72,7 @@ impl Client {
         route: Route,
         command: &[u8],
     ) -> Result<Vec<u8>, Failure> {
-        self.call(Call::WriteAs { identity, route, width: 1, command }).await
+        self.call(Call::WriteAs { identity, floor: NO_FLOOR, route, width: 1, command }).await
     }
 
     /// Opens a session for [`write_as`](Self::write_as). Only its writes keep it alive.
@@ -144,8 +145,8 @@ impl<'a> Call<'a> {
             Call::Write { route, width, command } => {
                 (Call::Write { route, width, command: new }, command)
             }
-            Call::WriteAs { identity, route, width, command } => {
-                (Call::WriteAs { identity, route, width, command: new }, command)
+            Call::WriteAs { identity, floor, route, width, command } => {
+                (Call::WriteAs { identity, floor, route, width, command: new }, command)
             }
             Call::OpenSession => (Call::OpenSession, &[]),
         }

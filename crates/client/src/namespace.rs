@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use gridlog_metadata::api::{self, Answer, Attributes, Entry, Op, Quota};
-use gridlog_protocol::codec;
+use gridlog_protocol::frontend::NO_FLOOR;
+use gridlog_protocol::{Seq, codec};
 
 use crate::{Call, Client, Failure, Identity};
 
@@ -68,12 +69,23 @@ impl Namespace {
         identity: Option<Identity>,
         op: Op<'_>,
     ) -> Result<Answer, Error> {
+        self.execute_above(NO_FLOOR, identity, op).await
+    }
+
+    /// As [`execute_as`](Self::execute_as), and lets the session's writes below `floor` be forgotten.
+    /// Without a floor, each volume keeps its own newest answers for as long as the session lives.
+    pub async fn execute_above(
+        &self,
+        floor: Seq,
+        identity: Option<Identity>,
+        op: Op<'_>,
+    ) -> Result<Answer, Error> {
         let (route, width, command) = (op.route(), op.width(), &codec::encode(&op)[..]);
         let call = match identity {
             _ if op.is_read() => {
                 Call::Read { partition: api::partition_of(op.path()), query: command }
             }
-            Some(identity) => Call::WriteAs { identity, route, width, command },
+            Some(identity) => Call::WriteAs { identity, floor, route, width, command },
             None => Call::Write { route, width, command },
         };
         let result = self.client.call(call).await?;

@@ -170,7 +170,7 @@ impl<S: StateMachine> Partition<S> {
             Verdict::Run => {
                 sink.scratch.clear();
                 self.machine.apply(arrival.at, command, sink.scratch);
-                sink.answer(arrival, Ok(window.keep(arrival.seq, sink.scratch)));
+                sink.answer(arrival, Ok(window.keep(arrival.seq, arrival.floor, sink.scratch)));
                 self.record(arrival, command, sink);
             }
         }
@@ -267,7 +267,7 @@ impl<S: StateMachine> Partition<S> {
         self.record(arrival, command, sink);
         if span.side == Side::First {
             let window = self.ledger.results.of(arrival.client);
-            sink.answer(arrival, Ok(window.keep(arrival.seq, sink.scratch)));
+            sink.answer(arrival, Ok(window.keep(arrival.seq, arrival.floor, sink.scratch)));
         }
     }
 }

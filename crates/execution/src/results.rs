@@ -3,7 +3,7 @@
 use std::collections::{HashMap, VecDeque};
 
 use gridlog_protocol::cache::{fetch_line, fetch_span};
-use gridlog_protocol::frontend::Refusal;
+use gridlog_protocol::frontend::{NO_FLOOR, REMEMBERED_WRITES, Refusal};
 use gridlog_protocol::{ClientId, Seq};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -24,11 +24,16 @@ pub(crate) struct Results {
 /// One client's results in one partition.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Window {
-    /// Results below this are gone, so commands below it must never run.
+    /// Results below this may be gone, so commands below it must never run.
     floor: Seq,
     /// Sorted.
     kept: VecDeque<Kept>,
+    newest: Option<Box<Newest>>,
 }
+
+/// The last commands that came with no floor, in the order in which they ran.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Newest(VecDeque<Seq>);
 
 /// What to do with a command.
 pub(crate) enum Verdict<'a> {
@@ -40,7 +45,7 @@ pub(crate) enum Verdict<'a> {
 impl Results {
     #[inline]
     pub fn of(&mut self, client: ClientId) -> &mut Window {
-        let fresh = || Window { floor: Seq(0), kept: VecDeque::with_capacity(1) };
+        let fresh = || Window { floor: Seq(0), kept: VecDeque::with_capacity(1), newest: None };
         self.clients.entry(client).or_insert_with(fresh)
     }
 
@@ -78,22 +83,51 @@ impl Window {
     #[inline]
     pub fn admit(&mut self, seq: Seq, floor: Seq) -> Verdict<'_> {
         self.raise(floor);
-        if seq < self.floor {
-            return Verdict::Refuse(Refusal::SessionExpired);
-        }
         match self.find(seq) {
             Ok(index) => Verdict::Repeat(&self.kept[index].1),
+            Err(_) if seq < self.floor => Verdict::Refuse(Refusal::SessionExpired),
             // The oldest command always runs: until it has, the client cannot raise its floor.
             Err(_) if self.kept.len() < MAX_KEPT_RESULTS || seq == self.floor => Verdict::Run,
             Err(_) => Verdict::Refuse(Refusal::Again),
         }
     }
 
+    /// Keeps the result of a command that came with `floor`.
     #[inline]
-    pub fn keep(&mut self, seq: Seq, result: &[u8]) -> &[u8] {
-        let index = self.find(seq).expect_err("a command runs once");
+    pub fn keep(&mut self, seq: Seq, floor: Seq, result: &[u8]) -> &[u8] {
+        let mut index = self.find(seq).expect_err("a command runs once");
         self.kept.insert(index, (seq, SmallVec::from_slice(result)));
+        if floor == NO_FLOOR {
+            self.count(seq);
+            index = self.find(seq).expect("the newest is kept");
+        }
         &self.kept[index].1
+    }
+
+    /// Forgets each result once it is among neither the newest nor the highest. The newest are the
+    /// promise. Keeping the highest holds the floor down, so that one stray high number does not
+    /// shut out all the lower ones that are yet to come.
+    #[cold]
+    fn count(&mut self, seq: Seq) {
+        let Newest(newest) = &mut **self.newest.get_or_insert_default();
+        let aged = if newest.len() < REMEMBERED_WRITES { None } else { newest.pop_front() };
+        newest.push_back(seq);
+        let Some(last_low) = self.kept.len().checked_sub(REMEMBERED_WRITES + 1) else { return };
+        let outranked = self.kept[last_low].0;
+        if aged != Some(outranked) && !newest.contains(&outranked) {
+            self.forget(outranked);
+        }
+        if let Some(aged) = aged.filter(|&aged| aged <= outranked) {
+            self.forget(aged);
+        }
+    }
+
+    /// Some higher result must be kept.
+    fn forget(&mut self, seq: Seq) {
+        if let Ok(index) = self.find(seq) {
+            self.kept.remove(index);
+            self.floor = self.floor.max(Seq(seq.0 + 1));
+        }
     }
 
     #[inline]

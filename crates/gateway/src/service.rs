@@ -171,7 +171,11 @@ async fn execute<T>(
     caller.check(op)?;
     let _turn = caller.turn()?;
     let namespace = Namespace::from(caller.client().with_timeout(patience(request)));
-    namespace.execute_as(identity.map(Identity::from), op).await
+    // Callers count their writes 1, 2, 3, and their sessions may last for months.
+    match identity.map(Identity::from) {
+        Some(it) => namespace.execute_above(it.floor_if_consecutive(), Some(it), op).await,
+        None => namespace.execute(op).await,
+    }
 }
 
 fn caller<T>(request: &Request<T>) -> &Arc<Caller> {

@@ -13,6 +13,12 @@ pub const MAX_COMMAND_BYTES: usize = 256 << 10;
 /// No frame from a client is larger.
 pub const MAX_REQUEST_FRAME_BYTES: usize = 1 << 20;
 
+/// The floor of a client that does not say which results it has collected.
+pub const NO_FLOOR: Seq = Seq(0);
+/// Of such a client's writes, each partition keeps the results of this many of the newest, and of
+/// as many with the highest numbers.
+pub const REMEMBERED_WRITES: usize = 1024;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request<'a> {
     Write {

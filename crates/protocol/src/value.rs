@@ -75,7 +75,7 @@ pub struct Command<'a> {
     pub client: ClientId,
     pub seq: Seq,
     /// The client wants nothing more of its writes below this: drop their results, and never run
-    /// them from now on.
+    /// them from now on. Or [`NO_FLOOR`](crate::frontend::NO_FLOOR).
     pub floor: Seq,
     /// How many positions it takes.
     pub width: u32,

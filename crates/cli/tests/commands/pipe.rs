@@ -96,6 +96,19 @@ fn a_repeat_from_another_process_gets_the_first_answer_for_1024_writes_and_acros
 }
 
 #[test]
+fn a_repeat_gets_its_first_answer_whatever_gaps_the_numbers_leave() {
+    let shell = Shell::with_cluster("--plain");
+    let mut pipe = shell.pipe("");
+    pipe.ok(json!({"op": "mkdir", "path": "/v"}));
+    let client = &pipe.ok(json!({"op": "open_session"}))["client"];
+    let creates = [1u64, 1 << 52, 5000, 3000].map(
+        |seq| json!({"op": "create", "path": format!("/v/{seq}"), "client": client, "seq": seq}),
+    );
+    let answers = creates.clone().map(|create| pipe.ok(create));
+    assert_eq!(creates.map(|create| pipe.ask(create)), answers);
+}
+
+#[test]
 fn a_repeat_gets_its_first_answer_though_its_volume_has_been_deleted() {
     let shell = Shell::with_cluster("--plain");
     let mut pipe = shell.pipe("");

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use gridlog_protocol::frontend::REMEMBERED_WRITES;
 use gridlog_protocol::{ClientId, PartitionId, Route, Seq};
 
 /// Chosen by the caller, and handed back with the outcome.
@@ -22,6 +23,9 @@ pub enum Call<'a> {
     /// A write that any process may repeat, and that runs at most once however many do.
     WriteAs {
         identity: Identity,
+        /// The session's writes below this may be forgotten. With
+        /// [`NO_FLOOR`](gridlog_protocol::frontend::NO_FLOOR), its newest are kept.
+        floor: Seq,
         route: Route,
         width: u32,
         command: &'a [u8],
@@ -39,8 +43,13 @@ pub struct Identity {
 }
 
 impl Identity {
-    /// A repeat gets the first answer if its number is within this of its session's highest.
-    pub const REMEMBERED: u64 = 1024;
+    /// A repeat gets the first answer for at least this many of a session's newest writes.
+    pub const REMEMBERED: u64 = REMEMBERED_WRITES as u64;
+
+    /// The floor that keeps that many, if the session's writes are numbered 1, 2, 3.
+    pub fn floor_if_consecutive(self) -> Seq {
+        Seq(self.seq.0.saturating_sub(Identity::REMEMBERED).max(1))
+    }
 }
 
 /// Why a request got no answer from the state machine.

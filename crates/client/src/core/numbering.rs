@@ -69,11 +69,3 @@ impl Numbering {
         now.since(self.touched) > self.ttl / 2
     }
 }
-
-impl Number {
-    /// The number of a write whose sender keeps track of nothing but `identity`.
-    pub fn given(identity: Identity) -> Number {
-        let floor = Seq(identity.seq.0.saturating_sub(Identity::REMEMBERED).max(1));
-        Number { identity, floor, is_own: false }
-    }
-}

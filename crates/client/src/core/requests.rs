@@ -97,8 +97,9 @@ impl Requests {
             Call::Write { route, width, command } => {
                 (Kind::Write { route, width, number: None }, command)
             }
-            Call::WriteAs { identity, route, width, command } => {
-                (Kind::Write { route, width, number: Some(Number::given(identity)) }, command)
+            Call::WriteAs { identity, floor, route, width, command } => {
+                let number = Some(Number { identity, floor, is_own: false });
+                (Kind::Write { route, width, number }, command)
             }
             Call::OpenSession => (Kind::OpenSession, &[][..]),
         };

@@ -78,8 +78,10 @@ fn after_expiry_later_writes_get_a_new_session_and_earlier_ones_keep_theirs() {
 
 #[test]
 fn a_callers_own_identity_keeps_the_newest_1024_results() {
+    let identity = |seq| Identity { client: ClientId(99), seq: Seq(seq) };
     let write_as = |seq| Call::WriteAs {
-        identity: Identity { client: ClientId(99), seq: Seq(seq) },
+        identity: identity(seq),
+        floor: identity(seq).floor_if_consecutive(),
         route: Route::One(PartitionId(1)),
         width: 1,
         command: b"command",

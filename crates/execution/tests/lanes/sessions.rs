@@ -1,9 +1,12 @@
 //! A command runs at most once.
 
 use gridlog_execution::{MAX_HELD_COMMANDS, MAX_KEPT_RESULTS, MAX_SESSIONS};
-use gridlog_protocol::frontend::Refusal;
+use gridlog_protocol::frontend::{REMEMBERED_WRITES, Refusal};
 use gridlog_protocol::value::Common;
 use gridlog_protocol::{ClientId, Principal, Seq};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
 
 use crate::harness::{Cluster, SESSION_TTL_MS, Write, one, two};
 use crate::probe::Probe;
@@ -115,6 +118,36 @@ fn a_client_that_collects_no_results_is_held_back_but_its_oldest_command_runs() 
 
     let retry = cluster.write(&Write { floor: beyond, ..write(beyond) });
     assert_eq!(cluster.seen(retry).runs, beyond);
+}
+
+#[test]
+fn without_a_floor_the_newest_and_the_highest_are_kept_however_they_are_numbered_and_no_others() {
+    let count = 3 * REMEMBERED_WRITES as u64;
+    let gaps: Vec<u64> = (1..=count).map(|n| n * 5000).collect();
+    let stray: Vec<u64> = [u64::MAX].into_iter().chain(1..count).collect();
+    let falling: Vec<u64> = (1..=count).rev().collect();
+    let mut shuffled = gaps.clone();
+    shuffled.shuffle(&mut SmallRng::seed_from_u64(0));
+    for (order, least_run) in [(gaps, count), (stray, count), (falling, 2048), (shuffled, 1025)] {
+        let (mut cluster, client) = start();
+        let write = |seq| Write::new(client, seq, one(1));
+        let tags: Vec<_> = order.iter().map(|&seq| (seq, cluster.add(&write(seq)))).collect();
+        cluster.tick(0);
+        let ran: Vec<_> = tags.into_iter().filter(|it| cluster.refusal(it.1).is_none()).collect();
+        assert!(ran.len() as u64 >= least_run, "only {} ran", ran.len());
+
+        cluster.tick(1000);
+        for (index, &(seq, first)) in ran.iter().enumerate() {
+            let higher = ran.iter().filter(|other| other.0 > seq).count();
+            let newer = ran.len() - 1 - index;
+            let repeat = cluster.write(&write(seq));
+            match higher.min(newer) < REMEMBERED_WRITES {
+                true => assert_eq!(cluster.seen(repeat), cluster.seen(first)),
+                false => assert_eq!(cluster.refusal(repeat), Some(Refusal::SessionExpired)),
+            }
+        }
+        assert_eq!(cluster.runs(1), ran.len() as u64);
+    }
 }
 
 #[test]

@@ -11,7 +11,7 @@ use crate::File;
 use crate::frame::{self, BadFrame, Format, Salt};
 
 /// Of the base, the images and the packs.
-pub const IMAGE_FORMAT: Format = Format { kind: *b"glimages", version: 1 };
+pub const IMAGE_FORMAT: Format = Format { kind: *b"glimages", version: 2 };
 const BLOCK_BYTES: usize = 256 << 10;
 /// Whoever else syncs on this disk waits for at most this much of a checkpoint.
 const SYNC_BYTES: u64 = 512 << 10;

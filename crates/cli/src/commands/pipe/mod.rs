@@ -43,7 +43,7 @@ Operations, and their fields (? is optional):
   quota_set      path names? bytes?
   quota_get      path
   open_session   gives a `client`. A write with `client` and `seq` (from 1) runs at most once,
-                 and a repeat from any process gets the first answer, for the last 1,024 numbers
+                 and a repeat from any process gets the first answer, for the newest 1,024 writes
 
 After the errors `unknown` and `session_expired` a write may have happened, once.
 After any other it has not."#;
