@@ -93,7 +93,7 @@ That was not traced further. No answer was wrong in any run.
   an outage, until batchers start refusing after a second. It was not measured.
 - A partition keeps each half until it is seen in the log, with no fixed bound. They pile up only
   while no replica of the shard can reach any proxy and commands for two partitions still arrive.
-  None can be dropped, because the other side is waiting for it.
+  None can be dropped, because the other side is waiting for it. [Since bounded](partitions-and-halves.md).
 - Many connections together can still fill the table of sessions. There is no quota for a principal.
 - A client that asks for all the long answers it may, round after round, can still fill the link from a
   replica to its unbatcher. Other clients' answers are then dropped, and they ask again.

@@ -33,8 +33,12 @@ replays it like anything else. Only this design was built; the choices within it
 - While a shard is down, a partition with a command for it stays held. It queues 8,192 commands or
   2 MiB, and refuses the rest. That bound is for each partition, because a bound for the shard would
   make answers depend on placement; so the total grows with the number of partitions held.
-- A side's unconfirmed halves have no fixed bound. Each stands for a command in the log, and goes
-  when the half is logged.
+- A side's unconfirmed halves at first had no bound: a full queue passes on each new command, and
+  the passes piled up while no replica could reach a proxy. A half cannot be dropped, and a side cannot
+  refuse a command without one, so the refusal has to come from the common state. Every lane now lists
+  the commands that are still owed a half, and refuses new ones beyond 262,144. That costs each lane
+  four hash lookups for each such command. Pressure at the batchers would have cost nothing, but is
+  no fixed bound.
 
 ## How it is checked
 

@@ -12,6 +12,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::clock::LogClock;
 use crate::feed::Watches;
 use crate::sessions::Sessions;
+use crate::unsettled::Unsettled;
 
 /// The old cluster went on giving out IDs and fencing tokens after its backup, and none may be given
 /// again. This is 50 days' worth at a million a second, and 2,000 such leaps stay below 2^53.
@@ -36,6 +37,7 @@ pub struct CommonState {
     log_digest: u64,
     pub(crate) sessions: Sessions,
     pub(crate) watches: Watches,
+    pub(crate) unsettled: Unsettled,
 }
 
 /// How a change of placement alters what a shard holds or follows.
@@ -61,6 +63,7 @@ impl CommonState {
             log_digest: 0,
             sessions: Sessions::default(),
             watches: Watches::default(),
+            unsettled: Unsettled::default(),
         }
     }
 
@@ -72,6 +75,7 @@ impl CommonState {
             next_position: Position(self.next_position.0 + POSITIONS_SKIPPED_AT_RESTORE),
             clock: self.clock.reborn(),
             wall_ms: self.wall_ms,
+            unsettled: self.unsettled,
             ..CommonState::genesis(first)
         }
     }

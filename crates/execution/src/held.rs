@@ -62,6 +62,13 @@ pub(crate) struct Queue {
     bytes: usize,
 }
 
+impl Statement {
+    /// Looks at an encoded one, without copying any facts.
+    pub fn is_pass(encoded: &[u8]) -> bool {
+        encoded.len() == 1 && matches!(codec::decode(encoded), Ok(Statement::Pass))
+    }
+}
+
 impl Span {
     pub fn new(partitions: [PartitionId; 2], side: Side) -> Span {
         Span { partitions, side, ours: None, theirs: None }

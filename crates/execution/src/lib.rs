@@ -25,6 +25,7 @@ mod ration;
 mod reads;
 mod results;
 mod sessions;
+mod unsettled;
 
 pub use awaited::Backlog;
 pub use common::CommonState;
@@ -36,6 +37,7 @@ pub use output::Output;
 pub use reads::MAX_WAITING_READS;
 pub use results::MAX_KEPT_RESULTS;
 pub use sessions::MAX_SESSIONS;
+pub use unsettled::MAX_UNSETTLED;
 
 /// Seeded the same in every process, so that a simulated run replays exactly.
 type Hasher = foldhash::fast::FixedState;

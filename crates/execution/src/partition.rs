@@ -37,7 +37,8 @@ pub(crate) struct Partition<S> {
 pub(crate) struct Ledger {
     results: Results,
     queue: Queue,
-    /// This partition's halves, encoded, until they are seen in the log.
+    /// This partition's halves, encoded, until they or the other side's pass are seen in the log.
+    /// Each is for a command that is [`Unsettled`](crate::unsettled::Unsettled), which bounds them.
     outbox: BTreeMap<Position, Vec<u8>>,
     pub changes: Option<Box<Changes>>,
 }
@@ -112,6 +113,9 @@ impl<S: StateMachine> Partition<S> {
     }
 
     pub fn on_other_half(&mut self, position: Position, statement: &[u8], sink: &mut Sink<'_>) {
+        if Statement::is_pass(statement) {
+            self.ledger.outbox.remove(&position);
+        }
         if let Some(span) = self.ledger.queue.span_at(position)
             && span.theirs.is_none()
         {

@@ -143,19 +143,34 @@ impl<S: StateMachine> Lane<S> {
         responder: NodeId,
         sink: &mut Sink<'_>,
     ) {
+        let admitted = self.admit_spanning(partitions, command, position);
         for (id, side) in partitions.into_iter().zip(SIDES) {
             // Only the first side answers.
             let me = sink.me.filter(|_| side == Side::First);
             let voice = &mut Sink { me, out: sink.out, scratch: sink.scratch };
             if !self.runs(id) {
                 continue;
-            } else if partitions[0] == partitions[1] {
-                voice.refuse(responder, command.reply_to, Refusal::Invalid);
+            } else if let Err(why) = admitted {
+                voice.refuse(responder, command.reply_to, why);
             } else if let Some(arrival) = self.receive(id, command, position, responder, voice) {
                 let span = Span::new(partitions, side);
                 self.deliver(id, Record::Spanning(arrival, command.bytes, span), sink);
             }
         }
+    }
+
+    /// Every lane does this, whether or not it runs a side. What it lets in, both sides will take.
+    fn admit_spanning(
+        &mut self,
+        [first, second]: [PartitionId; 2],
+        command: &Command<'_>,
+        position: Position,
+    ) -> Result<(), Refusal> {
+        if first == second || command.width == 0 {
+            return Err(Refusal::Invalid);
+        }
+        self.common.sessions.judge(command, self.common.log_ms())?;
+        self.common.unsettled.begin(position).then_some(()).ok_or(Refusal::Again)
     }
 
     /// Judges a command that every shard sees, if this one holds or follows `partition`.
@@ -190,6 +205,7 @@ impl<S: StateMachine> Lane<S> {
         statement: &[u8],
         sink: &mut Sink<'_>,
     ) {
+        self.common.unsettled.on_half(position, author, statement);
         let slot = self.common.slot();
         for (id, side) in partitions.into_iter().zip(SIDES) {
             if self.runs(id) && self.common.placement().sees(self.config.shard, id) {

@@ -1,6 +1,6 @@
 //! Commands for two partitions.
 
-use gridlog_execution::{MAX_HELD_COMMANDS, MAX_WAITING_READS};
+use gridlog_execution::{MAX_HELD_COMMANDS, MAX_UNSETTLED, MAX_WAITING_READS};
 use gridlog_protocol::frontend::Refusal;
 use gridlog_protocol::{ClientId, PartitionId, Tag};
 
@@ -100,6 +100,39 @@ fn a_full_queue_refuses_commands_on_both_sides_and_still_takes_halves() {
     let retry = cluster.write(&Write::new(client, full + 3, two(4, 1)));
     cluster.settle();
     assert_eq!((cluster.seen(retry).runs, cluster.runs(1)), (1, full + 1));
+}
+
+#[test]
+fn halves_that_cannot_reach_the_log_are_bounded_and_commands_go_on_once_they_can() {
+    let mut cluster = Cluster::<Probe>::new(2, 1);
+    let client = cluster.open();
+    let flood = |cluster: &mut Cluster<Probe>, seqs: std::ops::Range<usize>| {
+        for seq in seqs {
+            cluster.add(&Write::new(client, seq as u64, two(1, 2)));
+        }
+        cluster.tick(0);
+        cluster.lanes.iter().flat_map(|lane| lane.unconfirmed_halves()).count()
+    };
+    let owed = flood(&mut cluster, 1..MAX_UNSETTLED + 1);
+    assert_eq!(flood(&mut cluster, MAX_UNSETTLED + 1..MAX_UNSETTLED + 100), owed);
+    let refused = cluster.write(&Write::new(client, 1 << 30, two(3, 4)));
+    assert_eq!((cluster.refusal(refused), cluster.runs(4)), (Some(Refusal::Again), 0));
+
+    cluster.settle();
+    assert_eq!([cluster.runs(1), cluster.runs(2)], [MAX_HELD_COMMANDS as u64; 2]);
+    // Every place has come back, those of commands that ran as well as of those that were passed.
+    assert_eq!(flood(&mut cluster, 1 << 20..(1 << 20) + MAX_UNSETTLED), owed);
+}
+
+#[test]
+fn a_half_is_not_kept_for_a_side_that_has_passed() {
+    let (mut cluster, client, _) = held();
+    cluster.settle();
+    cluster.write(&Write::new(client, 1, two(1, 2)));
+    let pass = cluster.halves.remove(0);
+    cluster.add_common_bytes(&pass);
+    cluster.tick(0);
+    assert_eq!(cluster.lanes.iter().flat_map(|lane| lane.unconfirmed_halves()).count(), 0);
 }
 
 #[test]

@@ -1,0 +1,43 @@
+//! The spanning commands of which some side may still owe the log a half.
+//!
+//! A half that is owed can be neither dropped nor refused, so the only way to bound them is to
+//! refuse the commands. Both sides must do that alike, and so from the common state.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+
+use gridlog_protocol::{Position, Side};
+use serde::{Deserialize, Serialize};
+
+use crate::Hasher;
+use crate::held::Statement;
+
+/// In the whole cluster. It is the full queues of 32 partitions, so a few that wait for a dead
+/// shard stop no others.
+pub const MAX_UNSETTLED: usize = 1 << 18;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Unsettled {
+    /// Each with the side whose facts are in the log, if any.
+    commands: HashMap<Position, Option<Side>, Hasher>,
+}
+
+impl Unsettled {
+    /// Returns false if there are too many.
+    pub fn begin(&mut self, command: Position) -> bool {
+        let has_room = self.commands.len() < MAX_UNSETTLED;
+        if has_room {
+            self.commands.insert(command, None);
+        }
+        has_room
+    }
+
+    /// Nobody waits once both sides have spoken, or either has passed.
+    pub fn on_half(&mut self, command: Position, side: Side, statement: &[u8]) {
+        let Entry::Occupied(mut spoken) = self.commands.entry(command) else { return };
+        let is_second = spoken.insert(Some(side)).is_some_and(|first| first != side);
+        if is_second || Statement::is_pass(statement) {
+            spoken.remove();
+        }
+    }
+}
