@@ -25,3 +25,9 @@ fn a_seed_replays_exactly() {
     }
     assert_ne!(simulate(0, false), simulate(1, false));
 }
+
+#[test]
+fn changes_of_membership_that_set_off_ever_more_come_to_an_end() {
+    let counts = simulate(3157230, false).expect("no promise is broken").counts;
+    assert!(counts["fault_reshard"] > 0, "the seed now stands for something else: {counts:?}");
+}

@@ -61,6 +61,7 @@ impl Budget {
         let shard_survives = |shard| self.shard_survives(shard, None, Some(next), log);
         let allowed =
             self.grid_survives(next, None) && next.shards().into_iter().all(shard_survives);
+        self.proposed.retain(|earlier| earlier.epoch > log.membership().epoch);
         self.proposed.extend(allowed.then(|| next.clone()));
         allowed
     }
