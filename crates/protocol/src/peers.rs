@@ -33,6 +33,8 @@ struct Peer {
     round_trip: Option<Duration>,
     silent_since: Option<Time>,
     link_down: bool,
+    /// Whether it has answered anything since the last ping.
+    has_answered: bool,
 }
 
 impl Pool {
@@ -45,6 +47,7 @@ impl Pool {
             round_trip: None,
             silent_since: None,
             link_down: false,
+            has_answered: false,
         };
         Pool {
             peers: peers.into_iter().map(peer).collect(),
@@ -79,6 +82,7 @@ impl Pool {
             self.last_ping = cx.now;
             for peer in &mut self.peers {
                 peer.silent_since.get_or_insert(cx.now);
+                peer.has_answered = false;
                 cx.send(peer.id, ping(cx.now));
             }
         }
@@ -91,8 +95,10 @@ impl Pool {
         peer.round_trip = (from != cx.me).then(|| cx.now.since(sent));
         peer.silent_since = (sent < self.last_ping).then_some(self.last_ping);
         peer.link_down = false;
+        // The pongs that one pause held back come together, and are evidence of one slow moment.
+        let is_news = !std::mem::replace(&mut peer.has_answered, true);
         // One slow shard must not make a batcher patient with everything.
-        if self.sets_patience {
+        if self.sets_patience && is_news {
             cx.observe_round_trip(self.round_trip());
         }
     }

@@ -66,3 +66,19 @@ fn a_leader_is_elected_though_every_report_takes_longer_than_a_probe_first_waits
     assert!(c.leads("l2"), "{:?}", c.host("l2").status().waiting);
     c.commit("x");
 }
+
+#[test]
+fn a_burst_of_late_pongs_does_not_slow_the_next_failover() {
+    let mut c = Cluster::new(MAJORITY);
+    c.hold("p > l2 ProxyPong");
+    c.run_ms(1000);
+    c.heal();
+    c.lose("l2 > p Ping");
+    c.run_ms(2000);
+    c.heal();
+    c.release("p > l2 ProxyPong");
+    c.next("l1 > l2 Pong");
+    c.crash("l1");
+    c.run_ms(400);
+    assert!(c.leads("l2"), "its patience is {:?}", c.host("l2").cx.patience());
+}
