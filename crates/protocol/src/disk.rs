@@ -8,6 +8,9 @@ use crate::message::Progress;
 use crate::value::Value;
 use crate::{Ballot, Incarnation, Membership, Slot, Ticket};
 
+/// What a disk that has reported itself full should still be able to take.
+pub const RESERVE_BYTES: usize = 4 << 20;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vote {
     pub slot: Slot,

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use self::catch_up::{CatchUp, Goal, Outcome};
 use self::ledger::Ledger;
-use crate::disk::{DiskEvent, DiskJob, Record, Recovered, Vote};
+use crate::disk::{DiskEvent, DiskJob, RESERVE_BYTES, Record, Recovered, Vote};
 use crate::grid::Standing;
 use crate::message::{
     Found, Listing, Message, Progress, Report, ToAcceptor, ToBatcher, ToLeader, ToProxy,
@@ -26,7 +26,9 @@ const HEADERS_PER_PAGE: usize = 4096;
 const MAX_LOADS: usize = 16;
 /// Long enough that any other column is preferred. But a full acceptor must not pass for dead: the
 /// leader would stop ticking, and it is the ticks that bring word of what can be trimmed.
-const FULL_DISK_DELAY: Duration = Duration::from_secs(crate::peers::DOWN.as_secs() / 4);
+pub(crate) const FULL_DISK_DELAY: Duration = Duration::from_secs(crate::peers::DOWN.as_secs() / 4);
+/// How much of its reserve a full disk gives to slots that were under way when it filled.
+const FINISHING_BYTES: usize = RESERVE_BYTES / 4 * 3;
 
 pub(crate) struct Acceptor {
     standing: Standing,
@@ -34,6 +36,8 @@ pub(crate) struct Acceptor {
     /// When the promised ballot last showed a sign of life.
     last_heard: Option<Time>,
     disk_full: bool,
+    /// What it has voted for since the disk filled.
+    finished_bytes: usize,
     loads: BTreeMap<Ticket, Load>,
     catch_up: Option<CatchUp>,
     /// How far it has copied for the change of grid with this ticket.
@@ -65,6 +69,7 @@ impl Acceptor {
             ledger: Ledger::new(disk),
             last_heard: None,
             disk_full: false,
+            finished_bytes: 0,
             loads: BTreeMap::new(),
             catch_up: None,
             inherited: Default::default(),
@@ -128,14 +133,28 @@ impl Acceptor {
         if self.standing != Standing::Voter || self.ledger.is_congested() {
             return;
         }
-        // No-ops still pass, so that a leader stays in office and trimming can make room.
-        if self.disk_full && !vote.value.batches().is_empty() {
+        if self.disk_full && !self.finds_room_for(&vote) {
             return cx.note(Note::VotesRefusedForSpace);
         }
         cx.note(Note::VotesCast);
         self.last_heard = Some(cx.now);
         self.ledger.vote(vote);
         self.ledger.reply_once_synced(from, Message::Proxy(ToProxy::Accepted { ballot, slot }));
+    }
+
+    /// No-ops still pass, so that a leader stays in office and trimming can make room. So does a
+    /// value from an earlier ballot: no other can fill its slot, and every read waits behind it.
+    fn finds_room_for(&mut self, Vote { slot, ballot, value }: &Vote) -> bool {
+        let is_recovered = value.stamp.ballot < *ballot;
+        if value.batches().is_empty() || is_recovered && !self.ledger.lacks(*slot, *ballot) {
+            return true;
+        }
+        let total_bytes = self.finished_bytes + value.size_bytes();
+        let fits = is_recovered && total_bytes <= FINISHING_BYTES;
+        if fits {
+            self.finished_bytes = total_bytes;
+        }
+        fits
     }
 
     fn on_watermark(&self, from: NodeId, ticket: Ticket, cx: &mut Context) {
@@ -270,7 +289,7 @@ impl Acceptor {
         match event {
             DiskEvent::Synced(ticket) => self.ledger.on_synced(ticket, cx),
             DiskEvent::Loaded(ticket, votes) => self.on_loaded(ticket, votes, cx),
-            DiskEvent::Full(full) => self.disk_full = full,
+            DiskEvent::Full(full) => (self.disk_full, self.finished_bytes) = (full, 0),
         }
     }
 

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use crate::Context;
-use crate::peers::{self, Pool};
+use crate::acceptor::FULL_DISK_DELAY;
+use crate::peers::{self, DOWN, Pool};
 
 pub(super) struct Columns {
     pub pool: Pool,
@@ -36,6 +37,11 @@ impl Columns {
     pub fn quickest(&self, cx: &Context) -> Duration {
         let columns = 0..cx.membership.grid.columns.len();
         columns.map(|column| self.delay(column, cx)).min().expect("a grid has a column")
+    }
+
+    /// Whether no column has a write quorum with room on its disks.
+    pub fn are_full(&self, cx: &Context) -> bool {
+        (FULL_DISK_DELAY..DOWN).contains(&self.quickest(cx))
     }
 
     /// The next column that keeps up; or, to back up a round that is late, simply the next.

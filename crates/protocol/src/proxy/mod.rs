@@ -285,8 +285,13 @@ impl Proxy {
                 cx.send(recovery.holder, Message::Acceptor(fetch));
             }
         }
-        if !self.queue.is_empty() && self.has_room() {
-            self.ask(cx);
+        if self.queue.is_empty() || !self.has_room() {
+            return;
+        }
+        // A slot that cannot be voted would be a hole, and every read would wait behind it.
+        match self.columns.are_full(cx) {
+            true => self.columns.pool.touch(cx),
+            false => self.ask(cx),
         }
     }
 

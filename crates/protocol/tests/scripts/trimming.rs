@@ -1,10 +1,10 @@
 //! When the acceptors may forget.
 
 use gridlog_protocol::Slot;
-use gridlog_protocol::disk::DiskEvent;
+use gridlog_protocol::disk::{DiskEvent, RESERVE_BYTES, Vote};
 use gridlog_protocol::message::{Message, Progress, ToAcceptor, ToLeader};
 
-use crate::harness::{Cluster, MAJORITY, Shape};
+use crate::harness::{Cluster, MAJORITY, Reply, Shape};
 
 /// Longer than trimming waits for a replica that is behind.
 const PAST_THE_SLACK_MS: u64 = 22_000;
@@ -64,6 +64,50 @@ fn full_disks_take_no_write_and_lose_none() {
     assert_eq!((c.reply(write), c.contents()), (None, "old".into()));
     report_full(&mut c, false);
     assert_eq!(c.result(write), "new");
+}
+
+#[test]
+fn reads_go_on_without_a_pause_while_writes_wait_for_full_disks() {
+    let mut c = Cluster::new(MAJORITY);
+    c.commit("old");
+    report_full(&mut c, true);
+    c.write("new");
+    c.run_ms(1500);
+    assert_every_read_is_answered_at_once(&mut c, "old");
+}
+
+#[test]
+fn a_write_that_one_disk_took_before_all_filled_does_not_hold_up_reads() {
+    let mut c = Cluster::new(MAJORITY);
+    ["a2", "a3"].into_iter().for_each(|node| c.host(node).on_disk(DiskEvent::Full(true)));
+    c.propose("x");
+    report_full(&mut c, true);
+    c.run_ms(1500);
+    assert_every_read_is_answered_at_once(&mut c, "x");
+}
+
+#[test]
+fn a_full_disk_keeps_part_of_its_reserve_however_much_is_left_to_finish() {
+    let mut c = Cluster::new(MAJORITY);
+    c.lose("p > a Accept");
+    let (proxy, mut vote) = c.propose(&"x".repeat(200 << 10));
+    report_full(&mut c, true);
+    vote.ballot.round += 1;
+    for slot in 0..30 {
+        let vote = Vote { slot: vote.slot.plus(slot), ..vote.clone() };
+        let accept = ToAcceptor::Accept { vote, progress: Progress::default() };
+        c.inject(&proxy, "a1", Message::Acceptor(accept));
+    }
+    let taken: usize = c.node("a1").disk.votes.values().map(|vote| vote.value.size_bytes()).sum();
+    assert!((RESERVE_BYTES / 2..RESERVE_BYTES).contains(&taken), "it took {taken} bytes");
+}
+
+fn assert_every_read_is_answered_at_once(c: &mut Cluster, contents: &str) {
+    for _ in 0..100 {
+        let read = c.read();
+        c.run_ms(20);
+        assert_eq!(c.reply(read), Some(Reply::Result(contents.into())));
+    }
 }
 
 #[test]

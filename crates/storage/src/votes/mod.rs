@@ -51,7 +51,7 @@ impl Default for VoteLogOptions {
         VoteLogOptions {
             min_segment_bytes: 1 << 20,
             max_segment_bytes: 32 << 20,
-            reserve_bytes: 4 << 20,
+            reserve_bytes: gridlog_protocol::disk::RESERVE_BYTES as u64,
             low_space_bytes: 64 << 20,
         }
     }
