@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use gridlog_protocol::Slot;
 use gridlog_protocol::replica::FileId;
 use gridlog_protocol::value::{Stamp, Value};
-use gridlog_storage::checkpoint::{Files, Journal, is_damage};
+use gridlog_storage::checkpoint::{Files, IMAGE_FORMAT, Journal, is_damage};
 use gridlog_storage::frame::{Format, Salt};
 use gridlog_storage::{File, Fs, MemFs};
 
@@ -144,7 +144,7 @@ fn any_damaged_byte_and_any_cut_in_a_file_is_noticed() {
 #[test]
 fn a_file_of_a_later_version_is_refused_and_not_taken_for_damage() {
     let fs = MemFs::new();
-    let later = Format { kind: *b"glimages", version: 2 };
+    let later = Format { version: IMAGE_FORMAT.version + 1, ..IMAGE_FORMAT };
     fs.replace_file("pack-000", &later.preamble(Salt::default())).unwrap();
     let error = read(&fs).unwrap_err();
     assert!(!is_damage(&error) && error.to_string().contains("run the release that wrote it"));
