@@ -3,7 +3,7 @@
 #![no_main]
 
 use gridlog_metadata::api::{Op, partition_of};
-use gridlog_protocol::{Moment, PartitionId, Position, Route, Side, StateMachine, codec};
+use gridlog_protocol::{Moment, PartitionId, Position, Reading, Route, Side, StateMachine, codec};
 
 fn run<S: StateMachine>(partitions: [PartitionId; 2], input: &[u8], spans: fn(&[u8]) -> bool) {
     let (mut machines, mut position) = (partitions.map(S::new), 1);
@@ -21,7 +21,10 @@ fn run<S: StateMachine>(partitions: [PartitionId; 2], input: &[u8], spans: fn(&[
         }
         for machine in &mut machines {
             S::prefetch(&[(machine, command)]);
-            machine.read(log_ms, command, &mut Vec::new());
+            let mut answer = Vec::new();
+            machine.read(log_ms, command, &mut answer);
+            let readings = [Reading { machine: &*machine, log_ms, query: command }];
+            S::read_all(&readings, |_, again| assert_eq!(again, answer));
             machine.apply(at, command, &mut Vec::new());
         }
     }

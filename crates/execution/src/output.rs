@@ -87,6 +87,9 @@ impl Output {
 
     #[inline]
     pub(crate) fn answer_query(&mut self, query: &Query<'_>, answer: &[u8]) {
+        if self.ration.is_spent(query.partition) {
+            return self.answer(query.reply_to, Err(Refusal::Overloaded));
+        }
         self.ration.charge(query.partition, answer.len());
         self.answer(query.reply_to, Ok(answer));
     }

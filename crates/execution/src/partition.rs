@@ -15,8 +15,8 @@ use crate::output::Sink;
 use crate::results::{Results, Verdict};
 
 /// What a query and a command cost, roughly, beside each other.
-pub(crate) const READ_WORK: u64 = 1;
-const WRITE_WORK: u64 = 2;
+const READ_WORK: u64 = 1;
+const WRITE_WORK: u64 = 3;
 
 #[derive(Clone)]
 pub(crate) struct Partition<S> {
@@ -68,6 +68,21 @@ impl<S: StateMachine> Partition<S> {
     #[inline]
     pub fn held_by(&self) -> Option<&Arrival> {
         self.ledger.queue.front()
+    }
+
+    /// The slot of the held command that a read must wait for.
+    ///
+    /// A command held above the watermark was not acknowledged when the read began, so the read
+    /// may go before it. One at or below may have been, by the other side.
+    #[inline]
+    pub fn obstacle(&self, watermark: Slot) -> Option<Slot> {
+        self.held_by().map(|held| held.slot).filter(|&slot| slot <= watermark)
+    }
+
+    #[inline]
+    pub fn count_read(&mut self) {
+        self.work += READ_WORK;
+        self.ops += 1;
     }
 
     pub fn held(&self) -> impl Iterator<Item = &Arrival> {

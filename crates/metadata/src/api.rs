@@ -4,6 +4,8 @@ use gridlog_protocol::codec::{self, Malformed};
 use gridlog_protocol::{PartitionId, Route};
 use serde::{Deserialize, Deserializer, Serialize, de};
 
+use crate::search::first_slash;
+
 pub const MAX_NAME_BYTES: usize = 255;
 pub const MAX_PATH_BYTES: usize = 4096;
 pub const MAX_PAGE_ENTRIES: u32 = 1000;
@@ -263,7 +265,7 @@ impl<'a> Op<'a> {
 /// The first name in a path, or `""` for `/`.
 pub fn volume_of(path: &str) -> &str {
     let names = path.strip_prefix('/').unwrap_or(path);
-    memchr::memchr(b'/', names.as_bytes()).map_or(names, |slash| &names[..slash])
+    first_slash(names.as_bytes()).map_or(names, |slash| &names[..slash])
 }
 
 pub fn partition_of(path: &str) -> PartitionId {

@@ -9,6 +9,7 @@ mod batch;
 mod change;
 mod namespace;
 mod path;
+mod search;
 mod store;
 mod tree;
 

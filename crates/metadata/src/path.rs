@@ -1,6 +1,7 @@
 //! Paths that are known to be well formed.
 
 use crate::api::{Error, MAX_NAME_BYTES, MAX_PATH_BYTES};
+use crate::search::{first_slash, last_slash};
 
 /// A slash and a name, any number of times. So `/` is held as the empty string.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,7 +33,7 @@ impl<'a> Path<'a> {
         let mut rest = self.0;
         std::iter::from_fn(move || {
             let names = rest.get(1..)?;
-            let length = memchr::memchr(b'/', names.as_bytes()).unwrap_or(names.len());
+            let length = first_slash(names.as_bytes()).unwrap_or(names.len());
             let (name, after) = names.split_at(length);
             rest = after;
             Some(name)
@@ -70,7 +71,7 @@ impl<'a> Path<'a> {
 /// What is before the last slash, and what is after it.
 #[inline]
 fn split_last(text: &str) -> Option<(&str, &str)> {
-    let slash = memchr::memrchr(b'/', text.as_bytes())?;
+    let slash = last_slash(text.as_bytes())?;
     Some((&text[..slash], &text[slash + 1..]))
 }
 

@@ -49,7 +49,7 @@ pub use grid::Grid;
 pub use host::Host;
 pub use ids::*;
 pub use latency::Stage;
-pub use machine::{Moment, Route, Side, StateMachine};
+pub use machine::{Moment, Reading, Route, Side, StateMachine};
 pub use membership::{Member, Membership, Role};
 pub use placement::{PartitionSet, Placement, ShardMap};
 pub use settings::Settings;

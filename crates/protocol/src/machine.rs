@@ -43,6 +43,13 @@ pub struct Moment {
     pub may_grow: bool,
 }
 
+/// A query, with all else that [`StateMachine::read`] needs.
+pub struct Reading<'a, S> {
+    pub machine: &'a S,
+    pub log_ms: u64,
+    pub query: &'a [u8],
+}
+
 /// One partition of a replicated service.
 ///
 /// Every method must be deterministic, and must answer any bytes at all without panicking: a
@@ -79,6 +86,18 @@ pub trait StateMachine: Clone + Send + Sync + 'static {
     /// Answers a query at log time `log_ms`, and appends the answer to `result`. Queries that begin
     /// with [`feed::PREFIX`](crate::feed::PREFIX) are the change feed's.
     fn read(&self, log_ms: u64, query: &[u8], result: &mut Vec<u8>);
+
+    /// Gives `answer` each index in turn, with exactly what [`read`](Self::read) would answer.
+    /// Worth replacing where [`prefetch`](Self::prefetch) does most of the work of a read.
+    fn read_all(readings: &[Reading<'_, Self>], mut answer: impl FnMut(usize, &[u8])) {
+        Self::prefetch(&readings.iter().map(|it| (it.machine, it.query)).collect::<Vec<_>>());
+        let mut result = Vec::new();
+        for (index, Reading { machine, log_ms, query }) in readings.iter().enumerate() {
+            result.clear();
+            machine.read(*log_ms, query, &mut result);
+            answer(index, &result);
+        }
+    }
 
     /// Appends what the change feed should say of a command that gave `result`, or nothing if it
     /// changed nothing. Called only while somebody watches, and for both sides of a [`Route::Two`].

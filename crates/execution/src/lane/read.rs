@@ -4,14 +4,11 @@ use gridlog_protocol::feed::Question;
 use gridlog_protocol::frontend::Refusal;
 use gridlog_protocol::record::Record;
 use gridlog_protocol::value::Query;
-use gridlog_protocol::{PartitionId, Slot, StateMachine, codec};
+use gridlog_protocol::{PartitionId, Reading, Slot, StateMachine, codec};
 
-use super::{Group, Lane, records_of};
+use super::{Lane, PREFETCH_GROUP, records_of};
 use crate::Output;
-use crate::partition::READ_WORK;
-
-/// Room for most answers, so that a batch of reads allocates for them once.
-const ANSWER_BYTES: usize = 8 << 10;
+use crate::partition::Partition;
 
 /// The part of a batch of reads that changes the lane, for [`Lane::settle`].
 #[must_use = "it may hold queries that have not been answered"]
@@ -19,8 +16,8 @@ pub struct Leftovers {
     watermark: Slot,
     /// Encoded.
     queries: Vec<u8>,
-    /// The partition of each query that was answered.
-    answered: Vec<PartitionId>,
+    /// For each query that was answered, where its partition is among the lane's.
+    answered: Vec<usize>,
 }
 
 impl<S: StateMachine> Lane<S> {
@@ -35,30 +32,35 @@ impl<S: StateMachine> Lane<S> {
     pub fn read_shared(&self, watermark: Slot, queries: &[u8], out: &mut Output) -> Leftovers {
         assert!(watermark <= self.common.slot(), "a read waits for its watermark");
         let mut left = Leftovers { watermark, queries: Vec::new(), answered: Vec::new() };
-        let mut answer = Vec::with_capacity(ANSWER_BYTES);
-        let (mut records, mut group) = (records_of(queries), Group::new());
-        while self.next_group(&mut records, &mut group) {
-            left.answered.reserve(group.len());
-            for query in group.iter().filter_map(|record| record.query()) {
-                let is_plain =
-                    self.can_answer_for(query.partition) && Question::decode(query.bytes).is_none();
-                if out.ration.is_spent(query.partition) {
-                    out.answer(query.reply_to, Err(Refusal::Overloaded));
-                } else if is_plain && self.consult(&query, watermark, &mut answer).is_ok() {
-                    out.answer_query(&query, &answer);
-                    left.answered.push(query.partition);
-                } else {
-                    codec::append(&query, &mut left.queries);
+        let ours = records_of(queries).filter(|record| self.runs(record.partition));
+        let mut queries = ours.filter_map(Record::query).peekable();
+        let mut group = Vec::with_capacity(PREFETCH_GROUP);
+        let mut readings = Vec::with_capacity(PREFETCH_GROUP);
+        while queries.peek().is_some() {
+            for query in queries.by_ref().take(PREFETCH_GROUP) {
+                match self.plain_reading(&query, watermark) {
+                    _ if out.ration.is_spent(query.partition) => {
+                        out.answer(query.reply_to, Err(Refusal::Overloaded));
+                    }
+                    Some((index, reading)) => {
+                        left.answered.push(index);
+                        readings.push(reading);
+                        group.push(query);
+                    }
+                    None => codec::append(&query, &mut left.queries),
                 }
             }
+            S::read_all(&readings, |index, answer| out.answer_query(&group[index], answer));
+            readings.clear();
+            group.clear();
         }
         left
     }
 
-    /// Does the rest of [`read`](Self::read).
+    /// Does the rest of [`read`](Self::read). The lane must not have been given anything since.
     pub fn settle(&mut self, leftovers: Leftovers, out: &mut Output) {
         let Leftovers { watermark, queries, answered } = leftovers;
-        answered.chunk_by(|a, b| a == b).for_each(|run| self.count_reads(run[0], run.len()));
+        answered.into_iter().for_each(|index| self.partitions[index].count_read());
         for query in Record::each(&queries).filter_map(Record::query) {
             self.answer(&query, watermark, out);
         }
@@ -90,7 +92,7 @@ impl<S: StateMachine> Lane<S> {
         let mut answer = std::mem::take(&mut self.scratch);
         match self.consult(query, watermark, &mut answer) {
             Ok(()) => {
-                self.count_reads(query.partition, 1);
+                self.partitions.entry(query.partition).and_modify(Partition::count_read);
                 out.answer_query(query, &answer);
             }
             Err(held_at) if self.waiting.push(query, watermark, held_at) => {}
@@ -104,11 +106,22 @@ impl<S: StateMachine> Lane<S> {
         self.common.holds(self.config.shard, partition) && !self.awaits(partition)
     }
 
-    /// Gets the state machine's answer, or else the slot of the command that the query must wait for.
-    ///
-    /// A command held above the watermark was not acknowledged when the read began, so the read
-    /// may go before it. One at or below may have been, by the other side.
+    /// The index of the query's partition and what to ask it, if nothing else need be done.
     #[inline]
+    fn plain_reading<'a>(
+        &'a self,
+        query: &Query<'a>,
+        watermark: Slot,
+    ) -> Option<(usize, Reading<'a, S>)> {
+        let (index, _, partition) = self.partitions.get_full(&query.partition)?;
+        let is_plain = self.can_answer_for(query.partition)
+            && Question::decode(query.bytes).is_none()
+            && partition.obstacle(watermark).is_none();
+        let (machine, log_ms) = (&partition.machine, partition.log_ms(&self.common));
+        is_plain.then_some((index, Reading { machine, log_ms, query: query.bytes }))
+    }
+
+    /// Gets the state machine's answer, or else the slot of the command that the query must wait for.
     fn consult(
         &self,
         query: &Query<'_>,
@@ -118,19 +131,11 @@ impl<S: StateMachine> Lane<S> {
         answer.clear();
         match self.partitions.get(&query.partition) {
             None => S::new(query.partition).read(self.common.log_ms(), query.bytes, answer),
-            Some(partition) => match partition.held_by() {
-                Some(held) if held.slot <= watermark => return Err(held.slot),
-                _ => partition.machine.read(partition.log_ms(&self.common), query.bytes, answer),
+            Some(partition) => match partition.obstacle(watermark) {
+                Some(held_at) => return Err(held_at),
+                None => partition.machine.read(partition.log_ms(&self.common), query.bytes, answer),
             },
         }
         Ok(())
-    }
-
-    #[inline]
-    fn count_reads(&mut self, partition: PartitionId, reads: usize) {
-        if let Some(partition) = self.partitions.get_mut(&partition) {
-            partition.work += READ_WORK * reads as u64;
-            partition.ops += reads as u64;
-        }
     }
 }

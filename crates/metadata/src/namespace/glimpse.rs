@@ -2,10 +2,11 @@
 
 use serde::Deserialize;
 
+use crate::search::last_slash;
 use crate::store::{Errand, Reach, Store};
 
 /// How each [`Op`](crate::api::Op) begins, variant for variant. Nothing is checked.
-#[derive(Debug, PartialEq, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
 pub enum Glimpse<'a> {
     Mkdir(&'a [u8]),
     Create(&'a [u8]),
@@ -22,32 +23,44 @@ pub enum Glimpse<'a> {
 }
 
 impl<'a> Glimpse<'a> {
+    /// Also gives the bytes that follow.
     #[inline]
-    pub fn of(op: &'a [u8]) -> Option<Self> {
-        postcard::from_bytes(op).ok()
+    pub fn of(op: &'a [u8]) -> Option<(Self, &'a [u8])> {
+        postcard::take_from_bytes(op).ok()
     }
 
     #[inline]
     pub fn add_errands(self, store: &'a Store, errands: &mut Vec<Errand<'a>>) {
         use Glimpse::*;
-        let to_entry = |path: &'a [u8], reach| {
-            let slash = memchr::memrchr(b'/', path)?;
-            Some(Errand::new(store, &path[..slash], &path[slash + 1..], reach))
-        };
-        errands.extend(match self {
-            Stat(path) => to_entry(path, Reach::Entry),
-            List(path, after) => Some(Errand::new(store, path, after.unwrap_or(&[]), Reach::Page)),
-            QuotaGet(path) | QuotaSet(path) => Some(Errand::new(store, path, &[], Reach::Entry)),
+        let (path, reach) = match self {
+            List(path, after) => {
+                return errands.push(Errand::new(store, path, after.unwrap_or(&[]), Reach::Page));
+            }
+            QuotaGet(path) | QuotaSet(path) => {
+                return errands.push(Errand::new(store, path, &[], Reach::Entry));
+            }
+            Stat(path) => (path, Reach::Entry),
             SetAttr(path) | LeaseAcquire(path) | LeaseRenew(path) | LeaseRelease(path) => {
-                to_entry(path, Reach::Value)
+                (path, Reach::Value)
             }
-            Mkdir(path) | Create(path) | Delete(path) | Rename(path, _) => {
-                to_entry(path, Reach::Change)
-            }
-        });
+            Mkdir(path) | Create(path) | Delete(path) | Rename(path, _) => (path, Reach::Change),
+        };
+        add_for_entry(store, path, reach, errands);
         if let Rename(_, to) = self {
-            errands.extend(to_entry(to, Reach::Change));
+            add_for_entry(store, to, reach, errands);
         }
+    }
+}
+
+#[inline(always)]
+fn add_for_entry<'a>(
+    store: &'a Store,
+    path: &'a [u8],
+    reach: Reach,
+    errands: &mut Vec<Errand<'a>>,
+) {
+    if let Some(slash) = last_slash(path) {
+        errands.push(Errand::new(store, &path[..slash], &path[slash + 1..], reach));
     }
 }
 
@@ -69,7 +82,7 @@ mod tests {
             (Op::List { path, after: Some("x"), limit: None }, Glimpse::List(seen, Some(b"x"))),
             (Op::QuotaGet { path }, Glimpse::QuotaGet(seen)),
         ] {
-            assert_eq!(Glimpse::of(&codec::encode(&op)), Some(glimpse));
+            assert_eq!(Glimpse::of(&codec::encode(&op)).unwrap().0, glimpse);
         }
     }
 }

@@ -12,7 +12,7 @@ mod spanning;
 
 use std::io;
 
-use gridlog_protocol::{Moment, PartitionId, Route, Side, StateMachine, codec};
+use gridlog_protocol::{Moment, PartitionId, Reading, Route, Side, StateMachine, codec};
 
 use self::glimpse::Glimpse;
 use crate::api::{Answer, Error, MAX_NAME_BYTES, MAX_NUMBER, Op, Outcome};
@@ -60,6 +60,10 @@ impl StateMachine for Namespace {
         }
     }
 
+    fn read_all(readings: &[Reading<'_, Self>], answer: impl FnMut(usize, &[u8])) {
+        read::read_all(readings, answer);
+    }
+
     fn describe_change(command: &[u8], result: &[u8], change: &mut Vec<u8>) {
         change::of(command, result).iter().for_each(|it| codec::append(it, change));
     }
@@ -75,7 +79,7 @@ impl StateMachine for Namespace {
     fn prefetch(upcoming: &[(&Self, &[u8])]) {
         let mut errands = Vec::with_capacity(upcoming.len() + upcoming.len() / 4);
         for (Namespace { store, .. }, command) in upcoming {
-            if let Some(glimpse) = Glimpse::of(command) {
+            if let Some((glimpse, _)) = Glimpse::of(command) {
                 glimpse.add_errands(store, &mut errands);
             }
         }

@@ -3,20 +3,23 @@
 
 use std::ops::ControlFlow;
 
-use gridlog_protocol::codec;
+use gridlog_protocol::{Reading, StateMachine, codec};
 
-use super::Namespace;
+use super::{Glimpse, Namespace};
 use crate::api::{
-    Answer, Attributes, DEFAULT_DIRECTORY_MODE, Error, Kind, MAX_PAGE_ENTRIES, Op, Outcome, Quota,
+    Answer, Attributes, DEFAULT_DIRECTORY_MODE, Error, Kind, MAX_PAGE_ENTRIES, MAX_PATH_BYTES, Op,
+    Outcome, Quota, ROOT_PARTITION,
 };
 use crate::path::Path;
-use crate::store::Packed;
-use crate::tree::Tree;
+use crate::store::{self, Packed};
+use crate::tree::{Tree, split_cell};
 
 /// How `Ok(Answer::Stat(..))` and `Ok(Answer::Page { .. })` begin. Every test that decodes one
 /// of these answers checks them.
 const OK_STAT: [u8; 2] = [0, 4];
 const OK_PAGE: [u8; 2] = [0, 5];
+
+const USUAL_PAGE_BYTES: usize = 8 << 10;
 
 const ROOT: Attributes = Attributes {
     kind: Kind::Directory,
@@ -28,6 +31,33 @@ const ROOT: Attributes = Attributes {
     version: 1,
     lease: None,
 };
+
+/// Most `stat`s are answered by the errand that fetches for them, and never parsed. A path that
+/// leads to an entry is made of names that were checked when they were stored, and is in a volume
+/// of this partition, unless this is the catalogue. So only its length can be wrong.
+pub(super) fn read_all(readings: &[Reading<'_, Namespace>], mut answer: impl FnMut(usize, &[u8])) {
+    let mut errands = Vec::with_capacity(readings.len());
+    let mut start = |&Reading { machine, query, .. }| {
+        let (Namespace { store, partition }, before): (&Namespace, _) = (machine, errands.len());
+        let (glimpse, rest) = Glimpse::of(query)?;
+        glimpse.add_errands(store, &mut errands);
+        let is_stat =
+            matches!((glimpse, rest), (Glimpse::Stat(path), []) if path.len() <= MAX_PATH_BYTES);
+        (is_stat && *partition != ROOT_PARTITION && errands.len() > before).then_some(before)
+    };
+    let stats: Vec<Option<usize>> = readings.iter().map(&mut start).collect();
+    store::prefetch(&mut errands);
+
+    let mut result = Vec::with_capacity(USUAL_PAGE_BYTES);
+    for (index, (reading, stat)) in readings.iter().zip(stats).enumerate() {
+        result.clear();
+        match stat.and_then(|errand| errands[errand].found()) {
+            Some(found) => append_stat(found, reading.log_ms, &mut result),
+            None => reading.machine.read(reading.log_ms, reading.query, &mut result),
+        }
+        answer(index, &result);
+    }
+}
 
 impl Namespace {
     /// Appends nothing if it fails.
@@ -43,9 +73,7 @@ impl Namespace {
                 None => codec::append::<Outcome>(&Ok(Answer::Stat(ROOT)), result),
                 Some((parent, name)) => {
                     let found = self.store.get(self.store.resolve(parent)?, name);
-                    let found = found.ok_or(Error::NotFound)?;
-                    result.extend_from_slice(&OK_STAT);
-                    found.append_attributes(log_ms, result);
+                    append_stat(found.ok_or(Error::NotFound)?, log_ms, result);
                 }
             },
             Op::List { after, limit, .. } => {
@@ -65,26 +93,50 @@ impl Namespace {
     }
 }
 
+#[inline]
+fn append_stat(found: Packed<'_>, log_ms: u64, result: &mut Vec<u8>) {
+    result.extend_from_slice(&OK_STAT);
+    found.append_attributes(log_ms, result);
+}
+
 fn append_page(entries: &Tree, after: &str, limit: u32, log_ms: u64, result: &mut Vec<u8>) {
     result.extend_from_slice(&OK_PAGE);
     let count_at = result.len();
     result.push(0);
-    let mut count = 0;
-    let scanned = entries.scan(after.as_bytes(), &mut |name, value| {
-        if count == limit {
-            return ControlFlow::Break(());
-        }
-        count += 1;
-        codec::append(serde_bytes::Bytes::new(name), result);
-        Packed(value).append_attributes(log_ms, result);
-        ControlFlow::Continue(())
+    let (mut count, limit) = (0, limit as usize);
+    let scanned = entries.scan_leaves(after.as_bytes(), &mut |page, first| {
+        let end = page.len().min(first + limit - count);
+        count += end - first;
+        append_entries(page.cells(first..end), log_ms, result);
+        if end < page.len() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     });
     codec::append(&scanned.is_break(), result);
 
     // The count goes first but is known last. One byte was kept, which is usually enough.
     let mut buffer = [0; 5];
-    match postcard::to_slice(&count, &mut buffer).expect("a u32 fits in five bytes") {
+    match postcard::to_slice(&count, &mut buffer).expect("a count fits in five bytes") {
         &mut [byte] => result[count_at] = byte,
         bytes => drop(result.splice(count_at..=count_at, bytes.iter().copied())),
     }
+}
+
+/// A cell is usually the very encoding of its entry, so whole stretches of them are copied at once.
+fn append_entries(
+    (cells, ends): (&[u8], impl Iterator<Item = usize>),
+    log_ms: u64,
+    result: &mut Vec<u8>,
+) {
+    const LONGEST_WITH_ONE_BYTE_OF_LENGTH: usize = 127;
+    let (mut copied, mut start) = (0, 0);
+    for end in ends {
+        let (name, value) = split_cell(&cells[start..end]);
+        if name.len() > LONGEST_WITH_ONE_BYTE_OF_LENGTH || !Packed(value).is_just_attributes() {
+            result.extend_from_slice(&cells[copied..start]);
+            codec::append(serde_bytes::Bytes::new(name), result);
+            Packed(value).append_attributes(log_ms, result);
+            copied = end;
+        }
+        start = end;
+    }
+    result.extend_from_slice(&cells[copied..]);
 }

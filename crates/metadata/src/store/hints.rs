@@ -11,14 +11,18 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use foldhash::quality::FixedState;
-use gridlog_protocol::cache::fetch;
+use gridlog_protocol::cache::fetch_line;
 
 use super::DirectoryId;
 
 const WAYS: usize = 4;
+/// A larger table starts afresh when it must grow, since copying it would be a pause.
+const MOST_COPIED_BUCKETS: usize = 1 << 17;
 
 /// Newest first. A hint has half of a path's hash above a directory's place, and zero is no hint.
-type Bucket = [AtomicU64; WAYS];
+#[derive(Default)]
+#[repr(align(32))]
+struct Bucket([AtomicU64; WAYS]);
 
 #[derive(Clone, Copy)]
 pub struct PathHash(u64);
@@ -31,10 +35,10 @@ impl PathHash {
         PathHash(hasher.finish())
     }
 
-    /// `buckets` is a power of two.
+    /// Uses only the half that a hint keeps, so that hints can be moved to a larger table.
     #[inline]
     fn index(self, buckets: usize) -> usize {
-        self.0 as usize & (buckets - 1)
+        (((self.0 >> 32) * buckets as u64) >> 32) as usize
     }
 
     #[inline]
@@ -56,7 +60,7 @@ impl Clone for Hints {
 impl Hints {
     #[inline]
     pub fn guess(&self, path: PathHash) -> Option<DirectoryId> {
-        let hints = self.bucket(path)?.iter().map(|hint| hint.load(Relaxed));
+        let hints = self.bucket(path)?.0.iter().map(|hint| hint.load(Relaxed));
         // No early exit: which way matches cannot be predicted.
         let hint = hints.fold(0, |found, hint| if path.matches(hint) { hint } else { found });
         (hint != 0).then_some(DirectoryId(hint as u32))
@@ -64,13 +68,13 @@ impl Hints {
 
     #[inline]
     pub fn prefetch(&self, path: PathHash) {
-        self.bucket(path).map(fetch);
+        self.bucket(path).into_iter().for_each(|bucket| fetch_line(bucket));
     }
 
     pub fn remember(&self, path: PathHash, directory: DirectoryId, directories: usize) {
         let empty = || (0..buckets_for(directories)).map(|_| Bucket::default()).collect();
         let buckets = self.0.get_or_init(empty);
-        let bucket = &buckets[path.index(buckets.len())];
+        let Bucket(bucket) = &buckets[path.index(buckets.len())];
         let dropped = bucket.iter().position(|hint| path.matches(hint.load(Relaxed)));
         for way in (0..dropped.unwrap_or(WAYS - 1)).rev() {
             bucket[way + 1].store(bucket[way].load(Relaxed), Relaxed);
@@ -78,10 +82,14 @@ impl Hints {
         bucket[0].store(path.0 >> 32 << 32 | u64::from(directory.0), Relaxed);
     }
 
-    /// A table too small for `directories` is dropped rather than rehashed, so there is no pause.
     pub fn make_room(&mut self, directories: usize) {
-        if self.0.get().is_some_and(|buckets| buckets.len() < buckets_for(directories)) {
-            self.0.take();
+        if self.0.get().is_none_or(|buckets| buckets.len() >= buckets_for(directories)) {
+            return;
+        }
+        let old = self.0.take().filter(|old| old.len() <= MOST_COPIED_BUCKETS).unwrap_or_default();
+        let hints = old.iter().flat_map(|bucket| bucket.0.iter().rev());
+        for hint in hints.map(|hint| hint.load(Relaxed)).filter(|&hint| hint != 0) {
+            self.remember(PathHash(hint), DirectoryId(hint as u32), directories);
         }
     }
 

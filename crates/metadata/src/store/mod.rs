@@ -4,18 +4,19 @@
 //! so a move touches nothing below it, and no code here follows the namespace's depth recursively.
 
 mod checkpoint;
+mod directory;
 mod hints;
 mod prefetch;
 mod record;
 mod table;
 mod usage;
 
-use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::api::{Error, Kind, MAX_NUMBER};
 use crate::path::Path;
-use crate::tree::{ENTRY_OVERHEAD_BYTES, Tree};
+use crate::tree::ENTRY_OVERHEAD_BYTES;
+pub use directory::Directory;
 use hints::{Hints, PathHash};
 pub use prefetch::{Errand, Reach, prefetch};
 use record::PackBuffer;
@@ -29,31 +30,6 @@ pub struct DirectoryId(u32);
 
 impl DirectoryId {
     pub const ROOT: DirectoryId = DirectoryId(0);
-}
-
-/// Two cache lines, of which a lookup that only passes through reads the first.
-#[derive(Clone)]
-#[repr(C, align(64))]
-pub struct Directory {
-    /// Its name in its parent, for checking hints. Empty for the root and for a free place.
-    name: SmallVec<[u8; 48]>,
-    /// For a free place, the next free one.
-    parent: DirectoryId,
-    /// The id that clients see, which ties its entries to it in the digest.
-    id: u64,
-    pub entries: Tree,
-    /// All that is below it. Every directory keeps this, so a new quota has nothing to count.
-    pub used: Usage,
-    pub limits: Usage,
-}
-
-const _: () = assert!(size_of::<Directory>() == 128);
-
-impl Directory {
-    fn new(id: u64, parent: DirectoryId, name: &str) -> Self {
-        let (entries, name) = (Tree::default(), SmallVec::from_slice(name.as_bytes()));
-        Directory { entries, used: Usage::ZERO, limits: Usage::UNLIMITED, id, parent, name }
-    }
 }
 
 /// A name in a directory, and what has it now. It is stale once that entry changes.
@@ -173,10 +149,7 @@ impl Store {
         let mut rest = path.as_str().as_bytes();
         while id != DirectoryId::ROOT {
             let directory = self.directory(id);
-            // A path has no empty names, so a free place never matches.
-            let Some([above @ .., b'/']) = rest.strip_suffix(&directory.name[..]) else {
-                return false;
-            };
+            let Some(above) = directory.strip_from(rest) else { return false };
             (id, rest) = (directory.parent, above);
         }
         rest.is_empty()
@@ -249,7 +222,8 @@ impl Store {
         self.write(to, Some((&moved.record, moved.contents)));
         if let Some(contents) = moved.contents {
             let directory = self.directory_mut(contents);
-            (directory.parent, directory.name) = (to.parent, to.name.as_bytes().into());
+            directory.parent = to.parent;
+            directory.set_name(to.name);
         }
         self.charge(from.parent, common, moved.weight, Usage::ZERO);
         self.charge(to.parent, common, Usage::ZERO, moved.weight);

@@ -2,19 +2,23 @@
 //!
 //! A lookup is a chain of loads that each wait for the last. Here each errand in turn takes one
 //! link of its chain and asks for the memory that the next will read, which has arrived by the time
-//! its turn comes again. Nothing is checked or changed, and a wrong turn only wastes a fetch.
+//! its turn comes again. Nothing is changed, and a wrong turn only wastes a fetch.
+//!
+//! An errand for one [`Reach::Entry`] also checks the names that it passes, and so ends up with
+//! the answer.
 
-use gridlog_protocol::cache::{LINE_BYTES, fetch, fetch_line, fetch_span};
+use gridlog_protocol::cache::{LINE_BYTES, fetch_line, fetch_span};
+use smallvec::SmallVec;
 
 use super::hints::PathHash;
-use super::{Directory, DirectoryId, Store};
-use crate::tree::{Branch, Page, Tree};
+use super::{Directory, DirectoryId, Packed, Store};
+use crate::tree::{Page, Tree, split_cell};
 
 /// The tags and ends of a full page.
 const PAGE_HEAD_BYTES: usize = 3 * LINE_BYTES;
 const MOST_FETCHED_BYTES: usize = 48 * LINE_BYTES;
 /// A stale guess may lead anywhere, so the climb needs a bound.
-const MOST_ROUNDS: usize = 24;
+const MOST_LEVELS: usize = 64;
 
 /// How much of a leaf an operation reads or writes.
 #[derive(Clone, Copy, PartialEq)]
@@ -27,65 +31,87 @@ pub enum Reach {
     Change,
 }
 
-#[derive(Clone, Copy)]
+/// Two chains start from the directory: down its tree, and up through its ancestors.
 pub struct Errand<'a> {
     store: &'a Store,
+    hash: PathHash,
     name: &'a [u8],
     reach: Reach,
-    /// Two chains start from the directory: down its tree, and up through its ancestors.
-    down: Option<Link<'a>>,
+    down: Option<&'a Tree>,
+    /// Once `down` is a leaf, the cell that most likely has the name.
+    cell: Option<&'a [u8]>,
     up: Option<&'a Directory>,
+    /// What should be the path of `up`, or `None` once it is known not to be.
+    path: Option<&'a [u8]>,
 }
 
-#[derive(Clone, Copy)]
-enum Link<'a> {
-    Hint(PathHash),
-    Node(&'a Tree),
-    Branch(&'a Branch),
-    Separators(&'a Branch),
-    Leaf(&'a Page),
+/// The errands that have more to do in one direction, by index.
+type Busy = SmallVec<[usize; 96]>;
+
+pub fn prefetch(errands: &mut [Errand<'_>]) {
+    errands.iter_mut().for_each(Errand::guess_directory);
+    let mut climbing: Busy = (0..errands.len()).collect();
+    let mut descending = climbing.clone();
+    for _ in 0..MOST_LEVELS {
+        advance(&mut descending, errands, Errand::fetch_node);
+        advance(&mut climbing, errands, Errand::climb);
+        if descending.is_empty() && climbing.is_empty() {
+            break;
+        }
+        descending.iter().for_each(|&index| errands[index].fetch_keys());
+        advance(&mut climbing, errands, Errand::climb);
+        descending.iter().for_each(|&index| errands[index].choose_child());
+    }
+    errands.iter_mut().for_each(Errand::fetch_cell);
+}
+
+/// Takes a step of each, and keeps those for which it says that there is more.
+#[inline]
+fn advance<'a>(
+    busy: &mut Busy,
+    errands: &mut [Errand<'a>],
+    step: impl Fn(&mut Errand<'a>) -> bool,
+) {
+    let (indices, mut kept) = (&mut busy[..], 0);
+    for turn in 0..indices.len() {
+        let index = indices[turn];
+        indices[kept] = index;
+        kept += usize::from(step(&mut errands[index]));
+    }
+    busy.truncate(kept);
 }
 
 impl<'a> Errand<'a> {
     /// For `name` in the directory at `path`. Neither need be valid.
     #[inline]
-    pub fn new(store: &'a Store, path: &[u8], name: &'a [u8], reach: Reach) -> Self {
-        let path = PathHash::of(path);
-        store.hints.prefetch(path);
-        Errand { store, name, reach, down: Some(Link::Hint(path)), up: None }
+    pub fn new(store: &'a Store, path: &'a [u8], name: &'a [u8], reach: Reach) -> Self {
+        let hash = PathHash::of(path);
+        store.hints.prefetch(hash);
+        Errand { store, hash, name, reach, down: None, cell: None, up: None, path: Some(path) }
+    }
+
+    /// The entry at exactly that path, if [`prefetch`] came upon it. `None` says nothing.
+    #[inline]
+    pub fn found(&self) -> Option<Packed<'a>> {
+        let (name, value) = split_cell(self.cell?);
+        let is_at_root = self.up.is_none() && self.path?.is_empty();
+        (self.reach == Reach::Entry && is_at_root && name == self.name).then_some(Packed(value))
     }
 
     #[inline]
-    fn descend(&mut self, link: Link<'a>) -> Option<Link<'a>> {
-        match link {
-            Link::Hint(path) => {
-                self.up = self.fetch_directory(self.store.hints.guess(path)?);
-                self.up.map(|directory| Link::Node(fetch(&directory.entries)))
-            }
-            Link::Node(Tree::Branch(branch)) => Some(Link::Branch(fetch(branch))),
-            Link::Branch(branch) => {
-                fetch_page(branch.separators(), MOST_FETCHED_BYTES);
-                Some(Link::Separators(branch))
-            }
-            Link::Separators(branch) => Some(Link::Node(fetch(branch.child(self.name)))),
-            Link::Node(Tree::Leaf(page)) => match self.reach {
-                Reach::Entry | Reach::Value => {
-                    fetch_page(page, PAGE_HEAD_BYTES);
-                    Some(Link::Leaf(page))
-                }
-                Reach::Page | Reach::Change => {
-                    fetch_page(page, MOST_FETCHED_BYTES);
-                    None
-                }
-            },
-            Link::Leaf(page) => {
-                let cell = page.likely_cell(self.name)?;
-                let to_end = page.as_bytes().as_ptr_range().end.addr() - cell.as_ptr().addr();
-                let length = if self.reach == Reach::Value { to_end } else { cell.len() };
-                fetch_span(cell.as_ptr(), length.min(MOST_FETCHED_BYTES));
-                None
-            }
+    fn guess_directory(&mut self) {
+        self.up = self.store.hints.guess(self.hash).and_then(|id| self.fetch_directory(id));
+        self.down = self.up.map(|directory| &directory.entries);
+    }
+
+    #[inline]
+    fn climb(&mut self) -> bool {
+        let Some(directory) = self.up else { return false };
+        if self.reach == Reach::Entry {
+            self.path = self.path.and_then(|path| directory.strip_from(path));
         }
+        self.up = self.fetch_directory(directory.parent);
+        self.up.is_some()
     }
 
     #[inline]
@@ -101,19 +127,47 @@ impl<'a> Errand<'a> {
         }
         Some(directory)
     }
-}
 
-pub fn prefetch(mut errands: &mut [Errand<'_>]) {
-    for _ in 0..MOST_ROUNDS {
-        let mut unfinished = 0;
-        for index in 0..errands.len() {
-            let mut errand = errands[index];
-            errand.up = errand.up.and_then(|below| errand.fetch_directory(below.parent));
-            errand.down = errand.down.and_then(|link| errand.descend(link));
-            errands[unfinished] = errand;
-            unfinished += usize::from(errand.up.is_some() | errand.down.is_some());
+    /// Says whether it is a branch.
+    #[inline]
+    fn fetch_node(&mut self) -> bool {
+        match (self.down, self.reach) {
+            (None, _) => {}
+            (Some(Tree::Branch(branch)), _) => fetch_span(branch.heap_ptr(), LINE_BYTES),
+            (Some(Tree::Leaf(page)), Reach::Entry | Reach::Value) => {
+                fetch_page(page, PAGE_HEAD_BYTES);
+            }
+            (Some(Tree::Leaf(page)), _) => fetch_page(page, MOST_FETCHED_BYTES),
         }
-        errands = &mut errands[..unfinished];
+        matches!(self.down, Some(Tree::Branch(_)))
+    }
+
+    #[inline]
+    fn fetch_keys(&self) {
+        if let Some(Tree::Branch(branch)) = self.down {
+            fetch_span(branch.keys().as_ptr(), size_of_val(branch.keys()));
+        }
+    }
+
+    #[inline]
+    fn choose_child(&mut self) {
+        if let Some(Tree::Branch(branch)) = self.down {
+            let child = branch.child(self.name);
+            fetch_line(child);
+            self.down = Some(child);
+        }
+    }
+
+    #[inline]
+    fn fetch_cell(&mut self) {
+        if let (Some(Tree::Leaf(page)), Reach::Entry | Reach::Value) = (self.down, self.reach)
+            && let Some(cell) = page.likely_cell(self.name)
+        {
+            let to_end = page.as_bytes().as_ptr_range().end.addr() - cell.as_ptr().addr();
+            let length = if self.reach == Reach::Value { to_end } else { cell.len() };
+            fetch_span(cell.as_ptr(), length.min(MOST_FETCHED_BYTES));
+            self.cell = Some(cell);
+        }
     }
 }
 

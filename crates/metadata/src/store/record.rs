@@ -107,6 +107,12 @@ impl<'a> Packed<'a> {
         &self.0[..self.0.len() - tail]
     }
 
+    /// Whether these bytes are the encoded [`Attributes`], at any time.
+    #[inline]
+    pub fn is_just_attributes(self) -> bool {
+        !self.is_directory() && self.0.last() == Some(&0)
+    }
+
     /// Appends the encoded [`Attributes`].
     #[inline]
     pub fn append_attributes(self, log_ms: u64, to: &mut Vec<u8>) {

@@ -5,7 +5,8 @@ use std::ops::{Index, IndexMut};
 use gridlog_protocol::cache::fetch_line;
 use triomphe::Arc;
 
-const CHUNK_ITEMS: usize = 32;
+/// With its count of references, a chunk of directories just fits an allocation of 16 KiB.
+const CHUNK_ITEMS: usize = 127;
 const GROUP_CHUNKS: usize = 512;
 
 type Level<T> = Arc<[T]>;
@@ -29,9 +30,13 @@ impl<T: Clone> Table<T> {
 
     pub fn push(&mut self, item: T) {
         match split(self.len) {
-            (group, 0, 0) => extend(&mut self.groups, group, single(single(item))),
-            (group, chunk, 0) => extend(&mut unshare(&mut self.groups)[group], chunk, single(item)),
-            (group, chunk, offset) => extend(self.chunk_mut(group, chunk), offset, item),
+            (group, 0, 0) => extend(&mut self.groups, group, single(single(item)), usize::MAX),
+            (group, chunk, 0) => {
+                extend(&mut unshare(&mut self.groups)[group], chunk, single(item), GROUP_CHUNKS)
+            }
+            (group, chunk, offset) => {
+                extend(self.chunk_mut(group, chunk), offset, item, CHUNK_ITEMS)
+            }
         }
         self.len += 1;
     }
@@ -71,11 +76,12 @@ fn single<T>(item: T) -> Level<T> {
     std::iter::once(item).collect()
 }
 
-/// Puts `item` at `index`, the first unused place. A full level doubles, and its spare places hold
-/// copies of `item`.
-fn extend<T: Clone>(level: &mut Level<T>, index: usize, item: T) {
+/// Puts `item` at `index`, the first unused place. A full level doubles, up to `most`, and its spare
+/// places hold copies of `item`.
+fn extend<T: Clone>(level: &mut Level<T>, index: usize, item: T, most: usize) {
     if index == level.len() {
-        *level = level.iter().cloned().chain(std::iter::repeat_n(item, index)).collect();
+        let added = std::iter::repeat_n(item, index.min(most - index));
+        *level = level.iter().cloned().chain(added).collect();
     } else {
         unshare(level)[index] = item;
     }

@@ -5,6 +5,8 @@
 //! height, which is logarithmic.
 
 mod page;
+mod separators;
+mod spares;
 #[cfg(test)]
 mod tests;
 
@@ -12,10 +14,11 @@ use std::ops::ControlFlow;
 
 use triomphe::Arc;
 
-pub use page::{ENTRY_OVERHEAD_BYTES, Page, PageBuilder};
+pub use page::{ENTRY_OVERHEAD_BYTES, Page, PageBuilder, split_cell};
+use separators::Separators;
 
-/// The most entries in a leaf, or children in a branch.
-const MAX_FANOUT: usize = 64;
+/// The most entries in a leaf, or children in a branch. A leaf's tags are searched all at once.
+const MAX_FANOUT: usize = crate::search::WINDOW_BYTES;
 /// A node that shrinks below this joins a neighbour, so no scan ever crosses empty leaves.
 const MIN_FANOUT: usize = MAX_FANOUT / 4;
 
@@ -27,8 +30,7 @@ pub enum Tree {
 
 #[derive(Clone)]
 pub struct Branch {
-    /// Separator `i` is above every name in child `i`, and at or below every name in child `i + 1`.
-    separators: Page,
+    separators: Separators,
     children: Vec<Tree>,
 }
 
@@ -82,16 +84,24 @@ impl Tree {
         after: &[u8],
         visit: &mut impl FnMut(&[u8], &[u8]) -> ControlFlow<B>,
     ) -> ControlFlow<B> {
-        // No name is empty, so an empty `after` needs no search.
-        let first = |page: &Page| if after.is_empty() { 0 } else { page.rank(after) };
+        self.scan_leaves(after, &mut |page, first| {
+            page.entries(first..page.len()).try_for_each(|(name, value)| visit(name, value))
+        })
+    }
+
+    /// As [`scan`](Self::scan), but gives each leaf with the index of its first such entry.
+    pub fn scan_leaves<B>(
+        &self,
+        after: &[u8],
+        visit: &mut impl FnMut(&Page, usize) -> ControlFlow<B>,
+    ) -> ControlFlow<B> {
         match self {
-            Tree::Leaf(page) => page
-                .entries(first(page)..page.len())
-                .try_for_each(|(name, value)| visit(name, value)),
+            // No name is empty, so an empty `after` needs no search.
+            Tree::Leaf(page) => visit(page, if after.is_empty() { 0 } else { page.rank(after) }),
             Tree::Branch(branch) => {
-                let children = &branch.children[first(&branch.separators)..];
-                children[0].scan(after, visit)?;
-                children[1..].iter().try_for_each(|child| child.scan(&[], visit))
+                let children = &branch.children[branch.separators.rank(after)..];
+                children[0].scan_leaves(after, visit)?;
+                children[1..].iter().try_for_each(|child| child.scan_leaves(&[], visit))
             }
         }
     }
@@ -138,7 +148,7 @@ impl Tree {
     }
 
     fn above(left: Tree, separator: &[u8], right: Tree) -> Tree {
-        let separators = Page::from_iter([(separator, &[][..])]);
+        let separators = Separators::from_iter([separator]);
         Tree::Branch(Arc::new(Branch { separators, children: vec![left, right] }))
     }
 
@@ -165,12 +175,12 @@ impl Tree {
             }
             Tree::Branch(branch) => {
                 let Branch { separators, children } = Arc::make_mut(branch);
-                let separator = separators.entry(half - 1).0.into();
+                let separator = separators.get(half - 1).into();
                 let right = Branch {
-                    separators: separators.entries(half..count - 1).collect(),
+                    separators: separators.all().skip(half).collect(),
                     children: children.split_off(half),
                 };
-                *separators = separators.entries(0..half - 1).collect();
+                *separators = separators.all().take(half - 1).collect();
                 children.shrink_to_fit();
                 Split { separator, right: Tree::Branch(Arc::new(right)) }
             }
@@ -184,9 +194,8 @@ impl Tree {
             }
             (Tree::Branch(left), Tree::Branch(right)) => {
                 let Branch { separators, children } = Arc::make_mut(left);
-                let between = [(separator, &[][..])];
                 *separators =
-                    separators.all().chain(between).chain(right.separators.all()).collect();
+                    separators.all().chain([separator]).chain(right.separators.all()).collect();
                 children.extend_from_slice(&right.children);
             }
             _ => unreachable!("all leaves are at one depth"),
@@ -214,15 +223,17 @@ impl Branch {
         &self.children[self.separators.rank(name)]
     }
 
-    pub fn separators(&self) -> &Page {
-        &self.separators
+    /// What [`child`](Self::child) reads first.
+    #[inline]
+    pub fn keys(&self) -> &[u64] {
+        self.separators.keys()
     }
 
     fn mend_child(&mut self, mut index: usize) {
         if self.children[index].fanout() < MIN_FANOUT {
             index = index.saturating_sub(1);
             let right = self.children.remove(index + 1);
-            self.children[index].join(self.separators.entry(index).0, &right);
+            self.children[index].join(self.separators.get(index), &right);
             self.separators.remove(index);
         }
         if let Some(Split { separator, right }) = self.children[index].split_if_full() {
@@ -231,7 +242,7 @@ impl Branch {
     }
 
     fn adopt(&mut self, after: usize, separator: &[u8], child: Tree) {
-        self.separators.insert(after, separator, &[]);
+        self.separators.insert(after, separator);
         self.children.insert(after + 1, child);
     }
 }

@@ -14,11 +14,11 @@ use std::ops::Range;
 use triomphe::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::spares::{self, capacity_for};
+use crate::search::{WINDOW_BYTES, places_of};
+
 const COUNT_BYTES: usize = 2;
 const SLOT_BYTES: usize = 3;
-/// What is added to a page before it is rounded up: the reference count, and the 8 bytes that
-/// mimalloc keeps in hand to align a request of over 1 KiB.
-const ALLOCATION_BYTES: usize = size_of::<usize>() + 8;
 
 /// What a page spends on an entry beside its name and value.
 pub const ENTRY_OVERHEAD_BYTES: usize = SLOT_BYTES + 1;
@@ -40,8 +40,17 @@ impl Page {
 
     #[inline]
     pub fn entry(&self, index: usize) -> (&[u8], &[u8]) {
-        let cell = &self.0[self.cell(index)];
-        cell[1..].split_at(usize::from(cell[0]))
+        split_cell(&self.0[self.cell(index)])
+    }
+
+    /// The cells of some entries, which lie end to end, and where among those bytes each ends.
+    #[inline]
+    pub fn cells(&self, range: Range<usize>) -> (&[u8], impl Iterator<Item = usize>) {
+        let ((_, ends_at, start), (_, ends_end, end)) =
+            (self.places(range.start), self.places(range.end));
+        let skipped = start - cells_at(self.len());
+        let ends = self.0[ends_at..ends_end].as_chunks().0.iter();
+        (&self.0[start..end], ends.map(move |&end| usize::from(u16::from_le_bytes(end)) - skipped))
     }
 
     pub fn entries(&self, range: Range<usize>) -> impl Iterator<Item = (&[u8], &[u8])> {
@@ -55,16 +64,23 @@ impl Page {
     /// The index and value of `name`.
     #[inline]
     pub fn find(&self, name: &[u8]) -> Option<(usize, &[u8])> {
-        self.candidates(name).find_map(|index| {
+        let mut candidates = self.candidates(name);
+        while candidates != 0 {
+            let index = candidates.trailing_zeros() as usize;
             let (found, value) = self.entry(index);
-            (found == name).then_some((index, value))
-        })
+            if found == name {
+                return Some((index, value));
+            }
+            candidates &= candidates - 1;
+        }
+        None
     }
 
     /// The cell that most likely holds `name`, found without reading any cell.
     #[inline]
     pub fn likely_cell(&self, name: &[u8]) -> Option<&[u8]> {
-        self.candidates(name).next().map(|index| &self.0[self.cell(index)])
+        let candidates = self.candidates(name);
+        (candidates != 0).then(|| &self.0[self.cell(candidates.trailing_zeros() as usize)])
     }
 
     #[inline]
@@ -138,9 +154,16 @@ impl Page {
         self.fit(new_used);
     }
 
+    /// A bit for each entry that has the tag of `name`.
     #[inline]
-    fn candidates(&self, name: &[u8]) -> impl Iterator<Item = usize> + use<'_> {
-        memchr::memchr_iter(tag(name), &self.0[COUNT_BYTES..][..self.len()])
+    fn candidates(&self, name: &[u8]) -> u64 {
+        let (count, tag, tags) = (self.len(), tag(name), &self.0[COUNT_BYTES..]);
+        match tags.first_chunk() {
+            Some(window) if count > 0 => {
+                places_of(tag, window) & u64::MAX >> (WINDOW_BYTES - count)
+            }
+            _ => tags[..count].iter().rev().fold(0, |later, &it| later << 1 | u64::from(it == tag)),
+        }
     }
 
     /// Where the tag, the end and the cell of entry `index` begin. It may be one past the last.
@@ -165,15 +188,20 @@ impl Page {
     /// An unshared allocation of at least `needed` bytes that keeps the first `used`.
     fn make_mut(&mut self, used: usize, needed: usize) -> &mut [u8] {
         if !self.0.is_unique() || self.0.len() < needed {
-            self.0 = allocate(&[&self.0[..used]], needed);
+            self.reallocate(used, needed);
         }
         Arc::get_mut(&mut self.0).expect("it was unshared or has just been copied")
     }
 
     fn fit(&mut self, used: usize) {
         if capacity_for(used) < self.0.len() {
-            self.0 = allocate(&[&self.0[..used]], used);
+            self.reallocate(used, used);
         }
+    }
+
+    fn reallocate(&mut self, used: usize, needed: usize) {
+        let new = allocate(&[&self.0[..used]], needed);
+        spares::give_back(std::mem::replace(&mut self.0, new));
     }
 }
 
@@ -216,9 +244,15 @@ impl<'a> FromIterator<(&'a [u8], &'a [u8])> for Page {
     }
 }
 
+/// The name and the value.
+#[inline]
+pub fn split_cell(cell: &[u8]) -> (&[u8], &[u8]) {
+    cell[1..].split_at(usize::from(cell[0]))
+}
+
 fn allocate(parts: &[&[u8]], needed: usize) -> Arc<[u8]> {
-    let mut page: Arc<[u8]> = std::iter::repeat_n(0, capacity_for(needed)).collect();
-    let mut rest = Arc::get_mut(&mut page).expect("it is new");
+    let mut page = spares::take(needed);
+    let mut rest = Arc::get_mut(&mut page).expect("it is unshared");
     for part in parts {
         let (filled, after) = rest.split_at_mut(part.len());
         filled.copy_from_slice(part);
@@ -227,23 +261,25 @@ fn allocate(parts: &[&[u8]], needed: usize) -> Arc<[u8]> {
     page
 }
 
-/// Allocators round up to one of four sizes between powers of two. Asking for those sizes turns
-/// what would be lost into room to grow.
-fn capacity_for(used: usize) -> usize {
-    let whole = used + ALLOCATION_BYTES;
-    let step = (whole.next_power_of_two() / 8).max(16);
-    ((whole + step - 1) & !(step - 1)) - ALLOCATION_BYTES
-}
-
 /// Byte order. Most names differ at once, and settling that here saves a call to `memcmp`.
 #[inline]
 fn compare(left: &[u8], right: &[u8]) -> Ordering {
     left.first().cmp(&right.first()).then_with(|| left.cmp(right))
 }
 
+/// Names of the usual lengths are covered by overlapping words, with no branch to mispredict.
 #[inline]
 fn tag(name: &[u8]) -> u8 {
-    xxh3_64(name) as u8
+    const WORDS: usize = 6;
+    if !(8..=8 * WORDS).contains(&name.len()) {
+        return xxh3_64(name) as u8;
+    }
+    let word = |index: usize| {
+        let at = (8 * index).min(name.len() - 8);
+        u64::from_le_bytes(name[at..at + 8].try_into().expect("that is eight bytes"))
+    };
+    let sum = (0..WORDS).fold(0u64, |sum, index| sum.rotate_left(11).wrapping_add(word(index)));
+    (sum.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8
 }
 
 #[inline]

@@ -4,12 +4,24 @@ use std::collections::BTreeMap;
 
 use gridlog_metadata::Namespace;
 use gridlog_metadata::api::*;
-use gridlog_protocol::{Moment, PartitionId, Position, Route, Side, StateMachine, codec};
+use gridlog_protocol::{Moment, PartitionId, Position, Reading, Route, Side, StateMachine, codec};
 
 #[derive(Clone)]
 pub struct Service {
     pub partitions: BTreeMap<PartitionId, Namespace>,
     pub at: Moment,
+}
+
+/// Asks in both ways, and with the hints as they are both before and after.
+fn read(machine: &Namespace, log_ms: u64, query: &[u8]) -> Vec<u8> {
+    let (readings, mut answers) = ([Reading { machine, log_ms, query }], Vec::new());
+    for _ in 0..2 {
+        Namespace::read_all(&readings, |_, answer| answers.push(answer.to_vec()));
+    }
+    let mut result = Vec::new();
+    machine.read(log_ms, query, &mut result);
+    assert_eq!(answers, [&result[..]; 2]);
+    result
 }
 
 impl Service {
@@ -41,7 +53,7 @@ impl Service {
         let (Route::One(home) | Route::Two(home, _)) = route;
         Namespace::prefetch(&[(self.partition(home), bytes)]);
         match route {
-            Route::One(id) if as_read => self.partition(id).read(at.log_ms, bytes, &mut result),
+            Route::One(id) if as_read => result = read(self.partition(id), at.log_ms, bytes),
             Route::One(id) => self.partition(id).apply(at, bytes, &mut result),
             Route::Two(first, second) => {
                 let a = self.partition(first).facts(at, Side::First, bytes);

@@ -66,3 +66,40 @@ fn the_root_lists_the_volumes_of_every_partition_as_they_change() {
     assert_eq!(seen, [("v", 0o700), ("x", 0o755)]);
     assert_eq!(service.audit("/"), (3, 10));
 }
+
+#[test]
+fn names_of_every_length_are_found_and_listed_among_directories_and_leases() {
+    let mut service = Service::with(&["/v/"]);
+    for length in 1..=255 {
+        let path = &format!("/v/{}", "n".repeat(length));
+        if length % 3 == 0 {
+            service.run(mkdir(path)).unwrap();
+            service.run(create(&format!("{path}/f"), 1)).unwrap();
+            assert_eq!(service.stat(&format!("{path}/f")).unwrap().size, 1);
+        } else {
+            service.run(create(path, 1)).unwrap();
+        }
+        if length % 15 == 1 {
+            service.run(Op::LeaseAcquire { path, ttl_ms: 10 }).unwrap();
+        }
+    }
+    let (entries, _) = service.page("/v", "", None);
+    assert!(entries.iter().map(|entry| entry.name.len()).eq(1..=255));
+    for entry in entries {
+        assert_eq!(service.stat(&format!("/v/{}", entry.name)), Ok(entry.attributes));
+    }
+}
+
+#[test]
+fn a_file_that_a_move_has_put_beyond_the_longest_path_cannot_be_named() {
+    let mut service = Service::with(&["/v/", "/v/d/"]);
+    let (name, mut deep) = ("n".repeat(255), "/v".to_owned());
+    service.run(create(&format!("/v/d/{name}"), 0)).unwrap();
+    for _ in 0..15 {
+        deep = format!("{deep}/{name}");
+        service.run(mkdir(&deep)).unwrap();
+    }
+    service.run(rename("/v/d", &format!("{deep}/d"))).unwrap();
+    assert_eq!(service.page(&format!("{deep}/d"), "", None).0.len(), 1);
+    assert_eq!(service.stat(&format!("{deep}/d/{name}")), Err(Error::Invalid));
+}

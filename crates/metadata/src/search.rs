@@ -1,0 +1,48 @@
+//! Finding a byte among a few dozen. At that length `memchr` spends longer on being called, and on
+//! branches that cannot be predicted, than on searching.
+
+use wide::u8x16;
+
+pub const WINDOW_BYTES: usize = 64;
+
+/// A bit for each place that holds `byte`.
+#[inline]
+pub fn places_of(byte: u8, window: &[u8; WINDOW_BYTES]) -> u64 {
+    let in_part =
+        |part: &[u8; 16]| u8x16::from_array(*part).simd_eq(u8x16::splat(byte)).to_bitmask();
+    window.as_chunks().0.iter().rev().fold(0, |later, part| later << 16 | u64::from(in_part(part)))
+}
+
+#[inline]
+pub fn first_slash(path: &[u8]) -> Option<usize> {
+    match path.first_chunk().map_or(0, |window| places_of(b'/', window)) {
+        0 => memchr::memchr(b'/', path),
+        places => Some(places.trailing_zeros() as usize),
+    }
+}
+
+#[inline]
+pub fn last_slash(path: &[u8]) -> Option<usize> {
+    match path.last_chunk().map_or(0, |window| places_of(b'/', window)) {
+        0 => memchr::memrchr(b'/', path),
+        places => Some(path.len() - 1 - places.leading_zeros() as usize),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slashes_are_found_inside_and_outside_the_window() {
+        for length in [1, 63, 64, 65, 150] {
+            let mut path = vec![b'a'; length];
+            assert_eq!((first_slash(&path), last_slash(&path)), (None, None));
+            for (first, last) in (0..length).flat_map(|last| [(last / 2, last), (last, last)]) {
+                path.fill(b'a');
+                (path[first], path[last]) = (b'/', b'/');
+                assert_eq!((first_slash(&path), last_slash(&path)), (Some(first), Some(last)));
+            }
+        }
+    }
+}
