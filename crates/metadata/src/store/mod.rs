@@ -8,6 +8,7 @@ mod directory;
 mod hints;
 mod prefetch;
 mod record;
+mod restore;
 mod table;
 mod usage;
 

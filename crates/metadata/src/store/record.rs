@@ -93,6 +93,20 @@ impl<'a> Packed<'a> {
         codec::decode(self.logical()).expect("only packed records are stored")
     }
 
+    /// What follows the file's record that `bytes` begin with, found without decoding it.
+    #[inline]
+    pub fn skip_file(bytes: &[u8]) -> Option<&[u8]> {
+        let skip_numbers = |count: usize, bytes: &[u8]| {
+            let mut last_bytes = bytes.iter().enumerate().filter(|(_, byte)| **byte < 0x80);
+            last_bytes.nth(count - 1).map(|(index, _)| index + 1)
+        };
+        let fields = bytes.strip_prefix(&[Kind::File as u8])?;
+        match fields[skip_numbers(6, fields)?..].split_first()? {
+            (0, rest) => Some(rest),
+            (_, grant) => Some(&grant[skip_numbers(3, grant)?..]),
+        }
+    }
+
     /// Where a directory's entries are. `None` for a file.
     #[inline]
     pub fn contents(self) -> Option<DirectoryId> {

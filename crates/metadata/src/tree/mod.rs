@@ -119,6 +119,30 @@ impl Tree {
         }
     }
 
+    /// Adds a leaf, which is not empty, beyond the last.
+    pub fn append(&mut self, leaf: Page) -> Result<(), OutOfOrder> {
+        let Some(last) = self.last_name() else {
+            *self = Tree::Leaf(leaf);
+            return Ok(());
+        };
+        let first = Some(leaf.entry(0).0).filter(|&first| first > last).ok_or(OutOfOrder)?;
+        let separator = separator_between(last, first).to_vec();
+        if let Tree::Leaf(_) = self {
+            *self = Tree::above(std::mem::take(self), &separator, Tree::Leaf(leaf));
+        } else {
+            self.append_below(&separator, leaf);
+            self.mend_root();
+        }
+        Ok(())
+    }
+
+    fn last_name(&self) -> Option<&[u8]> {
+        match self {
+            Tree::Leaf(page) => Some(page.entry(page.len().checked_sub(1)?).0),
+            Tree::Branch(branch) => branch.children.last()?.last_name(),
+        }
+    }
+
     fn edit(&mut self, name: &[u8], change: impl FnOnce(&mut Page)) {
         self.edit_below(name, change);
         self.mend_root();
@@ -253,13 +277,10 @@ fn separator_between<'a>(left: &[u8], right: &'a [u8]) -> &'a [u8] {
     &right[..=shared]
 }
 
-/// Builds a tree from entries in rising order, a leaf at a time. It can be used again.
+/// Builds leaves for [`Tree::append`] from entries in rising order. It can be used again.
 #[derive(Default)]
-pub struct TreeBuilder {
-    tree: Option<Tree>,
-    leaf: PageBuilder,
-    /// What goes before `leaf`.
-    separator: Vec<u8>,
+pub struct LeafBuilder {
+    page: PageBuilder,
     last_name: Vec<u8>,
 }
 
@@ -267,38 +288,21 @@ pub struct TreeBuilder {
 #[derive(Debug, PartialEq, Eq)]
 pub struct OutOfOrder;
 
-impl TreeBuilder {
-    /// Leaves room, so that the first inserts do not split every leaf.
-    const FILL: usize = MAX_FANOUT * 3 / 4;
+impl LeafBuilder {
+    /// How many entries to give a leaf, so that the first inserts do not split every one.
+    pub const FILL: usize = MAX_FANOUT * 3 / 4;
 
     pub fn push(&mut self, name: &[u8], value: &[u8]) -> Result<(), OutOfOrder> {
         if name <= &self.last_name[..] {
             return Err(OutOfOrder);
         }
-        if self.leaf.len() == Self::FILL {
-            self.tree = Some(self.with_leaf());
-            separator_between(&self.last_name, name).clone_into(&mut self.separator);
-        }
-        self.leaf.push(name, value);
+        self.page.push(name, value);
         name.clone_into(&mut self.last_name);
         Ok(())
     }
 
-    pub fn finish(&mut self) -> Tree {
+    pub fn finish(&mut self) -> Page {
         self.last_name.clear();
-        self.with_leaf()
-    }
-
-    fn with_leaf(&mut self) -> Tree {
-        let leaf = self.leaf.finish();
-        match self.tree.take() {
-            None => Tree::Leaf(leaf),
-            Some(first @ Tree::Leaf(_)) => Tree::above(first, &self.separator, Tree::Leaf(leaf)),
-            Some(mut tree) => {
-                tree.append_below(&self.separator, leaf);
-                tree.mend_root();
-                tree
-            }
-        }
+        self.page.finish()
     }
 }

@@ -214,7 +214,7 @@ pub struct PageBuilder {
 }
 
 impl PageBuilder {
-    pub fn len(&self) -> usize {
+    fn len(&self) -> usize {
         self.tags.len()
     }
 

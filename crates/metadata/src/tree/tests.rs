@@ -88,11 +88,14 @@ fn a_scan_starts_after_any_name_present_or_not() {
 
 #[test]
 fn a_built_tree_of_any_size_can_be_read_and_emptied_from_its_thin_end() {
-    let mut builder = TreeBuilder::default();
+    let mut builder = LeafBuilder::default();
     for count in [0u32, 1, 48, 49, 96, 97, 48 * 64 + 1, 48 * 65 + 1, 200_000] {
         let map: Map = (0..count).map(|n| (n.to_be_bytes().to_vec(), vec![n as u8])).collect();
-        map.iter().for_each(|(name, value)| builder.push(name, value).unwrap());
-        let mut tree = builder.finish();
+        let mut tree = Tree::default();
+        for run in map.iter().collect::<Vec<_>>().chunks(LeafBuilder::FILL) {
+            run.iter().for_each(|(name, value)| builder.push(name, value).unwrap());
+            tree.append(builder.finish()).unwrap();
+        }
         assert_same(&tree, &map);
         map.keys().rev().for_each(|name| tree.remove(name));
         assert!(tree.is_empty());
@@ -101,9 +104,12 @@ fn a_built_tree_of_any_size_can_be_read_and_emptied_from_its_thin_end() {
 
 #[test]
 fn the_builder_refuses_names_out_of_order() {
-    let mut builder = TreeBuilder::default();
+    let mut builder = LeafBuilder::default();
     assert_eq!(builder.push(b"", b""), Err(OutOfOrder));
     assert_eq!(builder.push(b"b", b""), Ok(()));
     assert_eq!(builder.push(b"b", b""), Err(OutOfOrder));
     assert_eq!(builder.push(b"a", b""), Err(OutOfOrder));
+    let (mut tree, leaf) = (Tree::default(), builder.finish());
+    assert_eq!(tree.append(leaf.clone()), Ok(()));
+    assert_eq!(tree.append(leaf), Err(OutOfOrder));
 }

@@ -92,3 +92,30 @@ fn a_checkpoint_that_is_cut_short_or_has_a_bit_flipped_is_refused() {
         }
     }
 }
+
+#[test]
+fn a_checkpoint_large_enough_for_several_threads_is_restored_and_checked_like_any_other() {
+    let mut service = Service::with(&["/v/", "/v/giant/"]);
+    for number in 0..30_000 {
+        let (folder, name) = (format!("/v/{}", number / 30), format!("{number:0>150}"));
+        _ = service.run(mkdir(&folder));
+        let path = format!("{folder}/{name}");
+        service.run(create(&path, number)).unwrap();
+        service.run(mkdir(&format!("/v/giant/{name}"))).unwrap();
+        if number % 7 == 0 {
+            service.run(Op::LeaseAcquire { path: &path, ttl_ms: 1000 }).unwrap();
+        }
+    }
+    let mut restored = round_trip(&service);
+    assert_eq!(restored.used("/v"), service.used("/v"));
+
+    let id = partition_of("/v");
+    let bytes = image(service.partition(id));
+    assert!(bytes.len() > 8 << 20);
+    for at in (5 << 20..bytes.len()).step_by(300_007) {
+        assert!(Namespace::restore(id, &mut &bytes[..at]).is_err());
+        let mut damaged = bytes.clone();
+        damaged[at] ^= 0x80;
+        assert!(Namespace::restore(id, &mut &damaged[..]).is_err(), "byte {at}");
+    }
+}

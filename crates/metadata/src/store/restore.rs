@@ -1,0 +1,288 @@
+//! Reads a [checkpoint](super::checkpoint) back, on several threads if it is large.
+//!
+//! One thread skims the items: it makes the directories, and cuts their entries into runs of one
+//! leaf each. Checking, hashing and packing a run needs nothing else, so any thread may do it.
+
+use std::collections::VecDeque;
+use std::io::{self, BufRead};
+use std::ops::Range;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::{mem, thread};
+
+use serde::Deserialize;
+
+use super::checkpoint::{FORMAT, Limits, MAX_BLOCK_BYTES};
+use super::record::PackBuffer;
+use super::{Directory, DirectoryId, Packed, Record, Store, Summary, Usage};
+use crate::api::{Kind, MAX_NUMBER};
+use crate::path::is_name;
+use crate::tree::{LeafBuilder, OutOfOrder, Page};
+
+const SHEAF_BYTES: usize = 256 << 10;
+/// Most partitions are smaller than this many sheaves, and start no thread.
+const UNAIDED_SHEAVES: usize = 16;
+/// Skimming is about a quarter of the work, so more would only wait.
+const HELPERS: usize = 3;
+const SHEAVES_PER_HELPER: usize = 8;
+
+impl Store {
+    pub fn restore(from: &mut dyn BufRead) -> io::Result<Store> {
+        if read_array(from)? != [FORMAT] {
+            return Err(damaged("its format is unknown"));
+        }
+        let mut skimmer = Skimmer::new();
+        for _ in 0..UNAIDED_SHEAVES {
+            let Some(sheaf) = skimmer.next_sheaf(from)? else { break };
+            skimmer.store.attach(sheaf.build()?)?;
+        }
+        if !skimmer.is_done() {
+            thread::scope(|scope| skimmer.finish_with_help(from, scope))?;
+        }
+        if u64::from_le_bytes(read_array(from)?) != skimmer.store.digest() {
+            return Err(damaged("its digest does not match its contents"));
+        }
+        skimmer.store.with_use_counted()
+    }
+
+    fn attach(&mut self, Built { leaves, summary }: Built) -> io::Result<()> {
+        self.summary.add(summary);
+        leaves.into_iter().try_for_each(|(parent, leaf, used)| {
+            let directory = self.directory_mut(parent);
+            directory.used = directory.used + used;
+            directory.entries.append(leaf).map_err(out_of_order)
+        })
+    }
+
+    /// Each directory has counted its own entries. Children come after their parents, so one pass
+    /// backwards carries the sums up.
+    fn with_use_counted(mut self) -> io::Result<Store> {
+        for index in (1..self.directories.len()).rev() {
+            let (used, parent) = (self.directories[index].used, self.directories[index].parent);
+            if used.bytes > MAX_NUMBER {
+                return Err(damaged("a volume is impossibly large"));
+            }
+            let parent = self.directory_mut(parent);
+            parent.used = parent.used + used;
+        }
+        self.directory_mut(DirectoryId::ROOT).used = Usage::ZERO;
+        Ok(self)
+    }
+}
+
+/// Directories get their places in the order in which they are named, which is also the order in
+/// which their entries come.
+struct Skimmer {
+    store: Store,
+    sheaf: Sheaf,
+    /// The run that the next entry joins. Its parent is the current directory.
+    parent: DirectoryId,
+    start: usize,
+    entries: usize,
+    first_child: DirectoryId,
+}
+
+/// Some whole runs.
+#[derive(Default)]
+struct Sheaf {
+    items: Vec<u8>,
+    runs: Vec<Run>,
+}
+
+struct Run {
+    items: Range<usize>,
+    parent: DirectoryId,
+    parent_id: u64,
+    /// The place of the first directory that it names. The others' follow.
+    first_child: DirectoryId,
+}
+
+#[derive(Default)]
+struct Built {
+    leaves: Vec<(DirectoryId, Page, Usage)>,
+    summary: Summary,
+}
+
+impl Skimmer {
+    fn new() -> Skimmer {
+        let (store, sheaf, parent) = (Store::new(), Sheaf::default(), DirectoryId::ROOT);
+        Skimmer { store, sheaf, parent, start: 0, entries: 0, first_child: DirectoryId(1) }
+    }
+
+    fn is_done(&self) -> bool {
+        self.parent.0 as usize == self.store.directories.len()
+    }
+
+    /// The helpers take turns, so their results are attached in order.
+    fn finish_with_help<'scope>(
+        &mut self,
+        from: &mut dyn BufRead,
+        scope: &'scope thread::Scope<'scope, '_>,
+    ) -> io::Result<()> {
+        let helpers: [_; HELPERS] = std::array::from_fn(|_| start_helper(scope));
+        let (mut turns, mut awaited) = (helpers.iter().cycle(), VecDeque::new());
+        loop {
+            while awaited.len() < HELPERS * SHEAVES_PER_HELPER
+                && let Some(sheaf) = self.next_sheaf(from)?
+                && let Some((sheaves, results)) = turns.next()
+            {
+                sheaves.send(sheaf).expect("a helper outlives its queue");
+                awaited.push_back(results);
+            }
+            let Some(results) = awaited.pop_front() else { return Ok(()) };
+            self.store.attach(results.recv().expect("a helper outlives its queue")?)?;
+        }
+    }
+
+    fn next_sheaf(&mut self, from: &mut dyn BufRead) -> io::Result<Option<Sheaf>> {
+        if self.is_done() {
+            return Ok(None);
+        }
+        let mut items = mem::take(&mut self.sheaf.items);
+        while !self.is_done() && items.len() < SHEAF_BYTES {
+            let mut at = items.len();
+            read_block(from, &mut items)?;
+            while at < items.len() {
+                at = self.skim_item(&items, at)?;
+            }
+        }
+        let mut unfinished =
+            Vec::with_capacity(if self.is_done() { 0 } else { SHEAF_BYTES * 5 / 4 });
+        unfinished.extend_from_slice(&items[mem::take(&mut self.start)..]);
+        self.sheaf.items = unfinished;
+        Ok(Some(Sheaf { items, runs: mem::take(&mut self.sheaf.runs) }))
+    }
+
+    /// Says where the next item begins.
+    #[inline]
+    fn skim_item(&mut self, items: &[u8], at: usize) -> io::Result<usize> {
+        if self.is_done() {
+            return Err(damaged("something follows the last directory"));
+        }
+        let mut rest = &items[at..];
+        let name: &serde_bytes::Bytes = take(&mut rest)?;
+        if name.is_empty() {
+            self.end_run(at);
+            self.parent.0 += 1;
+            self.start = items.len() - rest.len();
+            return Ok(self.start);
+        }
+        if self.entries == LeafBuilder::FILL {
+            self.end_run(at);
+        }
+        self.entries += 1;
+        match Packed::skip_file(rest) {
+            Some(after) => rest = after,
+            None => {
+                rest = &items[at..];
+                self.add_directory(take(&mut rest)?)?;
+            }
+        }
+        Ok(items.len() - rest.len())
+    }
+
+    fn end_run(&mut self, end: usize) {
+        let next_child = DirectoryId(self.store.directories.len() as u32);
+        let run = Run {
+            items: mem::replace(&mut self.start, end)..end,
+            parent: self.parent,
+            parent_id: self.store.directory(self.parent).id,
+            first_child: mem::replace(&mut self.first_child, next_child),
+        };
+        if mem::take(&mut self.entries) > 0 {
+            self.sheaf.runs.push(run);
+        }
+    }
+
+    fn add_directory(&mut self, item: (&str, Record, Limits)) -> io::Result<()> {
+        let (name, record, (names, bytes)) = item;
+        if record.kind != Kind::Directory {
+            return Err(garbled());
+        }
+        if names.max(bytes) > Some(MAX_NUMBER) {
+            return Err(damaged("a quota is impossible"));
+        }
+        let directory = self.store.allocate(Directory::new(record.id, self.parent, name));
+        self.store.set_limits(directory, Usage::limited_to(names, bytes));
+        Ok(())
+    }
+}
+
+fn start_helper<'scope>(
+    scope: &'scope thread::Scope<'scope, '_>,
+) -> (Sender<Sheaf>, Receiver<io::Result<Built>>) {
+    let ((to_helper, sheaves), (to_skimmer, results)) = (mpsc::channel::<Sheaf>(), mpsc::channel());
+    scope.spawn(move || sheaves.iter().for_each(|sheaf| _ = to_skimmer.send(sheaf.build())));
+    (to_helper, results)
+}
+
+impl Sheaf {
+    fn build(&self) -> io::Result<Built> {
+        let (mut built, mut leaf) = (Built::default(), LeafBuilder::default());
+        for run in &self.runs {
+            let used = run.build(&self.items[run.items.clone()], &mut leaf, &mut built.summary)?;
+            built.leaves.push((run.parent, leaf.finish(), used));
+        }
+        Ok(built)
+    }
+}
+
+impl Run {
+    fn build(
+        &self,
+        mut items: &[u8],
+        leaf: &mut LeafBuilder,
+        summary: &mut Summary,
+    ) -> io::Result<Usage> {
+        let (mut used, mut children) = (Usage::ZERO, (self.first_child.0..).map(DirectoryId));
+        let mut buffer = PackBuffer::default();
+        while !items.is_empty() {
+            let (name, record): (&str, Record) = take(&mut items)?;
+            let is_stray_file = record.kind == Kind::File && self.parent == DirectoryId::ROOT;
+            if !is_name(name) || !record.is_sound() || is_stray_file {
+                return Err(damaged("an entry is impossible"));
+            }
+            let contents = match record.kind {
+                Kind::File => None,
+                Kind::Directory => take::<Limits>(&mut items).map(|_| children.next())?,
+            };
+            let packed = record.pack(contents, &mut buffer);
+            used = used + Usage { names: 1, bytes: record.size };
+            summary.add(Summary::of_entry(self.parent_id, name.as_bytes(), packed));
+            leaf.push(name.as_bytes(), packed.0).map_err(out_of_order)?;
+        }
+        Ok(used)
+    }
+}
+
+fn read_block(from: &mut dyn BufRead, items: &mut Vec<u8>) -> io::Result<()> {
+    let (start, length) = (items.len(), u32::from_le_bytes(read_array(from)?) as usize);
+    if !(1..=MAX_BLOCK_BYTES).contains(&length) {
+        return Err(damaged("a block has an impossible length"));
+    }
+    items.resize(start + length, 0);
+    from.read_exact(&mut items[start..])
+}
+
+#[inline]
+fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> io::Result<T> {
+    let (value, rest) = postcard::take_from_bytes(bytes).map_err(|_| garbled())?;
+    *bytes = rest;
+    Ok(value)
+}
+
+fn read_array<const N: usize>(from: &mut dyn BufRead) -> io::Result<[u8; N]> {
+    let mut bytes = [0; N];
+    from.read_exact(&mut bytes).map(|()| bytes)
+}
+
+fn garbled() -> io::Error {
+    damaged("it is garbled")
+}
+
+fn out_of_order(_: OutOfOrder) -> io::Error {
+    damaged("its names are out of order")
+}
+
+fn damaged(why: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, format!("cannot restore a namespace: {why}"))
+}
