@@ -90,7 +90,9 @@ impl Pool {
 
     pub fn on_pong(&mut self, from: NodeId, sent: Time, backlog: Duration, cx: &mut Context) {
         let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == from) else { return };
-        peer.samples = [cx.now.since(sent).saturating_add(backlog).min(DOWN), peer.samples[0]];
+        let sample = cx.now.since(sent).saturating_add(backlog).min(DOWN);
+        // One that comes back may be far behind, however quick it was before it went.
+        peer.samples = [sample, if peer.delay(cx) < DOWN { peer.samples[0] } else { sample }];
         peer.backlog = backlog;
         peer.round_trip = (from != cx.me).then(|| cx.now.since(sent));
         peer.silent_since = (sent < self.last_ping).then_some(self.last_ping);
