@@ -228,14 +228,51 @@ rebuild() {
   local running=$!
   sleep 8
   kill_node $name
-  rm -rf "${cluster:?}/$name"/*
+  # Freeing gigabytes at once would stall the disk that the other nodes share.
+  mv "$cluster/$name" "$cluster/lost"
   start_node $name
   echo "wiped 5 s into the load, it serves again after $(time_to_serve $name)"
   wait $running
   show rebuild
 }
 
+# restarts FILES RATE COUNT [WORKLOAD]: a replica that holds all the files is restarted just after
+# their import, and then after each 15 s of load, and so at many points between two compactions.
+restarts() {
+  local turn mix=workloads/${4:-larchmont}.toml
+  start_cluster --replicas 2 --lanes 2
+  fill "$1"
+  restart "$1"
+  for ((turn = 1; turn < $3; turn++)); do
+    trial $mix "$2" 15 --files "$1"
+    restart "$1"
+  done
+}
+
+# move FILES RATE SECONDS: all the load is on one volume, so its pause is the longest gap. It stays
+# put for one run, and goes to the other shard 3 s into each of two more.
+move() {
+  local mix=workloads/one-volume.toml volume shard began running
+  start_cluster --shards 2 --replicas 2 --lanes 2
+  fill "$1"
+  read -r volume shard < <("$gridlog" volume list | sed -n 2p | awk '{print $1, $2}')
+  trial $mix "$2" "$3" --files "$1" --warmup 1
+  show "$1 files at rest"
+  for shard in $((1 - shard)) "$shard"; do
+    trial $mix "$2" "$3" --files "$1" --warmup 1 &
+    running=$!
+    sleep 4
+    began=$SECONDS
+    "$gridlog" volume move "$volume" "$shard" &>/dev/null
+    local took=$((SECONDS - began))
+    wait $running
+    ((took + 4 < $3)) || { echo "the move took $took s, and outlasted the load"; exit 1; }
+    show "$1 files moved to shard $shard" "it took $took s"
+  done
+}
+
 case ${1:-} in
   number | hold | idle | leader | kills | connections | ablation | secure | shards | large | small_disk | rebuild) "$@" ;;
+  restarts | move) "$@" ;;
   *) sed -n '2,/^# shellcheck/{/shellcheck/d;s/^# \?//p}' "$0" >&2; exit 2 ;;
 esac

@@ -80,6 +80,21 @@ impl Awaited {
         }
     }
 
+    pub fn without_backlogs(&self) -> Awaited {
+        let includes_held = self.includes_held;
+        Awaited { includes_held, ..Awaited::new(self.partitions.clone(), self.since) }
+    }
+
+    /// Takes some backlogs from another lane that awaits the same partitions.
+    pub fn inherit(&mut self, from: &mut Awaited, is_ours: impl Fn(PartitionId) -> bool) {
+        self.since = self.since.max(from.since);
+        for (id, backlog) in from.backlogs.extract_if(.., |&id, _| is_ours(id)) {
+            from.bytes -= backlog.size_bytes();
+            self.bytes += backlog.size_bytes();
+            self.backlogs.insert(id, backlog);
+        }
+    }
+
     pub fn take_backlog(&mut self, partition: PartitionId) -> Backlog {
         let backlog = self.backlogs.remove(&partition).unwrap_or_default();
         self.bytes -= backlog.size_bytes();

@@ -62,11 +62,6 @@ impl<S: StateMachine> Image<S> {
         from.take(u64::from_le_bytes(length)).read_to_end(&mut head)?;
         let (id, restored, ledger): (PartitionId, Point, Ledger) = codec::decode(&head)
             .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
-        let machine = S::restore(id, from)?;
-        let changed = restored.slot;
-        Ok(Image {
-            id,
-            partition: Partition { machine, ledger, changed, restored, work: 0, ops: 0 },
-        })
+        Ok(Image { id, partition: Partition::restored(S::restore(id, from)?, ledger, restored) })
     }
 }

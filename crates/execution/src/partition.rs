@@ -30,6 +30,8 @@ pub(crate) struct Partition<S> {
     pub work: u64,
     /// Commands and reads since it was last weighed.
     pub ops: u64,
+    /// The size of the commands that it has run since it was last asked.
+    pub run_bytes: u64,
 }
 
 /// The part of a partition's state that is not the state machine's.
@@ -53,7 +55,12 @@ pub(crate) struct Point {
 impl<S: StateMachine> Partition<S> {
     pub fn new(id: PartitionId) -> Self {
         let (ledger, restored) = (Ledger::default(), Point::default());
-        Partition { machine: S::new(id), ledger, changed: Slot(0), restored, work: 0, ops: 0 }
+        Partition::restored(S::new(id), ledger, restored)
+    }
+
+    pub fn restored(machine: S, ledger: Ledger, restored: Point) -> Self {
+        let changed = restored.slot;
+        Partition { machine, ledger, changed, restored, work: 0, ops: 0, run_bytes: 0 }
     }
 
     /// Announces a record of `slot`. Returns `None` if the partition's image already had it.
@@ -182,6 +189,7 @@ impl<S: StateMachine> Partition<S> {
     #[inline]
     fn run(&mut self, arrival: &Arrival, command: &[u8], sink: &mut Sink<'_>) {
         self.work += WRITE_WORK;
+        self.run_bytes += command.len() as u64;
         let window = self.ledger.results.of(arrival.client);
         match window.admit(arrival.seq, arrival.floor) {
             Verdict::Repeat(result) => sink.answer(arrival, Ok(result)),

@@ -1,6 +1,6 @@
 //! Rewriting the images of what has changed, one file at a time, so that the journal can go.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -13,14 +13,28 @@ use gridlog_storage::checkpoint::{Pace, pack_of};
 use crate::lanes::{Lanes, Survey};
 use crate::scribe::Scribe;
 
+const LEAST_LEAD: u64 = 2;
+/// Unless the disk is short of room.
+const MOST_LEAD: u64 = 6;
+
+/// How fast a compaction should write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Haste {
+    /// At least this many times as fast as the journal grows.
+    Leading(u64),
+    Utmost,
+}
+
 pub(crate) struct Compaction {
     /// The next base. Every image is cloned after it was, and so has all changes up to it.
     common: CommonState,
     all: Vec<PartitionId>,
-    /// What remains to be written. A file leaves only once it has been, so a step can be retried.
-    files: BTreeSet<FileId>,
-    /// Those of which a second copy would not fit in memory.
-    bulky: BTreeSet<FileId>,
+    /// What remains to be written, and how much memory that is. A file leaves only once it has
+    /// been, so a step can be retried.
+    files: BTreeMap<FileId, u64>,
+    state_bytes: u64,
+    /// How much journal it was begun for.
+    journal_bytes: u64,
     is_repair: bool,
 }
 
@@ -34,18 +48,15 @@ impl Compaction {
     ) -> Compaction {
         scribe.placed_at.store(common.placed_at().0, Relaxed);
         all.sort();
-        let mut bulky = BTreeSet::new();
-        let file_of = |partition| {
+        let mut files = BTreeMap::from([(FileId::Base, 0)]);
+        for partition in changed.into_iter().chain(also) {
             let (own, bytes) = (FileId::Image(partition), lanes.image(partition).size_bytes());
-            if state_bytes + bytes > scribe.tuning.state_limit_bytes && bytes > state_bytes / 8 {
-                bulky.insert(own);
-            }
             let is_large =
                 scribe.files.get(own).is_some() || bytes >= scribe.tuning.large_partition_bytes;
-            if is_large { own } else { pack_of(partition) }
-        };
-        let files = changed.into_iter().chain(also).map(file_of).chain([FileId::Base]).collect();
-        Compaction { common, all, files, bulky, is_repair: false }
+            *files.entry(if is_large { own } else { pack_of(partition) }).or_default() += bytes;
+        }
+        let journal_bytes = scribe.journal_bytes();
+        Compaction { common, all, files, state_bytes, journal_bytes, is_repair: false }
     }
 
     /// Covers every file, since any may be damaged.
@@ -61,7 +72,9 @@ impl Compaction {
             Vec::new(),
         );
         // A pack that all its partitions have outgrown is still read, and so must be sound.
-        compaction.files.extend(scribe.files.list().iter().map(|file| file.id));
+        for file in scribe.files.list() {
+            compaction.files.entry(file.id).or_insert(file.bytes);
+        }
         Compaction { is_repair: true, ..compaction }
     }
 
@@ -69,10 +82,24 @@ impl Compaction {
         self.is_repair
     }
 
-    /// Whether the next file must be written as fast as can be. Until a page has been written, a
-    /// change to it makes a copy, so the memory that this takes grows with the time.
-    pub fn is_pressed_for_memory(&self) -> bool {
-        self.files.first().is_some_and(|next| self.bulky.contains(next))
+    pub fn haste<F: Fs>(&self, scribe: &Scribe<F>) -> io::Result<Haste> {
+        // Until a page has been written, a change to it makes a copy. So the longer a partition
+        // takes to write, the nearer it comes to taking its memory twice.
+        let next = self.files.values().next().copied().unwrap_or(0);
+        let is_bulky = next > self.state_bytes / 8;
+        let is_cramped = is_bulky && self.state_bytes + next > scribe.tuning.state_limit_bytes;
+        // The acceptors keep the whole log until what has been moved here is saved.
+        if is_cramped || scribe.base() < self.common.gained_at() {
+            return Ok(Haste::Utmost);
+        }
+        // It should be over when the next is about half due, and before the journal is out of room.
+        let in_time = 2 * scribe.image_bytes() / self.journal_bytes.max(1);
+        let remaining: u64 = self.files.values().sum();
+        let in_room = (remaining * 3 / 2).div_ceil(scribe.room_bytes()?.max(1));
+        Ok(match in_time.clamp(LEAST_LEAD, MOST_LEAD).max(in_room) {
+            lead if lead > 2 * MOST_LEAD => Haste::Utmost,
+            lead => Haste::Leading(lead),
+        })
     }
 
     pub fn is_done(&self) -> bool {
@@ -86,7 +113,7 @@ impl Compaction {
         scribe: &Scribe<F>,
         pace: Pace,
     ) -> io::Result<()> {
-        let Some(&id) = self.files.first() else { return Ok(()) };
+        let Some(&id) = self.files.keys().next() else { return Ok(()) };
         let files = &scribe.files;
         match id {
             FileId::Image(only) => files.write(id, pace, |to| write_images(lanes, [only], to))?,
@@ -102,7 +129,7 @@ impl Compaction {
             FileId::Base => {
                 files.write_base(self.common.slot(), &self.common, pace)?;
                 tracing::debug!(base = %self.common.slot(), "compacted");
-                scribe.on_compacted(self.common.slot())?;
+                scribe.on_compacted(self.common.slot(), pace)?;
             }
         }
         self.files.remove(&id);

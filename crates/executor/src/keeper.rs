@@ -12,14 +12,11 @@ use gridlog_storage::checkpoint::{Incoming, Pace, is_damage};
 use gridlog_storage::fs::is_out_of_space;
 
 use crate::Setup;
-use crate::compaction::Compaction;
+use crate::compaction::{Compaction, Haste};
 use crate::lanes::Lanes;
 use crate::load::Loader;
 use crate::memory::Release;
 use crate::scribe::{Need, Scribe};
-
-/// One file may take minutes, so whether to hurry is decided again after this much of it.
-const REVIEW_BYTES: u64 = 16 << 20;
 
 pub(crate) struct Keeper<S, F: Fs> {
     pub lanes: Arc<Lanes<S>>,
@@ -30,6 +27,8 @@ pub(crate) struct Keeper<S, F: Fs> {
     /// See [`Loader::load`].
     outdated: Vec<PartitionId>,
     compaction: Option<Compaction>,
+    /// What the busiest thread of a load would replay, of all since the last compaction began.
+    replay_bytes: u64,
     incoming: Option<(Ticket, Incoming<F>)>,
     release: Release,
 }
@@ -52,6 +51,7 @@ impl<S: StateMachine, F: Fs> Keeper<S, F> {
             parallel,
             outdated: Vec::new(),
             compaction: None,
+            replay_bytes: 0,
             incoming: None,
             release: Release::default(),
         }
@@ -159,13 +159,14 @@ impl<S: StateMachine, F: Fs> Keeper<S, F> {
     /// Writes one file of a compaction, if one is under way or due.
     pub fn compact(
         &mut self,
-        pace: &mut dyn FnMut(u64, Need) -> io::Result<()>,
+        pace: &mut dyn FnMut(u64, Haste) -> io::Result<()>,
     ) -> io::Result<Step> {
         if self.lanes.free_departed() {
             self.release.schedule();
         }
         let reshuffled_at = self.lanes.lock(0).common().reshuffled_at();
-        let need = self.scribe.need(reshuffled_at)?;
+        self.replay_bytes += self.lanes.take_replay_bytes();
+        let need = self.scribe.need(reshuffled_at, self.replay_bytes)?;
         // Going on would replace the files that a peer is copying, and the journal that it needs next.
         let may_wait = need == Need::None && self.scribe.held.load(Relaxed);
         if may_wait && !self.compaction.as_ref().is_some_and(Compaction::is_repair) {
@@ -179,14 +180,10 @@ impl<S: StateMachine, F: Fs> Keeper<S, F> {
                 None => return Ok(Step::Idle),
             },
         };
-        let mut need = if compaction.is_pressed_for_memory() { Need::Urgent } else { need };
-        let mut unreviewed_bytes = 0;
+        let haste = compaction.haste(&self.scribe)?;
         let pace: Pace = &mut |bytes| {
-            unreviewed_bytes += bytes;
-            if unreviewed_bytes >= REVIEW_BYTES && need != Need::Urgent {
-                (need, unreviewed_bytes) = (self.scribe.need(reshuffled_at)?, 0);
-            }
-            pace(bytes, need)
+            // The log is not trimmed past a lapse, which may come in the middle of a long file.
+            pace(bytes, if self.scribe.has_lapsed() { Haste::Utmost } else { haste })
         };
         let step = match compaction.step(&self.lanes, &self.scribe, pace) {
             Ok(()) => Step::Wrote,
@@ -200,6 +197,7 @@ impl<S: StateMachine, F: Fs> Keeper<S, F> {
     fn start_compaction(&mut self) -> Option<Compaction> {
         let (lanes, scribe) = (&*self.lanes, &*self.scribe);
         let survey = lanes.survey(scribe.base())?;
+        self.replay_bytes = 0;
         let outdated = std::mem::take(&mut self.outdated);
         if !scribe.spoiled.swap(false, Relaxed) {
             return Some(Compaction::plan(lanes, scribe, survey, outdated));
@@ -210,6 +208,7 @@ impl<S: StateMachine, F: Fs> Keeper<S, F> {
     fn stop(&mut self) {
         self.scribe.close();
         self.compaction = None;
+        self.replay_bytes = 0;
         self.incoming = None;
     }
 }

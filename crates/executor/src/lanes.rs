@@ -1,7 +1,7 @@
 //! A replica's lanes, and how their parts of a round add up.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Barrier};
 
 use gridlog_execution::{CommonState, Image, Lane, LaneConfig, Output, lane_of};
 use gridlog_protocol::message::Replies;
@@ -84,6 +84,31 @@ impl<S: StateMachine> Lanes<S> {
         }
     }
 
+    /// Empty lanes for the same replica, as many as a load should use.
+    pub fn for_loading(&self) -> Self {
+        let lanes = self.count().max(self.setup.tuning.load_threads);
+        Lanes::new(&Setup { lanes, ..self.setup.clone() })
+    }
+
+    /// Takes over all that other lanes have loaded and replayed.
+    pub fn inherit(&self, loaded: Self) {
+        self.reset(&loaded.common());
+        for mut from in loaded.cells.into_iter().map(RwLock::into_inner) {
+            (0..self.count()).for_each(|index| self.lock(index).inherit(&mut from.lane));
+        }
+    }
+
+    /// How much of the commands run since the last call would fall to the busiest thread of a load.
+    pub fn take_replay_bytes(&self) -> u64 {
+        let (mut total, mut most) = (0, 0);
+        for index in 0..self.count() {
+            for bytes in self.lock(index).take_run_bytes() {
+                (total, most) = (total + bytes, most.max(bytes));
+            }
+        }
+        most.max(total / self.setup.tuning.load_threads as u64)
+    }
+
     pub fn install(&self, image: Image<S>) {
         self.lock_for(image.partition()).install(image);
     }
@@ -98,6 +123,14 @@ impl<S: StateMachine> Lanes<S> {
                 moved.insert(partition, to);
             }
         }
+    }
+
+    /// Every lane's thread calls this between the same two slots.
+    pub fn meet_to_balance(&self, meeting: &Barrier) {
+        if meeting.wait().is_leader() {
+            self.balance();
+        }
+        meeting.wait();
     }
 
     pub fn replay(&self, index: usize, slots: &[(Slot, Value)]) {

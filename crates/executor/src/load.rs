@@ -1,9 +1,12 @@
 //! From the disk to the lanes: the base, then the images, then the journal.
+//!
+//! A replica that shares its machine has few lanes, but is of no use until it has loaded. So the
+//! work is done on lanes of its own, which then hand over their partitions.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Barrier, mpsc};
 use std::{io, thread};
 
 use gridlog_execution::{CommonState, Image};
@@ -18,9 +21,9 @@ use crate::lanes::{Lanes, intake};
 use crate::scribe::Scribe;
 
 /// How far reading the journal may run ahead of the slowest lane.
-const PAGES_AHEAD: usize = 8;
-/// Images are read by this many threads if there are cores for them, however few the lanes are.
-const MOST_READERS: usize = 4;
+const PAGES_AHEAD: usize = 64;
+/// The lanes meet after this many pages, to even out their work.
+const PAGES_PER_BALANCE: usize = 32;
 
 type Page = Arc<[(Slot, Value)]>;
 
@@ -36,9 +39,16 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
     /// Also names the partitions whose own file is older than their image in a pack, as can be
     /// after a copy from a peer. They must be written again before that pack is.
     pub fn load(&self) -> io::Result<(Loaded, Vec<PartitionId>)> {
-        let files = &self.scribe.files;
         // First, so that the old state and the new are never in memory together.
         self.lanes.reset(self.genesis);
+        let lanes = self.lanes.for_loading();
+        let loaded = Loader { lanes: &lanes, ..*self }.read_disk()?;
+        self.lanes.inherit(lanes);
+        Ok(loaded)
+    }
+
+    fn read_disk(&self) -> io::Result<(Loaded, Vec<PartitionId>)> {
+        let files = &self.scribe.files;
         let present = files.scan()?;
         let base = files.read_base(&present)?.unwrap_or_else(|| self.genesis.clone());
         self.lanes.reset(&base);
@@ -85,18 +95,30 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
     fn replay(&self, base: Slot) -> io::Result<Journal<F>> {
         let lanes = 0..self.lanes.count();
         if !self.parallel {
-            let apply = |page: Page| lanes.clone().for_each(|lane| self.lanes.replay(lane, &page));
-            return self.read_journal(base, apply);
+            return self.read_journal(base, |page| {
+                lanes.clone().for_each(|lane| self.lanes.replay(lane, &page));
+                self.lanes.balance();
+            });
         }
+        let meeting = &Barrier::new(lanes.len());
         thread::scope(|scope| {
             let start = |lane| {
                 let (queue, pages) = mpsc::sync_channel::<Page>(PAGES_AHEAD);
-                scope.spawn(move || pages.iter().for_each(|page| self.lanes.replay(lane, &page)));
+                scope.spawn(move || self.replay_lane(lane, pages.iter(), meeting));
                 queue
             };
             let queues: Vec<_> = lanes.map(start).collect();
             self.read_journal(base, |page| queues.iter().for_each(|to| _ = to.send(page.clone())))
         })
+    }
+
+    fn replay_lane(&self, lane: usize, pages: impl Iterator<Item = Page>, meeting: &Barrier) {
+        for (index, page) in pages.enumerate() {
+            self.lanes.replay(lane, &page);
+            if index % PAGES_PER_BALANCE == 0 {
+                self.lanes.meet_to_balance(meeting);
+            }
+        }
     }
 
     fn read_journal(&self, base: Slot, apply: impl Fn(Page)) -> io::Result<Journal<F>> {
@@ -114,14 +136,11 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
         Ok(journal)
     }
 
-    /// A replica that shares its machine has few lanes, but is of no use until it has loaded.
     fn on_each_core(&self, work: impl Fn() + Sync) {
         if !self.parallel {
             return work();
         }
-        let cores = thread::available_parallelism().map_or(1, usize::from).min(MOST_READERS);
-        let readers = cores.max(self.lanes.count());
-        thread::scope(|scope| (0..readers).for_each(|_| _ = scope.spawn(&work)));
+        thread::scope(|scope| (0..self.lanes.count()).for_each(|_| _ = scope.spawn(&work)));
     }
 }
 

@@ -11,10 +11,13 @@ use gridlog_protocol::Slot;
 use gridlog_protocol::replica::{Answer, Question, Saved};
 use gridlog_protocol::value::Value;
 use gridlog_storage::Fs;
-use gridlog_storage::checkpoint::{Files, Journal, Page, is_damage};
+use gridlog_storage::checkpoint::{Files, Journal, Pace, Page, is_damage};
 use parking_lot::Mutex;
 
 use crate::Tuning;
+
+/// One thread replays a byte of commands in about the time that four load this many bytes of images.
+const IMAGE_BYTES_PER_REPLAY_BYTE: u64 = 6;
 
 pub(crate) struct Scribe<F: Fs> {
     pub fs: F,
@@ -26,6 +29,8 @@ pub(crate) struct Scribe<F: Fs> {
     pub spoiled: AtomicBool,
     /// No earlier than the last change of placement that the files reflect.
     pub placed_at: AtomicU64,
+    /// As of the last save.
+    lapsed: AtomicBool,
     compactions: AtomicU64,
     backlog: Mutex<Backlog>,
     /// `None` while the disk and the lanes do not belong together.
@@ -51,6 +56,7 @@ struct Open<F: Fs> {
 pub(crate) enum Need {
     None,
     Due,
+    /// Even if a peer is copying.
     Urgent,
 }
 
@@ -63,6 +69,7 @@ impl<F: Fs> Scribe<F> {
             held: AtomicBool::new(false),
             spoiled: AtomicBool::new(false),
             placed_at: AtomicU64::new(0),
+            lapsed: AtomicBool::new(false),
             compactions: AtomicU64::new(0),
             backlog: Mutex::default(),
             open: Mutex::new(None),
@@ -99,40 +106,38 @@ impl<F: Fs> Scribe<F> {
         let backlog = std::mem::take(&mut *self.backlog.lock());
         // Spent segments go before their room could make the disk seem to be filling.
         let wanted = open.journal.bytes() + open.journal.spent_bytes() + backlog.bytes as u64;
-        let images: u64 = self.files.list().iter().map(|file| file.bytes).sum();
-        open.journal.set_recycling(self.room_bytes()? > images + 2 * wanted)?;
+        open.journal.set_recycling(self.room_bytes()? > self.image_bytes() + 2 * wanted)?;
         if !backlog.slots.is_empty() && self.room_bytes()? >= backlog.bytes as u64 {
             open.journal.append(&backlog.slots)?;
         }
         open.through = open.through.max(backlog.through);
         let (durable, compactions) = (open.journal.durable(), self.compactions.load(Relaxed));
-        Ok(Some(Saved {
-            durable,
-            base: open.journal.base(),
-            lapsed: durable < open.through,
-            compactions,
-        }))
+        let lapsed = durable < open.through;
+        self.lapsed.store(lapsed, Relaxed);
+        Ok(Some(Saved { durable, base: open.journal.base(), lapsed, compactions }))
     }
 
     /// How much the journal may still take, without leaving a compaction too little to finish.
-    fn room_bytes(&self) -> io::Result<u64> {
+    pub fn room_bytes(&self) -> io::Result<u64> {
         let largest = self.files.list().iter().map(|file| file.bytes).max().unwrap_or(0);
         let wanted = largest.saturating_sub(self.files.surplus_bytes()) + self.tuning.reserve_bytes;
         Ok(self.fs.free_bytes()?.saturating_sub(wanted))
     }
 
     /// Only a compaction saves the partitions that came at `reshuffled_at`, or frees those that went.
-    pub fn need(&self, reshuffled_at: Slot) -> io::Result<Need> {
+    /// `replay_bytes` is what the busiest thread of a restart would have to replay.
+    pub fn need(&self, reshuffled_at: Slot, replay_bytes: u64) -> io::Result<Need> {
         let (lapsed, journal) = match &*self.open.lock() {
             Some(open) => (open.journal.durable() < open.through, open.journal.bytes()),
             None => return Ok(Need::None),
         };
-        let images: u64 = self.files.list().iter().map(|file| file.bytes).sum();
+        let images = self.image_bytes();
         let (room, held) = (self.room_bytes()?, self.held.load(Relaxed));
         // Until a compaction ends, the images may grow by as much as the journal holds, and the
         // journal goes on growing too.
         let filling = |margin: u64| journal > self.tuning.segment_bytes && journal * margin > room;
-        let large = journal >= images.max(self.tuning.journal_floor_bytes);
+        let is_slow = journal >= images || replay_bytes * IMAGE_BYTES_PER_REPLAY_BYTE >= images;
+        let large = is_slow && journal >= self.tuning.journal_floor_bytes;
         Ok(if lapsed || filling(1) {
             Need::Urgent
         } else if self.spoiled.load(Relaxed)
@@ -144,14 +149,27 @@ impl<F: Fs> Scribe<F> {
         })
     }
 
+    /// Whether slots have been left out of the journal, and no compaction has covered them yet.
+    pub fn has_lapsed(&self) -> bool {
+        self.lapsed.load(Relaxed)
+    }
+
+    pub fn journal_bytes(&self) -> u64 {
+        self.open.lock().as_ref().map_or(0, |open| open.journal.bytes())
+    }
+
+    pub fn image_bytes(&self) -> u64 {
+        self.files.list().iter().map(|file| file.bytes).sum()
+    }
+
     pub fn base(&self) -> Slot {
         self.open.lock().as_ref().map(|open| open.journal.base()).unwrap_or_default()
     }
 
-    pub fn on_compacted(&self, base: Slot) -> io::Result<()> {
+    pub fn on_compacted(&self, base: Slot, pace: Pace) -> io::Result<()> {
         self.compactions.fetch_add(1, Relaxed);
         let remove = self.open.lock().as_mut().map(|open| open.journal.advance_base(base));
-        remove.map_or(Ok(()), |remove| remove())
+        remove.map_or(Ok(()), |remove| remove(pace))
     }
 
     pub fn answer(&self, question: Question) -> io::Result<Answer> {

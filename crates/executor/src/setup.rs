@@ -19,7 +19,7 @@ pub struct Setup {
 /// Sizes and rates. Any are safe, and they may differ between replicas.
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
-    /// A compaction starts once the journal is as large as the images, and at least this large.
+    /// However slow it would be to replay, a journal smaller than this starts no compaction.
     pub journal_floor_bytes: u64,
     pub segment_bytes: u64,
     /// How much may wait for a slow disk before slots are left out of the journal.
@@ -30,6 +30,8 @@ pub struct Tuning {
     pub large_partition_bytes: u64,
     /// How much of the journal is sent to a peer, or replayed, at a time.
     pub page_bytes: u64,
+    /// A load runs on this many threads, however few the lanes are.
+    pub load_threads: usize,
     /// How much of a file is sent to a peer at a time.
     pub chunk_bytes: u32,
     /// Partitions are sent to another shard in parcels of about this much memory, or one at a time.
@@ -52,7 +54,8 @@ impl Default for Tuning {
             backlog_bytes: 128 << 20,
             reserve_bytes: 64 << 20,
             large_partition_bytes: 1 << 20,
-            page_bytes: 4 << 20,
+            page_bytes: 1 << 20,
+            load_threads: 4,
             chunk_bytes: 256 << 10,
             parcel_bytes: 64 << 20,
             awaited_backlog_bytes: 512 << 20,
@@ -73,6 +76,7 @@ impl Tuning {
             reserve_bytes: 512,
             large_partition_bytes: 1024,
             page_bytes: 1024,
+            load_threads: 2,
             chunk_bytes: 256,
             parcel_bytes: 1024,
             awaited_backlog_bytes: 1024,

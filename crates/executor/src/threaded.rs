@@ -16,9 +16,10 @@ use gridlog_storage::Fs;
 use parking_lot::Mutex;
 
 use crate::Setup;
+use crate::compaction::Haste;
 use crate::keeper::{Keeper, Step};
 use crate::lanes::{Lanes, merge};
-use crate::scribe::{Need, Scribe};
+use crate::scribe::Scribe;
 use crate::shared_reads::{Helpers, SharedReads};
 
 /// The journal is saved about whenever this much has been applied, within these intervals. Votes
@@ -26,8 +27,6 @@ use crate::shared_reads::{Helpers, SharedReads};
 const SAVE_BYTES: f64 = (384 << 10) as f64;
 const SHORTEST_SAVE_INTERVAL: Duration = Duration::from_millis(5);
 const LONGEST_SAVE_INTERVAL: Duration = Duration::from_millis(100);
-/// A compaction writes at least this many times as fast as the journal grows.
-const COMPACTION_LEAD: u64 = 2;
 /// How often the keeper looks whether a compaction is due.
 const KEEPER_INTERVAL: Duration = Duration::from_millis(250);
 const BALANCE_INTERVAL: Duration = Duration::from_millis(500);
@@ -197,7 +196,7 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
         let mut output = Output::default();
         for task in tasks {
             if let Task::Run(running) = &task {
-                running.meeting.iter().for_each(|meeting| self.meet(meeting));
+                running.meeting.iter().for_each(|meeting| self.lanes.meet_to_balance(meeting));
             }
             let start = Instant::now();
             match task {
@@ -207,13 +206,6 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
             self.board.busy_nanos[index].fetch_add(start.elapsed().as_nanos() as u64, Relaxed);
         }
         Ok(())
-    }
-
-    fn meet(&self, meeting: &Barrier) {
-        if meeting.wait().is_leader() {
-            self.lanes.balance();
-        }
-        meeting.wait();
     }
 
     fn run_part(&self, index: usize, running: &Running) {
@@ -262,7 +254,7 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
                 Err(RecvTimeoutError::Timeout) => {
                     let mut since = Instant::now();
                     let step =
-                        keeper.compact(&mut |bytes, need| self.pace(bytes, need, &mut since));
+                        keeper.compact(&mut |bytes, haste| self.pace(bytes, haste, &mut since));
                     wait = match step? {
                         Step::Wrote => Duration::ZERO,
                         Step::Idle => KEEPER_INTERVAL,
@@ -274,12 +266,12 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
     }
 
     /// Waits until `bytes`, written `since` then, have taken as long as they should.
-    fn pace(&self, bytes: u64, need: Need, since: &mut Instant) -> io::Result<()> {
+    fn pace(&self, bytes: u64, haste: Haste, since: &mut Instant) -> io::Result<()> {
         if self.board.stopping.load(Relaxed) {
             return Err(io::Error::other("the replica is stopping"));
         }
-        if need != Need::Urgent {
-            let leading = self.board.journal_bytes_per_second.load(Relaxed) * COMPACTION_LEAD;
+        if let Haste::Leading(lead) = haste {
+            let leading = self.board.journal_bytes_per_second.load(Relaxed) * lead;
             let rate = self.scribe.tuning.compaction_bytes_per_second.max(leading) as f64;
             let share = Duration::from_secs_f64(bytes as f64 / rate);
             thread::sleep(share.saturating_sub(since.elapsed()));

@@ -149,7 +149,15 @@ fn tuning(config: &Config, state_limit_bytes: u64) -> Tuning {
     let usual = config.tuning.journal_floor_kib.map_or_else(Tuning::default, with_journal_floor);
     let asked = config.tuning.feed_mib.map(|mib| mib.saturating_mul(1 << 20));
     let modest = usual.feed_bytes.min(config.settings().state_limit_bytes / 16);
-    Tuning { state_limit_bytes, feed_bytes: asked.unwrap_or(modest), ..usual }
+    // The larger a volume, the longer it is on its way.
+    let backlog = usize::try_from(state_limit_bytes / 8).unwrap_or(usize::MAX);
+    let awaited_backlog_bytes = usual.awaited_backlog_bytes.max(backlog);
+    Tuning {
+        state_limit_bytes,
+        awaited_backlog_bytes,
+        feed_bytes: asked.unwrap_or(modest),
+        ..usual
+    }
 }
 
 fn with_journal_floor(kib: u64) -> Tuning {

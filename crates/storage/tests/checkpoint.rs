@@ -47,9 +47,9 @@ fn nothing_after_a_gap_is_durable_until_the_base_has_passed_it() {
     let (mut journal, _) = open(&MemFs::new(), 0);
     journal.append(&[slots(1..=10), slots(20..=30)].concat()).unwrap();
     assert_eq!(journal.durable(), Slot(10));
-    journal.advance_base(Slot(18))().unwrap();
+    journal.advance_base(Slot(18))(&mut |_| Ok(())).unwrap();
     assert_eq!(journal.durable(), Slot(18));
-    journal.advance_base(Slot(19))().unwrap();
+    journal.advance_base(Slot(19))(&mut |_| Ok(())).unwrap();
     assert_eq!(journal.durable(), Slot(30));
 }
 
@@ -60,7 +60,7 @@ fn spent_segments_are_written_over_while_there_is_room() {
     journal.set_recycling(true).unwrap();
     journal.append(&slots(1..=60)).unwrap();
     let files = fs.list().unwrap().len();
-    journal.advance_base(Slot(60))().unwrap();
+    journal.advance_base(Slot(60))(&mut |_| Ok(())).unwrap();
     (61..=75).for_each(|slot| journal.append(&slots(slot..=slot)).unwrap());
     assert_eq!(fs.list().unwrap().len(), files);
 
@@ -148,6 +148,21 @@ fn a_file_of_a_later_version_is_refused_and_not_taken_for_damage() {
     fs.replace_file("pack-000", &later.preamble(Salt::default())).unwrap();
     let error = read(&fs).unwrap_err();
     assert!(!is_damage(&error) && error.to_string().contains("run the release that wrote it"));
+}
+
+#[test]
+fn the_room_that_a_write_takes_is_known_until_it_is_given_back() {
+    let fs = MemFs::new();
+    let files = Files::new(fs.clone());
+    write(&files, &[1; 3 << 20]).unwrap();
+    let mut seen = Vec::new();
+    let pace = &mut |_| {
+        seen.push(files.surplus_bytes() >> 20);
+        Ok(())
+    };
+    files.write(PACK, pace, |to| to.write_all(&[2; 3 << 20]).map(|()| Slot(1))).unwrap();
+    seen.dedup();
+    assert_eq!((seen, files.surplus_bytes()), (vec![0, 1, 2, 3, 2, 1], 0));
 }
 
 #[test]

@@ -205,7 +205,9 @@ impl<S: StateMachine> Lane<S> {
     fn prefetch(&self, group: &[Record<'_>]) {
         let upcoming: Group<(&S, &[u8])> = group
             .iter()
-            .filter_map(|it| Some((&self.partitions.get(&it.partition)?.machine, it.bytes)))
+            .filter_map(|it| Some((self.partitions.get(&it.partition)?, it.bytes)))
+            .filter(|(partition, _)| partition.restored.slot < self.common.slot())
+            .map(|(partition, bytes)| (&partition.machine, bytes))
             .collect();
         S::prefetch(&upcoming);
     }

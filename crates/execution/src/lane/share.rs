@@ -2,7 +2,7 @@
 
 use gridlog_protocol::{PartitionId, StateMachine};
 
-use super::Lane;
+use super::{Lane, LaneConfig};
 
 /// Which of `count` lanes runs `partition`, until it is [handed over](Lane::hand_over).
 ///
@@ -25,6 +25,24 @@ impl<S: StateMachine> Lane<S> {
     pub fn take_work(&mut self) -> Vec<(PartitionId, u64)> {
         let all = self.partitions.iter_mut().map(|(&id, it)| (id, std::mem::take(&mut it.work)));
         all.filter(|&(_, work)| work > 0).collect()
+    }
+
+    /// The size of the commands that each partition has run since the last call.
+    pub fn take_run_bytes(&mut self) -> impl Iterator<Item = u64> + '_ {
+        self.partitions.values_mut().map(|it| std::mem::take(&mut it.run_bytes))
+    }
+
+    /// Takes the partitions that this lane runs from a lane that has only replayed, and is one of
+    /// any number. This one must be new, and both at the same slot.
+    pub fn inherit(&mut self, from: &mut Lane<S>) {
+        assert_eq!(self.common.slot(), from.common.slot(), "lanes meet at one slot");
+        let LaneConfig { index, count, .. } = self.config;
+        let is_ours = |id| lane_of(id, count) == index;
+        self.whole_from = self.whole_from.max(from.whole_from);
+        self.partitions.extend(from.partitions.extract_if(.., |&id, _| is_ours(id)));
+        if let Some(theirs) = &mut from.awaited {
+            self.awaited.get_or_insert_with(|| theirs.without_backlogs()).inherit(theirs, is_ours);
+        }
     }
 
     /// Gives a partition to another lane of the same replica, which must have been given the same

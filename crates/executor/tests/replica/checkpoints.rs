@@ -91,11 +91,31 @@ fn a_compaction_leaves_unchanged_partitions_alone() {
 }
 
 #[test]
+fn a_journal_that_one_thread_would_have_to_replay_is_compacted_sooner() {
+    let slots_between_compactions = |keys: u8| {
+        let mut shard = Shard::new(1);
+        (0..50).for_each(|key| shard.log.write(Op::Put { key: &[key], value: &[1; 4000] }));
+        shard.run_until(|shard| shard.count(0, Note::Compactions) == 1);
+        let start = shard.log.end();
+        while shard.count(0, Note::Compactions) == 1 {
+            (0..8).for_each(|n| {
+                shard.log.write(Op::Put { key: &[100 + n % keys], value: &[2; 300] })
+            });
+            shard.tick();
+        }
+        shard.log.end().since(start)
+    };
+    let (hot, spread) = (slots_between_compactions(1), slots_between_compactions(8));
+    assert!(hot * 3 < spread * 2, "{hot} slots on one partition, and {spread} on several");
+}
+
+#[test]
 fn a_full_disk_stops_the_checkpoint_but_not_the_replica() {
     let mut shard = Shard::new(1);
     shard.churn(100);
     wait_until_durable(&mut shard);
-    shard.nodes[0].fs.set_capacity(Some(shard.nodes[0].fs.used_bytes()));
+    // Full even once the replica has let go of its spent segments.
+    shard.nodes[0].fs.set_capacity(Some(0));
     shard.nodes[0].compacts = false;
     let stuck_at = shard.log.end();
     shard.churn(100);

@@ -214,7 +214,7 @@ impl<F: Fs> Files<F> {
         let &expected = incoming.files.front().ok_or(BadFrame::Damaged)?;
         let mut draft = match incoming.draft.take() {
             Some(draft) => draft,
-            None => Draft::new(self.fs.create(DRAFT)?),
+            None => Draft::for_loading(self.fs.create(DRAFT)?),
         };
         draft.append(chunk, &mut |_| Ok(()))?;
         if draft.bytes < expected.bytes {

@@ -12,7 +12,7 @@ use std::io::{self, BufReader};
 use gridlog_protocol::value::Value;
 use gridlog_protocol::{Slot, codec};
 
-use super::{fatal, is_damage};
+use super::{Pace, fatal, is_damage};
 use crate::frame::{self, BadFrame, Format, HEADER_BYTES, PREAMBLE_BYTES, Salt};
 use crate::fs::{Reader, is_out_of_space};
 use crate::{File, Fs};
@@ -193,18 +193,25 @@ impl<F: Fs> Journal<F> {
 
     /// Forgets the segments that a new, durable base has made needless. Removing files is slow, so
     /// that is left to the returned closure.
-    pub fn advance_base(&mut self, base: Slot) -> impl FnOnce() -> io::Result<()> + use<F> {
+    pub fn advance_base(&mut self, base: Slot) -> impl FnOnce(Pace) -> io::Result<()> + use<F> {
         self.base = base;
         let needless = self.segments.iter().take_while(|segment| segment.last <= base).count();
         self.spent.extend(self.segments.drain(..needless));
         // Until the next compaction, about as many will be wanted as since the last.
         let kept = if self.recycles { self.spent.len().min(needless + needless / 4) } else { 0 };
-        let names: Vec<_> = self.spent.drain(kept..).map(|old| name(old.first)).collect();
+        let surplus: Vec<_> = self.spent.drain(kept..).collect();
         if self.segments.is_empty() {
             self.open = None;
         }
         let fs = self.fs.clone();
-        move || names.iter().try_for_each(|name| fs.remove(name))
+        move |pace| {
+            surplus.iter().try_for_each(|old| {
+                fs.remove(&name(old.first))?;
+                // Blocks are freed by the next sync, which would otherwise free them all at once.
+                fs.sync_dir().map_err(fatal)?;
+                pace(old.bytes / 2)
+            })
+        }
     }
 
     /// About `max_bytes` of the slots that follow `after`, or `None` if the next is not here.

@@ -25,11 +25,17 @@ pub(super) struct Draft<D> {
     hash: Xxh3,
     pub bytes: u64,
     unsynced: u64,
+    /// Whether it is about to be read, and so should stay in memory.
+    is_wanted: bool,
 }
 
 impl<D: File> Draft<D> {
     pub fn new(file: D) -> Self {
-        Draft { file, hash: Xxh3::new(), bytes: 0, unsynced: 0 }
+        Draft { file, hash: Xxh3::new(), bytes: 0, unsynced: 0, is_wanted: false }
+    }
+
+    pub fn for_loading(file: D) -> Self {
+        Draft { is_wanted: true, ..Draft::new(file) }
     }
 
     pub fn append(&mut self, bytes: &[u8], pace: Pace) -> io::Result<()> {
@@ -47,7 +53,9 @@ impl<D: File> Draft<D> {
 
     fn sync(&mut self, pace: Pace) -> io::Result<()> {
         self.file.sync().map_err(fatal)?;
-        self.file.evict();
+        if !self.is_wanted {
+            self.file.evict();
+        }
         pace(std::mem::take(&mut self.unsynced))
     }
 }
