@@ -3,6 +3,7 @@
 mod commands;
 mod common;
 mod errors;
+mod heap;
 mod mover;
 mod operator;
 mod table;
@@ -12,9 +13,6 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use gridlog_node::NodeError;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A replicated command log, and a file-metadata service on top of it.
 ///

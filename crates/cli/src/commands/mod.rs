@@ -60,6 +60,9 @@ pub enum Command {
 
 impl Command {
     pub fn run(self, config: &ConfigPath) -> anyhow::Result<()> {
+        if matches!(self, Command::Node(_) | Command::Gateway(_) | Command::Bench(_)) {
+            crate::heap::keep_while_busy()?;
+        }
         match self {
             Command::Demo(args) => demo::run(args),
             Command::Up(args) => up::run(args),
