@@ -56,6 +56,8 @@ impl<'a, T: Deserialize<'a>> Iterator for Each<'a, T> {
     }
 }
 
+const LONGEST_VARINT_BYTES: usize = 10;
+
 struct Append<'a>(&'a mut Vec<u8>);
 
 impl Flavor for Append<'_> {
@@ -69,7 +71,13 @@ impl Flavor for Append<'_> {
 
     #[inline]
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        self.0.extend_from_slice(bytes);
+        // Every number comes this way, just written a byte at a time. Copying it as a block
+        // would be a call, and a stall until those writes have reached the cache.
+        if bytes.len() <= LONGEST_VARINT_BYTES {
+            bytes.iter().for_each(|&byte| self.0.push(byte));
+        } else {
+            self.0.extend_from_slice(bytes);
+        }
         Ok(())
     }
 

@@ -7,9 +7,11 @@
 //! TCP's own checksum lets through about one damaged packet in 65,536, and a damaged command would
 //! be replicated faithfully.
 
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 pub const HEADER_BYTES: usize = 8;
+/// Records share a frame until it is this long, which keeps down what a reader must copy.
+pub const FULL_BYTES: usize = 16 << 10;
 
 /// After either of these the stream has lost its place, and the connection must be closed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -60,8 +62,9 @@ fn length(&[a, b, c, d, ..]: &[u8; HEADER_BYTES], limit: usize) -> Result<usize,
     if length > limit { Err(FrameError::Oversized { length, limit }) } else { Ok(length) }
 }
 
+/// This library of XXH3 chooses the widest instructions that the processor has when it runs.
 fn checksum(payload: &[u8]) -> u32 {
-    xxh3_64(payload) as u32
+    XxHash3_64::oneshot(payload) as u32
 }
 
 /// Finds the frames in a stream that arrives in arbitrary pieces.

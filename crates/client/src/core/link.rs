@@ -93,9 +93,7 @@ impl Link {
 
     /// The bytes to send next.
     pub fn output(&mut self) -> &[u8] {
-        if let Some(start) = self.open_frame.take() {
-            frame::finish(&mut self.output, start);
-        }
+        self.close_frame();
         &self.output
     }
 
@@ -111,8 +109,17 @@ impl Link {
 
     #[inline]
     pub(super) fn send(&mut self, request: &Request<'_>) {
-        self.open_frame.get_or_insert_with(|| frame::begin(&mut self.output));
+        let start = *self.open_frame.get_or_insert_with(|| frame::begin(&mut self.output));
         codec::append(request, &mut self.output);
+        if self.output.len() - start >= frame::FULL_BYTES {
+            self.close_frame();
+        }
+    }
+
+    fn close_frame(&mut self) {
+        if let Some(start) = self.open_frame.take() {
+            frame::finish(&mut self.output, start);
+        }
     }
 
     pub(super) fn ping(&mut self, now: Time) {

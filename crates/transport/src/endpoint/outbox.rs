@@ -2,9 +2,6 @@
 
 use crate::frame;
 
-/// Records share a frame until it is this long, which keeps down what a reader must copy.
-const FULL_FRAME_BYTES: usize = 32 << 10;
-
 #[derive(Default)]
 pub struct Outbox {
     bytes: Vec<u8>,
@@ -27,7 +24,7 @@ impl Outbox {
     pub fn record(&mut self, write: impl FnOnce(&mut Vec<u8>)) {
         let start = *self.open_frame.get_or_insert_with(|| frame::begin(&mut self.bytes));
         write(&mut self.bytes);
-        if self.bytes.len() - start >= FULL_FRAME_BYTES {
+        if self.bytes.len() - start >= frame::FULL_BYTES {
             self.seal();
         }
     }
