@@ -3,6 +3,9 @@
 //! Peers are judged against each other, not against a limit, so a cluster that is slow all over
 //! carries on, while one slow node loses its work to the rest.
 
+#[cfg(test)]
+mod tests;
+
 use std::time::Duration;
 
 use crate::message::Message;
