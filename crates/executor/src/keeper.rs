@@ -137,6 +137,7 @@ impl<S: StateMachine, F: Fs> Keeper<S, F> {
         if self.scribe.files.get(FileId::Base).is_some_and(|base| base.slot < placed_at) {
             self.wipe()?;
         }
+        self.scribe.files.set_recycling(false, &mut |_| Ok(()))?;
         let incoming = self.scribe.files.expect(files);
         let files = incoming.files();
         self.incoming = Some((attempt, incoming));
@@ -164,6 +165,8 @@ impl<S: StateMachine, F: Fs> Keeper<S, F> {
         if self.lanes.free_departed() {
             self.release.schedule();
         }
+        let has_room = self.scribe.has_room_for_spares()?;
+        self.scribe.files.set_recycling(has_room, &mut |bytes| pace(bytes, Haste::Leading(0)))?;
         let reshuffled_at = self.lanes.lock(0).common().reshuffled_at();
         self.replay_bytes += self.lanes.take_replay_bytes();
         let need = self.scribe.need(reshuffled_at, self.replay_bytes)?;

@@ -117,6 +117,13 @@ impl<F: Fs> Scribe<F> {
         Ok(Some(Saved { durable, base: open.journal.base(), lapsed, compactions }))
     }
 
+    /// Whether every file may keep a spare, with plenty left for the journal.
+    pub fn has_room_for_spares(&self) -> io::Result<bool> {
+        let journal = self.journal_bytes().max(self.tuning.journal_floor_bytes);
+        let images = self.image_bytes();
+        Ok(self.room_bytes()? + self.files.spare_bytes() > 2 * images + 2 * journal.max(images))
+    }
+
     /// How much the journal may still take, without leaving a compaction too little to finish.
     pub fn room_bytes(&self) -> io::Result<u64> {
         let largest = self.files.list().iter().map(|file| file.bytes).max().unwrap_or(0);

@@ -7,8 +7,10 @@ use gridlog_protocol::Slot;
 use gridlog_protocol::replica::FileId;
 use gridlog_protocol::value::{Stamp, Value};
 use gridlog_storage::checkpoint::{Files, IMAGE_FORMAT, Journal, is_damage};
-use gridlog_storage::frame::{Format, Salt};
+use gridlog_storage::frame::{Format, PREAMBLE_BYTES, Salt};
 use gridlog_storage::{File, Fs, MemFs};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
 
 const SEGMENT_BYTES: u64 = 300;
 const PACK: FileId = FileId::Pack(0);
@@ -162,7 +164,50 @@ fn the_room_that_a_write_takes_is_known_until_it_is_given_back() {
     };
     files.write(PACK, pace, |to| to.write_all(&[2; 3 << 20]).map(|()| Slot(1))).unwrap();
     seen.dedup();
-    assert_eq!((seen, files.surplus_bytes()), (vec![0, 1, 2, 3, 2, 1], 0));
+    assert_eq!((seen, files.surplus_bytes()), (vec![0, 1, 2, 3, 2, 1, 0], 0));
+}
+
+fn recycling(fs: &MemFs) -> Files<MemFs> {
+    let files = Files::new(fs.clone());
+    files.scan().unwrap();
+    _ = files.read(PACK, |reader| io::copy(reader, &mut io::sink()).map(|_| (Slot(7), ())));
+    files.set_recycling(true, &mut |_| Ok(())).unwrap();
+    files
+}
+
+#[test]
+fn power_may_fail_at_any_step_of_writing_over_spares() {
+    let versions = [600_000, 300_000, 700_000, 10, 400_000].map(|n| vec![(n % 251) as u8; n]);
+    let mut latest = 0;
+    for steps in 0..120 {
+        let fs = MemFs::new();
+        let files = recycling(&fs);
+        write(&files, &versions[0]).unwrap();
+        fs.fail_after(Some(steps / 4));
+        latest = versions[1..].iter().take_while(|it| write(&files, it).is_ok()).count();
+        fs.crash(&mut SmallRng::seed_from_u64(steps));
+        let found = read(&fs).unwrap();
+        assert!(versions[latest..].iter().take(2).any(|it| *it == found), "after {steps} steps");
+
+        let files = recycling(&fs);
+        write(&files, b"again").unwrap();
+        assert_eq!((read(&fs).unwrap(), files.spare_bytes() > 0), (b"again".to_vec(), true));
+        files.set_recycling(false, &mut |_| Ok(())).unwrap();
+        assert_eq!(fs.list().unwrap(), ["pack-000"]);
+    }
+    assert_eq!(latest, 4, "the steps must span all the writes");
+}
+
+#[test]
+fn a_block_left_from_a_spare_does_not_pass_for_a_new_one() {
+    let fs = MemFs::new();
+    let files = recycling(&fs);
+    write(&files, &[1; 1000]).unwrap();
+    let first = fs.read_file("pack-000").unwrap().unwrap();
+    [2, 3].into_iter().for_each(|byte| write(&files, &[byte; 1000]).unwrap());
+    let file = fs.open("pack-000").unwrap();
+    file.write_at(PREAMBLE_BYTES as u64, &first[PREAMBLE_BYTES..]).unwrap();
+    assert!(is_damage(&read(&fs).unwrap_err()));
 }
 
 #[test]

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, Read, Write};
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Mutex, MutexGuard};
 
 use gridlog_protocol::replica::{FileId, FileInfo};
@@ -11,15 +11,15 @@ use gridlog_protocol::{PartitionId, Slot, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::stream::{Draft, FileReader, FileWriter, Pace};
+use super::stream::{Draft, FREE_BYTES, FileReader, FileWriter, Pace, shrink};
 use super::{fatal, is_damage};
 use crate::frame::BadFrame;
 use crate::{File, Fs};
 
 const PARTITIONS_PER_PACK: u16 = 512;
-/// How much of a replaced file is freed at a time.
-const FREE_BYTES: u64 = 1 << 20;
-/// The one file that is being written.
+/// Begins the name of a file's earlier version, over which its next is written.
+const SPARE: &str = "spare-";
+/// The one file that is being written, unless that is a spare.
 const DRAFT: &str = "draft";
 
 /// Where a partition is kept unless it has a file of its own.
@@ -32,6 +32,9 @@ pub struct Files<F> {
     fs: F,
     /// The files that have been written, received or read in full since [`scan`](Self::scan).
     catalog: Mutex<BTreeMap<FileId, FileInfo>>,
+    /// The size of each file's spare.
+    spares: Mutex<BTreeMap<FileId, u64>>,
+    recycles: AtomicBool,
     surplus_bytes: AtomicU64,
 }
 
@@ -49,7 +52,13 @@ impl<F: Fs> Incoming<F> {
 
 impl<F: Fs> Files<F> {
     pub fn new(fs: F) -> Self {
-        Files { fs, catalog: Mutex::default(), surplus_bytes: AtomicU64::new(0) }
+        Files {
+            fs,
+            catalog: Mutex::default(),
+            spares: Mutex::default(),
+            recycles: AtomicBool::new(false),
+            surplus_bytes: AtomicU64::new(0),
+        }
     }
 
     /// Starts afresh from the disk, and names its images and packs.
@@ -58,7 +67,12 @@ impl<F: Fs> Files<F> {
         self.discard_draft()?;
         // The last process may have died between a rename and its sync.
         self.fs.sync_dir().map_err(fatal)?;
-        Ok(self.fs.list()?.iter().filter_map(|name| parse(name)).collect())
+        let names = self.fs.list()?;
+        let spares =
+            names.iter().filter_map(|name| Some((parse(name.strip_prefix(SPARE)?)?, name)));
+        let sizes = spares.map(|(id, name)| Ok((id, self.fs.open(name)?.size()?)));
+        *self.spares() = sizes.collect::<io::Result<_>>()?;
+        Ok(names.iter().filter_map(|name| parse(name)).filter(|&id| id != FileId::Base).collect())
     }
 
     pub fn size_on_disk(&self, id: FileId) -> io::Result<u64> {
@@ -138,24 +152,44 @@ impl<F: Fs> Files<F> {
             self.surplus_bytes.fetch_add(bytes, Relaxed);
             pace(bytes)
         };
-        let mut writer = FileWriter::new(self.fs.create(DRAFT)?, counted);
+        let draft = if self.recycles.load(Relaxed) { &spare_name(id) } else { DRAFT };
+        let file = match self.spares().remove(&id) {
+            Some(_) => self.fs.open(draft).or_else(|_| self.fs.create(draft))?,
+            None => self.fs.create(draft)?,
+        };
+        let mut writer = FileWriter::new(file, counted);
         let info = fill(&mut writer)
             .and_then(|slot| writer.finish(id, slot))
-            .or_else(|error| self.discard_draft().and(Err(error)))?;
+            .or_else(|error| self.remove_if_present(draft).and(Err(error)))?;
         let is_large = self.get(id).is_some_and(|old| old.bytes > FREE_BYTES);
         let replaced = is_large.then(|| self.fs.open(&name(id)).ok()).flatten();
-        self.install(info)?;
-        replaced.map_or(Ok(()), |file| self.free_gradually(&file, pace))
+        self.install(draft, info)?;
+        let is_kept = self.spares().contains_key(&id);
+        replaced.filter(|_| !is_kept).map_or(Ok(()), |file| self.free(&file, pace))
     }
 
-    /// On a disk that is told of freed blocks, freeing takes as long as writing, and all who sync
-    /// wait.
-    fn free_gradually(&self, file: &F::File, pace: Pace) -> io::Result<()> {
-        for pieces in (1..file.size()?.div_ceil(FREE_BYTES)).rev() {
-            self.surplus_bytes.store(pieces * FREE_BYTES, Relaxed);
-            file.truncate(pieces * FREE_BYTES)?;
-            file.sync().map_err(fatal)?;
-            pace(FREE_BYTES / 2)?;
+    fn free(&self, file: &F::File, pace: Pace) -> io::Result<()> {
+        shrink(file, 0, &mut |left| {
+            self.surplus_bytes.store(left, Relaxed);
+            pace(FREE_BYTES / 2)
+        })
+    }
+
+    /// How much of the disk earlier versions are keeping.
+    pub fn spare_bytes(&self) -> u64 {
+        self.spares().values().sum()
+    }
+
+    /// Says whether the disk has room for two versions of every file, so that nothing need ever be
+    /// freed. If not, the earlier ones go now. Only the thread that writes may call this.
+    pub fn set_recycling(&self, has_room: bool, pace: Pace) -> io::Result<()> {
+        self.recycles.store(has_room, Relaxed);
+        let surplus = if has_room { BTreeMap::new() } else { std::mem::take(&mut *self.spares()) };
+        for name in surplus.into_keys().map(spare_name) {
+            if let Ok(file) = self.fs.open(&name) {
+                shrink(&file, 0, &mut |_| pace(FREE_BYTES / 2))?;
+            }
+            self.remove_if_present(&name)?;
         }
         Ok(())
     }
@@ -225,21 +259,29 @@ impl<F: Fs> Files<F> {
             return Err(BadFrame::Damaged.into());
         }
         incoming.files.pop_front();
-        self.install(expected)
+        self.install(DRAFT, expected)
     }
 
     /// Removes everything, the journal too. The base goes first: without it, nothing is needed.
     pub fn wipe(&self) -> io::Result<()> {
         self.catalog().clear();
+        self.spares().clear();
         self.remove_if_present(&name(FileId::Base))?;
         self.fs.sync_dir().map_err(fatal)?;
         self.fs.list()?.iter().try_for_each(|name| self.fs.remove(name))?;
         self.fs.sync_dir().map_err(fatal)
     }
 
-    fn install(&self, info: FileInfo) -> io::Result<()> {
+    /// A spare takes the place of the file by an exchange, if the file system has that.
+    fn install(&self, draft: &str, info: FileInfo) -> io::Result<()> {
         let mut catalog = self.catalog();
-        self.fs.rename(DRAFT, &name(info.id))?;
+        let old = catalog.get(&info.id).filter(|_| draft != DRAFT);
+        let cannot = [io::ErrorKind::Unsupported, io::ErrorKind::NotFound];
+        match old.map(|old| self.fs.exchange(draft, &name(info.id)).map(|()| old.bytes)) {
+            Some(Ok(bytes)) => _ = self.spares().insert(info.id, bytes),
+            Some(Err(error)) if !cannot.contains(&error.kind()) => return Err(error),
+            _ => self.fs.rename(draft, &name(info.id))?,
+        }
         catalog.insert(info.id, info);
         drop(catalog);
         self.fs.sync_dir().map_err(fatal)
@@ -256,6 +298,10 @@ impl<F: Fs> Files<F> {
         }
     }
 
+    fn spares(&self) -> MutexGuard<'_, BTreeMap<FileId, u64>> {
+        self.spares.lock().expect("a panic ends the process")
+    }
+
     fn catalog(&self) -> MutexGuard<'_, BTreeMap<FileId, FileInfo>> {
         self.catalog.lock().expect("a panic ends the process")
     }
@@ -270,8 +316,13 @@ fn name(id: FileId) -> String {
     }
 }
 
+fn spare_name(id: FileId) -> String {
+    format!("{SPARE}{}", name(id))
+}
+
 fn parse(name: &str) -> Option<FileId> {
-    match name.split_once('-')? {
+    match name.split_once('-').unwrap_or((name, "")) {
+        ("base", "") => Some(FileId::Base),
         ("image", partition) => partition.parse().ok().map(PartitionId).map(FileId::Image),
         ("pack", range) => range.parse().ok().map(FileId::Pack),
         _ => None,

@@ -5,6 +5,7 @@
 //! image-PARTITION      one large partition
 //! pack-RANGE           the small partitions of one range
 //! journal-FIRST_SLOT   the slots after B
+//! spare-NAME           nothing of use: the room in which NAME's next version will be written
 //! ```
 //!
 //! One invariant holds at every instant: **the newest image of each partition has every change up

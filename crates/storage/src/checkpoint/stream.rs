@@ -9,12 +9,15 @@ use xxhash_rust::xxh3::Xxh3;
 use super::fatal;
 use crate::File;
 use crate::frame::{self, BadFrame, Format, Salt};
+use crate::fs::Reader;
 
 /// Of the base, the images and the packs.
 pub const IMAGE_FORMAT: Format = Format { kind: *b"glimages", version: 2 };
 const BLOCK_BYTES: usize = 256 << 10;
 /// Whoever else syncs on this disk waits for at most this much of a checkpoint.
 const SYNC_BYTES: u64 = 512 << 10;
+/// How much of a file is freed at a time.
+pub(super) const FREE_BYTES: u64 = 1 << 20;
 
 /// Is told of each stretch of bytes that has reached the disk. It may wait, or fail the write.
 pub type Pace<'a> = &'a mut dyn FnMut(u64) -> io::Result<()>;
@@ -60,17 +63,34 @@ impl<D: File> Draft<D> {
     }
 }
 
+/// On a disk that is told of freed blocks, freeing takes longer than writing, and all who sync wait.
+/// So it goes in steps, and `between` is told how much is left. The last step is not synced.
+pub(super) fn shrink(file: &impl File, to_bytes: u64, between: Pace) -> io::Result<()> {
+    let mut size = file.size()?;
+    while size > to_bytes + FREE_BYTES {
+        size -= FREE_BYTES;
+        file.truncate(size)?;
+        file.sync().map_err(fatal)?;
+        between(size)?;
+    }
+    if size > to_bytes { file.truncate(to_bytes) } else { Ok(()) }
+}
+
 pub struct FileWriter<'a, D> {
     draft: Draft<D>,
     pace: Pace<'a>,
+    salt: Salt,
     block: Vec<u8>,
     framed: Vec<u8>,
 }
 
 impl<'a, D: File> FileWriter<'a, D> {
+    /// Whatever the file holds is written over, with a new salt so that none of it can pass for new.
     pub(super) fn new(file: D, pace: Pace<'a>) -> Self {
-        let framed = IMAGE_FORMAT.preamble(Salt::default());
-        FileWriter { draft: Draft::new(file), pace, block: Vec::new(), framed }
+        let earlier = IMAGE_FORMAT.read(&mut Reader { file: &file, offset: 0 });
+        let salt = earlier.map_or(Salt::default(), |salt| Salt(salt.0.wrapping_add(1)));
+        let framed = IMAGE_FORMAT.preamble(salt);
+        FileWriter { draft: Draft::new(file), pace, salt, block: Vec::new(), framed }
     }
 
     pub(super) fn finish(mut self, id: FileId, slot: Slot) -> io::Result<FileInfo> {
@@ -79,11 +99,12 @@ impl<'a, D: File> FileWriter<'a, D> {
         }
         self.frame_block();
         self.draft.append(&self.framed, self.pace)?;
+        shrink(&self.draft.file, self.draft.bytes, &mut |_| (self.pace)(FREE_BYTES / 2))?;
         self.draft.finish(id, slot, self.pace)
     }
 
     fn frame_block(&mut self) {
-        let salt = Salt::default().at(self.draft.bytes + self.framed.len() as u64);
+        let salt = self.salt.at(self.draft.bytes + self.framed.len() as u64);
         frame::append(salt, &mut self.framed, |framed| framed.append(&mut self.block));
     }
 }
@@ -108,6 +129,7 @@ impl<D: File> Write for FileWriter<'_, D> {
 /// Gives only bytes whose checksum it has verified.
 pub struct FileReader<D> {
     raw: Hashed<D>,
+    salt: Salt,
     block: Vec<u8>,
     consumed: usize,
     ended: bool,
@@ -122,8 +144,8 @@ struct Hashed<D> {
 impl<D: File> FileReader<D> {
     pub(super) fn new(file: D) -> io::Result<Self> {
         let mut raw = Hashed { file, offset: 0, hash: Xxh3::new() };
-        IMAGE_FORMAT.read(&mut raw)?;
-        Ok(FileReader { raw, block: Vec::new(), consumed: 0, ended: false })
+        let salt = IMAGE_FORMAT.read(&mut raw)?;
+        Ok(FileReader { raw, salt, block: Vec::new(), consumed: 0, ended: false })
     }
 
     pub fn is_at_end(&mut self) -> io::Result<bool> {
@@ -142,7 +164,7 @@ impl<D: File> BufRead for FileReader<D> {
     fn fill_buf(&mut self) -> io::Result<&[u8]> {
         if self.consumed == self.block.len() && !self.ended {
             self.consumed = 0;
-            let salt = Salt::default().at(self.raw.offset);
+            let salt = self.salt.at(self.raw.offset);
             let read = frame::read(salt, &mut self.raw, &mut self.block);
             if !matches!(read, Ok(true)) {
                 self.block.clear();

@@ -40,13 +40,9 @@ struct Disk {
     syncs: u64,
 }
 
-/// An atomic change to a folder: `path` comes to name `inode`, and `from` to name nothing.
+/// An atomic change to a folder: each path comes to name an inode, or nothing.
 #[derive(Clone, Debug)]
-struct Relink {
-    path: String,
-    inode: Option<Shared<Inode>>,
-    from: Option<String>,
-}
+struct Relink(Vec<(String, Option<Shared<Inode>>)>);
 
 #[derive(Debug, Default)]
 struct Inode {
@@ -127,7 +123,8 @@ impl MemFs {
         [&*self.prefix, name].concat()
     }
 
-    fn relink(&self, relink: Relink) -> io::Result<()> {
+    fn relink<const N: usize>(&self, links: [(&str, Option<Shared<Inode>>); N]) -> io::Result<()> {
+        let relink = Relink(links.map(|(name, inode)| (self.path(name), inode)).into());
         let mut disk = lock(&self.disk);
         disk.burn()?;
         disk.unsynced_names.push(relink.clone());
@@ -149,7 +146,7 @@ impl Fs for MemFs {
 
     fn create(&self, name: &str) -> io::Result<MemFile> {
         let inode = Shared::<Inode>::default();
-        self.relink(Relink { path: self.path(name), inode: Some(inode.clone()), from: None })?;
+        self.relink([(name, Some(inode.clone()))])?;
         Ok(MemFile { disk: self.disk.clone(), inode })
     }
 
@@ -159,13 +156,16 @@ impl Fs for MemFs {
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        let inode = Some(self.open(from)?.inode);
-        self.relink(Relink { path: self.path(to), inode, from: Some(self.path(from)) })
+        self.relink([(from, None), (to, Some(self.open(from)?.inode))])
+    }
+
+    fn exchange(&self, one: &str, other: &str) -> io::Result<()> {
+        self.relink([(one, Some(self.open(other)?.inode)), (other, Some(self.open(one)?.inode))])
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
         self.open(name)?;
-        self.relink(Relink { path: self.path(name), inode: None, from: None })
+        self.relink([(name, None)])
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
@@ -177,7 +177,8 @@ impl Fs for MemFs {
         let mut disk = lock(&self.disk);
         disk.burn()?;
         let Disk { unsynced_names, durable_names, .. } = &mut *disk;
-        for relink in unsynced_names.extract_if(.., |relink| self.name_of(&relink.path).is_some()) {
+        for relink in unsynced_names.extract_if(.., |relink| self.name_of(&relink.0[0].0).is_some())
+        {
             relink.apply(durable_names);
         }
         Ok(())
@@ -252,13 +253,12 @@ impl Disk {
 
 impl Relink {
     fn apply(self, names: &mut Names) {
-        if let Some(from) = self.from {
-            names.remove(&from);
+        for (path, inode) in self.0 {
+            match inode {
+                Some(inode) => names.insert(path, inode),
+                None => names.remove(&path),
+            };
         }
-        match self.inode {
-            Some(inode) => names.insert(self.path, inode),
-            None => names.remove(&self.path),
-        };
     }
 }
 

@@ -29,6 +29,9 @@ pub trait Fs: Clone + Send + Sync + 'static {
     /// Replaces `to`, atomically.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
 
+    /// Swaps the names of two files, atomically. Not every file system can.
+    fn exchange(&self, one: &str, other: &str) -> io::Result<()>;
+
     fn remove(&self, name: &str) -> io::Result<()>;
 
     /// The names of the files, sorted.
