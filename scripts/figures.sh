@@ -255,7 +255,7 @@ move() {
   local mix=workloads/one-volume.toml volume shard began running
   start_cluster --shards 2 --replicas 2 --lanes 2
   fill "$1"
-  read -r volume shard < <("$gridlog" volume list | sed -n 2p | awk '{print $1, $2}')
+  read -r volume shard < <("$gridlog" volume list | awk 'NR > 1 && !/gridlog-bench/ {print $1, $2}')
   trial $mix "$2" "$3" --files "$1" --warmup 1
   show "$1 files at rest"
   for shard in $((1 - shard)) "$shard"; do

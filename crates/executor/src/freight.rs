@@ -66,6 +66,8 @@ impl<S: StateMachine> Lanes<S> {
         }
         let head = codec::encode(&manifest);
         let mut bytes = [&(head.len() as u32).to_le_bytes()[..], &head].concat();
+        // Growing would hold two copies. What is not filled takes no memory.
+        bytes.reserve(images.iter().map(|image| image.size_bytes() as usize).sum());
         images.into_iter().try_for_each(|image| image.write_to(&mut bytes))?;
         Ok(Some(parcel(manifest.through, bytes)))
     }

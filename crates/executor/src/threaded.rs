@@ -10,7 +10,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use gridlog_execution::Output;
-use gridlog_protocol::replica::{Event, Job, Outcome, Question, Round};
+use gridlog_protocol::replica::{Event, Job, Outcome, Question, Round, Task as Freight};
 use gridlog_protocol::{NodeId, StateMachine, Ticket};
 use gridlog_storage::Fs;
 use parking_lot::Mutex;
@@ -47,6 +47,8 @@ struct Board {
     unfinished_rounds: AtomicUsize,
     busy_nanos: Vec<AtomicU64>,
     journal_bytes_per_second: AtomicU64,
+    /// A move waits for the keeper, and the log is not trimmed meanwhile.
+    is_move_waiting: AtomicBool,
     stopping: AtomicBool,
 }
 
@@ -100,6 +102,7 @@ impl Threaded {
             unfinished_rounds: AtomicUsize::new(0),
             busy_nanos: (0..setup.lanes).map(|_| AtomicU64::new(0)).collect(),
             journal_bytes_per_second: AtomicU64::new(0),
+            is_move_waiting: AtomicBool::new(false),
             stopping: AtomicBool::new(false),
         });
         let (lanes, scribe) = (keeper.lanes.clone(), keeper.scribe.clone());
@@ -123,7 +126,9 @@ impl Threaded {
             Job::Answer { to, ticket, question } => _ = scribe.send((to, ticket, question)),
             Job::Hold(held) => crew.scribe.held.store(held, Relaxed),
             Job::Load | Job::Wipe | Job::Plan { .. } | Job::Store { .. } | Job::Freight(_) => {
-                _ = keeper.send(job)
+                let is_move = matches!(&job, Job::Freight(task) if !matches!(task, Freight::Weigh));
+                _ = keeper.send(job);
+                crew.board.is_move_waiting.fetch_or(is_move, Relaxed);
             }
         };
         Ok(Threaded { route: Some(Box::new(route)), board, threads })
@@ -248,6 +253,7 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
     fn run_keeper(&self, mut keeper: Keeper<S, F>, jobs: Receiver<Job>) -> io::Result<()> {
         let mut wait = KEEPER_INTERVAL;
         loop {
+            self.board.is_move_waiting.store(false, Relaxed);
             match jobs.recv_timeout(wait) {
                 Ok(job) => keeper.run(job)?.into_iter().for_each(|event| self.emit(event)),
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
@@ -270,7 +276,9 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
         if self.board.stopping.load(Relaxed) {
             return Err(io::Error::other("the replica is stopping"));
         }
-        if let Haste::Leading(lead) = haste {
+        if let Haste::Leading(lead) = haste
+            && !self.board.is_move_waiting.load(Relaxed)
+        {
             let leading = self.board.journal_bytes_per_second.load(Relaxed) * lead;
             let rate = self.scribe.tuning.compaction_bytes_per_second.max(leading) as f64;
             let share = Duration::from_secs_f64(bytes as f64 / rate);
