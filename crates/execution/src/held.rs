@@ -119,11 +119,16 @@ impl Queue {
 
     pub fn pop_front(&mut self) -> Option<Held> {
         let held = self.commands.pop_front();
-        match &held {
-            Some(held) => self.bytes -= held.command.len(),
-            None => self.commands.shrink_to(4),
-        }
-        held
+        held.inspect(|held| self.bytes -= held.command.len())
+    }
+
+    pub fn shrink(&mut self) {
+        self.commands.shrink_to_fit();
+    }
+
+    /// The commands that can run without waiting for a half.
+    pub fn runnable(&self) -> impl Iterator<Item = &Held> {
+        self.commands.iter().take_while(|it| it.span.as_ref().is_none_or(|it| it.theirs.is_some()))
     }
 
     /// The spanning command at `position`, if it is still here.

@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::CommonState;
 use crate::feed::Changes;
 use crate::held::{Arrival, Held, Queue, Span, Statement};
+use crate::lane::PREFETCH_GROUP;
 use crate::output::Sink;
 use crate::results::{Results, Verdict};
 
@@ -168,6 +169,7 @@ impl<S: StateMachine> Partition<S> {
     /// known newer ones. In either case the lane's sessions cannot say what is garbage.
     pub fn sweep(&mut self, common: &CommonState) {
         if self.held_by().is_none() && self.restored.slot <= common.slot() {
+            self.ledger.queue.shrink();
             self.ledger.results.sweep(|client| common.sessions.floor(client, common.log_ms()));
         }
     }
@@ -219,7 +221,13 @@ impl<S: StateMachine> Partition<S> {
 
     /// Runs held commands until one has to wait for a half.
     fn drain(&mut self, sink: &mut Sink<'_>) {
-        while let Some(mut held) = self.ledger.queue.pop_front() {
+        let mut announced = 0;
+        loop {
+            if announced == 0 {
+                announced = self.prefetch_held();
+            }
+            announced = announced.saturating_sub(1);
+            let Some(mut held) = self.ledger.queue.pop_front() else { return };
             match &mut held.span {
                 None => self.run(&held.arrival, &held.command, sink),
                 Some(span) => {
@@ -234,6 +242,17 @@ impl<S: StateMachine> Partition<S> {
                 }
             }
         }
+    }
+
+    /// Announces the next few held commands to the state machine, and says how many.
+    fn prefetch_held(&self) -> usize {
+        let next = self.ledger.queue.runnable().take(PREFETCH_GROUP);
+        let upcoming: Vec<_> = next
+            .inspect(|held| self.prefetch_results(held.arrival.client))
+            .map(|held| (&self.machine, &held.command[..]))
+            .collect();
+        S::prefetch(&upcoming);
+        upcoming.len()
     }
 
     /// States this side's half. Returns false if that is the end of the command. Only the first

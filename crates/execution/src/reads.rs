@@ -67,10 +67,6 @@ impl WaitingRead {
         Query { partition: self.partition, reply_to: self.reply_to, bytes: &self.bytes }
     }
 
-    pub fn watermark(&self) -> Slot {
-        self.watermark
-    }
-
     fn size_bytes(&self) -> usize {
         size_of::<WaitingRead>() + self.bytes.len()
     }

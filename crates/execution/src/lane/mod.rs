@@ -14,7 +14,6 @@ use gridlog_protocol::status::Mark;
 use gridlog_protocol::value::{Batch, Value};
 use gridlog_protocol::{Epoch, NodeId, PartitionId, PartitionSet, ShardId, Slot, StateMachine};
 use indexmap::IndexMap;
-use smallvec::SmallVec;
 
 pub use self::read::Leftovers;
 pub use self::share::lane_of;
@@ -29,12 +28,10 @@ const MARK_INTERVAL_MS: u64 = 500;
 /// Each partition's results are swept once in this much log time.
 const SWEEP_INTERVAL_MS: u64 = 1000;
 /// How many commands or queries have their cache misses overlapped.
-const PREFETCH_GROUP: usize = 64;
+pub(crate) const PREFETCH_GROUP: usize = 64;
 const MOST_FETCHED_BYTES: usize = 64 << 10;
 /// How many halves are offered for sending again at once.
 const MAX_RESENT_HALVES: usize = 1 << 14;
-
-type Group<T> = SmallVec<[T; PREFETCH_GROUP]>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LaneConfig {
@@ -184,32 +181,6 @@ impl<S: StateMachine> Lane<S> {
             self.partitions[(turn % count) as usize].sweep(&self.common);
         }
         self.swept = reached % (count.max(1) * SWEEP_INTERVAL_MS);
-    }
-
-    /// Refills `group` with this lane's own among `records`, and announces them to the state
-    /// machine. Returns false once there are none.
-    #[inline]
-    fn next_group<'a>(
-        &self,
-        records: &mut impl Iterator<Item = Record<'a>>,
-        group: &mut Group<Record<'a>>,
-    ) -> bool {
-        group.clear();
-        group.extend(records.filter(|record| self.runs(record.partition)).take(PREFETCH_GROUP));
-        if !group.is_empty() {
-            self.prefetch(group);
-        }
-        !group.is_empty()
-    }
-
-    fn prefetch(&self, group: &[Record<'_>]) {
-        let upcoming: Group<(&S, &[u8])> = group
-            .iter()
-            .filter_map(|it| Some((self.partitions.get(&it.partition)?, it.bytes)))
-            .filter(|(partition, _)| partition.restored.slot < self.common.slot())
-            .map(|(partition, bytes)| (&partition.machine, bytes))
-            .collect();
-        S::prefetch(&upcoming);
     }
 }
 

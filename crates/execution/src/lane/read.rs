@@ -68,8 +68,13 @@ impl<S: StateMachine> Lane<S> {
 
     pub(super) fn answer_waiting_reads(&mut self, out: &mut Output) {
         let held_at = |id| Some(self.partitions.get(&id)?.held_by()?.slot);
+        let mut queries = Vec::new();
         for read in self.waiting.take_ready(held_at) {
-            self.answer(&read.query(), read.watermark(), out);
+            codec::append(&read.query(), &mut queries);
+        }
+        if !queries.is_empty() {
+            // Whatever their watermarks were, nothing that is still held is at or below them.
+            self.read(Slot::default(), &queries, out);
         }
     }
 

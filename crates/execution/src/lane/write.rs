@@ -7,7 +7,7 @@ use gridlog_protocol::{
     ClientId, NodeId, PartitionId, Position, Principal, ShardId, Side, StateMachine, codec,
 };
 
-use super::{Group, Lane, records_of};
+use super::{Lane, PREFETCH_GROUP, records_of};
 use crate::awaited::Record;
 use crate::held::{Arrival, Span};
 use crate::output::Sink;
@@ -34,27 +34,33 @@ impl<S: StateMachine> Lane<S> {
 
         let shard = self.config.shard;
         for slice in batch.slices.iter().filter(|slice| slice.shard == shard) {
-            let (mut records, mut group) = (records_of(&slice.commands), Group::new());
-            while self.next_group(&mut records, &mut group) {
-                let group: Group<Placed> =
-                    record::Record::commands(group.iter().copied()).collect();
-                self.prefetch_results(&group);
-                for placed in &group {
+            let mut ours = Vec::with_capacity(PREFETCH_GROUP);
+            let mut records = records_of(&slice.commands).peekable();
+            while records.peek().is_some() {
+                let group = records.by_ref().filter(|record| self.runs(record.partition));
+                ours.extend(record::Record::commands(group.take(PREFETCH_GROUP)));
+                self.prefetch(&ours);
+                for placed in &ours {
                     let position = common_end + u64::from(placed.offset);
                     if position + u64::from(placed.command.width) <= end {
                         self.apply_placed(placed, Position(position), slice.responder, sink);
                     }
                 }
+                ours.clear();
             }
         }
     }
 
-    fn prefetch_results(&self, group: &[Placed<'_>]) {
+    /// Commands for a held partition are announced later, when they can run.
+    fn prefetch(&self, group: &[Placed<'_>]) {
+        let mut upcoming = Vec::with_capacity(group.len());
         for Placed { partition, command, .. } in group {
-            if let Some(partition) = self.partitions.get(partition) {
-                partition.prefetch_results(command.client);
+            if let Some(free) = self.partitions.get(partition).filter(|it| it.held_by().is_none()) {
+                free.prefetch_results(command.client);
+                upcoming.push((&free.machine, command.bytes));
             }
         }
+        S::prefetch(&upcoming);
     }
 
     fn apply_common(&mut self, record: Common<'_>, position: Position, sink: &mut Sink<'_>) {
