@@ -44,6 +44,8 @@ pub struct Tuning {
     pub state_limit_bytes: u64,
     /// How much memory the change feed may take.
     pub feed_bytes: u64,
+    /// How long one lane's replies wait for the other lanes', with which they could share packets.
+    pub reply_wait: Duration,
 }
 
 impl Default for Tuning {
@@ -62,6 +64,7 @@ impl Default for Tuning {
             compaction_bytes_per_second: 48 << 20,
             state_limit_bytes: u64::MAX,
             feed_bytes: gridlog_execution::DEFAULT_FEED_BYTES,
+            reply_wait: Duration::from_millis(1),
         }
     }
 }

@@ -1,11 +1,12 @@
 //! An executor with a thread for each lane, one for the scribe and one for the keeper.
 
 use std::cell::Cell;
+use std::collections::VecDeque;
 use std::io;
 use std::sync::atomic::Ordering::{AcqRel, Relaxed};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
-use std::sync::{Arc, Barrier};
+use std::sync::{Arc, Barrier, Weak};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -69,6 +70,9 @@ enum Task {
 
 /// One for each lane.
 type Queues = Arc<[Sender<Task>]>;
+
+/// The rounds that a lane is done with, and since when. Each lasts only until all lanes are.
+type Ahead = VecDeque<(Instant, Weak<Running>)>;
 
 impl Helpers for Running {
     fn are_free(&self) -> bool {
@@ -198,19 +202,52 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
     }
 
     fn run_lane(&self, index: usize, tasks: Receiver<Task>) -> io::Result<()> {
-        let mut output = Output::default();
-        for task in tasks {
-            if let Task::Run(running) = &task {
-                running.meeting.iter().for_each(|meeting| self.lanes.meet_to_balance(meeting));
+        let (mut output, mut ahead) = (Output::default(), Ahead::new());
+        while let Some(task) = self.next_task(&tasks, &mut ahead) {
+            if let Task::Run(running) = &task
+                && let Some(meeting) = &running.meeting
+            {
+                self.reply_early(&mut ahead);
+                self.lanes.meet_to_balance(meeting);
             }
             let start = Instant::now();
             match task {
-                Task::Run(running) => self.run_part(index, &running),
+                Task::Run(running) => {
+                    self.run_part(index, &running);
+                    ahead.push_back((Instant::now(), Arc::downgrade(&running)));
+                }
                 Task::Help(reads) => self.lanes.help(&reads, &mut output),
             }
             self.board.busy_nanos[index].fetch_add(start.elapsed().as_nanos() as u64, Relaxed);
         }
         Ok(())
+    }
+
+    /// Lanes that finish a round at about the same time share packets. But while this lane waits
+    /// for work or takes it up, it sees to it that no reply waits long for a slower one.
+    fn next_task(&self, tasks: &Receiver<Task>, ahead: &mut Ahead) -> Option<Task> {
+        loop {
+            while ahead.pop_front_if(|(_, running)| running.strong_count() == 0).is_some() {}
+            let Some((since, _)) = ahead.front() else { return tasks.recv().ok() };
+            match self.scribe.tuning.reply_wait.checked_sub(since.elapsed()) {
+                Some(left) => match tasks.recv_timeout(left) {
+                    Err(RecvTimeoutError::Timeout) => {}
+                    received => return received.ok(),
+                },
+                None => self.reply_early(ahead),
+            }
+        }
+    }
+
+    /// Under the round's lock, so that the replies come before its report.
+    fn reply_early(&self, ahead: &mut Ahead) {
+        for running in ahead.drain(..).filter_map(|(_, running)| running.upgrade()) {
+            let mut parts = running.parts.lock();
+            let replies: Vec<_> = parts.iter_mut().flat_map(|it| it.1.replies.drain(..)).collect();
+            if !replies.is_empty() {
+                self.emit(Event::Replied(replies));
+            }
+        }
     }
 
     fn run_part(&self, index: usize, running: &Running) {

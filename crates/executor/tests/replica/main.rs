@@ -6,4 +6,5 @@ mod log;
 mod rebuilding;
 mod serving;
 mod shard;
+mod slow_lane;
 mod threads;

@@ -24,10 +24,11 @@ struct Driver {
 }
 
 impl Driver {
-    /// The number of lanes depends on `me`.
+    /// The number of lanes depends on `me`. A round's replies all come with its outcome.
     fn load(fs: impl Fs, me: NodeId) -> Driver {
         let (sink, events) = mpsc::channel();
-        let setup = setup(me, &Arc::new(membership(1)), Tuning::tiny());
+        let tuning = Tuning { reply_wait: Duration::MAX, ..Tuning::tiny() };
+        let setup = setup(me, &Arc::new(membership(1)), tuning);
         let sink = move |event| _ = sink.send(event);
         let executor = Threaded::spawn::<Store, _>(fs, setup, sink).unwrap();
         executor.submit(Job::Load);

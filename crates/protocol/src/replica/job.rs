@@ -67,6 +67,8 @@ pub enum Event {
     Loaded(Loaded),
     /// The disk cannot be loaded, for the reason given.
     Damaged(String),
+    /// Some replies of an unfinished round, which its `Ran` will not repeat.
+    Replied(Vec<(NodeId, Replies)>),
     Ran(Outcome),
     Saved(Saved),
     /// The files that the disk lacks, in the order in which to store them.

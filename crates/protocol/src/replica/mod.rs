@@ -172,6 +172,7 @@ impl Replica {
                 cx.note(Note::CheckpointsDamaged);
                 self.on_loaded(State::Damaged(why), Loaded::default(), cx);
             }
+            Event::Replied(replies) => self.send_replies(replies, cx),
             Event::Ran(outcome) => self.on_ran(outcome, cx),
             Event::Saved(saved) => self.on_saved(saved, cx),
             Event::Planned { attempt, files } => self.on_planned(attempt, files),

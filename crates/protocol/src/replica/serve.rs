@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::reads::Read;
 use super::{Job, Outcome, Replica, Round, State};
 use crate::frontend::Refusal;
-use crate::message::{Message, ToBatcher};
+use crate::message::{Message, Replies, ToBatcher};
 use crate::value::Value;
 use crate::{Context, NodeId, Note, Role, Slot, Time};
 
@@ -95,17 +95,21 @@ impl Replica {
         for mark in outcome.marks.into_iter().filter(|mark| mark.slot >= self.whole_at) {
             self.marks.on_own(mark, self.shard, cx);
         }
-        if self.marks.is_sound() {
-            for (unbatcher, replies) in outcome.replies {
-                cx.send(unbatcher, Message::Unbatcher(replies));
-            }
-        }
+        self.send_replies(outcome.replies, cx);
         // Far behind, most halves have long been in the log. Any that are not get repeated.
         let serving = self.is_serving(cx);
         let send = serving || round.repeats_halves && self.marks.is_sound();
         self.submitter.on_halves(outcome.halves, round.repeats_halves, send, cx);
         if serving {
             self.submitter.on_size(self.shard, outcome.state_bytes, outcome.cramped, cx);
+        }
+    }
+
+    pub(super) fn send_replies(&self, replies: Vec<(NodeId, Replies)>, cx: &mut Context) {
+        if self.marks.is_sound() {
+            for (unbatcher, replies) in replies {
+                cx.send(unbatcher, Message::Unbatcher(replies));
+            }
         }
     }
 
