@@ -1,5 +1,6 @@
 //! `gridlog bench`.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::Write;
 use std::num::NonZero;
@@ -11,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use gridlog_cluster::Config;
 
 use crate::namespace::{Model, text};
-use crate::report::{Report, Run};
+use crate::report::{Point, Report, Run, save_comparison};
 use crate::workload::Workload;
 use crate::{Bench, Options, bench, generator};
 
@@ -74,6 +75,14 @@ enum Other {
         #[arg(required = true, value_name = "FILE")]
         reports: Vec<PathBuf>,
     },
+    /// Plot saved reports together, as p99 against rate, with a line for each folder of them
+    Compare {
+        #[arg(required = true, value_name = "FILE")]
+        reports: Vec<PathBuf>,
+        /// The plot to write
+        #[arg(long, value_name = "SVG")]
+        out: PathBuf,
+    },
     /// List a workload's volumes with their shares of files and traffic, for --volumes
     Volumes {
         workload: PathBuf,
@@ -116,6 +125,7 @@ pub fn run(args: Args, config: impl FnOnce() -> Result<Config>) -> Result<()> {
         Some(Other::Volumes { workload, files }) => {
             return list_volumes(Workload::load(workload)?, *files);
         }
+        Some(Other::Compare { reports, out }) => return compare(reports, out),
         Some(Other::Merge { reports }) => merge(reports)?,
         None => {
             let (workload, config) = (args.workload()?, config()?);
@@ -181,10 +191,29 @@ fn list_volumes(mut workload: Workload, files: Option<u64>) -> Result<()> {
     Ok(())
 }
 
+fn read(file: &PathBuf) -> Result<Run> {
+    let parse = || anyhow::Ok(serde_json::from_slice(&fs::read(file)?)?);
+    parse().with_context(|| format!("{} is not from `gridlog bench --json`", file.display()))
+}
+
 fn merge(files: &[PathBuf]) -> Result<Report> {
-    let read = |file: &Path| anyhow::Ok(serde_json::from_slice::<Run>(&fs::read(file)?)?);
-    let runs = files.iter().map(|file| {
-        read(file).with_context(|| format!("{} is not from `gridlog bench --json`", file.display()))
-    });
-    Ok(Report::of(Run::merge(runs.collect::<Result<Vec<_>>>()?)?))
+    Ok(Report::of(Run::merge(files.iter().map(read).collect::<Result<Vec<_>>>()?)?))
+}
+
+/// A report of a search brings all its trials.
+fn compare(files: &[PathBuf], plot: &Path) -> Result<()> {
+    let mut series = BTreeMap::<String, Vec<Point>>::new();
+    for file in files {
+        let folder = file.parent().and_then(Path::file_name).unwrap_or_default();
+        let trials = series.entry(folder.to_string_lossy().into()).or_default();
+        trials.extend(Report::of(read(file)?).trials());
+        trials.sort_by(|a, b| a.offered.total_cmp(&b.offered));
+    }
+    save_comparison(&series, plot)?;
+    let mut out = std::io::stdout().lock();
+    for (name, trials) in &series {
+        writeln!(out, "{name}")?;
+        trials.iter().try_for_each(|trial| writeln!(out, "  {trial}"))?;
+    }
+    Ok(())
 }

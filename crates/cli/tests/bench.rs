@@ -61,6 +61,11 @@ fn parts_load_one_namespace_and_merge_and_later_runs_reuse_it() {
     assert_eq!(merged["offered"], 2000.0);
     assert_eq!(merged["files"], 20_000);
 
+    let plot = dir.path().join("compared.svg");
+    let compare = format!("compare {first} {second} --out {}", plot.display());
+    assert_eq!(finish(bench(&cluster, &compare)).0.lines().count(), 3);
+    assert!(std::fs::read_to_string(plot).unwrap().contains("p99 against rate"));
+
     let (again, progress) = finish(bench(&cluster, &format!("{run} --connections 100")));
     assert!(!progress.contains("loading"), "{progress}");
     assert_eq!(checked(&again)["generators"][0]["processes"], 3);

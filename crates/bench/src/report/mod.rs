@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use strum::VariantArray;
 
+pub use self::plot::save_comparison;
 use crate::tally::{Side, Tally, Tick};
 use crate::traffic::Verb;
 
@@ -196,6 +197,11 @@ impl Report {
     pub fn point(&self) -> Point {
         let Report { achieved, seconds, holds, writes, reads, .. } = *self;
         Point { offered: self.run.offered, achieved, seconds, holds, writes, reads }
+    }
+
+    /// Those of its search, or else its only one.
+    pub fn trials(&self) -> Vec<Point> {
+        if self.run.search.is_empty() { vec![self.point()] } else { self.run.search.clone() }
     }
 
     fn find_faults(&self) -> Vec<String> {

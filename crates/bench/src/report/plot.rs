@@ -1,6 +1,8 @@
 //! A report as a folder of plots, with the JSON that they were drawn from.
 
+use std::collections::BTreeMap;
 use std::fs;
+use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -16,13 +18,25 @@ type Draw = fn(&Report, &Canvas<'_>) -> Result<()>;
 const WRITES: RGBColor = RGBColor(213, 94, 0);
 const READS: RGBColor = RGBColor(0, 114, 178);
 const OTHER: RGBColor = RGBColor(90, 90, 90);
+const MEAN: RGBColor = RGBColor(0, 158, 115);
+const PALETTE: [RGBColor; 8] = [
+    WRITES,
+    READS,
+    MEAN,
+    OTHER,
+    RGBColor(204, 121, 167),
+    RGBColor(230, 159, 0),
+    RGBColor(86, 180, 233),
+    BLACK,
+];
 const FONT: (&str, u32) = ("sans-serif", 16);
+const OFFERED: &str = "operations a second, offered";
 const LOWEST_MS: f64 = 0.1;
 /// Infinite latencies are drawn here.
 const HIGHEST_MS: f64 = 1000.0;
 
-struct Line {
-    label: &'static str,
+struct Line<'a> {
+    label: &'a str,
     color: RGBAColor,
     points: Vec<(f64, f64)>,
 }
@@ -36,11 +50,7 @@ impl Report {
         let plots: [(&str, Draw); 3] =
             [("latency.svg", latency), ("timeline.svg", timeline), ("cpu.svg", cpu)];
         for (name, draw) in plots {
-            let path = folder.join(name);
-            let canvas = SVGBackend::new(&path, (900, 540)).into_drawing_area();
-            canvas.fill(&WHITE)?;
-            draw(self, &canvas)?;
-            canvas.present().with_context(unwritable)?;
+            save_plot(&folder.join(name), |canvas| draw(self, canvas))?;
         }
         Ok(())
     }
@@ -48,6 +58,27 @@ impl Report {
     fn title(&self, subject: &str) -> String {
         format!("{subject}: {}, {}", self.run.workload, self.run.client_shape)
     }
+}
+
+/// Draws the higher of the writes' and the reads' p99 against the rate, in a line for each name.
+pub fn save_comparison(series: &BTreeMap<String, Vec<Point>>, path: &Path) -> Result<()> {
+    let line = |(number, (label, trials)): (usize, (_, &Vec<Point>))| {
+        let worse = |trial: &Point| height(trial.writes.p99_ms).max(height(trial.reads.p99_ms));
+        let points = trials.iter().map(|trial| (trial.offered.log10(), worse(trial))).collect();
+        Line { label: String::as_str(label), color: PALETTE[number % PALETTE.len()].into(), points }
+    };
+    let all = series.iter().enumerate().map(line).collect();
+    save_plot(path, |canvas| {
+        let canvas = canvas.titled("p99 against rate", FONT)?;
+        lines(&canvas, [Axis::Logarithmic(OFFERED), Axis::Latency], all)
+    })
+}
+
+fn save_plot(path: &Path, draw: impl FnOnce(&Canvas<'_>) -> Result<()>) -> Result<()> {
+    let canvas = SVGBackend::new(path, (900, 540)).into_drawing_area();
+    canvas.fill(&WHITE)?;
+    draw(&canvas)?;
+    canvas.present().with_context(|| format!("cannot write {}", path.display()))
 }
 
 fn short(value: &f64) -> String {
@@ -63,23 +94,58 @@ fn height(ms: Option<f64>) -> f64 {
     ms.unwrap_or(HIGHEST_MS).clamp(LOWEST_MS, HIGHEST_MS).log10()
 }
 
-/// Draws lines from x = 0. `is_latency` says that their y is a [`height`].
-fn lines(canvas: &Canvas<'_>, axes: [&str; 2], is_latency: bool, lines: Vec<Line>) -> Result<()> {
-    let points = || lines.iter().flat_map(|line| &line.points);
-    let right = points().map(|point| point.0).fold(1.0, f64::max);
-    let top = points().map(|point| point.1).fold(1.0, f64::max) * 1.25;
-    let heights = if is_latency { height(Some(0.0))..height(None) } else { 0.0..top };
+/// The points along a logarithmic axis are given as powers of ten.
+#[derive(Clone, Copy, PartialEq)]
+enum Axis {
+    FromZero(&'static str),
+    Logarithmic(&'static str),
+    /// Its points are [`height`]s.
+    Latency,
+}
+
+impl Axis {
+    fn range(self, values: impl Iterator<Item = f64> + Clone, margin: f64) -> Range<f64> {
+        let most = values.clone().fold(1.0, f64::max);
+        match self {
+            Axis::FromZero(_) => 0.0..most * (1.0 + margin),
+            Axis::Logarithmic(_) => values.fold(most, f64::min).floor()..most.ceil(),
+            Axis::Latency => height(Some(0.0))..height(None),
+        }
+    }
+
+    fn title(self) -> &'static str {
+        match self {
+            Axis::FromZero(title) | Axis::Logarithmic(title) => title,
+            Axis::Latency => "ms",
+        }
+    }
+
+    fn label(self, value: f64) -> String {
+        short(&if matches!(self, Axis::FromZero(_)) { value } else { 10f64.powf(value) })
+    }
+}
+
+fn lines(canvas: &Canvas<'_>, [x, y]: [Axis; 2], lines: Vec<Line>) -> Result<()> {
+    let points = lines.iter().flat_map(|line| &line.points);
+    let widths = x.range(points.clone().map(|point| point.0), 0.0);
+    let heights = y.range(points.map(|point| point.1), 0.25);
     let mut chart = ChartBuilder::on(canvas)
         .margin(16)
         .x_label_area_size(44)
         .y_label_area_size(70)
-        .build_cartesian_2d(0.0..right, heights)?;
-    let label = |y: &f64| if is_latency { short(&10f64.powf(*y)) } else { short(y) };
+        .build_cartesian_2d(widths.clone(), heights)?;
+    let (x_label, y_label) = (|at: &f64| x.label(*at), |at: &f64| y.label(*at));
     let mut mesh = chart.configure_mesh();
-    mesh.x_desc(axes[0]).y_desc(axes[1]).x_label_formatter(&short).y_label_formatter(&label);
+    mesh.x_desc(x.title())
+        .x_label_formatter(&x_label)
+        .y_desc(y.title())
+        .y_label_formatter(&y_label);
+    if matches!(x, Axis::Logarithmic(_)) {
+        mesh.x_labels((widths.end - widths.start) as usize + 1);
+    }
     mesh.y_labels(5).max_light_lines(0).label_style(FONT).draw()?;
-    if is_latency {
-        let limit = [0.0, right].map(|x| (x, height(Some(LATENCY_LIMIT_MS))));
+    if y == Axis::Latency {
+        let limit = [widths.start, widths.end].map(|x| (x, height(Some(LATENCY_LIMIT_MS))));
         chart.draw_series(DashedLineSeries::new(limit, 6, 4, OTHER.into()))?;
     }
     for Line { label, color, points } in lines {
@@ -88,15 +154,18 @@ fn lines(canvas: &Canvas<'_>, axes: [&str; 2], is_latency: bool, lines: Vec<Line
         series.label(label).legend(move |(x, y)| PathElement::new([(x, y), (x + 18, y)], style));
     }
     let mut legend = chart.configure_series_labels();
-    legend.position(SeriesLabelPosition::UpperLeft).background_style(WHITE.mix(0.8));
+    let is_comparison = matches!(x, Axis::Logarithmic(_));
+    let corner = if is_comparison {
+        SeriesLabelPosition::LowerRight
+    } else {
+        SeriesLabelPosition::UpperLeft
+    };
+    legend.position(corner).background_style(WHITE.mix(0.8));
     Ok(legend.label_font(FONT).draw()?)
 }
 
 fn latency(report: &Report, canvas: &Canvas<'_>) -> Result<()> {
-    let mut trials = report.run.search.clone();
-    if trials.is_empty() {
-        trials.push(report.point());
-    }
+    let mut trials = report.trials();
     trials.sort_by(|a, b| a.offered.total_cmp(&b.offered));
     let line = |label, color, ms: fn(&Point) -> Option<f64>| {
         let points = trials.iter().map(|trial| (trial.offered, height(ms(trial)))).collect();
@@ -109,7 +178,7 @@ fn latency(report: &Report, canvas: &Canvas<'_>) -> Result<()> {
         line("reads, median", READS.mix(0.4), |trial| trial.reads.p50_ms),
     ];
     let canvas = canvas.titled(&report.title("Latency against rate"), FONT)?;
-    lines(&canvas, ["operations a second, offered", "ms"], true, all)
+    lines(&canvas, [Axis::FromZero(OFFERED), Axis::Latency], all)
 }
 
 fn timeline(report: &Report, canvas: &Canvas<'_>) -> Result<()> {
@@ -129,7 +198,7 @@ fn timeline(report: &Report, canvas: &Canvas<'_>) -> Result<()> {
     ];
     let latencies = vec![
         line("slowest", OTHER, |tick| over_answers(tick, tick.max_latency_us as f64 / 1e3)),
-        line("mean", RGBColor(0, 158, 115), |tick| {
+        line("mean", MEAN, |tick| {
             over_answers(
                 tick,
                 tick.total_latency_us as f64 / 1e3 / (tick.writes + tick.reads) as f64,
@@ -137,8 +206,8 @@ fn timeline(report: &Report, canvas: &Canvas<'_>) -> Result<()> {
         }),
     ];
     let (upper, lower) = canvas.titled(&report.title("Timeline"), FONT)?.split_vertically(260);
-    lines(&upper, ["", "a second"], false, rates)?;
-    lines(&lower, ["seconds", "ms"], true, latencies)
+    lines(&upper, [Axis::FromZero(""), Axis::FromZero("a second")], rates)?;
+    lines(&lower, [Axis::FromZero("seconds"), Axis::Latency], latencies)
 }
 
 fn cpu(report: &Report, canvas: &Canvas<'_>) -> Result<()> {

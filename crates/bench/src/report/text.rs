@@ -6,6 +6,8 @@ use indicatif::{HumanBytes, HumanCount};
 
 use super::{Digests, Figures, LATENCY_LIMIT_MS, Point, Report};
 
+const MAX_NAMES: usize = 8;
+
 /// The least share of writes that must change something, for a run to count.
 const CHANGED_AT_LEAST: f64 = 0.9;
 
@@ -106,7 +108,11 @@ impl Report {
             writeln!(f)?;
         }
         if let Some(cluster) = self.run.cluster.as_ref().filter(|it| !it.unmeasured.is_empty()) {
-            writeln!(f, "without {}: down, restarted or slow", cluster.unmeasured.join(", "))?;
+            let (named, rest) =
+                cluster.unmeasured.split_at(cluster.unmeasured.len().min(MAX_NAMES));
+            let more =
+                if rest.is_empty() { String::new() } else { format!(" and {} more", rest.len()) };
+            writeln!(f, "without {}{more}: down, restarted or slow", named.join(", "))?;
         }
         let nodes = self.run.cluster.iter().flat_map(|cluster| &cluster.nodes);
         let replicas = nodes.filter(|node| node.state_bytes.is_some());
