@@ -72,7 +72,7 @@ with every process frozen again and again for a random time between spells of 20
 | 500 ms | 500 | The same | 16 s |
 
 So the fixes do not rescue a cluster in which every process stalls for several times its patience.
-That was not traced further. No answer was wrong in any run.
+That was [traced later](slow-is-not-lost.md#when-every-process-keeps-freezing). No answer was wrong in any run.
 
 ### Changes to tests that it checked
 

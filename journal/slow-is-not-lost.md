@@ -54,3 +54,28 @@ starved real cluster was not run again.
 The first version stretched every period, and one simulator seed in 70,000 (1017228) failed to mend: a
 node that was slow for a moment had put off its next compaction for a minute. Housekeeping now keeps
 to the configured patience.
+
+## When every process keeps freezing
+
+With each process frozen again and again for up to 500 ms, between spells of 20 ms, a rolling restart
+had stopped writes for 45 s. We expected elections that never finish. `simulate_stutter` does the same
+in the simulator, and there the log never stood for more than 6 s, while clients went up to 19 s
+without an answer. In 14 s of that gap, twelve sessions attached 187 times.
+
+A write took seconds, and a session left its batcher after 200 ms of silence, closing the connection
+that its results would have come on. Some other batcher was always awake to welcome it. Now the silence
+that a session puts up with doubles each time that a pair falls silent soon after it came.
+
+| Longest gap | Before | After |
+| --- | --- | --- |
+| Writes, real processes, 70 s at 10,000 operations a second, two runs | 26 and 28 s | 9 and 11 s |
+| Reads, the same | 13 and 15 s | 2 and 5 s |
+| Writes, simulated, 120 s, six seeds | 8 to 15 s | 6 to 12 s |
+
+Such a cluster is still of little use: it runs 7% of the time, and answered about one write in twenty.
+What is left of the gap was not traced beyond this: an election is some ten hops, each of which may wait
+for a frozen process.
+
+**A burst of pongs.** One long round trip was meant to have little weight in the patience. But a pause
+holds back dozens of pongs, each of which counted, so the patience went to its limit of 2 s and the next
+failover was twenty times slower. Now a peer counts once for each round of pings.

@@ -63,6 +63,11 @@ impl Agenda {
     pub fn pop(&mut self) -> Option<(Time, Event)> {
         self.items.pop().map(|item| (item.rank.0, item.event))
     }
+
+    pub fn pop_before(&mut self, end: Time) -> Option<(Time, Event)> {
+        self.items.peek().filter(|item| item.rank.0 < end)?;
+        self.pop()
+    }
 }
 
 impl Ord for Item {

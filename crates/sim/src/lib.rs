@@ -21,10 +21,12 @@ mod network;
 mod node;
 mod oracle;
 mod scenario;
+mod stutter;
 mod workload;
 mod world;
 
 pub use campaign::{Campaign, Failed, Reach, current_seed, run_seeds};
 pub use census::{Busiest, Census, census};
 pub use oracle::{Promise, Violation};
+pub use stutter::{Stutter, simulate_stutter};
 pub use world::{Run, simulate, simulate_slow};

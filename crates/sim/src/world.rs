@@ -69,17 +69,13 @@ pub fn simulate_slow(delay: Duration, length: Duration, seed: u64) -> Result<Run
 /// Runs a world, with every check, up to a time rather than to its end.
 pub fn run_until(env: Env, end: Time) -> Result<Env, Violation> {
     let mut world = World::new(env);
-    while let Some((at, event)) = world.env.agenda.pop().filter(|&(at, _)| at < end) {
-        world.env.now = at;
-        world.step(event)?;
-    }
-    world.nodes.values().for_each(|node| node.count_notes(&mut world.env));
-    Ok(world.env)
+    world.run_until(end)?;
+    Ok(world.finish())
 }
 
-struct World {
-    env: Env,
-    nodes: Nodes,
+pub struct World {
+    pub env: Env,
+    pub nodes: Nodes,
     clients: Vec<Client>,
     nemesis: Nemesis,
     /// The end of the log when the last client finished. Every replica must get there.
@@ -88,13 +84,28 @@ struct World {
 }
 
 impl World {
-    fn new(mut env: Env) -> World {
+    pub fn new(mut env: Env) -> World {
         env.trace(format_args!("{:?}", env.scenario));
         env.agenda.add(env.now, Event::Inspect);
         env.agenda.add(env.now + PATIENCE * env.rng.random_range(0..6), Event::Fault);
         let clients = (0..env.scenario.clients).map(|index| Client::new(index, &mut env)).collect();
         let (nodes, nemesis) = Default::default();
         World { env, nodes, clients, nemesis, final_slot: None, is_over: false }
+    }
+
+    pub fn run_until(&mut self, end: Time) -> Verdict {
+        while let Some((at, event)) = self.env.agenda.pop_before(end) {
+            self.env.now = at;
+            self.step(event)?;
+        }
+        self.env.now = end;
+        Ok(())
+    }
+
+    /// Adds the nodes' notes to the counts.
+    pub fn finish(mut self) -> Env {
+        self.nodes.values().for_each(|node| node.count_notes(&mut self.env));
+        self.env
     }
 
     fn step(&mut self, event: Event) -> Verdict {
@@ -168,7 +179,7 @@ impl World {
         }
     }
 
-    fn is_mended(&self, node: NodeId, slot: Slot) -> bool {
+    pub fn is_mended(&self, node: NodeId, slot: Slot) -> bool {
         let membership = self.env.oracle.log.membership();
         let Some(status) = self.nodes[&node].status() else { return false };
         let is_spare = membership.grid.column_of(node).is_none();

@@ -25,6 +25,8 @@ const BUSY_PING: u32 = 10;
 const IDLE_PING: u32 = 100;
 const HOMING: u32 = 200;
 
+/// In multiples of the silence that a session puts up with.
+const BRIEF_STAY: u32 = 5;
 const SLOW_PONGS: u32 = 3;
 /// This many candidates may fail before the search slows down and the membership is doubted.
 const QUICK_FAILURES: u32 = 3;
@@ -75,6 +77,9 @@ pub struct Steering {
     jitter: f64,
     /// How many moves in a row have been for starvation. Each makes the next wait longer.
     starvations: u32,
+    /// How many pairs in a row have fallen silent soon after the session came. It is then the whole
+    /// cluster that stalls, and each move only abandons results that were on their way.
+    silences: u32,
     /// Slowness is put up with until then, because other nodes were no better.
     resigned_until: Time,
     next_homing: Time,
@@ -99,6 +104,7 @@ impl Steering {
             failures: 0,
             failed: Time(0),
             starvations: 0,
+            silences: 0,
             resigned_until: Time(0),
             next_homing: Time::NEVER,
         }
@@ -181,7 +187,12 @@ impl Steering {
         self.patience / 4
     }
 
+    fn silence(&self) -> Duration {
+        doubled(self.patience * SILENCE, self.silences)
+    }
+
     fn ping(&mut self, demand: Demand, alarm: &mut Alarm) {
+        let silence = self.silence();
         let Some(pair) = &mut self.active else { return };
         let is_unwilling = pair.is_unwilling();
         for link in pair.links_mut().filter(|link| !link.awaits_pong) {
@@ -193,13 +204,13 @@ impl Steering {
             };
             if alarm.due(link.pinged + self.patience * period) {
                 link.ping(alarm.now);
-                alarm.due(alarm.now + self.patience * SILENCE);
+                alarm.due(alarm.now + silence);
             }
         }
     }
 
     fn is_silent(&self, link: &Link, alarm: &mut Alarm) -> bool {
-        link.silent_since().is_some_and(|since| alarm.due(since + self.patience * SILENCE))
+        link.silent_since().is_some_and(|since| alarm.due(since + self.silence()))
     }
 
     fn motive(&self, demand: Demand, alarm: &mut Alarm) -> Option<Motive> {
@@ -254,7 +265,7 @@ impl Steering {
 
     fn blame_active(&mut self, motive: Motive, alarm: &mut Alarm) {
         let Some(pair) = &self.active else { return };
-        let (now, silence) = (alarm.now, self.patience * SILENCE);
+        let (now, silence) = (alarm.now, self.silence());
         match motive {
             Motive::Silent => self.chooser.blame(pair, now, |link| {
                 link.silent_since().is_some_and(|since| now.since(since) >= silence)
@@ -341,15 +352,21 @@ impl Steering {
         let is_flapping = motive == Motive::Lost && now.since(self.adopted) < self.patience;
         (self.failures, self.failed) = (if is_flapping { self.failures + 1 } else { 0 }, now);
         self.retired = self.active.replace(pair).filter(|_| motive.is_orderly());
+        let was_brief = now.since(self.adopted) < self.silence() * BRIEF_STAY;
+        let counts = match motive {
+            Motive::Starved => ((self.starvations + 1).min(6), self.silences),
+            Motive::Silent if was_brief => (self.starvations, (self.silences + 1).min(4)),
+            _ if was_brief => (0, self.silences),
+            _ => (0, 0),
+        };
         self.adopted = now;
-        let starvations = if motive == Motive::Starved { (self.starvations + 1).min(6) } else { 0 };
         self.settle(now);
-        self.starvations = starvations;
+        (self.starvations, self.silences) = counts;
     }
 
     /// Stays with the active pair for a while.
     fn settle(&mut self, now: Time) {
-        self.starvations = 0;
+        (self.starvations, self.silences) = (0, 0);
         self.next_homing = now + jittered(self.patience * HOMING, &mut self.rng);
     }
 }

@@ -71,6 +71,20 @@ fn it_stays_with_a_silent_batcher_for_as_long_as_results_keep_coming() {
 }
 
 #[test]
+fn it_stops_moving_when_every_batcher_stalls_soon_after_its_welcome() {
+    for mut world in worlds(Layout::default()) {
+        world.otherwise = Answered(600);
+        let read = world.submit(READ);
+        for _ in 0..500 {
+            world.set_all(Health::Well);
+            world.health.insert(world.batcher(), Health::Slow(350));
+            world.run_for(10);
+        }
+        assert!(world.outcomes.get(&read).is_some_and(Result::is_ok), "{:?}", world.attempts);
+    }
+}
+
+#[test]
 fn it_leaves_a_node_that_sends_nonsense() {
     let mut world = World::new();
     let before = world.session.attachment();
