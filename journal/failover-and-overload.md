@@ -105,12 +105,22 @@ In every case `status` named the nodes and the reason.
 | Every replica | 10 / 12 ms | 12 ms | Nothing |
 | Every acceptor | 7.8 / 3.0 s | 130 ms | Writes: unknown for those in flight, then unavailable. Reads: overloaded |
 
+**Reads mostly stopped while every acceptor was full.** I guessed that they waited behind slots that
+nobody could vote on, and had proxies take no slot while no column answers. The gap grew to 7 s, so that
+was dropped. Scripts later showed two causes, and each needs its own remedy:
+
+- Proxies kept taking slots for writes. Each became a hole below the leader's ticks, which watermarks name.
+  A proxy now takes none while no column has a write quorum with room.
+- A value that one acceptor took before it filled must be proposed again, and nobody would vote for it.
+  A full acceptor now gives up to 3 MiB of its 4 MiB reserve to values from earlier ballots.
+
+In two runs of the drill, at 100,000 and 200,000 a second on a busy machine, every read was answered, with
+a longest gap of 352 and 412 ms. Writes took 857 and 561 ms to resume, which is longer than before and
+was not traced: in a script, the log moves again within 50 ms. Reads still stop if more than 3 MiB was
+half voted, and a partition in the middle of a command for two stays held until there is room.
+
 ## Not solved
 
-- **Reads mostly stop while every acceptor is full**, and "overloaded" is the wrong word for it. I
-  guessed that they waited behind slots that nobody could vote on, and had proxies take no slot while no
-  column answers. The gap grew to 7 s, so that was dropped. The next guess is a slot that one acceptor
-  voted in before it filled: watermarks name it, and it cannot be voted on again without room.
 - **A cluster that is starved of CPU keeps electing.** `gridlog chaos --tls --seed 1`, at a lowered
   priority on the busy machine, had a gap of 26 s before these changes and 18 s after, with over 20
   elections. At the usual priority, four runs had gaps of 1.7 to 4.4 s, faults included. All passed their

@@ -44,10 +44,13 @@ them. The planted bugs have not been run again since.
 Sockets, TLS, threads and the node's driver. Messages between two roles of one node never reach the
 network, so they are checked only through what follows from them.
 
-## A seed that does not finish
+## A seed that did not finish
 
 `--from 3000000 --seeds 200000` at commit 29ff543 reported no failure in its first 190,000 seeds, but
 was stopped with seed 3157230 still running after minutes. Its only fault is a change of shards, and
 each change that a node learns of may set off another. That fed on itself: 895 epochs in 1.4 simulated
 seconds. Simulated time was still moving, and the samples that we took were in the fault injector's own
-bookkeeping. So the seed has no verdict. The chain needs a bound, which has not been added.
+bookkeeping.
+
+The operator now asks for nothing beyond epoch 500, and forgets requests for epochs that have passed.
+All other faults go on, and a run with fewer epochs is the same as before. The seed passes, in 4 s.

@@ -71,9 +71,12 @@ fn reads_go_on_without_a_pause_while_writes_wait_for_full_disks() {
     let mut c = Cluster::new(MAJORITY);
     c.commit("old");
     report_full(&mut c, true);
-    c.write("new");
+    let write = c.write("new");
     c.run_ms(1500);
     assert_every_read_is_answered_at_once(&mut c, "old");
+    report_full(&mut c, false);
+    c.run_ms(50);
+    assert_eq!(c.reply(write), Some(Reply::Result("new".into())));
 }
 
 #[test]
