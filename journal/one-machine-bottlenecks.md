@@ -135,8 +135,22 @@ connections grew from 247 to 1,472 in five seconds. A session's ping waited behi
 so it took the batcher for dead, moved, and sent everything again, while the batcher went on serving the
 connection that it had left. Results now count as signs of the batcher's life. The same overload then
 gave 379,000, 395,000 and, on a starved machine, 152,000. Not moving for slow pongs either gave 35,000
-and 283,000 on a starved machine, and was dropped. Admission still does not see a queue in the
-sockets, so this overload shows as seconds of waiting and not as refusals.
+and 283,000 on a starved machine, and was dropped.
+
+Admission still did not see a queue in the sockets, so this overload showed as seconds of waiting and
+not as refusals. The transport now tells the batcher how long each socket's requests may have waited.
+One batcher, a development build, 256 connections, single runs of 5 s:
+
+| The wait is judged by | Offered 400,000: answered a second, mean latency | Offered 600,000 |
+| --- | --- | --- |
+| Nothing | 900, 2.1 s | none |
+| The bytes in the socket (`FIONREAD`) | 104,000, 2.8 s | 159,000, 3.3 s |
+| The time since a read emptied the socket | 278,000, 32 ms | 123,000, 2.6 s |
+| The time since a read was short, or the batcher had caught up (kept) | 248,000, 13 ms | 52,000, 18 ms |
+
+The first missed most of the queue, which is in the *sender's* buffer. The second was fooled by TCP's
+window of 128 KiB: every third read or so emptied the socket, with megabytes behind it. A refusal still
+means reading and checksumming the request, which is probably why so little is answered at 600,000.
 
 ### 10. Restart
 

@@ -1,6 +1,7 @@
 //! Where the network meets the roles, and where a client's certificate is held against what it asks.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 use gridlog_protocol::codec::{self, Malformed};
@@ -53,6 +54,10 @@ impl Handler for Edge {
             }
             Some(Kind::Node | Kind::Admin) | None => {}
         }
+    }
+
+    fn on_client_backlog(&mut self, wait: Duration) {
+        self.host.on_client_backlog(wait);
     }
 
     fn on_client_frame(&mut self, conn: ConnId, frame: &[u8]) -> Result<(), Malformed> {

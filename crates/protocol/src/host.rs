@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::acceptor::Acceptor;
 use crate::batcher::Batcher;
@@ -166,6 +167,11 @@ impl Host {
     pub fn on_client_close(&mut self, conn: ConnId) {
         self.clients.remove(&conn);
         self.batcher.iter_mut().for_each(|batcher| batcher.detach(conn));
+    }
+
+    /// The requests that come next are from a connection on which they wait this long to be read.
+    pub fn on_client_backlog(&mut self, wait: Duration) {
+        self.batcher.iter_mut().for_each(|batcher| batcher.on_backlog(wait, &self.cx));
     }
 
     #[inline]

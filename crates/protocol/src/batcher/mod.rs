@@ -8,6 +8,8 @@ mod throttle;
 mod watches;
 mod writes;
 
+use std::time::Duration;
+
 use foldhash::HashMap;
 
 use self::admission::{Admission, ByKind, Pressure, SessionAllowance, Usage};
@@ -29,6 +31,8 @@ pub(crate) struct Batcher {
     shards: Shards,
     admission: ByKind<Admission>,
     watches: Watches,
+    /// That of the connection which is being read. It shows when the batcher itself is too busy.
+    intake: Pressure,
 }
 
 struct Client {
@@ -65,6 +69,7 @@ impl Batcher {
             shards: Shards::new(cx),
             admission: ByKind::default(),
             watches: Watches::default(),
+            intake: Pressure::None,
         }
     }
 
@@ -79,6 +84,10 @@ impl Batcher {
         self.clients.remove(&conn);
     }
 
+    pub fn on_backlog(&mut self, wait: Duration, cx: &Context) {
+        self.intake = Pressure::of_backlog(wait, cx);
+    }
+
     #[inline]
     pub fn on_request(&mut self, conn: ConnId, request: Request, cx: &mut Context) {
         if let Err(why) = self.admit(conn, &request, cx)
@@ -91,14 +100,14 @@ impl Batcher {
 
     #[inline]
     fn admit(&mut self, conn: ConnId, request: &Request, cx: &mut Context) -> Result<(), Refusal> {
-        let Batcher { clients, writes, reads, shards, admission, watches } = self;
+        let Batcher { clients, writes, reads, shards, admission, watches, intake } = self;
         let sender = clients.get_mut(&conn).ok_or(Refusal::Unavailable)?;
         let principal = sender.principal;
         match *request {
             Request::Read { tag, partition, query } => {
                 check(query.len() <= MAX_COMMAND_BYTES)?;
                 let shard = shards.home_of(partition, cx);
-                let pressure = reads.pressure().max(shards.pressure(shard));
+                let pressure = reads.pressure().max(shards.pressure(shard)).max(*intake);
                 admission.reads.admit(&mut sender.usage.reads, partition, query.len(), pressure)?;
                 cx.note(Note::ReadsAdmitted);
                 watches.on_query(query, writes, cx);
@@ -112,7 +121,7 @@ impl Batcher {
                 check(bytes.len() <= MAX_COMMAND_BYTES && route != Route::Two(first, first))?;
                 check((1..=bytes.len().max(1)).contains(&(width as usize)) && floor <= seq)?;
                 let shard = shards.home_of(first, cx);
-                let mut pressure = writes.pressure().max(shards.pressure(shard));
+                let mut pressure = writes.pressure().max(shards.pressure(shard)).max(*intake);
                 if let Route::Two(_, second) = route {
                     // Otherwise the first partition would be held until the other shard is back.
                     let other = shards.home_of(second, cx);

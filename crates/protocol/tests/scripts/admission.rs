@@ -163,3 +163,15 @@ fn a_lasting_overload_is_not_let_in_whole_when_the_pressure_first_eases() {
     (0..12).for_each(|_| _ = offer(&mut c, &load, 0));
     assert_eq!(offer(&mut c, &load, 0), [0, 0]);
 }
+
+#[test]
+fn requests_that_queue_in_their_socket_are_refused_and_those_of_other_sockets_are_not() {
+    let mut c = Cluster::new(MAJORITY);
+    let tags = [1000, 0].map(|wait_ms| {
+        c.host("b1").on_client_backlog(Duration::from_millis(wait_ms));
+        c.host("b2").on_client_backlog(Duration::from_millis(wait_ms));
+        [c.write("x"), c.read()]
+    });
+    c.run_ms(50);
+    assert_eq!(tags.map(|tags| refusals(&c, &tags)), [2, 0]);
+}

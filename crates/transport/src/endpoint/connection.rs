@@ -7,6 +7,7 @@ use gridlog_protocol::codec::Malformed;
 use gridlog_protocol::frontend::MAX_REQUEST_FRAME_BYTES;
 use gridlog_protocol::{ConnId, NodeId};
 
+use super::backlog::Backlog;
 use super::outbox::Outbox;
 use super::stream::Stream;
 use crate::frame::{Deframer, FrameError};
@@ -78,6 +79,7 @@ pub struct Connection {
     pub since: Instant,
     pub outbox: Outbox,
     pub frames: Deframer,
+    pub backlog: Backlog,
     /// The part of a greeting or a reply that has arrived.
     pub opening: Vec<u8>,
     /// Its share of what all clients hold, as last counted.
@@ -101,6 +103,7 @@ impl Connection {
             party,
             since: now,
             outbox: Outbox::default(),
+            backlog: Backlog::default(),
             frames: Deframer::new(0),
             opening: Vec::new(),
             counted_bytes: 0,

@@ -1,5 +1,6 @@
 //! All of one node's sockets, driven in rounds by one thread.
 
+mod backlog;
 mod book;
 mod clients;
 mod connection;
@@ -51,6 +52,8 @@ pub trait Handler {
     fn on_link_down(&mut self, peer: NodeId);
     /// There is a `holder` exactly when the endpoint uses TLS.
     fn on_client_open(&mut self, conn: ConnId, holder: Option<Holder>);
+    /// The frames that come next are from a socket whose requests wait about this long to be read.
+    fn on_client_backlog(&mut self, _wait: Duration) {}
     /// An error closes the connection.
     fn on_client_frame(&mut self, conn: ConnId, frame: &[u8]) -> Result<(), Malformed>;
     fn on_client_close(&mut self, conn: ConnId);
@@ -93,6 +96,9 @@ pub struct Endpoint {
     book: AddressBook,
     /// When the round began.
     now: Instant,
+    /// Whether the last round left some client's bytes unread, and when one last did not.
+    has_unread_clients: bool,
+    caught_up: Instant,
 
     connections: Slab<Connection>,
     /// Oldest first.
@@ -134,6 +140,8 @@ impl Endpoint {
             listener,
             book,
             now,
+            has_unread_clients: false,
+            caught_up: now,
             connections: Slab::new(),
             strangers: BTreeSet::new(),
             clients: HashMap::default(),

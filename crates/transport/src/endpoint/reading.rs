@@ -25,6 +25,7 @@ const SHARES: [Share; 4] = [
     Share { sockets: 256, bytes_each: 64 << 10, bytes: 512 << 10 },
     Share { sockets: 8, bytes_each: 16 << 10, bytes: 128 << 10 },
 ];
+const CLIENTS: usize = 2;
 
 /// The sockets that have bytes to read. A key whose connection has gone is passed over.
 #[derive(Default)]
@@ -35,7 +36,7 @@ impl Readable {
         let share = match party {
             Party::Node(id) | Party::Callee(id) if id.class == Class::Urgent => 0,
             Party::Node(_) | Party::Callee(_) => 1,
-            Party::Client(_) => 2,
+            Party::Client(_) => CLIENTS,
             Party::Stranger => 3,
         };
         self.0[share].push_back(key);
@@ -57,6 +58,9 @@ impl Endpoint {
     pub(super) fn read_round(&mut self, handler: &mut impl Handler) {
         let mut buffers = std::mem::take(&mut self.buffers);
         buffers.wire.resize(LARGEST_READ_BYTES, 0);
+        if !self.has_unread_clients {
+            self.caught_up = self.now;
+        }
         for (index, share) in SHARES.iter().enumerate() {
             let enough = self.traffic.bytes_in + share.bytes as u64;
             for _ in 0..share.sockets.min(self.readable.0[index].len()) {
@@ -70,6 +74,7 @@ impl Endpoint {
                 }
             }
         }
+        self.has_unread_clients = !self.readable.0[CLIENTS].is_empty();
         self.buffers = buffers;
     }
 
@@ -91,6 +96,10 @@ impl Endpoint {
         connection.readable = count == wire.len() || (count > 0 && connection.ending);
         if count == 0 {
             return Ok(());
+        }
+        if let Party::Client(_) = connection.party {
+            let wait = connection.backlog.on_read(count, self.caught_up, self.now);
+            handler.on_client_backlog(wait);
         }
         let bytes = self.unwrap(key, &wire[..count], plain)?;
         self.deliver_notices(handler);

@@ -21,6 +21,9 @@ pub struct Heard {
     /// Clients in these tests send strings.
     pub said: Vec<(ConnId, String)>,
     pub closed: Vec<ConnId>,
+    /// For each thing said, the backlog of its socket.
+    pub waits: Vec<Duration>,
+    backlog: Duration,
 }
 
 impl Handler for Heard {
@@ -36,8 +39,13 @@ impl Handler for Heard {
         self.opened.push((conn, holder));
     }
 
+    fn on_client_backlog(&mut self, wait: Duration) {
+        self.backlog = wait;
+    }
+
     fn on_client_frame(&mut self, conn: ConnId, frame: &[u8]) -> Result<(), Malformed> {
         self.said.push((conn, codec::decode(frame)?));
+        self.waits.push(self.backlog);
         Ok(())
     }
 
