@@ -83,6 +83,11 @@ indeed no defence, but [the guarantees](../docs/guarantees.md) had counted only 
 much (faults that left the change on the disk, and columns that were only wiped), and now refuses only
 a fault that leaves `Q` of a past column unaware of its end, not all of them empty.
 
+We looked again for a design that closes it. Having an election from disks ask the replicas for their
+epoch helps only until those replicas have been replaced too, and makes every power cut wait for them.
+Giving an empty disk a new identity leaves the case of `Q` rollbacks. A mark that says "retired" is on
+the disk that forgets. The guarantees now give the exact conditions, and why no protocol can do better.
+
 ## Clients that stayed with a removed node
 
 In seed 1606975 a node was removed while it was cut off, and every node that it knew of went too, so
