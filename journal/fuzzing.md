@@ -2,7 +2,8 @@
 
 `fuzz/` has a libFuzzer target for each decoder of network or disk bytes, and `fuzz/run.sh` runs them
 on stable Rust, with overflow checks and no sanitizer. TLS, HTTP and gRPC are decoded by their
-libraries and have no target, nor do the gateway's handlers or the command line's own input.
+libraries and have no target, nor does the command line's own input. The gateway's handlers need a
+cluster behind them, so they get [random requests in a test](gateway.md#random-requests-and-a-judged-history) instead.
 
 Decoding alone would find little, since one library does nearly all of it. So where it can, a target
 goes on to *use* what it decoded: requests and messages go into a running node with a real vote log

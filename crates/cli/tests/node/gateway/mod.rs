@@ -1,7 +1,10 @@
 //! `gridlog gateway`, as a gRPC caller meets it.
 
+mod garbage;
+mod history;
 mod security;
 mod serving;
+mod translation;
 
 use std::fmt::Debug;
 use std::io::{BufRead, BufReader};
