@@ -182,6 +182,12 @@ fill() {
     + \" \(map(.replica.state_bytes) | add / \$copies / $1 * 10 | round / 10) by the store's own count\""
 }
 
+# Waits for the compactions that an import leaves under way, which write at full speed.
+settle() {
+  local images=(-name draft -o -name '*image-*' -o -name '*pack-*')
+  while sleep 5 && [[ -n $(find "$cluster" \( "${images[@]}" \) -newermt '-5 seconds' 2>/dev/null) ]]; do :; done
+}
+
 # Kills a replica that holds its share of FILES files, and starts it on four cores.
 restart() {
   local files
@@ -196,7 +202,7 @@ restart() {
 large() {
   start_cluster $layout
   fill "$1"
-  sleep 15
+  settle
   search "$1 files" $mix "$2" --files "$1"
   last "\"then \(resident(\"replica\") / 2 / $1 | places(1)) resident bytes a file\""
   restart "$1"
@@ -214,6 +220,7 @@ small_disk() {
   while sleep 0.2; do df -m --output=used "$cluster/$name" | tail -n 1; done >"$scratch/used" &
   started+=($!)
   fill $files
+  settle
   trial $mix "$1" "$2" --files $files
   show "small disk" "at most $(sort -n "$scratch/used" | tail -n 1) MiB used, $(node_has $name '.replica | .applied - .durable') slots not durable"
   restart $files
@@ -224,6 +231,7 @@ rebuild() {
   local files=80000000 name=replica-0-0
   start_cluster --replicas 3 --lanes 4
   fill $files
+  settle
   trial $mix "$1" "$2" --files $files &
   local running=$!
   sleep 8
@@ -237,14 +245,15 @@ rebuild() {
 }
 
 # restarts FILES RATE COUNT [WORKLOAD]: a replica that holds all the files is restarted just after
-# their import, and then after each 15 s of load, and so at many points between two compactions.
+# their import, and once that has settled, after each 30 s of load.
 restarts() {
   local turn mix=workloads/${4:-larchmont}.toml
   start_cluster --replicas 2 --lanes 2
   fill "$1"
   restart "$1"
+  settle
   for ((turn = 1; turn < $3; turn++)); do
-    trial $mix "$2" 15 --files "$1"
+    trial $mix "$2" 30 --files "$1"
     restart "$1"
   done
 }
@@ -255,6 +264,7 @@ move() {
   local mix=workloads/one-volume.toml volume shard began running
   start_cluster --shards 2 --replicas 2 --lanes 2
   fill "$1"
+  settle
   read -r volume shard < <("$gridlog" volume list | awk 'NR > 1 && !/gridlog-bench/ {print $1, $2}')
   trial $mix "$2" "$3" --files "$1" --warmup 1
   show "$1 files at rest"

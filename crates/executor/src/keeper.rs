@@ -29,6 +29,8 @@ pub(crate) struct Keeper<S, F: Fs> {
     compaction: Option<Compaction>,
     /// What the busiest thread of a load would replay, of all since the last compaction began.
     replay_bytes: u64,
+    /// The same, of what that compaction was begun for.
+    earlier_replay_bytes: u64,
     incoming: Option<(Ticket, Incoming<F>)>,
     release: Release,
 }
@@ -52,6 +54,7 @@ impl<S: StateMachine, F: Fs> Keeper<S, F> {
             outdated: Vec::new(),
             compaction: None,
             replay_bytes: 0,
+            earlier_replay_bytes: 0,
             incoming: None,
             release: Release::default(),
         }
@@ -183,7 +186,10 @@ impl<S: StateMachine, F: Fs> Keeper<S, F> {
                 None => return Ok(Step::Idle),
             },
         };
-        let haste = compaction.haste(&self.scribe)?;
+        let haste = match self.scribe.is_overdue(self.earlier_replay_bytes + self.replay_bytes) {
+            true => Haste::Utmost,
+            false => compaction.haste(&self.scribe)?,
+        };
         let pace: Pace = &mut |bytes| {
             // The log is not trimmed past a lapse, which may come in the middle of a long file.
             pace(bytes, if self.scribe.has_lapsed() { Haste::Utmost } else { haste })
@@ -200,7 +206,7 @@ impl<S: StateMachine, F: Fs> Keeper<S, F> {
     fn start_compaction(&mut self) -> Option<Compaction> {
         let (lanes, scribe) = (&*self.lanes, &*self.scribe);
         let survey = lanes.survey(scribe.base())?;
-        self.replay_bytes = 0;
+        self.earlier_replay_bytes = std::mem::take(&mut self.replay_bytes);
         let outdated = std::mem::take(&mut self.outdated);
         if !scribe.spoiled.swap(false, Relaxed) {
             return Some(Compaction::plan(lanes, scribe, survey, outdated));

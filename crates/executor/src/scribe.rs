@@ -143,7 +143,7 @@ impl<F: Fs> Scribe<F> {
         // Until a compaction ends, the images may grow by as much as the journal holds, and the
         // journal goes on growing too.
         let filling = |margin: u64| journal > self.tuning.segment_bytes && journal * margin > room;
-        let is_slow = journal >= images || replay_bytes * IMAGE_BYTES_PER_REPLAY_BYTE >= images;
+        let is_slow = journal >= images || replay_bytes >= images / IMAGE_BYTES_PER_REPLAY_BYTE;
         let large = is_slow && journal >= self.tuning.journal_floor_bytes;
         Ok(if lapsed || filling(1) {
             Need::Urgent
@@ -154,6 +154,13 @@ impl<F: Fs> Scribe<F> {
         } else {
             Need::None
         })
+    }
+
+    /// Whether a restart would have twice as much to replay as makes a compaction due. It takes an
+    /// import to get so far ahead.
+    pub fn is_overdue(&self, replay_bytes: u64) -> bool {
+        let due = self.image_bytes() / IMAGE_BYTES_PER_REPLAY_BYTE;
+        replay_bytes > 2 * due.max(self.tuning.journal_floor_bytes)
     }
 
     /// Whether slots have been left out of the journal, and no compaction has covered them yet.
