@@ -1,0 +1,74 @@
+//! Times the operations whose cost must not grow with a directory or a subtree, at three sizes.
+//!
+//! ```sh
+//! cargo run --release -p gridlog-metadata --example shapes
+//! ```
+
+use std::time::Instant;
+
+use gridlog_metadata::Namespace;
+use gridlog_metadata::api::{Op, partition_of};
+use gridlog_protocol::{Moment, Position, StateMachine, codec};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const REPEATS: u64 = 10_000;
+
+struct Volume {
+    namespace: Namespace,
+    at: Moment,
+    result: Vec<u8>,
+}
+
+impl Volume {
+    fn run(&mut self, op: Op) {
+        self.at.position.0 += 1;
+        self.result.clear();
+        match op {
+            Op::List { .. } => self.namespace.read(0, &codec::encode(&op), &mut self.result),
+            _ => self.namespace.apply(self.at, &codec::encode(&op), &mut self.result),
+        }
+        assert_eq!(self.result[0], 0, "{op:?} failed");
+    }
+
+    fn time(&mut self, label: &str, op: impl Fn(u64) -> Op<'static>) {
+        let start = Instant::now();
+        (0..REPEATS).for_each(|turn| self.run(op(turn)));
+        print!("; {label} {:.2} µs", start.elapsed().as_secs_f64() * 1e6 / REPEATS as f64);
+    }
+}
+
+fn main() {
+    for files in [20_000, 2_000_000, 20_000_000] {
+        let at = Moment { position: Position(1), width: 1, log_ms: 0, wall_ms: 0, may_grow: true };
+        let mut volume =
+            Volume { namespace: Namespace::new(partition_of("/v")), at, result: Vec::new() };
+        for path in ["/v", "/v/a", "/v/b", "/v/a/d"] {
+            volume.run(Op::Mkdir { path, mode: None, owner: None });
+        }
+        let paths = |count| (0..count).map(|number: u64| format!("/v/a/d/{number:012}"));
+        for path in paths(files) {
+            volume.run(Op::Create { path: &path, size: Some(1), mode: None, owner: None });
+        }
+
+        print!("{files} files");
+        volume.time("moving them", |turn| {
+            let (from, to) =
+                if turn % 2 == 0 { ("/v/a/d", "/v/b/d") } else { ("/v/b/d", "/v/a/d") };
+            Op::Rename { from, to, replace: false, token: None, to_token: None }
+        });
+        volume.time("a quota on them", |turn| Op::QuotaSet {
+            path: "/v/a",
+            names: (turn % 2 == 0).then_some(files * 2),
+            bytes: None,
+        });
+        let first_page = |_| Op::List { path: "/v/a/d", after: None, limit: Some(100) };
+        volume.time("the first page", first_page);
+        for path in paths(files * 9 / 10) {
+            volume.run(Op::Delete { path: &path, if_version: None, token: None });
+        }
+        volume.time("and once the first 90% are deleted", first_page);
+        println!();
+    }
+}
