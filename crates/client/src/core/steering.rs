@@ -259,6 +259,10 @@ impl Steering {
             alarm.due(alarm.now + self.pause(demand).max(self.patience));
             return;
         }
+        if let Some(pair) = self.active.as_mut().filter(|_| motive == Motive::Slow) {
+            // The slow spell may have been this machine's own, so the two pairs race afresh.
+            pair.links_mut().filter(|link| !link.awaits_pong).for_each(|link| link.ping(alarm.now));
+        }
         self.candidate = Some((Pair::dial(choice, &view, &mut self.dialler, alarm.now), motive));
         alarm.due(alarm.now + self.dial_timeout());
     }
@@ -330,7 +334,12 @@ impl Steering {
             Motive::Lost | Motive::Silent => true,
             _ if candidate.is_unwilling() => false,
             Motive::Starved | Motive::Dismissed => true,
-            Motive::Slow => candidate.round_trip() < present,
+            Motive::Slow => {
+                let has_lost =
+                    |link: &Link| link.awaits_pong && link.pinged <= candidate.batcher.opened;
+                self.active.iter().any(|pair| pair.any(has_lost))
+                    || candidate.round_trip() < present
+            }
             Motive::Homing => candidate.round_trip() < self.slow().max(present * 4),
         }
     }

@@ -50,6 +50,18 @@ fn it_leaves_a_node_that_answers_pings_but_brings_no_results_within_a_second() {
 }
 
 #[test]
+fn it_stays_when_the_slow_spell_was_its_own() {
+    let mut world = World::new();
+    let (home, pings) = (world.batcher(), world.pings);
+    world.set_all(Health::Slow(40));
+    // Three to each of its two nodes, the last of them still on their way.
+    world.run_until(|world| world.pings == pings + 6);
+    world.set_all(Health::Well);
+    world.run_for(1000);
+    assert_eq!(world.batcher(), home);
+}
+
+#[test]
 fn it_leaves_a_slow_node() {
     assert!(worst_stall_ms(Health::Slow(40)) < 100);
 }
