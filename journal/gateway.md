@@ -37,3 +37,16 @@ open a new session and leave the stuck write in the old one.
   test failed 20 runs of 60. The queue is now dropped when the stop begins, and it failed 0 of 120.
 - `gridlog up`, when itself started with a lifeline, passed the variable to `gridlog format`, which
   saw an empty standard input and killed itself. The clients' test fixtures were the first to do that.
+
+## Random requests and a judged history
+
+One test sends every handler random and damaged messages, with odd paths, numbers and deadlines, and a
+real cluster behind it. Each must get an answer, a named error or the decoder's complaint, and never
+`unknown`. It is not guided by coverage. 400,000 calls found nothing in the gateway. A first run of that
+length did get `unknown`. The test had used one identity for two kinds of write, whose repeat gets an
+answer that it cannot read; with each identity used once, the same number of calls got none.
+
+Another records six callers through two gateways, while each node and gateway is killed in turn, and
+gives the history to the [judge](judging-histories.md). Half of the callers send every write through
+both gateways under one identity. One run had 2,800 answered writes, 842 reads and 1,204 attempts of
+unknown outcome, and was linearizable.

@@ -54,3 +54,4 @@ bookkeeping.
 
 The operator now asks for nothing beyond epoch 500, and forgets requests for epochs that have passed.
 All other faults go on, and a run with fewer epochs is the same as before. The seed passes, in 4 s.
+Of seeds 0 to 5999, one reaches the limit, and no other has more than 98 changes.
