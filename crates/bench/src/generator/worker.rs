@@ -26,6 +26,10 @@ use crate::unix_time;
 
 /// A thread sends at most this often. What a request waits for that is part of its latency.
 const SEND_EVERY: Nanos = 500_000;
+/// A thread that sent this many in a turn is not woken by answers before the next.
+const BUSY_TURN_REQUESTS: usize = 32;
+/// Linux lets a thread oversleep by this much.
+const TIMER_SLACK: Nanos = 50_000;
 /// A thread that is behind sends this many requests, then looks for answers.
 const REQUESTS_PER_TURN: usize = 1024;
 /// What has not been sent this long after a trial's end is counted as refused.
@@ -52,6 +56,8 @@ struct Books<T: Traffic> {
     /// Outcomes that are yet to be settled, and the bytes of their results.
     received: Vec<(Token, Result<Range<usize>, Failure>)>,
     results: Vec<u8>,
+    /// Set whenever a connection's task runs.
+    has_driven: bool,
     tally: Tally,
     origin: Instant,
     /// When the present trial's warm-up ends.
@@ -162,6 +168,7 @@ impl Connection {
             let (mut books, mut pipeline) = (books.borrow_mut(), self.pipeline.borrow_mut());
             let _ = pipeline.poll_drive(cx, |token, outcome| books.receive(token, outcome));
             books.settle_received();
+            books.has_driven = true;
             Poll::Pending
         })
         .await
@@ -176,6 +183,7 @@ impl<T: Traffic + 'static> Worker<T> {
             outstanding: Packets::new(),
             received: Vec::new(),
             results: Vec::new(),
+            has_driven: false,
             tally: Tally::new(0),
             origin: Instant::now(),
             start: 0,
@@ -231,8 +239,29 @@ impl<T: Traffic + 'static> Worker<T> {
             }
             let next =
                 if sent >= REQUESTS_PER_TURN { now } else { schedule.due().max(now + SEND_EVERY) };
-            let now = self.books.borrow().now();
-            self.alarm.sleep(next.saturating_sub(now)).await?;
+            if sent >= BUSY_TURN_REQUESTS && next <= now + SEND_EVERY {
+                self.nap_until(next).await;
+            } else {
+                let now = self.books.borrow().now();
+                self.alarm.sleep(next.saturating_sub(now)).await?;
+            }
+        }
+    }
+
+    /// Sends, takes in the answers that have come, and then sleeps through any more. Waking a
+    /// thread for each packet costs both sides more than the packet does. An answer's wait for the
+    /// next turn counts as latency.
+    async fn nap_until(&self, time: Nanos) {
+        // The sockets are polled at the end of a yield, and their tasks run during the next.
+        tokio::task::yield_now().await;
+        loop {
+            self.books.borrow_mut().has_driven = false;
+            tokio::task::yield_now().await;
+            let books = self.books.borrow();
+            let left = time.saturating_sub(books.now() + TIMER_SLACK);
+            if !books.has_driven || left == 0 {
+                return std::thread::sleep(Duration::from_nanos(left));
+            }
         }
     }
 
