@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use gridlog_metadata::Namespace;
 use gridlog_metadata::api::{Op, partition_of};
-use gridlog_protocol::{Moment, Position, StateMachine, codec};
+use gridlog_protocol::{Moment, Position, Route, Side, StateMachine, codec};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -22,6 +22,20 @@ struct Volume {
 }
 
 impl Volume {
+    /// Making a volume also takes the partition that lists them.
+    fn new(path: &str) -> Volume {
+        let at = Moment { position: Position(1), width: 1, log_ms: 0, wall_ms: 0, may_grow: true };
+        let op = Op::Mkdir { path, mode: None, owner: None };
+        let Route::Two(first, second) = op.route() else { unreachable!("it has two sides") };
+        let (command, mut result) = (codec::encode(&op), Vec::new());
+        let sides = [(first, Side::First), (second, Side::Second)];
+        let [a, b] = sides.map(|(id, side)| Namespace::new(id).facts(at, side, &command));
+        let side = if first == partition_of(path) { Side::First } else { Side::Second };
+        let mut namespace = Namespace::new(partition_of(path));
+        namespace.conclude(at, side, &command, [&a, &b], &mut result);
+        Volume { namespace, at, result }
+    }
+
     fn run(&mut self, op: Op) {
         self.at.position.0 += 1;
         self.result.clear();
@@ -41,10 +55,8 @@ impl Volume {
 
 fn main() {
     for files in [20_000, 2_000_000, 20_000_000] {
-        let at = Moment { position: Position(1), width: 1, log_ms: 0, wall_ms: 0, may_grow: true };
-        let mut volume =
-            Volume { namespace: Namespace::new(partition_of("/v")), at, result: Vec::new() };
-        for path in ["/v", "/v/a", "/v/b", "/v/a/d"] {
+        let mut volume = Volume::new("/v");
+        for path in ["/v/a", "/v/b", "/v/a/d"] {
             volume.run(Op::Mkdir { path, mode: None, owner: None });
         }
         let paths = |count| (0..count).map(|number: u64| format!("/v/a/d/{number:012}"));
