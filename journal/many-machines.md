@@ -1,0 +1,72 @@
+# The bottlenecks between machines, in turn
+
+All of it ran on shared virtual machines with a round trip of 1.3 to 2 ms, whose packets pass through a
+tunnel that has one thread on each machine. Clients were frontends, each sending 130 requests a second
+on its own connection. Runs here are single and 6 s long, made to find things; pairs are p50/p99 in ms.
+[The results](../docs/performance-cluster.md) are elsewhere, and [batch sizes](fan-in.md) came first.
+
+## 1. A connection that costs 309 µs a request
+
+On one machine, 30,000 connections had held only 40,000 requests a second. We suspected the sessions'
+pings, but the layout and the rate explain it. Three unbatchers on their own meant two connections a client,
+and a third of the requests for one thread. Eight batchers with their unbatchers held 100,000 at 92 µs. A
+connection that is used only three times a second still has each reply acknowledged by a packet of its own;
+at 130 a second, a request is two packets, and costs 10 µs at the batcher and 13 at the client.
+
+## 2. The limit of 20 ms
+
+On 32 machines, 20,000 requests a second gave 8.9/25 for writes. So the limit was already missed with
+nothing to do. On a larger cluster, we set each generator's own report beside the time that the hosts took
+from its machine and its batcher's:
+
+| Time taken from the batcher's or the client's machine | Pairs of machines | Reads at 45,000/s a pair |
+| --- | --- | --- |
+| Up to 2% | 14 | 10/23 to 15/31 |
+| 3 to 9% | 5 | 14/28 to 15/40, and one of 15/140 |
+| 16 to 42% | 5 | 13/51 to 37/77 |
+
+A write crosses the network nine times and a read six, and each crossing wakes a tunnel and then a node
+on a host that may have no core free. The cluster's p99 is the ordinary latency of its worst few machines.
+
+Four other designs, on the same 32 machines:
+
+| | 240,000/s | 490,000/s | 980,000/s |
+| --- | --- | --- | --- |
+| Clients on machines of their own, 8 batchers | 15/30 | 18/40 | |
+| A batcher on each client's machine, 16 of them | 11/26, 11/23 | | 15/42 |
+| The same with CUBIC in place of BBR | | | 16/53 |
+| The same with batches five times as far apart | | | 22/61 |
+| The same with every core kept spinning, so that none must be woken | 25/52 | | |
+
+A batcher beside its clients takes two crossings out and needs half the machines, and it is a layout, not
+a switch. But client and batcher then compete for cores, and the tail was no better. Spinning was the
+worst idea: a host that is short of cores takes them away for longer from a guest that never rests.
+
+We did not build a proxy that asks for its slot ahead of the payload. It would save one round trip of the
+nine crossings, about 2 ms of 40, and a slot's [time](log-time.md) must not be earlier than its commands.
+
+## 3. A lost packet
+
+With 1% loss at 280,000 a second, writes took 18/122, and 0.2% were refused or timed out. Linux waits at least 200 ms
+before it sends a lone packet again, and a lone ask or grant holds up the whole log. CUBIC changed nothing
+(16/127). A floor of 10 ms, set for the whole machine, gave 14/41 with none refused.
+
+Nodes now set that floor on their links. They leave clients' connections alone: the floor also shortens
+the wait before an acknowledgement, and a client whose kernel lacks the option would be sent every last
+reply twice. On 48 servers, 1% loss then took writes from 19/46 to 23/84.
+
+## 4. A failover that looked like overload
+
+Freezing the leader and two of three proxies stopped answers for 201 ms, and 58,676 requests were refused
+that could have waited. The refusals began within 100 ms, before any queue could have grown. The third
+proxy's slots were being chosen beyond the hole, so every replica reported that it was behind, and
+batchers shed load. Lag is now measured against the *committed* slot. Once the hole was filled, the
+reads that had waited for it also counted as a queue for the lanes; that wait now starts when the lanes do.
+
+## 5. Slow clients that blamed their batcher
+
+At 1.62 million a second the tail went from 85 ms to 386, and it was bad at every batcher. Two
+had lost half their traffic, and for one of them it was the *client's* machine that was slow. A session
+compared three bad pongs with one fresh pong from another batcher, which nearly always looks better. Now
+it pings both at the same moment, and moves only if the new one answers first although it must also connect.
+A scripted test shows the difference; that run was not repeated.
