@@ -24,6 +24,8 @@ use crate::scribe::Scribe;
 const PAGES_AHEAD: usize = 64;
 /// The lanes meet after this many pages, to even out their work.
 const PAGES_PER_BALANCE: usize = 32;
+/// A file this large is read by one thread and parsed by another.
+const READ_AHEAD_BYTES: u64 = 256 << 20;
 
 type Page = Arc<[(Slot, Value)]>;
 
@@ -75,13 +77,15 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
         let present: BTreeSet<_> = ids.iter().copied().collect();
         // With no base the whole log is replayed, so no file is needed.
         let is_missing = |id| base > Slot::default() && !present.contains(&id);
+        let size_of = |id| self.scribe.files.size_on_disk(id).unwrap_or(0);
         // A large file that came last would leave one thread working alone.
-        ids.sort_by_cached_key(|&id| Reverse(self.scribe.files.size_on_disk(id).unwrap_or(0)));
+        ids.sort_by_cached_key(|&id| Reverse(size_of(id)));
         let (queue, read) = (Mutex::new(ids.into_iter()), Mutex::new(Vec::new()));
         let next = || queue.lock().next();
         self.on_each_core(|| {
             while let Some(id) = next() {
-                let images = read_images::<S, F>(&self.scribe.files, id, is_missing);
+                let reads_ahead = self.parallel && size_of(id) >= READ_AHEAD_BYTES;
+                let images = read_images::<S, F>(&self.scribe.files, id, reads_ahead, is_missing);
                 read.lock().push(images);
             }
         });
@@ -147,18 +151,25 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
 fn read_images<S: StateMachine, F: Fs>(
     files: &Files<F>,
     id: FileId,
+    reads_ahead: bool,
     is_missing: impl Fn(FileId) -> bool,
 ) -> io::Result<Vec<Image<S>>> {
     files.read(id, |reader| {
         if let FileId::Pack(_) = id {
             check_outgrown(reader, is_missing)?;
         }
-        let mut images = Vec::new();
-        while !reader.is_at_end()? {
-            images.push(Image::read_from(reader)?);
-        }
+        let images =
+            if reads_ahead { reader.read_ahead(parse_images) } else { parse_images(reader) }?;
         Ok((images.iter().map(Image::slot).max().unwrap_or_default(), images))
     })
+}
+
+fn parse_images<S: StateMachine>(from: &mut dyn io::BufRead) -> io::Result<Vec<Image<S>>> {
+    let mut images = Vec::new();
+    while !from.fill_buf()?.is_empty() {
+        images.push(Image::read_from(from)?);
+    }
+    Ok(images)
 }
 
 fn check_outgrown(pack: &mut impl io::Read, is_missing: impl Fn(FileId) -> bool) -> io::Result<()> {

@@ -100,6 +100,15 @@ pub fn is_name(name: &str) -> bool {
     has_name_shape(name) && memchr::memchr2(b'/', 0, name.as_bytes()).is_none()
 }
 
+/// As [`is_name`], but it checks the encoding too. Most names are plain enough to need no more than
+/// a glance.
+pub fn is_encoded_name(name: &[u8]) -> bool {
+    let is_plain = (3..=MAX_NAME_BYTES).contains(&name.len())
+        && name.is_ascii()
+        && memchr::memchr2(b'/', 0, name).is_none();
+    is_plain || str::from_utf8(name).is_ok_and(is_name)
+}
+
 fn has_name_shape(name: &str) -> bool {
     name.len() <= MAX_NAME_BYTES && !matches!(name, "" | "." | "..")
 }

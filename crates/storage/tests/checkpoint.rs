@@ -130,6 +130,23 @@ fn files_of_any_number_of_blocks_read_back() {
 }
 
 #[test]
+fn reading_ahead_gives_the_same_bytes_and_the_same_complaints() {
+    let (fs, contents) =
+        (MemFs::new(), (0..5 << 20).map(|n: u32| (n % 251) as u8).collect::<Vec<_>>());
+    write(&Files::new(fs.clone()), &contents).unwrap();
+    let read = || {
+        Files::new(fs.clone()).read(PACK, |reader| {
+            let mut bytes = vec![0; 10];
+            reader.read_exact(&mut bytes)?;
+            reader.read_ahead(|from| from.read_to_end(&mut bytes)).map(|_| (Slot(7), bytes))
+        })
+    };
+    assert!(read().unwrap() == contents);
+    fs.damage("pack-000", 4 << 20).unwrap();
+    assert!(is_damage(&read().unwrap_err()));
+}
+
+#[test]
 fn any_damaged_byte_and_any_cut_in_a_file_is_noticed() {
     let fs = MemFs::new();
     write(&Files::new(fs.clone()), &[5; 100]).unwrap();

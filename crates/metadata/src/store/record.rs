@@ -84,6 +84,23 @@ impl Default for PackBuffer {
     }
 }
 
+/// The length of the first `count` varints, found a word at a time.
+#[inline]
+fn skip_numbers(mut count: u32, bytes: &[u8]) -> Option<usize> {
+    for (index, chunk) in bytes.chunks(8).enumerate() {
+        let word = chunk
+            .try_into()
+            .unwrap_or_else(|_| std::array::from_fn(|at| chunk.get(at).copied().unwrap_or(0x80)));
+        let last_bytes = !u64::from_le_bytes(word) & 0x8080_8080_8080_8080;
+        if last_bytes.count_ones() >= count {
+            let rest = (1..count).fold(last_bytes, |bits, _| bits & (bits - 1));
+            return Some(index * 8 + rest.trailing_zeros() as usize / 8 + 1);
+        }
+        count -= last_bytes.count_ones();
+    }
+    None
+}
+
 /// A record as it lies in a page.
 #[derive(Clone, Copy)]
 pub struct Packed<'a>(pub &'a [u8]);
@@ -96,10 +113,6 @@ impl<'a> Packed<'a> {
     /// What follows the file's record that `bytes` begin with, found without decoding it.
     #[inline]
     pub fn skip_file(bytes: &[u8]) -> Option<&[u8]> {
-        let skip_numbers = |count: usize, bytes: &[u8]| {
-            let mut last_bytes = bytes.iter().enumerate().filter(|(_, byte)| **byte < 0x80);
-            last_bytes.nth(count - 1).map(|(index, _)| index + 1)
-        };
         let fields = bytes.strip_prefix(&[Kind::File as u8])?;
         match fields[skip_numbers(6, fields)?..].split_first()? {
             (0, rest) => Some(rest),

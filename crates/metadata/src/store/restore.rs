@@ -15,7 +15,7 @@ use super::checkpoint::{FORMAT, Limits, MAX_BLOCK_BYTES};
 use super::record::PackBuffer;
 use super::{Directory, DirectoryId, Packed, Record, Store, Summary, Usage};
 use crate::api::{Kind, MAX_NUMBER};
-use crate::path::is_name;
+use crate::path::is_encoded_name;
 use crate::tree::{LeafBuilder, OutOfOrder, Page};
 
 const SHEAF_BYTES: usize = 256 << 10;
@@ -159,7 +159,7 @@ impl Skimmer {
             return Err(damaged("something follows the last directory"));
         }
         let mut rest = &items[at..];
-        let name: &serde_bytes::Bytes = take(&mut rest)?;
+        let name: &[u8] = take(&mut rest)?;
         if name.is_empty() {
             self.end_run(at);
             self.parent.0 += 1;
@@ -236,9 +236,9 @@ impl Run {
         let (mut used, mut children) = (Usage::ZERO, (self.first_child.0..).map(DirectoryId));
         let mut buffer = PackBuffer::default();
         while !items.is_empty() {
-            let (name, record): (&str, Record) = take(&mut items)?;
+            let (name, record): (&[u8], Record) = take(&mut items)?;
             let is_stray_file = record.kind == Kind::File && self.parent == DirectoryId::ROOT;
-            if !is_name(name) || !record.is_sound() || is_stray_file {
+            if !is_encoded_name(name) || !record.is_sound() || is_stray_file {
                 return Err(damaged("an entry is impossible"));
             }
             let contents = match record.kind {
@@ -247,8 +247,8 @@ impl Run {
             };
             let packed = record.pack(contents, &mut buffer);
             used = used + Usage { names: 1, bytes: record.size };
-            summary.add(Summary::of_entry(self.parent_id, name.as_bytes(), packed));
-            leaf.push(name.as_bytes(), packed.0).map_err(out_of_order)?;
+            summary.add(Summary::of_entry(self.parent_id, name, packed));
+            leaf.push(name, packed.0).map_err(out_of_order)?;
         }
         Ok(used)
     }

@@ -18,6 +18,7 @@
 //!
 //! [`FileId`]: gridlog_protocol::replica::FileId
 
+mod ahead;
 mod files;
 mod journal;
 mod stream;

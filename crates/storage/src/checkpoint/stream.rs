@@ -152,6 +152,15 @@ impl<D: File> FileReader<D> {
         Ok(self.fill_buf()?.is_empty())
     }
 
+    /// What is left of the current block, or else the next. `None` at the end.
+    pub(super) fn take_block(&mut self) -> io::Result<Option<Vec<u8>>> {
+        if self.is_at_end()? {
+            return Ok(None);
+        }
+        self.block.drain(..std::mem::take(&mut self.consumed));
+        Ok(Some(std::mem::take(&mut self.block)))
+    }
+
     pub(super) fn finish(mut self, id: FileId, slot: Slot) -> io::Result<FileInfo> {
         if !self.is_at_end()? {
             return Err(BadFrame::Damaged.into());
