@@ -14,7 +14,7 @@ use crate::lanes::{Lanes, Survey};
 use crate::scribe::Scribe;
 
 const LEAST_LEAD: u64 = 2;
-/// Unless the disk is short of room.
+/// A compaction that needs more than this is not paced at all.
 const MOST_LEAD: u64 = 6;
 
 /// How fast a compaction should write.
@@ -97,7 +97,7 @@ impl Compaction {
         let remaining: u64 = self.files.values().sum();
         let in_room = (remaining * 3 / 2).div_ceil(scribe.room_bytes()?.max(1));
         Ok(match in_time.clamp(LEAST_LEAD, MOST_LEAD).max(in_room) {
-            lead if lead > 2 * MOST_LEAD => Haste::Utmost,
+            lead if lead > MOST_LEAD => Haste::Utmost,
             lead => Haste::Leading(lead),
         })
     }

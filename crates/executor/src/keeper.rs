@@ -8,7 +8,7 @@ use gridlog_execution::CommonState;
 use gridlog_protocol::replica::{Event, FileId, FileInfo, Job, Report, Task, Unstored};
 use gridlog_protocol::{PartitionId, ShardId, Slot, StateMachine, Ticket, codec};
 use gridlog_storage::Fs;
-use gridlog_storage::checkpoint::{Incoming, Pace, is_damage};
+use gridlog_storage::checkpoint::{Incoming, Pace, Stride, is_damage};
 use gridlog_storage::fs::is_out_of_space;
 
 use crate::Setup;
@@ -190,6 +190,8 @@ impl<S: StateMachine, F: Fs> Keeper<S, F> {
             true => Haste::Utmost,
             false => compaction.haste(&self.scribe)?,
         };
+        let stride = if haste == Haste::Utmost { Stride::LONG } else { Stride::SHORT };
+        self.scribe.files.set_stride(stride);
         let pace: Pace = &mut |bytes| {
             // The log is not trimmed past a lapse, which may come in the middle of a long file.
             pace(bytes, if self.scribe.has_lapsed() { Haste::Utmost } else { haste })

@@ -11,7 +11,7 @@ use gridlog_protocol::{PartitionId, Slot, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::stream::{Draft, FREE_BYTES, FileReader, FileWriter, Pace, shrink};
+use super::stream::{Draft, FileReader, FileWriter, Pace, Stride, shrink};
 use super::{fatal, is_damage};
 use crate::frame::BadFrame;
 use crate::{File, Fs};
@@ -35,6 +35,7 @@ pub struct Files<F> {
     /// The size of each file's spare.
     spares: Mutex<BTreeMap<FileId, u64>>,
     recycles: AtomicBool,
+    stride_bytes: AtomicU64,
     surplus_bytes: AtomicU64,
 }
 
@@ -57,6 +58,7 @@ impl<F: Fs> Files<F> {
             catalog: Mutex::default(),
             spares: Mutex::default(),
             recycles: AtomicBool::new(false),
+            stride_bytes: AtomicU64::new(Stride::SHORT.0),
             surplus_bytes: AtomicU64::new(0),
         }
     }
@@ -157,11 +159,11 @@ impl<F: Fs> Files<F> {
             Some(_) => self.fs.open(draft).or_else(|_| self.fs.create(draft))?,
             None => self.fs.create(draft)?,
         };
-        let mut writer = FileWriter::new(file, counted);
+        let mut writer = FileWriter::new(file, self.stride(), counted);
         let info = fill(&mut writer)
             .and_then(|slot| writer.finish(id, slot))
             .or_else(|error| self.remove_if_present(draft).and(Err(error)))?;
-        let is_large = self.get(id).is_some_and(|old| old.bytes > FREE_BYTES);
+        let is_large = self.get(id).is_some_and(|old| old.bytes > 2 * self.stride().0);
         let replaced = is_large.then(|| self.fs.open(&name(id)).ok()).flatten();
         self.install(draft, info)?;
         let is_kept = self.spares().contains_key(&id);
@@ -169,10 +171,19 @@ impl<F: Fs> Files<F> {
     }
 
     fn free(&self, file: &F::File, pace: Pace) -> io::Result<()> {
-        shrink(file, 0, &mut |left| {
+        shrink(file, 0, self.stride(), &mut |left| {
             self.surplus_bytes.store(left, Relaxed);
-            pace(FREE_BYTES / 2)
+            pace(self.stride().0)
         })
+    }
+
+    /// For the files that are written from now on.
+    pub fn set_stride(&self, stride: Stride) {
+        self.stride_bytes.store(stride.0, Relaxed);
+    }
+
+    fn stride(&self) -> Stride {
+        Stride(self.stride_bytes.load(Relaxed))
     }
 
     /// How much of the disk earlier versions are keeping.
@@ -187,7 +198,7 @@ impl<F: Fs> Files<F> {
         let surplus = if has_room { BTreeMap::new() } else { std::mem::take(&mut *self.spares()) };
         for name in surplus.into_keys().map(spare_name) {
             if let Ok(file) = self.fs.open(&name) {
-                shrink(&file, 0, &mut |_| pace(FREE_BYTES / 2))?;
+                shrink(&file, 0, Stride::SHORT, &mut |_| pace(Stride::SHORT.0))?;
             }
             self.remove_if_present(&name)?;
         }

@@ -14,10 +14,17 @@ use crate::fs::Reader;
 /// Of the base, the images and the packs.
 pub const IMAGE_FORMAT: Format = Format { kind: *b"glimages", version: 2 };
 const BLOCK_BYTES: usize = 256 << 10;
-/// Whoever else syncs on this disk waits for at most this much of a checkpoint.
-const SYNC_BYTES: u64 = 512 << 10;
-/// How much of a file is freed at a time.
-pub(super) const FREE_BYTES: u64 = 1 << 20;
+
+/// How much of a checkpoint is written for each sync. Twice as much is freed for one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stride(pub(super) u64);
+
+impl Stride {
+    /// Whoever else syncs on this disk waits for at most this much.
+    pub const SHORT: Stride = Stride(512 << 10);
+    /// For when the syncs themselves would make a compaction too slow.
+    pub const LONG: Stride = Stride(4 << 20);
+}
 
 /// Is told of each stretch of bytes that has reached the disk. It may wait, or fail the write.
 pub type Pace<'a> = &'a mut dyn FnMut(u64) -> io::Result<()>;
@@ -28,17 +35,18 @@ pub(super) struct Draft<D> {
     hash: Xxh3,
     pub bytes: u64,
     unsynced: u64,
+    stride: Stride,
     /// Whether it is about to be read, and so should stay in memory.
     is_wanted: bool,
 }
 
 impl<D: File> Draft<D> {
-    pub fn new(file: D) -> Self {
-        Draft { file, hash: Xxh3::new(), bytes: 0, unsynced: 0, is_wanted: false }
+    pub fn new(file: D, stride: Stride) -> Self {
+        Draft { file, stride, hash: Xxh3::new(), bytes: 0, unsynced: 0, is_wanted: false }
     }
 
     pub fn for_loading(file: D) -> Self {
-        Draft { is_wanted: true, ..Draft::new(file) }
+        Draft { is_wanted: true, ..Draft::new(file, Stride::SHORT) }
     }
 
     pub fn append(&mut self, bytes: &[u8], pace: Pace) -> io::Result<()> {
@@ -46,7 +54,7 @@ impl<D: File> Draft<D> {
         self.hash.update(bytes);
         self.bytes += bytes.len() as u64;
         self.unsynced += bytes.len() as u64;
-        if self.unsynced >= SYNC_BYTES { self.sync(pace) } else { Ok(()) }
+        if self.unsynced >= self.stride.0 { self.sync(pace) } else { Ok(()) }
     }
 
     pub fn finish(mut self, id: FileId, slot: Slot, pace: Pace) -> io::Result<FileInfo> {
@@ -65,10 +73,15 @@ impl<D: File> Draft<D> {
 
 /// On a disk that is told of freed blocks, freeing takes longer than writing, and all who sync wait.
 /// So it goes in steps, and `between` is told how much is left. The last step is not synced.
-pub(super) fn shrink(file: &impl File, to_bytes: u64, between: Pace) -> io::Result<()> {
+pub(super) fn shrink(
+    file: &impl File,
+    to_bytes: u64,
+    stride: Stride,
+    between: Pace,
+) -> io::Result<()> {
     let mut size = file.size()?;
-    while size > to_bytes + FREE_BYTES {
-        size -= FREE_BYTES;
+    while size > to_bytes + 2 * stride.0 {
+        size -= 2 * stride.0;
         file.truncate(size)?;
         file.sync().map_err(fatal)?;
         between(size)?;
@@ -86,11 +99,11 @@ pub struct FileWriter<'a, D> {
 
 impl<'a, D: File> FileWriter<'a, D> {
     /// Whatever the file holds is written over, with a new salt so that none of it can pass for new.
-    pub(super) fn new(file: D, pace: Pace<'a>) -> Self {
+    pub(super) fn new(file: D, stride: Stride, pace: Pace<'a>) -> Self {
         let earlier = IMAGE_FORMAT.read(&mut Reader { file: &file, offset: 0 });
         let salt = earlier.map_or(Salt::default(), |salt| Salt(salt.0.wrapping_add(1)));
         let framed = IMAGE_FORMAT.preamble(salt);
-        FileWriter { draft: Draft::new(file), pace, salt, block: Vec::new(), framed }
+        FileWriter { draft: Draft::new(file, stride), pace, salt, block: Vec::new(), framed }
     }
 
     pub(super) fn finish(mut self, id: FileId, slot: Slot) -> io::Result<FileInfo> {
@@ -99,7 +112,8 @@ impl<'a, D: File> FileWriter<'a, D> {
         }
         self.frame_block();
         self.draft.append(&self.framed, self.pace)?;
-        shrink(&self.draft.file, self.draft.bytes, &mut |_| (self.pace)(FREE_BYTES / 2))?;
+        let Draft { file, bytes, stride, .. } = &self.draft;
+        shrink(file, *bytes, *stride, &mut |_| (self.pace)(stride.0))?;
         self.draft.finish(id, slot, self.pace)
     }
 
