@@ -230,6 +230,7 @@ impl<F: Fs> Files<F> {
         };
         // A file that has been cut short is padded, and so fails its hash like any other damage.
         let mut chunk = vec![0; info.bytes.saturating_sub(offset).min(bytes.into()) as usize];
+        file.read_sparingly();
         file.read_at(offset, &mut chunk)?;
         // If it was replaced meanwhile, it may have been shrinking.
         Ok((self.get(info.id) == Some(info)).then_some(chunk))

@@ -218,6 +218,7 @@ impl<F: Fs> Journal<F> {
     pub fn read_after(&self, after: Slot, max_bytes: u64) -> io::Result<Option<Page>> {
         let Some(segment) = self.segment_of(after.next()) else { return Ok(None) };
         let file = self.fs.open(&name(segment.first))?;
+        file.read_sparingly();
         let (landmark, offset) = segment.landmark(after.next());
         let mut records = Records::new(&file, landmark, offset);
         let (mut values, mut bytes) = (Vec::new(), 0);

@@ -85,6 +85,10 @@ pub trait File: Send + Sync + 'static {
     /// Hints that what has been synced will not be read soon, and need not stay in memory.
     fn evict(&self) {}
 
+    /// Hints that no more should be read than is asked for. The system may otherwise read many
+    /// megabytes ahead, while others' syncs wait.
+    fn read_sparingly(&self) {}
+
     fn append(&self, bytes: &[u8]) -> io::Result<()> {
         self.write_at(self.size()?, bytes)
     }

@@ -126,4 +126,9 @@ impl File for RealFile {
     fn evict(&self) {
         _ = rustix::fs::fadvise(&self.0, 0, None, rustix::fs::Advice::DontNeed);
     }
+
+    #[cfg(target_os = "linux")]
+    fn read_sparingly(&self) {
+        _ = rustix::fs::fadvise(&self.0, 0, None, rustix::fs::Advice::Random);
+    }
 }
