@@ -95,7 +95,10 @@ impl Compaction {
         // It should be over when the next is about half due, and before the journal is out of room.
         let in_time = 2 * scribe.image_bytes() / self.journal_bytes.max(1);
         let remaining: u64 = self.files.values().sum();
-        let in_room = (remaining * 3 / 2).div_ceil(scribe.room_bytes()?.max(1));
+        let room = scribe.room_bytes()?.max(1);
+        // The journal that grows meanwhile stays until the next one ends, so it may take only half.
+        let in_half = (self.state_bytes * 7 / 2).div_ceil(room + scribe.journal_bytes());
+        let in_room = in_half.max((remaining * 3 / 2).div_ceil(room));
         Ok(match in_time.clamp(LEAST_LEAD, MOST_LEAD).max(in_room) {
             lead if lead > MOST_LEAD => Haste::Utmost,
             lead => Haste::Leading(lead),

@@ -332,6 +332,22 @@ fn a_trimmed_log_stays_small_and_forgets_nothing_else() {
 }
 
 #[test]
+fn a_long_log_that_is_trimmed_at_once_is_freed_little_by_little() {
+    let fs = formatted();
+    let (mut log, _) = open(&fs);
+    for slot in 1..=1000 {
+        write(&mut log, &[vote(slot, 1, 100)]);
+    }
+    let full = fs.used_bytes();
+    write(&mut log, &[trim(1000)]);
+    assert!(fs.used_bytes() > full * 9 / 10);
+    for slot in 1001..=5000 {
+        write(&mut log, &[vote(slot, 1, 100), trim(slot - 5)]);
+    }
+    assert!(fs.used_bytes() < full / 4, "{} of {full}", fs.used_bytes());
+}
+
+#[test]
 fn a_filling_disk_is_reported_early_and_trimming_relieves_it() {
     let fs = formatted();
     fs.set_capacity(Some(20_000));

@@ -179,9 +179,11 @@ impl<F: Fs> VoteLog<F> {
     pub fn tend(&mut self) -> Result<Vec<DiskEvent>, VoteLogError> {
         self.recycle()?;
         let mut events = self.run([])?;
-        if !std::mem::take(&mut self.written_since_tending) {
+        let is_idle = !std::mem::take(&mut self.written_since_tending);
+        if is_idle {
             self.sync_seal()?;
         }
+        self.spares.shed(is_idle)?;
         self.spares.prepare(self.next_segment_due_bytes())?;
         if self.is_full()? != self.reported_full {
             self.reported_full = !self.reported_full;

@@ -11,6 +11,9 @@ use crate::{File, Fs};
 const MAX_SPARES: usize = 16;
 /// A spare grows by at least this much for each sync that it costs.
 const STEP_BYTES: u64 = 256 << 10;
+/// While votes are coming, this much is freed after one batch in this many.
+const SHED_BYTES: u64 = 1 << 20;
+const SHED_EVERY: u32 = 32;
 const RESERVE: usize = 0;
 const NEXT: usize = 1;
 
@@ -26,11 +29,12 @@ pub struct Spares<F: Fs> {
     files: Vec<Spare<F::File>>,
     reserve_bytes: u64,
     last_number: u64,
+    sheds: u32,
 }
 
 impl<F: Fs> Spares<F> {
     pub fn open(fs: F, reserve_bytes: u64) -> io::Result<Spares<F>> {
-        let mut spares = Spares { fs, files: Vec::new(), reserve_bytes, last_number: 0 };
+        let mut spares = Spares { fs, files: Vec::new(), reserve_bytes, last_number: 0, sheds: 0 };
         for number in Name::Spare.numbers(&spares.fs)? {
             let name = Name::Spare.numbered(number);
             spares.add(spares.fs.open(&name)?, name)?;
@@ -66,7 +70,7 @@ impl<F: Fs> Spares<F> {
         Ok(spare)
     }
 
-    /// Takes over files that are no longer needed, or deletes them if there are enough.
+    /// Takes over files that are no longer needed.
     pub fn recycle(&mut self, spent: Vec<(String, F::File)>) -> io::Result<()> {
         if spent.is_empty() {
             return Ok(());
@@ -76,11 +80,25 @@ impl<F: Fs> Spares<F> {
             self.fs.rename(&old_name, &name)?;
             self.add(file, name)?;
         }
-        for surplus in self.files.drain(self.files.len().min(MAX_SPARES)..) {
-            self.fs.remove(&surplus.name)?;
-        }
         // Or a crash could bring back an old name with new contents.
         self.fs.sync_dir()
+    }
+
+    /// Frees a little of what is beyond [`MAX_SPARES`], or a whole file if `is_idle`. When trimming
+    /// has been held up, all acceptors have gigabytes to free at once, which would stop the log.
+    pub fn shed(&mut self, is_idle: bool) -> io::Result<()> {
+        self.sheds = self.sheds.wrapping_add(1);
+        let is_due =
+            self.files.len() > MAX_SPARES && (is_idle || self.sheds.is_multiple_of(SHED_EVERY));
+        match self.files.last_mut().filter(|_| is_due) {
+            None => Ok(()),
+            Some(last) if !is_idle && last.size_bytes > SHED_BYTES => {
+                last.size_bytes -= SHED_BYTES;
+                last.file.truncate(last.size_bytes)?;
+                last.file.sync()
+            }
+            Some(_) => self.files.pop().map_or(Ok(()), |last| self.fs.remove(&last.name)),
+        }
     }
 
     pub fn has_reserve(&self) -> bool {
