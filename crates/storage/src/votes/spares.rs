@@ -14,6 +14,7 @@ const STEP_BYTES: u64 = 256 << 10;
 /// While votes are coming, this much is freed after one batch in this many.
 const SHED_BYTES: u64 = 1 << 20;
 const SHED_EVERY: u32 = 32;
+const IDLE_SHED_BYTES: u64 = 32 << 20;
 const RESERVE: usize = 0;
 const NEXT: usize = 1;
 
@@ -84,21 +85,26 @@ impl<F: Fs> Spares<F> {
         self.fs.sync_dir()
     }
 
-    /// Frees a little of what is beyond [`MAX_SPARES`], or a whole file if `is_idle`. When trimming
-    /// has been held up, all acceptors have gigabytes to free at once, which would stop the log.
+    /// Frees a little of what is beyond [`MAX_SPARES`]. When trimming has been held up, all
+    /// acceptors have gigabytes to free at once, which would stop the log.
     pub fn shed(&mut self, is_idle: bool) -> io::Result<()> {
         self.sheds = self.sheds.wrapping_add(1);
-        let is_due =
-            self.files.len() > MAX_SPARES && (is_idle || self.sheds.is_multiple_of(SHED_EVERY));
-        match self.files.last_mut().filter(|_| is_due) {
-            None => Ok(()),
-            Some(last) if !is_idle && last.size_bytes > SHED_BYTES => {
-                last.size_bytes -= SHED_BYTES;
+        let mut left_bytes = match is_idle {
+            true => IDLE_SHED_BYTES,
+            false if self.sheds.is_multiple_of(SHED_EVERY) => SHED_BYTES,
+            false => return Ok(()),
+        };
+        while let Some([.., last]) = self.files.get_mut(MAX_SPARES..) {
+            if last.size_bytes > left_bytes {
+                last.size_bytes -= left_bytes;
                 last.file.truncate(last.size_bytes)?;
-                last.file.sync()
+                return last.file.sync();
             }
-            Some(_) => self.files.pop().map_or(Ok(()), |last| self.fs.remove(&last.name)),
+            left_bytes -= last.size_bytes;
+            self.fs.remove(&last.name)?;
+            self.files.pop();
         }
+        Ok(())
     }
 
     pub fn has_reserve(&self) -> bool {
