@@ -45,7 +45,7 @@ Partitions under 1 MiB share 128 packs, so 20 million files in 1,000 volumes mak
 
 A restart therefore makes 5 million records a second only while the journal is under about 60% of the
 images, and a compaction starts at 100%. Starting at 50% would meet that always, and would double
-what compaction writes. That was not tried.
+what compaction writes. That was not tried; [later work](large-replicas.md) changed the rule.
 
 ## What went wrong
 

@@ -43,8 +43,15 @@ of 85 to 170 from other work, so even the runs without a move refused requests.
 Only in the last two runs did the whole move, switch included, fall within the measured time. The
 pause is lost in the machine's noise, and should be measured again on a quiet one. No answer was wrong.
 
+Later, in a release build, a volume of 40 million files (2.7 GiB) with all of 200,000 operations a
+second on it moved in 46 s. The longest gap was 43 ms, p99 was 18 and 13 ms, and nothing was refused.
+Moving a nearly empty volume beside it gave 56 ms, so the pause is the two elections.
+
 ## What went wrong
 
+- **My first measurement of that moved the wrong volume,** the benchmark's list of what it has loaded.
+  It still took 54 s, waiting behind one paced image. A compaction now hurries when a move waits.
+- **A supplier held 2.3 times the volume,** because its parcel grew by doubling. Room is now reserved.
 - **The old shard kept its memory.** I took it that dropping a partition would return it. The old
   replicas stayed at 395 to 449 MiB resident, because mimalloc purges only in the course of further
   work. Calling `mi_collect` a few times after a move brought that to between 49 and 162 MiB (29 when

@@ -60,6 +60,10 @@ and at the peak a microsecond an operation is four cores.
 | Checkpoint | 50.8 bytes a file, 11.7M files/s | 48.8 bytes, 7.6M files/s |
 | Restore | 2.7M files/s | 2.7M files/s |
 
+`--example shapes` times what must not grow with a subtree. With 20,000, 2 million and 20 million
+files in a directory, moving it took 0.6 µs and a quota above it 0.1 µs. Its first page took 0.4 µs
+once the first 90% had been deleted, and 0.9, 0.4 and 0.4 µs before.
+
 We aimed at 1.2 µs a write, and missed it on this machine. `namespace-lookups.md` has the rest.
 
 ## Eight bytes that cost a tenth of the memory
