@@ -4,6 +4,7 @@ use std::num::NonZero;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anstream::eprintln;
 use anyhow::{Context, Result, ensure};
 use gridlog_client::{Cluster, admin};
 use gridlog_cluster::{Config, Machine};

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
 
+use anstream::println;
 use anyhow::{Context, Result, ensure};
 use gridlog_cluster::Config;
 

@@ -4,6 +4,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use anstream::eprintln;
 use anyhow::{bail, ensure};
 use gridlog_client::{Client, Cluster, Options};
 use gridlog_cluster::{CONFIG_FILE, Config, Machine};
@@ -15,7 +16,8 @@ pub const DEFAULT_DIR: &str = "gridlog-data";
 /// The exit status of a node that has been removed, so that its keeper does not start it for ever.
 pub const EXIT_REMOVED: u8 = 3;
 
-/// `println!`, but a reader that has gone away is an error and not a panic.
+/// `println!`, but a reader that has gone away is an error and not a panic. Remarks go through
+/// `anstream`'s `eprintln!`, which carries on without one.
 macro_rules! say {
     ($($format:tt)*) => {{
         use std::io::Write;

@@ -11,6 +11,7 @@ mod table;
 use std::io;
 use std::process::ExitCode;
 
+use anstream::eprintln;
 use clap::Parser;
 use gridlog_node::NodeError;
 

@@ -10,6 +10,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use anstream::eprintln;
 use anyhow::{Context, bail, ensure};
 use gridlog_client::Cluster;
 use gridlog_client::admin::{self, Survey};

@@ -11,6 +11,7 @@ mod sharding;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use anstream::{eprintln, println};
 use anyhow::{Context, Result, ensure};
 use gridlog_cluster::{Layout, Machine, Shape};
 

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant, SystemTime};
 
+use anstream::eprintln;
 use anyhow::Result;
 use gridlog_client::admin;
 use gridlog_protocol::{Membership, NodeId, Role};

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use anstream::println;
 use anyhow::{Context, Result};
 use clap::ValueEnum;
 use gridlog_client::Options;

@@ -7,6 +7,7 @@ use std::process::Command;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use anstream::println;
 use anyhow::{Context, Result, ensure};
 use gridlog_client::Options;
 use gridlog_protocol::Role;

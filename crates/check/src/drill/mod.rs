@@ -11,6 +11,7 @@ mod probes;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use anstream::println;
 use anyhow::{Context, Result, ensure};
 use gridlog_bench::report::Report;
 use gridlog_bench::workload::Workload;

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use anstream::{eprintln, println};
 use anyhow::{Context, Result, ensure};
 use gridlog_bench::report::Report;
 use gridlog_client::Options;

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use anstream::{eprintln, println};
 use anyhow::{Context, Result};
 use gridlog_client::Cluster;
 use gridlog_cluster::Config;

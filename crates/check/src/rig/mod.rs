@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
+use anstream::eprintln;
 use anyhow::{Context, Result, bail, ensure};
 use gridlog_client::Cluster;
 use gridlog_client::admin::{self, Survey};

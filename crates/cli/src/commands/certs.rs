@@ -1,6 +1,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use anstream::eprintln;
 use anyhow::{Context, ensure};
 use gridlog_cluster::certificates::{self, DEFAULT_DAYS};
 use gridlog_transport::tls::{Authority, Grant, Holder, Kind, TlsFiles};

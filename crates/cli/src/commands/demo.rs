@@ -1,6 +1,7 @@
 use std::num::NonZero;
 use std::time::Duration;
 
+use anstream::eprintln;
 use anyhow::{Context, bail, ensure};
 use gridlog_bench::report::{Digests, Report};
 use gridlog_bench::workload::Workload;

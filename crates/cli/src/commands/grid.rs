@@ -1,3 +1,4 @@
+use anstream::eprintln;
 use anyhow::{bail, ensure};
 use gridlog_cluster::Shape;
 use gridlog_cluster::edit::{self, Shortfall};

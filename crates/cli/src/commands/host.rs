@@ -4,12 +4,13 @@ use std::pin::pin;
 use std::process::Command;
 use std::time::Duration;
 
+use anstream::{eprintln, println};
 use anyhow::{Context, ensure};
 use gridlog_cluster::hosts::split_address;
 use gridlog_cluster::{Config, Process, terminate};
 use gridlog_protocol::{Member, Role};
 
-use crate::common::{ConfigPath, EXIT_REMOVED, block_on, interrupted, say};
+use crate::common::{ConfigPath, EXIT_REMOVED, block_on, interrupted};
 
 const POLL: Duration = Duration::from_secs(1);
 
@@ -96,7 +97,7 @@ impl Launcher<'_> {
         let mut command = self.command("node", name);
         command.args(&self.args.node_args);
         let process = Process::spawn(command, log)?;
-        say!("started {name} as process {}", process.pid())?;
+        println!("started {name} as process {}", process.pid());
         Ok(process)
     }
 

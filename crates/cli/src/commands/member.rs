@@ -1,5 +1,6 @@
 use std::collections::BTreeSet;
 
+use anstream::eprintln;
 use anyhow::{Context, ensure};
 use gridlog_cluster::{edit, hosts};
 use gridlog_protocol::{Member, Membership, NodeId, Role, ShardId};

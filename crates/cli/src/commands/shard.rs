@@ -1,5 +1,6 @@
 use std::collections::BTreeSet;
 
+use anstream::eprintln;
 use anyhow::{Context, ensure};
 use gridlog_client::admin::Survey;
 use gridlog_cluster::balance::{self, Census};

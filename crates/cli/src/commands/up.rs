@@ -3,11 +3,12 @@ use std::path::PathBuf;
 use std::pin::pin;
 use std::time::Duration;
 
+use anstream::{eprintln, println};
 use gridlog_client::{Cluster, admin};
 use gridlog_cluster::{Layout, LocalCluster};
 use tokio::time::{Instant, sleep};
 
-use crate::common::{DEFAULT_DIR, announce_page, block_on, interrupted, say};
+use crate::common::{DEFAULT_DIR, announce_page, block_on, interrupted};
 
 const POLL: Duration = Duration::from_millis(250);
 /// So that a node that cannot start does not spin.
@@ -48,7 +49,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
         let announce = async {
             wait_ready(&cluster).await;
-            Ok(say!("ready: {nodes} nodes; use them with --config {}", config.display())?)
+            println!("ready: {nodes} nodes; use them with --config {}", config.display());
+            Ok(())
         };
         let mut keeper = Keeper { local, restart: args.restart, dead: BTreeMap::new() };
         let outcome = tokio::select! {

@@ -1,6 +1,7 @@
 use std::io;
 use std::time::Duration;
 
+use anstream::eprintln;
 use anyhow::ensure;
 use gridlog_client::admin::{self, ShardVerdict};
 

@@ -1,3 +1,4 @@
+use anstream::eprintln;
 use anyhow::{Context, ensure};
 use gridlog_client::Namespace;
 use gridlog_cluster::Machine;

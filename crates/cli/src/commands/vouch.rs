@@ -1,3 +1,4 @@
+use anstream::eprintln;
 use anyhow::Context;
 use gridlog_client::admin;
 

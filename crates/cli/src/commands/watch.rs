@@ -1,6 +1,7 @@
 use std::io::{self, BufWriter, Write};
 use std::pin::pin;
 
+use anstream::eprintln;
 use anyhow::{anyhow, bail};
 use gridlog_client::{Cluster, Error, Event, Failure, Namespace, Watch, WatchError};
 use gridlog_cluster::Machine;

@@ -89,6 +89,13 @@ impl Shell {
         );
     }
 
+    /// Starts `gridlog up` with all its output going into a closed pipe.
+    pub fn up_unheard(&mut self, flags: &str) {
+        let (_, closed) = std::io::pipe().unwrap();
+        let mut command = self.command(&format!("up {flags}"));
+        self.up = Some(command.stdout(closed.try_clone().unwrap()).stderr(closed).spawn().unwrap());
+    }
+
     /// Signals `gridlog up`, and returns whether it then exited with success.
     pub fn end_up(&mut self, signal: Signal) -> bool {
         let mut up = self.up.take().unwrap();

@@ -107,3 +107,11 @@ fn the_demo_survives_its_leader_and_cleans_up() {
 fn completions_name_the_commands() {
     assert!(Shell::new().run("completions bash").contains("set-attr"));
 }
+
+#[test]
+fn a_cluster_outlives_the_reader_of_its_output() {
+    let mut shell = Shell::new();
+    shell.up_unheard("--plain");
+    eventually("it serves", || shell.command("mkdir /a").output().unwrap().status.success());
+    assert!(shell.end_up(Signal::TERM));
+}

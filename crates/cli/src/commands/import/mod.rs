@@ -9,6 +9,7 @@ use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
+use anstream::eprintln;
 use anyhow::{Context, anyhow, ensure};
 use gridlog_client::Namespace;
 use gridlog_cluster::Machine;

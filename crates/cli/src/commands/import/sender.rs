@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use anstream::eprintln;
 use anyhow::{Context, bail};
 use gridlog_client::{Error, Namespace};
 use gridlog_metadata::api::{self, Answer, Imported, Op};
