@@ -1,4 +1,4 @@
-//! How a failed operation is named for scripts, and explained to people.
+//! How a failed operation is explained to people.
 
 use gridlog_client::{Cluster, Error, Failure};
 use gridlog_metadata::Path;
@@ -6,22 +6,6 @@ use gridlog_metadata::api::{self, Op};
 
 pub const PATH_RULES: &str = "a path is `/`, or names that each follow a `/`, in at most 4,096 \
     bytes; a name is 1 to 255 bytes without NUL, and is not `.` or `..`";
-
-pub fn code(error: Error) -> String {
-    let name = match error {
-        Error::Rejected(rejected) => {
-            let name = serde_json::to_value(rejected).unwrap_or_default();
-            return name.as_str().unwrap_or("invalid").into();
-        }
-        Error::Failed(Failure::Overloaded) => "overloaded",
-        Error::Failed(Failure::Unavailable) => "unavailable",
-        Error::Failed(Failure::Invalid) => "invalid",
-        Error::Failed(Failure::Denied) => "denied",
-        Error::Failed(Failure::SessionExpired) => "session_expired",
-        Error::Failed(Failure::Unknown) | Error::Unreadable => "unknown",
-    };
-    name.into()
-}
 
 pub fn explain(error: Error, op: Op<'_>, cluster: &Cluster) -> String {
     match error {

@@ -28,6 +28,15 @@ pub enum Error {
 }
 
 impl Error {
+    /// What scripts and gateways call it, such as `not_found`.
+    pub fn name(self) -> &'static str {
+        match self {
+            Error::Rejected(rejected) => rejected.into(),
+            Error::Failed(failure) => failure.into(),
+            Error::Unreadable => Failure::Unknown.into(),
+        }
+    }
+
     /// Whether it is certain that the operation had no effect and never will.
     pub fn is_definite(self) -> bool {
         match self {

@@ -4,7 +4,7 @@ use gridlog_client::{Failure, Identity};
 use gridlog_metadata::{ImportBatch, NewEntry, api};
 use gridlog_protocol::{ClientId, Seq};
 
-use crate::{pb, refusal};
+use crate::pb;
 
 impl From<pb::Identity> for Identity {
     fn from(pb::Identity { client, seq }: pb::Identity) -> Identity {
@@ -45,7 +45,7 @@ impl From<api::Quota> for pb::QuotaGetResponse {
 
 impl From<api::Imported> for pb::ImportResponse {
     fn from(api::Imported { created, skipped, stopped }: api::Imported) -> Self {
-        let stopped = stopped.map_or("", |error| refusal::classify(error.into()).0).into();
+        let stopped = stopped.map_or("", <&str>::from).into();
         pb::ImportResponse { created, skipped, stopped }
     }
 }

@@ -14,8 +14,7 @@ pub const ERROR_TRAILER: &str = "gridlog-error";
 
 pub fn status(error: impl Into<Error>) -> Status {
     let error = error.into();
-    let (name, code) = classify(error);
-    named(name, code, error)
+    named(error.name(), nearest_code(error), error)
 }
 
 pub fn named(name: &'static str, code: Code, why: impl Display) -> Status {
@@ -24,28 +23,22 @@ pub fn named(name: &'static str, code: Code, why: impl Display) -> Status {
     status
 }
 
-pub fn classify(error: Error) -> (&'static str, Code) {
+fn nearest_code(error: Error) -> Code {
+    use api::Error::*;
     match error {
-        Error::Rejected(rejected) => match rejected {
-            api::Error::NotFound => ("not_found", Code::NotFound),
-            api::Error::Exists => ("exists", Code::AlreadyExists),
-            api::Error::NotADirectory => ("not_a_directory", Code::FailedPrecondition),
-            api::Error::IsADirectory => ("is_a_directory", Code::FailedPrecondition),
-            api::Error::NotEmpty => ("not_empty", Code::FailedPrecondition),
-            api::Error::Invalid => ("invalid", Code::InvalidArgument),
-            api::Error::CrossVolume => ("cross_volume", Code::FailedPrecondition),
-            api::Error::VersionMismatch => ("version_mismatch", Code::Aborted),
-            api::Error::LeaseHeld => ("lease_held", Code::FailedPrecondition),
-            api::Error::LeaseLost => ("lease_lost", Code::FailedPrecondition),
-            api::Error::QuotaExceeded => ("quota_exceeded", Code::ResourceExhausted),
-            api::Error::NoSpace => ("no_space", Code::ResourceExhausted),
-        },
-        Error::Failed(Failure::Invalid) => ("invalid", Code::InvalidArgument),
-        Error::Failed(Failure::Denied) => ("denied", Code::PermissionDenied),
+        Error::Rejected(NotFound) => Code::NotFound,
+        Error::Rejected(Exists) => Code::AlreadyExists,
+        Error::Rejected(
+            NotADirectory | IsADirectory | NotEmpty | CrossVolume | LeaseHeld | LeaseLost,
+        ) => Code::FailedPrecondition,
+        Error::Rejected(VersionMismatch) => Code::Aborted,
+        Error::Rejected(QuotaExceeded | NoSpace) => Code::ResourceExhausted,
+        Error::Rejected(Invalid) | Error::Failed(Failure::Invalid) => Code::InvalidArgument,
+        Error::Failed(Failure::Denied) => Code::PermissionDenied,
         // Proxies retry `UNAVAILABLE` by themselves, so only what had no effect may have that code.
-        Error::Failed(Failure::Overloaded) => ("overloaded", Code::Unavailable),
-        Error::Failed(Failure::Unavailable) => ("unavailable", Code::Unavailable),
-        Error::Failed(Failure::SessionExpired) => ("session_expired", Code::Unknown),
-        Error::Failed(Failure::Unknown) | Error::Unreadable => ("unknown", Code::Unknown),
+        Error::Failed(Failure::Overloaded | Failure::Unavailable) => Code::Unavailable,
+        Error::Failed(Failure::SessionExpired | Failure::Unknown) | Error::Unreadable => {
+            Code::Unknown
+        }
     }
 }

@@ -43,7 +43,7 @@ pub struct Options {
 pub enum GatewayError {
     #[error("the gateway serves the metadata service, and this is a {0} cluster")]
     OtherMachine(Machine),
-    #[error("{0} (for a gateway, `gridlog certs gateway`)")]
+    #[error("a gateway needs the certificate that `gridlog certs gateway` makes")]
     Tls(#[from] TlsError),
     #[error("{0} is not a gateway's certificate; make one with `gridlog certs gateway`")]
     NotAGateway(String),
@@ -54,7 +54,7 @@ pub enum GatewayError {
          set it up with `gridlog certs`, or pass --insecure"
     )]
     Insecure(SocketAddr),
-    #[error("the server failed: {0}")]
+    #[error("the server failed")]
     Server(#[from] tonic::transport::Error),
 }
 

@@ -166,8 +166,12 @@ pub struct Guard {
 }
 
 /// People type a trailing slash, and mean nothing by it.
+pub fn without_last_slash(text: &str) -> &str {
+    text.strip_suffix('/').filter(|rest| !rest.is_empty()).unwrap_or(text)
+}
+
 pub fn path(text: &str) -> Result<String, &'static str> {
-    let text = text.strip_suffix('/').filter(|rest| !rest.is_empty()).unwrap_or(text);
+    let text = without_last_slash(text);
     gridlog_metadata::Path::parse(text).map(|_| text.to_owned()).map_err(|_| errors::PATH_RULES)
 }
 
@@ -238,12 +242,11 @@ pub fn run(command: Command, config: &ConfigPath) -> anyhow::Result<()> {
         let namespace = Namespace::from(timeout.client(&cluster));
         let execute = async |op: Op<'_>| {
             namespace.execute(op).await.map_err(|error| {
-                anyhow!(
-                    "{}: {} [{}]",
-                    op.path(),
-                    errors::explain(error, op, &cluster),
-                    errors::code(error)
-                )
+                let (why, name) = (errors::explain(error, op, &cluster), error.name());
+                match op {
+                    Op::Rename { from, to, .. } => anyhow!("{from} to {to}: {why} [{name}]"),
+                    _ => anyhow!("{}: {why} [{name}]", op.path()),
+                }
             })
         };
         let mut answer = execute(op).await?;

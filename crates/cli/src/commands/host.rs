@@ -57,7 +57,8 @@ pub fn members_on<'a>(config: &'a Config, host: Option<&str>) -> anyhow::Result<
     let members: Vec<_> = config.first.nodes.values().filter(is_here).collect();
     ensure!(
         !members.is_empty(),
-        "the configuration has no node on {host}; give its name with --host"
+        "the configuration has no node on {host}; give this machine's name with --host, \
+         as the hosts file had it"
     );
     Ok(members)
 }

@@ -8,8 +8,9 @@ use gridlog_cluster::Machine;
 use gridlog_protocol::Position;
 use serde_json::{Map, Value, json};
 
+use super::files::without_last_slash;
 use crate::common::{ConfigPath, Timeout, block_on, interrupted};
-use crate::errors::{PATH_RULES, code, explain_failure};
+use crate::errors::{PATH_RULES, explain_failure};
 
 /// Print the changes at or below a path as they are committed, in log order
 ///
@@ -20,7 +21,7 @@ pub struct Args {
     /// It need not exist. `/` watches every volume
     path: String,
     /// Begin after this position [default: now]
-    #[arg(long, value_name = "POSITION", alias = "after")]
+    #[arg(long, value_name = "POSITION")]
     from: Option<u64>,
     /// Stop after this many changes
     #[arg(long, value_name = "N")]
@@ -37,7 +38,7 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     block_on(async {
         let mut interrupted = pin!(interrupted()?);
         let files = Namespace::from(args.timeout.client(&cluster));
-        let opening = files.watch(&args.path, args.from.map(Position));
+        let opening = files.watch(without_last_slash(&args.path), args.from.map(Position));
         let mut watch = tokio::select! {
             opened = opening => opened.map_err(|error| explain(error, &cluster))?,
             () = &mut interrupted => return Ok(()),
@@ -100,7 +101,7 @@ fn line(Event { position, change }: Event, as_json: bool) -> String {
 fn explain(error: WatchError, cluster: &Cluster) -> anyhow::Error {
     match error {
         WatchError::Failed(failure) => {
-            anyhow!("{}: {}", code(Error::Failed(failure)), explain_failure(failure, cluster))
+            anyhow!("{}: {}", Error::Failed(failure).name(), explain_failure(failure, cluster))
         }
         WatchError::Trimmed { .. } => anyhow!("trimmed: {error}"),
         WatchError::InvalidPath => anyhow!("invalid: {error}: {PATH_RULES}"),

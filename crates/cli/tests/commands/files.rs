@@ -17,6 +17,7 @@ fn files_are_made_listed_changed_moved_and_removed() {
     assert!(shell.run("stat /acme/d/f").contains("mode:     0600"));
     assert_eq!(shell.run("set-attr /acme/d/f --size 9 --if-version 1"), "2");
     shell.fail("rm /acme/d/f --if-version 1", "[version_mismatch]");
+    shell.fail("mv /acme/d/f /other", "/acme/d/f to /other: that name is taken");
     shell.run("mv /acme/d/f /other/g");
     assert_eq!(
         shell.run("ls -l /other").split_whitespace().collect::<Vec<_>>(),

@@ -58,6 +58,10 @@ async fn a_client_can_neither_give_orders_nor_use_anothers_session() {
         assert!(vouched.unwrap_err().to_string().contains("denied"));
     }
 
+    for command in ["status", "verify", "member add proxy"] {
+        site.refuses(&format!("--as thief {command}"), "an operator's certificate");
+    }
+
     let (owner, thief) = (namespace(&owner), namespace(&thief));
     let client = owner.client().open_session().await.unwrap();
     let identity = Some(Identity { client, seq: Seq(1) });

@@ -28,7 +28,7 @@ pub struct NodeReport {
     pub status: Result<Status, Error>,
 }
 
-/// Fails only if no node answers and no membership was known before.
+/// Fails only if the caller may not ask, or if no node answers and no membership was known before.
 pub async fn status(cluster: &Cluster) -> Result<Survey, Error> {
     status_in_turns(cluster, NODES_AT_ONCE).await
 }
@@ -40,6 +40,10 @@ pub async fn status_in_turns(cluster: &Cluster, at_once: usize) -> Result<Survey
         None => membership(cluster).await?,
     };
     let mut survey = Survey::take(cluster, known, at_once).await;
+    let is_refused = |node: &NodeReport| matches!(node.status, Err(Error::Refused(_)));
+    if survey.up().next().is_none() && survey.nodes.values().any(is_refused) {
+        return Err(Error::denied());
+    }
     loop {
         // A failure here leaves the survey as the best that can be had.
         match survey.up().map(|(.., status)| status.epoch).max() {

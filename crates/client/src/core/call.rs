@@ -53,7 +53,8 @@ impl Identity {
 }
 
 /// Why a request got no answer from the state machine.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, strum::IntoStaticStr, thiserror::Error)]
+#[strum(serialize_all = "snake_case")]
 pub enum Failure {
     #[error("the cluster is overloaded, and nothing was done: try again later")]
     Overloaded,

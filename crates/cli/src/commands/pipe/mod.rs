@@ -83,14 +83,13 @@ async fn serve(line: &Line, namespace: &Namespace, cluster: &Cluster) -> Value {
     let Some(op) = line.request.op() else {
         return match namespace.client().open_session().await {
             Ok(client) => answer::session(client),
-            Err(failure) => answer::error(
-                &errors::code(failure.into()),
-                &errors::explain_failure(failure, cluster),
-            ),
+            Err(failure) => {
+                answer::error(failure.into(), &errors::explain_failure(failure, cluster))
+            }
         };
     };
     match namespace.execute_as(line.identity, op).await {
         Ok(answer) => answer::of(answer),
-        Err(error) => answer::error(&errors::code(error), &errors::explain(error, op, cluster)),
+        Err(error) => answer::error(error.name(), &errors::explain(error, op, cluster)),
     }
 }
