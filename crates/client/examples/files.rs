@@ -6,8 +6,8 @@
 
 use std::time::Duration;
 
+use gridlog_client::api::{self, Op};
 use gridlog_client::{Cluster, Error, Namespace};
-use gridlog_metadata::api::{self, Op};
 
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {

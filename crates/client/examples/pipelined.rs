@@ -6,8 +6,8 @@
 
 use std::time::Instant;
 
+use gridlog_client::api::{self, Op};
 use gridlog_client::{Cluster, Options};
-use gridlog_metadata::api::{self, Op};
 use gridlog_protocol::codec;
 
 const READS: u64 = 2_000_000;

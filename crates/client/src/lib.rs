@@ -18,7 +18,7 @@
 //! - [`Pipeline`] belongs to one task, and costs no channel, lock or allocation for a request.
 //! - [`core::Session`] makes every decision, and has no sockets or clock.
 //!
-//! [`admin`] is for operators' tools.
+//! [`api`] has the service's operations, answers and errors. [`admin`] is for operators' tools.
 
 pub mod admin;
 mod client;
@@ -27,6 +27,10 @@ pub mod core;
 mod namespace;
 mod pipeline;
 mod watch;
+
+pub use gridlog_metadata::api;
+pub use gridlog_protocol::Position;
+pub use gridlog_transport::tls;
 
 pub use self::client::Client;
 pub use self::cluster::Cluster;

@@ -1,3 +1,4 @@
+use gridlog_client::tls::{Tls, TlsFiles};
 use gridlog_client::{Cluster, Error, Failure, Identity, admin};
 use gridlog_cluster::Layout;
 use gridlog_metadata::api::{Op, partition_of};
@@ -23,6 +24,10 @@ async fn a_client_reaches_only_the_volumes_granted_to_it() {
     site.run("certs client shop --volume acme --volume depot");
     ["/acme", "/depot", "/rival"].iter().for_each(|volume| site.run(&format!("mkdir {volume}")));
     site.run("create /rival/secret");
+
+    let files = TlsFiles::in_folder(&site.dir.path().join("certs"), "shop");
+    let seeded = Cluster::from_seeds([site.member(0).address]).secured(Tls::load(files).unwrap());
+    namespace(&seeded).stat("/acme").await.unwrap();
 
     let shop = namespace(&cluster_as(&site, "shop"));
     shop.create("/acme/a", 1).await.unwrap();
