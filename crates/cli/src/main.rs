@@ -4,6 +4,7 @@ mod commands;
 mod common;
 mod errors;
 mod heap;
+mod logging;
 mod mover;
 mod operator;
 mod table;

@@ -3,11 +3,10 @@
 //! Each step is an edit that does nothing to a membership that has it already. So when an order
 //! goes unanswered, it is safe to look again and repeat it.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anstream::eprintln;
@@ -36,7 +35,7 @@ pub struct Operator {
     pub cluster: Cluster,
     config_path: PathBuf,
     timeout: Duration,
-    has_begun: AtomicBool,
+    has_begun: Cell<bool>,
     /// Held until the nodes that were given them have started.
     ports: Ports,
 }
@@ -58,13 +57,13 @@ impl Operator {
     /// The first look gives up early, as the configuration may be wrong. Later ones wait out an
     /// outage, so that a command is not left half done.
     pub async fn survey(&self) -> anyhow::Result<(Survey, NodeId)> {
-        let has_begun = self.has_begun.load(Relaxed);
+        let has_begun = self.has_begun.get();
         let patience = if has_begun { self.timeout } else { self.timeout.min(LEADERLESS) };
         let deadline = Instant::now() + patience;
         loop {
             let survey = admin::status(&self.cluster).await?;
             if let Some(leader) = survey.leader() {
-                self.has_begun.store(true, Relaxed);
+                self.has_begun.set(true);
                 return Ok((survey, leader));
             }
             let has_time = Instant::now() < deadline;

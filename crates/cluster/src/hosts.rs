@@ -73,6 +73,12 @@ pub fn split_address(address: &str) -> Option<(&str, u16)> {
     Some((host, port.parse().ok()?)).filter(|&(host, port)| !host.is_empty() && port != 0)
 }
 
+/// Where a node at `address` serves HTTP, unless it is told otherwise.
+pub fn next_port(address: &str) -> Option<String> {
+    let (host, port) = split_address(address)?;
+    Some(format!("{host}:{}", port.checked_add(1)?))
+}
+
 /// Nodes that stand in for each other, and so should not fail together.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Group {

@@ -22,5 +22,5 @@ pub use config::{Config, ConfigError, Machine, Restored, Tls, Tuning};
 pub use layout::{Layout, LayoutError, Shape};
 pub use local::{CONFIG_FILE, Changes, LocalCluster, LocalError, is_local};
 pub use ports::Ports;
-pub use process::{Process, exit_with_launcher, terminate};
+pub use process::{Process, exit_with_launcher, raise_file_limit, terminate};
 pub use tolerance::{Loss, Tolerance};

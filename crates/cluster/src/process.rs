@@ -7,7 +7,7 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, setrlimit};
 
 /// How long a node that was asked to stop may take before it is killed.
 const GRACE: Duration = Duration::from_secs(5);
@@ -72,4 +72,11 @@ pub fn terminate(mut processes: Vec<Process>) {
         thread::sleep(POLL);
         processes.retain_mut(|process| process.exit_status().is_none());
     }
+}
+
+/// Raises this process's soft limit on open files to the hard one, and returns what it then is.
+pub fn raise_file_limit() -> u64 {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into())
 }

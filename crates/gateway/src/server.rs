@@ -7,9 +7,8 @@ use std::time::Duration;
 
 use futures_util::{Stream, future, stream};
 use gridlog_client::{Cluster, admin};
-use gridlog_cluster::{Config, Machine};
+use gridlog_cluster::{Config, Machine, raise_file_limit};
 use gridlog_transport::tls::{Kind, Tls, TlsError, TlsFiles};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::sleep;
@@ -160,9 +159,7 @@ fn credentials(config: &gridlog_cluster::Tls) -> Result<Tls, GatewayError> {
 
 /// Raises the limit on open files, and leaves most of it for connections to the cluster.
 fn seats() -> usize {
-    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
-    _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-    getrlimit(Resource::Nofile).current.map_or(CONNECTIONS, |it| CONNECTIONS.min(it as usize / 4))
+    CONNECTIONS.min(raise_file_limit() as usize / 4)
 }
 
 /// Both versions, since tools differ in which they ask for.
@@ -181,12 +178,10 @@ fn reflection() -> Routes {
 /// Healthy means that some node answers. A real read would be a stricter test, but then one dead
 /// shard would take every gateway out of service, for the volumes of all the others too.
 async fn tend(cluster: &Cluster, tls: Option<&Tls>, callers: &Callers, health: &HealthReporter) {
-    let mut was_reachable = true;
+    let (mut was_reachable, mut last_complaint) = (true, None);
     loop {
-        match tls.map(Tls::reload) {
-            Some(Ok(true)) => tracing::info!("took up a new certificate"),
-            Some(Err(error)) => tracing::warn!(%error, "keeping the old certificate"),
-            Some(Ok(false)) | None => {}
+        if let Some(tls) = tls {
+            tls.take_up_renewal(&mut last_complaint);
         }
         callers.forget_idle();
         let reached = admin::membership(cluster).await;

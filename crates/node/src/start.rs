@@ -6,14 +6,13 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use gridlog_client::Cluster;
-use gridlog_cluster::Config;
+use gridlog_cluster::{Config, raise_file_limit};
 use gridlog_executor::{Setup, Threaded, Tuning};
 use gridlog_protocol::{Context, Host, Member, Membership, NodeId, Role, StateMachine};
 use gridlog_storage::{DataDir, Fs, VoteLog, VoteLogOptions};
 use gridlog_transport::handshake::Identity;
 use gridlog_transport::tls::{Holder, Kind, Tls, TlsFiles};
 use gridlog_transport::{Endpoint, Limits};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::cache::MembershipCache;
 use crate::edge::Edge;
@@ -114,9 +113,7 @@ fn cannot_listen(address: &str) -> impl FnOnce(io::Error) -> NodeError {
 
 /// Raises the soft limit on open files to the hard one, and says how many sockets that allows.
 fn socket_budget(member: &Member) -> usize {
-    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
-    _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-    let files = getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into());
+    let files = raise_file_limit();
     let has_data = member.roles.contains(&Role::Acceptor) || member.roles.contains(&Role::Replica);
     let reserved = if has_data { FILES_RESERVED_WITH_DATA } else { FILES_RESERVED };
     (files - reserved.min(files / 2)) as usize

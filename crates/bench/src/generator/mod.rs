@@ -11,7 +11,6 @@ use std::path::Path;
 use anyhow::Result;
 use futures_util::future::try_join_all;
 use gridlog_cluster::Config;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 
 use self::child::Child;
@@ -125,9 +124,7 @@ impl Generator {
 /// Raises the limit on open files as far as is allowed, and leaves a quarter of it for sessions
 /// that are moving between batchers.
 fn connections_per_process() -> u32 {
-    let limit = getrlimit(Resource::Nofile).maximum;
     // If that is refused, more processes make up for it.
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit, maximum: limit });
-    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let files = gridlog_cluster::raise_file_limit();
     (files / 4 * 3 / FILES_PER_CONNECTION).clamp(1, u32::MAX.into()) as u32
 }

@@ -2,8 +2,8 @@
 
 use std::io;
 
-use gridlog_cluster::Ports;
-use gridlog_protocol::{Epoch, Member, Membership, NodeId, Role, ShardId};
+use gridlog_cluster::{Ports, edit};
+use gridlog_protocol::{Epoch, Member, Membership, NodeId, ShardId};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
@@ -16,7 +16,7 @@ pub fn next(
 ) -> io::Result<(Membership, String)> {
     let mut next = Membership { epoch: Epoch(now.epoch.0 + 1), ..now.clone() };
     let is_unseated = |&node: &NodeId| now.grid.column_of(node).is_none();
-    let spares: Vec<_> = now.with_role(Role::Acceptor).filter(is_unseated).collect();
+    let spares: Vec<_> = edit::spares(now).collect();
     let count = |of: &Membership, like: &Member| {
         // A shard that has been added since is measured against the first.
         let shard = like.shard.map(|it| if of.shards().contains(&it) { it } else { ShardId(0) });
@@ -61,7 +61,6 @@ pub fn add(to: &mut Membership, like: &Member, ports: &mut Ports) -> io::Result<
     let id = to.next_id;
     let kind = like.name.split('-').next().unwrap_or_default();
     let (name, address, http) = (format!("{kind}-new{id}"), ports.take()?, ports.take()?);
-    to.nodes.insert(id, Member { name: name.clone(), address, http, ..like.clone() });
-    to.next_id = NodeId(id.0 + 1);
+    edit::add(to, Member { name: name.clone(), address, http, ..like.clone() });
     Ok(name)
 }

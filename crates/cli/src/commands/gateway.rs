@@ -1,7 +1,7 @@
 use gridlog_gateway::{Gateway, Options};
 
-use super::node::start_logging;
 use crate::common::{ConfigPath, interrupted, say};
+use crate::logging::Logging;
 
 /// Serve the metadata service over gRPC, with reflection and health checks
 ///
@@ -16,17 +16,13 @@ pub struct Args {
     /// Listen beyond loopback without TLS: anybody who can connect may then change every volume
     #[arg(long, env = "GRIDLOG_INSECURE", value_parser = clap::builder::BoolishValueParser::new())]
     insecure: bool,
-    /// What to log: a level, or a list such as info,gridlog_gateway=debug
-    #[arg(long, env = "GRIDLOG_LOG", default_value = "info", value_name = "FILTER")]
-    log: String,
-    /// Log one JSON object a line
-    #[arg(long)]
-    log_json: bool,
+    #[command(flatten)]
+    logging: Logging,
 }
 
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     let config = config.load()?;
-    start_logging(&args.log, args.log_json)?;
+    args.logging.start()?;
     let options = Options { listen: args.listen, insecure: args.insecure };
     tokio::runtime::Runtime::new()?.block_on(async {
         let stop = interrupted()?;

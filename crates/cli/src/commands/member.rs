@@ -229,10 +229,9 @@ impl Newcomer {
 
 impl Place {
     fn apply(&self, member: &mut Member) -> anyhow::Result<()> {
-        if let Some((host, port)) = self.address.as_deref().and_then(hosts::split_address) {
-            let next_port = || Some(format!("{host}:{}", port.checked_add(1)?));
-            member.http = self.http.clone().or_else(next_port).context("give --http too")?;
-            member.address = format!("{host}:{port}");
+        if let Some(address) = &self.address {
+            let http = self.http.clone().or_else(|| hosts::next_port(address));
+            (member.address, member.http) = (address.clone(), http.context("give --http too")?);
         }
         if let Some(zone) = &self.zone {
             member.zone.clone_from(zone);

@@ -1,13 +1,12 @@
 //! `gridlog node` and `gridlog format`
 
-use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 
 use gridlog_cluster::Machine;
 use gridlog_node::Options;
-use tracing_subscriber::EnvFilter;
 
 use crate::common::ConfigPath;
+use crate::logging::Logging;
 
 /// Run one node
 ///
@@ -32,12 +31,8 @@ pub struct Args {
     /// Listen beyond loopback without TLS: anybody who can connect then controls the cluster
     #[arg(long, env = "GRIDLOG_INSECURE", value_parser = clap::builder::BoolishValueParser::new())]
     insecure: bool,
-    /// What to log: a level, or a list such as info,gridlog_transport=debug
-    #[arg(long, env = "GRIDLOG_LOG", default_value = "info", value_name = "FILTER")]
-    log: String,
-    /// Log one JSON object a line
-    #[arg(long)]
-    log_json: bool,
+    #[command(flatten)]
+    logging: Logging,
 }
 
 /// Prepare an acceptor's folder for a cluster that has never run
@@ -62,7 +57,7 @@ struct Node {
 
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     let config = config.load()?;
-    start_logging(&args.log, args.log_json)?;
+    args.logging.start()?;
     abort_on_panic();
     let options = Options {
         listen: args.listen,
@@ -83,20 +78,6 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
 
 pub fn format(FormatArgs { node }: FormatArgs, config: &ConfigPath) -> anyhow::Result<()> {
     Ok(gridlog_node::format(&config.load()?, &Options::new(node.name, node.data))?)
-}
-
-pub(super) fn start_logging(filter: &str, json: bool) -> anyhow::Result<()> {
-    let logs = tracing_subscriber::fmt()
-        .with_env_filter(EnvFilter::try_new(filter)?)
-        .with_writer(io::stderr)
-        // A log on a full disk must not take the node down.
-        .log_internal_errors(false);
-    if json {
-        logs.json().flatten_event(true).init();
-    } else {
-        logs.with_ansi(io::stderr().is_terminal()).init();
-    }
-    Ok(())
 }
 
 /// A node must not limp on without one of its threads, whichever profile it was built with.

@@ -74,9 +74,7 @@ struct Site {
 fn site(text: &str) -> Result<Site, String> {
     let (address, zone) = text.split_once('@').unwrap_or((text, ""));
     hosts::check_address(address)?;
-    let http = hosts::split_address(address)
-        .and_then(|(host, port)| Some(format!("{host}:{}", port.checked_add(1)?)))
-        .ok_or("choose a port that has another after it")?;
+    let http = hosts::next_port(address).ok_or("choose a port that has another after it")?;
     Ok(Site { address: address.into(), http, zone: zone.into() })
 }
 

@@ -1,13 +1,12 @@
 //! The folder of a local cluster: its configuration, and each node's data and log.
 
 use std::fs::{self, File, TryLockError};
-use std::io;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use gridlog_protocol::{Membership, Role};
 
-use super::LocalError;
+use super::error::{LocalError, at};
 use crate::Config;
 use crate::config::{rename_durably, replace_file};
 
@@ -116,8 +115,4 @@ impl Folder {
         let lines: Vec<_> = log.lines().collect();
         lines[lines.len().saturating_sub(3)..].join("\n")
     }
-}
-
-pub fn at(path: &Path) -> impl FnOnce(io::Error) -> LocalError {
-    move |cause| LocalError::Io { path: path.into(), cause }
 }

@@ -1,5 +1,6 @@
 //! A whole cluster on this machine, a process for each node.
 
+mod error;
 mod folder;
 
 use std::collections::BTreeMap;
@@ -9,14 +10,16 @@ use std::net::{SocketAddr, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
 use std::sync::Arc;
+use std::thread;
 use std::time::{Duration, Instant};
-use std::{io, thread};
 
 use gridlog_protocol::{Member, Membership, Role};
 use rustix::process::Signal;
 
+pub use self::error::LocalError;
+use self::error::at;
 pub use self::folder::CONFIG_FILE;
-use self::folder::{Folder, at};
+use self::folder::Folder;
 use crate::hosts::split_address;
 use crate::ports::{loopback, probe};
 use crate::process::{POLL, Process, terminate};
@@ -40,36 +43,6 @@ pub struct LocalCluster {
 pub struct Changes {
     pub started: Vec<String>,
     pub stopped: Vec<String>,
-}
-
-#[derive(Debug, thiserror::Error)]
-pub enum LocalError {
-    #[error(transparent)]
-    Config(#[from] ConfigError),
-    #[error(transparent)]
-    Layout(#[from] LayoutError),
-    #[error("cannot use {path}: {cause}")]
-    Io { path: PathBuf, cause: io::Error },
-    #[error("{0} is in use by a running cluster; stop that, or choose another --dir")]
-    Locked(PathBuf),
-    #[error("{0} has files in it but no {CONFIG_FILE}; choose a new or empty --dir")]
-    NotEmpty(PathBuf),
-    #[error(
-        "{0} holds a cluster made with other flags; leave them out to resume it (and change it \
-         with `gridlog member`), or choose another --dir"
-    )]
-    OtherLayout(PathBuf),
-    #[error(
-        "cannot listen on {address} for {name}: {cause}; stop what is using that port, \
-         or give a new cluster another --base-port"
-    )]
-    Port { name: String, address: String, cause: io::Error },
-    #[error("could not format {name}: {said}")]
-    Format { name: String, said: String },
-    #[error("{name} stopped as it started ({status}), saying:\n{said}")]
-    Exited { name: String, status: ExitStatus, said: String },
-    #[error("{name} is still not listening; see {log}")]
-    Silent { name: String, log: PathBuf },
 }
 
 impl LocalCluster {

@@ -90,14 +90,6 @@ async fn follow_renewals(tls: Tls) {
     let mut last_complaint = None;
     loop {
         tokio::time::sleep(RENEWAL_POLL).await;
-        let outcome = tls.reload().map_err(|error| error.to_string());
-        match &outcome {
-            Ok(true) => tracing::info!("took up renewed certificates"),
-            Err(error) if last_complaint.as_ref() != Some(error) => {
-                tracing::warn!(error, "keeping the old certificates");
-            }
-            _ => {}
-        }
-        last_complaint = outcome.err();
+        tls.take_up_renewal(&mut last_complaint);
     }
 }

@@ -111,6 +111,19 @@ impl Tls {
         Ok(true)
     }
 
+    /// [Reloads](Self::reload), and logs what came of it unless that is the same as last time.
+    pub fn take_up_renewal(&self, last_complaint: &mut Option<String>) {
+        let outcome = self.reload().map_err(|error| error.to_string());
+        match &outcome {
+            Ok(true) => tracing::info!("took up renewed certificates"),
+            Err(error) if last_complaint.as_ref() != Some(error) => {
+                tracing::warn!(error, "keeping the old certificates");
+            }
+            _ => {}
+        }
+        *last_complaint = outcome.err();
+    }
+
     pub fn holder(&self) -> Holder {
         self.loaded().holder.clone()
     }
