@@ -7,6 +7,7 @@ seconds=${1:-30}
 targets=${*:2}
 
 [ -d fuzz/corpus ] || cargo run --quiet --manifest-path fuzz/Cargo.toml --example seeds
+mkdir -p fuzz/target
 status=0
 for target in ${targets:-$(basename -s .rs fuzz/fuzz_targets/*.rs)}; do
     log=fuzz/target/$target.log

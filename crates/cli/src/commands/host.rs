@@ -75,16 +75,15 @@ impl Launcher<'_> {
         let started = names.map(|name| Ok((name, self.start(name)?)));
         let mut nodes = started.collect::<anyhow::Result<Vec<_>>>()?;
         while !nodes.is_empty() && tokio::time::timeout(POLL, &mut interrupted).await.is_err() {
-            // A node that exits cleanly has been stopped on purpose.
-            nodes.retain_mut(|(_, process)| {
-                process
-                    .exit_status()
-                    .is_none_or(|exit| !exit.success() && exit.code() != Some(EXIT_REMOVED.into()))
-            });
-            for (name, process) in &mut nodes {
-                if let Some(exit) = process.exit_status() {
-                    eprintln!("{name} died ({exit}); see its log");
-                    *process = self.start(name)?;
+            for (name, mut process) in std::mem::take(&mut nodes) {
+                match process.exit_status() {
+                    None => nodes.push((name, process)),
+                    // It has been stopped on purpose.
+                    Some(exit) if exit.success() || exit.code() == Some(EXIT_REMOVED.into()) => {}
+                    Some(exit) => {
+                        eprintln!("{name} died ({exit}); see its log");
+                        nodes.push((name, self.start(name)?));
+                    }
                 }
             }
         }
