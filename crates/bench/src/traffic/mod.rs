@@ -1,5 +1,6 @@
 //! Makes requests and judges their answers. It has no sockets and no clock.
 
+mod entry;
 mod files;
 mod judge;
 mod keys;

@@ -3,6 +3,7 @@
 use gridlog_metadata::api::{Answer, Attributes, Kind, Outcome};
 use gridlog_protocol::codec;
 
+use super::entry::take_usual;
 use crate::namespace::{FileSeed, Files, Names, SIZE_BITS};
 
 /// What can be said of a loaded file's attributes whoever has written to it.
@@ -57,7 +58,7 @@ impl PageChecker {
         let (mut previous, mut next) = (&self.after[..], first);
         let mut awaited = expect(next, &mut self.expected);
         for _ in 0..entries {
-            let (name, attributes): (&[u8], Attributes) = take(&mut rest)?;
+            let (name, attributes) = take_usual(&mut rest).map_or_else(|| take(&mut rest), Ok)?;
             if name <= previous {
                 return Err("its entries are out of order");
             }
