@@ -32,6 +32,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 
 - [The baseline](baseline.md)
 - [The load generator](load-generator.md)
+- [What makes the tail](the-tail.md)
 - The bottlenecks in turn, [on one machine](one-machine-bottlenecks.md) and [between machines](many-machines.md)
 
 **Checks, and what they found**

@@ -49,3 +49,25 @@ while they still have a connection. The same load, on a fresh cluster, gave 14 m
 held 100,000 minutes before, because its first short trials fell in a busy spell and bisection never
 looks up again. A rate now has to fail twice. That helps with a stall, not with a busy machine. The
 last, full-length trial still gets one try.
+
+The second try was later moved. Only the failure that would end the search is tried again, some trials
+after the first, and if it holds the search climbs on. That outlasts a spell of three bad trials.
+
+## A second look at its cost
+
+A profile under the whole mix put 18% of the generator on three instructions, all waiting for memory:
+putting a ticket in a shuffled pool, taking it out, and filling a place in the client's window.
+
+- Tickets are kept by packet, and answers are settled 32 at a time after asking for their tickets.
+- A place in the window is two cache lines, the lowest free one is taken, and the requests' bytes lie end
+  to end. Its list of doubtful attempts became 32 bits, of which the last never clears.
+- Every number that was encoded called `memmove`, for the clients and the nodes alike. It no longer does.
+- Popular files are drawn 32 at a time, and a page's entry decodes in 39 ns, against 58.
+- A busy thread [is not woken by answers](the-tail.md).
+
+At 3 million a second on the quiet machine, alternating, that took it from 2.37, 2.33 and 2.30 µs an
+operation to 1.99, 1.97 and 1.96. **The aim of 1 µs is missed.** No function has more than 6% of what is
+left. Making names and drawing ranks are about a fifth.
+
+Drawing in a new order failed a test, which wanted 0.47 of the renames to change directory, within a
+tenth. That namespace's true share is 0.424, so it had passed by its seed. It now wants that, within 3%.
