@@ -270,10 +270,13 @@ impl Replica {
                 self.shard
             ),
             (State::Loaded, _) if self.is_current(cx) => return None,
-            _ => {
-                let goal = self.order.known().max(self.whole_at);
-                format!("catching up with the log: at slot {applied} of {goal}")
-            }
+            _ => match self.order.known().max(self.whole_at) {
+                goal if goal > applied => {
+                    format!("catching up with the log: at slot {applied} of {goal}")
+                }
+                _ if self.intake.is_lacking => "waiting for what was moved to its shard".to_owned(),
+                _ => format!("at slot {applied}, and waiting for news of the log"),
+            },
         })
     }
 
