@@ -43,3 +43,4 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Bugs found by review](bugs-found-by-review.md)
 - [Fuzzing](fuzzing.md) and [planted bugs](planted-bugs.md)
 - [An independent check, from outside](outside-check.md)
+- [Final checks](final-checks.md)

@@ -1,0 +1,40 @@
+# Final checks
+
+## A first try
+
+Somebody who had not seen the project followed the README and the pages that it links, before reading
+any code: the demo, the shell, programs of their own in Rust, Go and Python, killed, frozen and wiped
+nodes, replaced members, backup and restore, TLS, and three "machines" on loopback addresses. The
+systemd units were read but not run. Every instruction worked, and no answer was wrong. These were the
+stumbles, all mended:
+
+| What happened | Now |
+| --- | --- |
+| With a client's certificate, `status` showed 14 nodes as down, and `member add` said to start the cluster | They fail with `denied` |
+| A refused `mv` said that its *source* was taken | It names both paths |
+| A replica that restarted while there was no leader was "at slot 694 of 647" | It says that it waits for news of the log |
+| A gateway without its certificate gave the same sentence twice | Once |
+| `host` asked for "its name", without saying whose or from where | It says |
+| `pip install` left a `build` folder for git to report | Ignored |
+
+## Reading the code
+
+They then read the crates `cli`, `cluster`, `backup`, `gateway`, `node`, `kv`, `check`, `model` and most
+of `client`, and the tools, scripts and other clients, but not the tests. Four things were faults:
+
+- **`gridlog up 2>&1 | head` took the cluster down.** Results were written with care for a closed pipe,
+  but remarks went through `eprintln!`, which panics, and nodes die with their launcher. The first try
+  had closed only standard output. Remarks now go through `anstream`, and a test closes both.
+- `gridlog host` looked at each node's exit twice, so one that stopped on purpose between the two looks
+  would have been started again. This was never seen to happen.
+- A program that depended only on the client, as the README says, could not name `Op` or match on
+  `Exists`. The client now exports `api`, `Position` and `tls`.
+- `watch` alone refused a path with a trailing slash.
+
+Written more than once, and now once: the names of errors (the command line and the gateway each had a
+table), the logging flags, raising the limit on open files (three times), the port after a node's own,
+and following renewed certificates, where the gateway's copy repeated its warning every second.
+`Cluster::from_seeds` was documented, but nothing called it; a test now does.
+
+Left as it is: the client depends on `gridlog-cluster` for the configuration file, and so builds `clap`,
+which it never uses.
