@@ -34,6 +34,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [The load generator](load-generator.md)
 - [What makes the tail](the-tail.md)
 - The bottlenecks in turn, [on one machine](one-machine-bottlenecks.md) and [between machines](many-machines.md)
+- [A cheaper replica](a-cheaper-replica.md): reads, replies and memory
 
 **Checks, and what they found**
 

@@ -29,7 +29,19 @@ kept results 4%, and the digest of the log 2%.
 | `one-volume`, 5 million files, 5 replicas of 1 lane, at 300,000 writes a second: worse p99 | 94 and 91 ms | 14 and 17 ms |
 | The same, offered 390,000: writes a second | 276,000 and 281,000 | 335,000 and 361,000 |
 
-Nearly every function is almost twice as slow in the cluster as in the replay, even those that only
+On the quiet machine, `b8d2c3c` alternated with `373b6a8`, which also has other work, in runs of 3 s of
+`scripts/figures.sh hold`. The mix had 20 million files and 4 shards, and `one-volume` 10 million.
+
+| | Before | After |
+| --- | --- | --- |
+| The mix at 3.0 million: cores in the replicas | 10.9, 11.1, 10.9 | 10.2, 10.2, 10.0 |
+| The same: worse p99, ms | 22, 18, 30 | 10, 14, 14 |
+| The mix offered 3.9 million: µs in the replicas for each answer | 3.6 | 3.0 to 3.1 |
+| The same: refused | 5.4, 2.3, 8.6% | 0.4, 1.4, 0.4% |
+| `one-volume` at 300,000 writes a second: worse p99, ms | refusals, 197, refusals | 9, 21, 11 |
+
+On the busy machine nearly every function is almost twice as slow in the cluster
+as in the replay, even those that only
 compute. We take that for cores that share a processor's threads, and did not prove it. The node's and
 the journal's threads, and the kernel's part in waking the lanes, are now a third of a replica.
 

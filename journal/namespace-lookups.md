@@ -22,8 +22,8 @@ An index from whole paths to directories would be one miss, but renaming a direc
 rewrite or drop everything below it. So the index holds only *hints*. A hint is checked by climbing
 from the directory that it names and comparing names with the path, at one miss a level, over the
 same records that a write is about to charge. A wrong or missing hint costs the old walk. Nothing
-ever invalidates hints, a clone starts without them, and a table that is too small is dropped rather
-than rehashed. Names in the directory records and the hints together cost 3.3 bytes a file.
+ever invalidates hints, a clone starts without them, and a table that was too small was dropped rather
+than rehashed ([now only a large one is](a-cheaper-replica.md)). Names in the directory records and the hints together cost 3.3 bytes a file.
 
 The prefetch instruction is the crate's one `unsafe` line. Prefetching halves the time of a cold
 `stat`, and adds up to 0.15 µs to a warm one. Groups of 16 gave 0.64 to 0.75 µs for a `stat`, and

@@ -163,10 +163,12 @@ spend the disk that the peak needs; that was not tried.
 
 ## What is left
 
+[A cheaper replica](a-cheaper-replica.md) has the later work on the lanes, their replies and memory.
+
 - **The mix is short of CPU on the quiet machine.** 3.9 million a second at 7.5 µs is 29 of 32 cores.
 - **One volume's writes are one thread,** which also takes its share of the reads. The best run had
   329,000 writes a second with their reads. `giant-directory` is one volume too. Parsing and
-  prefetching could move to a second thread; that was not built. A round's replies still leave together.
+  prefetching could move to a second thread; that was not built.
 - **Other workloads.** `read-heavy` and `lease-heavy` held 700,000 a second on the busy machine.
   `rename-heavy` is bounded by its holds, and `deep-paths` by the number of batchers.
 - **Restart.** 10 million files with the journal of a 20 s run took 3.4 s on 4 cores: 1.2 s for the
