@@ -19,7 +19,7 @@ and a partition whose copy would not fit is written at full speed.
 
 ## Restarts
 
-One thread loads about 3.5 million files a second, and replays a byte of the mix in about 8 ns. A
+One thread loads about 3 million files a second, and replays a byte of the mix in about 8 ns. A
 write is about 290 bytes. In the benchmark's namespace one volume is half of its shard, in size and in
 load, so more threads alone could not help.
 
@@ -72,6 +72,13 @@ backlog at once, 2.3 GB, on the thread that writes votes: a gap of 534 ms, and r
 Acceptors now free 1 MiB after every 32nd batch. A compaction leaves half the room for the next, and
 syncs every 4 MiB when it is in a hurry. Longer strides alone did not prevent the lapse.
 
+With 80 million files and 800,000 operations a second, a full load straight after the import still
+lapsed the journal, but trimming went on without a gap. After 45 s of rest first, nothing lapsed in
+45 s of load, the disk held at most 6,962 MiB, p99 was 15 and 16 ms, and 0.01% was refused.
+
+Four runs before that had a p99 of over 200 ms, which I put down to the disk and then to builds. The
+likely cause was my own: two generator threads, each nearly 80% busy. The last run had five.
+
 ## The rebuild
 
 The lender's reads are on its journal's thread, and no lane waits for them. What was found:
@@ -83,3 +90,7 @@ The lender's reads are on its journal's thread, and no lane waits for them. What
 - The script freed the lost replica's gigabytes in the middle of the run.
 
 A copy is not paced. That would spare a shared disk, but the lender cannot compact meanwhile.
+
+With 40 million files under 700,000 a second, the replica served again after 27 s of a 36 s run. p99
+was 28 ms for writes and 10 for reads, so **writes still missed**. 974 requests were refused, all in
+the second of the kill. The other slow seconds were those in which the probe's syncs were slow too.

@@ -50,7 +50,7 @@ Moving a nearly empty volume beside it gave 56 ms, so the pause is the two elect
 ## What went wrong
 
 - **My first measurement of that moved the wrong volume,** the benchmark's list of what it has loaded.
-  It still took 54 s, waiting behind one paced image. A compaction now hurries when a move waits.
+  It still took 54 s, and then 20, of which 9 went by behind one paced image. A compaction now hurries when a move waits.
 - **A supplier held 2.3 times the volume,** because its parcel grew by doubling. Room is now reserved.
 - **The old shard kept its memory.** I took it that dropping a partition would return it. The old
   replicas stayed at 395 to 449 MiB resident, because mimalloc purges only in the course of further

@@ -182,7 +182,7 @@ fill() {
     + \" \(map(.replica.state_bytes) | add / \$copies / $1 * 10 | round / 10) by the store's own count\""
 }
 
-# Waits for the compactions that an import leaves under way, which write at full speed.
+# Waits for the compactions that an import leaves under way. That may take minutes.
 settle() {
   local images=(-name draft -o -name '*image-*' -o -name '*pack-*')
   while sleep 5 && [[ -n $(find "$cluster" \( "${images[@]}" \) -newermt '-5 seconds' 2>/dev/null) ]]; do :; done
