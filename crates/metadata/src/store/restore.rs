@@ -198,6 +198,9 @@ impl Skimmer {
         if record.kind != Kind::Directory {
             return Err(garbled());
         }
+        if !is_name(name) {
+            return Err(damaged("an entry is impossible"));
+        }
         if names.max(bytes) > Some(MAX_NUMBER) {
             return Err(damaged("a quota is impossible"));
         }

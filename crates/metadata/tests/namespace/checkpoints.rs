@@ -119,3 +119,16 @@ fn a_checkpoint_large_enough_for_several_threads_is_restored_and_checked_like_an
         assert!(Namespace::restore(id, &mut &damaged[..]).is_err(), "byte {at}");
     }
 }
+
+#[test]
+fn a_directory_whose_name_is_too_long_is_refused() {
+    let (id, longest) = (partition_of("/v"), "n".repeat(255));
+    let mut bytes = image(Service::with(&["/v/", &format!("/v/{longest}/")]).partition(id));
+    let encoded = codec::encode(&longest);
+    let at = bytes.windows(encoded.len()).position(|it| it == encoded).unwrap();
+    bytes.splice(at..at + encoded.len(), codec::encode(&"n".repeat(256)));
+    let block_bytes = u32::from_le_bytes(bytes[1..5].try_into().unwrap());
+    bytes[1..5].copy_from_slice(&(block_bytes + 1).to_le_bytes());
+    let error = Namespace::restore(id, &mut &bytes[..]).err().unwrap();
+    assert!(error.to_string().contains("an entry is impossible"), "{error}");
+}
