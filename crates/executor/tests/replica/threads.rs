@@ -1,5 +1,6 @@
 //! The threaded executor, on a real disk.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
@@ -24,10 +25,13 @@ struct Driver {
 }
 
 impl Driver {
-    /// The number of lanes depends on `me`. A round's replies all come with its outcome.
+    /// The number of lanes depends on `me`.
     fn load(fs: impl Fs, me: NodeId) -> Driver {
+        Driver::load_with(Tuning::tiny(), fs, me)
+    }
+
+    fn load_with(tuning: Tuning, fs: impl Fs, me: NodeId) -> Driver {
         let (sink, events) = mpsc::channel();
-        let tuning = Tuning { reply_wait: Duration::MAX, ..Tuning::tiny() };
         let setup = setup(me, &Arc::new(membership(1)), tuning);
         let sink = move |event| _ = sink.send(event);
         let executor = Threaded::spawn::<Store, _>(fs, setup, sink).unwrap();
@@ -109,7 +113,9 @@ fn threads_reach_the_same_marks_through_compactions_and_restarts_with_other_numb
 fn idle_lanes_answer_a_busy_one_s_reads_once_each_and_from_the_state_of_their_round() {
     const READS: u64 = 4800;
     const IN_FLIGHT: u64 = 3;
-    let mut driver = Driver::load(MemFs::new(), NodeId(2));
+    // So that a round's replies all come with its outcome.
+    let tuning = Tuning { reply_wait: Duration::MAX, ..Tuning::tiny() };
+    let mut driver = Driver::load_with(tuning, MemFs::new(), NodeId(2));
     let mut log = Log::new(&Arc::new(membership(1)));
     let queries: Bytes = (0..READS).flat_map(|tag| get(tag, b"hot")).collect();
     driver.apply(&log);
@@ -131,6 +137,51 @@ fn idle_lanes_answer_a_busy_one_s_reads_once_each_and_from_the_state_of_their_ro
             tags.sort();
             assert!(tags.into_iter().eq(0..READS));
         }
+    }
+}
+
+#[test]
+fn replies_that_leave_early_come_once_each_before_their_round_ends_and_from_its_state() {
+    const HOT_READS: u64 = 2000;
+    const READS: u64 = HOT_READS + 64;
+    const IN_FLIGHT: u64 = 3;
+    let tuning = Tuning { reply_wait: Duration::ZERO, ..Tuning::tiny() };
+    let mut driver = Driver::load_with(tuning, MemFs::new(), NodeId(2));
+    let mut log = Log::new(&Arc::new(membership(1)));
+    driver.apply(&log);
+    driver.wait_for(|event| matches!(event, Ok(Event::Ran(_))).then_some(()));
+
+    let (mut sent, mut ended, mut early) = (0, 0, 0);
+    let mut unanswered = BTreeSet::new();
+    while early < 300 || ended < sent {
+        assert!(sent < 30_000, "replies have left early only {early} times");
+        while early < 300 && sent < ended + IN_FLIGHT {
+            log.write(Op::Increment { key: b"hot", by: 1 });
+            let tags = sent * READS..(sent + 1) * READS;
+            let query = |tag| match tag % READS {
+                ..HOT_READS => get(tag, b"hot"),
+                other => get(tag, &other.to_le_bytes()),
+            };
+            let slots = vec![(log.end(), log.value(log.end()))];
+            let reads = vec![(log.end(), tags.clone().flat_map(query).collect())];
+            driver.executor.submit(Job::Run(Arc::new(Round { slots, reads, ..Round::default() })));
+            unanswered.extend(tags);
+            sent += 1;
+        }
+        let (replies, is_end) = driver.wait_for(|event| match event {
+            Ok(Event::Replied(replies)) => Some((replies.clone(), false)),
+            Ok(Event::Ran(outcome)) => Some((outcome.replies.clone(), true)),
+            _ => None,
+        });
+        for response in replies.iter().flat_map(|(_, replies)| codec::decode_each(&replies.bytes)) {
+            let Ok(Response::Result { tag, result }) = response else { panic!("{response:?}") };
+            let count = (tag.0 / READS + 1).to_le_bytes();
+            let value = (tag.0 % READS < HOT_READS).then_some(&count[..]);
+            assert_eq!(result, codec::encode(&Answer::Value(value)));
+            assert!(unanswered.remove(&tag.0), "{tag:?} was answered twice");
+        }
+        (ended, early) = (ended + u64::from(is_end), early + u64::from(!is_end));
+        assert!(unanswered.first().is_none_or(|&tag| tag >= ended * READS));
     }
 }
 
