@@ -12,6 +12,14 @@ pub struct Backoff {
     usual_us: u64,
 }
 
+/// How often a request has been refused. The kinds are counted apart, because an outage ends with a
+/// moment of overload, which must not cost the longest rest.
+#[derive(Default)]
+pub struct Refusals {
+    for_load: u8,
+    other: u8,
+}
+
 impl Backoff {
     pub fn new(patience: Duration) -> Backoff {
         Backoff { patience_us: patience.as_micros() as u64, usual_us: 0 }
@@ -29,15 +37,16 @@ impl Backoff {
         Duration::from_micros(first + first * u64::from(silences.min(8)) / 2)
     }
 
-    /// How long to rest after a refusal, when there were `refusals` before it.
-    pub fn after_refusal(&self, why: Refusal, refusals: u32, rng: &mut SmallRng) -> Duration {
+    /// Counts a refusal, and says how long to rest after it.
+    pub fn after_refusal(&self, why: Refusal, all: &mut Refusals, rng: &mut SmallRng) -> Duration {
         let patience = Duration::from_micros(self.patience_us);
         // A failover ends by itself, and should be noticed soon. Overload ends only if we relent.
-        let (first, most) = match why {
-            Refusal::Overloaded => (patience / 5, patience * 10),
-            _ => (patience / 20, patience * 2),
+        let (count, first, most) = match why {
+            Refusal::Overloaded => (&mut all.for_load, patience / 5, patience * 10),
+            _ => (&mut all.other, patience / 20, patience * 2),
         };
-        jittered(doubled(first, refusals).min(most), rng)
+        let before = std::mem::replace(count, count.saturating_add(1));
+        jittered(doubled(first, before.into()).min(most), rng)
     }
 }
 

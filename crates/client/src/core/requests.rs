@@ -296,8 +296,7 @@ impl Requests {
             (pending.waiting_since, self.fruitless_since) = (Time::NEVER, None);
         }
         if is_latest && matches!(pending.stage, Stage::Sent { .. }) {
-            let due = now + self.backoff.after_refusal(why, pending.refusals.into(), &mut self.rng);
-            pending.refusals = pending.refusals.saturating_add(1);
+            let due = now + self.backoff.after_refusal(why, &mut pending.refusals, &mut self.rng);
             pending.stage = Stage::Resting { due };
             self.next_sweep = self.next_sweep.min(due);
         }

@@ -4,6 +4,7 @@ use gridlog_protocol::cache::fetch;
 use gridlog_protocol::frontend::Request;
 use gridlog_protocol::{PartitionId, Route, Seq, Tag, Time};
 
+use super::backoff::Refusals;
 use super::shelf::{Shelf, Span};
 use super::vacancies::Vacancies;
 use super::{Failure, Identity, Token};
@@ -64,9 +65,9 @@ pub struct Pending {
     /// Since when it has waited for the cluster, not counting time spent backing off from load.
     /// [`Time::NEVER`] while it is not waiting.
     pub waiting_since: Time,
-    /// How many attempts have gone unanswered, and how many have been refused.
+    /// How many attempts have gone unanswered.
     pub silences: u8,
-    pub refusals: u8,
+    pub refusals: Refusals,
     /// What to report at the deadline, if it is certain that nothing was done.
     pub excuse: Failure,
     /// The tag of its first attempt, which also names the request.
@@ -114,7 +115,7 @@ impl Window {
             deadline: Time::NEVER,
             waiting_since: Time::NEVER,
             silences: 0,
-            refusals: 0,
+            refusals: Refusals::default(),
             excuse: Failure::Unavailable,
             first,
             attempts: 0,

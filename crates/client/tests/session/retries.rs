@@ -37,6 +37,15 @@ fn a_write_whose_every_attempt_was_refused_did_not_happen() {
 }
 
 #[test]
+fn the_first_refusal_for_load_after_an_outage_is_rested_like_any_first() {
+    let mut world = World::new();
+    world.script = [Refused(Refusal::Unavailable, 1); 6].into_iter().chain([OVERLOADED]).collect();
+    world.call(WRITE).0.unwrap();
+    let [.., refused, answered] = world.attempts[..] else { panic!("{:?}", world.attempts) };
+    assert!(answered.at_ms - refused.at_ms < 30, "{:?}", world.attempts);
+}
+
+#[test]
 fn one_unanswered_attempt_makes_any_number_of_refusals_unknown() {
     for why in [Refusal::Overloaded, Refusal::Unavailable, Refusal::Invalid, Refusal::Denied] {
         for mut world in [World::new(), impatient()] {
