@@ -46,13 +46,17 @@ struct Mangler {
 
 impl Mangler {
     fn request(&mut self, fields: &str) -> Request<Vec<u8>> {
-        let (writes, mut bytes) = (self.writes, self.message(fields));
-        // Damage could turn one identity into another.
-        while self.writes == writes && !bytes.is_empty() && self.rng.random_bool(0.15) {
-            let at = self.rng.random_range(0..bytes.len());
+        let mut bytes = self.message(fields);
+        let own = identity_in(&bytes);
+        while !bytes.is_empty() && self.rng.random_bool(0.15) {
+            let (at, mut damaged) = (self.rng.random_range(0..bytes.len()), bytes.clone());
             match self.rng.random() {
-                true => bytes[at] = self.rng.random(),
-                false => bytes.truncate(at),
+                true => damaged[at] = self.rng.random(),
+                false => damaged.truncate(at),
+            }
+            // Any damage will do, unless it turns one identity into another.
+            if !fields.starts_with('i') || identity_in(&damaged).is_none_or(|it| Some(it) == own) {
+                bytes = damaged;
             }
         }
         let mut request = Request::new(bytes);
@@ -105,6 +109,15 @@ impl Mangler {
         };
         [prefix, &name].concat().into_bytes()
     }
+}
+
+fn identity_in(write: &[u8]) -> Option<pb::Identity> {
+    #[derive(prost::Message)]
+    struct AnyWrite {
+        #[prost(message, optional, tag = 1)]
+        identity: Option<pb::Identity>,
+    }
+    <AnyWrite as prost::Message>::decode(write).ok()?.identity
 }
 
 fn varints<const N: usize>(numbers: [u64; N]) -> Vec<u8> {
@@ -191,4 +204,19 @@ async fn every_request_however_odd_gets_an_answer_or_a_named_error_and_harms_not
     let reached = ["Mkdir", "Create", "Import", "List", "Watch", "invalid", "session_expired"];
     assert!(reached.iter().all(|it| seen.contains(it)) && !seen.contains("unknown"), "{seen:?}");
     site.run("verify");
+}
+
+#[tokio::test]
+async fn a_write_under_the_identity_of_another_kind_does_not_run_and_is_not_told_that_it_did() {
+    let site = Site::serving(&small()).await;
+    let gateway = Gateway::start(&site);
+    let files = &mut gateway.files();
+    let identity = first_identity(files).await;
+    files.mkdir(request!(MkdirRequest, "/v")).await.unwrap();
+    files.create(request!(CreateRequest, "/v/f", identity: identity)).await.unwrap();
+    assert_eq!(
+        error(files.delete(request!(DeleteRequest, "/v/f", identity: identity)).await),
+        "unknown"
+    );
+    files.stat(request!(StatRequest, "/v/f")).await.unwrap();
 }
