@@ -198,7 +198,7 @@ impl Skimmer {
         if record.kind != Kind::Directory {
             return Err(garbled());
         }
-        if !is_name(name) {
+        if !is_encoded_name(name.as_bytes()) {
             return Err(damaged("an entry is impossible"));
         }
         if names.max(bytes) > Some(MAX_NUMBER) {
