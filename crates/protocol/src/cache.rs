@@ -4,12 +4,11 @@ pub const LINE_BYTES: usize = 64;
 
 /// Asks for something of up to two lines' length, which may lie across three.
 #[inline]
-pub fn fetch<T: ?Sized>(value: &T) -> &T {
+pub fn fetch<T: ?Sized>(value: &T) {
     let (start, length) = (std::ptr::from_ref(value).cast::<u8>(), size_of_val(value));
     for offset in [0, length / 2, length.saturating_sub(1)] {
         fetch_line(start.wrapping_add(offset));
     }
-    value
 }
 
 /// Asks for `length` bytes from `start`, which may be any address.

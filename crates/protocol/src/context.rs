@@ -14,7 +14,7 @@ use crate::frontend::Response;
 use crate::latency::{Histogram, Stage};
 use crate::message::{Envelope, Message, ToLeader};
 use crate::status::ProcessStatus;
-use crate::{ConnId, Incarnation, Membership, NodeId, Role, Settings, Ticket, Time, codec};
+use crate::{ConnId, Incarnation, Membership, NodeId, Note, Role, Settings, Ticket, Time, codec};
 
 const PATIENCE_IN_ROUND_TRIPS: u32 = 3;
 const MOST_STRETCH: u32 = 20;
@@ -32,64 +32,6 @@ pub enum Effect {
     Replica(crate::replica::Job),
     /// The membership has changed: update the address book, and keep a copy for the next start.
     Membership(Arc<Membership>),
-}
-
-/// Things worth counting, for metrics and to show that tests reach each recovery path.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, strum::EnumCount, strum::IntoStaticStr, strum::VariantArray,
-)]
-#[strum(serialize_all = "snake_case")]
-pub enum Note {
-    MessagesSent,
-    MessagesReceived,
-    MembershipsLearned,
-    // Batcher
-    WritesAdmitted,
-    ReadsAdmitted,
-    RequestsRefused,
-    BatchesResent,
-    WatermarksHedged,
-    ReadsReturned,
-    // Leader
-    SlotsGranted,
-    ElectionsWon,
-    ElectionsWonFromDisks,
-    LeadersDeposed,
-    SlotsOverdue,
-    HolesFilled,
-    VotesRecovered,
-    WatermarksFilled,
-    Reconfigurations,
-    // Proxy
-    SlotsChosen,
-    ColumnsSkipped,
-    PayloadsRequeued,
-    // Acceptor
-    VotesCast,
-    MessagesFenced,
-    VotesRefusedForSpace,
-    VotesCopied,
-    Rejoins,
-    Trims,
-    // Replica
-    SlotsApplied,
-    SlotsFetched,
-    SlotsRecited,
-    ReadsRefused,
-    HalvesRepeated,
-    RoomReported,
-    Compactions,
-    JournalLapses,
-    CheckpointsDamaged,
-    ChunksCopied,
-    CopiesRestarted,
-    Rebuilds,
-    Divergences,
-    ParcelsPacked,
-    ParcelsUnpacked,
-    VacantStarts,
-    // Unbatcher
-    RepliesSent,
 }
 
 pub struct Context {

@@ -157,7 +157,7 @@ pub enum ToProxy {
     Accepted { ballot: Ballot, slot: Slot },
     /// From a batcher or a leader.
     Ping { asker: Role, sent: Time },
-    /// From an acceptor that can vote. `backlog` is how long its disk takes.
+    /// From an acceptor that can vote. `backlog` is how long its disk takes: very long if full.
     Pong { sent: Time, backlog: Duration },
 }
 

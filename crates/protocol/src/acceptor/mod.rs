@@ -17,6 +17,7 @@ use crate::grid::Standing;
 use crate::message::{
     Found, Listing, Message, Progress, Report, ToAcceptor, ToBatcher, ToLeader, ToProxy,
 };
+use crate::peers::DOWN;
 use crate::status::{AcceptorStatus, Status};
 use crate::{
     Ballot, Context, Effect, Epoch, Incarnation, NodeId, Note, Role, ShardId, Slot, Ticket, Time,
@@ -26,7 +27,7 @@ const HEADERS_PER_PAGE: usize = 4096;
 const MAX_LOADS: usize = 16;
 /// Long enough that any other column is preferred. But a full acceptor must not pass for dead: the
 /// leader would stop ticking, and it is the ticks that bring word of what can be trimmed.
-pub(crate) const FULL_DISK_DELAY: Duration = Duration::from_secs(crate::peers::DOWN.as_secs() / 4);
+pub(crate) const FULL_DISK_DELAY: Duration = Duration::from_secs(DOWN.as_secs() / 4);
 /// How much of its reserve a full disk gives to slots that were under way when it filled.
 const FINISHING_BYTES: usize = RESERVE_BYTES / 4 * 3;
 

@@ -147,6 +147,11 @@ impl Admission {
         Ok(())
     }
 
+    /// For opening or renewing a session, which is for no partition in particular.
+    pub fn admit_upkeep(&mut self, usage: &mut Usage, pressure: Pressure) -> Result<(), Refusal> {
+        self.admit(usage, PartitionId(0), 0, pressure)
+    }
+
     /// A client's share is half the last window's mean, so lasting pressure halves it each time.
     pub fn poll(&mut self, cx: &Context) {
         let length = cx.patience() / 2;

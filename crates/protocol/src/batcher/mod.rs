@@ -21,7 +21,7 @@ use crate::frontend::{MAX_COMMAND_BYTES, Refusal, Request, Response};
 use crate::message::ToBatcher;
 use crate::value::{Command, Common, Query, ReplyTo};
 use crate::{
-    ClientId, ConnId, Context, NodeId, Note, PartitionId, Principal, Role, Route, Seq, Tag, Time,
+    ClientId, ConnId, Context, Epoch, NodeId, Note, Principal, Role, Route, Seq, Tag, Time,
 };
 
 pub(crate) struct Batcher {
@@ -135,12 +135,7 @@ impl Batcher {
                 writes.push(route, shard, command, shards, cx);
             }
             Request::OpenSession { tag } => {
-                admission.writes.admit(
-                    &mut sender.usage.writes,
-                    PartitionId(0),
-                    0,
-                    writes.pressure(),
-                )?;
+                admission.writes.admit_upkeep(&mut sender.usage.writes, writes.pressure())?;
                 let responder = shards.any_replica(cx).ok_or(Refusal::Unavailable)?;
                 sender.sessions.take(cx)?;
                 let reply_to = sender.reply_to(tag);
@@ -148,12 +143,7 @@ impl Batcher {
                 writes.seal_if_full(shards, cx);
             }
             Request::Renew { client, floor } => {
-                admission.writes.admit(
-                    &mut sender.usage.writes,
-                    PartitionId(0),
-                    0,
-                    writes.pressure(),
-                )?;
+                admission.writes.admit_upkeep(&mut sender.usage.writes, writes.pressure())?;
                 sender.renew(client, floor, writes, cx);
                 writes.seal_if_full(shards, cx);
             }
@@ -180,7 +170,7 @@ impl Batcher {
     }
 
     /// Some node is in this epoch, though this one may not yet know what it holds.
-    pub fn hear_of(&mut self, epoch: crate::Epoch) {
+    pub fn hear_of(&mut self, epoch: Epoch) {
         self.reads.rumoured = self.reads.rumoured.max(epoch);
     }
 

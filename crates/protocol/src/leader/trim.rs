@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use crate::{Context, Membership, NodeId, ShardId, Slot, Time};
+use crate::{Context, Membership, NodeId, Role, ShardId, Slot, Time};
 
 #[derive(Default)]
 pub(super) struct Checkpoints {
@@ -48,7 +48,7 @@ impl Checkpoints {
             return safe;
         }
         let last_word = |node| self.reports.get(&node).map_or(Slot::default(), |report| report.0);
-        let slowest = membership.with_role(crate::Role::Replica).map(last_word).min();
+        let slowest = membership.with_role(Role::Replica).map(last_word).min();
         slowest.unwrap_or_default().max(overdue).min(safe)
     }
 

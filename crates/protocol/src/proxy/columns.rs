@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use smallvec::SmallVec;
+
 use crate::Context;
 use crate::acceptor::FULL_DISK_DELAY;
 use crate::peers::{self, DOWN, Pool};
@@ -62,7 +64,7 @@ impl Columns {
     /// That of the last acceptor that a write quorum would have to wait for.
     fn delay(&self, column: usize, cx: &Context) -> Duration {
         let grid = &cx.membership.grid;
-        let mut delays: Vec<_> =
+        let mut delays: SmallVec<[_; 8]> =
             grid.columns[column].iter().map(|&node| self.pool.delay(node, cx)).collect();
         *delays.select_nth_unstable(grid.write_quorum - 1).1
     }

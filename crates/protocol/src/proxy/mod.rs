@@ -119,7 +119,7 @@ impl Proxy {
         let is_repeat = held.any(|other| (other.from, other.ticket) == (from, ticket));
         if !is_repeat && self.queued_bytes < MAX_QUEUED_BYTES {
             self.queued_bytes += batch.size_bytes();
-            self.has_halves |= batch.width == 0 && is_replica(from, cx);
+            self.has_halves |= batch.width == 0 && cx.membership.has_role(from, Role::Replica);
             let (order, arrived) = (cx.ticket(), cx.now);
             self.queue.push_back(Submission { from, ticket, batch, order, arrived });
         }
@@ -273,6 +273,18 @@ impl Proxy {
         for round in self.rounds.values_mut() {
             round.poll(&mut self.columns, self.progress, cx);
         }
+        self.poll_recoveries(cx);
+        if self.queue.is_empty() || !self.has_room() {
+            return;
+        }
+        // A slot that cannot be voted would be a hole, and every read would wait behind it.
+        match self.columns.are_full(cx) {
+            true => self.columns.pool.touch(cx),
+            false => self.ask(cx),
+        }
+    }
+
+    fn poll_recoveries(&mut self, cx: &mut Context) {
         // A new leader may know less of what is committed than an old one told this proxy.
         let committed = ..=self.progress.committed;
         for (slot, Recovery { ballot, .. }) in self.recoveries.extract_if(committed, |_, _| true) {
@@ -284,14 +296,6 @@ impl Proxy {
                 let fetch = ToAcceptor::Fetch { asker, ticket, slots: vec![slot], shard: None };
                 cx.send(recovery.holder, Message::Acceptor(fetch));
             }
-        }
-        if self.queue.is_empty() || !self.has_room() {
-            return;
-        }
-        // A slot that cannot be voted would be a hole, and every read would wait behind it.
-        match self.columns.are_full(cx) {
-            true => self.columns.pool.touch(cx),
-            false => self.ask(cx),
         }
     }
 
@@ -349,8 +353,4 @@ impl Proxy {
     pub fn is_idle(&self) -> bool {
         self.queue.is_empty() && self.rounds.is_empty()
     }
-}
-
-fn is_replica(node: NodeId, cx: &Context) -> bool {
-    cx.membership.nodes.get(&node).is_some_and(|member| member.shard.is_some())
 }

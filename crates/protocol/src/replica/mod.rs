@@ -116,7 +116,7 @@ impl Replica {
 
     pub fn on_message(&mut self, from: NodeId, message: ToReplica, cx: &mut Context) {
         let is_peer = cx.membership.nodes.get(&from).is_some_and(|n| n.shard == Some(self.shard));
-        let may_lend = is_peer && self.may_lend();
+        let may_lend = is_peer && self.is_sound();
         match message {
             ToReplica::Chosen { .. } | ToReplica::Committed(_) if self.is_loading() => {}
             ToReplica::Chosen { epoch, slot, value, committed } => {
@@ -150,11 +150,12 @@ impl Replica {
 
     /// Answers an operator's question as it would a peer's.
     pub fn lend(&mut self, operator: (ConnId, Tag), question: Question, cx: &mut Context) {
-        let question = self.may_lend().then_some(question);
+        let question = self.is_sound().then_some(question);
         self.lender.on_order(operator, question, cx);
     }
 
-    fn may_lend(&self) -> bool {
+    /// Whether its state may be shown to anybody.
+    fn is_sound(&self) -> bool {
         matches!(self.state, State::Loaded) && self.marks.is_sound()
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::reads::Read;
-use super::{Job, Outcome, Replica, Round, State};
+use super::{Job, Outcome, Replica, Round};
 use crate::frontend::Refusal;
 use crate::message::{Message, Replies, ToBatcher};
 use crate::value::Value;
@@ -24,7 +24,7 @@ impl Replica {
     }
 
     pub(super) fn is_serving(&self, cx: &Context) -> bool {
-        matches!(self.state, State::Loaded) && self.marks.is_sound() && self.is_current(cx)
+        self.is_sound() && self.is_current(cx)
     }
 
     pub(super) fn is_current(&self, cx: &Context) -> bool {

@@ -87,8 +87,9 @@ impl Submitter {
     }
 
     fn proxy(&self, cx: &Context) -> NodeId {
-        let proxies: Vec<NodeId> = cx.membership.with_role(Role::Proxy).collect();
-        proxies[(cx.me.0 as usize + self.turn) % proxies.len()]
+        let proxies = || cx.membership.with_role(Role::Proxy);
+        let turn = (cx.me.0 as usize + self.turn) % proxies().count();
+        proxies().nth(turn).expect("it is below their count")
     }
 
     fn submit(&mut self, batch: Batch, cx: &mut Context) {

@@ -12,10 +12,10 @@ use serde::{Deserialize, Serialize};
 
 pub(super) use self::export::Exporter;
 pub(super) use self::import::Importer;
-use super::{Job, Replica, State};
+use super::{Job, Replica};
 use crate::message::{Message, ToReplica};
 use crate::status::Weight;
-use crate::{Context, NodeId, PartitionSet, ShardId, Slot, Ticket};
+use crate::{Context, NodeId, PartitionId, PartitionSet, ShardId, Slot, Ticket};
 
 /// What one replica wants of another.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -96,7 +96,7 @@ pub enum Report {
     Unpacked,
     /// The heaviest partitions, and the sum of the rest, with the work done since the last report.
     Weighed {
-        heaviest: Vec<(crate::PartitionId, Weight)>,
+        heaviest: Vec<(PartitionId, Weight)>,
         rest: Weight,
     },
 }
@@ -114,9 +114,8 @@ pub struct Intake {
 
 impl Replica {
     pub(super) fn on_freight(&mut self, from: NodeId, freight: Freight, cx: &mut Context) {
-        let may_supply = matches!(self.state, State::Loaded) && self.marks.is_sound();
         match freight {
-            Freight::Order { order, .. } | Freight::Pull { order, .. } if !may_supply => {
+            Freight::Order { order, .. } | Freight::Pull { order, .. } if !self.is_sound() => {
                 send(from, Freight::Unable { order }, cx);
             }
             Freight::Order { order, wanted } => self.exporter.on_order(from, order, wanted, cx),

@@ -1,0 +1,58 @@
+//! Things worth counting, for metrics and to show that tests reach each recovery path.
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, strum::EnumCount, strum::IntoStaticStr, strum::VariantArray,
+)]
+#[strum(serialize_all = "snake_case")]
+pub enum Note {
+    MessagesSent,
+    MessagesReceived,
+    MembershipsLearned,
+    // Batcher
+    WritesAdmitted,
+    ReadsAdmitted,
+    RequestsRefused,
+    BatchesResent,
+    WatermarksHedged,
+    ReadsReturned,
+    // Leader
+    SlotsGranted,
+    ElectionsWon,
+    ElectionsWonFromDisks,
+    LeadersDeposed,
+    SlotsOverdue,
+    HolesFilled,
+    VotesRecovered,
+    WatermarksFilled,
+    Reconfigurations,
+    // Proxy
+    SlotsChosen,
+    ColumnsSkipped,
+    PayloadsRequeued,
+    // Acceptor
+    VotesCast,
+    MessagesFenced,
+    VotesRefusedForSpace,
+    VotesCopied,
+    Rejoins,
+    Trims,
+    // Replica
+    SlotsApplied,
+    SlotsFetched,
+    SlotsRecited,
+    ReadsRefused,
+    HalvesRepeated,
+    RoomReported,
+    Compactions,
+    JournalLapses,
+    CheckpointsDamaged,
+    ChunksCopied,
+    CopiesRestarted,
+    Rebuilds,
+    Divergences,
+    ParcelsPacked,
+    ParcelsUnpacked,
+    VacantStarts,
+    // Unbatcher
+    RepliesSent,
+}
