@@ -17,15 +17,19 @@ struct Share {
     bytes: usize,
 }
 
-/// In the order served: urgent links, bulky links, clients, strangers. A stranger may cost a TLS
-/// signature, so few are served at a time.
+// In the order served.
+const URGENT_LINKS: usize = 0;
+const BULKY_LINKS: usize = 1;
+const CLIENTS: usize = 2;
+const STRANGERS: usize = 3;
+
+/// A stranger may cost a TLS signature, so few are served at a time.
 const SHARES: [Share; 4] = [
     Share { sockets: 1024, bytes_each: 64 << 10, bytes: 1 << 20 },
     Share { sockets: 1024, bytes_each: LARGEST_READ_BYTES, bytes: 2 << 20 },
     Share { sockets: 256, bytes_each: 64 << 10, bytes: 512 << 10 },
     Share { sockets: 8, bytes_each: 16 << 10, bytes: 128 << 10 },
 ];
-const CLIENTS: usize = 2;
 
 /// The sockets that have bytes to read. A key whose connection has gone is passed over.
 #[derive(Default)]
@@ -34,10 +38,10 @@ pub struct Readable([VecDeque<Key>; SHARES.len()]);
 impl Readable {
     pub fn push(&mut self, key: Key, party: Party) {
         let share = match party {
-            Party::Node(id) | Party::Callee(id) if id.class == Class::Urgent => 0,
-            Party::Node(_) | Party::Callee(_) => 1,
+            Party::Node(id) | Party::Callee(id) if id.class == Class::Urgent => URGENT_LINKS,
+            Party::Node(_) | Party::Callee(_) => BULKY_LINKS,
             Party::Client(_) => CLIENTS,
-            Party::Stranger => 3,
+            Party::Stranger => STRANGERS,
         };
         self.0[share].push_back(key);
     }
@@ -101,7 +105,7 @@ impl Endpoint {
             let wait = connection.backlog.on_read(count, self.caught_up, self.now);
             handler.on_client_backlog(wait);
         }
-        let bytes = self.unwrap(key, &wire[..count], plain)?;
+        let bytes = self.peel(key, &wire[..count], plain)?;
         self.deliver_notices(handler);
         self.deliver(key, bytes, handler)?;
         self.count_bytes(key);
@@ -113,7 +117,7 @@ impl Endpoint {
     }
 
     /// Takes off TLS and the handshake, and leaves frames.
-    fn unwrap<'a>(
+    fn peel<'a>(
         &mut self,
         key: Key,
         wire: &'a [u8],

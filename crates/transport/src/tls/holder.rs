@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use gridlog_protocol::Principal;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use rustls::pki_types::CertificateDer;
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.');
 
@@ -42,7 +42,7 @@ impl Holder {
     /// Sessions belong to this. It outlives a renewal, and is never the zero of a cluster without
     /// TLS.
     pub fn principal(&self) -> Principal {
-        Principal(xxh3_64(self.title().as_bytes()).max(1))
+        Principal(XxHash3_64::oneshot(self.title().as_bytes()).max(1))
     }
 
     /// `None` unless the certificate names exactly one holder. It is not verified here.
