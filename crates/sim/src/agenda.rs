@@ -24,9 +24,9 @@ pub enum Event {
     Fault,
     /// A fault for a node that has just done something delicate.
     Ambush(NodeId),
-    /// Time to look at how the nodes are doing.
     /// The operator takes the next step with the shards.
     Reshard,
+    /// Time to look at how the nodes are doing.
     Inspect,
 }
 

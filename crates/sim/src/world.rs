@@ -48,12 +48,11 @@ pub fn simulate(seed: u64, trace: bool) -> Result<Run, Violation> {
         require!(Progress, events < MAX_EVENTS, "something is spinning, at {at:?}: {event:?}");
         world.step(event)?;
     }
-    let World { mut env, nodes, .. } = world;
+    let mut env = world.finish();
     env.oracle.history.check_pairs()?;
     let finished = env.oracle.log.memberships().windows(2);
     let finished = finished.filter(|pair| pair[0].placement.map != pair[1].placement.map).count();
     env.count("moves_finished", finished as u64);
-    nodes.values().for_each(|node| node.count_notes(&mut env));
     Ok(Run { counts: env.counts, fingerprint: env.fingerprint })
 }
 
@@ -161,8 +160,8 @@ impl World {
         }
         if self.clients.iter().all(Client::is_finished) {
             let slot = *self.final_slot.get_or_insert(self.env.oracle.log.end());
-            let members = self.env.oracle.log.membership().nodes.keys();
-            self.is_over = members.into_iter().all(|&node| self.is_mended(node, slot));
+            let mut members = self.env.oracle.log.membership().nodes.keys();
+            self.is_over = members.all(|&node| self.is_mended(node, slot));
         }
         let in_time = self.env.now < self.env.scenario.calm_at + PATIENCE * CALM_PATIENCES;
         require!(Progress, in_time, "{}", self.describe());

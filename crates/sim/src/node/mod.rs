@@ -45,7 +45,6 @@ pub struct Node {
     pub configured: Arc<Membership>,
     process: Option<Process>,
     last_ending: Ending,
-    audit: AcceptorAudit,
 }
 
 pub struct Disk {
@@ -55,6 +54,7 @@ pub struct Disk {
     pub is_harmed: bool,
     /// And what is wrong with it cannot be seen from inside.
     pub is_old: bool,
+    audit: AcceptorAudit,
 }
 
 impl Node {
@@ -68,14 +68,19 @@ impl Node {
         env.agenda.add(start, Event::Start(id));
         Node {
             id,
-            disk: Disk { fs, membership: configured.clone(), is_harmed: false, is_old: false },
+            disk: Disk {
+                fs,
+                membership: configured.clone(),
+                is_harmed: false,
+                is_old: false,
+                audit: AcceptorAudit::new(id),
+            },
             run: 0,
             doom: None,
             is_retired: false,
             configured,
             process: None,
             last_ending: Ending::Killed,
-            audit: AcceptorAudit::new(id),
         }
     }
 
@@ -93,7 +98,7 @@ impl Node {
         }
         self.run += 1;
         env.trace(format_args!("{} starts", self.id));
-        let started = Process::start(self.id, self.run, &mut self.disk, &mut self.audit, env);
+        let started = Process::start(self.id, self.run, &mut self.disk, env);
         match started {
             Ok(process) => self.process = Some(process),
             Err(exit) => self.exit(exit, env)?,
@@ -137,7 +142,7 @@ impl Node {
             self.refuse(packet, env);
             return Ok(());
         };
-        let outcome = process.on_packet(packet, &mut self.disk, &mut self.audit, env);
+        let outcome = process.on_packet(packet, &mut self.disk, env);
         outcome.or_else(|exit| self.exit(exit, env))
     }
 
@@ -145,7 +150,7 @@ impl Node {
         let Some(process) = self.process.as_mut().filter(|_| run == self.run) else {
             return Ok(());
         };
-        let outcome = process.on_task(task, &mut self.disk, &mut self.audit, env);
+        let outcome = process.on_task(task, &mut self.disk, env);
         outcome.or_else(|exit| self.exit(exit, env))
     }
 

@@ -20,7 +20,7 @@ use super::{Disk, Ending, Task};
 use crate::agenda::{Event, Packet, RunNumber};
 use crate::connections::CLUSTER;
 use crate::env::{Env, PATIENCE};
-use crate::oracle::{AcceptorAudit, Violation};
+use crate::oracle::Violation;
 
 /// The operator's orders skip the network.
 const OPERATOR: ConnId = ConnId(0);
@@ -67,7 +67,6 @@ impl Process {
         me: NodeId,
         run: RunNumber,
         disk: &mut Disk,
-        audit: &mut AcceptorAudit,
         env: &mut Env,
     ) -> Result<Process, Exit> {
         let member = &disk.membership.nodes[&me];
@@ -75,7 +74,7 @@ impl Process {
         let (votes, recovered) =
             is_acceptor.then(|| Votes::open(&disk.fs, env)).transpose()?.unzip();
         if let Some(recovered) = &recovered {
-            audit.on_start(recovered, disk.is_harmed, disk.is_old, &mut env.oracle.log)?;
+            disk.audit.on_start(recovered, disk.is_harmed, disk.is_old, &mut env.oracle.log)?;
         }
         let executor = member.shard.map(|it| Executor::new(me, it, &disk.fs, env)).transpose()?;
         (disk.is_harmed, disk.is_old) = (false, false);
@@ -127,20 +126,13 @@ impl Process {
         &mut self,
         packet: Packet,
         disk: &mut Disk,
-        audit: &mut AcceptorAudit,
         env: &mut Env,
     ) -> Result<(), Exit> {
         self.inbox.push_back(Input::Packet(packet));
-        self.react(disk, audit, env)
+        self.react(disk, env)
     }
 
-    pub fn on_task(
-        &mut self,
-        task: Task,
-        disk: &mut Disk,
-        audit: &mut AcceptorAudit,
-        env: &mut Env,
-    ) -> Result<(), Exit> {
+    pub fn on_task(&mut self, task: Task, disk: &mut Disk, env: &mut Env) -> Result<(), Exit> {
         match task {
             Task::Poll if env.now < self.next_poll => return Ok(()),
             _ if env.now < self.paused_until => {
@@ -149,7 +141,7 @@ impl Process {
             }
             Task::Poll => {
                 self.next_poll = Time::NEVER;
-                return self.round(disk, audit, env);
+                return self.round(disk, env);
             }
             Task::SyncVotes => {
                 self.use_votes(Votes::run)?;
@@ -165,7 +157,7 @@ impl Process {
                 self.schedule(next, Task::Chores, env);
             }
         }
-        self.react(disk, audit, env)
+        self.react(disk, env)
     }
 
     fn use_votes(
@@ -187,53 +179,38 @@ impl Process {
     }
 
     /// Takes in what has arrived, or now and then lets more gather first.
-    fn react(
-        &mut self,
-        disk: &mut Disk,
-        audit: &mut AcceptorAudit,
-        env: &mut Env,
-    ) -> Result<(), Exit> {
+    fn react(&mut self, disk: &mut Disk, env: &mut Env) -> Result<(), Exit> {
         if self.inbox.is_empty() {
             return Ok(());
         }
         if env.now >= self.paused_until && env.rng.random_ratio(7, 8) {
-            return self.round(disk, audit, env);
+            return self.round(disk, env);
         }
         let at = env.soon(PATIENCE / 50);
         self.poll_at(at, env);
         Ok(())
     }
 
-    fn round(
-        &mut self,
-        disk: &mut Disk,
-        audit: &mut AcceptorAudit,
-        env: &mut Env,
-    ) -> Result<(), Exit> {
+    fn round(&mut self, disk: &mut Disk, env: &mut Env) -> Result<(), Exit> {
         self.set_clocks(env);
         while let Some(input) = self.inbox.pop_front() {
             if let Input::Disk(DiskEvent::Synced(ticket)) = input {
                 // What the host has said so far is judged by what it knew to be synced then.
-                self.flush(disk, audit, env)?;
-                audit.on_synced(ticket, &mut env.oracle.log)?;
+                self.flush(disk, env)?;
+                disk.audit.on_synced(ticket, &mut env.oracle.log)?;
             }
             self.take_in(input, env);
         }
         let wake = self.host.poll();
         self.poll_at(Time(env.now.0 + 1) + wake.since(self.host.cx.now), env);
-        self.flush(disk, audit, env)?;
+        self.flush(disk, env)?;
         if disk.membership.nodes.contains_key(&self.me()) { Ok(()) } else { Err(Exit::Removed) }
     }
 
-    fn flush(
-        &mut self,
-        disk: &mut Disk,
-        audit: &mut AcceptorAudit,
-        env: &mut Env,
-    ) -> Result<(), Exit> {
+    fn flush(&mut self, disk: &mut Disk, env: &mut Env) -> Result<(), Exit> {
         let mut effects = std::mem::take(&mut self.host.cx.effects);
         for effect in effects.drain(..) {
-            self.carry_out(effect, disk, audit, env)?;
+            self.carry_out(effect, disk, env)?;
         }
         self.host.cx.effects = effects;
         Ok(())
@@ -288,16 +265,10 @@ impl Process {
         }
     }
 
-    fn carry_out(
-        &mut self,
-        effect: Effect,
-        disk: &mut Disk,
-        audit: &mut AcceptorAudit,
-        env: &mut Env,
-    ) -> Result<(), Exit> {
+    fn carry_out(&mut self, effect: Effect, disk: &mut Disk, env: &mut Env) -> Result<(), Exit> {
         match effect {
             Effect::Send(to, envelope) => {
-                audit.on_send(&envelope, &env.oracle.log)?;
+                disk.audit.on_send(&envelope, &env.oracle.log)?;
                 self.audit_announcement(to, &envelope, env)?;
                 env.send(self.me(), to, &envelope);
             }
@@ -305,7 +276,7 @@ impl Process {
             Effect::Disk(job) => {
                 env.trace(format_args!("{} disk {job:?}", self.me()));
                 if let DiskJob::Write(ticket, records) = &job {
-                    audit.on_write(*ticket, records, &mut env.oracle.log)?;
+                    disk.audit.on_write(*ticket, records, &mut env.oracle.log)?;
                 }
                 let jobs = &mut self.votes.as_mut().expect("only an acceptor votes").jobs;
                 jobs.push(job);
