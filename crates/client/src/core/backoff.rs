@@ -12,12 +12,19 @@ pub struct Backoff {
     usual_us: u64,
 }
 
-/// How often a request has been refused. The kinds are counted apart, because an outage ends with a
-/// moment of overload, which must not cost the longest rest.
+/// How often a request has been refused: four bits for load, and four for anything else. They are
+/// counted apart because an outage ends in a moment of overload, which must not cost a long rest.
 #[derive(Default)]
-pub struct Refusals {
-    for_load: u8,
-    other: u8,
+pub struct Refusals(u8);
+
+impl Refusals {
+    /// Counts one, and says how many of its kind came before it, up to 15.
+    pub fn count(&mut self, why: Refusal) -> u32 {
+        let shift = if why == Refusal::Overloaded { 4 } else { 0 };
+        let before = self.0 >> shift & 15;
+        self.0 += u8::from(before < 15) << shift;
+        before.into()
+    }
 }
 
 impl Backoff {
@@ -37,16 +44,15 @@ impl Backoff {
         Duration::from_micros(first + first * u64::from(silences.min(8)) / 2)
     }
 
-    /// Counts a refusal, and says how long to rest after it.
-    pub fn after_refusal(&self, why: Refusal, all: &mut Refusals, rng: &mut SmallRng) -> Duration {
+    /// How long to rest after a refusal, when there were `refusals` of its kind before it.
+    pub fn after_refusal(&self, why: Refusal, refusals: u32, rng: &mut SmallRng) -> Duration {
         let patience = Duration::from_micros(self.patience_us);
         // A failover ends by itself, and should be noticed soon. Overload ends only if we relent.
-        let (count, first, most) = match why {
-            Refusal::Overloaded => (&mut all.for_load, patience / 5, patience * 10),
-            _ => (&mut all.other, patience / 20, patience * 2),
+        let (first, most) = match why {
+            Refusal::Overloaded => (patience / 5, patience * 10),
+            _ => (patience / 20, patience * 2),
         };
-        let before = std::mem::replace(count, count.saturating_add(1));
-        jittered(doubled(first, before.into()).min(most), rng)
+        jittered(doubled(first, refusals).min(most), rng)
     }
 }
 

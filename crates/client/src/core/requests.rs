@@ -296,7 +296,8 @@ impl Requests {
             (pending.waiting_since, self.fruitless_since) = (Time::NEVER, None);
         }
         if is_latest && matches!(pending.stage, Stage::Sent { .. }) {
-            let due = now + self.backoff.after_refusal(why, &mut pending.refusals, &mut self.rng);
+            let before = pending.refusals.count(why);
+            let due = now + self.backoff.after_refusal(why, before, &mut self.rng);
             pending.stage = Stage::Resting { due };
             self.next_sweep = self.next_sweep.min(due);
         }
