@@ -179,10 +179,11 @@ pub fn pid_of(node: &Value) -> Pid {
     Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap()
 }
 
-/// A process that has exited counts as gone, even if nobody has reaped it.
+/// A process that has exited counts as gone, even if nobody has reaped it. But its first thread may
+/// exit before the others, and its ports stay taken until the last has.
 pub fn is_running(pid: Pid) -> bool {
-    fs::read_to_string(format!("/proc/{}/stat", pid.as_raw_nonzero()))
-        .is_ok_and(|stat| !stat.contains(") Z "))
+    fs::read_to_string(format!("/proc/{}/status", pid.as_raw_nonzero()))
+        .is_ok_and(|status| !(status.contains("State:\tZ") && status.contains("Threads:\t1\n")))
 }
 
 #[track_caller]
