@@ -23,7 +23,10 @@ pub enum Error {
     Rejected(#[from] api::Error),
     #[error(transparent)]
     Failed(#[from] Failure),
-    #[error("the answer is not the metadata service's; check the cluster's `machine` and release")]
+    #[error(
+        "the answer does not fit the operation; check that no other write had its identity, \
+         and the cluster's `machine` and release"
+    )]
     Unreadable,
 }
 
