@@ -87,6 +87,54 @@ That was [traced later](slow-is-not-lost.md#when-every-process-keeps-freezing). 
 - Both tightenings of the simulator hold. A client that never learned of a new member at all would
   still be rescued by the last seed.
 
+## A third review
+
+It read the changes made since the second: kept answers, the bound on halves, full disks, images written
+over spares, restoring on several threads, the quick `stat`, and replies that leave before their round
+ends. It found no way to a wrong answer, a lost write, a command that runs twice or a torn checkpoint.
+Each test below failed before its fix.
+
+| What happened | Why | What changed | Test |
+| --- | --- | --- | --- |
+| **Restoring an image could panic,** where it should be refused and copied afresh. It takes damage that the checksums miss. | Restoring on several threads made each directory before its name was checked. Another change had just given that name's length one byte. | The name is checked first. | `a_directory_whose_name_is_too_long_is_refused` |
+| **A client could sleep for a second as an outage ended.** | See below. | Refusals for load are counted apart. | `the_first_refusal_for_load_after_an_outage_is_rested_like_any_first` |
+
+### The slow return from full disks
+
+Writes had once resumed 130 ms after there was room, and later took 561 and 857 ms. The suspect was the
+change that keeps reads going. But on quiet cores that code took 63 and 147 ms.
+
+On busy cores, draining what has queued looks like overload for a moment. A client rests twice as long
+after each refusal, and for longer if it is for load, but it kept one count for all. So a dozen
+`Unavailable`s and then one `Overloaded` earned the longest rest, of 0.5 to 1 s. That fault is older than
+the suspect. Four episodes each way, at 150,000 a second on 14 busy cores, with a line logged for each
+such refusal:
+
+| Counts | With such a refusal | Without |
+| --- | --- | --- |
+| One | 650, 834 and 945 ms | 135 ms |
+| Begun afresh at the overload | 71, 202 and 361 ms | 332 ms |
+
+### Changes to tests that it checked
+
+- **Weaker, and mended:** the tests of the threaded executor had all been set never to send a reply early.
+  Only the one that depends on it is now, and a new one checks early replies with three rounds in flight.
+- **Weaker, and mended:** the gateway's random requests, after a first run had got `unknown`, were no longer
+  damaged if they had an identity. They are again, unless the damage makes it another identity. The cause
+  was indeed the test's: with identities reused on purpose, 60,000 calls got `unknown` 150 times, each for a
+  reused one. What such a write gets now has a test, and a message that names the cause.
+- **Stricter:** the outside check's expectation for gaps in a session's numbers, the script of reads with full
+  disks, the share of renames that change directory, and asking every query in two ways.
+- **As strict:** the later image format, the room that a write takes, building a tree, the search for a
+  rate, and the replica's full disk, which now has no room at all. The client's test of floors now covers
+  the gateway's way of numbering, and two new tests cover the other.
+- **As strict up to epoch 500:** the simulator. A run that gets that far has no more changes of membership,
+  but every other fault and every check. It had no verdict before.
+
+One test failed meanwhile, because a port was still taken when its cluster was started again. It took a
+process for gone once its first thread was. In a small experiment the port was still taken at that point
+30 times in 40, and never once the last thread had gone, which the tests now wait for.
+
 ## Seen and left
 
 - A proxy looks through its whole queue to tell whether a batch is a repeat. That is quadratic during
@@ -97,3 +145,5 @@ That was [traced later](slow-is-not-lost.md#when-every-process-keeps-freezing). 
 - Many connections together can still fill the table of sessions. There is no quota for a principal.
 - A client that asks for all the long answers it may, round after round, can still fill the link from a
   replica to its unbatcher. Other clients' answers are then dropped, and they ask again.
+- What a replica keeps of the log for partitions on their way is bounded for each lane, at an eighth of
+  the replica's memory. A move of many busy volumes that cannot reach its supplier could take that on every lane.

@@ -115,9 +115,9 @@ was dropped. Scripts later showed two causes, and each needs its own remedy:
   A full acceptor now gives up to 3 MiB of its 4 MiB reserve to values from earlier ballots.
 
 In two runs of the drill, at 100,000 and 200,000 a second on a busy machine, every read was answered, with
-a longest gap of 352 and 412 ms. Writes took 857 and 561 ms to resume, which is longer than before and
-was not traced: in a script, the log moves again within 50 ms. Reads still stop if more than 3 MiB was
-half voted, and a partition in the middle of a command for two stays held until there is room.
+a longest gap of 352 and 412 ms. Writes took 857 and 561 ms to resume, which was
+[the client's doing](bugs-found-by-review.md#the-slow-return-from-full-disks). Reads still stop if more than
+3 MiB was half voted, and a partition in the middle of a command for two stays held until there is room.
 
 ## Not solved
 
