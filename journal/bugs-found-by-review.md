@@ -98,6 +98,7 @@ Each test below failed before its fix.
 | --- | --- | --- | --- |
 | **Restoring an image could panic,** where it should be refused and copied afresh. It takes damage that the checksums miss. | Restoring on several threads made each directory before its name was checked. Another change had just given that name's length one byte. | The name is checked first. | `a_directory_whose_name_is_too_long_is_refused` |
 | **A client could sleep for a second as an outage ended.** | See below. | Refusals for load are counted apart. | `the_first_refusal_for_load_after_an_outage_is_rested_like_any_first` |
+| **A quiet cluster would take half an hour to free a gigabyte of trimmed votes.** | They were freed quickly when idle, and 1 MiB every 32 batches otherwise. But the leader's 20 ticks a second are batches. | Each tick frees 1 MiB. | `a_trimmed_log_is_freed_soon_in_a_quiet_cluster_though_its_leader_keeps_ticking` |
 
 ### The slow return from full disks
 

@@ -348,6 +348,19 @@ fn a_long_log_that_is_trimmed_at_once_is_freed_little_by_little() {
 }
 
 #[test]
+fn a_trimmed_log_is_freed_soon_in_a_quiet_cluster_though_its_leader_keeps_ticking() {
+    let fs = formatted();
+    let (mut log, _) = open(&fs);
+    (1..=1000).for_each(|slot| _ = write(&mut log, &[vote(slot, 1, 10_000)]));
+    let full = fs.used_bytes();
+    for slot in (1001..=1020).map(Slot) {
+        let tick = Vote { slot, ballot: ballot(1), value: Value::no_op(Stamp::default()) };
+        write(&mut log, &[Record::Vote(tick), trim(1000)]);
+    }
+    assert!(fs.used_bytes() < full / 4, "{} of {full}", fs.used_bytes());
+}
+
+#[test]
 fn a_filling_disk_is_reported_early_and_trimming_relieves_it() {
     let fs = formatted();
     fs.set_capacity(Some(20_000));

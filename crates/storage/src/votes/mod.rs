@@ -204,6 +204,10 @@ impl<F: Fs> VoteLog<F> {
                 Ok(place) => {
                     self.ledger.enter(record, place);
                     self.written_since_tending = true;
+                    // A quiet cluster is never idle, for its leader ticks.
+                    if matches!(record, Record::Vote(vote) if vote.value.batches().is_empty()) {
+                        self.spares.on_lull();
+                    }
                     taken += 1;
                 }
                 Err(needed_bytes) if self.begin_segment(needed_bytes)? => {}

@@ -107,6 +107,11 @@ impl<F: Fs> Spares<F> {
         Ok(())
     }
 
+    /// Has the next [`shed`](Self::shed) free something, however few batches came before it.
+    pub fn on_lull(&mut self) {
+        self.sheds = SHED_EVERY - 1;
+    }
+
     pub fn has_reserve(&self) -> bool {
         self.files.first().is_some_and(|reserve| reserve.size_bytes >= self.reserve_bytes)
     }
