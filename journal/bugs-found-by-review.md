@@ -116,6 +116,8 @@ such refusal:
 | One | 650, 834 and 945 ms | 135 ms |
 | Begun afresh at the overload | 71, 202 and 361 ms | 332 ms |
 
+With the counts apart, the whole drill took 122 and 249 ms at 200,000 a second on the same busy cores.
+
 ### Changes to tests that it checked
 
 - **Weaker, and mended:** the tests of the threaded executor had all been set never to send a reply early.
