@@ -16,6 +16,26 @@ source scripts/cluster.sh
 layout=${LAYOUT:---shards 4 --replicas 2 --lanes 2 --batchers 3 --unbatchers 3}
 mix=workloads/larchmont.toml
 
+# The layout that suits a workload on 32 cores.
+layout_for() {
+  case $1 in
+    */kv.toml) echo --machine kv --shards 4 --replicas 2 --lanes 2 --batchers 4 --unbatchers 2 --proxies 3 ;;
+    */one-volume.toml | */giant-directory.toml) echo --replicas 5 --lanes 1 --batchers 3 --unbatchers 2 ;;
+    */frontends.toml) echo --shards 2 --replicas 2 --lanes 2 --batchers 10 --unbatchers 0 ;;
+    *) echo --shards 2 --replicas 2 --lanes 4 --batchers 3 --unbatchers 3 ;;
+  esac
+}
+
+# start_for WORKLOAD [FLAGS]: with its volumes dealt evenly over the shards, if the build can.
+start_for() {
+  local flags="${LAYOUT:-$(layout_for "$1")} ${*:2}"
+  if [[ $flags == *--shards* && $flags != *kv* && $("$gridlog" up --help) == *--volumes* ]]; then
+    "$gridlog" bench volumes "$1" >"$scratch/volumes"
+    flags+=" --volumes $scratch/volumes"
+  fi
+  start_cluster $flags
+}
+
 # A wrong answer or differing replicas end the script.
 bench() {
   "$gridlog" bench --workload "$@" ${BENCH:-} --report "$scratch/last" &>"$scratch/bench.log" ||
@@ -34,15 +54,11 @@ show() {
 # search LABEL WORKLOAD GUESS [FLAGS] finds the highest rate that holds, to within 10%. Starting
 # from a guess, it needs a quarter of the trials of `gridlog bench`, which ages the namespace less.
 search() {
-  local rate=$3 held=0 failed=0 retried=0 above=
-  # Opening their connections anew for each trial would use up the machine's ports.
-  if [[ $2 == *frontends* ]]; then
-    bench "$2" --seconds "${TRIAL:-5}" --warmup 1
-    show "$1" "$(last tried)"
-    return
-  fi
+  local rate=$3 held=0 failed=0 retried=0 above='' shape=
   while ((held == 0 || failed == 0 || failed * 10 > held * 11)); do
-    trial "$2" $rate "${TRIAL:-5}" --warmup 1 "${@:4}"
+    # A frontend sends 130 requests a second, so their number follows the rate.
+    [[ $2 != *frontends* ]] || shape="--connections $((rate / 130))"
+    trial "$2" $rate "${TRIAL:-5}" --warmup 1 $shape "${@:4}"
     if [[ $(last .holds) == true ]]; then
       held=$rate
       cp -rT "$scratch/last" "$scratch/best"
@@ -61,22 +77,30 @@ search() {
 
 # number WORKLOAD GUESS [FLAGS]: the highest rate of a workload that holds.
 number() {
-  start_cluster $layout
+  start_for "workloads/$1.toml"
   search "$1" "workloads/$1.toml" "${@:2}"
 }
 
 # hold WORKLOAD SECONDS RATE...: given rates, one after the other.
 hold() {
-  start_cluster $layout
+  start_for "workloads/$1.toml"
   for rate in "${@:3}"; do
     trial "workloads/$1.toml" "$rate" "$2"
     show "$1 $rate" "$(last '"p99.9 \(.writes.p999_ms | places(0))/\(.reads.p999_ms | places(0)), pages of \(.mean_page_entries | round)"')"
+    (($(last .refused) == 0)) || refusals
   done
+}
+
+# When the last trial's requests were refused, and which nodes have refused any.
+refusals() {
+  last refusals
+  curl -s $(ask '.nodes[] | "http://\(.http)/metrics"') |
+    awk -F'[{" ]+' '/^gridlog_(requests_refused|reads_refused|reads_returned)/ && $NF > 0 { printf "%s %s %s; ", $3, substr($1, 9, length($1) - 14), $NF } END { print "" }'
 }
 
 # idle: latency at 100 requests a second, and then CPU with none.
 idle() {
-  start_cluster $layout
+  start_for $mix
   BENCH='--threads 1' trial $mix 100 8 --files 100000 --connections 1
   local times='[.nodes[].process | [.cpu_ms, .uptime_ms]]' before
   before=$(ask -c "$times")
@@ -87,11 +111,12 @@ idle() {
 
 # leader RATE: the leader's CPU with twice the acceptors and replicas, and with names 4 times as long.
 leader() {
-  local doubled=${layout/--replicas 2/--replicas 4 --grid 3x2} case
+  local usual=${LAYOUT:-$(layout_for $mix)} case
+  local doubled=${usual/--replicas 2/--replicas 4 --grid 3x2}
   printf '[namespace]\nname_bytes = [48, 160]\n' >"$scratch/long-names.toml"
-  for case in "usual $mix $layout" "doubled $mix $doubled" "long-names $scratch/long-names.toml $layout"; do
+  for case in "usual $mix $usual" "doubled $mix $doubled" "long-names $scratch/long-names.toml $usual"; do
     read -r label workload flags <<<"$case"
-    start_cluster $flags
+    LAYOUT=$flags start_for "$workload"
     trial "$workload" "$1" 6 --files 2000000
     show "leader $label" "the one that leads $(last '[.cluster.nodes[] | select(.role == "leader").cores] | max | places(3)')"
     stop_cluster
@@ -101,7 +126,7 @@ leader() {
 # kills RATE: a node of each role is killed 4 s into 14 s of load, and stays dead until the end.
 kills() {
   local name pid begin
-  start_cluster $layout
+  start_for $mix
   load $mix
   for name in leader proxy-0 acceptor-0-0 replica-0-0 batcher-0 unbatcher-0; do
     local role=${name%%-*}
@@ -119,18 +144,20 @@ kills() {
   done
 }
 
-# connections: the number from 30,000 frontends, and the memory that they take.
+# connections: the number from 30,000 frontends, and the memory that they take. The program's own
+# search keeps its connections open, where one trial after another would use up the machine's ports.
 connections() {
-  start_cluster $layout
+  start_for workloads/frontends.toml
   trial $mix 10000 1
   local few
   few=$(last 'resident("batcher")')
-  search frontends workloads/frontends.toml 0
+  bench workloads/frontends.toml --seconds "${TRIAL:-5}" --warmup 1
+  show frontends "$(last tried)"
   last "\"batchers and unbatchers: \((resident(\"batcher\") - $few) / 30000 | round) more bytes a client\""
 }
 
 # ablation WORKLOAD GUESS [STEP...]: plain MultiPaxos, and then one more role at a time in processes
-# of its own. The last step is sharding. Each search starts where the one before ended.
+# of its own. The last step is the workload's usual layout. Each search starts where the one before ended.
 ablation() {
   local guess=$2 step steps=(
     "plain 3:leader+batcher+unbatcher+replica+acceptor+proxy"
@@ -139,11 +166,11 @@ ablation() {
     "replicas 3:leader+batcher+unbatcher 3:replica 3:acceptor 2:proxy"
     "unbatchers 3:leader+batcher 3:unbatcher 3:replica 3:acceptor 2:proxy"
     "batchers 2:leader 3:batcher 3:unbatcher 3:replica 3:acceptor 2:proxy"
-    shards)
+    full)
   for step in "${steps[@]}"; do
     read -r label groups <<<"$step"
     (($# == 2)) || [[ " ${*:3} " == *" $label "* ]] || continue
-    if [[ -z $groups ]]; then start_cluster $layout; else write_cluster $groups && start_cluster; fi
+    if [[ -z $groups ]]; then start_for "workloads/$1.toml"; else write_cluster $groups && start_cluster; fi
     search "$1 $label" "workloads/$1.toml" "$guess"
     guess=$(last .offered)
     stop_cluster
@@ -152,7 +179,7 @@ ablation() {
 
 # secure GUESS: the number with TLS, while every node's metrics are read once a second.
 secure() {
-  start_cluster $layout --tls
+  start_for $mix --tls
   local pages
   pages=$(ask '.nodes[] | "http://\(.http)/metrics"')
   curl -sSf $pages >/dev/null

@@ -30,3 +30,8 @@ def recovery($from): "mean under 10 ms after \(calm($from; .total_latency_us < 1
   + " all under 20 ms after \(calm($from; .max_latency_us <= 20000)) s";
 
 def resident($role): [.cluster.nodes[] | select(.role | test($role)) | .resident_bytes] | add;
+
+# The ticks that had refusals, and their neighbours: "tenth of a second:refused@slowest answer in ms".
+def refusals: .raw.timeline as $ticks | [$ticks | keys[] | select($ticks[.].refused > 0)] as $at
+  | "\($at | length) ticks refused: " + ([$at[] | . - 1, ., . + 1] | unique | .[:48]
+    | map(select(. >= 0 and $ticks[.]) | "\(.):\($ticks[.].refused)@\($ticks[.].max_latency_us / 1000 | round)") | join(" "));
