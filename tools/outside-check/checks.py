@@ -12,7 +12,7 @@ from dataclasses import replace
 
 from feed_check import check_feed
 from history import READS
-from workloads import FILE_BYTES, ROOM, VOLUMES
+from workloads import FILE_BYTES, REMEMBERED, ROOM, VOLUMES
 
 # Leases are timed by the leader's clock and judged by ours, and two clocks differ in rate.
 CLOCK_RATE = 0.999
@@ -57,8 +57,16 @@ def check_order(history):
             yield "one order", f"{same[0]}\n  shares its position with {same[1]}"
 
 
+def as_register(call):
+    """A volume has no size, so its owner stands in. A page of `/` is a read of its one entry."""
+    answer = call.ans | (call.ans["entries"][0] if call.ans.get("entries") else {})
+    return replace(call, req=call.req | {"path": "the volume", "size": call.req.get("owner")},
+                   ans={"version": 0} | answer | {"size": answer.get("owner")})
+
+
 def check_registers(history):
-    for calls in grouped(history.of("register"), lambda call: call.path).values():
+    registers = history.of("register") + [as_register(call) for call in history.of("volume")]
+    for calls in grouped(registers, lambda call: call.path).values():
         writes = {call.req["size"]: call for call in calls if call.op == "set_attr"}
         yield from check_versions(calls, writes)
         # A version is reached only once enough writes that may have happened have begun.
@@ -70,7 +78,8 @@ def check_registers(history):
             elif call.ok and call.ans["version"] >= floor + (call.op == "set_attr"):
                 version = call.ans["version"]
             else:
-                return floor if call.error == "lease_lost" and "token" in call.req else None
+                fenced = "lease_lost" if "token" in call.req else "lease_held"
+                return floor if call.error == fenced and call.path.endswith("/leased") else None
             return version if version <= 1 + bisect.bisect(begun, call.t1) else None
 
         yield from check_rising("linearizable", [call for call in calls if call.settled], place)
@@ -209,6 +218,8 @@ def hop_of(path):
 def fits(call, hop, floor):
     if call.op == "rename":
         return hop == hop_of(call.req["to"]) and (hop > floor if call.ok else call.error == "not_found")
+    if call.op == "stat":
+        return call.error == (None if call.path.split("/")[4] == str(hop) else "not_found")
     is_here = call.path.split("/")[1].endswith(f"-{hop % VOLUMES}")
     if not call.ok:
         return False
@@ -236,10 +247,24 @@ def check_once(history):
                 yield "at most once", f"{call}\n  is wrong; the first answer was {first}"
 
 
+def check_tally(history):
+    """The session's nth write makes version n + 1. Only an answer that need not be kept may be refused."""
+    ordinals, alive_at = {}, None
+    for call in history.of("tally"):
+        nth = ordinals.setdefault(call.req["seq"], len(ordinals) + 1)
+        is_kept = len(ordinals) - nth < REMEMBERED and (alive_at is None or call.t1 - alive_at < 60)
+        if call.settled and call.ans.get("version") != nth + 1 or call.error == "session_expired" and is_kept:
+            yield "at most once", f"{call}\n  is write {nth} of the session's {len(ordinals)}"
+        if call.ok and nth == len(ordinals):
+            alive_at = call.t0
+
+
 def check_leases(history):
     calls = history.of("lease") + [call for call in history.of("register") if "token" in call.req]
     for calls in grouped(calls, lambda call: call.path).values():
         uses = grouped(calls, lambda call: call.req.get("token"))
+        intruders = [c for c in history.of("register")
+                     if c.ok and c.op == "set_attr" and c.path == calls[0].path and "token" not in c.req]
         grants = sorted((c for c in uses[None] if c.ok), key=lambda call: call.ans["token"])
         for grant, successor in zip(grants, grants[1:] + [None]):
             mine = uses[grant.ans["token"]]
@@ -249,6 +274,9 @@ def check_leases(history):
             for end in [successor, *(c for c in mine if c.error == "lease_lost")]:
                 if end and end.t1 < until:
                     yield "leases", f"{end}\n  ended {grant} before {until:.4f}"
+            for intruder in intruders:
+                if grant.t1 < intruder.t0 and intruder.t1 < until:
+                    yield "fencing", f"{intruder}\n  needed the token of {grant}"
             for use in mine:
                 if use.ok and successor and successor.t1 < use.t0:
                     yield "fencing", f"{use}\n  was let through after {successor}"
@@ -275,13 +303,15 @@ def check_notes(history):
         yield "keeps working", f"at {note['t']:.1f}: {note['what']}"
     if not history.notes("end"):
         yield "keeps working", "the record stops before its last reads"
-    for work in ("register", "names", "shuttle", "once", "lease"):
+    if any(n["what"] == "strike_compaction" for n in history.notes("fault")) and not history.notes("struck"):
+        yield "keeps working", "no replica was ever found overwriting an image, so that is untried"
+    for work in ("register", "names", "shuttle", "once", "lease", "volume", "tally"):
         if not any(call.ok and call.op not in READS for call in history.of(work)):
             yield "keeps working", f"no write of the workload `{work}` succeeded, so it proves nothing"
 
 
-CHECKS = [check_order, check_registers, check_names, check_shuttles, check_once, check_leases,
-          check_feed, check_silences, check_notes]
+CHECKS = [check_order, check_registers, check_names, check_shuttles, check_once, check_tally,
+          check_leases, check_feed, check_silences, check_notes]
 
 
 def violations(history):

@@ -1,5 +1,6 @@
 """A cluster on this machine whose processes, disks and links the check can break."""
 
+import contextlib
 import json
 import os
 import random
@@ -13,6 +14,7 @@ from program import Program
 
 # A node's packets are told from another's by the user that it runs as.
 FIRST_UID = 61000
+DISK_BYTES = 4 << 30
 
 
 def wait_for(condition, seconds):
@@ -39,11 +41,35 @@ def bring_up(binary, folder, *layout):
     return up
 
 
+def spares_open(pid):
+    """The spare images that a process has open, as a compaction has the one that it is writing."""
+    paths = set()
+    for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            paths.add(descriptor.readlink())
+    return {path for path in paths if path.match("spare-[ip]*")}
+
+
+def freeze_overwriting(pids, folder, seconds):
+    """Freezes a replica while it writes an image over an earlier one, and gives its pid, or None."""
+    deadline = time.monotonic() + seconds
+    while time.monotonic() < deadline:
+        earlier = set(folder.resolve().glob("*/*/spare-*")).difference(*map(spares_open, pids))
+        for pid in random.choices(pids, k=50):
+            if spares_open(pid) & earlier:
+                os.kill(pid, signal.SIGSTOP)
+                time.sleep(0.01)
+                if spares_open(pid) & earlier:
+                    return pid
+                os.kill(pid, signal.SIGCONT)
+            time.sleep(0.002)
+
+
 class Cluster:
-    def __init__(self, binary, folder, layout, can_cut):
-        self.folder, self.can_cut = Path(folder), can_cut
+    def __init__(self, binary, folder, layout, can_cut, own_disks=False):
+        self.folder, self.can_cut, self.own_disks = Path(folder), can_cut, own_disks
         self.program = Program(binary, str(self.folder / "cluster.toml"))
-        self.processes, self.uids, self.rules, self.node_args = {}, {}, [], []
+        self.processes, self.uids, self.rules, self.node_args = {}, {}, [], ["--log", "info,gridlog_executor=debug"]
         up = bring_up(binary, folder, *layout)
         self.look()
         up.terminate()
@@ -79,6 +105,9 @@ class Cluster:
     def start(self, name):
         data, certs = self.folder / name, self.folder / "certs"
         data.mkdir(exist_ok=True)
+        if self.own_disks and not data.is_mount():
+            subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={DISK_BYTES}", name, data], check=True)
+            self.roll_back(name)
         if certs.exists() and not (certs / f"{name}.pem").exists():
             self.program.run("certs", "node", name)
         uid = self.uids.setdefault(name, FIRST_UID + len(self.uids)) if self.can_cut else None
@@ -111,12 +140,13 @@ class Cluster:
         shutil.copytree(self.folder / name, image)
 
     def wipe(self, name):
-        shutil.rmtree(self.folder / name)
+        for path in (self.folder / name).iterdir():
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
 
     def roll_back(self, name):
         self.wipe(name)
         if (image := self.folder / f"{name}.image").exists():
-            shutil.copytree(image, self.folder / name)
+            shutil.copytree(image, self.folder / name, dirs_exist_ok=True)
 
     def damage(self, name):
         """Flips a byte of, cuts short or deletes one file of votes or of a checkpoint."""
@@ -128,6 +158,20 @@ class Cluster:
         at = random.randrange(len(data.rstrip(b"\0")) or 1)
         data[at] ^= 0x40
         random.choice([lambda: path.write_bytes(data), lambda: path.write_bytes(data[:at]), path.unlink])()
+
+    def resize(self, name, size):
+        return subprocess.run(["mount", "-o", f"remount,size={size}", self.folder / name], capture_output=True).returncode == 0
+
+    def fill(self, name):
+        """Shrinks the disk to what is on it. That fails if it has grown meanwhile."""
+        while not self.resize(name, shutil.disk_usage(self.folder / name).used):
+            pass
+
+    def make_room(self, name):
+        self.resize(name, DISK_BYTES)
+
+    def compactions(self):
+        return sum(log.read_text().count(" compacted ") for log in self.folder.glob("*.log"))
 
     def port(self, name):
         return self.nodes[name]["address"].rsplit(":", 1)[1]

@@ -96,7 +96,8 @@ def old_token_passes(lines):
 
 def a_change(lines):
     made = {l["req"]["path"] for l in lines if l.get("work") == "names" and l["ans"]["ok"]}
-    changes = [l for l in lines if l.get("note") == "change" and l["path"] == "/"]
+    widest = min(line["path"] for line in lines if line.get("note") == "watching")
+    changes = [l for l in lines if l.get("note") == "change" and l["path"] == widest]
     stretches = [line["stretch"] for line in changes]
     longest = max(set(stretches), key=stretches.count)
     changes = [l for l in changes if l["stretch"] == longest and l["change"]["op"] == "create" and l["change"]["path"] in made]
@@ -111,6 +112,30 @@ def feed_has_a_gap(lines):
 def feed_repeats(lines):
     index = a_change(lines)
     return lines[:index + 1] + lines[index:]
+
+
+def stale_list_of_volumes(lines):
+    return again_at_the_end(lines, middle(lines, "volume", "list"))
+
+
+def directory_under_its_old_name(lines):
+    return again_at_the_end(lines, middle(lines, "shuttle", "stat"))
+
+
+def answer_forgotten_early(lines):
+    return rewrite(lines, middle(lines, "tally", "set_attr"), ans={"ok": False, "error": "session_expired"})
+
+
+def forgotten_write_runs_again(lines):
+    tally = [line for line in lines if line.get("work") == "tally" and line["ans"]["ok"]]
+    return again_at_the_end(lines, tally[0] | {"ans": {"ok": True, "version": len(tally) + 2}})
+
+
+def write_without_the_token(lines):
+    held = middle(lines, "register", "set_attr", lambda line: line["ans"]["ok"] and "token" in line["req"])
+    grant = middle(lines, "lease", "lease_acquire", lambda line: line["ans"].get("token") == held["req"]["token"])
+    request = {"op": "set_attr", "path": held["req"]["path"], "size": 0}
+    return [*rewrite(lines, grant, t1=grant["t0"]), held | {"req": request, "t0": grant["t0"] + 1e-6, "t1": grant["t0"] + 2e-6}]
 
 
 def answers_without_a_quorum(lines):
@@ -137,6 +162,11 @@ LIES = [
     (old_token_passes, checks.check_leases, "fencing"),
     (feed_has_a_gap, checks.check_feed, "change feed"),
     (feed_repeats, checks.check_feed, "change feed"),
+    (stale_list_of_volumes, checks.check_registers, "linearizable"),
+    (directory_under_its_old_name, checks.check_shuttles, "atomic rename"),
+    (answer_forgotten_early, checks.check_tally, "at most once"),
+    (forgotten_write_runs_again, checks.check_tally, "at most once"),
+    (write_without_the_token, checks.check_leases, "fencing"),
     (answers_without_a_quorum, checks.check_silences, "catches up first"),
     (digests_differ, checks.check_notes, "replicas agree"),
 ]

@@ -1,11 +1,12 @@
-"""What is done to a cluster. A column or a shard has at most one bad disk at a time, as Q = 2 allows."""
+"""What is done to a cluster. A column or a shard has at most Q - 1 bad disks at a time."""
 
 import random
 import signal
 import time
 
-from cluster import wait_for
+from cluster import freeze_overwriting, wait_for
 from program import Pipe
+from recording import verify
 
 RECOVERY_SECONDS = 40
 
@@ -15,15 +16,16 @@ def linger():
 
 
 class Faults:
-    def __init__(self, cluster, recording):
+    def __init__(self, cluster, recording, load, extras):
+        self.extras = [getattr(self, name) for name in extras]
         self.cluster, self.recorder, self.places = cluster, recording.recorder, recording.places
         self.probe = Pipe(cluster.program, self.recorder, 1)
-        self.backup = None
+        self.backup, self.load = None, load
 
     def deck(self):
         cluster = self.cluster
         deck = [self.kill_one, self.kill_leader, self.kill_several, self.kill_all, self.pause, self.pause_leader,
-                self.spoil_acceptor, self.spoil_replica, self.forgetful_quorum, self.take_backup]
+                self.spoil_acceptor, self.spoil_replica, self.forgetful_quorum, self.take_backup, *self.extras]
         if cluster.can_cut:
             deck += [self.partition, self.cut_off_leader]
         if not cluster.status["plain"]:
@@ -84,9 +86,9 @@ class Faults:
         time.sleep(2)
         self.recorder.note("silence", since=since, why=why, writes=writes)
 
-    def restart(self, names, number=signal.SIGKILL):
+    def restart(self, names, number=signal.SIGKILL, is_tolerated=False):
         self.cluster.kill(self.say(f"end by {number.name}", names), number)
-        if len(names) == 1:
+        if len(names) == 1 or is_tolerated:
             self.must_serve(names)
         linger()
         for name in random.sample(names, len(names)):
@@ -105,6 +107,24 @@ class Faults:
 
     def kill_several(self):
         self.restart(self.some(8))
+
+    def in_every_column(self, count):
+        """`count` takes the rows and Q, which is a majority of them in every layout here."""
+        columns = self.cluster.status["grid"]["columns"]
+        rows = len(columns[0])
+        return [name for column in columns for name in random.sample(column, count(rows, rows // 2 + 1))]
+
+    def kill_most_tolerated(self):
+        """As many acceptors as the grid can do without, and the leader, so that there is an election."""
+        self.restart([*self.in_every_column(lambda rows, quorum: rows - quorum), self.leader()], is_tolerated=True)
+
+    def spoil_most_tolerated(self):
+        cluster = self.cluster
+        cluster.kill(list(cluster.nodes))
+        for name in self.in_every_column(lambda rows, quorum: quorum - 1):
+            self.spoil(name)
+        for name in random.sample(list(cluster.nodes), len(cluster.nodes)):
+            cluster.start(name)
 
     def kill_all(self):
         """Everything dies at once, and the disks of an acceptor and a replica do not come back as they were."""
@@ -164,28 +184,89 @@ class Faults:
         self.restart_spoiled(random.choice(self.cluster.named("replica")))
 
     def forgetful_quorum(self):
-        """Two acceptors choose writes. One freezes and one forgets, which leaves the one that missed them."""
+        """A bare majority chooses writes. One forgets and the others freeze, which leaves those that missed them."""
         cluster, columns = self.cluster, self.cluster.status["grid"]["columns"]
-        absent, frozen, forgetful = self.say("absent, frozen, forgetful", random.sample(random.choice(columns), 3))
-        cluster.send([absent], signal.SIGSTOP)
+        forgetful, *rest = self.say("forgetful, absent, frozen", random.sample(random.choice(columns), len(columns[0])))
+        absent, frozen = rest[:len(rest) // 2], rest[len(rest) // 2:]
+        cluster.send(absent, signal.SIGSTOP)
         linger()
         cluster.kill([forgetful])
-        cluster.send([frozen], signal.SIGSTOP)
+        cluster.send(frozen, signal.SIGSTOP)
         random.choice([cluster.wipe, cluster.roll_back])(forgetful)
         cluster.start(forgetful)
-        cluster.send([absent], signal.SIGCONT)
+        cluster.send(absent, signal.SIGCONT)
         self.must_be_silent(f"{forgetful} had lost its votes and {frozen} was frozen", writes=len(columns) == 1)
-        cluster.send([frozen], signal.SIGCONT)
+        cluster.send(frozen, signal.SIGCONT)
+
+    def peers(self, replica):
+        nodes = self.cluster.nodes
+        return [n for n in self.cluster.named("replica") if n != replica and nodes[n]["shard"] == nodes[replica]["shard"]]
 
     def lone_old_replica(self):
         """The only replica of a shard that can answer is one that has gone back in time."""
         cluster = self.cluster
         old = random.choice(cluster.named("replica"))
-        peers = [n for n in cluster.named("replica") if n != old and cluster.nodes[n]["shard"] == cluster.nodes[old]["shard"]]
+        peers = self.peers(old)
         cluster.send(self.say("pause", peers), signal.SIGSTOP)
         self.restart_spoiled(old)
         time.sleep(2)
         cluster.send(peers, signal.SIGCONT)
+
+    def strike_compaction(self):
+        """A replica dies half way through overwriting an image, with its shard, and is the first back.
+
+        Its disk of that moment is kept, to be rolled back to later."""
+        cluster = self.cluster
+        replicas = {cluster.processes[name].pid: name for name in cluster.named("replica")}
+        if not (victim := replicas.get(freeze_overwriting(list(replicas), cluster.folder, 10))):
+            return
+        peers = self.peers(victim)
+        cluster.kill([victim, *peers])
+        how = random.choice([cluster.keep_image, cluster.keep_image, cluster.roll_back, cluster.wipe])
+        self.recorder.note("struck", name=victim, then=how.__name__)
+        how(victim)
+        cluster.start(victim)
+        linger()
+        linger()
+        for name in peers:
+            cluster.start(name)
+        if cluster.wait_until_whole(RECOVERY_SECONDS):
+            verify(cluster.program, self.recorder)
+
+    def fill_acceptors(self):
+        """Reads go on. They are of a quiet volume, since one with a rename in flight is held."""
+        acceptors = self.cluster.named("acceptor")
+        for name in acceptors:
+            self.cluster.fill(name)
+        deadline = time.monotonic() + 4
+        try:
+            while time.monotonic() < deadline:
+                self.probe.insist("setup", "stat", patience=3, path="/gridlog-bench")
+                time.sleep(0.05)
+        except TimeoutError as error:
+            self.trouble(f"reads stopped for the acceptors' full disks: {error}")
+        self.say("a write to full disks", self.probe.call("setup", "open_session"))
+        for name in acceptors:
+            self.cluster.make_room(name)
+
+    def fill_replicas(self):
+        """They must serve on, and one is killed and started again with its disk still full."""
+        replicas = self.cluster.named("replica")
+        for name in replicas:
+            self.cluster.fill(name)
+        linger()
+        self.must_serve("room on the replicas' disks")
+        self.restart([random.choice(replicas)])
+        linger()
+        for name in replicas:
+            self.cluster.make_room(name)
+
+    def flood(self):
+        """More load than the cluster can take, with a death in the middle of it."""
+        bench = self.load.start(1_000_000, 3, connections=32, threads=2)
+        time.sleep(3)
+        self.kill_one()
+        self.load.finish(bench, self.recorder)
 
     def order(self, *args, crash=False, stall=False):
         """Runs an operator's command, starting the nodes that it adds, perhaps with a fault in its way."""

@@ -11,21 +11,25 @@ def identify(op, fields):
     """What a request and its change have in common, and no other write of these workloads has."""
     if op == "rename":
         return op, fields.get("from"), fields.get("to")
-    return op, fields["path"], fields.get("size") if op == "set_attr" else None
+    return op, fields["path"], (fields.get("size"), fields.get("owner")) if op == "set_attr" else None
 
 
 def as_seen_from(watched, call):
     """The request with the ends that lie outside the watched volume left out, or None."""
     ends = {end: call.req[end] for end in ("path", "from", "to") if end in call.req}
     inside = {end: path for end, path in ends.items() if watched == "/" or path.startswith(watched + "/")}
-    return inside and {"size": call.req.get("size"), **inside}
+    return inside and {"size": call.req.get("size"), "owner": call.req.get("owner"), **inside}
 
 
 def check_feed(history):
+    # No watcher here falls anywhere near as far behind as a replica keeps.
+    for failure in history.notes("watch-failed"):
+        if "trimmed" in failure["said"]:
+            yield PROMISE, f"the watch of {failure['path']} could not resume: {failure['said']}"
     stretches = defaultdict(list)
     for note in history.notes("change"):
         stretches[note["path"], note["stretch"]].append(note["change"])
-    writes = [c for c in history.calls if c.work in ("register", "names", "shuttle") and c.op not in READS]
+    writes = [c for c in history.calls if c.work in ("register", "names", "shuttle", "volume") and c.op not in READS]
     for opened in history.notes("watching"):
         attempts = defaultdict(list)
         for call in writes:

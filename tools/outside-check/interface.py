@@ -10,6 +10,7 @@ import subprocess
 import tempfile
 import time
 import urllib.request
+from pathlib import Path
 
 from cluster import bring_up, wait_for
 from program import Program
@@ -177,6 +178,34 @@ def credentials(t):
         t.holds(t.program.run("--as", "shop", *args, "--timeout", 2).returncode != 0, f"a client may {args}")
 
 
+def backups(t):
+    """A restored cluster keeps files and leases but no sessions. A damaged backup restores nothing."""
+    attributes, client = t.ask("stat", "/v/f"), t.ask("open_session")["client"]
+    with tempfile.TemporaryDirectory() as folder:
+        t.ask("create", "/v/held")
+        token = t.ask("lease_acquire", "/v/held", ttl_ms=600_000)["token"]
+        t.holds(t.program.run("backup", "--to", f"{folder}/copy").returncode == 0, "backup failed")
+        restore = lambda to: subprocess.run([t.program.binary, "restore", "--from", f"{folder}/copy", "--dir", to], capture_output=True)
+        t.holds(restore(f"{folder}/new").returncode == 0 and restore(f"{folder}/new").returncode != 0, "a restore, and one over it")
+        up = bring_up(t.program.binary, f"{folder}/new")
+        try:
+            new = Trial(Program(t.program.binary, f"{folder}/new/cluster.toml"))
+            new.ask("stat", "/v/f", gives=attributes)
+            new.ask("delete", "/v/held", "lease_held")
+            new.ask("delete", "/v/held", token=token)
+            new.ask("create", "/v/old", "session_expired", client=client, seq=1)
+            t.holds(new.ask("create", "/v/new")["id"] > 2**42 and not new.failures, f"after a restore: {new.failures}")
+            new.pipe.communicate()
+        finally:
+            up.terminate()
+            up.wait()
+        part = max((p for p in Path(folder, "copy").rglob("*") if p.is_file() and p.suffix != ".json"), key=lambda p: p.stat().st_size)
+        data = bytearray(part.read_bytes())
+        data[len(data) // 2] ^= 1
+        part.write_bytes(data)
+        t.holds(restore(f"{folder}/bad").returncode != 0 and not os.path.exists(f"{folder}/bad"), "a damaged backup was restored")
+
+
 def like_linux(t):
     """The same random operations on this machine's own file system must end the same way."""
     def remove(path):
@@ -243,7 +272,7 @@ def run(binary):
         up = bring_up(binary, folder, "--shards", "2", "--lanes", "2", "--tls")
         try:
             t = Trial(Program(binary, f"{folder}/cluster.toml"))
-            for part in (odd_input, pages, leases_and_quotas, identities, credentials, like_linux):
+            for part in (odd_input, pages, leases_and_quotas, identities, credentials, backups, like_linux):
                 part(t)
             nodes = commands(t)
             up.send_signal(signal.SIGINT)

@@ -68,15 +68,15 @@ class Watcher:
 
 
 class Recording:
-    def __init__(self, program, path):
+    def __init__(self, program, path, watch_all=True, gateway=None):
         self.program, self.recorder = program, Recorder(path)
         tag = "oc" + secrets.token_hex(4)
         self.recorder.note("start", tag=tag, unix=time.time())
         self.places = Places(tag)
         self.pipe = Pipe(program, self.recorder, 2)
         self.places.make(self.pipe)
-        self.watchers = [Watcher(program, self.recorder, p, tag) for p in ("/", self.places.volumes[0])]
-        self.clients = Clients(program, self.recorder, self.places)
+        self.watchers = [Watcher(program, self.recorder, p, tag) for p in ["/"] * watch_all + self.places.volumes[:1]]
+        self.clients = Clients(program, self.recorder, self.places, gateway)
         self.clients.start()
 
     def finish(self):
@@ -93,10 +93,14 @@ class Recording:
         self.pipe.close()
 
 
+def verify(program, recorder):
+    verdict = program.run("verify", "--timeout", 60)
+    recorder.note("verify", status=verdict.returncode, said=verdict.stdout + verdict.stderr)
+
+
 def read_back(program, pipe, places):
     places.read_all(pipe.insist)
-    verdict = program.run("verify", "--timeout", 60)
-    pipe.recorder.note("verify", status=verdict.returncode, said=verdict.stdout + verdict.stderr)
+    verify(program, pipe.recorder)
     pipe.recorder.note("end")
 
 

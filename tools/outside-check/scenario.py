@@ -1,7 +1,9 @@
 """One layout under load and faults, from formatting it to restoring its backup."""
 
+import contextlib
 import json
 import subprocess
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from cluster import Cluster, bring_up, prepare_network
@@ -9,48 +11,83 @@ from faults import Faults
 from program import Pipe, Program
 from recording import Recording
 
-LAYOUTS = {
-    "default": [],
-    "plain": ["--plain"],
-    "shards-tls": ["--shards", "3", "--tls"],
-    "grid": ["--grid", "3x2", "--shards", "2", "--unbatchers", "0"],
-}
 WORKLOAD = Path(__file__).resolve().parents[2] / "workloads/larchmont.toml"
+GRID_FAULTS = ["kill_most_tolerated", "spoil_most_tolerated"]
+
+
+@dataclass
+class Layout:
+    flags: str
+    extra_faults: list = field(default_factory=list)
+    files: int = 20_000
+    weight: int = 1  # Times the usual load.
+    length: int = 1  # Times the usual seconds.
+    own_disks: bool = False  # Each node has a file system in memory, which can be filled.
+    gateway: bool = False
+
+
+LAYOUTS = {
+    "default": Layout("--lanes 2"),
+    "plain": Layout("--lanes 2 --plain"),
+    "shards-tls": Layout("--lanes 2 --shards 3 --tls"),
+    "grid": Layout("--lanes 2 --grid 3x2 --shards 2 --unbatchers 0", GRID_FAULTS),
+    "heavy": Layout("--lanes 4 --shards 3 --tls", ["strike_compaction"] * 5 + ["flood"], files=1_000_000, weight=16, length=2),
+    "five-rows": Layout("--lanes 3 --grid 5x1 --shards 2 --tls", [*GRID_FAULTS, "flood"], length=2, own_disks=True, gateway=True),
+}
+
+
+class Load:
+    """`gridlog bench`, which checks its own answers."""
+
+    def __init__(self, cluster, files):
+        self.cluster, self.args = cluster, ["bench", "--workload", WORKLOAD, "--files", files]
+        cluster.program.run(*self.args, "--load-only").check_returncode()
+
+    def start(self, rate, seconds, connections=8, threads=1):
+        args = ["--rate", rate, "--seconds", seconds, "--connections", connections, "--threads", threads, "--json"]
+        with open(self.cluster.folder / "bench.log", "a") as log:
+            return self.cluster.program.spawn(*self.args, *args, stderr=log)
+
+    def finish(self, bench, recorder):
+        report = json.loads(bench.communicate(timeout=90)[0] or "{}")
+        wrong = report.get("wrong")
+        recorder.note("bench", status=bench.returncode, wrong=wrong, achieved=report.get("achieved"), refused=report.get("refused"))
+        if wrong != 0 or bench.returncode != 0:
+            recorder.note("trouble", what=f"the background load ended with status {bench.returncode} and {wrong} wrong answers")
 
 
 def run(options):
     if options.own_network:
         prepare_network()
-    folder = Path(options.dir) / options.layout
-    cluster = Cluster(options.gridlog, folder, [*LAYOUTS[options.layout], "--lanes", "2"], options.own_network)
-    bench = None
-    try:
-        if options.lie_about_disks:
-            cluster.node_args = ["--trust-disk"]
-        load = ["bench", "--workload", WORKLOAD, "--files", 20_000, "--connections", 8, "--threads", 1]
-        cluster.program.run(*load, "--load-only").check_returncode()
-        recording = Recording(cluster.program, f"{folder}.jsonl")
-        with open(folder / "bench.log", "w") as log:
-            bench = cluster.program.spawn(*load, "--rate", options.rate, "--seconds", options.seconds, "--json", stderr=log)
+    layout, folder = LAYOUTS[options.layout], Path(options.dir) / options.layout
+    own_disks, seconds = layout.own_disks and options.own_network, options.seconds * layout.length
+    with contextlib.ExitStack() as cleanup:
+        cluster = Cluster(options.gridlog, folder, layout.flags.split(), options.own_network, own_disks)
+        cleanup.callback(cluster.close)
+        cluster.node_args += ["--trust-disk"] * options.lie_about_disks
+        load = Load(cluster, layout.files)
+        gateway = open_gateway(cluster, cleanup) if layout.gateway else None
+        # Python could not follow all of a flood.
+        recording = Recording(cluster.program, f"{folder}.jsonl", "flood" not in layout.extra_faults, gateway)
+        bench = load.start(options.rate * layout.weight, seconds)
+        cleanup.callback(bench.kill)
         cluster.wait_until_whole(30)
-        faults = Faults(cluster, recording)
-        faults.run(options.seconds, options.only)
+        faults = Faults(cluster, recording, load, layout.extra_faults + ["fill_acceptors", "fill_replicas"] * own_disks)
+        faults.run(seconds, options.only)
         recording.finish()
-        note_bench(recording.recorder, bench)
-    finally:
-        if bench:
-            bench.kill()
-        cluster.close()
+        load.finish(bench, recording.recorder)
+        recording.recorder.note("compactions", count=cluster.compactions())
     if faults.backup:
         read_backup(options.gridlog, recording, *faults.backup)
 
 
-def note_bench(recorder, bench):
-    report = bench.communicate(timeout=90)[0]
-    wrong = json.loads(report)["wrong"] if report else None
-    recorder.note("bench", status=bench.returncode, wrong=wrong)
-    if wrong != 0 or bench.returncode != 0:
-        recorder.note("trouble", what=f"the background load ended with status {bench.returncode} and {wrong} wrong answers")
+def open_gateway(cluster, cleanup):
+    try:
+        from gateway import Gateway
+    except ImportError as error:
+        print(f"{error}, so no client will use the gateway")
+        return None
+    return cleanup.enter_context(contextlib.closing(Gateway(cluster)))
 
 
 def read_backup(binary, recording, place, t0, t1):

@@ -15,6 +15,7 @@ SHUTTLES = 2
 ROOM = 6  # Files that fit under each quota.
 FILE_BYTES = 10
 PAUSE = 0.01
+REMEMBERED = 1024  # Answers that a session keeps.
 
 
 class Places:
@@ -32,18 +33,30 @@ class Places:
         """A shuttle is one file that moves round the volumes, under a new name at every hop."""
         return f"{self.shuttles[shuttle][hop % VOLUMES]}/{hop}"
 
+    def turn(self, hop):
+        """A directory moves in the same way within one volume, with a file deep inside it."""
+        return f"{self.volumes[2]}/turn/{hop % 2}/{hop}"
+
     def make(self, pipe):
         outer = self.limited[1].removesuffix("/inner")
         for path in [*self.volumes, *self.kept, outer, *self.limited, *sum(self.shuttles, [])]:
             pipe.insist("setup", "mkdir", path=path)
-        for path in self.registers + self.leased:
+        for below in ("", "/0", "/1", "/0/0", "/0/0/a", "/0/0/a/b"):
+            pipe.insist("setup", "mkdir", path=f"{self.volumes[2]}/turn{below}")
+        for path in [*self.registers, *self.leased, f"{self.turn(0)}/a/b/file"]:
             pipe.insist("setup", "create", path=path)
         for shuttle in range(SHUTTLES):
             pipe.insist("setup", "create", path=self.stop(shuttle, 0), size=FILE_BYTES)
         pipe.insist("setup", "quota_set", path=self.limited[0], names=ROOM)
         pipe.insist("setup", "quota_set", path=outer, bytes=ROOM * FILE_BYTES)
 
+    def read_volume(self, ask):
+        """A volume's attributes are kept twice, in itself and in `/`, and must never differ."""
+        ask("volume", "stat", path=self.volumes[1])
+        ask("volume", "list", path="/", after=self.volumes[0][1:], limit=1)
+
     def read_all(self, ask):
+        self.read_volume(ask)
         for path in self.registers + self.leased:
             ask("register", "stat", path=path)
         for path in sum(self.shuttles, []):
@@ -56,8 +69,9 @@ class Places:
 
 
 class Clients:
-    def __init__(self, program, recorder, places):
-        self.program, self.recorder, self.places = program, recorder, places
+    def __init__(self, program, recorder, places, gateway=None):
+        self.program, self.recorder, self.places, self.gateway = program, recorder, places, gateway
+        self.turned = 0
         self.unique = itertools.count(1)
         self.touched = collections.deque(maxlen=4)
         self.done = threading.Event()
@@ -68,6 +82,7 @@ class Clients:
         jobs += [(self.fill, path) for path in self.places.limited * 2]
         jobs += [(self.hold_leases, path) for path in self.places.leased * 2]
         jobs += [(self.shuttle, n) for n in range(SHUTTLES)] + [(self.repeat,)]
+        jobs += [(self.turn,), (self.write_volume,), (self.read_moving,), (self.intrude,), (self.tally,)]
         for index, job in enumerate(jobs):
             # Impatient clients are the ones that get `unknown` and `unavailable`.
             thread = threading.Thread(target=self.run, args=(5 if index % 2 else 0.3, *job), daemon=True)
@@ -75,11 +90,14 @@ class Clients:
             self.threads.append(thread)
 
     def run(self, timeout, job, *args):
-        pipe = Pipe(self.program, self.recorder, timeout)
+        if self.gateway and job not in (self.repeat, self.tally):
+            pipe = self.gateway.pipe(self.recorder, timeout)
+        else:
+            pipe = Pipe(self.program, self.recorder, timeout)
         try:
             job(pipe, *args)
             pipe.close()
-        except (OSError, ValueError, KeyError) as error:
+        except Exception as error:
             self.recorder.note("trouble", what=f"the client {job.__name__} failed: {error!r}")
 
     def finish(self):
@@ -161,6 +179,40 @@ class Clients:
             ends = {"from": self.places.stop(n, hop - 1), "to": self.places.stop(n, hop)}
             pipe.insist("shuttle", "rename", **ends)
 
+    def turn(self, pipe):
+        while self.going():
+            ends = {"from": self.places.turn(self.turned), "to": self.places.turn(self.turned + 1)}
+            pipe.insist("shuttle", "rename", **ends)
+            self.turned += 1
+
+    def write_volume(self, pipe):
+        while self.going():
+            pipe.call("volume", "set_attr", path=self.places.volumes[1], owner=next(self.unique))
+
+    def read_moving(self, pipe):
+        while self.going():
+            hop = self.turned
+            for near in random.sample([max(hop - 1, 0), hop, hop, hop + 1], 4):
+                pipe.call("shuttle", "stat", path=f"{self.places.turn(near)}/a/b/file")
+            self.places.read_volume(pipe.call)
+
+    def intrude(self, pipe):
+        while self.going():
+            pipe.call("register", "set_attr", path=random.choice(self.places.leased), size=next(self.unique))
+
+    def tally(self, pipe):
+        """Numbers one long session's writes with gaps, and repeats them on both sides of what is kept."""
+        latecomer, client = Pipe(self.program, self.recorder, 1), pipe.insist("setup", "open_session")["client"]
+        fields, seqs = {"path": f"{self.places.volumes[3]}/once{client}", "client": client}, [0]
+        pipe.insist("setup", "create", path=fields["path"])
+        while self.going():
+            for _ in range(3):
+                seqs.append(seqs[-1] + random.choice([1, 1, 2, REMEMBERED + 1, 10**9]))
+                pipe.insist("tally", "set_attr", **fields, seq=seqs[-1])
+            age = random.choice([REMEMBERED - 1, REMEMBERED, random.randrange(REMEMBERED), random.randrange(len(seqs))])
+            latecomer.call("tally", "set_attr", **fields, seq=seqs[max(1, len(seqs) - 1 - age)])
+        latecomer.close()
+
     def repeat(self, pipe):
         """Sends every write from two processes at once, and old ones again from a third."""
         twin, latecomer = Pipe(self.program, self.recorder, 2), Pipe(self.program, self.recorder, 1)
@@ -172,7 +224,7 @@ class Clients:
                     both = list(pool.map(lambda p: p.call("once", **sent[-1]), [pipe, twin]))
                     while not any(map(is_final, both)) and self.going():
                         both = [twin.call("once", **sent[-1])]
-                    latecomer.call("once", **random.choice(sent[-1024:]))
+                    latecomer.call("once", **random.choice(sent[-REMEMBERED:]))
                     if not any(map(is_settled, both)) or not self.going():
                         break
         twin.close()
