@@ -100,6 +100,9 @@ Each test below failed before its fix.
 | **A client could sleep for a second as an outage ended.** | See below. | Refusals for load are counted apart. | `the_first_refusal_for_load_after_an_outage_is_rested_like_any_first` |
 | **A quiet cluster would take half an hour to free a gigabyte of trimmed votes.** | They were freed quickly when idle, and 1 MiB every 32 batches otherwise. But the leader's 20 ticks a second are batches. | Each tick frees 1 MiB. | `a_trimmed_log_is_freed_soon_in_a_quiet_cluster_though_its_leader_keeps_ticking` |
 
+By reading alone: the allocator's option was set on the ground that no other thread had started, but the
+one that watches the launcher had. That now starts afterwards.
+
 ### The slow return from full disks
 
 Writes had once resumed 130 ms after there was room, and later took 561 and 857 ms. The suspect was the
@@ -129,7 +132,8 @@ With the counts apart, the whole drill took 122 and 249 ms at 200,000 a second o
 - **Stricter:** the outside check's expectation for gaps in a session's numbers, the script of reads with full
   disks, the share of renames that change directory, and asking every query in two ways.
 - **As strict:** the later image format, the room that a write takes, building a tree, the search for a
-  rate, and the replica's full disk, which now has no room at all. The client's test of floors now covers
+  rate, and the replica's full disk, which now has no room at all (with the old capacity it freed two
+  spent segments, and rightly saved three more slots). The client's test of floors now covers
   the gateway's way of numbering, and two new tests cover the other.
 - **As strict up to epoch 500:** the simulator. A run that gets that far has no more changes of membership,
   but every other fault and every check. It had no verdict before.

@@ -24,7 +24,7 @@ const QUIET: Duration = Duration::from_millis(30);
 const GROWTH_BYTES: u64 = 64 << 20;
 const GROWTH_DIVISOR: u64 = 32;
 
-/// For a process whose latency matters.
+/// For a process whose latency matters. Call it before starting any thread.
 #[allow(unsafe_code)]
 pub fn keep_while_busy() -> io::Result<()> {
     // SAFETY: it writes one word, which only threads that free memory read. None has started yet.

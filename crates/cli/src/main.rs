@@ -29,7 +29,6 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
-    gridlog_cluster::exit_with_launcher();
     let cli = Cli::parse();
     match cli.command.run(&cli.config) {
         Ok(()) => ExitCode::SUCCESS,

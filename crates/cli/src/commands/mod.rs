@@ -63,6 +63,8 @@ impl Command {
         if matches!(self, Command::Node(_) | Command::Gateway(_) | Command::Bench(_)) {
             crate::heap::keep_while_busy()?;
         }
+        // Only now, because it starts a thread.
+        gridlog_cluster::exit_with_launcher();
         match self {
             Command::Demo(args) => demo::run(args),
             Command::Up(args) => up::run(args),
