@@ -19,6 +19,9 @@ use crate::{Part, progress_bar};
 
 const MARKERS: &str = "/gridlog-bench";
 const WHOLE: &str = "whole";
+/// For all parts together, and for one. With more, commands wait so long that they are sent again,
+/// and the copies take the log's bandwidth.
+const ALL_PIECES_AT_ONCE: usize = 192;
 const PIECES_AT_ONCE: usize = 32;
 const PATIENCE: Duration = Duration::from_secs(60);
 /// Every step can be repeated, so one with an unknown outcome simply is.
@@ -44,7 +47,8 @@ pub async fn load(cluster: &Cluster, model: &Arc<Model>, part: Part) -> Result<(
     let (pieces, done) = (model.pieces(), loader.marked().await?);
     let ours = pieces.iter().skip(part.index as usize).step_by(part.of as usize);
     let missing: Vec<_> = ours.filter(|piece| !done.contains(&piece.name())).collect();
-    loader.load_all(model, &missing).await?;
+    let at_once = (ALL_PIECES_AT_ONCE / part.of as usize).clamp(1, PIECES_AT_ONCE);
+    loader.load_all(model, &missing, at_once).await?;
     loader.wait_for(&pieces).await?;
     loader.mark(WHOLE).await
 }
@@ -57,12 +61,12 @@ fn allow_existing<T>(outcome: Result<T, Error>) -> Result<(), Error> {
 }
 
 impl Loader {
-    async fn load_all(&self, model: &Arc<Model>, pieces: &[&Piece]) -> Result<()> {
+    async fn load_all(&self, model: &Arc<Model>, pieces: &[&Piece], at_once: usize) -> Result<()> {
         let (files, began) = (pieces.iter().map(|piece| piece.files()).sum(), Instant::now());
         eprintln!("loading {} files", HumanCount(files));
         let bar = progress_bar(files, "{human_pos} files {wide_bar} {eta} left");
         let loads = stream::iter(pieces).map(|piece| self.load_piece(model, piece, &bar));
-        let loaded = loads.buffer_unordered(PIECES_AT_ONCE).try_collect::<()>().await;
+        let loaded = loads.buffer_unordered(at_once).try_collect::<()>().await;
         bar.finish_and_clear();
         loaded.context("loading stopped; run the same command again to resume")?;
         eprintln!("loaded in {:.1} s", began.elapsed().as_secs_f64());

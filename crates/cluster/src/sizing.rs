@@ -6,7 +6,7 @@ use crate::{Layout, Shape};
 
 const WRITE_SHARE: f64 = 0.23;
 /// Frontends send each request in a packet of its own, and packets run out before CPU does.
-const REQUESTS_PER_BATCHER: f64 = 25_000.0;
+const REQUESTS_PER_BATCHER: f64 = 50_000.0;
 const WRITES_PER_PROXY: f64 = 150_000.0;
 const WRITES_PER_COLUMN: f64 = 250_000.0;
 const WRITES_PER_SHARD: f64 = 100_000.0;
