@@ -13,7 +13,7 @@ start_cluster() {
   "$gridlog" up --dir "$cluster" "$@" >"$scratch/up.log" 2>&1 &
   started+=($!)
   until grep -q '^ready' "$scratch/up.log"; do
-    kill -0 $! 2>/dev/null || { cat "$scratch/up.log" >&2; exit 1; }
+    kill -0 $! 2>/dev/null && ! grep -q ' died ' "$scratch/up.log" || { cat "$scratch/up.log" >&2; exit 1; }
     sleep 0.1
   done
 }
@@ -58,7 +58,7 @@ time_to_serve() {
 # Prepares a cluster in which processes share roles, which the flags of `up` cannot describe.
 # Each argument is COUNT:ROLE+ROLE. Clients go to the leader if it is also a batcher.
 write_cluster() {
-  local id=0 port=${PORT:-7400} plain=false seats=() group roles copy
+  local id=0 port=${PORT:-24500} plain=false seats=() group roles copy
   mkdir -p "$cluster"
   for group in "$@"; do
     roles=${group#*:}
