@@ -92,17 +92,17 @@ impl Endpoint {
         let Some(connection) = self.connections.get_mut(key).filter(|c| c.readable) else {
             return Ok(());
         };
-        let count = connection.stream.read(wire)?;
+        let (room, count) = (wire.len(), connection.stream.read(wire)?);
         self.traffic.reads += 1;
         self.traffic.bytes_in += count as u64;
         // A short read has emptied the socket, and the next bytes will raise a new event. That
         // saves the read which would only say so.
-        connection.readable = count == wire.len() || (count > 0 && connection.ending);
+        connection.readable = count == room || (count > 0 && connection.ending);
         if count == 0 {
             return Ok(());
         }
         if let Party::Client(_) = connection.party {
-            let wait = connection.backlog.on_read(count, self.caught_up, self.now);
+            let wait = connection.backlog.on_read(count, room, self.caught_up, self.now);
             handler.on_client_backlog(wait);
         }
         let bytes = self.peel(key, &wire[..count], plain)?;
