@@ -98,6 +98,14 @@ impl Chooser {
         self.blamed.retain(|&(blamed, _)| blamed != batcher && blamed != unbatcher);
     }
 
+    pub fn has_home(&self) -> bool {
+        self.home.is_some()
+    }
+
+    pub fn forgive_all(&mut self) {
+        self.blamed.clear();
+    }
+
     pub fn choose(&mut self, view: &View, redirect: Option<NodeId>, now: Time) -> Choice {
         self.blamed.retain(|&(_, at)| now.since(at) < GRUDGE);
         let View { membership, batchers, unbatchers } = view;

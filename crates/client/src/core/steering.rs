@@ -23,10 +23,12 @@ use super::scout::{Doubt, Scout};
 const SILENCE: u32 = 2;
 const BUSY_PING: u32 = 10;
 const IDLE_PING: u32 = 100;
+const FIRST_HOMING: u32 = 20;
 const HOMING: u32 = 200;
 
 /// In multiples of the silence that a session puts up with.
 const BRIEF_STAY: u32 = 5;
+const MAX_EXILES: u32 = 4;
 const SLOW_PONGS: u32 = 3;
 /// This many candidates may fail before the search slows down and the membership is doubted.
 const QUICK_FAILURES: u32 = 3;
@@ -82,6 +84,8 @@ pub struct Steering {
     silences: u32,
     /// Slowness is put up with until then, because other nodes were no better.
     resigned_until: Time,
+    /// How often it has been driven out or failed to get home, lately.
+    exiles: u32,
     next_homing: Time,
 }
 
@@ -106,6 +110,7 @@ impl Steering {
             starvations: 0,
             silences: 0,
             resigned_until: Time(0),
+            exiles: 0,
             next_homing: Time::NEVER,
         }
     }
@@ -255,6 +260,9 @@ impl Steering {
         let is_pointless = (is_same && motive != Motive::Silent)
             || (view.membership.plain && motive >= Motive::Slow);
         if is_pointless {
+            if is_same && motive == Motive::Homing {
+                self.exiles = self.exiles.saturating_sub(2);
+            }
             self.give_up(motive, alarm.now);
             alarm.due(alarm.now + self.pause(demand).max(self.patience));
             return;
@@ -278,6 +286,7 @@ impl Steering {
             Motive::Starved if self.failures == 0 => self.chooser.blame(pair, now, |_| true),
             Motive::Dismissed => self.chooser.blame(pair, now, Link::is_leaving),
             Motive::Slow => self.chooser.blame(pair, now, |link| link.slow_pongs >= SLOW_PONGS),
+            Motive::Homing if self.chooser.has_home() => self.chooser.forgive_all(),
             Motive::Homing => self.chooser.forgive(pair.choice),
             Motive::Lost | Motive::Starved => {}
         }
@@ -376,7 +385,14 @@ impl Steering {
     /// Stays with the active pair for a while.
     fn settle(&mut self, now: Time) {
         (self.starvations, self.silences) = (0, 0);
-        self.next_homing = now + jittered(self.patience * HOMING, &mut self.rng);
+        let mut stay = self.patience * HOMING;
+        // A home is chosen because it is cheaper, and those that a stall drove out of theirs
+        // can keep a full cluster overloaded. So they soon try to go back, and then less often.
+        if self.chooser.has_home() {
+            stay = stay.min(doubled(self.patience * FIRST_HOMING, self.exiles));
+            self.exiles = (self.exiles + 1).min(MAX_EXILES);
+        }
+        self.next_homing = now + jittered(stay, &mut self.rng);
     }
 }
 

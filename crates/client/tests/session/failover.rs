@@ -62,6 +62,27 @@ fn it_stays_when_the_slow_spell_was_its_own() {
 }
 
 #[test]
+fn it_soon_returns_to_a_home_that_was_slow_and_seldom_calls_one_that_is_dead() {
+    let layout = Layout { unbatchers: Some(0), ..Layout::default() };
+    let mut world = World::with(layout, Options { home: Some(0), ..Options::default() }, 0);
+    let home = world.batcher();
+    world.read_for(10_000);
+    world.health.insert(home, Health::Slow(40));
+    while world.batcher() == home {
+        world.read_for(10);
+    }
+    world.set_all(Health::Well);
+    world.read_for(5000);
+    assert_eq!(world.batcher(), home);
+
+    world.health.insert(home, Health::Dead);
+    world.read_for(30_000);
+    let dials = world.dials;
+    world.read_for(60_000);
+    assert!(world.dials - dials <= 6, "{} calls", world.dials - dials);
+}
+
+#[test]
 fn it_leaves_a_slow_node() {
     assert!(worst_stall_ms(Health::Slow(40)) < 100);
 }
