@@ -225,14 +225,32 @@ restart() {
   taskset -acp "0-$(($(nproc) - 1))" "${started[-1]}" >/dev/null
 }
 
-# large FILES GUESS: memory, the number and a restart, on a large namespace.
+# large FILES GUESS [RATE...]: memory, the number and a restart, on a large namespace. Any rates
+# that are given are tried first, one after the other.
 large() {
   start_cluster $layout
   fill "$1"
   settle
+  for rate in "${@:3}"; do
+    trial $mix "$rate" "${TRIAL:-5}" --warmup 1 --files "$1"
+    show "before the search"
+  done
   search "$1 files" $mix "$2" --files "$1"
   last "\"then \(resident(\"replica\") / 2 / $1 | places(1)) resident bytes a file\""
   restart "$1"
+}
+
+# churn FILES RATE COUNT: memory after each time that as many files have been made and deleted again,
+# evenly over the directories. The files that were loaded stay.
+churn() {
+  local turn workload=$scratch/churn.toml
+  printf '%s\n' [mix] create=50.0 delete=50.0 [popularity] directories=0.0 >"$workload"
+  start_cluster --replicas 2 --lanes 4
+  fill "$1"
+  for ((turn = 1; turn <= $3; turn++)); do
+    trial "$workload" "$2" $((2 * $1 / $2)) --files "$1"
+    show "turn $turn" "$(last "resident(\"replica\") / 2 / $1 | places(1)") resident bytes a file"
+  done
 }
 
 # small_disk RATE SECONDS: 80 million files on a replica whose disk is 8 GiB, under load. Then it is
@@ -310,6 +328,6 @@ move() {
 
 case ${1:-} in
   number | hold | idle | leader | kills | connections | ablation | secure | shards | large | small_disk | rebuild) "$@" ;;
-  restarts | move) "$@" ;;
+  churn | restarts | move) "$@" ;;
   *) sed -n '2,/^# shellcheck/{/shellcheck/d;s/^# \?//p}' "$0" >&2; exit 2 ;;
 esac
