@@ -70,3 +70,40 @@ had lost half their traffic, and for one of them it was the *client's* machine t
 compared three bad pongs with one fresh pong from another batcher, which nearly always looks better. Now
 it pings both at the same moment, and moves only if the new one answers first although it must also connect.
 A scripted test shows the difference; that run was not repeated.
+
+## 6. A load that was mostly copies
+
+Loading 2 billion files from 56 generators put in 177 MB of state a second, with the proxies' network full. Each
+generator kept 32 commands of 256 KiB in flight, so a command waited nearly two seconds, and was sent and logged
+again. Six generators gave 355 MB a second. The parts now share one allowance.
+
+## 7. The peak, on too few machines
+
+The plan needed 193 machines and 35 could be had, so replicas, batchers and clients shared 28 of them.
+
+| Trials of 8 to 10 s at 3.9 million | Writes | Refused |
+| --- | --- | --- |
+| Clients on every machine | 60/never | 2.6% |
+| None beside the busiest volume, and replicas at a higher priority | 71/171 | 0.12% |
+| The same with batches three times as far apart | 68/231 | 1.0% |
+
+That volume's lane reported 97% busy while its process used one core in all, so it was waiting for a core.
+The hosts took a tenth of these machines' time on average, and differently from one minute to the next. So the
+last row shows only that fewer packets were no cure.
+
+## 8. A collapse
+
+The first run of failures at the peak had no gap over 160 ms for 105 s, and then fell apart. There were three causes.
+
+- After the freeze the mean stayed at 300 ms, where it had been 90, and the tunnels went from 66% busy to 86%. We
+  infer that sessions had left their own machine's batcher, so that their packets crossed the network. They
+  bore that batcher a grudge for 30 s, and the overload drove out more. A session with a home now tries to
+  return after 1 to 2 s, and then less often. In the same test, the mean was back a second after the freeze.
+- The busiest volume's replica took 66 s to restart, 48 of them to replay over two minutes of its journal on one thread,
+  and then hardly gained on the log. **That is not mended.** Replay could leave out kept results that have
+  since been dropped, or parse on a second thread.
+- Meanwhile its shard had one good checkpoint, so nothing was trimmed. The acceptors filled, refused votes, and
+  every overdue slot cost an election: 55 in 80 s. We had saved machines by giving shards two replicas,
+  against our own documents. With a third for that shard, the disks did not fill.
+
+Between the two runs the hosts grew busier, so the second refused more even before its first fault.
