@@ -5,7 +5,6 @@ use std::fs;
 use std::io::Write;
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
-use std::str::FromStr;
 use std::time::Duration;
 
 use anstream::println;
@@ -15,7 +14,7 @@ use gridlog_cluster::Config;
 use crate::namespace::{Model, text};
 use crate::report::{Point, Report, Run, save_comparison};
 use crate::workload::Workload;
-use crate::{Bench, Options, bench, generator};
+use crate::{Bench, Options, Part, bench, generator};
 
 /// Offer a workload to a cluster, check every answer, and report the latency
 ///
@@ -94,28 +93,6 @@ enum Other {
     /// Hold some of the connections of another `gridlog bench`
     #[command(hide = true)]
     Child,
-}
-
-/// One of several generators that share a run.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Part {
-    pub(crate) index: u32,
-    pub(crate) of: u32,
-}
-
-impl Part {
-    pub const WHOLE: Part = Part { index: 0, of: 1 };
-}
-
-impl FromStr for Part {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Part, Self::Err> {
-        let part = text.split_once('/').and_then(|(index, of)| {
-            Some(Part { index: index.parse().ok()?, of: of.parse().ok()? })
-        });
-        part.filter(|part| part.index < part.of).ok_or("write I/N with I below N, such as 0/4")
-    }
 }
 
 /// `config` is called only if the cluster is needed.

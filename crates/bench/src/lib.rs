@@ -10,6 +10,7 @@ mod generator;
 mod load;
 mod namespace;
 mod observe;
+mod part;
 mod random;
 pub mod report;
 mod schedule;
@@ -23,7 +24,8 @@ use std::time::{Duration, SystemTime};
 use indicatif::{ProgressBar, ProgressStyle};
 
 pub use bench::{Bench, Options};
-pub use command::{Args, Part, run};
+pub use command::{Args, run};
+pub use part::Part;
 pub use tally::{Side, TICK_MS, Tally, Tick};
 pub use traffic::Verb;
 

@@ -24,7 +24,7 @@ use crate::tally::{Offset, Tally};
 use crate::traffic::{MILLISECOND, Nanos, Request, SECOND, Traffic, Verb};
 use crate::unix_time;
 
-/// A thread sends at most this often. What a request waits for that is part of its latency.
+/// A thread that keeps up sends at most this often. What a request waits for that is part of its latency.
 const SEND_EVERY: Nanos = 500_000;
 /// A thread that sent this many in a turn is not woken by answers before the next.
 const BUSY_TURN_REQUESTS: usize = 32;

@@ -10,93 +10,15 @@ use rand::{Rng, SeedableRng};
 
 use super::own::{Own, Place, Pools, Sort};
 use super::page::PageChecker;
-use super::popular::{Popular, WATCHED};
+use super::popular::Popular;
 use super::register::{Recent, Register};
+use super::shared::Shared;
+use super::ticket::{Held, Target, Ticket};
 use super::{Nanos, Request, Traffic, Verb, Verdict, Wrong};
-use crate::namespace::{FileSeed, Folder, Model, SIZE_BITS, quota_limits, text};
-use crate::random::Zipf;
-use crate::workload::Workload;
+use crate::namespace::{Folder, SIZE_BITS, quota_limits, text};
 
 /// One new directory in this many gets a file and stays. The others are deleted again.
 const KEPT_DIRECTORIES: u64 = 8;
-/// In the order of the mix's shares. `LeaseAcquire` stands for all three steps of a lease.
-const DRAWN: [Verb; 10] = [
-    Verb::Create,
-    Verb::Delete,
-    Verb::Rename,
-    Verb::SetAttr,
-    Verb::LeaseAcquire,
-    Verb::Mkdir,
-    Verb::QuotaSet,
-    Verb::Stat,
-    Verb::List,
-    Verb::QuotaGet,
-];
-
-/// What the threads of a process have in common.
-pub struct Shared {
-    pub(super) workload: Workload,
-    pub(super) model: Model,
-    pub(super) registers: Vec<Register>,
-    /// The running total of the mix's shares, scaled to all of `u32`.
-    thresholds: [u64; 10],
-    pub(super) volumes: Zipf,
-    pub(super) folders: Zipf,
-    pub(super) files: Zipf,
-}
-
-impl Shared {
-    pub fn new(workload: &Workload) -> Arc<Shared> {
-        let shares = workload.mix.shares();
-        let total = |verbs: usize| shares[..verbs].iter().sum::<f64>();
-        let scaled = |verb: usize| (total(verb + 1) / total(shares.len()) * 2f64.powi(32)) as u64;
-        Arc::new(Shared {
-            workload: workload.clone(),
-            model: Model::new(&workload.namespace),
-            registers: (0..WATCHED.iter().product()).map(|_: u64| Register::new()).collect(),
-            thresholds: std::array::from_fn(scaled),
-            volumes: Zipf::new(workload.popularity.volumes),
-            folders: Zipf::new(workload.popularity.directories),
-            files: Zipf::new(workload.popularity.files),
-        })
-    }
-}
-
-/// A loaded file, which every client may use.
-#[derive(Clone, Copy, Debug)]
-pub struct Target {
-    pub folder: Folder,
-    pub file: u32,
-    pub register: Option<u8>,
-    pub seed: FileSeed,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub struct Held {
-    pub target: Target,
-    pub token: u64,
-    pub renewals_left: u8,
-}
-
-/// A `floor` is the highest version, or token, that had been answered when the request was made.
-/// `since` is when the request that last started or renewed a lease was made.
-#[derive(Clone, Copy, Debug)]
-pub enum Ticket {
-    Make(Own),
-    Furnish(Own),
-    Delete(Own),
-    Rename { own: Own, to: Place },
-    StatOwn(Own),
-    StatMissing(Place),
-    Stat { target: Target, floor: u64 },
-    SetAttr { target: Target, floor: u64, size: u32 },
-    Acquire { target: Target, floor: u64, sent: Nanos },
-    Renew { held: Held, since: Nanos, sent: Nanos },
-    Release { held: Held, since: Nanos },
-    List { folder: Folder, first: u32 },
-    QuotaSet { folder: Folder, level: u32 },
-    QuotaGet { folder: Folder, level: u32 },
-}
 
 /// A lease that waits for its holder's next step.
 pub(super) struct Resting {
@@ -136,11 +58,6 @@ impl FileTraffic {
 
     fn chance(&mut self, share: f64) -> bool {
         self.rng.random::<f64>() < share
-    }
-
-    fn draw_verb(&mut self) -> Verb {
-        let draw = u64::from(self.rng.random::<u32>());
-        DRAWN[self.shared.thresholds.iter().filter(|&&threshold| threshold <= draw).count()]
     }
 
     fn draw_volume(&mut self) -> u32 {
@@ -287,17 +204,16 @@ impl FileTraffic {
         else {
             return self.acquire(now, command);
         };
-        let Held { target: Target { folder, file, .. }, token, renewals_left } = held;
-        let model = &self.shared.model;
-        model.file_path(folder, model.files_in(folder), file.into(), &mut self.path);
+        let Held { target, token, renewals_left } = held;
+        target.path(&self.shared.model, &mut self.path);
         if renewals_left > 0 {
             let ticket = Ticket::Renew { held, since, sent: now };
             let op = |path| Op::LeaseRenew { path, token, ttl_ms: None };
-            self.request((Verb::LeaseRenew, folder.volume), ticket, command, op)
+            self.request((Verb::LeaseRenew, target.folder.volume), ticket, command, op)
         } else {
             let ticket = Ticket::Release { held, since };
             let op = |path| Op::LeaseRelease { path, token };
-            self.request((Verb::LeaseRelease, folder.volume), ticket, command, op)
+            self.request((Verb::LeaseRelease, target.folder.volume), ticket, command, op)
         }
     }
 
@@ -372,7 +288,7 @@ impl Traffic for FileTraffic {
     type Ticket = Ticket;
 
     fn next(&mut self, now: Nanos, command: &mut Vec<u8>) -> Request<Ticket> {
-        match self.draw_verb() {
+        match self.shared.draw_verb(&mut self.rng) {
             Verb::Stat => self.stat(command),
             Verb::List => self.list(command),
             Verb::SetAttr => self.set_attr(command),
@@ -391,6 +307,6 @@ impl Traffic for FileTraffic {
     }
 
     fn skip(&mut self) -> bool {
-        self.draw_verb().is_read()
+        self.shared.draw_verb(&mut self.rng).is_read()
     }
 }

@@ -2,9 +2,10 @@
 
 use gridlog_metadata::api::{Answer, Attributes, Error, Kind, Outcome, Quota, decode_outcome};
 
-use super::files::{FileTraffic, Held, Resting, Target, Ticket};
+use super::files::{FileTraffic, Resting};
 use super::own::{Own, Sort};
 use super::page::check_attributes;
+use super::ticket::{Held, Target, Ticket};
 use super::{MILLISECOND, Nanos, Verdict, Wrong};
 use crate::namespace::{Folder, quota_limits, text};
 
@@ -137,10 +138,7 @@ impl FileTraffic {
             | Ticket::SetAttr { target, .. }
             | Ticket::Acquire { target, .. }
             | Ticket::Renew { held: Held { target, .. }, .. }
-            | Ticket::Release { held: Held { target, .. }, .. } => {
-                let Target { folder, file, .. } = target;
-                model.file_path(folder, model.files_in(folder), file.into(), &mut path);
-            }
+            | Ticket::Release { held: Held { target, .. }, .. } => target.path(model, &mut path),
             Ticket::List { folder, .. } => model.folder_path(folder, &mut path),
             Ticket::QuotaSet { folder, level } | Ticket::QuotaGet { folder, level } => {
                 model.ancestor_path(folder, level, &mut path);

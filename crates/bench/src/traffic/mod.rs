@@ -8,14 +8,17 @@ mod own;
 mod page;
 mod popular;
 mod register;
+mod shared;
 #[cfg(test)]
 mod tests;
+mod ticket;
 
 use gridlog_protocol::Route;
 use serde::{Deserialize, Serialize};
 
-pub use files::{FileTraffic, Shared};
+pub use files::FileTraffic;
 pub use keys::{KeyTraffic, MIN_VALUE_BYTES};
+pub use shared::Shared;
 
 /// Time since some moment that stays the same for the life of a [`Traffic`].
 pub type Nanos = u64;

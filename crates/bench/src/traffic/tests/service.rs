@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::namespace::Model;
 use crate::tally::Tally;
-use crate::traffic::files::Ticket;
+use crate::traffic::ticket::Ticket;
 use crate::traffic::{FileTraffic, MILLISECOND, Nanos, Request, Shared, Traffic};
 use crate::workload::Workload;
 
