@@ -42,7 +42,8 @@ impl<'a> Path<'a> {
 
     /// The parent and the last name, for any path but `/`.
     pub fn split_last(self) -> Option<(Path<'a>, &'a str)> {
-        split_last(self.0).map(|(parent, name)| (Path(parent), name))
+        let slash = last_slash(self.0.as_bytes())?;
+        Some((Path(&self.0[..slash]), &self.0[slash + 1..]))
     }
 
     pub fn volume(self) -> Option<&'a str> {
@@ -68,13 +69,6 @@ impl<'a> Path<'a> {
     }
 }
 
-/// What is before the last slash, and what is after it.
-#[inline]
-fn split_last(text: &str) -> Option<(&str, &str)> {
-    let slash = last_slash(text.as_bytes())?;
-    Some((&text[..slash], &text[slash + 1..]))
-}
-
 /// Passes nearly every real path without splitting it: it is too short for a long name, and no
 /// name is empty or starts with a dot. There are no branches, so the compiler uses vectors.
 #[inline]
@@ -96,7 +90,7 @@ fn is_plain(path: &[u8]) -> bool {
         && path.len().checked_sub(STEP + 1).map_or_else(|| suspects(path), in_steps) == 0
 }
 
-pub fn is_name(name: &str) -> bool {
+fn is_name(name: &str) -> bool {
     has_name_shape(name) && memchr::memchr2(b'/', 0, name.as_bytes()).is_none()
 }
 

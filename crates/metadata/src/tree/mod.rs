@@ -78,18 +78,8 @@ impl Tree {
         });
     }
 
-    /// Visits, in order, the entries whose names are greater than `after`.
-    pub fn scan<B>(
-        &self,
-        after: &[u8],
-        visit: &mut impl FnMut(&[u8], &[u8]) -> ControlFlow<B>,
-    ) -> ControlFlow<B> {
-        self.scan_leaves(after, &mut |page, first| {
-            page.entries(first..page.len()).try_for_each(|(name, value)| visit(name, value))
-        })
-    }
-
-    /// As [`scan`](Self::scan), but gives each leaf with the index of its first such entry.
+    /// Visits the leaves in order, from the one where `after` would be. Each comes with the index
+    /// of its first name that is greater than `after`.
     pub fn scan_leaves<B>(
         &self,
         after: &[u8],
@@ -112,7 +102,7 @@ impl Tree {
         visit: &mut impl FnMut(&[u8], &[u8]) -> ControlFlow<B>,
     ) -> ControlFlow<B> {
         match self {
-            Tree::Leaf(_) => self.scan(&[], visit),
+            Tree::Leaf(page) => page.all().try_for_each(|(name, value)| visit(name, value)),
             Tree::Branch(branch) => {
                 Arc::unwrap_or_clone(branch).children.into_iter().try_for_each(|it| it.drain(visit))
             }

@@ -11,11 +11,6 @@ pub struct Separators {
 }
 
 impl Separators {
-    #[cfg(test)]
-    pub fn len(&self) -> usize {
-        self.keys.len()
-    }
-
     pub fn get(&self, index: usize) -> &[u8] {
         self.names.entry(index).0
     }

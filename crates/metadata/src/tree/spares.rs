@@ -10,7 +10,7 @@ use triomphe::Arc;
 /// What is added to a page before it is rounded up: the reference count, and the 8 bytes that
 /// mimalloc keeps in hand to align a request of over 1 KiB.
 const ALLOCATION_BYTES: usize = size_of::<usize>() + 8;
-/// The sizes up to 8 KiB. With these bounds a thread keeps 400 KiB at most.
+/// The sizes up to 8 KiB. With these bounds a thread keeps at most about 400 KiB.
 const CLASSES: usize = 32;
 const SPARES_OF_EACH: usize = 8;
 

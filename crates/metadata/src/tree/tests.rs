@@ -18,8 +18,9 @@ fn random_value(rng: &mut StdRng) -> Vec<u8> {
 
 fn entries_after(tree: &Tree, after: &[u8]) -> Vec<(Vec<u8>, Vec<u8>)> {
     let mut entries = Vec::new();
-    let _ = tree.scan::<()>(after, &mut |name, value| {
-        entries.push((name.to_vec(), value.to_vec()));
+    let _ = tree.scan_leaves::<()>(after, &mut |page, first| {
+        let later = page.entries(first..page.len());
+        entries.extend(later.map(|(name, value)| (name.to_vec(), value.to_vec())));
         ControlFlow::Continue(())
     });
     entries
@@ -36,7 +37,7 @@ fn assert_same(tree: &Tree, map: &Map) {
 /// Checks that every node but the root is well filled, and returns the height.
 fn balanced_height(tree: &Tree) -> usize {
     let Tree::Branch(branch) = tree else { return 1 };
-    assert_eq!(branch.separators.len() + 1, branch.children.len());
+    assert_eq!(branch.keys().len() + 1, branch.children.len());
     let height = balanced_height(&branch.children[0]);
     for child in &branch.children {
         assert!((MIN_FANOUT..=MAX_FANOUT).contains(&child.fanout()));
