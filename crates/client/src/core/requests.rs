@@ -174,7 +174,7 @@ impl Requests {
         }
     }
 
-    /// What was sent to the last batcher may be lost, and the new one may not refuse it.
+    /// What was sent to the last batcher may be lost, and what it refused the new one may take.
     pub fn resend_all(&mut self) {
         for pending in self.window.iter_mut().filter(|pending| pending.stage != Stage::Queued) {
             (pending.stage, pending.silences) = (Stage::Queued, 0);

@@ -28,7 +28,10 @@ const HOMING: u32 = 200;
 
 /// In multiples of the silence that a session puts up with.
 const BRIEF_STAY: u32 = 5;
+
+/// How many times the wait before going home may double.
 const MAX_EXILES: u32 = 4;
+/// This many slow pongs are a reason to look for another pair.
 const SLOW_PONGS: u32 = 3;
 /// This many candidates may fail before the search slows down and the membership is doubted.
 const QUICK_FAILURES: u32 = 3;
