@@ -38,3 +38,10 @@ and following renewed certificates, where the gateway's copy repeated its warnin
 
 Left as it is: the client depends on `gridlog-cluster` for the configuration file, and so builds `clap`,
 which it never uses.
+
+Another reader took `metadata` and `bench` with their tests, and the client's `window`, `requests` and
+`steering`, all just reworked for speed, and found nothing that loses data or gives a client a wrong
+answer. Two pairs of files in `bench` that depended on each other were untangled, and the tree lost a
+second way to scan. One fault is left: `gridlog bench merge` drops the comparison of digests if part 0
+could not survey the nodes and is not the first file named, which happened to no report in
+`docs/results/cluster`.
