@@ -11,10 +11,11 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::CommonState;
 use crate::feed::Changes;
 use crate::held::{Arrival, Held, Queue, Span, Statement};
-use crate::lane::PREFETCH_GROUP;
 use crate::output::Sink;
 use crate::results::{Results, Verdict};
 
+/// How many commands or queries have their cache misses overlapped.
+pub(crate) const PREFETCH_GROUP: usize = 64;
 /// What a query and a command cost, roughly, beside each other.
 const READ_WORK: u64 = 1;
 const WRITE_WORK: u64 = 3;

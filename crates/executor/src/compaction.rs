@@ -11,6 +11,7 @@ use gridlog_storage::Fs;
 use gridlog_storage::checkpoint::{Pace, pack_of};
 
 use crate::lanes::{Lanes, Survey};
+use crate::outgrown::write_outgrown;
 use crate::scribe::Scribe;
 
 const LEAST_LEAD: u64 = 2;
@@ -138,13 +139,6 @@ impl Compaction {
         self.files.remove(&id);
         Ok(())
     }
-}
-
-/// A pack begins with the partitions that it leaves to files of their own. Until the base names
-/// those files, nothing else would show that one is missing.
-pub(crate) fn write_outgrown(partitions: &[PartitionId], to: &mut dyn Write) -> io::Result<()> {
-    to.write_all(&(partitions.len() as u16).to_le_bytes())?;
-    partitions.iter().try_for_each(|partition| to.write_all(&partition.0.to_le_bytes()))
 }
 
 /// Holds one clone at a time, which bounds the memory that copying on write can take.

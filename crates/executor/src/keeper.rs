@@ -170,22 +170,7 @@ impl<S: StateMachine, F: Fs> Keeper<S, F> {
         }
         let has_room = self.scribe.has_room_for_spares()?;
         self.scribe.files.set_recycling(has_room, &mut |bytes| pace(bytes, Haste::Leading(0)))?;
-        let reshuffled_at = self.lanes.lock(0).common().reshuffled_at();
-        self.replay_bytes += self.lanes.take_replay_bytes();
-        let need = self.scribe.need(reshuffled_at, self.replay_bytes)?;
-        // Going on would replace the files that a peer is copying, and the journal that it needs next.
-        let may_wait = need == Need::None && self.scribe.held.load(Relaxed);
-        if may_wait && !self.compaction.as_ref().is_some_and(Compaction::is_repair) {
-            return Ok(Step::Idle);
-        }
-        let mut compaction = match self.compaction.take() {
-            Some(compaction) => compaction,
-            None if need == Need::None => return Ok(Step::Idle),
-            None => match self.start_compaction() {
-                Some(compaction) => compaction,
-                None => return Ok(Step::Idle),
-            },
-        };
+        let Some(mut compaction) = self.take_due_compaction()? else { return Ok(Step::Idle) };
         let haste = match self.scribe.is_overdue(self.earlier_replay_bytes + self.replay_bytes) {
             true => Haste::Utmost,
             false => compaction.haste(&self.scribe)?,
@@ -203,6 +188,22 @@ impl<S: StateMachine, F: Fs> Keeper<S, F> {
         };
         self.compaction = Some(compaction).filter(|compaction| !compaction.is_done());
         Ok(step)
+    }
+
+    /// The compaction under way or a new one, unless none is needed or it should wait.
+    fn take_due_compaction(&mut self) -> io::Result<Option<Compaction>> {
+        let reshuffled_at = self.lanes.lock(0).common().reshuffled_at();
+        self.replay_bytes += self.lanes.take_replay_bytes();
+        let need = self.scribe.need(reshuffled_at, self.replay_bytes)?;
+        // Going on would replace the files that a peer is copying, and the journal that it needs next.
+        let may_wait = need == Need::None && self.scribe.held.load(Relaxed);
+        if may_wait && !self.compaction.as_ref().is_some_and(Compaction::is_repair) {
+            return Ok(None);
+        }
+        Ok(match self.compaction.take() {
+            None if need != Need::None => self.start_compaction(),
+            under_way => under_way,
+        })
     }
 
     fn start_compaction(&mut self) -> Option<Compaction> {

@@ -17,6 +17,8 @@ mod keeper;
 mod lanes;
 mod load;
 mod memory;
+mod merge;
+mod outgrown;
 mod scribe;
 mod setup;
 mod shared_reads;

@@ -18,6 +18,7 @@ use gridlog_storage::checkpoint::{Files, Journal};
 use parking_lot::Mutex;
 
 use crate::lanes::{Lanes, intake};
+use crate::outgrown::check_outgrown;
 use crate::scribe::Scribe;
 
 /// How far reading the journal may run ahead of the slowest lane.
@@ -170,19 +171,4 @@ fn parse_images<S: StateMachine>(from: &mut dyn io::BufRead) -> io::Result<Vec<I
         images.push(Image::read_from(from)?);
     }
     Ok(images)
-}
-
-fn check_outgrown(pack: &mut impl io::Read, is_missing: impl Fn(FileId) -> bool) -> io::Result<()> {
-    let mut next = || {
-        let mut bytes = [0; 2];
-        pack.read_exact(&mut bytes).map(|()| u16::from_le_bytes(bytes))
-    };
-    for _ in 0..next()? {
-        let partition = PartitionId(next()?);
-        if is_missing(FileId::Image(partition)) {
-            let complaint = format!("the image of partition {partition} is missing");
-            return Err(io::Error::new(io::ErrorKind::InvalidData, complaint));
-        }
-    }
-    Ok(())
 }

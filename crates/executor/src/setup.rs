@@ -30,7 +30,7 @@ pub struct Tuning {
     pub large_partition_bytes: u64,
     /// How much of the journal is sent to a peer, or replayed, at a time.
     pub page_bytes: u64,
-    /// A load runs on this many threads, however few the lanes are.
+    /// A load runs on at least this many threads, however few the lanes are.
     pub load_threads: usize,
     /// How much of a file is sent to a peer at a time.
     pub chunk_bytes: u32,

@@ -19,7 +19,8 @@ use parking_lot::Mutex;
 use crate::Setup;
 use crate::compaction::Haste;
 use crate::keeper::{Keeper, Step};
-use crate::lanes::{Lanes, merge};
+use crate::lanes::Lanes;
+use crate::merge::merge;
 use crate::scribe::Scribe;
 use crate::shared_reads::{Helpers, SharedReads};
 
@@ -138,7 +139,8 @@ impl Threaded {
         Ok(Threaded { route: Some(Box::new(route)), board, threads })
     }
 
-    /// Never waits for the disk or for another thread's work.
+    /// Never waits for the disk, or for earlier rounds. With none under way, a small round is done
+    /// on the calling thread.
     pub fn submit(&self, job: Job) {
         if let Some(route) = &self.route {
             route(job);

@@ -13,8 +13,8 @@ use gridlog_storage::checkpoint::{Files, Incoming, pack_of};
 use gridlog_storage::fs::Reader;
 use gridlog_storage::{File, Fs};
 
-use crate::compaction::write_outgrown;
 use crate::keeper::Keeper;
+use crate::outgrown::write_outgrown;
 use crate::{Setup, Tuning};
 
 /// An old shard: give it a checkpoint's files, load them, and replay the slots that follow.
@@ -103,7 +103,7 @@ impl<F: Fs> Recipients<F> {
         }?;
         let mut bytes = Vec::new();
         image.clone().write_to(&mut bytes)?;
-        file.write_at(file.size()?, &bytes)
+        file.append(&bytes)
     }
 
     /// `common` is that of any old shard, at the slot that all the images are of.

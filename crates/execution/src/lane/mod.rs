@@ -27,8 +27,7 @@ use crate::{CommonState, DEFAULT_FEED_BYTES, Hasher, Image, Output};
 const MARK_INTERVAL_MS: u64 = 500;
 /// Each partition's results are swept once in this much log time.
 const SWEEP_INTERVAL_MS: u64 = 1000;
-/// How many commands or queries have their cache misses overlapped.
-pub(crate) const PREFETCH_GROUP: usize = 64;
+/// No more than this of a run of records is fetched into the cache ahead of time.
 const MOST_FETCHED_BYTES: usize = 64 << 10;
 /// How many halves are offered for sending again at once.
 const MAX_RESENT_HALVES: usize = 1 << 14;
@@ -136,8 +135,7 @@ impl<S: StateMachine> Lane<S> {
     /// The partition as it is now, if it has ever been used. The image shares the state machine's
     /// memory, and copies only what is in flight.
     pub fn image(&self, partition: PartitionId) -> Option<Image<S>> {
-        let now = Point { slot: self.common.slot(), log_ms: self.common.log_ms() };
-        let now = if self.is_live(partition) { now } else { Point::default() };
+        let now = if self.is_live(partition) { self.now() } else { Point::default() };
         self.partitions.get(&partition).map(|state| Image::of(partition, state, now))
     }
 
@@ -147,6 +145,10 @@ impl<S: StateMachine> Lane<S> {
         assert!(self.runs(image.partition()), "an image goes to the lane that runs it");
         self.whole_from = self.whole_from.max(image.slot());
         self.partitions.insert(image.partition(), image.into_partition());
+    }
+
+    fn now(&self) -> Point {
+        Point { slot: self.common.slot(), log_ms: self.common.log_ms() }
     }
 
     fn step(&mut self, slot: Slot, value: &Value, me: Option<NodeId>, out: &mut Output) {

@@ -12,7 +12,7 @@ use super::Lane;
 use crate::awaited::{Awaited, Backlog, Record};
 use crate::common::Reshuffle;
 use crate::output::Sink;
-use crate::partition::{Partition, Point};
+use crate::partition::Partition;
 use crate::{Image, Output};
 
 impl<S: StateMachine> Lane<S> {
@@ -112,7 +112,7 @@ impl<S: StateMachine> Lane<S> {
     }
 
     pub(super) fn reshuffle(&mut self, change: Reshuffle, is_heard: bool, out: &mut Output) {
-        let now = Point { slot: self.common.slot(), log_ms: self.common.log_ms() };
+        let now = self.now();
         for (&id, partition) in &mut self.partitions {
             if change.lost.contains(id) && partition.enter(now.slot).is_some() {
                 let empty = Partition { changed: now.slot, restored: now, ..Partition::new(id) };

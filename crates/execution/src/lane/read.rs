@@ -6,9 +6,9 @@ use gridlog_protocol::record::Record;
 use gridlog_protocol::value::Query;
 use gridlog_protocol::{PartitionId, Reading, Slot, StateMachine, codec};
 
-use super::{Lane, PREFETCH_GROUP, records_of};
+use super::{Lane, records_of};
 use crate::Output;
-use crate::partition::Partition;
+use crate::partition::{PREFETCH_GROUP, Partition};
 
 /// The part of a batch of reads that changes the lane, for [`Lane::settle`].
 #[must_use = "it may hold queries that have not been answered"]

@@ -21,6 +21,11 @@ impl<S: StateMachine> Lane<S> {
         is_dealt != self.exceptions.contains(partition)
     }
 
+    /// Whether this lane runs `partition`, and its shard holds it.
+    pub(super) fn owns(&self, partition: PartitionId) -> bool {
+        self.runs(partition) && self.common.holds(self.config.shard, partition)
+    }
+
     /// Roughly how much work each partition has made since the last call, if it made any.
     pub fn take_work(&mut self) -> Vec<(PartitionId, u64)> {
         let all = self.partitions.iter_mut().map(|(&id, it)| (id, std::mem::take(&mut it.work)));

@@ -7,11 +7,11 @@ use gridlog_protocol::{
     ClientId, NodeId, PartitionId, Position, Principal, ShardId, Side, StateMachine, codec,
 };
 
-use super::{Lane, PREFETCH_GROUP, records_of};
+use super::{Lane, records_of};
 use crate::awaited::Record;
 use crate::held::{Arrival, Span};
 use crate::output::Sink;
-use crate::partition::Partition;
+use crate::partition::{PREFETCH_GROUP, Partition};
 
 const SIDES: [Side; 2] = [Side::First, Side::Second];
 
@@ -248,10 +248,6 @@ impl<S: StateMachine> Lane<S> {
     #[inline]
     fn enter(&mut self, id: PartitionId) -> Option<&mut Partition<S>> {
         self.partitions.entry(id).or_insert_with(|| Partition::new(id)).enter(self.common.slot())
-    }
-
-    pub(super) fn owns(&self, partition: PartitionId) -> bool {
-        self.runs(partition) && self.common.holds(self.config.shard, partition)
     }
 
     fn session_until_ms(&self) -> u64 {

@@ -27,7 +27,7 @@ use std::io;
 
 pub use files::{Files, Incoming, pack_of};
 pub use journal::{Journal, Page};
-pub use stream::{FileReader, FileWriter, IMAGE_FORMAT, Pace, Stride};
+pub use stream::{FileReader, IMAGE_FORMAT, Pace, Stride};
 
 use crate::frame::BadFrame;
 

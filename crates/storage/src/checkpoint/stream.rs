@@ -89,7 +89,7 @@ pub(super) fn shrink(
     if size > to_bytes { file.truncate(to_bytes) } else { Ok(()) }
 }
 
-pub struct FileWriter<'a, D> {
+pub(super) struct FileWriter<'a, D> {
     draft: Draft<D>,
     pace: Pace<'a>,
     salt: Salt,
@@ -162,7 +162,7 @@ impl<D: File> FileReader<D> {
         Ok(FileReader { raw, salt, block: Vec::new(), consumed: 0, ended: false })
     }
 
-    pub fn is_at_end(&mut self) -> io::Result<bool> {
+    fn is_at_end(&mut self) -> io::Result<bool> {
         Ok(self.fill_buf()?.is_empty())
     }
 

@@ -1,14 +1,14 @@
 //! The little that storage asks of a file system.
 
 mod memory;
+mod reader;
 mod real;
-mod stream;
 
 use std::io;
 
 pub use memory::{MemFile, MemFs, Snapshot};
+pub use reader::Reader;
 pub use real::{RealFile, RealFs};
-pub use stream::{Reader, Writer};
 
 /// One folder. Clones refer to the same one.
 ///

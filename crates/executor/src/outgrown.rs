@@ -1,0 +1,30 @@
+//! A pack begins with the partitions that it leaves to files of their own. Until the base names
+//! those files, nothing else would show that one is missing.
+
+use std::io::{self, Write};
+
+use gridlog_protocol::PartitionId;
+use gridlog_protocol::replica::FileId;
+
+pub(crate) fn write_outgrown(partitions: &[PartitionId], to: &mut dyn Write) -> io::Result<()> {
+    to.write_all(&(partitions.len() as u16).to_le_bytes())?;
+    partitions.iter().try_for_each(|partition| to.write_all(&partition.0.to_le_bytes()))
+}
+
+pub(crate) fn check_outgrown(
+    pack: &mut impl io::Read,
+    is_missing: impl Fn(FileId) -> bool,
+) -> io::Result<()> {
+    let mut next = || {
+        let mut bytes = [0; 2];
+        pack.read_exact(&mut bytes).map(|()| u16::from_le_bytes(bytes))
+    };
+    for _ in 0..next()? {
+        let partition = PartitionId(next()?);
+        if is_missing(FileId::Image(partition)) {
+            let complaint = format!("the image of partition {partition} is missing");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, complaint));
+        }
+    }
+    Ok(())
+}
