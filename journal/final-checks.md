@@ -45,3 +45,9 @@ answer. Two pairs of files in `bench` that depended on each other were untangled
 second way to scan. One fault is left: `gridlog bench merge` drops the comparison of digests if part 0
 could not survey the nodes and is not the first file named, which happened to no report in
 `docs/results/cluster`.
+
+Another reader went through `execution`, `executor` and `storage`, with their tests, after the work on
+speed, and found no fault. A file writer and a dependency that nothing used went; a pack's header, which
+was written in one file and parsed in another, got a file of its own, as did the merging of a round's
+parts. The documents had fallen behind: they said that a result of 48 bytes needs no allocation (it is
+16), and the architecture's account of checkpoints left out packs, pacing and spares.
