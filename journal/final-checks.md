@@ -51,3 +51,23 @@ speed, and found no fault. A file writer and a dependency that nothing used went
 was written in one file and parsed in another, got a file of its own, as did the merging of a round's
 parts. The documents had fallen behind: they said that a result of 48 bytes needs no allocation (it is
 16), and the architecture's account of checkpoints left out packs, pacing and spares.
+
+## The promises
+
+A reviewer who had written none of the code listed what the documents promise, recorded clients while
+nodes failed under load, and judged the record. [The list and the runs](outside-check.md) have their
+own page. At `56cf63b`, every promise that was checked held:
+
+- Writes are durable, in one order and at most once; reads are linearizable; replicas agree; a definite
+  error has no effect; a node with a bad disk catches up first; a grid tolerates what it should.
+- Renames are atomic, quotas exact, leases never short, and tokens fence. The feed has no gap or
+  repeat, a backup is one moment, and changes of membership and moves do not show.
+- Full disks and overload cost only time, and the commands and their JSON are as documented.
+
+| Where | Faults | Calls | Writes acknowledged |
+| --- | --- | --- | --- |
+| One machine, six layouts | 388, among them 10 kills in the middle of overwriting an image | 945,590 | 430,448 |
+| Three servers | 11 power cuts (9 of all at once, 5 during a compaction), 2 partitions, stepped clocks, packet loss, a destroyed server | 289,953 | 144,152 |
+
+The check itself had gaps, which were closed first. [Some promises](outside-check.md#not-covered) are
+beyond it, and rest on the project's own tests.

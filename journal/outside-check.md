@@ -8,7 +8,7 @@ before they were documented, and to find the causes below.
 
 ```sh
 cargo build --release
-tools/outside-check/run                    # two to three minutes
+tools/outside-check/run                    # about six minutes
 
 # Against a cluster whose faults come from elsewhere. Any number of machines may record at once.
 tools/outside-check/run record --config cluster.toml --gridlog BIN --seconds 120 --out a.jsonl
@@ -20,7 +20,7 @@ The recording machine must stay up, and no outage may last two minutes.
 
 ## What is promised, and how each was checked
 
-Twenty clients and two watchers, each its own process, work in four volumes. Half of the clients give
+Twenty-five clients and two watchers, each its own process, work in four volumes. Half of the clients give
 up after 0.3 s, so that `unknown` and `unavailable` are common. Requests are made so that the answers
 reveal the order which the service claims. No search is needed: that order is held against real time.
 
@@ -42,6 +42,22 @@ reveal the order which the service claims. No search is needed: that order is he
 | Membership and moves do not show | All of the above, during `member replace`, `grid reshape`, `volume move`, `shard add` and `shard drain` |
 | Commands, flags, JSON and errors are as documented | 10,477 expectations: bad lines, odd names, limits, pages, the order of errors, `denied`, 1,024 repeats, 60 idle seconds, and 2,000 random operations compared with Linux |
 
+These were [added later](#a-third-reviewer):
+
+| Promise | Check |
+| --- | --- |
+| A session keeps its newest 1,024 answers, whatever their numbers | One long session leaves gaps of up to 10^9. Its nth write must make version n + 1. The 1,024th newest must be answered, and an older one never runs again |
+| Errors are truthful with many writes of one session in flight, and through the gateway | In one layout all but two clients share a gateway, and so its session |
+| A directory's rename is atomic | One moves all the time, and a file deep inside it is looked for under its last, present and next path |
+| A page of `/` is a linearizable read | A volume's owner is a register, read both by `stat` and from `/` |
+| A leased file needs the token | A writer without one never succeeds while a lease surely lives |
+| A watcher can always resume | `trimmed` fails the run |
+| A checkpoint is never torn | A replica is caught overwriting a spare image, and killed with its whole shard. It comes back first: as it was, wiped or rolled back. Then `verify` |
+| A grid tolerates what its row in the guarantees says | 3×2 and 5×1 must serve without `R - Q` acceptors of every column and the leader, and lose nothing to `Q - 1` bad disks in every column when all restart |
+| A full disk loses nothing | With every acceptor's full, reads go on. With every replica's full the cluster serves, and one restarts so |
+| Overload costs time, not answers | A million operations a second are offered, and a node dies meanwhile |
+| A restore keeps leases, ends sessions and never repeats an ID; a damaged backup restores nothing | Twelve more expectations |
+
 Four layouts run side by side: the default, `--plain`, three shards with TLS, and a 3×2 grid with two
 shards. Each has `gridlog bench` at 5,000 operations a second behind it, and trims and compacts every
 few seconds. Faults are dealt from a shuffled deck: kills of one, several or all nodes; freezes; one-way
@@ -49,9 +65,13 @@ and two-way partitions, which clients can mostly see across; wiped, rolled-back 
 the operator's commands, some with a crash or a stall in their way. Partitions are routing rules in a
 private network namespace, so they need root.
 
+Two more follow, with TLS and for twice as long, and without the watcher of `/`, which Python could not
+follow through a flood. *Heavy* has three shards, four lanes, a million files and 80,000 operations a
+second. *Five rows* has `Q = 3`, the gateway, and disks in memory that can be filled.
+
 ## The checks can fail
 
-- Sixteen lies are told in a clean record, one at a time, and each must be caught under the right
+- Twenty-one lies are told in a clean record, one at a time, and each must be caught under the right
   promise. This is part of every run.
 - `--lie-about-disks` restarts rolled-back acceptors with `--trust-disk`. In 30 s the real cluster gave
   7,246 answers at times when it must be silent.
@@ -95,9 +115,10 @@ None of the earlier runs, at load averages of up to 160, showed a lost write, a 
 
 ## Not covered
 
-Real power loss (a killed process keeps its unsynced writes), full disks, stepped clocks, packet loss and
-delay, grids with `Q` other than 2, the gateway, the key-value machine, S3, and states of more than a few
-megabytes. Catching up is judged by answers alone: a premature vote that changes none would not be seen.
+On one machine: real power loss (a killed process keeps its unsynced writes), stepped clocks, packet
+loss and delay. Anywhere: the limit of 262,144 waiting commands for two partitions, `no_space`, fairness,
+how soon a session moves, grids with `Q = R`, `vouch`, renewing certificates, the gateway's feed and its
+death, the key-value machine, S3, and shards of much over 100 MB. Catching up is judged by answers alone: a premature vote that changes none would not be seen.
 
 ## Again at a2ee603
 
@@ -153,3 +174,36 @@ changes, not once in 1,000.
 
 `tools/outside-check/run` at `29ff543`, once: four layouts, 209 faults, 644,748 calls and 248,545
 acknowledged writes. Every promise held, and all 16 doctored records were caught.
+
+## A third reviewer
+
+Somebody who had written none of the system or of this check read both lists again. The judging was
+sound, but the check was weaker than the promises. Its sessions left gaps only when nothing failed, and
+had one write in flight. Its state was small, and no fault was aimed at a compaction. And a watcher
+that was told `trimmed` just began again, so a feed that forgot everything in a restart would have
+passed. The second table above closes these. With `--lie-about-disks`, the default layout and the five
+rows still fail, 8,217 and 11,294 times.
+
+No run failed. Each met all 10,489 expectations and caught all 21 lies.
+
+| Commit | Layouts | Faults | Calls | Writes acknowledged | Compactions | Killed overwriting an image |
+| --- | --- | --- | --- | --- | --- | --- |
+| `9a7cc37` | All six | 308 | 836,978 | 368,909 | 1,259 | 10 |
+| `56cf63b` | All six | 195 | 351,094 | 170,297 | 1,131 | 10 |
+| `56cf63b` | The first four | 193 | 594,496 | 260,151 | 243 | 0 |
+
+The third was made because other work had starved those layouts in the second: one got through only 13
+faults. In the first run, one of three tries at filling the acceptors' disks did not stop writes,
+probably since a flood had left them spare segments.
+
+Then on three servers at `56cf63b`, with TLS, three shards, three lanes and 600,000 files:
+
+| Load | Faults | Calls | Writes acknowledged |
+| --- | --- | --- | --- |
+| 20,000 a second for 270 s | Power cut on one server twice, and on all five times, once 1.2 s after they had started again. A two-way and a one-way partition. Wall clocks 20 minutes on, and back. 1% loss, with delay. A server destroyed, and an empty one given its name at another address | 224,154 | 111,350 |
+| 150,000 a second for 100 s | Power cut on all three times | 65,799 | 32,802 |
+
+After one more cut of all, both records were read back. Every promise held. Before each cut but three,
+the check tried to freeze a replica in the middle of overwriting a spare image. Under the first load
+compactions were rare, and it caught only two; hence the second, where it caught one on every server
+each time.
