@@ -172,6 +172,23 @@ fn a_missing_file_is_damage_and_is_mended_from_a_peer() {
 }
 
 #[test]
+fn a_damaged_replica_does_not_give_up_its_files_for_those_of_a_peer_that_is_behind() {
+    let mut shard = left_behind(2);
+    shard.crash(1);
+    let files = shard.nodes[1].fs.snapshot();
+    shard.nodes[1].fs.remove("pack-000").unwrap();
+    let damaged = shard.nodes[1].fs.snapshot().0;
+    (0..2).for_each(|index| shard.start(index));
+    shard.run_for(Duration::from_secs(10));
+    assert!(shard.nodes[1].fs.snapshot().0 == damaged, "the only copy of some slots is gone");
+
+    shard.crash(1);
+    shard.nodes[1].fs.restore(files);
+    shard.start(1);
+    shard.assert_catches_up(0);
+}
+
+#[test]
 fn a_rebuild_fits_a_disk_that_cannot_hold_two_checkpoints() {
     let mut shard = left_behind(2);
     shard.run_for(Duration::from_secs(1));

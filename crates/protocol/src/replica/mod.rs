@@ -116,7 +116,8 @@ impl Replica {
 
     pub fn on_message(&mut self, from: NodeId, message: ToReplica, cx: &mut Context) {
         let is_peer = cx.membership.nodes.get(&from).is_some_and(|n| n.shard == Some(self.shard));
-        let may_lend = is_peer && self.is_sound();
+        // A borrower gives up its own files, and they may hold the only copy of what this one lacks.
+        let may_lend = is_peer && self.is_sound() && self.has_caught_up();
         match message {
             ToReplica::Chosen { .. } | ToReplica::Committed(_) if self.is_loading() => {}
             ToReplica::Chosen { epoch, slot, value, committed } => {

@@ -27,13 +27,19 @@ impl Replica {
         self.is_sound() && self.is_current(cx)
     }
 
-    pub(super) fn is_current(&self, cx: &Context) -> bool {
+    /// Whether it has all that was in the log when it started, and can get the rest.
+    pub(super) fn has_caught_up(&self) -> bool {
         let applied = self.progress.applied;
         applied >= self.whole_at
             && self.order.is_caught_up(applied)
+            && !self.order.is_trimmed_past()
+    }
+
+    pub(super) fn is_current(&self, cx: &Context) -> bool {
+        let applied = self.progress.applied;
+        self.has_caught_up()
             && !self.intake.is_lacking
             && self.rescue.is_none()
-            && !self.order.is_trimmed_past()
             && self.order.known().since(applied) <= MAX_SLOTS_BEHIND
             && self.progress.lag(cx.now) <= cx.patience() * MAX_LAG_IN_PATIENCES
     }
