@@ -31,3 +31,8 @@ fn changes_of_membership_that_set_off_ever_more_come_to_an_end() {
     let counts = simulate(3157230, false).expect("no promise is broken").counts;
     assert!(counts["fault_reshard"] > 0, "the seed now stands for something else: {counts:?}");
 }
+
+#[test]
+fn a_disk_whose_damage_went_unnoticed_is_bad_until_it_has_all_that_it_reported() {
+    simulate(10759805, false).expect("no promise is broken");
+}

@@ -16,7 +16,7 @@ pub struct Budget {
     acceptors: BTreeMap<NodeId, RunNumber>,
     /// Until a later run knows again what the fault made it forget.
     unaware: BTreeMap<NodeId, Amnesia>,
-    /// Until a later run has this slot on disk, which is all that it can have reported before.
+    /// Until a later run has on disk all that this one can have reported: this slot, at least.
     replicas: BTreeMap<NodeId, (RunNumber, Slot)>,
     /// What the operator has asked for. Any of those for the next epoch may yet be chosen.
     proposed: Vec<Arc<Membership>>,
@@ -86,8 +86,11 @@ impl Budget {
         let is_voter = status.acceptor.is_none_or(|it| it.standing == Standing::Voter);
         self.acceptors.retain(|&id, run| id != node.id || *run == node.run || !is_voter);
         let durable = status.replica.map_or(Slot::MAX, |it| it.durable);
-        self.replicas
-            .retain(|&id, (run, slot)| id != node.id || *run == node.run || durable < *slot);
+        // A process may run on with a damaged file, and report further slots as durable.
+        let had = |run, slot: Slot| node.log_ends.get(&run).map_or(slot, |&end| end.max(slot));
+        self.replicas.retain(|&id, &mut (run, slot)| {
+            id != node.id || run == node.run || durable < had(run, slot)
+        });
     }
 
     fn pending(&self, log: &Log) -> impl Iterator<Item = &Arc<Membership>> + Clone {

@@ -3,10 +3,11 @@
 mod disks;
 mod process;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use gridlog_protocol::status::Status;
-use gridlog_protocol::{Membership, NodeId, Role, Time};
+use gridlog_protocol::{Membership, NodeId, Role, Slot, Time};
 use gridlog_storage::{MemFs, VoteLog};
 use rand::Rng;
 
@@ -37,6 +38,8 @@ pub struct Node {
     pub id: NodeId,
     pub disk: Disk,
     pub run: RunNumber,
+    /// Where the log ended when each earlier run did.
+    pub log_ends: BTreeMap<RunNumber, Slot>,
     /// How the process ends if its disk fails, as it has been set to.
     pub doom: Option<Ending>,
     /// It has learned that it was removed.
@@ -76,6 +79,7 @@ impl Node {
                 audit: AcceptorAudit::new(id),
             },
             run: 0,
+            log_ends: BTreeMap::new(),
             doom: None,
             is_retired: false,
             configured,
@@ -111,6 +115,7 @@ impl Node {
         env.trace(format_args!("{} stops: {ending:?}", self.id));
         if let Some(process) = self.process.take() {
             process.end(ending, env);
+            self.log_ends.insert(self.run, env.oracle.log.end());
         }
         if ending == Ending::PowerCut {
             self.disk.fs.crash(&mut env.rng);
