@@ -264,11 +264,11 @@ impl Run {
                 return Err(MergeError::Unrelated);
             }
             all.offered += run.offered;
-            all.generators.extend(run.generators);
             all.raw.add(&run.raw);
-            if run.cluster.is_some() {
+            if run.generators.iter().any(|generator| generator.part == 0) {
                 (all.cluster, all.digests) = (run.cluster, run.digests);
             }
+            all.generators.extend(run.generators);
         }
         let mut parts = BTreeSet::new();
         if let Some(twice) = all.generators.iter().find(|generator| !parts.insert(generator.part)) {

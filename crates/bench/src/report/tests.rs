@@ -79,6 +79,12 @@ fn a_merged_gap_is_a_time_when_no_part_had_an_answer() {
 }
 
 #[test]
+fn digests_that_differ_void_the_merged_run_wherever_their_part_is_named() {
+    let first = Run { digests: Digests::Differ("in shard 0".into()), ..refusing(0, 0..0) };
+    assert!(Report::of(Run::merge([refusing(1, 0..0), first]).unwrap()).is_void());
+}
+
+#[test]
 fn only_the_parts_of_one_run_merge() {
     let later = Run { start_unix_ms: 2, ..refusing(1, 0..0) };
     assert_eq!(Run::merge([refusing(0, 0..0), later]).err(), Some(MergeError::Unrelated));
