@@ -111,6 +111,30 @@ In seed 2697927 an empty replica waited 32 s before it asked its peer again. Its
 the late answers to its pings had stretched its patience to the limit, and the wait was fixed at that
 moment. The wait now follows the patience as it shrinks, and the seed passes.
 
+## Two damaged disks, one of them long unnoticed
+
+Seed 10759805 was the one failure in a million at commit 9a7cc37. A shard had two replicas, and `Q = 2`.
+One had a file damaged at about slot 80, ran on unaware, and reported slot 161 as durable. The log was
+trimmed to 151. After a restart it emptied its disk and copied its peer's checkpoint of slot 148. Before
+it had the journal that follows, the peer was damaged and restarted too. That one emptied its own disk
+to copy from the first, and so destroyed the last copy of slots 149 to 151.
+
+That last step was a bug, and a replica now lends only once it has caught up. The test is
+`a_damaged_replica_does_not_give_up_its_files_for_those_of_a_peer_that_is_behind`. With that alone the
+seed still stops, but the damaged files are kept. So the budget changed too: it had counted the first
+disk as good again at slot 80, and now waits for where the log ended when the damaged process did.
+
+An independent review agreed that two disks were bad at once. The first lacked slots that had been
+trimmed on its word, and its copied checkpoint was not even whole before slot 151. But the guarantees
+said "all that it had before", which can be read just as the old budget read it. So this is also a limit
+newly made plain: unnoticed damage counts, for as long as it lasts. The new budget asks a little more
+than that, since the log's end may lie beyond the last report. It costs next to nothing: over 2,000 seeds
+there were 5,415 damaged, emptied or rolled-back disks with the old budget, and 5,413 with the new.
+
+A damaged replica still empties its disk, journal included, when a copy begins and not when it ends.
+Here that journal held the three slots. Keeping it would have saved this seed, though not one in
+which the journal itself is lost.
+
 ## Mistakes in the simulator itself
 
 - It held a watermark against votes that were synced but not yet acknowledged, which an acceptor
