@@ -42,9 +42,8 @@ which it never uses.
 Another reader took `metadata` and `bench` with their tests, and the client's `window`, `requests` and
 `steering`, all just reworked for speed, and found nothing that loses data or gives a client a wrong
 answer. Two pairs of files in `bench` that depended on each other were untangled, and the tree lost a
-second way to scan. One fault is left: `gridlog bench merge` drops the comparison of digests if part 0
-could not survey the nodes and is not the first file named, which happened to no report in
-`docs/results/cluster`.
+second way to scan. One fault was found, and mended: `gridlog bench merge` dropped the comparison of
+digests if part 0 could not survey the nodes and was not the first file named.
 
 Another reader went through `execution`, `executor` and `storage`, with their tests, after the work on
 speed, and found no fault. A file writer and a dependency that nothing used went; a pack's header, which
