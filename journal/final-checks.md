@@ -67,6 +67,7 @@ own page. At `56cf63b`, every promise that was checked held:
 | --- | --- | --- | --- |
 | One machine, six layouts | 388, among them 10 kills in the middle of overwriting an image | 945,590 | 430,448 |
 | Three servers | 11 power cuts (9 of all at once, 5 during a compaction), 2 partitions, stepped clocks, packet loss, a destroyed server | 289,953 | 144,152 |
+| One machine again, at `3211221` after some tidying | 284 | 534,773 | 260,088 |
 
 The check itself had gaps, which were closed first. [Some promises](outside-check.md#not-covered) are
 beyond it, and rest on the project's own tests.

@@ -191,6 +191,7 @@ No run failed. Each met all 10,489 expectations and caught all 21 lies.
 | `9a7cc37` | All six | 308 | 836,978 | 368,909 | 1,259 | 10 |
 | `56cf63b` | All six | 195 | 351,094 | 170,297 | 1,131 | 10 |
 | `56cf63b` | The first four | 193 | 594,496 | 260,151 | 243 | 0 |
+| `3211221`, after some tidying | All six | 284 | 534,773 | 260,088 | 1,273 | 10 |
 
 The third was made because other work had starved those layouts in the second: one got through only 13
 faults. In the first run, one of three tries at filling the acceptors' disks did not stop writes,
