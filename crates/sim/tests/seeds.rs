@@ -1,31 +1,31 @@
 //! The simulator as a test.
 
-use std::collections::BTreeMap;
 use std::thread;
 
 use gridlog_sim::{run_seeds, simulate};
 
 /// Replicas that disagree fail a seed before they could note it.
 const UNREACHABLE: [&str; 1] = ["divergences"];
-/// The two rarest paths take about 1,300 seeds each, so one block in three misses one by chance.
-const BLOCK: u64 = 2000;
-const MAX_BLOCKS: u64 = 6;
+/// Paths that 2,000 seeds often miss by chance, each with a seed that takes it.
+const RARE: [(&str, u64); 2] = [("client_session_expired", 1848), ("copies_restarted", 3147)];
 
 #[test]
 fn thousands_of_seeds_keep_every_promise_and_reach_every_recovery_path() {
     let threads = thread::available_parallelism().map_or(1, usize::from);
-    let mut seeds_by_path = BTreeMap::new();
-    for block in 0..MAX_BLOCKS {
-        let campaign = run_seeds(block * BLOCK..(block + 1) * BLOCK, threads, |_| {});
-        assert!(campaign.failed.is_empty(), "{campaign}");
-        for (&path, reach) in &campaign.reach {
-            *seeds_by_path.entry(path).or_insert(0) += reach.seeds;
-        }
-        if seeds_by_path.iter().all(|(path, &seeds)| seeds > 0 || UNREACHABLE.contains(path)) {
-            return;
-        }
+    let campaign = run_seeds(0..2000, threads, |_| {});
+    assert!(campaign.failed.is_empty(), "{campaign}");
+    for (what, reach) in &campaign.reach {
+        let is_excused = UNREACHABLE.contains(what) || RARE.iter().any(|(rare, _)| rare == what);
+        assert!(reach.seeds > 0 || is_excused, "{what} was never reached");
     }
-    panic!("some paths were never reached: {seeds_by_path:?}");
+}
+
+#[test]
+fn the_rarest_recovery_paths_are_reached_and_keep_every_promise() {
+    for (what, seed) in RARE {
+        let counts = simulate(seed, false).expect("no promise is broken").counts;
+        assert!(counts[what] > 0, "seed {seed} no longer reaches {what}; find one that does");
+    }
 }
 
 #[test]
