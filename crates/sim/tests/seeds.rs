@@ -6,7 +6,8 @@ use gridlog_sim::{run_seeds, simulate};
 
 /// Replicas that disagree fail a seed before they could note it.
 const UNREACHABLE: [&str; 1] = ["divergences"];
-/// Paths that 2,000 seeds often miss by chance, each with a seed that takes it.
+/// Paths that 2,000 seeds often miss by chance, each with a seed that takes it. Before you replace
+/// a seed, show with a long run that its path has not become rarer, and have that reviewed.
 const RARE: [(&str, u64); 2] = [("client_session_expired", 1848), ("copies_restarted", 3147)];
 
 #[test]
@@ -24,7 +25,7 @@ fn thousands_of_seeds_keep_every_promise_and_reach_every_recovery_path() {
 fn the_rarest_recovery_paths_are_reached_and_keep_every_promise() {
     for (what, seed) in RARE {
         let counts = simulate(seed, false).expect("no promise is broken").counts;
-        assert!(counts[what] > 0, "seed {seed} no longer reaches {what}; find one that does");
+        assert!(counts[what] > 0, "seed {seed} no longer reaches {what}; find out why");
     }
 }
 
