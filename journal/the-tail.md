@@ -65,3 +65,13 @@ A cluster grows slower as it is used, probably because the mix creates more than
 the pages of popular directories fill. 370 s at 2.4 million gave a p99 of 20.3 ms for writes and 14.8 for
 reads, while the host withheld 1.4 cores on average. Its slowest answer took 92 ms. It refused 7,307 of 888
 million requests, none in the 25 slowest tenths of a second, and we did not find why.
+
+## Refusals that nobody needed
+
+Ten minutes at 2.4 million refused 1.9 million requests, in 96 of 6,000 tenths of a second. We had guessed
+at a late pong. But the counters showed only batchers refusing, in a shorter run only two of the three, and
+the slowest answer in many such tenths took 25 to 45 ms, under the 50 at which a backlog counts. That
+pointed to the batcher's estimate of how long its sockets had waited. A pipelined packet is a long read, so
+a batcher that was merely busy for 50 ms seemed 50 ms behind. `965043d` changes the estimate. After it, none
+of the short runs that held refused anything, but the one long run
+was spoiled by its host. Overloaded with `deep-paths`, the cluster still refused, and answered within 232 ms.
