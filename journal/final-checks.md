@@ -68,6 +68,14 @@ own page. At `56cf63b`, every promise that was checked held:
 | One machine, six layouts | 388, among them 10 kills in the middle of overwriting an image | 945,590 | 430,448 |
 | Three servers | 11 power cuts (9 of all at once, 5 during a compaction), 2 partitions, stepped clocks, packet loss, a destroyed server | 289,953 | 144,152 |
 | One machine again, at `3211221` after some tidying | 284 | 534,773 | 260,088 |
+| One machine, at the final `0c95020` | 344 | 1,571,527 | 653,062 |
+| Three servers at `0c95020`, 20,000 a second | 7 power cuts (4 of all at once), 2 partitions, stepped clocks, packet loss, an emptied disk | 187,916 | 93,745 |
+| Three servers at `0c95020`, 150,000 a second: **failed** | 3 power cuts of all, an emptied disk | 77,396 | 38,113 |
+
+Another reviewer made the last three runs, once each. In the one that failed, the check's watcher of `/`
+read at a third of the pace of the writes, fell two million changes behind, and was told `trimmed`. The
+documents allow that, and the check does not. It found no lost write or wrong answer.
+[The evidence](outside-check.md#at-the-final-commit).
 
 The check itself had gaps, which were closed first. [Some promises](outside-check.md#not-covered) are
 beyond it, and rest on the project's own tests.

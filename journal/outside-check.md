@@ -208,3 +208,37 @@ After one more cut of all, both records were read back. Every promise held. Befo
 the check tried to freeze a replica in the middle of overwriting a spare image. Under the first load
 compactions were rare, and it caught only two; hence the second, where it caught one on every server
 each time.
+
+## At the final commit
+
+A fourth reviewer repeated the check at `0c95020`, after the fix to when a replica lends its checkpoint.
+Each run was made once. On one machine, all six layouts held: 344 faults, 1,571,527 calls, 1,684
+compactions, 11 kills while overwriting an image, all 10,489 expectations and all 21 lies. Then on three
+servers, laid out as above:
+
+| Load | Faults | Calls | Writes acknowledged | Verdict |
+| --- | --- | --- | --- | --- |
+| 20,000 a second for 270 s | Power cut on each server, one of which came back with an empty disk, and on all four times. Partitions, clocks and loss as above | 187,916 | 93,745 | Held |
+| 150,000 a second for 100 s | Power cut on all three times, each with a replica frozen while overwriting an image. After the second, one disk was empty | 77,396 | 38,113 | **Failed** |
+
+Between the two, with no load, all were cut and another disk emptied. After a last cut of all, both
+records were read back, and nothing was missing.
+
+**The failure.** The watcher of `/` was told `trimmed` after 95 s, and its new watch did not reach the end
+in time. Nothing else was broken, and the watcher of one volume missed nothing. `run record` always
+watches `/`; the earlier run at this load had left that watcher out, as the heavy layout does.
+
+It read about 12,000 changes a second of 35,000, from the start and before any fault, and was 2.05 million
+behind when refused. Afterwards, on the idle cluster, a bare `gridlog watch /` read 1.5 million in 10 s, so the
+slow part seems to be the check. The newest two million changes were still there, through all the cuts.
+Of them 163 MiB were the busiest shard's, where a lane may keep 85 MiB, and of the 22 busiest volumes only
+that shard's had lost any. This fits [the documented limit](../docs/change-feed.md#what-is-kept), though no lane's own use was
+seen. The run was not repeated, and so a watch of `/` that keeps up through faults at this load is untried.
+
+It did show a weakness. Replicas keep different amounts, and a watcher takes the first `trimmed` as final:
+for one volume and position, three to five tries of six were refused, and the others were not.
+
+**A review of the third reviewer's changes (`496a85e`).** They are stricter, but for one answer. So that a
+writer without a token may be refused, `check_registers` now accepts `lease_held` from any call without a
+token on a leased file. That includes a `stat`, which the old check caught, and it does not ask whether
+there was a lease. No `stat` in the two records above had that answer. No old limit, timing or lie was loosened.
