@@ -105,8 +105,7 @@ back to before it lost its seat. Nothing can defend that, and the budget now ref
 
 ## The second million
 
-`--from 2000000 --seeds 1000000` at commit 219b09b: 999,999 passed, and
-[the report](../docs/results/million-seeds.txt) says how often each recovery path was reached.
+`--from 2000000 --seeds 1000000` at commit 219b09b: 999,999 passed.
 In seed 2697927 an empty replica waited 32 s before it asked its peer again. Its node had been paused,
 the late answers to its pings had stretched its patience to the limit, and the wait was fixed at that
 moment. The wait now follows the patience as it shrinks, and the seed passes.

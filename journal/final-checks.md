@@ -79,3 +79,26 @@ documents allow that, and the check does not. It found no lost write or wrong an
 
 The check itself had gaps, which were closed first. [Some promises](outside-check.md#not-covered) are
 beyond it, and rest on the project's own tests.
+
+## A million seeds, twice
+
+`gridlog-sim --from 10000000 --seeds 1000000` had one failure at `9a7cc37`, [in which two disks of a shard
+were bad at once](bugs-found-by-simulation.md). After the fix and the change to the budget of faults, the
+same million passed at `0c95020` ([the report](../docs/results/million-seeds.txt)).
+
+The fix made one rare path, a copy that must start again, rarer: 663 seeds against 841, probably because fewer
+peers now lend. The test of 2,000 seeds then missed it, as it would have one time in five anyway. Our first
+replacement tried further seeds until every path was reached, and a review refused that as less strict. The two
+rarest paths now have named seeds. A second review accepted this, noting that it cannot see a path grow rarer.
+
+## The soak, which failed
+
+`scripts/soak.sh` ran for an hour at `9a7cc37`, on a machine that the checks above overloaded
+([its output](../docs/results/soak.txt)). None of 531 million answers was wrong, and the digests agreed. The other
+roles' memory was about level, and so were the disks. **But a replica grew from 214 MiB at 10 minutes to 250 at 60,
+and the script failed.**
+
+The namespace may have grown: 1.6% of the requests were refused, the generator forgets a file whose delete
+is refused, and listed pages had 41 entries where a short run has 21. That is not proved, since the script does not
+record the state's own size, and [a shorter run with churn](../docs/performance.md#size-and-shards) was also still rising.
+It should record that size, and run again on a quiet machine.
