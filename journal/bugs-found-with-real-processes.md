@@ -26,3 +26,12 @@ the tests that kill and that stop each role failed together; the replicas had re
 A replica moved to the next proxy for each repeat, and again for each refused connection. Two steps
 round a ring of two led back to the dead one every time. A proxy is now passed over only once it has
 been tried.
+
+## Halves that always went to the dead proxy
+
+The test of a rolling restart failed once, on a busy machine: with one of two proxies stopped, some volumes were
+held for 60 s. Replicas had repeated their halves 610 times, and their link to the dead proxy had failed ten times
+a second, once for each repeat. A repeat gave up on the proxy in use if anything had been sent there, and a
+dead link passed the turn back. With steady renames between volumes, something always had been sent, so every
+repeat went to the dead one. Now a repeat stays with a proxy that a dead link has just chosen. A million
+seeds had not found it, probably because their clients are too few to keep halves coming.

@@ -12,6 +12,9 @@ pub(super) struct Submitter {
     /// Whether the proxy whose turn it is has been sent anything. One that has not is not given up
     /// on: otherwise a repeat and a failed link would each take a step, past the only live proxy.
     is_tried: bool,
+    /// A dead link has passed the turn on since halves were last repeated. So they were probably
+    /// lost there, and to give up on this proxy as well could send them to the dead one for ever.
+    has_bounced: bool,
     /// Some halves may not have come back through the log.
     halves_pending: bool,
     /// How many more rounds that repeat halves may have begun before the latest were added.
@@ -48,7 +51,9 @@ impl Submitter {
             self.next_repeat = cx.now + cx.patience();
         }
         if repeated {
-            self.give_up_on_proxy();
+            if !std::mem::take(&mut self.has_bounced) {
+                self.give_up_on_proxy();
+            }
             cx.note(Note::HalvesRepeated);
         }
         if send {
@@ -78,7 +83,7 @@ impl Submitter {
 
     pub fn on_link_down(&mut self, peer: NodeId, cx: &Context) {
         if peer == self.proxy(cx) {
-            (self.turn, self.is_tried) = (self.turn + 1, false);
+            (self.turn, self.is_tried, self.has_bounced) = (self.turn + 1, false, true);
         }
     }
 

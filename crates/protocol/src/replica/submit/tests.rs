@@ -17,6 +17,20 @@ fn a_repeated_half_reaches_the_live_one_of_two_proxies() {
 }
 
 #[test]
+fn a_repeated_half_reaches_the_live_proxy_though_fresh_ones_go_there_between_the_repeats() {
+    for dead in [NodeId(1), NodeId(2)] {
+        let (mut submitter, mut cx) = (Submitter::default(), two_proxies());
+        let mut repeat_reaches_it = || {
+            submitter.on_link_down(dead, &cx);
+            submitter.on_halves(vec![Batch::default()], false, true, &mut cx);
+            submitter.on_halves(vec![Batch::default()], true, true, &mut cx);
+            matches!(cx.effects.pop(), Some(Effect::Send(to, _)) if to != dead)
+        };
+        assert!(repeat_reaches_it() || repeat_reaches_it());
+    }
+}
+
+#[test]
 fn a_shard_that_shrinks_before_its_own_stop_is_chosen_is_let_grow_again() {
     let (mut submitter, mut cx) = (Submitter::default(), two_proxies());
     cx.settings.state_limit_bytes = 1000;
