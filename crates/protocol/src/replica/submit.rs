@@ -88,7 +88,9 @@ impl Submitter {
     }
 
     fn give_up_on_proxy(&mut self) {
-        self.turn += usize::from(std::mem::take(&mut self.is_tried));
+        if std::mem::take(&mut self.is_tried) {
+            (self.turn, self.has_bounced) = (self.turn + 1, false);
+        }
     }
 
     fn proxy(&self, cx: &Context) -> NodeId {

@@ -31,6 +31,18 @@ fn a_repeated_half_reaches_the_live_proxy_though_fresh_ones_go_there_between_the
 }
 
 #[test]
+fn a_repeat_does_not_stay_with_a_dead_proxy_that_a_report_of_room_has_turned_to() {
+    let (mut submitter, mut cx) = (Submitter::default(), two_proxies());
+    cx.settings.state_limit_bytes = 1000;
+    let dead = submitter.proxy(&cx);
+    submitter.on_link_down(dead, &cx);
+    submitter.on_halves(vec![Batch::default()], false, true, &mut cx);
+    submitter.on_size(ShardId(0), 1000, false, &mut cx);
+    submitter.on_halves(vec![Batch::default()], true, true, &mut cx);
+    assert!(matches!(cx.effects.pop(), Some(Effect::Send(to, _)) if to != dead));
+}
+
+#[test]
 fn a_shard_that_shrinks_before_its_own_stop_is_chosen_is_let_grow_again() {
     let (mut submitter, mut cx) = (Submitter::default(), two_proxies());
     cx.settings.state_limit_bytes = 1000;
