@@ -17,7 +17,7 @@ use crate::NodeError;
 use crate::cache::MembershipCache;
 use crate::edge::Edge;
 use crate::inbox::News;
-use crate::monitor::Snapshot;
+use crate::snapshot::Snapshot;
 use crate::votes::VoteWriter;
 
 /// How long a planned stop waits for work in progress to finish and for clients to leave.

@@ -9,7 +9,7 @@ use gridlog_transport::Waker;
 use tokio::sync::oneshot;
 
 use crate::NodeError;
-use crate::monitor::Snapshot;
+use crate::snapshot::Snapshot;
 
 pub enum News {
     /// What came of one run of the vote log, and how long that took.

@@ -18,6 +18,7 @@ mod inbox;
 mod joining;
 mod monitor;
 mod share;
+mod snapshot;
 mod start;
 mod votes;
 

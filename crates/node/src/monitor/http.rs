@@ -15,8 +15,9 @@ use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 
-use super::{Overview, Snapshot, metrics, page};
+use super::{Overview, metrics, page};
 use crate::inbox::{News, Post};
+use crate::snapshot::Snapshot;
 
 /// Anybody may call this port, so few may at once, each for one short request.
 const CONNECTIONS: usize = 32;

@@ -9,11 +9,7 @@ use std::io;
 use std::time::Duration;
 
 use gridlog_client::Cluster;
-use gridlog_protocol::Member;
-use gridlog_protocol::status::Status;
-use gridlog_transport::Traffic;
 use gridlog_transport::tls::Tls;
-use serde::Serialize;
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -25,31 +21,6 @@ use crate::inbox::{News, Post};
 const RENEWAL_POLL: Duration = Duration::from_secs(1);
 /// What a stop may take beyond draining, for closing files.
 const CLOSING_LIMIT: Duration = Duration::from_secs(2);
-
-/// The event loop makes one only when it is asked, so being watched costs it nothing in between.
-#[derive(Clone, Debug, Serialize)]
-pub struct Snapshot {
-    #[serde(flatten)]
-    pub member: Member,
-    #[serde(flatten)]
-    pub status: Status,
-    pub traffic: Traffic,
-    pub requests_denied: u64,
-    pub state_limit_bytes: Option<u64>,
-    /// Since 1970.
-    pub certificate_expiry_s: Option<u64>,
-}
-
-impl Snapshot {
-    /// Why the node should not be counted on. Nothing, if it is ready.
-    fn troubles(&self) -> Vec<&str> {
-        let mut troubles: Vec<_> = self.status.waiting.iter().map(String::as_str).collect();
-        if troubles.is_empty() && self.status.replica.as_ref().is_some_and(|it| !it.serving) {
-            troubles.push("its replica is not yet serving");
-        }
-        troubles
-    }
-}
 
 pub fn spawn(
     runtime: Runtime,

@@ -1,54 +1,9 @@
 //! Who is refused when there is too much load: those who have had the most, first.
 
-use std::time::Duration;
-
+use super::pressure::Pressure;
 use super::throttle::Throttle;
 use crate::frontend::Refusal;
 use crate::{Context, PartitionId, Time};
-
-/// How badly the path that a request would take is backed up.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Pressure {
-    #[default]
-    None,
-    /// Refuse busy clients of busy partitions.
-    Rising,
-    /// Refuse busy clients.
-    High,
-    /// Refuse everyone.
-    Overwhelming,
-    /// Nothing is getting through at all.
-    Stuck,
-}
-
-impl Pressure {
-    pub fn of_backlog(backlog: Duration, cx: &Context) -> Pressure {
-        match cx.patience() {
-            patience if backlog > patience * 2 => Pressure::Overwhelming,
-            patience if backlog > patience => Pressure::High,
-            patience if backlog > patience / 2 => Pressure::Rising,
-            _ => Pressure::None,
-        }
-    }
-
-    /// The second half of a buffer is kept for clients that have had little.
-    #[inline]
-    pub fn of_buffer(bytes: usize, limit: usize) -> Pressure {
-        match bytes {
-            _ if bytes > limit => Pressure::Overwhelming,
-            _ if bytes > limit / 2 => Pressure::High,
-            _ => Pressure::None,
-        }
-    }
-
-    pub fn must_be_below(self, limit: Pressure) -> Result<(), Refusal> {
-        match self {
-            Pressure::Stuck => Err(Refusal::Unavailable),
-            pressure if pressure >= limit => Err(Refusal::Overloaded),
-            _ => Ok(()),
-        }
-    }
-}
 
 /// Reads bypass the log, so either may be overloaded while the other is not.
 #[derive(Clone, Copy, Default)]

@@ -2,6 +2,7 @@
 
 mod admission;
 mod outbox;
+mod pressure;
 mod reads;
 mod shards;
 mod throttle;
@@ -12,7 +13,8 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 
-use self::admission::{Admission, ByKind, Pressure, SessionAllowance, Usage};
+use self::admission::{Admission, ByKind, SessionAllowance, Usage};
+use self::pressure::Pressure;
 use self::reads::Reads;
 use self::shards::Shards;
 use self::watches::Watches;

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::admission::Pressure;
 use super::outbox::Outbox;
+use super::pressure::Pressure;
 use super::shards::Shards;
 use crate::message::{Message, ToAcceptor, ToReplica};
 use crate::pace::Pace;

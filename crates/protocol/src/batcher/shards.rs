@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::admission::Pressure;
+use super::pressure::Pressure;
 use crate::message::{Message, ToReplica};
 use crate::peers::Pool;
 use crate::{Context, NodeId, PartitionId, Role, ShardId, Time};

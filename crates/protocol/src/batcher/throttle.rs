@@ -3,7 +3,7 @@
 //! Pressure is old news when it arrives. If everything were let in whenever it eased, the queue
 //! would swing between empty and so long that quiet clients were refused too.
 
-use super::admission::Pressure;
+use super::pressure::Pressure;
 
 /// An overload begins once this many windows have refused under pressure, which a hiccup does not,
 const PRESSED_WINDOWS: u8 = 3;

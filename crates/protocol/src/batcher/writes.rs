@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use super::admission::Pressure;
 use super::outbox::Outbox;
+use super::pressure::Pressure;
 use super::shards::Shards;
 use crate::flow::Flow;
 use crate::message::{Message, ToProxy};

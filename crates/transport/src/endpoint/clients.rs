@@ -4,7 +4,8 @@ use std::cmp::Reverse;
 
 use gridlog_protocol::ConnId;
 
-use super::connection::{Hangup, Key, Party};
+use super::connection::{Key, Party};
+use super::hangup::Hangup;
 use super::{Endpoint, Notice};
 use crate::handshake::Rejection;
 

@@ -1,17 +1,15 @@
 //! One socket, and who is at the other end of it.
 
-use std::io;
 use std::time::Instant;
 
-use gridlog_protocol::codec::Malformed;
 use gridlog_protocol::frontend::MAX_REQUEST_FRAME_BYTES;
 use gridlog_protocol::{ConnId, NodeId};
 
 use super::backlog::Backlog;
 use super::outbox::Outbox;
 use super::stream::Stream;
-use crate::frame::{Deframer, FrameError};
-use crate::handshake::{Class, MAX_NODE_FRAME_BYTES, Rejection, WireError};
+use crate::frame::Deframer;
+use crate::handshake::{Class, MAX_NODE_FRAME_BYTES, WireError};
 
 /// A connection's place in the endpoint's table, and its token in the poller. It is reused.
 pub type Key = usize;
@@ -30,46 +28,6 @@ pub enum Party {
     Callee(LinkId),
     Node(LinkId),
     Client(ConnId),
-}
-
-/// Why a connection ends.
-#[derive(Debug, thiserror::Error)]
-pub enum Hangup {
-    #[error(transparent)]
-    Io(#[from] io::Error),
-    #[error("TLS failed: {0}")]
-    Tls(#[from] rustls::Error),
-    #[error(transparent)]
-    Wire(#[from] WireError),
-    #[error("it was sent away: {0}")]
-    Refused(Rejection),
-    #[error("it took too long to connect")]
-    Slow,
-    #[error("a newer connection has taken its place")]
-    Replaced,
-    #[error("it held too much memory; a client must read its answers")]
-    Hoarding,
-    #[error("its file descriptor is needed for a link between nodes")]
-    Crowded,
-}
-
-impl Hangup {
-    /// The other side went away, which is nobody's fault.
-    pub fn is_departure(&self) -> bool {
-        matches!(self, Hangup::Io(_))
-    }
-}
-
-impl From<FrameError> for Hangup {
-    fn from(error: FrameError) -> Hangup {
-        Hangup::Wire(error.into())
-    }
-}
-
-impl From<Malformed> for Hangup {
-    fn from(error: Malformed) -> Hangup {
-        Hangup::Wire(error.into())
-    }
 }
 
 pub struct Connection {

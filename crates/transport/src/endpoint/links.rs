@@ -8,7 +8,8 @@ use gridlog_protocol::message::Envelope;
 use gridlog_protocol::{NodeId, codec};
 
 use super::book::Lookup;
-use super::connection::{Hangup, Key, LinkId, Party};
+use super::connection::{Key, LinkId, Party};
+use super::hangup::Hangup;
 use super::outbox::Outbox;
 use super::socket::{connect, tune_link};
 use super::stream::Stream;

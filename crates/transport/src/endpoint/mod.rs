@@ -4,6 +4,7 @@ mod backlog;
 mod book;
 mod clients;
 mod connection;
+mod hangup;
 mod limits;
 mod links;
 mod outbox;
@@ -29,7 +30,8 @@ use mio::net::TcpListener;
 use slab::Slab;
 
 use self::book::AddressBook;
-use self::connection::{Connection, Hangup, Key, LinkId, Party};
+use self::connection::{Connection, Key, LinkId, Party};
+use self::hangup::Hangup;
 pub use self::limits::Limits;
 use self::links::Link;
 pub use self::poller::Waker;

@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 
 use gridlog_protocol::codec;
 
-use super::connection::{Hangup, Key, Party};
+use super::connection::{Key, Party};
+use super::hangup::Hangup;
 use super::{Endpoint, Handler};
 use crate::handshake::Class;
 

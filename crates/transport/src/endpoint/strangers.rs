@@ -4,7 +4,8 @@ use std::io::{self, ErrorKind};
 use std::time::Duration;
 
 use super::Endpoint;
-use super::connection::{Hangup, Key, LinkId, Party};
+use super::connection::{Key, LinkId, Party};
+use super::hangup::Hangup;
 use super::stream::Stream;
 use crate::handshake::{Greeting, MAGIC, Rejection, Reply, Speaker, WireError};
 

@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind, Read, Write};
 
 use mio::net::TcpStream;
 
-use super::connection::Hangup;
+use super::hangup::Hangup;
 use super::outbox::Outbox;
 use crate::tls::Holder;
 

@@ -1,0 +1,31 @@
+//! What a node shows of itself to those who watch it.
+
+use gridlog_protocol::Member;
+use gridlog_protocol::status::Status;
+use gridlog_transport::Traffic;
+use serde::Serialize;
+
+/// The event loop makes one only when it is asked, so being watched costs it nothing in between.
+#[derive(Clone, Debug, Serialize)]
+pub struct Snapshot {
+    #[serde(flatten)]
+    pub member: Member,
+    #[serde(flatten)]
+    pub status: Status,
+    pub traffic: Traffic,
+    pub requests_denied: u64,
+    pub state_limit_bytes: Option<u64>,
+    /// Since 1970.
+    pub certificate_expiry_s: Option<u64>,
+}
+
+impl Snapshot {
+    /// Why the node should not be counted on. Nothing, if it is ready.
+    pub fn troubles(&self) -> Vec<&str> {
+        let mut troubles: Vec<_> = self.status.waiting.iter().map(String::as_str).collect();
+        if troubles.is_empty() && self.status.replica.as_ref().is_some_and(|it| !it.serving) {
+            troubles.push("its replica is not yet serving");
+        }
+        troubles
+    }
+}
