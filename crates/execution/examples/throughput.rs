@@ -22,7 +22,7 @@ const ME: NodeId = NodeId(1);
 const SHARD: ShardId = ShardId(0);
 
 fn main() {
-    let log: Vec<Value> = (0..SLOTS).map(value).collect();
+    let log: Vec<_> = (0..SLOTS).map(|index| (Slot(index + 1), value(index))).collect();
     for count in [1, 2, 4, 8] {
         let start = Instant::now();
         let elapsed = std::thread::scope(|scope| {
@@ -39,7 +39,7 @@ fn main() {
     }
 }
 
-fn run(log: &[Value], index: usize, count: usize) -> Lane<Store> {
+fn run(log: &[(Slot, Value)], index: usize, count: usize) -> Lane<Store> {
     let membership = Membership {
         epoch: Epoch(0),
         since: Slot(0),
@@ -52,8 +52,8 @@ fn run(log: &[Value], index: usize, count: usize) -> Lane<Store> {
     let config = LaneConfig { me: ME, shard: SHARD, index, count, session_ttl: Duration::MAX };
     let (mut lane, mut out) =
         (Lane::new(config, CommonState::genesis(&membership)), Output::default());
-    for (slot, value) in (1..).zip(log) {
-        lane.apply(Slot(slot), value, &mut out);
+    for round in log.chunks(1) {
+        lane.apply(round, &mut out);
         std::hint::black_box(out.take_replies());
     }
     lane

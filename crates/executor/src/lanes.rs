@@ -14,7 +14,7 @@ use parking_lot::{
 use crate::Setup;
 use crate::balance::{self, Move};
 use crate::merge::merge;
-use crate::shared_reads::{Done, Helpers, Nobody, SharedReads};
+use crate::shared_reads::{Done, Helpers, Nobody, SharedReads, take_piece};
 
 /// Each lane is locked by its own thread for a round at a time, and by a compaction for as long as
 /// it takes to clone one partition. The locks are fair, so a busy lane cannot starve that.
@@ -129,22 +129,17 @@ impl<S: StateMachine> Lanes<S> {
     }
 
     pub fn replay(&self, index: usize, slots: &[(Slot, Value)]) {
-        let lane = &mut self.cells[index].write().lane;
-        let mut unheard = Output::default();
-        slots.iter().for_each(|(slot, value)| lane.replay(*slot, value, &mut unheard));
+        self.lock(index).replay(slots, &mut Output::default());
     }
 
     /// Does one lane's part of a round.
     pub fn run(&self, index: usize, round: &Round, helpers: &impl Helpers) -> Outcome {
         let mut cell = self.cells[index].write();
         let Cell { lane, output, .. } = &mut *cell;
-        round.slots.iter().for_each(|(slot, value)| lane.apply(*slot, value, output));
+        lane.apply(&round.slots, output);
         let mut reads = &round.reads[..];
-        while let [(watermark, queries), rest @ ..] = reads
-            && !(helpers.are_free() && SharedReads::are_worthwhile(reads))
-        {
-            lane.read(*watermark, queries, output);
-            reads = rest;
+        while !(reads.is_empty() || helpers.are_free() && SharedReads::are_worthwhile(reads)) {
+            lane.read(take_piece(&mut reads), output);
         }
         let mut done = Done::default();
         if !reads.is_empty() {

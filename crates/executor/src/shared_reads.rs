@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 
 /// Fewer reads than this take less time than waking a helper does.
 const LEAST_SHARED_BYTES: usize = 32 << 10;
-/// A round may have only one batch, so batches are cut into pieces of this many reads.
-const PIECE_READS: usize = 128;
+/// A round may have one huge batch or hundreds of tiny ones, so it is done in pieces of this size.
+const PIECE_BYTES: usize = 16 << 10;
 
 /// The threads that a lane may ask for help.
 pub(crate) trait Helpers {
@@ -37,7 +37,7 @@ impl Helpers for Nobody {
 /// The reads that one lane has left of a round.
 pub(crate) struct SharedReads {
     pub lane: usize,
-    waiting: Mutex<vec::IntoIter<(Slot, Bytes)>>,
+    waiting: Mutex<vec::IntoIter<Vec<(Slot, Bytes)>>>,
     done: Mutex<Done>,
 }
 
@@ -53,11 +53,15 @@ impl SharedReads {
     }
 
     pub fn new(lane: usize, reads: &[(Slot, Bytes)]) -> SharedReads {
-        let mut pieces = Vec::new();
+        let mut parts = Vec::new();
         for (watermark, mut rest) in reads.iter().cloned() {
             while !rest.is_empty() {
-                pieces.push((watermark, rest.split_to(piece_bytes(&rest))));
+                parts.push((watermark, rest.split_to(piece_bytes(&rest))));
             }
+        }
+        let (mut parts, mut pieces) = (&parts[..], Vec::new());
+        while !parts.is_empty() {
+            pieces.push(take_piece(&mut parts).to_vec());
         }
         let waiting = Mutex::new(pieces.into_iter());
         SharedReads { lane, waiting, done: Mutex::default() }
@@ -71,9 +75,7 @@ impl SharedReads {
     /// owner has them all once it can change the lane again.
     pub fn work<S: StateMachine>(&self, lane: &Lane<S>, output: &mut Output) {
         let pieces = std::iter::from_fn(|| self.waiting.lock().next());
-        let answer =
-            |(watermark, queries): (_, Bytes)| lane.read_shared(watermark, &queries, output);
-        let leftovers: Vec<_> = pieces.map(answer).collect();
+        let leftovers: Vec<_> = pieces.map(|piece| lane.read_shared(&piece, output)).collect();
         let mut done = self.done.lock();
         done.leftovers.extend(leftovers);
         done.replies.extend(output.take_replies());
@@ -84,10 +86,20 @@ impl SharedReads {
     }
 }
 
+/// Takes whole batches until they make up a piece.
+pub(crate) fn take_piece<'a>(reads: &mut &'a [(Slot, Bytes)]) -> &'a [(Slot, Bytes)] {
+    let mut bytes = 0;
+    let last = reads.iter().position(|(_, queries)| {
+        bytes += queries.len();
+        bytes >= PIECE_BYTES
+    });
+    let piece;
+    (piece, *reads) = reads.split_at(last.map_or(reads.len(), |last| last + 1));
+    piece
+}
+
 /// A record ends where its `bytes` do.
 fn piece_bytes(queries: &[u8]) -> usize {
-    let last = Record::each(queries).nth(PIECE_READS - 1);
-    last.map_or(queries.len(), |last| {
-        last.bytes.as_ptr_range().end.addr() - queries.as_ptr().addr()
-    })
+    let end = |record: Record<'_>| record.bytes.as_ptr_range().end.addr() - queries.as_ptr().addr();
+    Record::each(queries).map(end).find(|&end| end >= PIECE_BYTES).unwrap_or(queries.len())
 }

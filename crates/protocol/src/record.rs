@@ -48,19 +48,30 @@ struct Sequel<'a> {
     sender: Option<Sender>,
 }
 
-impl<'a> Record<'a> {
-    /// Ends at the first that is garbled.
+/// The records that lie end to end in some bytes, up to the first that is garbled.
+pub struct Records<'a> {
+    rest: &'a [u8],
+    sender: &'a [u8],
+}
+
+impl<'a> Iterator for Records<'a> {
+    type Item = Record<'a>;
+
     #[inline]
-    pub fn each(mut rest: &'a [u8]) -> impl Iterator<Item = Record<'a>> {
-        let mut sender = &[][..];
-        std::iter::from_fn(move || {
-            let mut from = std::mem::take(&mut rest);
-            let partition = PartitionId(take_number(&mut from)?.try_into().ok()?);
-            sender = Some(take_bytes(&mut from)?).filter(|own| !own.is_empty()).unwrap_or(sender);
-            let (head, bytes) = (take_bytes(&mut from)?, take_bytes(&mut from)?);
-            rest = from;
-            Some(Record { partition, sender, head, bytes })
-        })
+    fn next(&mut self) -> Option<Record<'a>> {
+        let mut from = std::mem::take(&mut self.rest);
+        let partition = PartitionId(take_number(&mut from)?.try_into().ok()?);
+        let sender = Some(take_bytes(&mut from)?).filter(|own| !own.is_empty());
+        let (head, bytes) = (take_bytes(&mut from)?, take_bytes(&mut from)?);
+        *self = Records { rest: from, sender: sender.unwrap_or(self.sender) };
+        Some(Record { partition, sender: self.sender, head, bytes })
+    }
+}
+
+impl<'a> Record<'a> {
+    #[inline]
+    pub fn each(bytes: &'a [u8]) -> Records<'a> {
+        Records { rest: bytes, sender: &[] }
     }
 
     /// Decodes commands, and passes over any that are garbled.

@@ -171,7 +171,7 @@ impl Value {
     pub fn for_shard(&self, shard: ShardId) -> Value {
         let narrow = |batch: &Batch| Batch {
             common: batch.common.clone(),
-            slices: batch.slices.iter().filter(|slice| slice.shard == shard).cloned().collect(),
+            slices: batch.slices_for(shard).cloned().collect(),
             ..*batch
         };
         let body = match &self.body {
@@ -202,6 +202,10 @@ impl Value {
 }
 
 impl Batch {
+    pub fn slices_for(&self, shard: ShardId) -> impl Iterator<Item = &Slice> {
+        self.slices.iter().filter(move |slice| slice.shard == shard)
+    }
+
     pub fn size_bytes(&self) -> usize {
         16 + self.common.len() + self.slices.iter().map(|s| 8 + s.commands.len()).sum::<usize>()
     }

@@ -4,12 +4,13 @@ mod feed;
 mod moves;
 mod read;
 mod share;
+mod upcoming;
 mod write;
 
 use std::time::Duration;
 
 use gridlog_protocol::cache::fetch_span;
-use gridlog_protocol::record::Record;
+use gridlog_protocol::record::{Record, Records};
 use gridlog_protocol::status::Mark;
 use gridlog_protocol::value::{Batch, Value};
 use gridlog_protocol::{Epoch, NodeId, PartitionId, PartitionSet, ShardId, Slot, StateMachine};
@@ -17,6 +18,7 @@ use indexmap::IndexMap;
 
 pub use self::read::Leftovers;
 pub use self::share::lane_of;
+use self::upcoming::Upcoming;
 use crate::awaited::Awaited;
 use crate::output::{Halves, Sink};
 use crate::partition::{Partition, Point};
@@ -85,15 +87,15 @@ impl<S: StateMachine> Lane<S> {
         }
     }
 
-    /// Applies the next slot.
-    pub fn apply(&mut self, slot: Slot, value: &Value, out: &mut Output) {
-        self.step(slot, value, Some(self.config.me), out);
+    /// Applies the next slots. The more are given at once, the less each command costs.
+    pub fn apply(&mut self, slots: &[(Slot, Value)], out: &mut Output) {
+        self.run(slots, Some(self.config.me), out);
     }
 
-    /// Applies the next slot without answering its writes or submitting its halves, for a replica
-    /// that is going over old ground.
-    pub fn replay(&mut self, slot: Slot, value: &Value, out: &mut Output) {
-        self.step(slot, value, None, out);
+    /// Applies the next slots without answering their writes or submitting their halves, for a
+    /// replica that is going over old ground.
+    pub fn replay(&mut self, slots: &[(Slot, Value)], out: &mut Output) {
+        self.run(slots, None, out);
     }
 
     /// The halves that this lane has stated and not yet seen in the log. Submit them now and then.
@@ -151,19 +153,27 @@ impl<S: StateMachine> Lane<S> {
         Point { slot: self.common.slot(), log_ms: self.common.log_ms() }
     }
 
-    fn step(&mut self, slot: Slot, value: &Value, me: Option<NodeId>, out: &mut Output) {
-        let before_ms = self.common.log_ms();
-        if let Some(change) = self.common.enter(slot, value, self.config.shard) {
-            self.reshuffle(change, me.is_some(), out);
+    fn run(&mut self, slots: &[(Slot, Value)], me: Option<NodeId>, out: &mut Output) {
+        let mut upcoming = Upcoming::new(slots, self.config.shard);
+        for (slot, value) in slots {
+            let before_ms = self.common.log_ms();
+            if let Some(change) = self.common.enter(*slot, value, self.config.shard) {
+                self.reshuffle(change, me.is_some(), out);
+            }
+            let mut scratch = std::mem::take(&mut self.scratch);
+            for batch in value.batches() {
+                let sink = &mut Sink { me, out, scratch: &mut scratch };
+                self.apply_batch(batch, &mut upcoming, sink);
+            }
+            self.scratch = scratch;
+            self.answer_waiting_reads(out);
+            self.keep_time(before_ms, out);
         }
-        let mut scratch = std::mem::take(&mut self.scratch);
-        for batch in value.batches() {
-            self.apply_batch(batch, &mut Sink { me, out, scratch: &mut scratch });
-        }
-        self.scratch = scratch;
-        self.answer_waiting_reads(out);
+    }
 
-        let now_ms = self.common.log_ms();
+    /// Does what has fallen due since log time was `before_ms`.
+    fn keep_time(&mut self, before_ms: u64, out: &mut Output) {
+        let (slot, now_ms) = (self.common.slot(), self.common.log_ms());
         self.sweep(now_ms - before_ms);
         if now_ms / MARK_INTERVAL_MS == before_ms / MARK_INTERVAL_MS {
             return;
@@ -187,7 +197,7 @@ impl<S: StateMachine> Lane<S> {
 }
 
 #[inline]
-fn records_of(bytes: &[u8]) -> impl Iterator<Item = Record<'_>> {
+fn records_of(bytes: &[u8]) -> Records<'_> {
     // Each record says where the next begins, so the processor cannot run ahead by itself.
     fetch_span(bytes.as_ptr(), bytes.len().min(MOST_FETCHED_BYTES));
     Record::each(bytes)

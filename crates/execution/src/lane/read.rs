@@ -1,5 +1,6 @@
 //! Answering queries.
 
+use bytes::Bytes;
 use gridlog_protocol::feed::Question;
 use gridlog_protocol::frontend::Refusal;
 use gridlog_protocol::record::Record;
@@ -10,35 +11,37 @@ use super::{Lane, records_of};
 use crate::Output;
 use crate::partition::{PREFETCH_GROUP, Partition};
 
-/// The part of a batch of reads that changes the lane, for [`Lane::settle`].
+/// The part of some reads that changes the lane, for [`Lane::settle`].
+#[derive(Default)]
 #[must_use = "it may hold queries that have not been answered"]
 pub struct Leftovers {
-    watermark: Slot,
     /// Encoded.
     queries: Vec<u8>,
+    /// One for each of those.
+    watermarks: Vec<Slot>,
     /// For each query that was answered, where its partition is among the lane's.
     answered: Vec<usize>,
 }
 
 impl<S: StateMachine> Lane<S> {
-    /// Answers those of the encoded [`Query`] records that are for this lane, which must have
-    /// applied `watermark`. Any for a held partition may be answered during a later slot instead.
-    pub fn read(&mut self, watermark: Slot, queries: &[u8], out: &mut Output) {
-        let leftovers = self.read_shared(watermark, queries, out);
+    /// Takes batches of encoded [`Query`] records, each with a watermark that the lane must have
+    /// applied, and answers those that are for this lane. Any for a held partition may be answered
+    /// during a later slot instead.
+    pub fn read(&mut self, batches: &[(Slot, Bytes)], out: &mut Output) {
+        let leftovers = self.read_shared(batches, out);
         self.settle(leftovers, out);
     }
 
     /// Nearly all of [`read`](Self::read), in a form that many threads can do at once.
-    pub fn read_shared(&self, watermark: Slot, queries: &[u8], out: &mut Output) -> Leftovers {
-        assert!(watermark <= self.common.slot(), "a read waits for its watermark");
-        let mut left = Leftovers { watermark, queries: Vec::new(), answered: Vec::new() };
-        let ours = records_of(queries).filter(|record| self.runs(record.partition));
-        let mut queries = ours.filter_map(Record::query).peekable();
+    pub fn read_shared(&self, batches: &[(Slot, Bytes)], out: &mut Output) -> Leftovers {
+        let mut left = Leftovers::default();
         let mut group = Vec::with_capacity(PREFETCH_GROUP);
         let mut readings = Vec::with_capacity(PREFETCH_GROUP);
-        while queries.peek().is_some() {
-            for query in queries.by_ref().take(PREFETCH_GROUP) {
-                match self.plain_reading(&query, watermark) {
+        for (watermark, queries) in batches {
+            assert!(*watermark <= self.common.slot(), "a read waits for its watermark");
+            let ours = records_of(queries).filter(|record| self.runs(record.partition));
+            for query in ours.filter_map(Record::query) {
+                match self.plain_reading(&query, *watermark) {
                     _ if out.ration.is_spent(query.partition) => {
                         out.answer(query.reply_to, Err(Refusal::Overloaded));
                     }
@@ -47,21 +50,25 @@ impl<S: StateMachine> Lane<S> {
                         readings.push(reading);
                         group.push(query);
                     }
-                    None => codec::append(&query, &mut left.queries),
+                    None => {
+                        codec::append(&query, &mut left.queries);
+                        left.watermarks.push(*watermark);
+                    }
+                }
+                if group.len() == PREFETCH_GROUP {
+                    answer_group(&mut group, &mut readings, out);
                 }
             }
-            S::read_all(&readings, |index, answer| out.answer_query(&group[index], answer));
-            readings.clear();
-            group.clear();
         }
+        answer_group(&mut group, &mut readings, out);
         left
     }
 
     /// Does the rest of [`read`](Self::read). The lane must not have been given anything since.
     pub fn settle(&mut self, leftovers: Leftovers, out: &mut Output) {
-        let Leftovers { watermark, queries, answered } = leftovers;
+        let Leftovers { queries, watermarks, answered } = leftovers;
         answered.into_iter().for_each(|index| self.partitions[index].count_read());
-        for query in Record::each(&queries).filter_map(Record::query) {
+        for (query, watermark) in Record::each(&queries).filter_map(Record::query).zip(watermarks) {
             self.answer(&query, watermark, out);
         }
     }
@@ -74,7 +81,7 @@ impl<S: StateMachine> Lane<S> {
         }
         if !queries.is_empty() {
             // Whatever their watermarks were, nothing that is still held is at or below them.
-            self.read(Slot::default(), &queries, out);
+            self.read(&[(Slot::default(), queries.into())], out);
         }
     }
 
@@ -143,4 +150,15 @@ impl<S: StateMachine> Lane<S> {
         }
         Ok(())
     }
+}
+
+/// Leaves both empty.
+fn answer_group<S: StateMachine>(
+    group: &mut Vec<Query<'_>>,
+    readings: &mut Vec<Reading<'_, S>>,
+    out: &mut Output,
+) {
+    S::read_all(readings, |index, answer| out.answer_query(&group[index], answer));
+    readings.clear();
+    group.clear();
 }

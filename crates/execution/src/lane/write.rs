@@ -1,24 +1,29 @@
 //! A batch's records, taken to the sessions and the partitions.
 
 use gridlog_protocol::frontend::{Refusal, Response};
-use gridlog_protocol::record;
 use gridlog_protocol::value::{Batch, Command, Common, Placed, ReplyTo};
 use gridlog_protocol::{
     ClientId, NodeId, PartitionId, Position, Principal, ShardId, Side, StateMachine, codec,
 };
 
-use super::{Lane, records_of};
+use super::Lane;
+use super::upcoming::Upcoming;
 use crate::awaited::Record;
 use crate::held::{Arrival, Span};
 use crate::output::Sink;
-use crate::partition::{PREFETCH_GROUP, Partition};
+use crate::partition::Partition;
 
 const SIDES: [Side; 2] = [Side::First, Side::Second];
 
 impl<S: StateMachine> Lane<S> {
     /// A record that would take positions beyond its batch's is passed over, so that no two
     /// commands share one.
-    pub(super) fn apply_batch(&mut self, batch: &Batch, sink: &mut Sink<'_>) {
+    pub(super) fn apply_batch(
+        &mut self,
+        batch: &Batch,
+        upcoming: &mut Upcoming<'_>,
+        sink: &mut Sink<'_>,
+    ) {
         let start = self.common.take_positions(batch.width).0;
         let end = start + u64::from(batch.width);
         let common_end = end.min(start + u64::from(batch.common_width));
@@ -32,35 +37,14 @@ impl<S: StateMachine> Lane<S> {
             }
         }
 
-        let shard = self.config.shard;
-        for slice in batch.slices.iter().filter(|slice| slice.shard == shard) {
-            let mut ours = Vec::with_capacity(PREFETCH_GROUP);
-            let mut records = records_of(&slice.commands).peekable();
-            while records.peek().is_some() {
-                let group = records.by_ref().filter(|record| self.runs(record.partition));
-                ours.extend(record::Record::commands(group.take(PREFETCH_GROUP)));
-                self.prefetch(&ours);
-                for placed in &ours {
-                    let position = common_end + u64::from(placed.offset);
-                    if position + u64::from(placed.command.width) <= end {
-                        self.apply_placed(placed, Position(position), slice.responder, sink);
-                    }
+        for slice in batch.slices_for(self.config.shard) {
+            while let Some(placed) = upcoming.next_in_slice(self) {
+                let position = common_end + u64::from(placed.offset);
+                if position + u64::from(placed.command.width) <= end {
+                    self.apply_placed(&placed, Position(position), slice.responder, sink);
                 }
-                ours.clear();
             }
         }
-    }
-
-    /// Commands for a held partition are announced later, when they can run.
-    fn prefetch(&self, group: &[Placed<'_>]) {
-        let mut upcoming = Vec::with_capacity(group.len());
-        for Placed { partition, command, .. } in group {
-            if let Some(free) = self.partitions.get(partition).filter(|it| it.held_by().is_none()) {
-                free.prefetch_results(command.client);
-                upcoming.push((&free.machine, command.bytes));
-            }
-        }
-        S::prefetch(&upcoming);
     }
 
     fn apply_common(&mut self, record: Common<'_>, position: Position, sink: &mut Sink<'_>) {

@@ -36,7 +36,7 @@ fn get<'a>(
         codec::append(&Query { partition, reply_to, bytes }, &mut queries);
     }
     let slot = cluster.slot();
-    cluster.lanes[0].read(slot, &queries, out);
+    cluster.lanes[0].read(&[(slot, queries.into())], out);
 }
 
 fn long_answers(replies: &[(Tag, Reply)]) -> usize {

@@ -201,7 +201,7 @@ impl<S: StateMachine> Cluster<S> {
 
     pub fn apply(&mut self, value: Value) {
         let (slot, mut out) = (self.slot().next(), Output::default());
-        self.lanes.iter_mut().for_each(|lane| lane.apply(slot, &value, &mut out));
+        self.lanes.iter_mut().for_each(|lane| lane.apply(&[(slot, value.clone())], &mut out));
         self.log.push(value);
         self.collect(out);
     }
@@ -220,7 +220,7 @@ impl<S: StateMachine> Cluster<S> {
         let each = self.lanes.len() / self.membership.nodes.len();
         let shard = usize::from(self.membership.placement.shard_of(partition).0);
         for lane in &mut self.lanes[shard * each..][..each] {
-            lane.read(watermark, &query, &mut out);
+            lane.read(&[(watermark, query.clone().into())], &mut out);
         }
         self.collect(out);
         reply_to.tag

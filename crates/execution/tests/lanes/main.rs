@@ -7,6 +7,7 @@ mod harness;
 mod moves;
 mod probe;
 mod restore;
+mod rounds;
 mod routing;
 mod sessions;
 mod spanning;

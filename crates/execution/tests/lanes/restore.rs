@@ -65,7 +65,9 @@ fn staggered_images_restore_exactly<S: Service>() {
         let (mut restored, mut out) = (disk.load::<S>(3), Output::default());
         for slot in restored[0].common().slot().0 + 1..=cluster.slot().0 {
             let value = &cluster.log[slot as usize - 1];
-            restored.iter_mut().for_each(|lane| lane.apply(Slot(slot), value, &mut out));
+            restored
+                .iter_mut()
+                .for_each(|lane| lane.apply(&[(Slot(slot), value.clone())], &mut out));
             let parts: Vec<u64> = out.take_marks().iter().map(|mark| mark.state).collect();
             if parts.len() == restored.len() {
                 let sum = parts.into_iter().fold(0, u64::wrapping_add);
@@ -132,7 +134,7 @@ fn a_replay_answers_nobody_but_keeps_its_halves() {
     cluster.write(&Write::new(client, 2, two(1, 2)));
 
     let mut out = Output::default();
-    (1..).zip(&cluster.log).for_each(|(slot, value)| lane.replay(Slot(slot), value, &mut out));
+    lane.replay(&(1..).map(Slot).zip(cluster.log.clone()).collect::<Vec<_>>(), &mut out);
     assert!(out.take_replies().is_empty() && out.take_halves().is_empty());
     assert_eq!(records(lane.unconfirmed_halves()), cluster.halves);
 }

@@ -57,8 +57,8 @@ fn only_the_named_replica_answers() {
     batches[0].slices[0].responder = NodeId(50);
 
     let mut out = Output::default();
-    other.replay(Slot(1), &cluster.log[0], &mut out);
-    other.apply(Slot(2), &cluster.log[1], &mut out);
+    other.replay(&[(Slot(1), cluster.log[0].clone())], &mut out);
+    other.apply(&[(Slot(2), cluster.log[1].clone())], &mut out);
     assert!(out.take_replies().is_empty());
     assert_eq!(other.digest(), cluster.lanes[0].digest());
 }
@@ -87,7 +87,7 @@ fn the_log_digest_covers_a_shards_own_slices_and_no_others() {
         let genesis = CommonState::genesis(&cluster.membership);
         let mut lane = lanes::<Store>(ShardId(0), 1, &genesis).remove(0);
         for (slot, value) in (1..).zip(&cluster.log) {
-            lane.replay(Slot(slot), &value.for_shard(slices_of), &mut Output::default());
+            lane.replay(&[(Slot(slot), value.for_shard(slices_of))], &mut Output::default());
         }
         lane.common().log_digest()
     };
@@ -115,8 +115,11 @@ fn garbled_records_are_passed_over_alike_by_any_number_of_lanes() {
         for (slot, value) in (1..).zip(&source.log) {
             let value = if slot > 4 { garble(value, rng) } else { value.clone() };
             for lane in replicas.iter_mut().flatten() {
-                lane.apply(Slot(slot), &value, &mut Output::default());
-                lane.read(Slot(slot), &value.batches()[0].common, &mut Output::default());
+                lane.apply(&[(Slot(slot), value.clone())], &mut Output::default());
+                lane.read(
+                    &[(Slot(slot), value.batches()[0].common.clone())],
+                    &mut Output::default(),
+                );
             }
         }
         let digests =

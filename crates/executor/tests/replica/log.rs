@@ -89,7 +89,7 @@ impl Log {
         let clock = (slot > Slot(1)).then_some(Time(slot.0 * 100_000));
         let value = Value { stamp: Stamp { clock, ..Stamp::default() }, body };
         let mut output = Output::default();
-        self.reference.apply(slot, &value, &mut output);
+        self.reference.apply(&[(slot, value.clone())], &mut output);
         self.marks.extend(output.take_marks());
         self.values.push(value);
     }

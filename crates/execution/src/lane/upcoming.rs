@@ -1,0 +1,75 @@
+//! Looks ahead through a run of slots, so that the cache misses of many commands overlap.
+//!
+//! In a large cluster a batch has only a few commands for any one lane. So a group that is
+//! announced to the state machine takes no notice of where batches and slots end.
+
+use std::collections::VecDeque;
+use std::vec;
+
+use gridlog_protocol::record::{Record, Records};
+use gridlog_protocol::value::{Placed, Slice, Value};
+use gridlog_protocol::{ShardId, Slot, StateMachine};
+
+use super::{Lane, records_of};
+use crate::partition::PREFETCH_GROUP;
+
+/// The commands that fall to one lane, slice by slice in the order of the log.
+pub(super) struct Upcoming<'a> {
+    /// Decoded and announced. `None` stands at the end of each slice.
+    announced: VecDeque<Option<Placed<'a>>>,
+    /// What is left of the slice after those.
+    begun: Option<(Slot, Records<'a>)>,
+    later: vec::IntoIter<(Slot, &'a Slice)>,
+}
+
+impl<'a> Upcoming<'a> {
+    pub fn new(slots: &'a [(Slot, Value)], shard: ShardId) -> Self {
+        let mut slices = Vec::new();
+        for (slot, value) in slots {
+            let ours = value.batches().iter().flat_map(|batch| batch.slices_for(shard));
+            slices.extend(ours.map(|slice| (*slot, slice)));
+        }
+        Upcoming { announced: VecDeque::new(), begun: None, later: slices.into_iter() }
+    }
+
+    /// After a `None`, it goes on with the next slice.
+    #[inline]
+    pub fn next_in_slice<S: StateMachine>(&mut self, lane: &Lane<S>) -> Option<Placed<'a>> {
+        if self.announced.is_empty() {
+            self.announce(lane);
+        }
+        self.announced.pop_front().expect("the lane goes through the same slices")
+    }
+
+    /// Commands for a held partition are announced later, when they can run. Those that an image
+    /// already has will not run.
+    fn announce<S: StateMachine>(&mut self, lane: &Lane<S>) {
+        let mut group = Vec::with_capacity(PREFETCH_GROUP);
+        self.announced.reserve(PREFETCH_GROUP);
+        let mut wanted = PREFETCH_GROUP;
+        while let Some((slot, mut records)) = self.begun.take().or_else(|| self.begin_next()) {
+            let ours = records.by_ref().filter(|record| lane.runs(record.partition));
+            for placed in Record::commands(ours).take(wanted) {
+                if let Some(partition) = lane.partitions.get(&placed.partition)
+                    && partition.held_by().is_none()
+                    && partition.restored.slot < slot
+                {
+                    partition.prefetch_results(placed.command.client);
+                    group.push((&partition.machine, placed.command.bytes));
+                }
+                self.announced.push_back(Some(placed));
+                wanted -= 1;
+            }
+            if wanted == 0 {
+                self.begun = Some((slot, records));
+                break;
+            }
+            self.announced.push_back(None);
+        }
+        S::prefetch(&group);
+    }
+
+    fn begin_next(&mut self) -> Option<(Slot, Records<'a>)> {
+        self.later.next().map(|(slot, slice)| (slot, records_of(&slice.commands)))
+    }
+}
