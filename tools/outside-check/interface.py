@@ -50,15 +50,25 @@ ERRNO = {"ENOENT": "not_found", "EEXIST": "exists", "ENOTDIR": "not_a_directory"
          "ENOTEMPTY": "not_empty", "EINVAL": "invalid"}
 
 
-class Trial:
-    def __init__(self, program):
-        self.program, self.count, self.failures = program, 0, []
-        self.pipe = subprocess.Popen(program.command("pipe", "--timeout", 30), stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+class Expectations:
+    def __init__(self, binary):
+        self.binary, self.count, self.failures = binary, 0, []
 
     def holds(self, condition, what):
         self.count += 1
         if not condition:
             self.failures.append(what[:400])
+
+    def report(self, title):
+        print(f"{title}: {self.count - len(self.failures)} of {self.count} expectations met", *self.failures[:20], sep="\n  ")
+        return not self.failures
+
+
+class Trial(Expectations):
+    def __init__(self, program):
+        super().__init__(program.binary)
+        self.program = program
+        self.pipe = subprocess.Popen(program.command("pipe", "--timeout", 30), stdin=subprocess.PIPE, stdout=subprocess.PIPE)
 
     def line(self, line, error):
         self.pipe.stdin.write(line + b"\n")
@@ -178,11 +188,40 @@ def credentials(t):
         t.holds(t.program.run("--as", "shop", *args, "--timeout", 2).returncode != 0, f"a client may {args}")
 
 
+def feed(t):
+    """A watch of a directory that does not exist yet sees each kind of write below it, and no other."""
+    t.ask("mkdir", "/feed")
+    watch = t.program.spawn("watch", "/feed/d", "--json")
+    opened_at = watch.stderr.readline().split()[-1]
+    directory = t.ask("mkdir", "/feed/d")["id"]
+    t.ask("mkdir", "/feed/dd")
+    file = t.ask("create", "/feed/d/f", size=3)["id"]
+    t.ask("create", "/feed/d/f", "exists")
+    t.ask("set_attr", "/feed/d/f", mode=1)
+    t.ask("quota_set", "/feed/d", names=5)
+    t.ask("rename", ("/feed/d/f", "/v/fed"))
+    t.ask("rename", ("/feed/d", "/feed/away"))
+    t.ask("create", "/feed/away/g")
+    last = t.ask("mkdir", "/feed/d")["id"]
+    expected = [{"op": "mkdir", "path": "/feed/d", "id": directory}, {"op": "create", "path": "/feed/d/f", "id": file, "size": 3},
+                {"op": "set_attr", "path": "/feed/d/f", "version": 2, "mode": 1}, {"op": "quota_set", "path": "/feed/d", "names": 5},
+                {"op": "rename", "from": "/feed/d/f"}, {"op": "rename", "from": "/feed/d", "to": "/feed/away"},
+                {"op": "mkdir", "path": "/feed/d", "id": last}]
+    said = t.program.run("watch", "/feed/d", "--json", "--from", opened_at, "--count", len(expected)).stdout
+    changes = [{name: value for name, value in json.loads(line).items() if name != "position"} for line in said.splitlines()]
+    t.holds(changes == expected, f"the feed gave {changes}")
+    watch.kill()
+    watch.communicate()
+    beyond = t.program.run("watch", "/feed", "--from", LIMIT - 1)
+    t.holds(beyond.returncode != 0 and "invalid" in beyond.stderr, f"a watch from beyond the log gave {beyond}")
+
+
 def backups(t):
-    """A restored cluster keeps files and leases but no sessions. A damaged backup restores nothing."""
+    """A restored cluster keeps files and leases but no sessions or watches. A damaged backup restores nothing."""
     attributes, client = t.ask("stat", "/v/f"), t.ask("open_session")["client"]
     with tempfile.TemporaryDirectory() as folder:
         t.ask("create", "/v/held")
+        t.program.run("watch", "/v", "--count", 0)
         token = t.ask("lease_acquire", "/v/held", ttl_ms=600_000)["token"]
         t.holds(t.program.run("backup", "--to", f"{folder}/copy").returncode == 0, "backup failed")
         restore = lambda to: subprocess.run([t.program.binary, "restore", "--from", f"{folder}/copy", "--dir", to], capture_output=True)
@@ -194,6 +233,7 @@ def backups(t):
             new.ask("delete", "/v/held", "lease_held")
             new.ask("delete", "/v/held", token=token)
             new.ask("create", "/v/old", "session_expired", client=client, seq=1)
+            new.holds("trimmed" in new.program.run("watch", "/v", "--from", token, "--count", 1).stderr, "an old watch went on")
             t.holds(new.ask("create", "/v/new")["id"] > 2**42 and not new.failures, f"after a restore: {new.failures}")
             new.pipe.communicate()
         finally:
@@ -250,6 +290,7 @@ def when_stopped(t, nodes):
     status = json.loads(t.program.run("status", "--json").stdout)["nodes"]
     t.holds(all({"name", "roles", "pid", "http"} <= n.keys() and n["up"] is n["leading"] is False for n in status), f"{status}")
     t.holds(t.program.run("verify", "--timeout", 1).returncode != 0, "verify passed with nothing running")
+    t.holds(t.program.run("watch", "/", "--timeout", 0.5).stderr.startswith("error: unavailable"), "a watch with nothing running")
     last_line = '{"op":"create","path":"/v/late"}'
     said = t.program.spawn("pipe", "--timeout", 0.5).communicate(last_line)[0]
     t.holds(json.loads(said).get("error") == "unavailable", f"with nothing running, pipe said {said}")
@@ -272,7 +313,7 @@ def run(binary):
         up = bring_up(binary, folder, "--shards", "2", "--lanes", "2", "--tls")
         try:
             t = Trial(Program(binary, f"{folder}/cluster.toml"))
-            for part in (odd_input, pages, leases_and_quotas, identities, credentials, backups, like_linux):
+            for part in (odd_input, pages, leases_and_quotas, identities, credentials, feed, backups, like_linux):
                 part(t)
             nodes = commands(t)
             up.send_signal(signal.SIGINT)
@@ -286,5 +327,4 @@ def run(binary):
         finally:
             up.terminate()
             up.wait()
-    print(f"interface: {t.count - len(t.failures)} of {t.count} expectations met", *t.failures[:20], sep="\n  ")
-    return not t.failures
+    return t.report("interface")
