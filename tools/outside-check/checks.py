@@ -11,18 +11,9 @@ from collections import defaultdict
 from dataclasses import replace
 
 from feed_check import check_feed
-from history import READS
+from history import READS, grouped
+from lease_check import check_claims, check_leases, token_refusal
 from workloads import FILE_BYTES, REMEMBERED, ROOM, VOLUMES
-
-# Leases are timed by the leader's clock and judged by ours, and two clocks differ in rate.
-CLOCK_RATE = 0.999
-
-
-def grouped(calls, key):
-    groups = defaultdict(list)
-    for call in calls:
-        groups[key(call)].append(call)
-    return groups
 
 
 def check_rising(promise, calls, place):
@@ -78,8 +69,9 @@ def check_registers(history):
             elif call.ok and call.ans["version"] >= floor + (call.op == "set_attr"):
                 version = call.ans["version"]
             else:
-                fenced = "lease_lost" if "token" in call.req else "lease_held"
-                return floor if call.error == fenced and call.path.endswith("/leased") else None
+                # Whether a lease can have lived then is for `check_claims` to say.
+                is_fenced = not call.ok and call.error == token_refusal(call) and call.path.endswith("/leased")
+                return floor if is_fenced else None
             return version if version <= 1 + bisect.bisect(begun, call.t1) else None
 
         yield from check_rising("linearizable", [call for call in calls if call.settled], place)
@@ -259,33 +251,6 @@ def check_tally(history):
             alive_at = call.t0
 
 
-def check_leases(history):
-    calls = history.of("lease") + [call for call in history.of("register") if "token" in call.req]
-    for calls in grouped(calls, lambda call: call.path).values():
-        uses = grouped(calls, lambda call: call.req.get("token"))
-        intruders = [c for c in history.of("register")
-                     if c.ok and c.op == "set_attr" and c.path == calls[0].path and "token" not in c.req]
-        grants = sorted((c for c in uses[None] if c.ok), key=lambda call: call.ans["token"])
-        for grant, successor in zip(grants, grants[1:] + [None]):
-            mine = uses[grant.ans["token"]]
-            since = max(c.t0 for c in [grant, *mine] if c.ok and c.op in ("lease_acquire", "lease_renew"))
-            releases = [c.t0 for c in mine if c.op == "lease_release" and c.may_have_happened]
-            until = min([since + grant.req["ttl_ms"] / 1000 * CLOCK_RATE, *releases])
-            for end in [successor, *(c for c in mine if c.error == "lease_lost")]:
-                if end and end.t1 < until:
-                    yield "leases", f"{end}\n  ended {grant} before {until:.4f}"
-            for intruder in intruders:
-                if grant.t1 < intruder.t0 and intruder.t1 < until:
-                    yield "fencing", f"{intruder}\n  needed the token of {grant}"
-            for use in mine:
-                if use.ok and successor and successor.t1 < use.t0:
-                    yield "fencing", f"{use}\n  was let through after {successor}"
-        writes = sorted((c for c in calls if c.op == "set_attr" and c.ok), key=lambda c: c.ans["version"])
-        for earlier, later in zip(writes, writes[1:]):
-            if later.req["token"] < earlier.req["token"]:
-                yield "fencing", f"{later}\n  has an older token than {earlier}"
-
-
 def check_silences(history):
     """While only a node that has not caught up could make a quorum, nothing may be answered."""
     for silence in history.notes("silence"):
@@ -303,6 +268,9 @@ def check_notes(history):
         yield "keeps working", f"at {note['t']:.1f}: {note['what']}"
     if not history.notes("end"):
         yield "keeps working", "the record stops before its last reads"
+    for opened in history.notes("watching"):
+        if sum(note["path"] == opened["path"] for note in history.notes("resumed")) < 2:
+            yield "keeps working", f"the watch of {opened['path']} was hardly resumed, so that is untried"
     if any(n["what"] == "strike_compaction" for n in history.notes("fault")) and not history.notes("struck"):
         yield "keeps working", "no replica was ever found overwriting an image, so that is untried"
     for work in ("register", "names", "shuttle", "once", "lease", "volume", "tally"):
@@ -311,7 +279,7 @@ def check_notes(history):
 
 
 CHECKS = [check_order, check_registers, check_names, check_shuttles, check_once, check_tally,
-          check_leases, check_feed, check_silences, check_notes]
+          check_leases, check_claims, check_feed, check_silences, check_notes]
 
 
 def violations(history):

@@ -97,10 +97,8 @@ def old_token_passes(lines):
 def a_change(lines):
     made = {l["req"]["path"] for l in lines if l.get("work") == "names" and l["ans"]["ok"]}
     widest = min(line["path"] for line in lines if line.get("note") == "watching")
-    changes = [l for l in lines if l.get("note") == "change" and l["path"] == widest]
-    stretches = [line["stretch"] for line in changes]
-    longest = max(set(stretches), key=stretches.count)
-    changes = [l for l in changes if l["stretch"] == longest and l["change"]["op"] == "create" and l["change"]["path"] in made]
+    changes = [l for l in lines if l.get("note") == "change" and l["path"] == widest
+               and l["change"]["op"] == "create" and l["change"]["path"] in made]
     return lines.index(changes[len(changes) // 2])
 
 
@@ -112,6 +110,33 @@ def feed_has_a_gap(lines):
 def feed_repeats(lines):
     index = a_change(lines)
     return lines[:index + 1] + lines[index:]
+
+
+def without_changes(lines, **fields):
+    """Both watchers lose them, so that comparing the two shows nothing."""
+    return [line for line in lines if not fields.items() <= line.get("change", {}).items()]
+
+
+def feed_misses_a_release(lines):
+    return without_changes(lines, op="lease_release", token=middle(lines, "lease", "lease_release")["req"]["token"])
+
+
+def feed_misses_a_sessions_write(lines):
+    write = middle(lines, "tally", "set_attr")
+    return without_changes(lines, path=write["req"]["path"], version=write["ans"]["version"])
+
+
+def watchers_disagree(lines):
+    last = [line for line in lines if line.get("note") == "change" and line["path"] != "/"][-1]
+    return rewrite(lines, last, change=last["change"] | {"position": last["change"]["position"] + 1})
+
+
+def resumed_watch_differs(lines):
+    return [*lines, {"note": "resumed", "path": "/", "after": 1, "differs": ["one line", "another"]}]
+
+
+def watch_is_trimmed(lines):
+    return [*lines, {"note": "watch-failed", "path": "/", "said": "error: trimmed"}]
 
 
 def stale_list_of_volumes(lines):
@@ -138,6 +163,46 @@ def write_without_the_token(lines):
     return [*rewrite(lines, grant, t1=grant["t0"]), held | {"req": request, "t0": grant["t0"] + 1e-6, "t1": grant["t0"] + 2e-6}]
 
 
+def leased_stat(lines):
+    return middle(lines, "register", "stat", lambda line: line["ans"].get("lease"))
+
+
+def read_refused_for_a_lease(lines):
+    return rewrite(lines, leased_stat(lines), ans={"ok": False, "error": "lease_held"})
+
+
+def held_between_leases(lines, work, op):
+    """Asks in the gap between a release and the next acquire, late in the run, when many requests are in doubt."""
+    leases = [line for line in lines if line.get("work") == "lease"]
+    for release in (l for l in reversed(leases) if l["req"]["op"] == "lease_release" and l["ans"]["ok"]):
+        path, at = release["req"]["path"], release["t1"] + 1e-6
+        acquires = [l for l in leases if l["req"]["op"] == "lease_acquire" and l["req"]["path"] == path]
+        following = min((l["change"]["token"] for l in lines if l.get("note") == "change" and l["change"].get("path") == path
+                         and l["change"].get("token", 0) > release["req"]["token"]), default=0)
+        if any(l["ans"].get("token") == following and l["t0"] > at for l in acquires):
+            request, refusal = {"op": op, "path": path, "size": -1}, {"ok": False, "error": "lease_held"}
+            return [*lines, {"work": work, "t0": at, "t1": at, "req": request, "ans": refusal}]
+
+
+def write_refused_with_no_lease(lines):
+    return held_between_leases(lines, "register", "set_attr")
+
+
+def acquire_refused_with_no_lease(lines):
+    return held_between_leases(lines, "lease", "lease_acquire")
+
+
+def stat_shows_a_dead_lease(lines):
+    return again_at_the_end(lines, leased_stat(lines))
+
+
+def stat_hides_a_live_lease(lines):
+    stat = leased_stat(lines)
+    grant = middle(lines, "lease", "lease_acquire", lambda l: l["ans"]["ok"] and l["req"]["path"] == stat["req"]["path"])
+    hiding = stat | {"t0": grant["t0"] + 1e-6, "t1": grant["t0"] + 2e-6, "ans": stat["ans"] | {"lease": None}}
+    return [*rewrite(lines, grant, t1=grant["t0"]), hiding]
+
+
 def answers_without_a_quorum(lines):
     read = middle(lines, "register", "stat")
     return [*lines, {"note": "silence", "since": read["t0"] - 1e-6, "t": read["t1"] + 1e-6, "why": "", "writes": False}]
@@ -162,11 +227,21 @@ LIES = [
     (old_token_passes, checks.check_leases, "fencing"),
     (feed_has_a_gap, checks.check_feed, "change feed"),
     (feed_repeats, checks.check_feed, "change feed"),
+    (feed_misses_a_release, checks.check_feed, "change feed"),
+    (feed_misses_a_sessions_write, checks.check_feed, "change feed"),
+    (watchers_disagree, checks.check_feed, "change feed"),
+    (resumed_watch_differs, checks.check_feed, "change feed"),
+    (watch_is_trimmed, checks.check_feed, "change feed"),
     (stale_list_of_volumes, checks.check_registers, "linearizable"),
     (directory_under_its_old_name, checks.check_shuttles, "atomic rename"),
     (answer_forgotten_early, checks.check_tally, "at most once"),
     (forgotten_write_runs_again, checks.check_tally, "at most once"),
     (write_without_the_token, checks.check_leases, "fencing"),
+    (read_refused_for_a_lease, checks.check_registers, "linearizable"),
+    (write_refused_with_no_lease, checks.check_claims, "leases"),
+    (acquire_refused_with_no_lease, checks.check_claims, "leases"),
+    (stat_shows_a_dead_lease, checks.check_claims, "leases"),
+    (stat_hides_a_live_lease, checks.check_leases, "leases"),
     (answers_without_a_quorum, checks.check_silences, "catches up first"),
     (digests_differ, checks.check_notes, "replicas agree"),
 ]

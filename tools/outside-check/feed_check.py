@@ -1,8 +1,8 @@
 """Holds the change feed against the calls: no gap, no repeat, nothing invented, and in order."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 
-from history import READS
+from history import READS, grouped
 
 PROMISE = "change feed"
 
@@ -22,23 +22,67 @@ def as_seen_from(watched, call):
 
 
 def check_feed(history):
-    # No watcher here falls anywhere near as far behind as a replica keeps.
     for failure in history.notes("watch-failed"):
-        if "trimmed" in failure["said"]:
-            yield PROMISE, f"the watch of {failure['path']} could not resume: {failure['said']}"
-    stretches = defaultdict(list)
-    for note in history.notes("change"):
-        stretches[note["path"], note["stretch"]].append(note["change"])
+        # A watch may fail to open in an outage. Nothing else is excused, least of all `trimmed`.
+        if not failure["said"].startswith(("error: unavailable", "error: overloaded")):
+            yield PROMISE, f"the watch of {failure['path']} failed: {failure['said']}"
+    for resumed in history.notes("resumed"):
+        if resumed["differs"]:
+            yield PROMISE, "resumed after {after}, the watch of {path} gave {differs[0]}\n  for {differs[1]}".format(**resumed)
+    notes = grouped(history.notes("change"), lambda note: note["path"])
+    feeds = {opened["path"]: [note["change"] for note in notes[opened["path"]]] for opened in history.notes("watching")}
     writes = [c for c in history.calls if c.work in ("register", "names", "shuttle", "volume") and c.op not in READS]
     for opened in history.notes("watching"):
-        attempts = defaultdict(list)
+        watched, attempts = opened["path"], defaultdict(list)
         for call in writes:
-            if fields := as_seen_from(opened["path"], call):
+            if fields := as_seen_from(watched, call):
                 attempts[identify(call.op, fields)].append(call)
-        yield from check_stretch(opened, stretches[opened["path"], opened["stretch"]], attempts)
+        yield from check_changes(opened, feeds[watched], attempts)
+        inside = lambda *works: [c for work in works for c in history.of(work) if as_seen_from(watched, c)]
+        yield from check_lease_events(feeds[watched], inside("lease"))
+        yield from check_counters(feeds[watched], inside("once", "tally"))
+        if watched != "/" and "/" in feeds:
+            yield from check_same_positions(watched, feeds[watched], feeds["/"])
 
 
-def check_stretch(opened, changes, attempts):
+def check_lease_events(changes, calls):
+    """A token is acquired once, and renewed and released at most once, in these workloads."""
+    seen = Counter((c["op"], c["path"], c["token"]) for c in changes if c["op"].startswith("lease"))
+    sent = {(c.op, c.path, c.req.get("token") or c.ans.get("token")): c for c in calls if c.may_have_happened}
+    for key, count in seen.items():
+        if count > 1 or key not in sent and key[0] != "lease_acquire":
+            yield PROMISE, f"{key} is a repeat, or of a write that was never sent or was refused"
+    for key, call in sent.items():
+        if call.ok and key not in seen:
+            yield PROMISE, f"a watch missed {call}"
+    unclaimed = [key for key in seen if key not in sent and key[0] == "lease_acquire"]
+    doubts = sum(c.op == "lease_acquire" and c.may_have_happened and not c.ok for c in calls)
+    if len(unclaimed) > doubts:
+        yield PROMISE, f"nobody was told of the grants {unclaimed}, and only {doubts} requests were left in doubt"
+
+
+def check_counters(changes, calls):
+    """However often a session's write is sent, each version that it makes is shown once."""
+    versions = defaultdict(lambda: 1)
+    for change in (c for c in changes if c["op"] == "set_attr" and "/once" in c["path"]):
+        if change["version"] != versions[change["path"]] + 1:
+            yield PROMISE, f"{change} came after version {versions[change['path']]}"
+        versions[change["path"]] = change["version"]
+    for call in calls:
+        if call.ok and call.op == "set_attr" and call.ans["version"] > versions[call.path]:
+            yield PROMISE, f"a watch missed {call}"
+
+
+def check_same_positions(watched, changes, all_changes):
+    """Positions are the same for every watcher."""
+    is_inside = lambda change: any(change.get(end, "").startswith(watched + "/") for end in ("path", "from", "to"))
+    own, of_all = ({(c["position"], c["op"]) for c in feed if is_inside(c)} for feed in (changes, all_changes))
+    end = min(max(own, default=(0,)), max(of_all, default=(0,)))[0]
+    for position, op in sorted(change for change in own ^ of_all if change[0] <= end):
+        yield PROMISE, f"of the watches of / and {watched}, only one has the {op} at {position}"
+
+
+def check_changes(opened, changes, attempts):
     position, seen, reached = opened["after"], set(), 0
     for change in changes:
         if change["position"] <= position:

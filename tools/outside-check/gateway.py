@@ -57,7 +57,9 @@ class GatewayPipe(Pipe):
 
 
 def flattened(message):
-    fields = {name: getattr(message, name) for name in message.DESCRIPTOR.fields_by_name.keys() if name != "lease"}
+    fields = {name: getattr(message, name) for name in message.DESCRIPTOR.fields_by_name.keys()}
+    if "lease" in fields:
+        fields["lease"] = flattened(message.lease) if message.HasField("lease") else None
     if "attributes" in fields:
         fields.update(flattened(fields.pop("attributes")))
     if "entries" in fields:

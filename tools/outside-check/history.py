@@ -8,6 +8,7 @@ has volumes of its own, so records from different machines need no common clock.
 import json
 import threading
 import time
+from collections import defaultdict
 from dataclasses import dataclass
 
 REFUSALS = {"overloaded", "unavailable"}
@@ -18,6 +19,13 @@ READS = {"stat", "list", "quota_get"}
 def is_settled(answer):
     """Whether the service ran the request, and so the answer says something about its state."""
     return answer.get("error") not in REFUSALS | DOUBTS
+
+
+def grouped(items, key):
+    groups = defaultdict(list)
+    for item in items:
+        groups[key(item)].append(item)
+    return groups
 
 
 @dataclass(eq=False)

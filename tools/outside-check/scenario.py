@@ -67,7 +67,7 @@ def run(options):
         cluster.node_args += ["--trust-disk"] * options.lie_about_disks
         load = Load(cluster, layout.files)
         gateway = open_gateway(cluster, cleanup) if layout.gateway else None
-        # Python could not follow all of a flood.
+        # A flood offers more writes than one watcher can read, and the documents say that it may be trimmed.
         recording = Recording(cluster.program, f"{folder}.jsonl", "flood" not in layout.extra_faults, gateway)
         bench = load.start(options.rate * layout.weight, seconds)
         cleanup.callback(bench.kill)

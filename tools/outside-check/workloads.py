@@ -83,6 +83,7 @@ class Clients:
         jobs += [(self.hold_leases, path) for path in self.places.leased * 2]
         jobs += [(self.shuttle, n) for n in range(SHUTTLES)] + [(self.repeat,)]
         jobs += [(self.turn,), (self.write_volume,), (self.read_moving,), (self.intrude,), (self.tally,)]
+        jobs += [(self.read_leased,)]
         for index, job in enumerate(jobs):
             # Impatient clients are the ones that get `unknown` and `unavailable`.
             thread = threading.Thread(target=self.run, args=(5 if index % 2 else 0.3, *job), daemon=True)
@@ -199,6 +200,10 @@ class Clients:
     def intrude(self, pipe):
         while self.going():
             pipe.call("register", "set_attr", path=random.choice(self.places.leased), size=next(self.unique))
+
+    def read_leased(self, pipe):
+        while self.going():
+            pipe.call("register", "stat", path=random.choice(self.places.leased))
 
     def tally(self, pipe):
         """Numbers one long session's writes with gaps, and repeats them on both sides of what is kept."""
