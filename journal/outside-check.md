@@ -8,7 +8,7 @@ before they were documented, and to find the causes below.
 
 ```sh
 cargo build --release
-tools/outside-check/run                    # about six minutes
+tools/outside-check/run                    # about seven minutes
 
 # Against a cluster whose faults come from elsewhere. Any number of machines may record at once.
 tools/outside-check/run record --config cluster.toml --gridlog BIN --seconds 120 --out a.jsonl
@@ -16,11 +16,11 @@ tools/outside-check/run reread --config cluster.toml --gridlog BIN a.jsonl    # 
 tools/outside-check/run check a.jsonl b.jsonl
 ```
 
-The recording machine must stay up, and no outage may last two minutes.
+The recording machine must stay up, with 250 bytes of disk for each write to the cluster, and no outage may last two minutes.
 
 ## What is promised, and how each was checked
 
-Twenty-five clients and two watchers, each its own process, work in four volumes. Half of the clients give
+Twenty-six clients and two watchers, each its own process, work in four volumes. Half of the clients give
 up after 0.3 s, so that `unknown` and `unavailable` are common. Requests are made so that the answers
 reveal the order which the service claims. No search is needed: that order is held against real time.
 
@@ -37,7 +37,7 @@ reveal the order which the service claims. No search is needed: that order is he
 | Renames between volumes are atomic | A file circles the volumes under a new name at each hop. All listings and `quota_get`s must fit one rising hop |
 | Quotas are exact | Writers crowd a limit on names and a nested one on bytes. Each use, success and refusal must fit the files that could have been there |
 | Leases never end early; tokens rise and fence | No new grant or `lease_lost` before the term, counted from the request. No write passes after a later grant |
-| The feed has no gap or repeat | Watchers of `/` and of a volume stop and resume all the time. Every acknowledged create, `set_attr`, rename and delete of the other rows' writers appears once and in order, and no refused one does. Lease events and the repeated session are not matched |
+| The feed has no gap or repeat | `/` and a volume each have one long watch, and short ones that resume all the time and must print the same bytes. Every acknowledged create, `set_attr`, rename and delete of the other rows' writers appears once and in order, and no refused one does. So do lease events, and the versions that repeated writes make |
 | A backup is one moment, with all that was acknowledged before | The last one is restored to another layout, and its contents are judged as reads made while `backup` ran |
 | Membership and moves do not show | All of the above, during `member replace`, `grid reshape`, `volume move`, `shard add` and `shard drain` |
 | Commands, flags, JSON and errors are as documented | 10,477 expectations: bad lines, odd names, limits, pages, the order of errors, `denied`, 1,024 repeats, 60 idle seconds, and 2,000 random operations compared with Linux |
@@ -58,6 +58,19 @@ These were [added later](#a-third-reviewer):
 | Overload costs time, not answers | A million operations a second are offered, and a node dies meanwhile |
 | A restore keeps leases, ends sessions and never repeats an ID; a damaged backup restores nothing | Twelve more expectations |
 
+And these [after that](#a-fifth-reviewer):
+
+| Promise | Check |
+| --- | --- |
+| Only a live lease refuses anything, and never a read | `lease_held` goes only to an acquire or a write without a token, while some lease can have lived |
+| `stat` shows a lease exactly while it lives | A reader of the leased files is held against the grants |
+| A watch waits out outages, and positions are the same for all | The long watches may not end. Those of `/` and of a volume must agree |
+| A watch covers its path and no more; a restore ends it | Each kind of write in, beside and out of one directory; a position beyond the log; an old one after a restore |
+| Grids with `Q = R` tolerate what their rows say | 2×2 and 3×3 must serve without the leader and as many acceptors as that |
+| Reads need no leader; a dead shard stops only its own volumes | Both leaders are frozen; each shard in turn is killed |
+| Restarts wait for all acceptors, or for `vouch`; `Q` empty disks stop the cluster | It must be silent and say why. `vouch` must end the first, and not the second |
+| An expired session's write never runs; a folder is one node's | A repeat after the term; a second process in a folder, and another node in it |
+
 Four layouts run side by side: the default, `--plain`, three shards with TLS, and a 3×2 grid with two
 shards. Each has `gridlog bench` at 5,000 operations a second behind it, and trims and compacts every
 few seconds. Faults are dealt from a shuffled deck: kills of one, several or all nodes; freezes; one-way
@@ -65,13 +78,13 @@ and two-way partitions, which clients can mostly see across; wiped, rolled-back 
 the operator's commands, some with a crash or a stall in their way. Partitions are routing rules in a
 private network namespace, so they need root.
 
-Two more follow, with TLS and for twice as long, and without the watcher of `/`, which Python could not
-follow through a flood. *Heavy* has three shards, four lanes, a million files and 80,000 operations a
+Two more follow, with TLS and for twice as long, and without the watcher of `/`, which could not
+follow a flood; they watch two volumes instead. *Heavy* has three shards, four lanes, a million files and 80,000 operations a
 second. *Five rows* has `Q = 3`, the gateway, and disks in memory that can be filled.
 
 ## The checks can fail
 
-- Twenty-one lies are told in a clean record, one at a time, and each must be caught under the right
+- Thirty-one lies are told in a clean record, one at a time, and each must be caught under the right
   promise. This is part of every run.
 - `--lie-about-disks` restarts rolled-back acceptors with `--trust-disk`. In 30 s the real cluster gave
   7,246 answers at times when it must be silent.
@@ -117,7 +130,7 @@ None of the earlier runs, at load averages of up to 160, showed a lost write, a 
 
 On one machine: real power loss (a killed process keeps its unsynced writes), stepped clocks, packet
 loss and delay. Anywhere: the limit of 262,144 waiting commands for two partitions, `no_space`, fairness,
-how soon a session moves, grids with `Q = R`, `vouch`, renewing certificates, the gateway's feed and its
+how soon a session moves, grids with `Q = R` under load, renewing certificates, the gateway's feed and its
 death, the key-value machine, S3, and shards of much over 100 MB. Catching up is judged by answers alone: a premature vote that changes none would not be seen.
 
 ## Again at a2ee603
@@ -242,3 +255,42 @@ for one volume and position, three to five tries of six were refused, and the ot
 writer without a token may be refused, `check_registers` now accepts `lease_held` from any call without a
 token on a leased file. That includes a `stat`, which the old check caught, and it does not ask whether
 there was a lease. No `stat` in the two records above had that answer. No old limit, timing or lie was loosened.
+
+## A fifth reviewer
+
+Somebody who had written none of the system mended both faults of the check.
+
+**`lease_held`.** Three doctored records passed the old check: a `stat` refused for a lease, and a write and
+an acquire refused between one lease's release and the next one's request. All three now fail. A term
+gives no latest end, since a failover may lengthen it, so a lease counts as over once it was released, its
+holder was fenced, or a later acquire or write without a token passed. An acquire left in doubt could take
+effect at any time, and would excuse every later refusal. So the feed is asked which of them did, and where.
+
+**The watcher was the slow part, not the system.** The failure came back on one busy machine, with three
+shards, TLS and 150,000 operations a second, of which 34,500 were writes. All of these ran at once:
+
+| Reader of `/` | Pace |
+| --- | --- |
+| `gridlog watch --json` into a file, from the present | Kept up, on 12% of a core |
+| The same with 300,000 changes to catch up on, into `/dev/null` | 109,000 a second |
+| And into a file | 128,000 a second |
+| The check's | Over 10 s behind, and never reached the end |
+
+A watch gets one page from each lane in a round trip, so its pace falls as reads slow down. Here
+they took 8.5 ms at the median, and in the failed run 14.
+
+The check parsed each change in a thread that shared Python with 25 clients, and between processes that each
+took 0.2 s to start and read. Now one watch writes straight to a file, which is judged at the end. Short watches still
+resume after 50 or 2,000 changes, however far behind, and every byte that they print must be the long
+one's, the background load's changes included. Once 8 MiB behind they leap ahead, so under heavy load
+they read only samples. `trimmed` fails the run from either kind, and so now does any other error but an outage at opening.
+A stand-in for `gridlog` that dropped a change on resuming was caught.
+
+Each run was made once, on one machine at load averages of 25 to 55, and every promise held:
+
+| Run | Faults | Calls | Changes watched | Resumptions |
+| --- | --- | --- | --- | --- |
+| Three shards with TLS, at 150,000 a second for 100 s | 33 | 187,548 | 3,320,339 | 852 |
+| All six layouts | 306 | 932,247 | 789,161 | 812 |
+
+The second also met all 10,554 expectations, and caught all 31 lies.
