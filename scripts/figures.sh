@@ -303,6 +303,33 @@ restarts() {
   done
 }
 
+# catch_up REPLICAS RATE DELAY_MS: writes alone, all to one volume. A replica is down for 8 s of them,
+# and comes back behind a relay that delays what it is sent. Two nodes talk on the connection that
+# the first of them dialled, so it is the last replica.
+catch_up() {
+  local mix=$scratch/writes.toml name=replica-0-$(($1 - 1)) files=14000000 address began running
+  printf '%s\n' [namespace] 'volumes = 1' [mix] create=26.0 delete=22.0 rename=13.0 \
+    set_attr=17.4 lease=19.5 mkdir=1.7 quota_set=0.4 >"$mix"
+  start_cluster --replicas "$1" --lanes 1
+  load "$mix" --files $files
+  settle
+  address=$(node_has $name .address)
+  began=$SECONDS
+  trial "$mix" "$2" 25 --files $files --warmup 1 &
+  running=$!
+  sleep 2
+  kill_node $name
+  sleep 8
+  python3 scripts/delay.py "$address" "127.0.0.2:${address#*:}" "$3" &
+  started+=($!)
+  "$gridlog" node --name $name --data "$cluster/$name" --listen "127.0.0.2:${address#*:}" &>"$scratch/restarted.log" &
+  started+=($!)
+  until grep -q 'loaded the checkpoint' "$scratch/restarted.log"; do sleep 0.05; done
+  echo "loaded with $((began + 25 - SECONDS)) s of load to go, it serves $(time_to_serve $name) later"
+  wait $running
+  show "catching up"
+}
+
 # move FILES RATE SECONDS: all the load is on one volume, so its pause is the longest gap. It stays
 # put for one run, and goes to the other shard 3 s into each of two more.
 move() {
@@ -328,6 +355,6 @@ move() {
 
 case ${1:-} in
   number | hold | idle | leader | kills | connections | ablation | secure | shards | large | small_disk | rebuild) "$@" ;;
-  churn | restarts | move) "$@" ;;
+  churn | restarts | catch_up | move) "$@" ;;
   *) sed -n '2,/^# shellcheck/{/shellcheck/d;s/^# \?//p}' "$0" >&2; exit 2 ;;
 esac

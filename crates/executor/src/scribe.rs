@@ -202,6 +202,14 @@ impl<F: Fs> Scribe<F> {
                 Err(error) if is_damage(&error) => self.on_spoiled(),
                 Err(error) => return Err(error),
             },
+            Question::Between { after, through } => {
+                match journal.read_between(after, through, page_bytes) {
+                    Ok(Some(Page { values, more })) => Answer::Slots { values, more },
+                    Ok(None) => Answer::Unable,
+                    Err(error) if is_damage(&error) => self.on_spoiled(),
+                    Err(error) => return Err(error),
+                }
+            }
             Question::Chunk { file, offset } => match self.files.chunk(file, offset, chunk_bytes) {
                 Ok(chunk) => chunk.map_or(Answer::Replaced, |bytes| Answer::Chunk(bytes.into())),
                 Err(error) if error.kind() == io::ErrorKind::NotFound => self.on_spoiled(),

@@ -29,6 +29,8 @@ use crate::shared_reads::{Helpers, SharedReads};
 const SAVE_BYTES: f64 = (384 << 10) as f64;
 const SHORTEST_SAVE_INTERVAL: Duration = Duration::from_millis(5);
 const LONGEST_SAVE_INTERVAL: Duration = Duration::from_millis(100);
+/// On a slow disk a save is always due, and a peer must get more than one page for each.
+const ANSWERS_BETWEEN_SAVES: usize = 8;
 /// How often the keeper looks whether a compaction is due.
 const KEEPER_INTERVAL: Duration = Duration::from_millis(250);
 const BALANCE_INTERVAL: Duration = Duration::from_millis(500);
@@ -270,9 +272,12 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
                 self.scribe.save()?.into_iter().for_each(|saved| self.emit(Event::Saved(saved)));
             }
             match questions.recv_timeout(next_save.saturating_duration_since(Instant::now())) {
-                Ok((to, ticket, question)) => {
-                    let answer = self.scribe.answer(question)?;
-                    self.emit(Event::Answered { to, ticket, answer });
+                Ok(first) => {
+                    let waiting = questions.try_iter().take(ANSWERS_BETWEEN_SAVES - 1);
+                    for (to, ticket, question) in std::iter::once(first).chain(waiting) {
+                        let answer = self.scribe.answer(question)?;
+                        self.emit(Event::Answered { to, ticket, answer });
+                    }
                 }
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return self.scribe.save().map(drop),

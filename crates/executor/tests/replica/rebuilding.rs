@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use gridlog_executor::Tuning;
 use gridlog_kv::{Op, partition_of};
 use gridlog_protocol::{Note, Slot};
 use gridlog_storage::Fs;
@@ -207,4 +208,64 @@ fn a_replica_keeps_its_checkpoint_and_says_why_it_waits_while_no_peer_is_up() {
     assert!(shard.nodes[0].reported > Slot(0) && !shard.replica(0).serving);
     shard.start(1);
     shard.assert_catches_up(0);
+}
+
+/// The first replica has missed `slots` writes of `bytes` each, which its peer's journal has.
+fn far_behind(slots: u32, bytes: usize) -> Shard {
+    let mut shard = Shard::new(2);
+    shard.nodes.iter_mut().for_each(|node| node.tuning = Tuning::default());
+    shard.restart(1);
+    shard.churn(20);
+    shard.crash(0);
+    for number in 0..slots {
+        shard.log.write(Op::Put { key: &[number as u8], value: &vec![1; bytes] });
+    }
+    shard.run_until(|shard| shard.replica(1).durable == shard.log.end());
+    shard
+}
+
+#[test]
+fn several_pages_of_a_journal_come_in_one_round_trip() {
+    let mut shard = far_behind(1000, 20_000);
+    shard.trimmed = shard.log.end();
+    shard.start(0);
+    shard.run_until(|shard| shard.count(0, Note::SlotsRecited) > 0);
+    // A round trip is two ticks, and there are 20 pages.
+    (0..20).for_each(|_| shard.tick());
+    assert_eq!(shard.replica(0).applied, shard.log.end());
+    shard.assert_catches_up(0);
+}
+
+#[test]
+fn a_long_absence_is_made_up_from_a_peer_though_the_acceptors_have_it_all() {
+    for seed in 0..5 {
+        let mut shard = far_behind(10_000, 10);
+        shard.reseed(seed);
+        shard.loss = if seed == 0 { 0.0 } else { 0.3 };
+        shard.start(0);
+        shard.churn(50);
+        shard.assert_catches_up(0);
+        assert!(seed > 0 || shard.count(0, Note::SlotsRecited) > 9000);
+    }
+}
+
+#[test]
+fn a_shortcut_that_fails_leaves_the_acceptors_to_supply_the_rest() {
+    let mut shard = far_behind(30_000, 10);
+    shard.start(0);
+    shard.run_until(|shard| shard.count(0, Note::SlotsRecited) > 0);
+    shard.crash(1);
+    shard.assert_catches_up(0);
+    assert!(shard.count(0, Note::SlotsFetched) > 0);
+}
+
+#[test]
+fn no_checkpoint_is_copied_while_the_acceptors_have_the_log() {
+    let mut shard = far_behind(10_000, 10);
+    shard.nodes[1].tuning.journal_floor_bytes = 0;
+    shard.restart(1);
+    shard.run_until(|shard| shard.count(1, Note::Compactions) > 0);
+    shard.start(0);
+    shard.assert_catches_up(0);
+    assert_eq!(shard.count(0, Note::ChunksCopied), 0);
 }

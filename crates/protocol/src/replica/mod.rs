@@ -13,6 +13,7 @@ mod order;
 mod peer;
 mod progress;
 mod reads;
+mod recital;
 mod rescue;
 mod scales;
 mod serve;
@@ -64,6 +65,8 @@ pub struct Replica {
     rescue: Option<Rescue>,
     donors_tried: usize,
     next_rescue: Time,
+    /// When a peer may next be asked for slots that the acceptors still have.
+    next_shortcut: Time,
     next_reminder: Time,
     next_report: Time,
     next_sweep: Time,
@@ -108,6 +111,7 @@ impl Replica {
             rescue: None,
             donors_tried: 0,
             next_rescue: cx.now,
+            next_shortcut: cx.now,
             next_reminder: cx.now,
             next_report: cx.now,
             next_sweep: cx.now,
@@ -265,7 +269,7 @@ impl Replica {
         let applied = self.progress.applied;
         Some(match (&self.state, &self.rescue) {
             (State::Loading { .. }, _) => "loading the checkpoint".to_owned(),
-            (_, Some(rescue)) => rescue.describe(cx),
+            (_, Some(rescue)) => rescue.describe(self.order.is_trimmed_past(), cx),
             _ if self.order.is_trimmed_past() => format!(
                 "the log is trimmed past slot {applied}; waiting for a sound replica of shard {} \
                  to copy from",

@@ -84,6 +84,11 @@ impl Order {
         self.trimmed > self.delivered && !self.has_next()
     }
 
+    /// More is left to deliver than one survey covers.
+    pub fn is_far_behind(&self) -> bool {
+        self.committed.since(self.delivered) > SLOTS_PER_SURVEY
+    }
+
     /// A read is waiting for `slot`.
     pub fn want(&mut self, slot: Slot) {
         self.wanted = self.wanted.max(slot);
@@ -131,7 +136,7 @@ impl Order {
         Some((self.delivered, value))
     }
 
-    fn has_next(&self) -> bool {
+    pub fn has_next(&self) -> bool {
         self.buffer.contains_key(&self.delivered.next())
     }
 

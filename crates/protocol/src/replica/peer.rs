@@ -18,6 +18,11 @@ pub enum Question {
     Spoiled,
     /// What would you restart from? The answer is `Files`, however far back the journal goes.
     Checkpoint,
+    /// What follows `after`, no further than `through`? The answer is `Slots`, or `Unable`.
+    Between {
+        after: Slot,
+        through: Slot,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

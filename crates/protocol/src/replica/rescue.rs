@@ -1,14 +1,19 @@
-//! Catching up from a peer, once the acceptors have trimmed the next slot.
+//! Catching up from a peer, once the acceptors have trimmed the next slot, or as a shortcut when
+//! much is missing: they would have to read every shard's slices, on the thread that writes votes.
 //!
-//! If the peer's journal reaches back far enough, its slots stand in for the log. Otherwise the
-//! replica first copies the peer's checkpoint and loads that. Any attempt may be dropped at any
-//! point: the disk stays loadable, and the next attempt keeps the files that have arrived.
+//! If the peer's journal reaches back far enough, its slots stand in for the log. Otherwise a
+//! replica that has no other way first copies the peer's checkpoint and loads that. Any attempt may
+//! be dropped at any point: the disk stays loadable, and the next keeps the files that have arrived.
 
 use super::download::{Asker, Download};
+use super::recital::{Page, Recital};
 use super::{Answer, FileInfo, Job, Question, Replica, State, Unstored};
 use crate::message::{Message, ToReplica};
-use crate::value::Value;
-use crate::{Context, NodeId, Note, Slot, Ticket};
+use crate::{Context, NodeId, Note, Ticket};
+
+/// After any attempt, the acceptors have this long to supply the few slots that the peer had yet
+/// to save. Another recital would only leave a new gap.
+const SHORTCUT_PAUSE_IN_PATIENCES: u32 = 50;
 
 /// One attempt, with one peer.
 pub(super) struct Rescue {
@@ -20,8 +25,8 @@ pub(super) struct Rescue {
 enum Stage {
     /// Nothing has come from the peer yet.
     Asking,
-    /// Reading its journal. The latest page followed this slot.
-    Reciting(Slot),
+    /// Reading its journal.
+    Reciting(Recital),
     /// The disk is working out which of its files are needed.
     Planning {
         chunk_bytes: u32,
@@ -39,12 +44,13 @@ impl Rescue {
         !matches!(self.stage, Stage::Asking)
     }
 
-    pub fn describe(&self, cx: &Context) -> String {
+    pub fn describe(&self, is_stranded: bool, cx: &Context) -> String {
         let peer = cx.membership.name_of(self.peer());
         match &self.stage {
-            Stage::Asking => {
+            Stage::Asking if is_stranded => {
                 format!("the log is trimmed past this replica; asking {peer} for help")
             }
+            Stage::Asking => format!("far behind the log; asking {peer} for help"),
             Stage::Reciting(_) => format!("catching up from the journal of {peer}"),
             Stage::Planning { .. } => format!("copying the checkpoint of {peer}"),
             Stage::Copying(download) => {
@@ -57,9 +63,7 @@ impl Rescue {
 
 impl Replica {
     pub(super) fn poll_rescue(&mut self, cx: &mut Context) {
-        let is_stranded =
-            self.order.is_trimmed_past() && !cx.membership.placement.is_vacant(self.shard);
-        if self.rescue.is_none() && is_stranded && cx.due(self.next_rescue) {
+        if self.rescue.is_none() && self.wants_help(cx) && cx.due(self.next_rescue) {
             self.rescue = self.donor(cx).map(|peer| Rescue {
                 id: cx.ticket(),
                 asker: Asker::new(peer),
@@ -67,11 +71,13 @@ impl Replica {
             });
         }
         let Some(Rescue { asker, stage, .. }) = &mut self.rescue else { return };
+        self.next_shortcut = cx.now + cx.settings.patience * SHORTCUT_PAUSE_IN_PATIENCES;
         match stage {
-            Stage::Asking if !self.order.is_trimmed_past() => return self.rescue = None,
-            // One page is on its way while the lanes work through the one before, and no more.
-            Stage::Reciting(page) if self.progress.dispatched < *page => {}
-            Stage::Asking | Stage::Reciting(_) => {
+            Stage::Asking if !self.order.is_trimmed_past() && !self.order.is_far_behind() => {
+                return self.rescue = None;
+            }
+            Stage::Reciting(recital) => recital.fill_window(asker, cx),
+            Stage::Asking => {
                 if !asker.is_waiting() {
                     asker.ask(Question::After(self.order.delivered()), cx);
                 }
@@ -89,6 +95,15 @@ impl Replica {
         }
     }
 
+    fn wants_help(&self, cx: &Context) -> bool {
+        let wants_shortcut = self.order.is_far_behind()
+            && !self.order.has_next()
+            && matches!(self.state, State::Loaded)
+            && cx.now >= self.next_shortcut;
+        (self.order.is_trimmed_past() || wants_shortcut)
+            && !cx.membership.placement.is_vacant(self.shard)
+    }
+
     /// Asks the peer whose checkpoint is being loaded to keep the journal that follows it.
     pub(super) fn keep_source(&mut self, source: NodeId, cx: &mut Context) {
         if cx.every(&mut self.next_reminder, cx.patience() * 3) {
@@ -100,12 +115,20 @@ impl Replica {
         let Some(rescue) = &mut self.rescue else { return };
         let Some(question) = rescue.asker.settle(ticket, cx) else { return };
         match (question, answer, &mut rescue.stage) {
-            (Question::After(slot), ..) if slot != self.order.delivered() => self.rescue = None,
-            (Question::After(slot), Answer::Slots { values, more }, _) => {
-                rescue.stage = Stage::Reciting(slot);
-                self.on_recited(slot, values, more, cx);
+            (Question::After(after), Answer::Slots { values, more }, _) => {
+                let page = Page { after, values, more };
+                rescue.stage = Stage::Reciting(Recital::following(&page));
+                self.on_recited(page, cx);
             }
-            // The journal may have brought this replica within reach of the acceptors.
+            (Question::Between { after, .. }, answer, Stage::Reciting(recital)) => {
+                // The peer's journal may end anywhere in the window, and what is before that is good.
+                recital.on_page(match answer {
+                    Answer::Slots { values, more } => Page { after, values, more },
+                    _ => Page { after, values: Vec::new(), more: false },
+                });
+            }
+            (Question::After(slot), ..) if slot != self.order.delivered() => self.rescue = None,
+            // No shortcut is worth giving up the state for.
             (_, Answer::Files { .. }, _) if !self.order.is_trimmed_past() => self.rescue = None,
             (Question::After(_), Answer::Files { files, chunk_bytes, placed_at }, _) => {
                 // The disk may be changed only once the lanes are idle. The question is repeated.
@@ -126,17 +149,31 @@ impl Replica {
         }
     }
 
-    fn on_recited(&mut self, mut slot: Slot, values: Vec<Value>, more: bool, cx: &mut Context) {
+    /// Takes a page only when the lanes have had the last, so that the window bounds what waits.
+    pub(super) fn turn_page(&mut self, cx: &mut Context) {
+        while self.recited.is_empty()
+            && let Some(Rescue { asker, stage: Stage::Reciting(recital), .. }) = &mut self.rescue
+            && let Some(page) = recital.pop(asker, cx)
+        {
+            self.on_recited(page, cx);
+        }
+    }
+
+    /// The acceptors may have supplied some of the page meanwhile.
+    fn on_recited(&mut self, Page { after, values, more }: Page, cx: &mut Context) {
         if !matches!(self.state, State::Loaded) {
             return self.load(None, cx);
         }
-        cx.note_many(Note::SlotsRecited, values.len() as u64);
-        for value in values {
-            slot = slot.next();
+        let delivered = self.order.delivered();
+        let slots = (1..).map(|step| after.plus(step)).zip(values);
+        for (slot, value) in slots.filter(|&(slot, _)| slot > delivered) {
+            cx.note(Note::SlotsRecited);
             self.epoch = value.membership().map_or(self.epoch, |membership| membership.epoch);
             self.recited.push_back((slot, value));
         }
-        self.restart_order(slot);
+        if let Some(&(last, _)) = self.recited.back() {
+            self.restart_order(last);
+        }
         if !more {
             self.rescue = None;
         }

@@ -122,7 +122,7 @@ impl Replica {
     fn take_slots(&mut self, round: &mut Round, cx: &mut Context) {
         let mut bytes = 0;
         while bytes < ROUND_SLOT_BYTES
-            && let Some((slot, value)) = self.next_slot()
+            && let Some((slot, value)) = self.next_slot(cx)
         {
             assert_eq!(slot, self.progress.dispatched.next(), "slots are applied in order");
             if let Some(membership) = value.membership() {
@@ -135,7 +135,8 @@ impl Replica {
         }
     }
 
-    fn next_slot(&mut self) -> Option<(Slot, Value)> {
+    fn next_slot(&mut self, cx: &mut Context) -> Option<(Slot, Value)> {
+        self.turn_page(cx);
         self.recited.pop_front().or_else(|| self.order.pop())
     }
 

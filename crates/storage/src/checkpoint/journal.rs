@@ -216,13 +216,24 @@ impl<F: Fs> Journal<F> {
 
     /// About `max_bytes` of the slots that follow `after`, or `None` if the next is not here.
     pub fn read_after(&self, after: Slot, max_bytes: u64) -> io::Result<Option<Page>> {
+        self.read_between(after, Slot(u64::MAX), max_bytes)
+    }
+
+    /// The same, but no further than `through`.
+    pub fn read_between(
+        &self,
+        after: Slot,
+        through: Slot,
+        max_bytes: u64,
+    ) -> io::Result<Option<Page>> {
         let Some(segment) = self.segment_of(after.next()) else { return Ok(None) };
         let file = self.fs.open(&name(segment.first))?;
         file.read_sparingly();
         let (landmark, offset) = segment.landmark(after.next());
         let mut records = Records::new(&file, landmark, offset);
         let (mut values, mut bytes) = (Vec::new(), 0);
-        while records.slot <= segment.last && (values.is_empty() || bytes < max_bytes) {
+        while records.slot <= segment.last.min(through) && (values.is_empty() || bytes < max_bytes)
+        {
             let (slot, value) = records.next()?.ok_or(BadFrame::Truncated)?;
             if slot > after {
                 bytes += value.size_bytes() as u64;
