@@ -51,10 +51,15 @@ impl Directory {
         }
     }
 
+    #[inline]
+    pub(super) fn name(&self) -> &[u8] {
+        self.short_name.get(..self.name_bytes.into()).unwrap_or(&self.long_name)
+    }
+
     /// The rest of `path`, if it ends in a slash and this directory's name.
     #[inline]
     pub(super) fn strip_from<'a>(&self, path: &'a [u8]) -> Option<&'a [u8]> {
-        let name = self.short_name.get(..self.name_bytes.into()).unwrap_or(&self.long_name);
+        let name = self.name();
         path.strip_suffix(name).filter(|_| !name.is_empty())?.strip_suffix(b"/")
     }
 }

@@ -13,11 +13,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use foldhash::quality::FixedState;
 use gridlog_protocol::cache::fetch_line;
 
-use super::DirectoryId;
+use super::{DirectoryId, Store};
 
 const WAYS: usize = 4;
 /// A larger table starts afresh when it must grow, since copying it would be a pause.
 const MOST_COPIED_BUCKETS: usize = 1 << 17;
+/// A directory that is deeper than this gets a hint only when it is used.
+const MOST_LEVELS: usize = 32;
+/// How many hints have their cache misses overlapped.
+const GROUP: usize = 32;
 
 /// Newest first. A hint has half of a path's hash above a directory's place, and zero is no hint.
 #[derive(Default)]
@@ -97,6 +101,48 @@ impl Hints {
     fn bucket(&self, path: PathHash) -> Option<&Bucket> {
         self.0.get().map(|buckets| &buckets[path.index(buckets.len())])
     }
+}
+
+impl Store {
+    /// For a store that has just been restored, in which siblings are neighbours and no place is
+    /// free. Without a hint nothing can be prefetched, and a replay comes to most directories once.
+    pub(super) fn hint_at_every_directory(&self) {
+        let count = self.directories.len();
+        let (mut parent, mut path) = (DirectoryId::ROOT, Some(Vec::new()));
+        let mut hints = (1..count as u32).map(DirectoryId).filter_map(|id| {
+            let directory = self.directory(id);
+            if directory.parent != parent {
+                (parent, path) = (directory.parent, self.path_of(directory.parent, MOST_LEVELS));
+            }
+            let path = path.as_mut()?;
+            let above = path.len();
+            push_name(path, directory.name());
+            let hash = PathHash::of(path);
+            path.truncate(above);
+            self.hints.prefetch(hash);
+            Some((hash, id))
+        });
+        let mut group = Vec::with_capacity(GROUP);
+        while let Some(first) = hints.next() {
+            group.extend(std::iter::once(first).chain(hints.by_ref().take(GROUP - 1)));
+            group.drain(..).for_each(|(hash, id)| self.hints.remember(hash, id, count));
+        }
+    }
+
+    fn path_of(&self, id: DirectoryId, most_levels: usize) -> Option<Vec<u8>> {
+        if id == DirectoryId::ROOT {
+            return Some(Vec::with_capacity(256));
+        }
+        let directory = self.directory(id);
+        let mut path = self.path_of(directory.parent, most_levels.checked_sub(1)?)?;
+        push_name(&mut path, directory.name());
+        Some(path)
+    }
+}
+
+fn push_name(path: &mut Vec<u8>, name: &[u8]) {
+    path.push(b'/');
+    path.extend_from_slice(name);
 }
 
 fn buckets_for(directories: usize) -> usize {

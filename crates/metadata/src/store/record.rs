@@ -110,6 +110,14 @@ impl<'a> Packed<'a> {
         codec::decode(self.logical()).expect("only packed records are stored")
     }
 
+    /// Takes the encoding of a file's record as it is, unless one of its numbers is padded.
+    #[inline]
+    pub fn of_file(encoded: &'a [u8]) -> Option<Self> {
+        let pads = |(&before, &byte): (&u8, &u8)| (before >= 0x80) & (byte == 0);
+        let is_padded = encoded.iter().zip(&encoded[1..]).map(pads).fold(false, |any, it| any | it);
+        (!is_padded).then_some(Packed(encoded))
+    }
+
     /// What follows the file's record that `bytes` begin with, found without decoding it.
     #[inline]
     pub fn skip_file(bytes: &[u8]) -> Option<&[u8]> {
@@ -152,5 +160,18 @@ impl<'a> Packed<'a> {
     #[inline]
     fn is_directory(self) -> bool {
         self.0[0] == Kind::Directory as u8
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_padded_number_decodes_but_is_not_kept() {
+        let (plain, padded) =
+            ([0, 0x80, 1, 0, 0, 0, 0, 1, 0], [0, 0x80, 1, 0x80, 0, 0, 0, 0, 1, 0]);
+        assert_eq!(Packed::of_file(&plain).unwrap().unpack(), codec::decode(&padded).unwrap());
+        assert!(Packed::of_file(&padded).is_none());
     }
 }

@@ -41,6 +41,7 @@ impl Store {
         if u64::from_le_bytes(read_array(from)?) != skimmer.store.digest() {
             return Err(damaged("its digest does not match its contents"));
         }
+        skimmer.store.hint_at_every_directory();
         skimmer.store.with_use_counted()
     }
 
@@ -239,16 +240,20 @@ impl Run {
         let (mut used, mut children) = (Usage::ZERO, (self.first_child.0..).map(DirectoryId));
         let mut buffer = PackBuffer::default();
         while !items.is_empty() {
-            let (name, record): (&[u8], Record) = take(&mut items)?;
+            let name: &[u8] = take(&mut items)?;
+            let (encoded, record) = (items, take::<Record>(&mut items)?);
+            let encoded = &encoded[..encoded.len() - items.len()];
             let is_stray_file = record.kind == Kind::File && self.parent == DirectoryId::ROOT;
             if !is_encoded_name(name) || !record.is_sound() || is_stray_file {
                 return Err(damaged("an entry is impossible"));
             }
-            let contents = match record.kind {
-                Kind::File => None,
-                Kind::Directory => take::<Limits>(&mut items).map(|_| children.next())?,
+            let packed = match record.kind {
+                Kind::File => Packed::of_file(encoded).ok_or_else(garbled)?,
+                Kind::Directory => {
+                    take::<Limits>(&mut items)?;
+                    record.pack(children.next(), &mut buffer)
+                }
             };
-            let packed = record.pack(contents, &mut buffer);
             used = used + Usage { names: 1, bytes: record.size };
             summary.add(Summary::of_entry(self.parent_id, name, packed));
             leaf.push(name, packed.0).map_err(out_of_order)?;
