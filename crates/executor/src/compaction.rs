@@ -1,6 +1,6 @@
 //! Rewriting the images of what has changed, one file at a time, so that the journal can go.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, Write};
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -32,11 +32,13 @@ pub(crate) struct Compaction {
     all: Vec<PartitionId>,
     /// What remains to be written, and how much memory that is. A file leaves only once it has
     /// been, so a step can be retried.
-    files: BTreeMap<FileId, u64>,
+    files: VecDeque<(FileId, u64)>,
     state_bytes: u64,
     /// How much journal it was begun for.
     journal_bytes: u64,
     is_repair: bool,
+    /// A restart found it due already, and so has probably cut one short.
+    is_late: bool,
 }
 
 impl Compaction {
@@ -57,7 +59,16 @@ impl Compaction {
             *files.entry(if is_large { own } else { pack_of(partition) }).or_default() += bytes;
         }
         let journal_bytes = scribe.journal_bytes();
-        Compaction { common, all, files, state_bytes, journal_bytes, is_repair: false }
+        let files = in_order(files, scribe);
+        Compaction {
+            common,
+            all,
+            files,
+            state_bytes,
+            journal_bytes,
+            is_repair: false,
+            is_late: false,
+        }
     }
 
     /// Covers every file, since any may be damaged.
@@ -66,17 +77,22 @@ impl Compaction {
         scribe: &Scribe<F>,
         survey: Survey,
     ) -> Compaction {
-        let mut compaction = Compaction::plan(
+        let compaction = Compaction::plan(
             lanes,
             scribe,
             Survey { changed: survey.all.clone(), ..survey },
             Vec::new(),
         );
         // A pack that all its partitions have outgrown is still read, and so must be sound.
+        let mut files: BTreeMap<_, _> = compaction.files.iter().copied().collect();
         for file in scribe.files.list() {
-            compaction.files.entry(file.id).or_insert(file.bytes);
+            files.entry(file.id).or_insert(file.bytes);
         }
-        Compaction { is_repair: true, ..compaction }
+        Compaction { files: in_order(files, scribe), is_repair: true, ..compaction }
+    }
+
+    pub fn late(self, is_late: bool) -> Compaction {
+        Compaction { is_late, ..self }
     }
 
     pub fn is_repair(&self) -> bool {
@@ -86,7 +102,7 @@ impl Compaction {
     pub fn haste<F: Fs>(&self, scribe: &Scribe<F>) -> io::Result<Haste> {
         // Until a page has been written, a change to it makes a copy. So the longer a partition
         // takes to write, the nearer it comes to taking its memory twice.
-        let next = self.files.values().next().copied().unwrap_or(0);
+        let next = self.files.front().map_or(0, |&(_, bytes)| bytes);
         let is_bulky = next > self.state_bytes / 8;
         let is_cramped = is_bulky && self.state_bytes + next > scribe.tuning.state_limit_bytes;
         // The acceptors keep the whole log until what has been moved here is saved.
@@ -95,7 +111,8 @@ impl Compaction {
         }
         // It should be over when the next is about half due, and before the journal is out of room.
         let in_time = 2 * scribe.image_bytes() / self.journal_bytes.max(1);
-        let remaining: u64 = self.files.values().sum();
+        let in_time = if self.is_late { MOST_LEAD } else { in_time };
+        let remaining: u64 = self.files.iter().map(|&(_, bytes)| bytes).sum();
         let room = scribe.room_bytes()?.max(1);
         // The journal that grows meanwhile stays until the next one ends, so it may take only half.
         let in_half = (self.state_bytes * 7 / 2).div_ceil(room + scribe.journal_bytes());
@@ -117,7 +134,7 @@ impl Compaction {
         scribe: &Scribe<F>,
         pace: Pace,
     ) -> io::Result<()> {
-        let Some(&id) = self.files.keys().next() else { return Ok(()) };
+        let Some(&(id, _)) = self.files.front() else { return Ok(()) };
         let files = &scribe.files;
         match id {
             FileId::Image(only) => files.write(id, pace, |to| write_images(lanes, [only], to))?,
@@ -136,9 +153,18 @@ impl Compaction {
                 scribe.on_compacted(self.common.slot(), pace)?;
             }
         }
-        self.files.remove(&id);
+        self.files.pop_front();
         Ok(())
     }
+}
+
+/// The oldest images go first, so that a compaction which a restart cut short is taken up where it
+/// stopped. Packs still follow all images, and the base all packs.
+fn in_order<F: Fs>(files: BTreeMap<FileId, u64>, scribe: &Scribe<F>) -> VecDeque<(FileId, u64)> {
+    let mut files = Vec::from_iter(files);
+    let images = files.partition_point(|(id, _)| matches!(id, FileId::Image(_)));
+    files[..images].sort_by_cached_key(|&(id, _)| scribe.files.get(id).map(|file| file.slot));
+    files.into()
 }
 
 /// Holds one clone at a time, which bounds the memory that copying on write can take.

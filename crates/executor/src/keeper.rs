@@ -31,6 +31,8 @@ pub(crate) struct Keeper<S, F: Fs> {
     replay_bytes: u64,
     /// The same, of what that compaction was begun for.
     earlier_replay_bytes: u64,
+    /// Nothing has asked whether a compaction is due since the last load.
+    is_fresh: bool,
     incoming: Option<(Ticket, Incoming<F>)>,
     release: Release,
 }
@@ -55,6 +57,7 @@ impl<S: StateMachine, F: Fs> Keeper<S, F> {
             compaction: None,
             replay_bytes: 0,
             earlier_replay_bytes: 0,
+            is_fresh: false,
             incoming: None,
             release: Release::default(),
         }
@@ -116,7 +119,10 @@ impl<S: StateMachine, F: Fs> Keeper<S, F> {
         match (Loader { lanes, scribe, genesis, parallel: self.parallel }).load() {
             Ok((loaded, outdated)) => {
                 tracing::info!(slot = %loaded.slot, "loaded the checkpoint");
-                self.outdated = outdated;
+                // What images already had was not run, but the next load must read it all again.
+                let share = scribe.journal_bytes() / scribe.tuning.load_threads as u64;
+                self.replay_bytes = share.max(lanes.take_replay_bytes());
+                (self.outdated, self.is_fresh) = (outdated, true);
                 Ok(Event::Loaded(loaded))
             }
             Err(error) if is_damage(&error) => Ok(Event::Damaged(error.to_string())),
@@ -195,13 +201,16 @@ impl<S: StateMachine, F: Fs> Keeper<S, F> {
         let reshuffled_at = self.lanes.lock(0).common().reshuffled_at();
         self.replay_bytes += self.lanes.take_replay_bytes();
         let need = self.scribe.need(reshuffled_at, self.replay_bytes)?;
+        let is_late = std::mem::take(&mut self.is_fresh);
         // Going on would replace the files that a peer is copying, and the journal that it needs next.
         let may_wait = need == Need::None && self.scribe.held.load(Relaxed);
         if may_wait && !self.compaction.as_ref().is_some_and(Compaction::is_repair) {
             return Ok(None);
         }
         Ok(match self.compaction.take() {
-            None if need != Need::None => self.start_compaction(),
+            None if need != Need::None => {
+                self.start_compaction().map(|compaction| compaction.late(is_late))
+            }
             under_way => under_way,
         })
     }

@@ -224,3 +224,31 @@ fn an_image_that_goes_missing_before_any_base_names_it_is_noticed() {
     }
     assert!(lost > 0, "the steps must reach the compaction");
 }
+
+#[test]
+fn compactions_that_restarts_keep_cutting_short_still_reach_every_image() {
+    let mut shard = Shard::new(1);
+    let write_all = |shard: &mut Shard, fill| {
+        (0..12).for_each(|key| shard.log.write(Op::Put { key: &[key], value: &[fill; 2000] }));
+    };
+    let image = |shard: &Shard, key| {
+        let name = format!("image-{:05}", gridlog_kv::partition_of(&[key]).0);
+        shard.nodes[0].fs.read_file(&name).unwrap().unwrap()
+    };
+    write_all(&mut shard, 1);
+    shard.run_until(|shard| shard.count(0, Note::Compactions) == 1);
+    let before: Vec<_> = (0..12).map(|key| image(&shard, key)).collect();
+    shard.nodes[0].compacts = false;
+    for fill in 2..8 {
+        (0..2).for_each(|_| write_all(&mut shard, fill));
+        wait_until_durable(&mut shard);
+        shard.nodes[0].compacts = true;
+        (0..4).for_each(|_| shard.tick());
+        shard.nodes[0].compacts = false;
+        assert!(shard.count(0, Note::Compactions) <= u64::from(fill == 2), "it was not cut short");
+        shard.trimmed = shard.log.end();
+        shard.restart(0);
+        shard.assert_catches_up(0);
+    }
+    assert!((0..12).all(|key| image(&shard, key) != before[usize::from(key)]));
+}

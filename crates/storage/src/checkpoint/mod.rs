@@ -11,8 +11,8 @@
 //! One invariant holds at every instant: **the newest image of each partition has every change up
 //! to B.** An image may be of any later slot, because a replay skips what it already has. So any
 //! file may be replaced by a later version, this replica's or a peer's, one at a time and with no
-//! other bookkeeping, provided that it is done in the order of [`FileId`]: a partition enters a
-//! file of its own before it leaves its pack, and `base` moves last. With no `base`, B is zero.
+//! other bookkeeping, provided that the kinds of [`FileId`] go in their order: a partition enters
+//! a file of its own before it leaves its pack, and `base` moves last. With no `base`, B is zero.
 //!
 //! What an image holds is the caller's business.
 //!
