@@ -21,7 +21,7 @@ use super::{Plan, Trial};
 use crate::random::hash;
 use crate::schedule::Schedule;
 use crate::tally::{Offset, Tally};
-use crate::traffic::{MILLISECOND, Nanos, Request, SECOND, Traffic, Verb};
+use crate::traffic::{Fate, MILLISECOND, Nanos, Request, SECOND, Traffic, Verb};
 use crate::unix_time;
 
 /// A thread that keeps up sends at most this often. What a request waits for that is part of its latency.
@@ -116,7 +116,11 @@ impl<T: Traffic> Books<T> {
             Ok(result) => {
                 self.tally.on_answer(verb, due, at, self.traffic.judge(ticket, now, result))
             }
-            Err(_) => self.tally.on_refused(verb.is_read(), due, at),
+            Err(failure) => {
+                let fate = if failure.is_definite() { Fate::Refused } else { Fate::Unknown };
+                self.traffic.withdraw(ticket, fate);
+                self.tally.on_refused(verb.is_read(), due, at);
+            }
         }
     }
 

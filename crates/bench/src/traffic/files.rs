@@ -14,7 +14,7 @@ use super::popular::Popular;
 use super::register::{Recent, Register};
 use super::shared::Shared;
 use super::ticket::{Held, Target, Ticket};
-use super::{Nanos, Request, Traffic, Verb, Verdict, Wrong};
+use super::{Fate, Nanos, Request, Traffic, Verb, Verdict, Wrong};
 use crate::namespace::{Folder, SIZE_BITS, quota_limits, text};
 
 /// One new directory in this many gets a file and stays. The others are deleted again.
@@ -143,9 +143,9 @@ impl FileTraffic {
         self.request((Verb::Mkdir, own.place.folder.volume), Ticket::Make(own), command, op)
     }
 
-    fn delete(&mut self, command: &mut Vec<u8>) -> Option<Request<Ticket>> {
-        let empty = self.pools.take(Sort::Empty, &mut self.rng);
-        let own = empty.or_else(|| self.pools.take(Sort::File, &mut self.rng))?;
+    /// Deletes a name of the first of these sorts that has one.
+    fn delete(&mut self, sorts: &[Sort], command: &mut Vec<u8>) -> Option<Request<Ticket>> {
+        let own = sorts.iter().find_map(|&sort| self.pools.take(sort, &mut self.rng))?;
         own.place.path(&self.shared.model, &mut self.path);
         let op = |path| Op::Delete { path, if_version: None, token: None };
         Some(self.request(
@@ -296,14 +296,33 @@ impl Traffic for FileTraffic {
             Verb::Mkdir => self.mkdir(command),
             verb @ (Verb::QuotaSet | Verb::QuotaGet) => self.quota(verb, command),
             // Only in its first moments does a thread have nothing to delete or rename.
-            Verb::Delete => self.delete(command).unwrap_or_else(|| self.create(command)),
+            Verb::Delete => self
+                .delete(&[Sort::Empty, Sort::File], command)
+                .unwrap_or_else(|| self.create(command)),
             Verb::Rename => self.rename(command).unwrap_or_else(|| self.create(command)),
-            _ => self.create(command),
+            // Clearing up takes a create's turn. In a delete's, it would leave creates ahead.
+            _ => self.delete(&[Sort::Doubtful], command).unwrap_or_else(|| self.create(command)),
         }
     }
 
     fn judge(&mut self, ticket: Ticket, now: Nanos, result: &[u8]) -> Result<Verdict, Wrong> {
         self.verdict(ticket, now, result).map_err(|fault| self.describe(ticket, fault, result))
+    }
+
+    fn withdraw(&mut self, ticket: Ticket, fate: Fate) {
+        match (ticket, fate) {
+            (Ticket::StatOwn(own), _)
+            | (
+                Ticket::Furnish(own) | Ticket::Delete(own) | Ticket::Rename { own, .. },
+                Fate::Refused,
+            ) => self.pools.put(own),
+            (Ticket::Make(own) | Ticket::Delete(own), Fate::Unknown) => self.pools.doubt(own),
+            (Ticket::Rename { own, to }, Fate::Unknown) => {
+                self.pools.doubt(own);
+                self.pools.doubt(Own { place: to, ..own });
+            }
+            _ => {}
+        }
     }
 
     fn skip(&mut self) -> bool {

@@ -6,7 +6,7 @@ use super::files::{FileTraffic, Resting};
 use super::own::{Own, Sort};
 use super::page::check_attributes;
 use super::ticket::{Held, Target, Ticket};
-use super::{MILLISECOND, Nanos, Verdict, Wrong};
+use super::{Fate, MILLISECOND, Nanos, Traffic, Verdict, Wrong};
 use crate::namespace::{Folder, quota_limits, text};
 
 type Judged = Result<Verdict, &'static str>;
@@ -54,12 +54,18 @@ impl FileTraffic {
             (Ticket::Furnish(own), Ok(Answer::Created { id })) => {
                 self.pools.put(Own { id, sort: Sort::Furnished, ..own });
             }
+            // It is not buried, since the write that is in doubt may yet make it.
+            (
+                Ticket::Delete(Own { sort: Sort::Doubtful, .. }),
+                Ok(Answer::Done) | Err(Error::NotFound),
+            ) => {}
             (Ticket::Delete(own), Ok(Answer::Done)) => self.pools.bury(own.place),
             (Ticket::Rename { own, to }, Ok(Answer::Done)) => {
                 self.pools.bury(own.place);
                 self.pools.put(Own { place: to, ..own });
             }
             (Ticket::Make(_) | Ticket::Furnish(_) | Ticket::Rename { .. }, Err(Error::NoSpace)) => {
+                self.withdraw(ticket, Fate::Refused);
                 return Ok(Verdict::NoSpace);
             }
             _ => return Err("that cannot be its answer"),

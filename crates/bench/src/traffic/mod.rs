@@ -88,10 +88,16 @@ pub enum Verdict {
 #[error("{0}")]
 pub struct Wrong(pub String);
 
+/// What is known of a request that got no answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    /// It had no effect and never will.
+    Refused,
+    /// It may take effect at any later time, and no later answer is called wrong because of it.
+    Unknown,
+}
+
 /// The requests of one generator thread.
-///
-/// A ticket that is dropped unjudged stands for a request with an unknown outcome. It may take
-/// effect at any later time, and no later answer is called wrong because of it.
 pub trait Traffic {
     type Ticket;
 
@@ -99,6 +105,9 @@ pub trait Traffic {
     fn next(&mut self, now: Nanos, command: &mut Vec<u8>) -> Request<Self::Ticket>;
 
     fn judge(&mut self, ticket: Self::Ticket, now: Nanos, result: &[u8]) -> Result<Verdict, Wrong>;
+
+    /// Takes back the ticket of a request that will get no answer.
+    fn withdraw(&mut self, _ticket: Self::Ticket, _fate: Fate) {}
 
     /// Passes over a request that was never sent, and says whether it would have been a read.
     fn skip(&mut self) -> bool;

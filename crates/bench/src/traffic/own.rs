@@ -36,6 +36,8 @@ pub enum Sort {
     Unfurnished,
     /// A directory with a file in it, which must follow it through its renames.
     Furnished,
+    /// A name that a write with an unknown outcome may have left behind. It is only ever deleted.
+    Doubtful,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -58,10 +60,10 @@ impl Own {
     }
 }
 
-/// A name is taken out while a request about it is under way, so there is only one at a time. If
-/// the outcome is unknown it never comes back.
+/// A name is taken out while a request about it is under way, so there is only one at a time. It
+/// comes back whatever happens: one that was forgotten would stay in the namespace for good.
 pub struct Pools {
-    idle: [Vec<Own>; 4],
+    idle: [Vec<Own>; 5],
     gone: VecDeque<Place>,
     names: u64,
     drawn: u64,
@@ -85,6 +87,13 @@ impl Pools {
             pool.swap_remove(own.place.name as usize % POOL_ENTRIES);
         }
         pool.push(own);
+    }
+
+    /// A furnished directory is meant to stay, and could not be deleted.
+    pub fn doubt(&mut self, own: Own) {
+        if own.sort != Sort::Furnished {
+            self.put(Own { sort: Sort::Doubtful, ..own });
+        }
     }
 
     #[inline]

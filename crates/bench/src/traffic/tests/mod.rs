@@ -9,7 +9,7 @@ use service::{Fault, Service};
 
 use super::{KeyTraffic, Traffic, Verb};
 use crate::namespace::{Folder, Model};
-use crate::workload::{Keys, Shape, Workload};
+use crate::workload::{Keys, Mix, Shape, Workload};
 
 fn small(mut workload: Workload) -> Workload {
     workload.namespace.files = 60_000;
@@ -83,6 +83,20 @@ fn unknown_outcomes_raise_no_alarm() {
     let workload = small(Workload::larchmont());
     let tally = Service::loaded(&workload).run(&workload, Fault::LostMessages, 200_000, |_| {});
     assert_eq!(tally.wrong_examples, [""; 0]);
+}
+
+#[test]
+fn as_many_deletes_as_creates_keep_the_namespace_level_though_requests_fail() {
+    let mix = Mix { create: 25.0, delete: 25.0, rename: 15.0, stat: 35.0, ..Mix::default() };
+    let workload = small(Workload { mix, ..Workload::default() });
+    for fault in [Fault::Refusals, Fault::LostMessages] {
+        let mut service = Service::loaded(&workload);
+        let loaded = service.size_bytes();
+        let tally = service.run(&workload, fault, 400_000, |_| {});
+        assert_eq!(tally.wrong_examples, [""; 0], "with {fault:?}");
+        let growth = service.size_bytes() as f64 / loaded as f64 - 1.0;
+        assert!(growth < 0.03, "with {fault:?} it grew by {growth}");
+    }
 }
 
 #[test]

@@ -12,7 +12,7 @@ use rand::{Rng, SeedableRng};
 use crate::namespace::Model;
 use crate::tally::Tally;
 use crate::traffic::ticket::Ticket;
-use crate::traffic::{FileTraffic, MILLISECOND, Nanos, Request, Shared, Traffic};
+use crate::traffic::{Fate, FileTraffic, MILLISECOND, Nanos, Request, Shared, Traffic};
 use crate::workload::Workload;
 
 const CLIENTS: usize = 4;
@@ -26,6 +26,8 @@ pub enum Fault {
     None,
     /// Not a bug: some answers never arrive, and some of those requests never do.
     LostMessages,
+    /// Not a bug: some requests are refused.
+    Refusals,
     StaleReads,
     /// As `StaleReads`, but only of the loaded files, which nobody owns.
     StaleSharedReads,
@@ -79,6 +81,10 @@ impl Service {
         decode_outcome(&self.answer(op.route(), &codec::encode(&op))).unwrap()
     }
 
+    pub fn size_bytes(&self) -> u64 {
+        self.partitions.values().map(Namespace::size_bytes).sum()
+    }
+
     /// Sends `requests` from new clients, calling `observe` on each.
     pub fn run(
         &mut self,
@@ -102,12 +108,17 @@ impl Service {
             let (client, mut bytes) = (step as usize % CLIENTS, Vec::new());
             let request = clients[client].next(self.now, &mut bytes);
             observe(codec::decode(&bytes).unwrap());
-            out.push(Message { client, request, bytes });
-            if let Some(message) = self.deliver(&mut out) {
+            if self.fault == Fault::Refusals && self.rng.random_bool(0.05) {
+                clients[client].withdraw(request.ticket, Fate::Refused);
+            } else {
+                out.push(Message { client, request, bytes });
+            }
+            if let Some(message) = self.deliver(&mut out, &mut clients) {
                 let bytes = self.answer_badly(message.request.route, &message.bytes);
                 back.push(Message { bytes, ..message });
             }
-            if let Some(Message { client, request, bytes }) = self.deliver(&mut back) {
+            if let Some(Message { client, request, bytes }) = self.deliver(&mut back, &mut clients)
+            {
                 let verdict = clients[client].judge(request.ticket, self.now, &bytes);
                 tally.on_answer(request.verb, 0, 0, verdict);
             }
@@ -115,10 +126,18 @@ impl Service {
         tally
     }
 
-    fn deliver(&mut self, messages: &mut Vec<Message>) -> Option<Message> {
+    fn deliver(
+        &mut self,
+        messages: &mut Vec<Message>,
+        clients: &mut [FileTraffic],
+    ) -> Option<Message> {
         let chosen = (messages.len() > IN_FLIGHT).then(|| self.rng.random_range(0..IN_FLIGHT))?;
-        let lost = self.fault == Fault::LostMessages && self.rng.random_bool(0.05);
-        Some(messages.swap_remove(chosen)).filter(|_| !lost)
+        let message = messages.swap_remove(chosen);
+        if self.fault == Fault::LostMessages && self.rng.random_bool(0.05) {
+            clients[message.client].withdraw(message.request.ticket, Fate::Unknown);
+            return None;
+        }
+        Some(message)
     }
 
     fn answer_badly(&mut self, route: Route, bytes: &[u8]) -> Vec<u8> {
