@@ -2,9 +2,10 @@
 # Usage: scripts/soak.sh [MINUTES [RATE]]
 #
 # Runs a cluster with shards and TLS under steady, checked load, and prints each minute the most
-# memory and disk that a node of each role uses. Sessions come and go, and every five minutes a
-# replica, an acceptor and a leader are killed. The nodes that are measured are never restarted,
-# which would hide a leak. It fails if the last quarter's peak is over a tenth above the second's.
+# memory and disk that a node of each role uses, and the largest state by its own count.
+# Sessions come and go, and every five minutes a replica, an acceptor and a leader are killed. The
+# nodes that are measured are never restarted, which would hide a leak. It fails if the last
+# quarter's peak is over a tenth above the second's.
 set -euo pipefail
 source scripts/cluster.sh
 minutes=${1:-60} rate=${2:-150000} workload=$scratch/level.toml
@@ -29,7 +30,10 @@ sample() {
   done
 }
 
-echo "minute, then MiB of memory/disk"
+# It tells a namespace that has grown from a process that leaks.
+state_mib() { ask '[.nodes[].replica.state_bytes] | max / 1048576 * 10 | round / 10'; }
+
+echo "minute, then MiB of memory/disk, and of state"
 began=$SECONDS
 for ((minute = 1; minute <= minutes; minute++)); do
   while ((SECONDS - began < minute * 60)); do
@@ -39,7 +43,8 @@ for ((minute = 1; minute <= minutes; minute++)); do
   done | jq -Rnc --argjson minute $minute '[inputs | split(" ")] | group_by(.[0])
     | map({key: .[0][0], value: [(1, 2) as $i | map(.[$i] | tonumber? // 0) | max]})
     | from_entries | {minute: $minute, use: .}' | tee -a "$scratch/minutes" |
-    jq -r '"\(.minute) \(.use | to_entries | map("\(.key) \(.value | join("/"))") | join(" "))"'
+    jq -r '"\(.minute) \(.use | to_entries | map("\(.key) \(.value | join("/"))") | join(" "))"' |
+    { read -r line && echo "$line state $(state_mib)"; }
   if ((minute % 5 == 0 && minute < minutes)); then
     for name in "${victims[@]}"; do kill_node "$name" && start_node "$name"; done
   fi
