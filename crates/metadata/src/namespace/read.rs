@@ -83,7 +83,7 @@ impl Namespace {
             }
             Op::QuotaGet { .. } => {
                 let directory = self.store.directory(self.quota_holder(path)?);
-                let ((names, bytes), used) = (directory.limits.limits(), directory.used);
+                let ((names, bytes), used) = (directory.limits().limits(), directory.used);
                 let quota = Quota { names, bytes, used_names: used.names, used_bytes: used.bytes };
                 codec::append::<Outcome>(&Ok(Answer::Quota(quota)), result);
             }

@@ -38,7 +38,10 @@ impl Store {
                 codec::append(serde_bytes::Bytes::new(name), &mut block);
                 block.extend_from_slice(Packed(value).logical());
                 if let Some(contents) = Packed(value).contents() {
-                    codec::append::<Limits>(&self.directory(contents).limits.limits(), &mut block);
+                    codec::append::<Limits>(
+                        &self.directory(contents).limits().limits(),
+                        &mut block,
+                    );
                     waiting.push_back(contents);
                 }
                 flush_if(block.len() >= BLOCK_BYTES, &mut block, to)

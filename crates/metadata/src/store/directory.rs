@@ -1,14 +1,16 @@
 //! What the table keeps for one directory.
 
+use gridlog_protocol::cache::fetch_line;
+
 use super::{DirectoryId, Usage};
 use crate::tree::Tree;
 
-/// As much as the first cache line has room for.
+/// As much as fits in 64 bytes with the rest of what a lookup reads.
 const SHORT_NAME_BYTES: usize = 43;
 
-/// Two cache lines, of which a lookup reads the first.
+/// A cache line and a half, since there is one for every 20 files or so.
 #[derive(Clone)]
-#[repr(C, align(64))]
+#[repr(C, align(32))]
 pub struct Directory {
     pub entries: Tree,
     /// For a free place, the next free one.
@@ -18,13 +20,19 @@ pub struct Directory {
     short_name: [u8; SHORT_NAME_BYTES],
     /// All that is below it. Every directory keeps this, so a new quota has nothing to count.
     pub used: Usage,
-    pub limits: Usage,
     /// The id that clients see, which ties its entries to it in the digest.
     pub(super) id: u64,
+    extras: Option<Box<Extras>>,
+}
+
+/// What few directories have.
+#[derive(Clone)]
+struct Extras {
+    limits: Usage,
     long_name: Box<[u8]>,
 }
 
-const _: () = assert!(size_of::<Directory>() == 128 && std::mem::offset_of!(Directory, used) == 64);
+const _: () = assert!(size_of::<Directory>() == 96 && std::mem::offset_of!(Directory, used) == 64);
 
 impl Directory {
     pub(super) fn new(id: u64, parent: DirectoryId, name: &str) -> Self {
@@ -34,21 +42,55 @@ impl Directory {
             name_bytes: 0,
             short_name: [0; _],
             used: Usage::ZERO,
-            limits: Usage::UNLIMITED,
             id,
-            long_name: Box::default(),
+            extras: None,
         };
         directory.set_name(name);
         directory
     }
 
+    #[inline]
+    pub fn limits(&self) -> Usage {
+        self.extras.as_ref().map_or(Usage::UNLIMITED, |extras| extras.limits)
+    }
+
+    pub(super) fn set_limits(&mut self, limits: Usage) {
+        let long_name = self.extras.take().map(|extras| extras.long_name).unwrap_or_default();
+        self.set_extras(limits, long_name);
+    }
+
     pub(super) fn set_name(&mut self, name: &str) {
         self.name_bytes = u8::try_from(name.len()).expect("names are checked before they are kept");
-        self.long_name = Box::default();
+        let mut long_name = Box::default();
         match self.short_name.get_mut(..name.len()) {
             Some(short) => short.copy_from_slice(name.as_bytes()),
-            None => self.long_name = name.as_bytes().into(),
+            None => long_name = name.as_bytes().into(),
         }
+        self.set_extras(self.limits(), long_name);
+    }
+
+    fn set_extras(&mut self, limits: Usage, long_name: Box<[u8]>) {
+        let is_needed = limits != Usage::UNLIMITED || !long_name.is_empty();
+        self.extras = is_needed.then(|| Box::new(Extras { limits, long_name }));
+    }
+
+    #[inline]
+    pub(super) fn name(&self) -> &[u8] {
+        let long_name = || self.extras.as_ref().map_or(&[][..], |extras| &extras.long_name);
+        self.short_name.get(..self.name_bytes.into()).unwrap_or_else(long_name)
+    }
+
+    /// Asks for all that a lookup reads, which begins in the middle of a line for every other one.
+    #[inline]
+    pub(super) fn prefetch(&self) {
+        fetch_line(self);
+        fetch_line(&self.short_name[SHORT_NAME_BYTES - 1]);
+    }
+
+    /// For a directory that has itself arrived.
+    #[inline]
+    pub(super) fn prefetch_limits(&self) {
+        self.extras.iter().for_each(|extras| fetch_line(&extras.limits));
     }
 
     #[inline]

@@ -74,10 +74,11 @@ impl Summary {
     }
 
     fn of_limits(directory: &Directory) -> Summary {
-        if directory.limits == Usage::UNLIMITED {
+        let limits = directory.limits();
+        if limits == Usage::UNLIMITED {
             return Summary::default();
         }
-        let limits = [directory.limits.names.to_le_bytes(), directory.limits.bytes.to_le_bytes()];
+        let limits = [limits.names.to_le_bytes(), limits.bytes.to_le_bytes()];
         Summary { digest: xxh3_64_with_seed(limits.as_flattened(), directory.id), bytes: 0 }
     }
 
@@ -177,9 +178,9 @@ impl Store {
         const CEILING: Usage = Usage { names: MAX_NUMBER, bytes: MAX_NUMBER };
         let mut room = Usage::UNLIMITED;
         while directory != stop {
-            let Directory { limits, used, parent, .. } = *self.directory(directory);
-            room = room.min(limits.min(CEILING) - used);
-            directory = parent;
+            let here = self.directory(directory);
+            room = room.min(here.limits().min(CEILING) - here.used);
+            directory = here.parent;
         }
         room
     }
@@ -238,7 +239,7 @@ impl Store {
 
     pub fn set_limits(&mut self, id: DirectoryId, limits: Usage) {
         self.summary.remove(Summary::of_limits(self.directory(id)));
-        self.directory_mut(id).limits = limits;
+        self.directory_mut(id).set_limits(limits);
         self.summary.add(Summary::of_limits(self.directory(id)));
     }
 

@@ -107,8 +107,10 @@ impl<'a> Errand<'a> {
     #[inline]
     fn climb(&mut self) -> bool {
         let Some(directory) = self.up else { return false };
-        if self.reach == Reach::Entry {
-            self.path = self.path.and_then(|path| directory.strip_from(path));
+        match self.reach {
+            Reach::Entry => self.path = self.path.and_then(|path| directory.strip_from(path)),
+            Reach::Page => {}
+            Reach::Value | Reach::Change => directory.prefetch_limits(),
         }
         self.up = self.fetch_directory(directory.parent);
         self.up.is_some()
@@ -120,7 +122,7 @@ impl<'a> Errand<'a> {
             return None;
         }
         let directory = self.store.directory(id);
-        fetch_line(directory);
+        directory.prefetch();
         if matches!(self.reach, Reach::Value | Reach::Change) {
             fetch_line(&directory.used);
             self.store.directories.prefetch_for_change(id.0 as usize);

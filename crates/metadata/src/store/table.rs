@@ -6,7 +6,7 @@ use gridlog_protocol::cache::fetch_line;
 use triomphe::Arc;
 
 /// With its count of references, a chunk of directories just fits an allocation of 16 KiB.
-const CHUNK_ITEMS: usize = 127;
+const CHUNK_ITEMS: usize = 170;
 const GROUP_CHUNKS: usize = 512;
 
 type Level<T> = Arc<[T]>;

@@ -19,8 +19,10 @@ use separators::Separators;
 
 /// The most entries in a leaf, or children in a branch. A leaf's tags are searched all at once.
 const MAX_FANOUT: usize = crate::search::WINDOW_BYTES;
-/// A node that shrinks below this joins a neighbour, so no scan ever crosses empty leaves.
-const MIN_FANOUT: usize = MAX_FANOUT / 4;
+/// A node that shrinks below this joins a neighbour, so no scan ever crosses empty leaves. It is
+/// near a half so that churn leaves pages of the sizes that loading did: the allocator cannot make
+/// small ones of the holes that large ones leave.
+const MIN_FANOUT: usize = MAX_FANOUT * 3 / 8;
 
 #[derive(Clone)]
 pub enum Tree {
