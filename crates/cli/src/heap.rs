@@ -23,6 +23,8 @@ const QUIET: Duration = Duration::from_millis(30);
 /// A process has grown if it has gained this many bytes, and this fraction of its size.
 const GROWTH_BYTES: u64 = 64 << 20;
 const GROWTH_DIVISOR: u64 = 32;
+/// Growth is often a backlog, whose memory is free only later. So it is given back again after this.
+const SURGE_TICKS: u32 = 10;
 
 /// For a process whose latency matters. Call it before starting any thread.
 #[allow(unsafe_code)]
@@ -30,24 +32,39 @@ pub fn keep_while_busy() -> io::Result<()> {
     // SAFETY: it writes one word, which only threads that free memory read. None has started yet.
     unsafe { mi_option_set_default(PURGE_DELAY, LONGEST_KEPT_MS) };
     let tend = || {
-        let mut settled_bytes = resident_bytes();
+        let mut schedule = Schedule { settled_bytes: resident_bytes(), ticks_to_go: None };
         loop {
             let before = cpu_time();
             thread::sleep(TICK);
-            if is_due(cpu_time() - before, resident_bytes(), settled_bytes) {
+            if schedule.is_due(cpu_time() - before, resident_bytes()) {
                 // SAFETY: any thread may call it at any time, and it touches only free memory.
                 unsafe { mi_collect(true) };
-                settled_bytes = resident_bytes();
+                schedule.settled_bytes = resident_bytes();
             }
         }
     };
     thread::Builder::new().name("heap".into()).spawn(tend).map(drop)
 }
 
-/// `settled_bytes` is what was resident after memory was last given back.
-fn is_due(worked: Duration, resident_bytes: u64, settled_bytes: u64) -> bool {
-    let growth = resident_bytes.saturating_sub(settled_bytes);
-    worked < QUIET || growth > GROWTH_BYTES.max(settled_bytes / GROWTH_DIVISOR)
+struct Schedule {
+    /// What was resident after memory was last given back.
+    settled_bytes: u64,
+    /// Until the last growth has had time to pass.
+    ticks_to_go: Option<u32>,
+}
+
+impl Schedule {
+    /// To be called every tick.
+    fn is_due(&mut self, worked: Duration, resident_bytes: u64) -> bool {
+        let growth = resident_bytes.saturating_sub(self.settled_bytes);
+        let has_grown = growth > GROWTH_BYTES.max(self.settled_bytes / GROWTH_DIVISOR);
+        let has_passed = self.ticks_to_go == Some(1);
+        self.ticks_to_go = match has_grown {
+            true => Some(SURGE_TICKS),
+            false => self.ticks_to_go.and_then(|ticks| ticks.checked_sub(1)),
+        };
+        worked < QUIET || has_grown || has_passed
+    }
 }
 
 fn cpu_time() -> Duration {
@@ -64,14 +81,27 @@ fn resident_bytes() -> u64 {
 mod tests {
     use super::*;
 
+    const MIB: u64 = 1 << 20;
+
     #[test]
     fn a_busy_process_keeps_its_memory_until_it_has_grown() {
-        const MIB: u64 = 1 << 20;
+        let is_due = |worked, resident_bytes, settled_bytes| {
+            Schedule { settled_bytes, ticks_to_go: None }.is_due(worked, resident_bytes)
+        };
         assert!(is_due(Duration::ZERO, 100 * MIB, 100 * MIB));
         assert!(!is_due(TICK, 150 * MIB, 100 * MIB));
         assert!(is_due(TICK, 170 * MIB, 100 * MIB));
         assert!(!is_due(TICK, 10_200 * MIB, 10_000 * MIB));
         assert!(is_due(TICK, 10_400 * MIB, 10_000 * MIB));
+    }
+
+    #[test]
+    fn what_a_surge_leaves_is_given_back_once() {
+        let mut schedule = Schedule { settled_bytes: 100 * MIB, ticks_to_go: None };
+        assert!(schedule.is_due(TICK, 200 * MIB));
+        schedule.settled_bytes = 200 * MIB;
+        let due: Vec<_> = (1..100).filter(|_| schedule.is_due(TICK, 200 * MIB)).collect();
+        assert_eq!(due, [SURGE_TICKS]);
     }
 
     /// A new version of the allocator might number its options differently.

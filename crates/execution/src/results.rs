@@ -13,6 +13,9 @@ use crate::Hasher;
 /// A client with this many results waiting in one partition must collect some before it goes on.
 pub const MAX_KEPT_RESULTS: usize = 1 << 14;
 
+/// A window never gives back room for this few results.
+const SPARE_RESULTS: usize = 8;
+
 /// With its sequence number, a result this short fills half a cache line and needs no allocation.
 type Kept = (Seq, SmallVec<[u8; 16]>);
 
@@ -66,6 +69,7 @@ impl Results {
         self.clients.retain(|&client, window| {
             session_floor(client).is_some_and(|floor| {
                 window.raise(floor);
+                window.shrink();
                 window.floor > floor || !window.kept.is_empty()
             })
         });
@@ -135,6 +139,13 @@ impl Window {
         if floor > self.floor {
             self.floor = floor;
             while self.kept.pop_front_if(|(seq, _)| *seq < floor).is_some() {}
+        }
+    }
+
+    /// A stall makes every client's window long at once, and a busy one is never dropped.
+    fn shrink(&mut self) {
+        if self.kept.capacity() > SPARE_RESULTS.max(4 * self.kept.len()) {
+            self.kept.shrink_to(2 * self.kept.len());
         }
     }
 
