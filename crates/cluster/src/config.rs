@@ -70,7 +70,7 @@ pub struct Tuning {
     /// How many threads a replica applies commands on. Unset, it goes by its cores.
     pub lanes: Option<usize>,
     /// A shard refuses to grow once a replica's state is this large. Unset, it is 70% of the
-    /// machine's memory, split between the replicas on it.
+    /// machine's memory, split between the replicas on it, or what leaves each 256 MiB if that is less.
     pub memory_limit_mib: Option<u64>,
     /// A replica leaves a journal smaller than this uncompacted. Unset, it is 512 MiB.
     pub journal_floor_kib: Option<u64>,

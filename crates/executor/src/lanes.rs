@@ -13,6 +13,7 @@ use parking_lot::{
 
 use crate::Setup;
 use crate::balance::{self, Move};
+use crate::gauge::Gauge;
 use crate::merge::merge;
 use crate::shared_reads::{Done, Helpers, Nobody, SharedReads, take_piece};
 
@@ -32,8 +33,7 @@ pub(crate) struct Lanes<S> {
 struct Cell<S> {
     lane: Lane<S>,
     output: Output,
-    /// Measuring visits every partition, so it is done only at marks.
-    size_bytes: Option<u64>,
+    gauge: Gauge,
 }
 
 /// What a compaction starts from.
@@ -146,19 +146,17 @@ impl<S: StateMachine> Lanes<S> {
             (cell, done) = share(cell, Arc::new(SharedReads::new(index, reads)), helpers);
         }
 
-        let Cell { lane, output, size_bytes } = &mut *cell;
+        let Cell { lane, output, gauge } = &mut *cell;
         done.leftovers.into_iter().for_each(|leftovers| lane.settle(leftovers, output));
         done.replies.extend(output.take_replies());
         let (fresh, marks) = (output.take_halves(), output.take_marks());
-        if !marks.is_empty() {
-            *size_bytes = None;
-        }
+        gauge.on_applied(&round.slots, !marks.is_empty());
         Outcome {
             replies: done.replies,
             halves: if round.repeat_halves { lane.unconfirmed_halves() } else { fresh },
             longest_line: output.take_longest_line(),
             marks,
-            state_bytes: *size_bytes.get_or_insert_with(|| lane.size_bytes()),
+            state_bytes: gauge.read(|| lane.size_bytes()),
             cramped: !lane.common().may_grow(self.setup.shard),
             intake: intake(lane),
         }
@@ -214,7 +212,7 @@ impl<S: StateMachine> Cell<S> {
         let lane = Lane::new(LaneConfig { me, shard, index, count, session_ttl }, common.clone());
         let lane = lane.with_backlog_limit(setup.tuning.awaited_backlog_bytes);
         let lane = lane.with_feed_limit(setup.tuning.feed_bytes);
-        Cell { lane, output: Output::default(), size_bytes: None }
+        Cell { lane, output: Output::default(), gauge: Gauge::new(setup.tuning.state_limit_bytes) }
     }
 }
 

@@ -12,6 +12,7 @@
 mod balance;
 mod compaction;
 mod freight;
+mod gauge;
 mod inline;
 mod keeper;
 mod lanes;

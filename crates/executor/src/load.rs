@@ -21,8 +21,6 @@ use crate::lanes::{Lanes, intake};
 use crate::outgrown::check_outgrown;
 use crate::scribe::Scribe;
 
-/// How far reading the journal may run ahead of the slowest lane.
-const PAGES_AHEAD: usize = 64;
 /// The lanes meet after this many pages, to even out their work.
 const PAGES_PER_BALANCE: usize = 32;
 /// A file this large is read by one thread and parsed by another.
@@ -106,9 +104,12 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
             });
         }
         let meeting = &Barrier::new(lanes.len());
+        // Reading runs ahead of the slowest lane, in memory that the journal does not need yet.
+        let tuning = &self.scribe.tuning;
+        let pages_ahead = tuning.backlog_bytes / 2 / tuning.page_bytes as usize;
         thread::scope(|scope| {
             let start = |lane| {
-                let (queue, pages) = mpsc::sync_channel::<Page>(PAGES_AHEAD);
+                let (queue, pages) = mpsc::sync_channel::<Page>(pages_ahead);
                 scope.spawn(move || self.replay_lane(lane, pages.iter(), meeting));
                 queue
             };

@@ -9,6 +9,8 @@ use gridlog_protocol::{Member, Membership, NodeId};
 const MOST_LANES: usize = 8;
 /// The rest is for buffers, the change feed, and pages that a checkpoint holds on to.
 const STATE_PERCENT: u64 = 70;
+/// Code, threads and the allocator's spare memory do not shrink with the machine.
+const LEAST_REST_BYTES: u64 = 256 << 20;
 
 pub struct Share {
     pub lanes: usize,
@@ -25,9 +27,14 @@ impl Share {
         let lanes = if here.len() == 1 { cores } else { cores / 2 / replicas };
         Share {
             lanes: lanes.clamp(1, MOST_LANES),
-            state_bytes: memory_bytes() / 100 * STATE_PERCENT / replicas as u64,
+            state_bytes: state_within(memory_bytes() / replicas as u64),
         }
     }
+}
+
+fn state_within(memory_bytes: u64) -> u64 {
+    let least_rest = LEAST_REST_BYTES.min(memory_bytes / 4 * 3);
+    (memory_bytes / 100 * STATE_PERCENT).min(memory_bytes - least_rest)
 }
 
 fn host(member: &Member) -> Option<&str> {
@@ -42,4 +49,15 @@ fn memory_bytes() -> u64 {
     let group = groups.lines().find_map(|line| line.strip_prefix("0::")).unwrap_or_default();
     let limit = fs::read_to_string(format!("/sys/fs/cgroup{group}/memory.max")).unwrap_or_default();
     limit.trim().parse().map_or(machine, |limit: u64| limit.min(machine))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_small_machine_keeps_a_larger_part_of_its_memory_in_hand() {
+        let states = [100, 512, 1000].map(|mib| state_within(mib << 20) >> 20);
+        assert_eq!(states, [25, 256, 700]);
+    }
 }

@@ -8,7 +8,7 @@ use std::time::Instant;
 use gridlog_client::Cluster;
 use gridlog_cluster::{Config, raise_file_limit};
 use gridlog_executor::{Setup, Threaded, Tuning};
-use gridlog_protocol::{Context, Host, Member, Membership, NodeId, Role, StateMachine};
+use gridlog_protocol::{Context, Host, Member, Membership, NodeId, Role, Settings, StateMachine};
 use gridlog_storage::{DataDir, Fs, VoteLog, VoteLogOptions};
 use gridlog_transport::handshake::Identity;
 use gridlog_transport::tls::{Holder, Kind, Tls, TlsFiles};
@@ -56,7 +56,7 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
         settings.state_limit_bytes = Share::of(me, &membership).state_bytes;
     }
     settings.trust_disks |= options.trust_disk;
-    let tuning = tuning(config, settings.state_limit_bytes);
+    let tuning = tuning(config, &settings);
     let executor = executor::<S>(config, tuning, &membership, me, &dir, post.clone());
     let host = Host::new(Context::new(me, membership.clone(), settings, rand::random()), recovered);
 
@@ -142,7 +142,8 @@ fn executor<S: StateMachine>(
     Threaded::spawn::<S, _>(dir.fs().folder(crate::REPLICA_FOLDER)?, setup, sink).map(Some)
 }
 
-fn tuning(config: &Config, state_limit_bytes: u64) -> Tuning {
+fn tuning(config: &Config, settings: &Settings) -> Tuning {
+    let state_limit_bytes = settings.state_limit_bytes;
     let usual = config.tuning.journal_floor_kib.map_or_else(Tuning::default, with_journal_floor);
     let asked = config.tuning.feed_mib.map(|mib| mib.saturating_mul(1 << 20));
     let modest = usual.feed_bytes.min(config.settings().state_limit_bytes / 16);
@@ -151,6 +152,7 @@ fn tuning(config: &Config, state_limit_bytes: u64) -> Tuning {
     let awaited_backlog_bytes = usual.awaited_backlog_bytes.max(backlog);
     Tuning {
         state_limit_bytes,
+        backlog_bytes: settings.buffer_limit_bytes(),
         awaited_backlog_bytes,
         feed_bytes: asked.unwrap_or(modest),
         ..usual

@@ -19,6 +19,14 @@ pub struct Settings {
     pub state_limit_bytes: u64,
 }
 
+impl Settings {
+    /// The bound on each of a replica's large buffers. Together they must fit in what a small
+    /// machine has beside the state, and each must hold a few of the largest slots.
+    pub fn buffer_limit_bytes(&self) -> usize {
+        (self.state_limit_bytes / 16).clamp(16 << 20, 128 << 20) as usize
+    }
+}
+
 impl Default for Settings {
     fn default() -> Settings {
         Settings {

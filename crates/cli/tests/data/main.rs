@@ -3,6 +3,7 @@
 mod backup;
 mod bucket;
 mod feed;
+mod full;
 mod ledger;
 mod moves;
 mod refusals;

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use gridlog_client::admin::{self, Survey};
 use gridlog_client::{Cluster, Namespace};
-use gridlog_cluster::{Layout, LocalCluster};
+use gridlog_cluster::{Layout, LocalCluster, Tuning};
 use gridlog_protocol::ShardId;
 use gridlog_protocol::grid::Standing;
 use tempfile::TempDir;
@@ -33,26 +33,37 @@ pub fn sharded(shards: u16) -> Layout {
 impl Site {
     /// It trims and compacts within seconds.
     pub async fn new(layout: &Layout) -> Site {
-        Site::start(tempfile::tempdir().unwrap(), layout, Some(64)).await
+        Site::start(tempfile::tempdir().unwrap(), layout, |tuning| {
+            tuning.journal_floor_kib = Some(64)
+        })
+        .await
     }
 
     /// Its journals reach back to the first slot for as long as any test runs.
     pub async fn with_long_journals(layout: &Layout) -> Site {
-        Site::start(tempfile::tempdir().unwrap(), layout, None).await
+        Site::start(tempfile::tempdir().unwrap(), layout, |_| {}).await
+    }
+
+    /// As [`new`](Self::new), with replicas whose state may take this much.
+    pub async fn with_memory_limit(layout: &Layout, mib: u64) -> Site {
+        Site::start(tempfile::tempdir().unwrap(), layout, |tuning| {
+            (tuning.journal_floor_kib, tuning.memory_limit_mib) = (Some(64), Some(mib));
+        })
+        .await
     }
 
     /// Runs `gridlog restore` with these flags, and starts what it made.
     pub async fn restored(mut restore: Command, flags: &str) -> Site {
         let dir = tempfile::tempdir().unwrap();
         succeed(restore.args(flags.split(' ')).arg("--dir").arg(dir.path().join("cluster")));
-        Site::start(dir, &Layout::default(), None).await
+        Site::start(dir, &Layout::default(), |_| {}).await
     }
 
-    async fn start(dir: TempDir, layout: &Layout, journal_floor_kib: Option<u64>) -> Site {
+    async fn start(dir: TempDir, layout: &Layout, tune: impl FnOnce(&mut Tuning)) -> Site {
         let opened =
             LocalCluster::open_with(GRIDLOG, dir.path().join("cluster"), layout, None, |config| {
                 config.tuning.trim_slack_s = 1;
-                config.tuning.journal_floor_kib = journal_floor_kib;
+                tune(&mut config.tuning);
             });
         let nodes = opened.unwrap();
         let cluster = Cluster::new(nodes.config()).unwrap();

@@ -125,7 +125,7 @@ impl Replica {
         match message {
             ToReplica::Chosen { .. } | ToReplica::Committed(_) if self.is_loading() => {}
             ToReplica::Chosen { epoch, slot, value, committed } => {
-                self.order.on_chosen(epoch, slot, value, committed);
+                self.order.on_chosen(epoch, slot, value, committed, cx);
             }
             ToReplica::Committed(slot) => {
                 self.order.on_committed(slot);

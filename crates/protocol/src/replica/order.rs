@@ -10,7 +10,6 @@ use crate::survey::{Download, Expect, Survey};
 use crate::value::Value;
 use crate::{Context, Epoch, NodeId, Note, Role, ShardId, Slot, Time};
 
-const MAX_BUFFERED_BYTES: usize = 128 << 20;
 const SLOTS_PER_SURVEY: u64 = 4096;
 
 pub struct Order {
@@ -94,10 +93,17 @@ impl Order {
         self.wanted = self.wanted.max(slot);
     }
 
-    pub fn on_chosen(&mut self, epoch: Epoch, slot: Slot, value: Value, committed: Slot) {
+    pub fn on_chosen(
+        &mut self,
+        epoch: Epoch,
+        slot: Slot,
+        value: Value,
+        committed: Slot,
+        cx: &Context,
+    ) {
         self.highest_chosen = self.highest_chosen.max(slot);
         self.on_committed(committed);
-        self.insert(epoch, slot, value);
+        self.insert(epoch, slot, value, cx);
     }
 
     pub fn on_committed(&mut self, slot: Slot) {
@@ -113,7 +119,7 @@ impl Order {
             (Some(Repair::Downloading(download)), Found::Votes { ticket, votes }) => {
                 for vote in download.on_votes(from, ticket, votes) {
                     cx.note(Note::SlotsFetched);
-                    self.insert(vote.ballot.epoch, vote.slot, vote.value);
+                    self.insert(vote.ballot.epoch, vote.slot, vote.value, cx);
                 }
             }
             _ => {}
@@ -141,7 +147,7 @@ impl Order {
     }
 
     /// What an epoch chose beyond its own end is void, so a later epoch's value always wins.
-    fn insert(&mut self, epoch: Epoch, slot: Slot, value: Value) {
+    fn insert(&mut self, epoch: Epoch, slot: Slot, value: Value, cx: &Context) {
         let superseded = self.buffer.get(&slot).is_some_and(|(held, _)| *held >= epoch);
         if slot <= self.delivered || epoch < self.epoch || superseded {
             return;
@@ -150,7 +156,7 @@ impl Order {
         if let Some((_, void)) = self.buffer.insert(slot, (epoch, value)) {
             self.buffered_bytes -= void.size_bytes();
         }
-        while self.buffered_bytes > MAX_BUFFERED_BYTES
+        while self.buffered_bytes > cx.settings.buffer_limit_bytes()
             && let Some((_, (_, furthest))) = self.buffer.pop_last()
         {
             self.buffered_bytes -= furthest.size_bytes();
@@ -198,7 +204,8 @@ impl Order {
             let download = Download::new(Role::Replica, Some(self.shard), missing);
             self.repair = Some(Repair::Downloading(download));
         }
-        let has_room = !self.has_next() || self.buffered_bytes < MAX_BUFFERED_BYTES / 2;
+        let has_room =
+            !self.has_next() || self.buffered_bytes < cx.settings.buffer_limit_bytes() / 2;
         if let Some(Repair::Downloading(download)) = &mut self.repair {
             download.skip_through(self.delivered);
             if has_room {

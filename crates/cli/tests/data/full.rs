@@ -1,0 +1,125 @@
+//! A shard that reaches its memory limit.
+
+use std::fs;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+use futures_util::{StreamExt, future, stream};
+use gridlog_client::Error::Rejected;
+use gridlog_metadata::api::Answer;
+use gridlog_metadata::api::Error::NoSpace;
+use gridlog_metadata::{ImportBatch, NewEntry};
+
+use crate::site::{Site, eventually, sharded};
+
+const LIMIT_MIB: u64 = 256;
+/// By default a replica keeps at least 256 MiB beside its state. A quarter of that is to be slack.
+const OVERHEAD_MIB: u64 = 192;
+const VOLUMES: usize = 8;
+const WRITERS: usize = 32;
+
+#[tokio::test]
+async fn a_full_shard_refuses_to_grow_stays_within_its_memory_and_grows_again_after_deletes() {
+    let mut site = Site::with_memory_limit(&sharded(2), LIMIT_MIB).await;
+    for volume in 0..VOLUMES {
+        site.run(&format!("mkdir /v{volume}"));
+        site.move_volume(&format!("v{volume}"), 0);
+    }
+    site.run("mkdir /other");
+    site.move_volume("other", 1);
+    site.run("create /other/file");
+
+    // One replica meets the limit only later, in the log, and must refuse the same files.
+    let replicas = site.replicas(0);
+    site.nodes.kill(&replicas[0]);
+    let counts = future::join_all((0..WRITERS).map(|writer| fill(&site, writer))).await;
+    site.recover().await;
+    site.check_replicas_agree().await;
+    check_memory(&site).await;
+
+    // A restart forgets neither that the shard is full, nor a file.
+    replicas.iter().for_each(|name| site.nodes.kill(name));
+    site.recover().await;
+    assert_eq!(site.files.create("/v0/more", 0).await, Err(Rejected(NoSpace)));
+    assert_eq!(site.files.mkdir("/v0/more").await, Err(Rejected(NoSpace)));
+    assert_eq!(site.files.rename("/other/file", "/v0/more").await, Err(Rejected(NoSpace)));
+    for (writer, &count) in counts.iter().enumerate() {
+        let quota = site.files.quota_get(&directory(writer)).await.unwrap();
+        assert_eq!(quota.used_names, count);
+    }
+    site.run("create /other/more");
+    site.files.rename(&path(0, 0), "/other/left").await.unwrap();
+
+    // Growth resumes a tenth below the limit.
+    let doomed = counts.iter().enumerate().flat_map(|(writer, &count)| {
+        (count - count / 7..count).map(move |file| path(writer, file))
+    });
+    let delete = async |path: String| site.files.delete(&path).await.unwrap();
+    stream::iter(doomed).for_each_concurrent(512, delete).await;
+    let create = || site.command("create /v0/more").output().unwrap().status.success();
+    eventually("the shard grows again", create).await;
+    future::join_all((WRITERS..2 * WRITERS).map(|writer| fill(&site, writer))).await;
+    site.check_replicas_agree().await;
+    check_memory(&site).await;
+}
+
+/// Imports files into a directory of the writer's own until one is refused, and says how many fit.
+async fn fill(site: &Site, writer: usize) -> u64 {
+    let (directory, mut count) = (directory(writer), 0);
+    match site.files.mkdir(&directory).await {
+        Err(Rejected(NoSpace)) => return 0,
+        made => made.unwrap(),
+    };
+    loop {
+        let mut batch = ImportBatch::new(&format!("/v{}", writer % VOLUMES));
+        let mut next = count;
+        while batch.push(&directory, NewEntry::file(&name(next), 0)) {
+            next += 1;
+        }
+        let answer = site.files.execute(batch.op()).await;
+        let Ok(Answer::Imported(imported)) = answer else { panic!("{answer:?}") };
+        count += u64::from(imported.created);
+        if let Some(why) = imported.stopped {
+            assert_eq!(why, NoSpace);
+            return count;
+        }
+        let bytes = count * WRITERS as u64 * name(0).len() as u64;
+        assert!(bytes >> 20 < 4 * LIMIT_MIB, "the shard never refused");
+    }
+}
+
+/// Each replica's state is at the limit, and the process has never needed much more.
+async fn check_memory(site: &Site) {
+    for name in site.replicas(0) {
+        let state_mib = site
+            .wait_for("the state to be at its limit", |survey| {
+                let (.., status) = survey.up().find(|(_, member, _)| member.name == name)?;
+                Some(status.replica.as_ref()?.state_bytes >> 20)
+                    .filter(|&mib| mib >= LIMIT_MIB * 9 / 10)
+            })
+            .await;
+        let peak_mib = peak_resident_mib(site.nodes.pid(&name).unwrap());
+        eprintln!("{name}: state {state_mib} peak {peak_mib}");
+        assert!(state_mib <= LIMIT_MIB * 11 / 10, "{name} has a state of {state_mib} MiB");
+        assert!(peak_mib <= LIMIT_MIB + OVERHEAD_MIB, "{name} was resident in {peak_mib} MiB");
+    }
+}
+
+fn peak_resident_mib(pid: u32) -> u64 {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    peak.trim_end_matches("kB").trim().parse::<u64>().unwrap() >> 10
+}
+
+fn directory(writer: usize) -> String {
+    format!("/v{}/d{writer}", writer % VOLUMES)
+}
+
+/// Long, so that few files fill the shard, and scattered, so that every page keeps changing.
+fn name(file: u64) -> String {
+    let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(file);
+    format!("{hash:016x}{file:-<224}")
+}
+
+fn path(writer: usize, file: u64) -> String {
+    format!("{}/{}", directory(writer), name(file))
+}
