@@ -90,6 +90,8 @@ The fix made one rare path, a copy that must start again, rarer: 663 seeds again
 peers now lend. The test of 2,000 seeds then missed it, as it would have one time in five anyway. Our first
 replacement tried further seeds until every path was reached, and a review refused that as less strict. The two
 rarest paths now have named seeds. A second review accepted this, noting that it cannot see a path grow rarer.
+Any change to the protocol led those seeds astray, so each path now has a script in the simulator, which takes it
+with any seed.
 
 ## The soak, which failed
 

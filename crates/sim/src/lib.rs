@@ -15,6 +15,7 @@ mod census;
 mod client;
 mod connections;
 mod env;
+mod episodes;
 mod faults;
 mod machine;
 mod network;
@@ -27,6 +28,7 @@ mod world;
 
 pub use campaign::{Campaign, Failed, Reach, current_seed, run_seeds};
 pub use census::{Busiest, Census, census};
+pub use episodes::{simulate_lapsed_sessions, simulate_overtaken_copy};
 pub use oracle::{Promise, Violation};
 pub use stutter::{Stutter, simulate_stutter};
 pub use world::{Run, simulate, simulate_slow};

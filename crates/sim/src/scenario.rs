@@ -20,6 +20,7 @@ use crate::faults::Fault;
 use crate::network::Weather;
 
 const STATELESS: [Role; 4] = [Role::Batcher, Role::Leader, Role::Proxy, Role::Unbatcher];
+const TINY_SHARE: f64 = 0.8;
 
 #[derive(Debug)]
 pub struct Scenario {
@@ -28,6 +29,8 @@ pub struct Scenario {
     pub weather: Weather,
     /// The longest that a disk or a round of execution takes.
     pub disk_delay: Duration,
+    /// How often a replica starts with sizes so small that it soon compacts.
+    pub tiny_share: f64,
     /// Each with its weight.
     pub faults: Vec<(Fault, u32)>,
     pub fault_gap: Duration,
@@ -65,6 +68,7 @@ impl Scenario {
             },
             weather: if rng.random_bool(0.3) { Weather::FAIR } else { Weather::draw(rng) },
             disk_delay: Duration::from_millis(pick(rng, [1, 10, 60])),
+            tiny_share: TINY_SHARE,
             fault_gap: PATIENCE * pick(rng, [1, 3, 3, 8]),
             ambush_chance: pick(rng, [0.0, 0.03, 0.15]),
             calm_at: Time::default() + PATIENCE * pick(rng, [15, 30, 30, 50, 100]),
@@ -95,6 +99,7 @@ impl Scenario {
             settings: Settings::default(),
             weather: Weather::FAIR,
             disk_delay: Duration::from_millis(1),
+            tiny_share: TINY_SHARE,
             faults: Vec::new(),
             fault_gap: PATIENCE * 1000,
             ambush_chance: 0.0,

@@ -39,21 +39,7 @@ pub fn simulate(seed: u64, trace: bool) -> Result<Run, Violation> {
     // A run that panicked on this thread may have left some.
     machine::take_witnessed();
     let mut rng = SmallRng::seed_from_u64(seed);
-    let mut world = World::new(Env::new(Scenario::draw(&mut rng), rng, trace));
-    let mut events = 0;
-    while !world.is_over {
-        let (at, event) = world.env.agenda.pop().expect("there is always an inspection to come");
-        world.env.now = at;
-        events += 1;
-        require!(Progress, events < MAX_EVENTS, "something is spinning, at {at:?}: {event:?}");
-        world.step(event)?;
-    }
-    let mut env = world.finish();
-    env.oracle.history.check_pairs()?;
-    let finished = env.oracle.log.memberships().windows(2);
-    let finished = finished.filter(|pair| pair[0].placement.map != pair[1].placement.map).count();
-    env.count("moves_finished", finished as u64);
-    Ok(Run { counts: env.counts, fingerprint: env.fingerprint })
+    World::new(Env::new(Scenario::draw(&mut rng), rng, trace)).run_to_end()
 }
 
 /// Runs a small cluster for `length` with no fault but that every message takes about `delay`.
@@ -99,6 +85,24 @@ impl World {
         }
         self.env.now = end;
         Ok(())
+    }
+
+    /// Runs through the calm, until everything has come right.
+    pub fn run_to_end(mut self) -> Result<Run, Violation> {
+        let mut events = 0;
+        while !self.is_over {
+            let (at, event) = self.env.agenda.pop().expect("there is always an inspection to come");
+            self.env.now = at;
+            events += 1;
+            require!(Progress, events < MAX_EVENTS, "something is spinning, at {at:?}: {event:?}");
+            self.step(event)?;
+        }
+        let mut env = self.finish();
+        env.oracle.history.check_pairs()?;
+        let finished = env.oracle.log.memberships().windows(2);
+        let finished = finished.filter(|pair| pair[0].placement.map != pair[1].placement.map);
+        env.count("moves_finished", finished.count() as u64);
+        Ok(Run { counts: env.counts, fingerprint: env.fingerprint })
     }
 
     /// Adds the nodes' notes to the counts.

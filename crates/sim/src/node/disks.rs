@@ -57,7 +57,11 @@ impl Executor {
             first: env.scenario.first.clone(),
             session_ttl: env.scenario.settings.session_ttl,
             lanes: env.rng.random_range(1..=3),
-            tuning: if env.rng.random_bool(0.8) { Tuning::tiny() } else { Tuning::default() },
+            tuning: if env.rng.random_bool(env.scenario.tiny_share) {
+                Tuning::tiny()
+            } else {
+                Tuning::default()
+            },
         };
         let inline = Inline::new(fs.folder("replica")?, setup);
         Ok(Executor { shard, inline, jobs: VecDeque::new(), whole_at: Slot::default() })

@@ -1,0 +1,68 @@
+//! Faults that chance seldom arranges, arranged on purpose. A seed that happens upon one is led
+//! astray by the next change to the protocol, but these take their paths with any seed.
+
+use std::time::Duration;
+
+use gridlog_protocol::{NodeId, Role, Time};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+use crate::connections::endpoint;
+use crate::env::{Env, PATIENCE};
+use crate::network::{Cut, CutEffect};
+use crate::node::Ending;
+use crate::oracle::{Violation, require};
+use crate::scenario::Scenario;
+use crate::world::{Run, World};
+
+/// By then the sessions are open, and the replicas have compacted their journals.
+const WARM_UP: Duration = Duration::from_secs(4);
+const LENGTH: Duration = Duration::from_secs(14);
+/// Longer than a session lives here, and than a replica keeps its files for a silent borrower.
+const ABSENCE: Duration = Duration::from_secs(6);
+
+/// The clients are cut off, with writes in flight, until their sessions have expired.
+pub fn simulate_lapsed_sessions(seed: u64) -> Result<Run, Violation> {
+    let mut world = warmed_up(seed)?;
+    let env = &mut world.env;
+    let from = (0..env.scenario.clients).map(endpoint).collect();
+    let (to, until) = (env.scenario.first.nodes.keys().copied().collect(), env.now + ABSENCE);
+    env.network.cut(Cut { from, to, topic: None, until, effect: CutEffect::Drop }, env.now);
+    world.run_to_end()
+}
+
+/// A replica loses its disk, and freezes until the files that a peer has offered it are replaced.
+pub fn simulate_overtaken_copy(seed: u64) -> Result<Run, Violation> {
+    let mut world = warmed_up(seed)?;
+    let id = world.env.scenario.first.with_role(Role::Replica).next().expect("there are replicas");
+    let node = world.nodes.get_mut(&id).expect("a member has a machine");
+    node.stop(Ending::PowerCut, &mut world.env);
+    node.disk.fs.restore(Default::default());
+    node.disk.is_harmed = true;
+    while !is_asking_a_peer(&world, id) {
+        require!(Progress, !world.env.is_calm(), "the replica never asked a peer");
+        world.run_until(world.env.now + Duration::from_micros(100))?;
+    }
+    world.nodes.get_mut(&id).expect("as above").pause(world.env.now + ABSENCE);
+    world.run_to_end()
+}
+
+fn warmed_up(seed: u64) -> Result<World, Violation> {
+    let mut scenario = Scenario {
+        calm_at: Time::default() + LENGTH,
+        tiny_share: 1.0,
+        clients: 4,
+        think: PATIENCE / 2,
+        read_share: 0.2,
+        ..Scenario::large(14, true)
+    };
+    (scenario.settings.session_ttl, scenario.settings.trim_slack) = (ABSENCE / 2, Duration::ZERO);
+    let mut world = World::new(Env::new(scenario, SmallRng::seed_from_u64(seed), false));
+    world.run_until(Time::default() + WARM_UP)?;
+    Ok(world)
+}
+
+fn is_asking_a_peer(world: &World, replica: NodeId) -> bool {
+    let waiting = world.nodes[&replica].status().map(|status| status.waiting).unwrap_or_default();
+    waiting.iter().any(|what| what.ends_with("for help"))
+}
