@@ -5,10 +5,10 @@ use std::time::{Duration, Instant};
 /// Most of such a queue is in the sender's buffer, which cannot be seen from here. Linux lets that
 /// grow to 4 MiB.
 const UNSEEN_BYTES: usize = 4 << 20;
-/// Only a read this short shows that the sender has no more. A longer one that empties the socket
-/// may just have reached the end of TCP's window.
+/// One read this short shows that the sender has no more.
 const TRICKLE_BYTES: usize = 8 << 10;
-/// So do this many in a row that empty it. A sender that is behind fills some of them.
+/// So do this many longer ones in a row that empty the socket. One alone may just have reached the
+/// end of TCP's window, but a sender that is behind fills some of them.
 const EMPTYING_READS: u32 = 3;
 
 /// Of one socket, since its sender was last seen to have no more.
