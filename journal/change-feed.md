@@ -40,3 +40,12 @@ partitions it speaks for, and a lane cached that by epoch. Lanes had meanwhile b
 partitions to each other to even out their load, so a lane went on speaking for a partition that it
 had given away, and its changes were skipped without a word. The process test found it on its first
 run. A hand-over now drops the cache, and `a_lane_speaks_for_a_partition_only_while_it_runs_it` covers it.
+
+## One replica's word
+
+A watcher took `trimmed` from one replica as final, though a peer with other lanes or more room might
+still have had the changes. Asking again would not do: a batcher that shares a process with a replica always
+picks that one. Nor can a replica pass the question on, for it does not know which peers are up. So the
+answer names the replica, the next question lists those that have said so, and the batcher, which does
+know, picks another. The list starts afresh for each page, so a watcher that far behind may pay several
+round trips for one.

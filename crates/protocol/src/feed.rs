@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{PartitionId, Position, Slot, codec};
+use crate::{NodeId, PartitionId, Position, Slot, codec};
 
 /// No state machine's query may begin with this.
 pub const PREFIX: &[u8] = b"\xff\0feed";
@@ -20,7 +20,7 @@ pub enum Scope {
     All,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Question<'a> {
     /// The answer is a [`Slot`] that covers every write acknowledged before the question.
     Now,
@@ -34,6 +34,9 @@ pub enum Question<'a> {
         /// With `None`, the page is empty and ends at the present.
         after: Option<Position>,
         until: Position,
+        /// Replicas that have said that they no longer keep these changes. One of them is asked
+        /// again only if the batcher can reach no other.
+        lacking: Vec<NodeId>,
     },
 }
 
@@ -63,8 +66,8 @@ pub struct Entry<'a> {
 pub enum Miss {
     /// Nobody has asked lately. Recording begins in a moment.
     NotRecording,
-    /// Only what came after this position is kept.
-    KeptAfter(Position),
+    /// Only what came after this position is kept by this replica. Its peers may keep more.
+    KeptAfter(Position, NodeId),
     /// The log has come only this far.
     EndsAt(Position),
 }

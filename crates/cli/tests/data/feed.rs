@@ -3,9 +3,12 @@
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
+use futures_util::future::try_join_all;
+use gridlog_client::admin::Survey;
 use gridlog_client::{Change, Cluster, Event, Failure, Namespace, Watch, WatchError};
 use gridlog_cluster::Layout;
 use gridlog_protocol::feed::{Question, Scope};
+use gridlog_protocol::status::ReplicaStatus;
 use gridlog_protocol::{PartitionId, Position};
 use serde_json::{Value, json};
 use tokio::time::timeout;
@@ -63,7 +66,7 @@ async fn check_feed_through(site: &mut Site, faults: impl AsyncFnOnce(&mut Site,
     let made = writers.stop().await;
     site.files.mkdir(END).await.unwrap();
 
-    let seen = futures_util::future::try_join_all(watchers).await.unwrap();
+    let seen = try_join_all(watchers).await.unwrap();
     let [all, resumed, volume, directory] = &seen[..] else { unreachable!() };
     assert!(all.is_sorted_by(|a, b| a.position < b.position));
     for (writer, made) in made.iter().enumerate() {
@@ -101,6 +104,45 @@ async fn watchers_see_every_change_once_and_in_order_while_nodes_die() {
         site.recover().await;
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_watcher_is_told_trimmed_only_once_no_live_replica_has_its_changes() {
+    const FILES: usize = 4000;
+    let mut site = Site::with_long_journals(&Layout { replicas: Some(3), ..sharded(1) }).await;
+    let [roomy, cramped @ ..] = &site.replicas(0)[..] else { unreachable!() };
+    let mut config = site.nodes.config().clone();
+    config.tuning.feed_mib = Some(1);
+    config.save(site.nodes.config_path()).unwrap();
+    cramped.iter().for_each(|name| site.nodes.kill(name));
+    site.recover().await;
+
+    let files = site.files.clone();
+    files.mkdir("/v").await.unwrap();
+    let start = files.watch("/v", None).await.unwrap().position();
+    let paths: Vec<_> = (0..FILES).map(|number| format!("/v/{number:0250}")).collect();
+    for paths in paths.chunks(200) {
+        try_join_all(paths.iter().map(|path| files.create(path, 0))).await.unwrap();
+    }
+    // A replica drops changes when it takes a mark.
+    let written =
+        site.wait_for("the log", |survey| replicas(survey).map(|it| it.known).max()).await;
+    let has_dropped = |replica: &ReplicaStatus| replica.marks.iter().any(|it| it.slot > written);
+    site.wait_for("marks", |survey| replicas(survey).all(has_dropped).then_some(())).await;
+
+    for _ in 0..5 {
+        let mut watch = files.watch("/v", Some(start)).await.unwrap();
+        for _ in 0..FILES {
+            watch.next().await.unwrap();
+        }
+    }
+    site.nodes.kill(roomy);
+    let trimmed = WatchError::Trimmed { after: start };
+    assert_eq!(files.watch("/v", Some(start)).await.err(), Some(trimmed));
+}
+
+fn replicas(survey: &Survey) -> impl Iterator<Item = &ReplicaStatus> {
+    survey.up().filter_map(|(.., status)| status.replica.as_ref())
 }
 
 #[tokio::test]
@@ -161,7 +203,8 @@ async fn a_watcher_sees_only_the_volumes_granted_to_it() {
     }
     site.refuses("--as shop watch /rival", "denied");
     let (filter, after, until) = (&b"/acme"[..], None, Position(u64::MAX));
-    let forged = Question::Changes { scope: Scope::All, filter, after, until }.encode();
+    let forged =
+        Question::Changes { scope: Scope::All, filter, after, until, lacking: Vec::new() }.encode();
     assert_eq!(shop.client().read(PartitionId::of(b"acme"), &forged).await, Err(Failure::Denied));
 
     ["mkdir /acme", "mkdir /rival"].iter().for_each(|words| _ = site.run(words));

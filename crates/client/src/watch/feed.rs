@@ -31,6 +31,15 @@ pub struct Feed {
     next_round: Instant,
 }
 
+/// See [`Question::Changes`].
+#[derive(Clone, Copy)]
+struct Inquiry<'a> {
+    scope: Scope,
+    filter: &'a [u8],
+    after: Option<Position>,
+    until: Position,
+}
+
 /// What the pages of one round come to.
 struct Round {
     changes: BTreeMap<Position, Vec<u8>>,
@@ -52,9 +61,9 @@ impl Feed {
         let first = if let Scope::One(partition) = scope { partition } else { PartitionId(0) };
         let deadline = Instant::now() + client.timeout();
         // It asks for no changes, but learns whether there is a page after that position.
-        let question = Question::Changes { scope, filter: &filter, after, until: Position(0) };
+        let inquiry = Inquiry { scope, filter: &filter, after, until: Position(0) };
         let position = loop {
-            let answer = client.read(first, &question.encode()).await?;
+            let answer = inquiry.make(&client, first).await?;
             match (feed::decode_page(&answer).map_err(|_| WatchError::Unreadable)?, after) {
                 (Ok(page), _) => break page.through,
                 (Err(miss), Some(after)) => return Err(explain(miss, after)),
@@ -94,8 +103,8 @@ impl Feed {
     /// partitions move, so last time's lanes are only a good guess.
     async fn round(&self) -> Result<Round, WatchError> {
         let Feed { scope, filter, position, until, .. } = self;
-        let (scope, after, until) = (*scope, Some(*position), *until);
-        let question = Question::Changes { scope, filter, after, until }.encode();
+        let scope = *scope;
+        let inquiry = Inquiry { scope, filter, after: Some(*position), until: *until };
         let mut round = Round {
             changes: BTreeMap::new(),
             through: UNBOUNDED,
@@ -105,13 +114,31 @@ impl Feed {
         };
         let mut lanes = self.lanes.clone();
         while !lanes.is_empty() {
-            let answers = lanes.iter().map(|&lane| self.client.read(lane, &question));
+            let answers = lanes.iter().map(|&lane| inquiry.make(&self.client, lane));
             for (answer, &lane) in try_join_all(answers).await?.iter().zip(&lanes) {
                 round.add(lane, answer, self.position)?;
             }
             lanes = round.first_unheard().into_iter().collect();
         }
         Ok(round)
+    }
+}
+
+impl Inquiry<'_> {
+    /// Asks one replica after another, until one has the changes or none is left. The batcher shows
+    /// that by passing the question to one that has answered it already.
+    async fn make(self, client: &Client, lane: PartitionId) -> Result<Vec<u8>, Failure> {
+        let Inquiry { scope, filter, after, until } = self;
+        let mut asked = Vec::new();
+        loop {
+            let question =
+                Question::Changes { scope, filter, after, until, lacking: asked.clone() };
+            let answer = client.read(lane, &question.encode()).await?;
+            match feed::decode_page(&answer) {
+                Ok(Err(Miss::KeptAfter(_, by))) if !asked.contains(&by) => asked.push(by),
+                _ => return Ok(answer),
+            }
+        }
     }
 }
 
@@ -152,7 +179,7 @@ impl Round {
 
 fn explain(miss: Miss, after: Position) -> WatchError {
     match miss {
-        Miss::NotRecording | Miss::KeptAfter(_) => WatchError::Trimmed { after },
+        Miss::NotRecording | Miss::KeptAfter(..) => WatchError::Trimmed { after },
         Miss::EndsAt(end) => WatchError::Future { after, end },
     }
 }

@@ -22,7 +22,7 @@ impl<S: StateMachine> Lane<S> {
     /// Appends the answer to `scratch`. The question was sent to a partition that this lane owns.
     #[cold]
     pub(super) fn answer_feed(&mut self, asked: PartitionId, question: Question<'_>) {
-        let Question::Changes { scope, filter, after, until } = question else {
+        let Question::Changes { scope, filter, after, until, .. } = question else {
             return codec::append(&self.common.slot(), &mut self.scratch);
         };
         // Whatever a client claims, it was allowed to ask only about the partition that it named.
@@ -69,7 +69,10 @@ impl<S: StateMachine> Lane<S> {
         let records = partitions.into_iter().filter_map(Partition::changes);
         let sources: Vec<_> = records.filter(|changes| changes.last() > after).collect();
         let kept_after = sources.iter().map(|it| it.dropped()).fold(recorded_after, Position::max);
-        if after < kept_after { Err(Miss::KeptAfter(kept_after)) } else { Ok((sources, ready)) }
+        if after < kept_after {
+            return Err(Miss::KeptAfter(kept_after, self.config.me));
+        }
+        Ok((sources, ready))
     }
 
     fn map_partitions(&mut self) {

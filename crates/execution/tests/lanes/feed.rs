@@ -21,7 +21,8 @@ struct Page {
 
 fn ask(cluster: &mut Cluster<Probe>, at: u16, scope: Scope, after: u64) -> Result<Page, Miss> {
     let (after, until) = (Some(Position(after)), Position(u64::MAX));
-    let question = Question::Changes { scope, filter: &[], after, until }.encode();
+    let question =
+        Question::Changes { scope, filter: &[], after, until, lacking: Vec::new() }.encode();
     let tag = cluster.read_at(cluster.slot(), PartitionId(at), &question);
     let Reply::Result(answer) = &cluster.replies[&tag] else { panic!("it was refused") };
     let page = feed::decode_page(answer).unwrap()?;
@@ -56,12 +57,12 @@ fn only_watched_partitions_record_and_only_from_then_on() {
     write(&mut cluster, client, 1, one(1));
     write(&mut cluster, client, 2, one(2));
     assert_eq!(ask(&mut cluster, 1, FIRST, 1).unwrap().changes, [2]);
-    assert_eq!(ask(&mut cluster, 1, FIRST, 0), Err(Miss::KeptAfter(Position(1))));
+    assert!(matches!(ask(&mut cluster, 1, FIRST, 0), Err(Miss::KeptAfter(Position(1), _))));
     assert_eq!(ask(&mut cluster, 1, FIRST, 4), Err(Miss::EndsAt(Position(3))));
     assert_eq!(ask(&mut cluster, 2, FIRST, 1), Err(Miss::NotRecording));
     cluster.add_common(Common::Watch(Scope::All));
     cluster.tick(0);
-    assert_eq!(ask(&mut cluster, 1, Scope::All, 1), Err(Miss::KeptAfter(Position(3))));
+    assert!(matches!(ask(&mut cluster, 1, Scope::All, 1), Err(Miss::KeptAfter(Position(3), _))));
 }
 
 #[test]
@@ -124,7 +125,7 @@ fn the_oldest_changes_give_way_and_a_watcher_of_them_is_told() {
     assert!(cluster.lanes[0].size_bytes() > 128 << 10);
     cluster.tick(500);
     assert!(cluster.lanes[0].size_bytes() < 33 << 10);
-    let Err(Miss::KeptAfter(Position(kept))) = ask(&mut cluster, 1, Scope::All, 1) else {
+    let Err(Miss::KeptAfter(Position(kept), _)) = ask(&mut cluster, 1, Scope::All, 1) else {
         panic!("the oldest changes are still there");
     };
     assert!(kept < 7900);
@@ -149,5 +150,5 @@ fn recording_ends_when_nobody_has_asked_for_long_enough() {
     assert_eq!(cluster.lanes[0].size_bytes(), 0);
     cluster.add_common(Common::Watch(FIRST));
     cluster.tick(0);
-    assert_eq!(ask(&mut cluster, 1, FIRST, 1), Err(Miss::KeptAfter(Position(2))));
+    assert!(matches!(ask(&mut cluster, 1, FIRST, 1), Err(Miss::KeptAfter(Position(2), _))));
 }

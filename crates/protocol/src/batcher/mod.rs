@@ -6,6 +6,7 @@ mod pressure;
 mod reads;
 mod shards;
 mod throttle;
+mod waiting;
 mod watches;
 mod writes;
 
@@ -113,10 +114,8 @@ impl Batcher {
                 admission.reads.admit(&mut sender.usage.reads, partition, query.len(), pressure)?;
                 cx.note(Note::ReadsAdmitted);
                 watches.on_query(query, writes, cx);
-                reads.push(
-                    shard,
-                    &Query { partition, reply_to: sender.reply_to(tag), bytes: query },
-                );
+                let query = Query { partition, reply_to: sender.reply_to(tag), bytes: query };
+                reads.push(shard, &query, shards, cx);
             }
             Request::Write { tag, client, seq, floor, route, width, command: bytes } => {
                 let (Route::One(first) | Route::Two(first, _)) = route;
@@ -162,7 +161,7 @@ impl Batcher {
             }
             ToBatcher::Returned { queries } => {
                 cx.note(Note::ReadsReturned);
-                self.reads.start_over(&queries, cx);
+                self.reads.start_over(&queries, &mut self.shards, cx);
             }
             ToBatcher::Pong { role: Role::Proxy, sent, backlog } => {
                 self.writes.proxies.on_pong(from, sent, backlog, cx);
@@ -184,7 +183,7 @@ impl Batcher {
     pub fn on_membership(&mut self, cx: &mut Context) {
         self.shards = Shards::new(cx);
         self.writes.on_membership(cx);
-        self.reads.on_membership(cx);
+        self.reads.on_membership(&mut self.shards, cx);
     }
 
     pub fn poll(&mut self, cx: &mut Context) {

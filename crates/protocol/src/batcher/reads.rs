@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::outbox::Outbox;
 use super::pressure::Pressure;
 use super::shards::Shards;
+use super::waiting::{Addressee, Waiting};
 use crate::message::{Message, ToAcceptor, ToReplica};
 use crate::pace::Pace;
 use crate::value::Query;
@@ -24,7 +24,7 @@ const ROUNDS_PER_RACE: u32 = 256;
 
 #[derive(Default)]
 pub(super) struct Reads {
-    waiting: Outbox,
+    waiting: Waiting,
     rounds: VecDeque<Round>,
     pace: Pace,
     /// The read quorum that finished the last round.
@@ -40,7 +40,7 @@ pub(super) struct Reads {
 struct Round {
     ticket: Ticket,
     began: Time,
-    queries: Vec<(ShardId, Bytes)>,
+    queries: Vec<(Addressee, Bytes)>,
     answered: Vec<NodeId>,
     watermark: Slot,
 }
@@ -55,24 +55,24 @@ impl Reads {
     }
 
     #[inline]
-    pub fn push(&mut self, shard: ShardId, query: &Query) {
-        self.waiting.push(shard, query);
+    pub fn push(&mut self, shard: ShardId, query: &Query, shards: &mut Shards, cx: &Context) {
+        self.waiting.push(shard, query, shards, cx);
     }
 
     /// Routes reads afresh, to wait for a new round.
-    pub fn start_over(&mut self, queries: &[u8], cx: &Context) {
+    pub fn start_over(&mut self, queries: &[u8], shards: &mut Shards, cx: &Context) {
         for query in codec::decode_each::<Query>(queries).flatten() {
             if self.waiting.size_bytes() <= MAX_WAITING_BYTES {
-                self.push(cx.membership.placement.shard_of(query.partition), &query);
+                self.push(cx.membership.placement.shard_of(query.partition), &query, shards, cx);
             }
         }
     }
 
-    pub fn on_membership(&mut self, cx: &Context) {
+    pub fn on_membership(&mut self, shards: &mut Shards, cx: &Context) {
         self.quickest.clear();
         let begun = std::mem::take(&mut self.rounds).into_iter().flat_map(|round| round.queries);
         for (_, queries) in begun.chain(self.waiting.take()) {
-            self.start_over(&queries, cx);
+            self.start_over(&queries, shards, cx);
         }
     }
 
@@ -102,8 +102,8 @@ impl Reads {
         cx.time(Stage::ReadRound, self.last_round_took);
         let (epoch, watermark) = (cx.membership.epoch, round.watermark);
         // This round began after the earlier rounds' reads had arrived, so it serves them too.
-        for (shard, queries) in self.rounds.drain(..=index).flat_map(|round| round.queries) {
-            if let Some(replica) = shards.pick(shard, cx) {
+        for (addressee, queries) in self.rounds.drain(..=index).flat_map(|round| round.queries) {
+            if let Some(replica) = addressee.replica(shards, cx) {
                 cx.send(replica, Message::Replica(ToReplica::Read { epoch, watermark, queries }));
             }
         }

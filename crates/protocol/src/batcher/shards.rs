@@ -54,6 +54,11 @@ impl Shards {
         self.get(id).map(|shard| shard.replicas.pick(cx))
     }
 
+    /// A live replica of the shard that is not among `these`.
+    pub fn pick_but(&mut self, id: ShardId, these: &[NodeId], cx: &Context) -> Option<NodeId> {
+        self.get(id)?.replicas.best_but(these, cx)
+    }
+
     /// A replica of the quickest shard, unless all are down.
     pub fn any_replica(&mut self, cx: &Context) -> Option<NodeId> {
         let pools = self.shards.iter_mut().flatten().map(|shard| &mut shard.replicas);

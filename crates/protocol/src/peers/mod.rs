@@ -129,6 +129,13 @@ impl Pool {
         delays.min_by_key(|&(_, delay)| delay).expect("a pool is never empty")
     }
 
+    /// The quickest peer that is up and not among `these`.
+    pub fn best_but(&self, these: &[NodeId], cx: &Context) -> Option<NodeId> {
+        let others = self.peers.iter().filter(|peer| !these.contains(&peer.id));
+        let (delay, quickest) = others.map(|peer| (peer.delay(cx), peer.id)).min()?;
+        (delay < DOWN).then_some(quickest)
+    }
+
     pub fn is_down(&self, cx: &Context) -> bool {
         self.best(cx).1 >= DOWN
     }
