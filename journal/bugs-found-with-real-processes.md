@@ -35,3 +35,7 @@ a second, once for each repeat. A repeat gave up on the proxy in use if anything
 dead link passed the turn back. With steady renames between volumes, something always had been sent, so every
 repeat went to the dead one. Now a repeat stays with a proxy that a dead link has just chosen. A million
 seeds had not found it, probably because their clients are too few to keep halves coming.
+
+That mend was a special case on a turn that fresh halves, repeats and reports of room all shared, and it was the
+third. Repeats and reports now each have a turn that nothing else moves, so each comes to every proxy. A test
+tries every pair of events between them, with two to five proxies.

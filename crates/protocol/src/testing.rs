@@ -5,6 +5,11 @@ use std::sync::Arc;
 use crate::{Context, Grid, Member, Membership, NodeId, Placement, Role, Settings};
 
 pub fn two_proxies() -> Context {
+    proxies(2)
+}
+
+/// As seen by a node that is not one of them.
+pub fn proxies(count: u32) -> Context {
     let proxy = |id: u32| {
         let (name, zone, roles) = (format!("p{id}"), String::new(), [Role::Proxy].into());
         let (address, http) = (format!("{name}:1"), format!("{name}:2"));
@@ -13,11 +18,11 @@ pub fn two_proxies() -> Context {
     let membership = Membership {
         epoch: Default::default(),
         since: Default::default(),
-        next_id: NodeId(4),
-        nodes: [proxy(1), proxy(2)].into(),
+        next_id: NodeId(count + 2),
+        nodes: (1..=count).map(proxy).collect(),
         grid: Grid::new(Vec::new(), 1),
         placement: Placement::even(1),
         plain: false,
     };
-    Context::new(NodeId(3), Arc::new(membership), Settings::default(), 1)
+    Context::new(NodeId(count + 1), Arc::new(membership), Settings::default(), 1)
 }

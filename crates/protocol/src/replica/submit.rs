@@ -7,14 +7,12 @@ use crate::{Context, NodeId, Note, Role, ShardId, Time, codec};
 
 #[derive(Default)]
 pub(super) struct Submitter {
-    /// Counts the proxies that have been given up on.
-    turn: usize,
-    /// Whether the proxy whose turn it is has been sent anything. One that has not is not given up
-    /// on: otherwise a repeat and a failed link would each take a step, past the only live proxy.
-    is_tried: bool,
-    /// A dead link has passed the turn on since halves were last repeated. So they were probably
-    /// lost there, and to give up on this proxy as well could send them to the dead one for ever.
-    has_bounced: bool,
+    /// Where fresh halves go: to the proxy of the last repeat, or past it if its link has failed.
+    fresh: Turn,
+    /// Whatever is sent until it is logged takes the proxies in a turn of its own, which nothing
+    /// else moves. So it comes to every one of them, whichever are dead.
+    repeats: Turn,
+    reports: Turn,
     /// Some halves may not have come back through the log.
     halves_pending: bool,
     /// How many more rounds that repeat halves may have begun before the latest were added.
@@ -28,6 +26,10 @@ pub(super) struct Submitter {
     /// measure, however far the shard shrinks meanwhile.
     is_stopping: bool,
 }
+
+/// A place in the ring of proxies. Replicas start from different ones.
+#[derive(Clone, Copy, Default)]
+struct Turn(usize);
 
 impl Submitter {
     /// A restored partition may be waiting for a half that was never sent.
@@ -51,13 +53,12 @@ impl Submitter {
             self.next_repeat = cx.now + cx.patience();
         }
         if repeated {
-            if !std::mem::take(&mut self.has_bounced) {
-                self.give_up_on_proxy();
-            }
             cx.note(Note::HalvesRepeated);
         }
         if send {
-            halves.into_iter().for_each(|batch| self.submit(batch, cx));
+            let turn = if repeated { self.repeats.advance() } else { self.fresh };
+            halves.into_iter().for_each(|batch| turn.submit(batch, cx));
+            self.fresh = turn;
         }
     }
 
@@ -74,33 +75,32 @@ impl Submitter {
             if cramped { state_bytes < ceiling - ceiling / 10 } else { state_bytes >= limit };
         if wrong && cx.now >= self.next_room {
             self.next_room = cx.now + cx.patience();
-            self.give_up_on_proxy();
             cx.note(Note::RoomReported);
             let common = codec::encode(&Common::Room { shard, may_grow: cramped }).into();
-            self.submit(Batch { common, ..Batch::default() }, cx);
+            self.reports.advance().submit(Batch { common, ..Batch::default() }, cx);
         }
     }
 
     pub fn on_link_down(&mut self, peer: NodeId, cx: &Context) {
-        if peer == self.proxy(cx) {
-            (self.turn, self.is_tried, self.has_bounced) = (self.turn + 1, false, true);
+        if peer == self.fresh.proxy(cx) {
+            self.fresh.advance();
         }
     }
+}
 
-    fn give_up_on_proxy(&mut self) {
-        if std::mem::take(&mut self.is_tried) {
-            (self.turn, self.has_bounced) = (self.turn + 1, false);
-        }
+impl Turn {
+    fn advance(&mut self) -> Turn {
+        self.0 += 1;
+        *self
     }
 
-    fn proxy(&self, cx: &Context) -> NodeId {
+    fn proxy(self, cx: &Context) -> NodeId {
         let proxies = || cx.membership.with_role(Role::Proxy);
-        let turn = (cx.me.0 as usize + self.turn) % proxies().count();
-        proxies().nth(turn).expect("it is below their count")
+        let index = (cx.me.0 as usize + self.0) % proxies().count();
+        proxies().nth(index).expect("it is below their count")
     }
 
-    fn submit(&mut self, batch: Batch, cx: &mut Context) {
-        self.is_tried = true;
+    fn submit(self, batch: Batch, cx: &mut Context) {
         let ticket = cx.ticket();
         cx.send(self.proxy(cx), Message::Proxy(ToProxy::Submit { ticket, batch }));
     }

@@ -1,7 +1,9 @@
+use std::collections::BTreeSet;
+
 use super::Submitter;
-use crate::testing::two_proxies;
+use crate::testing::{proxies, two_proxies};
 use crate::value::Batch;
-use crate::{Effect, NodeId, ShardId};
+use crate::{Context, Effect, NodeId, ShardId};
 
 #[test]
 fn a_repeated_half_reaches_the_live_one_of_two_proxies() {
@@ -34,12 +36,41 @@ fn a_repeated_half_reaches_the_live_proxy_though_fresh_ones_go_there_between_the
 fn a_repeat_does_not_stay_with_a_dead_proxy_that_a_report_of_room_has_turned_to() {
     let (mut submitter, mut cx) = (Submitter::default(), two_proxies());
     cx.settings.state_limit_bytes = 1000;
-    let dead = submitter.proxy(&cx);
+    let dead = submitter.fresh.proxy(&cx);
     submitter.on_link_down(dead, &cx);
     submitter.on_halves(vec![Batch::default()], false, true, &mut cx);
     submitter.on_size(ShardId(0), 1000, false, &mut cx);
     submitter.on_halves(vec![Batch::default()], true, true, &mut cx);
     assert!(matches!(cx.effects.pop(), Some(Effect::Send(to, _)) if to != dead));
+}
+
+type Event = fn(&mut Submitter, &mut Context);
+
+const FRESH: Event = |it, cx| it.on_halves(vec![Batch::default()], false, true, cx);
+const REPEAT: Event = |it, cx| it.on_halves(vec![Batch::default()], true, true, cx);
+const REPORT: Event = |it, cx| {
+    cx.now = cx.now + cx.patience();
+    it.on_size(ShardId(0), u64::MAX, false, cx);
+};
+const LINKS_FAIL: Event = |it, cx| (2..=5).for_each(|dead| it.on_link_down(NodeId(dead), cx));
+
+#[test]
+fn repeats_and_reports_each_come_to_every_proxy_whatever_happens_between_them() {
+    for (sent, rival) in [(REPEAT, REPORT), (REPORT, REPEAT)] {
+        let others = [FRESH, LINKS_FAIL, rival, |_, _| {}];
+        let pairs = others.iter().flat_map(|first| others.map(|second| [*first, second]));
+        for (between, count) in pairs.flat_map(|pair| (2..=5).map(move |count| (pair, count))) {
+            let (mut submitter, mut cx) = (Submitter::default(), proxies(count));
+            let reached = (0..count).map(|_| {
+                between.iter().chain([&sent]).for_each(|event| event(&mut submitter, &mut cx));
+                let Some(Effect::Send(to, _)) = cx.effects.pop() else {
+                    panic!("nothing was sent")
+                };
+                to
+            });
+            assert_eq!(reached.collect::<BTreeSet<_>>().len(), count as usize);
+        }
+    }
 }
 
 #[test]
