@@ -9,6 +9,7 @@
 mod alarm;
 mod backoff;
 mod call;
+mod chooser;
 mod directory;
 mod link;
 mod numbering;

@@ -1,16 +1,12 @@
-//! A batcher to send to and an unbatcher to hear from, and how a session chooses them.
+//! A batcher to send to and an unbatcher to hear from.
 
 use std::time::Duration;
 
 use gridlog_protocol::frontend::Request;
-use gridlog_protocol::{NodeId, Role, Time};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use gridlog_protocol::{NodeId, Time};
 
 use super::directory::View;
 use super::link::{Dialler, Link};
-
-/// For this long, a node that failed is chosen only if the others have failed since.
-const GRUDGE: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Choice {
@@ -68,66 +64,5 @@ impl Pair {
         let welcome = self.unbatcher.as_ref().unwrap_or(&self.batcher).welcome;
         let conn = welcome.expect("a pair is attached only once it is welcomed").conn;
         self.batcher.send(&Request::Attach { unbatcher: self.choice.unbatcher, conn });
-    }
-}
-
-/// Ranks nodes in an order of the session's own (rendezvous hashing). So sessions spread evenly,
-/// those of a failed node scatter over the rest, and a new node draws only its share.
-pub struct Chooser {
-    /// See [`Options::home`](super::Options::home).
-    home: Option<u32>,
-    taste: u64,
-    /// Oldest first.
-    blamed: Vec<(NodeId, Time)>,
-}
-
-impl Chooser {
-    pub fn new(home: Option<u32>, taste: u64) -> Chooser {
-        Chooser { home, taste, blamed: Vec::new() }
-    }
-
-    /// Blames those of the pair's nodes that `is_guilty`.
-    pub fn blame(&mut self, pair: &Pair, now: Time, is_guilty: impl Fn(&Link) -> bool) {
-        for node in pair.links().filter(|link| is_guilty(link)).filter_map(Link::node) {
-            self.blamed.retain(|&(blamed, _)| blamed != node);
-            self.blamed.push((node, now));
-        }
-    }
-
-    pub fn forgive(&mut self, Choice { batcher, unbatcher }: Choice) {
-        self.blamed.retain(|&(blamed, _)| blamed != batcher && blamed != unbatcher);
-    }
-
-    pub fn has_home(&self) -> bool {
-        self.home.is_some()
-    }
-
-    pub fn forgive_all(&mut self) {
-        self.blamed.clear();
-    }
-
-    pub fn choose(&mut self, view: &View, redirect: Option<NodeId>, now: Time) -> Choice {
-        self.blamed.retain(|&(_, at)| now.since(at) < GRUDGE);
-        let View { membership, batchers, unbatchers } = view;
-        let directed = batchers.iter().position(|&batcher| Some(batcher) == redirect);
-        let home = self.home.map(|home| ((u64::from(home) * batchers.len() as u64) >> 32) as usize);
-        let index = directed.unwrap_or_else(|| self.best(batchers, |index| Some(index) == home));
-        let batcher = batchers[index];
-        if membership.has_role(batcher, Role::Unbatcher) {
-            return Choice { batcher, unbatcher: batcher };
-        }
-        // The results of one batch should fan out to as few unbatchers as they can.
-        let groups = batchers.len().min(unbatchers.len());
-        let unbatcher = unbatchers[self.best(unbatchers, |other| other % groups == index % groups)];
-        Choice { batcher, unbatcher }
-    }
-
-    fn best(&self, nodes: &[NodeId], is_preferred: impl Fn(usize) -> bool) -> usize {
-        let rank = |&index: &usize| {
-            let node = nodes[index];
-            let blame = self.blamed.iter().position(|&(blamed, _)| blamed == node);
-            (blame, !is_preferred(index), xxh3_64_with_seed(&node.0.to_le_bytes(), self.taste))
-        };
-        (0..nodes.len()).min_by_key(rank).expect("a sound membership has every role")
     }
 }

@@ -14,23 +14,21 @@ use rand::{Rng, SeedableRng};
 
 use super::alarm::Alarm;
 use super::backoff::{doubled, jittered};
+use super::chooser::Chooser;
 use super::directory::{Directory, Permit};
 use super::link::{Dialler, Link, LinkId};
-use super::pair::{Chooser, Pair};
+use super::pair::Pair;
 use super::scout::{Doubt, Scout};
 
 // In multiples of the cluster's patience.
 const SILENCE: u32 = 2;
 const BUSY_PING: u32 = 10;
 const IDLE_PING: u32 = 100;
-const FIRST_HOMING: u32 = 20;
-const HOMING: u32 = 200;
+const CALM_STAY: u32 = 200;
 
 /// In multiples of the silence that a session puts up with.
 const BRIEF_STAY: u32 = 5;
 
-/// How many times the wait before going home may double.
-const MAX_EXILES: u32 = 4;
 /// This many slow pongs are a reason to look for another pair.
 const SLOW_PONGS: u32 = 3;
 /// This many candidates may fail before the search slows down and the membership is doubted.
@@ -87,8 +85,6 @@ pub struct Steering {
     silences: u32,
     /// Slowness is put up with until then, because other nodes were no better.
     resigned_until: Time,
-    /// How often it has been driven out or failed to get home, lately.
-    exiles: u32,
     next_homing: Time,
 }
 
@@ -113,7 +109,6 @@ impl Steering {
             starvations: 0,
             silences: 0,
             resigned_until: Time(0),
-            exiles: 0,
             next_homing: Time::NEVER,
         }
     }
@@ -177,7 +172,7 @@ impl Steering {
         };
         if self.scout.poll(doubt, &mut self.dialler, &mut self.rng, alarm) {
             self.failures = 0;
-            self.next_homing = alarm.now + (self.patience * BUSY_PING).mul_f64(self.rng.random());
+            self.reconsider_home(alarm.now);
         }
         self.ping(demand, alarm);
         if self.candidate.is_none() {
@@ -252,7 +247,9 @@ impl Steering {
             alarm.due(alarm.now + jittered(self.patience, &mut self.rng));
             return;
         }
-        self.scout.refresh();
+        if self.scout.refresh() {
+            self.reconsider_home(alarm.now);
+        }
         let Some(view) = self.scout.view.clone() else { return };
         self.blame_active(motive, alarm);
         let told =
@@ -263,9 +260,6 @@ impl Steering {
         let is_pointless = (is_same && motive != Motive::Silent)
             || (view.membership.plain && motive >= Motive::Slow);
         if is_pointless {
-            if is_same && motive == Motive::Homing {
-                self.exiles = self.exiles.saturating_sub(2);
-            }
             self.give_up(motive, alarm.now);
             alarm.due(alarm.now + self.pause(demand).max(self.patience));
             return;
@@ -289,7 +283,6 @@ impl Steering {
             Motive::Starved if self.failures == 0 => self.chooser.blame(pair, now, |_| true),
             Motive::Dismissed => self.chooser.blame(pair, now, Link::is_leaving),
             Motive::Slow => self.chooser.blame(pair, now, |link| link.slow_pongs >= SLOW_PONGS),
-            Motive::Homing if self.chooser.has_home() => self.chooser.forgive_all(),
             Motive::Homing => self.chooser.forgive(pair.choice),
             Motive::Lost | Motive::Starved => {}
         }
@@ -383,19 +376,23 @@ impl Steering {
         self.adopted = now;
         self.settle(now);
         (self.starvations, self.silences) = counts;
+        if counts != (0, 0) && self.next_homing == Time::NEVER {
+            // They must be forgotten even at home, or the next real failure would be noticed late.
+            self.next_homing = now + jittered(self.patience * CALM_STAY, &mut self.rng);
+        }
     }
 
-    /// Stays with the active pair for a while.
+    /// Stays with the active pair: for a while, or for good if there is none that it would rather have.
     fn settle(&mut self, now: Time) {
         (self.starvations, self.silences) = (0, 0);
-        let mut stay = self.patience * HOMING;
-        // A home is chosen because it is cheaper, and those that a stall drove out of theirs
-        // can keep a full cluster overloaded. So they soon try to go back, and then less often.
-        if self.chooser.has_home() {
-            stay = stay.min(doubled(self.patience * FIRST_HOMING, self.exiles));
-            self.exiles = (self.exiles + 1).min(MAX_EXILES);
-        }
-        self.next_homing = now + jittered(stay, &mut self.rng);
+        let (Some(pair), Some(view)) = (&self.active, &self.scout.view) else { return };
+        let stay = self.chooser.settle(pair.choice, view, self.patience, now);
+        self.next_homing = stay.map_or(Time::NEVER, |stay| now + jittered(stay, &mut self.rng));
+    }
+
+    /// A new membership may have a pair that it ranks higher.
+    fn reconsider_home(&mut self, now: Time) {
+        self.next_homing = now + (self.patience * BUSY_PING).mul_f64(self.rng.random());
     }
 }
 

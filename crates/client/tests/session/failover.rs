@@ -83,6 +83,53 @@ fn it_soon_returns_to_a_home_that_was_slow_and_seldom_calls_one_that_is_dead() {
 }
 
 #[test]
+fn an_idle_session_at_home_wakes_only_for_its_pings() {
+    let layout = Layout { unbatchers: Some(0), ..Layout::default() };
+    for home in [None, Some(0)] {
+        let mut world = World::with(layout.clone(), Options { home, ..Options::default() }, 0);
+        world.run_for(5000);
+        let (polls, pings) = (world.polls, world.pings);
+        world.run_for(100_000);
+        // One to send each, and one for its answer.
+        assert_eq!(world.polls - polls, 2 * (world.pings - pings));
+    }
+}
+
+#[test]
+fn a_session_that_a_bad_spell_drove_home_is_later_as_quick_as_ever_to_leave() {
+    let layout = Layout { batchers: Some(2), unbatchers: Some(0), ..Layout::default() };
+    let mut world = World::with(layout, Options { home: Some(0), ..Options::default() }, 0);
+    let freeze_batcher = |world: &mut World| {
+        world.health = [(world.batcher(), Health::Frozen)].into();
+        world.read_for(1)
+    };
+    let home = world.batcher();
+    (0..2).for_each(|_| _ = freeze_batcher(&mut world));
+    assert_eq!(world.batcher(), home);
+    world.set_all(Health::Well);
+    world.read_for(30_000);
+    assert!(freeze_batcher(&mut world) < 320);
+}
+
+#[test]
+fn the_few_sessions_whose_home_has_died_are_dealt_evenly_among_the_other_batchers() {
+    const SESSIONS: u64 = 24;
+    let layout = Layout { batchers: Some(3), ..Layout::default() };
+    for (dead, seeds) in ["batcher-0", "batcher-1", "batcher-2"].into_iter().zip([0, 100, 200]) {
+        let mut sessions: BTreeMap<_, u64> = BTreeMap::new();
+        for index in 0..SESSIONS {
+            let home = Some((((2 * index + 1) << 31) / SESSIONS) as u32);
+            let options = Options { home, ..Options::default() };
+            let mut world = World::with(layout.clone(), options, seeds + index);
+            world.health.insert(world.membership.id_of(dead).unwrap(), Health::Dead);
+            world.read_for(100);
+            *sessions.entry(world.batcher()).or_default() += 1;
+        }
+        assert!(sessions.values().all(|&count| count == SESSIONS / 2), "{sessions:?}");
+    }
+}
+
+#[test]
 fn it_leaves_a_slow_node() {
     assert!(worst_stall_ms(Health::Slow(40)) < 100);
 }

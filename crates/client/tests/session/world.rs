@@ -66,6 +66,7 @@ pub struct World {
     pub outcomes: BTreeMap<Token, Result<Vec<u8>, Failure>>,
     pub dials: usize,
     pub pings: usize,
+    pub polls: usize,
     pub renewals: usize,
     pub sessions: u64,
     conns: BTreeMap<LinkId, Conn>,
@@ -112,6 +113,7 @@ impl World {
             outcomes: BTreeMap::new(),
             dials: 0,
             pings: 0,
+            polls: 0,
             renewals: 0,
             sessions: 0,
             conns: BTreeMap::new(),
@@ -205,6 +207,7 @@ impl World {
             self.wake = now;
         }
         if now >= self.wake || self.session.has_more_to_send() {
+            self.polls += 1;
             self.wake = self.session.poll(now, on_done);
             assert!(self.wake > now, "a driver would spin");
             self.exchange();

@@ -1,0 +1,125 @@
+//! Which pair a session would rather have, and how soon it looks for that one again.
+
+use std::time::Duration;
+
+use gridlog_protocol::{NodeId, Role, Time};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::backoff::doubled;
+use super::directory::View;
+use super::link::Link;
+use super::pair::{Choice, Pair};
+
+/// For this long, a node that failed is chosen only if the others have failed since.
+const GRUDGE: Duration = Duration::from_secs(30);
+
+// In multiples of the cluster's patience.
+const FIRST_HOMING: u32 = 20;
+const HOMING: u32 = 200;
+
+/// Ranks nodes in an order of the session's own (rendezvous hashing). So sessions spread evenly,
+/// those of a failed node scatter over the rest, and a new node draws only its share.
+pub struct Chooser {
+    /// See [`Options::home`](super::Options::home).
+    home: Option<u32>,
+    taste: u64,
+    /// Oldest first.
+    blamed: Vec<(NodeId, Time)>,
+    /// Since when it has had its first choice.
+    came_home: Option<Time>,
+    /// How often it has been driven out or failed to get home, since its last long stay there.
+    exiles: u32,
+}
+
+impl Chooser {
+    pub fn new(home: Option<u32>, taste: u64) -> Chooser {
+        Chooser { home, taste, blamed: Vec::new(), came_home: None, exiles: 0 }
+    }
+
+    /// Blames those of the pair's nodes that `is_guilty`.
+    pub fn blame(&mut self, pair: &Pair, now: Time, is_guilty: impl Fn(&Link) -> bool) {
+        for node in pair.links().filter(|link| is_guilty(link)).filter_map(Link::node) {
+            self.blamed.retain(|&(blamed, _)| blamed != node);
+            self.blamed.push((node, now));
+        }
+    }
+
+    /// Forgives the pair that serves. A session with a home wants it back, so it forgives them all.
+    pub fn forgive(&mut self, Choice { batcher, unbatcher }: Choice) {
+        let bears_grudges = self.home.is_none();
+        self.blamed
+            .retain(|&(blamed, _)| bears_grudges && blamed != batcher && blamed != unbatcher);
+    }
+
+    pub fn choose(&mut self, view: &View, redirect: Option<NodeId>, now: Time) -> Choice {
+        self.blamed.retain(|&(_, at)| now.since(at) < GRUDGE);
+        self.choose_despite(&self.blamed, view, redirect)
+    }
+
+    /// Says how long to stay with `choice` before looking for a better one, if there may be any.
+    pub fn settle(
+        &mut self,
+        choice: Choice,
+        view: &View,
+        patience: Duration,
+        now: Time,
+    ) -> Option<Duration> {
+        if choice == self.choose_despite(&[], view, None) {
+            self.came_home.get_or_insert(now);
+            return None;
+        }
+        let longest = patience * HOMING;
+        if self.came_home.take().is_some_and(|at| now.since(at) >= longest) {
+            self.exiles = 0;
+        }
+        // A home is chosen because it is cheaper, and those that a stall drove out of theirs
+        // can keep a full cluster overloaded. So they soon try to go back, and then less often.
+        let soonest = doubled(patience * FIRST_HOMING, self.exiles);
+        self.exiles = self.exiles.saturating_add(1);
+        Some(if self.home.is_some() { soonest.min(longest) } else { longest })
+    }
+
+    fn choose_despite(
+        &self,
+        blamed: &[(NodeId, Time)],
+        view: &View,
+        redirect: Option<NodeId>,
+    ) -> Choice {
+        let View { membership, batchers, unbatchers } = view;
+        let directed = batchers.iter().position(|&batcher| Some(batcher) == redirect);
+        let homes = self.home.map(|home| homes(home, batchers.len()));
+        let rank = |index| homes.iter().flatten().take_while(|&&home| home != index).count();
+        let index = directed.unwrap_or_else(|| self.best(batchers, blamed, rank));
+        let batcher = batchers[index];
+        if membership.has_role(batcher, Role::Unbatcher) {
+            return Choice { batcher, unbatcher: batcher };
+        }
+        // The results of one batch should fan out to as few unbatchers as they can.
+        let groups = batchers.len().min(unbatchers.len());
+        let rank = |other| usize::from(other % groups != index % groups);
+        Choice { batcher, unbatcher: unbatchers[self.best(unbatchers, blamed, rank)] }
+    }
+
+    fn best(
+        &self,
+        nodes: &[NodeId],
+        blamed: &[(NodeId, Time)],
+        rank: impl Fn(usize) -> usize,
+    ) -> usize {
+        let order = |&index: &usize| {
+            let node = nodes[index];
+            let blame = blamed.iter().position(|&(blamed, _)| blamed == node);
+            (blame, rank(index), xxh3_64_with_seed(&node.0.to_le_bytes(), self.taste))
+        };
+        (0..nodes.len()).min_by_key(order).expect("a sound membership has every role")
+    }
+}
+
+/// Which of `count` batchers is the session's home, and which its second. Each one's stretch of the
+/// range is dealt evenly among the rest, for chance would deal a few busy sessions unevenly.
+fn homes(home: u32, count: usize) -> [usize; 2] {
+    let place = u64::from(home) * count as u64;
+    let (first, within) = ((place >> 32) as usize, u64::from(place as u32));
+    let step = 1 + ((within * (count as u64 - 1)) >> 32) as usize;
+    [first, (first + step) % count]
+}
