@@ -69,15 +69,16 @@ impl Awaited {
         Awaited { partitions, includes_held: false, since, backlogs: BTreeMap::new(), bytes: 0 }
     }
 
-    /// Past `limit_bytes` it forgets everything, and so needs later images.
-    pub fn defer(&mut self, partition: PartitionId, record: &Record<'_>, limit_bytes: usize) {
+    pub fn defer(&mut self, partition: PartitionId, record: &Record<'_>) {
         let Backlog(records) = self.backlogs.entry(partition).or_default();
         let before = records.len();
         codec::append(record, records);
         self.bytes += records.len() - before;
-        if self.bytes > limit_bytes {
-            (self.since, self.backlogs, self.bytes) = (record.slot(), BTreeMap::new(), 0);
-        }
+    }
+
+    /// Drops every backlog at the end of `slot`, and so needs later images.
+    pub fn forget(&mut self, slot: Slot) {
+        (self.since, self.backlogs, self.bytes) = (slot, BTreeMap::new(), 0);
     }
 
     pub fn without_backlogs(&self) -> Awaited {

@@ -12,6 +12,7 @@
 //! the log alone: not of the shard or lane that it is on, nor of when it was last restored from an
 //! [`Image`].
 
+mod allowance;
 mod awaited;
 mod clock;
 mod common;
@@ -27,6 +28,7 @@ mod results;
 mod sessions;
 mod unsettled;
 
+pub use allowance::Allowance;
 pub use awaited::Backlog;
 pub use common::CommonState;
 pub use feed::DEFAULT_FEED_BYTES;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Barrier};
 
-use gridlog_execution::{CommonState, Image, Lane, LaneConfig, Output, lane_of};
+use gridlog_execution::{Allowance, CommonState, Image, Lane, LaneConfig, Output, lane_of};
 use gridlog_protocol::replica::{Intake, Outcome, Round};
 use gridlog_protocol::value::Value;
 use gridlog_protocol::{PartitionId, Slot, StateMachine};
@@ -22,6 +22,7 @@ use crate::shared_reads::{Done, Helpers, Nobody, SharedReads, take_piece};
 /// Only lanes that help with another's reads lock for reading.
 pub(crate) struct Lanes<S> {
     setup: Setup,
+    backlogs: Allowance,
     cells: Vec<RwLock<Cell<S>>>,
     /// The lanes of the partitions that have been handed over. Locked before any cell, by whoever
     /// needs them to stay put.
@@ -48,8 +49,10 @@ pub(crate) struct Survey {
 impl<S: StateMachine> Lanes<S> {
     pub fn new(setup: &Setup) -> Self {
         let genesis = CommonState::genesis(&setup.first);
-        let cells = (0..setup.lanes).map(|index| RwLock::new(Cell::new(setup, index, &genesis)));
-        Lanes { setup: setup.clone(), cells: cells.collect(), moved: Mutex::default() }
+        let backlogs = Allowance::new(setup.tuning.awaited_backlog_bytes);
+        let cell = |index| RwLock::new(Cell::new(setup, index, &genesis, &backlogs));
+        let cells = (0..setup.lanes).map(cell).collect();
+        Lanes { setup: setup.clone(), backlogs, cells, moved: Mutex::default() }
     }
 
     pub fn count(&self) -> usize {
@@ -75,7 +78,7 @@ impl<S: StateMachine> Lanes<S> {
     pub fn reset(&self, common: &CommonState) {
         self.moved.lock().clear();
         for (index, cell) in self.cells.iter().enumerate() {
-            *cell.write() = Cell::new(&self.setup, index, common);
+            *cell.write() = Cell::new(&self.setup, index, common, &self.backlogs);
         }
     }
 
@@ -207,10 +210,10 @@ impl<S: StateMachine> Lanes<S> {
 }
 
 impl<S: StateMachine> Cell<S> {
-    fn new(setup: &Setup, index: usize, common: &CommonState) -> Self {
+    fn new(setup: &Setup, index: usize, common: &CommonState, backlogs: &Allowance) -> Self {
         let &Setup { me, shard, session_ttl, lanes: count, .. } = setup;
         let lane = Lane::new(LaneConfig { me, shard, index, count, session_ttl }, common.clone());
-        let lane = lane.with_backlog_limit(setup.tuning.awaited_backlog_bytes);
+        let lane = lane.with_backlog_limit(backlogs.share());
         let lane = lane.with_feed_limit(setup.tuning.feed_bytes);
         Cell { lane, output: Output::default(), gauge: Gauge::new(setup.tuning.state_limit_bytes) }
     }

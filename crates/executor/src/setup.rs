@@ -36,7 +36,7 @@ pub struct Tuning {
     pub chunk_bytes: u32,
     /// Partitions are sent to another shard in parcels of about this much memory, or one at a time.
     pub parcel_bytes: u64,
-    /// How much of the log a lane keeps for partitions that have yet to arrive.
+    /// How much of the log all the lanes together keep for partitions that have yet to arrive.
     pub awaited_backlog_bytes: usize,
     /// How fast a compaction writes, unless the journal grows fast or the disk is filling up.
     pub compaction_bytes_per_second: u64,

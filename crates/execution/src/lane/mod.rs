@@ -23,7 +23,7 @@ use crate::awaited::Awaited;
 use crate::output::{Halves, Sink};
 use crate::partition::{Partition, Point};
 use crate::reads::WaitingReads;
-use crate::{CommonState, DEFAULT_FEED_BYTES, Hasher, Image, Output};
+use crate::{Allowance, CommonState, DEFAULT_FEED_BYTES, Hasher, Image, Output};
 
 /// A mark is taken at each slot in which log time crosses a multiple of this.
 const MARK_INTERVAL_MS: u64 = 500;
@@ -54,7 +54,7 @@ pub struct Lane<S> {
     exceptions: PartitionSet,
     waiting: WaitingReads,
     awaited: Option<Awaited>,
-    backlog_limit_bytes: usize,
+    backlog_allowance: Allowance,
     departed: Vec<S>,
     /// The slot of the newest image installed. Before it, the partitions are not of one moment.
     whole_from: Slot,
@@ -78,7 +78,7 @@ impl<S: StateMachine> Lane<S> {
             exceptions: PartitionSet::default(),
             waiting: WaitingReads::default(),
             awaited: None,
-            backlog_limit_bytes: usize::MAX,
+            backlog_allowance: Allowance::new(usize::MAX),
             departed: Vec::new(),
             swept: 0,
             feed_bytes: DEFAULT_FEED_BYTES,
@@ -167,6 +167,7 @@ impl<S: StateMachine> Lane<S> {
             }
             self.scratch = scratch;
             self.answer_waiting_reads(out);
+            self.bound_backlogs();
             self.keep_time(before_ms, out);
         }
     }

@@ -13,12 +13,12 @@ use crate::awaited::{Awaited, Backlog, Record};
 use crate::common::Reshuffle;
 use crate::output::Sink;
 use crate::partition::Partition;
-use crate::{Image, Output};
+use crate::{Allowance, Image, Output};
 
 impl<S: StateMachine> Lane<S> {
     /// Bounds the memory that records for awaited partitions may take.
-    pub fn with_backlog_limit(self, backlog_limit_bytes: usize) -> Self {
-        Lane { backlog_limit_bytes, ..self }
+    pub fn with_backlog_limit(self, backlog_allowance: Allowance) -> Self {
+        Lane { backlog_allowance, ..self }
     }
 
     pub fn is_awaiting(&self) -> bool {
@@ -103,11 +103,19 @@ impl<S: StateMachine> Lane<S> {
     /// Runs a record for a partition that the shard holds or follows, or keeps it for later.
     pub(super) fn deliver(&mut self, id: PartitionId, record: Record<'_>, sink: &mut Sink<'_>) {
         if let Some(awaited) = self.awaited.as_mut().filter(|it| it.partitions.contains(id)) {
-            awaited.defer(id, &record, self.backlog_limit_bytes);
+            awaited.defer(id, &record);
         } else if let Some(partition) = self.partitions.get_mut(&id) {
             record.run(partition, sink);
         } else if !record.is_half() {
             record.run(self.partitions.entry(id).or_insert_with(|| Partition::new(id)), sink);
+        }
+    }
+
+    /// At the end of each slot.
+    pub(super) fn bound_backlogs(&mut self) {
+        let bytes = self.awaited.as_ref().map_or(0, Awaited::size_bytes);
+        if !self.backlog_allowance.claim(bytes as usize) {
+            self.awaited.iter_mut().for_each(|awaited| awaited.forget(self.common.slot()));
         }
     }
 

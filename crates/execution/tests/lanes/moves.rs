@@ -1,8 +1,8 @@
-//! Partition 1 on its way from shard 1 to shard 0. Each shard has one lane.
+//! Partition 1 on its way from shard 1 to shard 0. Each shard has one lane, unless a test says so.
 
 use std::sync::Arc;
 
-use gridlog_execution::Image;
+use gridlog_execution::{Allowance, Image, lane_of};
 use gridlog_protocol::frontend::Refusal;
 use gridlog_protocol::value::{Body, Value};
 use gridlog_protocol::{ClientId, PartitionId, Placement, ShardId};
@@ -109,7 +109,7 @@ fn a_replica_that_the_move_left_behind_neither_answers_nor_marks_until_it_has_th
 #[test]
 fn a_backlog_that_outgrows_its_limit_calls_for_a_later_image() {
     let (mut cluster, client) = begun();
-    let follower = cluster.lanes.remove(0).with_backlog_limit(0);
+    let follower = cluster.lanes.remove(0).with_backlog_limit(Allowance::new(0));
     cluster.lanes.insert(0, follower);
     let early = image(&cluster).slot();
     cluster.write(&Write::new(client, 2, one(1)));
@@ -119,4 +119,29 @@ fn a_backlog_that_outgrows_its_limit_calls_for_a_later_image() {
     admit(&mut cluster, later);
     finish(&mut cluster);
     assert_eq!(cluster.runs(1), 2);
+}
+
+#[test]
+fn the_backlogs_of_all_lanes_share_one_limit_and_any_one_may_take_most_of_it() {
+    const LIMIT_BYTES: u64 = 1000;
+    let mut cluster = Cluster::<Probe>::new(2, 2);
+    let allowance = Allowance::new(LIMIT_BYTES as usize);
+    let lanes = std::mem::take(&mut cluster.lanes).into_iter();
+    cluster.lanes = lanes.map(|lane| lane.with_backlog_limit(allowance.share())).collect();
+    let client = cluster.open();
+    let of_lane = |lane| (1..).step_by(2).find(|&id| lane_of(PartitionId(id), 2) == lane).unwrap();
+    let (moving, mut placement) = ([0, 1].map(of_lane), cluster.membership.placement.clone());
+    let target = placement.target.insert(placement.map.clone());
+    moving.iter().for_each(|&id| target.put(PartitionId(id), ShardId(0)));
+    place(&mut cluster, placement);
+
+    let mut most = 0;
+    for seq in 1..300 {
+        let lane = usize::from(seq > 100 && seq % 2 == 0);
+        cluster.write(&Write::new(client, seq, one(moving[lane])));
+        let sizes = [0, 1].map(|lane| cluster.lanes[lane].size_bytes());
+        assert!(sizes.iter().sum::<u64>() <= LIMIT_BYTES, "{sizes:?}");
+        most = most.max(sizes[0]);
+    }
+    assert!(most > LIMIT_BYTES * 9 / 10, "{most}");
 }
