@@ -17,9 +17,10 @@ use std::time::Duration;
 
 use self::change::{Change, Step};
 use self::office::{Election, Motive};
-use self::term::Term;
+use self::term::{Given, Term};
 use self::trim::Checkpoints;
 use self::watch::Watch;
+use crate::acceptor::FULL_DISK_DELAY;
 use crate::frontend::Response;
 use crate::message::{Message, Progress, ToLeader, ToProxy, ToReplica};
 use crate::peers::{DOWN, Pool};
@@ -87,8 +88,8 @@ impl Leader {
             ToLeader::DiskFull => self.checkpoints.on_disk_full(cx),
             ToLeader::ProxyPong { sent, backlog, working_on } => {
                 self.proxies.on_pong(from, sent, backlog, cx);
-                if let (Some(term), Some(slot)) = (&mut self.term, working_on) {
-                    term.confirm(from, slot, sent);
+                if let Some(term) = &mut self.term {
+                    term.on_pong(from, sent, working_on, cx.now);
                 }
             }
             ToLeader::Inherited { ticket, incarnation, through } => {
@@ -128,6 +129,10 @@ impl Leader {
         if term.committed() > self.progress.committed {
             self.progress.committed = term.committed();
             (self.active_at, self.strikes) = (cx.now, 0);
+            if matches!(self.election, Some(Election::Probing(Motive::Hole, _))) {
+                // The slot was late, and not lost.
+                (self.election, self.obstacle) = (None, None);
+            }
         }
         while self.chosen.first().is_some_and(|&first| first <= self.progress.committed) {
             self.chosen.pop_first();
@@ -252,19 +257,28 @@ impl Leader {
     fn look_for_holes(&mut self, cx: &mut Context) {
         let Some((_, given)) = self.term.as_ref().and_then(Term::oldest) else { return };
         let timeout = self.timeout(cx);
-        // A slot that is only slow is left alone: voting on it again would make it slower. But if
-        // later ones are being chosen, the acceptors are not what it is waiting for.
-        let allowance = timeout * if self.chosen.is_empty() { 20 } else { 4 };
         let deadline = match self.proxies.delay(given.proxy, cx) {
             DOWN if !self.proxies.is_down(cx) => given.at,
-            _ if !self.proxies.is_fit(given.proxy, cx) => given.at + timeout,
             DOWN => given.at + timeout * 2,
-            _ => (given.confirmed + timeout).min(given.at + allowance),
+            _ => (given.confirmed + timeout).min(self.stuck_at(given, cx)),
         };
         if cx.due(deadline) && self.election.is_none() {
             cx.note(Note::SlotsOverdue);
             self.stand(Motive::Hole, cx);
         }
+    }
+
+    /// When to give up on a slot that its proxy is still working on. One that is only slow is left
+    /// alone, since voting on it again would make it slower. So time in line behind earlier slots
+    /// does not count, and the wait is short only if another proxy seems to do better.
+    fn stuck_at(&self, given: Given, cx: &Context) -> Time {
+        let (first_since, timeout) = (given.at.max(self.active_at), self.timeout(cx));
+        if self.chosen.is_empty() && self.proxies.is_fit(given.proxy, cx) {
+            return first_since + timeout * 20;
+        }
+        // Later slots may only have caught an earlier sync. But a full disk is not a slow one.
+        let voting = Some(self.proxies.best(cx).1).filter(|&delay| delay < FULL_DISK_DELAY);
+        first_since + ((timeout + voting.unwrap_or_default()) * 4).min(timeout * 20)
     }
 
     fn timeout(&self, cx: &Context) -> Duration {

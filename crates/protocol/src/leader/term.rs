@@ -41,7 +41,7 @@ enum Proposal {
 pub(super) struct Given {
     pub proxy: NodeId,
     pub at: Time,
-    /// When the proxy was last known to have it in hand.
+    /// When word last came that the proxy has it in hand, or may have by now.
     pub confirmed: Time,
 }
 
@@ -118,12 +118,20 @@ impl Term {
         self.in_flight.first_key_value().map(|(&slot, &given)| (slot, given))
     }
 
-    /// A proxy works through its slots in order, so its word on one covers those after it.
-    pub fn confirm(&mut self, proxy: NodeId, (ballot, slot): (Ballot, Slot), at: Time) {
-        if ballot == self.ballot() {
-            let later = self.in_flight.range_mut(slot..).map(|(_, given)| given);
-            for given in later.filter(|given| given.proxy == proxy) {
-                given.confirmed = given.confirmed.max(at);
+    /// A proxy works through its slots in order, so its word on one covers those after it. And its
+    /// answer to a ping that was `sent` before a slot cannot deny that one. What counts is that
+    /// answers keep coming, however long each was on the way.
+    pub fn on_pong(
+        &mut self,
+        proxy: NodeId,
+        sent: Time,
+        working_on: Option<(Ballot, Slot)>,
+        now: Time,
+    ) {
+        let first = working_on.filter(|&(ballot, _)| ballot == self.ballot()).map(|(_, slot)| slot);
+        for (&slot, given) in self.in_flight.iter_mut().filter(|(_, given)| given.proxy == proxy) {
+            if sent <= given.at || first.is_some_and(|first| first <= slot) {
+                given.confirmed = now;
             }
         }
     }

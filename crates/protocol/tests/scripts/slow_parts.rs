@@ -3,9 +3,11 @@
 use std::collections::VecDeque;
 
 use gridlog_protocol::frontend::Request;
-use gridlog_protocol::{ConnId, Tag};
+use gridlog_protocol::{ConnId, Note, Tag};
 
-use crate::harness::{Cluster, MAJORITY, Shape};
+use crate::harness::{Cluster, MAJORITY, Sent, Shape};
+
+const ACCEPTORS: [&str; 3] = ["a1", "a2", "a3"];
 
 fn say_hello(c: &mut Cluster) {
     c.host("u1").on_request(ConnId(0), Request::Hello { tag: Tag(0) });
@@ -81,4 +83,116 @@ fn a_burst_of_late_pongs_does_not_slow_the_next_failover() {
     c.crash("l1");
     c.run_ms(400);
     assert!(c.leads("l2"), "its patience is {:?}", c.host("l2").cx.patience());
+}
+
+/// Runs for `ms`, while messages like `pattern` take `delay_ms` to arrive. Some are left on the way.
+fn run_with_delay(c: &mut Cluster, pattern: &str, delay_ms: impl Fn(u64) -> u64, ms: u64) {
+    c.lose(pattern);
+    let mut on_the_way = VecDeque::new();
+    for now in 0..ms {
+        c.forget_sent();
+        c.run_ms(1);
+        while let Some((_, sent)) = on_the_way.pop_front_if(|(due, _)| *due <= now) {
+            c.deliver(sent);
+        }
+        on_the_way.extend(c.sent(pattern).into_iter().map(|sent| (now + delay_ms(now), sent)));
+    }
+}
+
+/// Writes until `p1` has a slot whose votes are held, and returns those.
+fn held_votes_of_p1(c: &mut Cluster) -> Vec<Sent> {
+    c.hold("a > p1 Accepted");
+    c.forget_sent();
+    while c.sent("a > p1 Accepted").is_empty() {
+        c.write("x");
+        c.run_ms(1);
+    }
+    c.sent("a > p1 Accepted")
+}
+
+#[test]
+fn a_proxy_whose_link_fills_up_costs_no_election_while_it_is_heard_from() {
+    let mut c = Cluster::new(MAJORITY);
+    let ballot = c.ballot("l1");
+    held_votes_of_p1(&mut c);
+    run_with_delay(&mut c, "p1 > l1 ProxyPong", |now| now.min(150), 300);
+    c.heal();
+    c.release("a > p1 Accepted");
+    c.commit("y");
+    assert_eq!(c.ballot("l1"), ballot);
+}
+
+#[test]
+fn slots_that_wait_in_line_at_one_proxy_cost_no_election_while_the_line_moves() {
+    let mut c = Cluster::new(MAJORITY);
+    let ballot = c.ballot("l1");
+    let line: Vec<_> = (0..6).map(|_| held_votes_of_p1(&mut c)).collect();
+    for votes in line {
+        c.run_ms(150);
+        votes.into_iter().for_each(|vote| c.deliver(vote));
+    }
+    assert!(c.count("p2", Note::SlotsChosen) > 0);
+    assert_eq!(c.ballot("l1"), ballot);
+}
+
+#[test]
+fn a_slot_that_just_misses_a_sync_of_slow_disks_costs_no_election() {
+    let mut c = Cluster::new(MAJORITY);
+    let ballot = c.ballot("l1");
+    let stall = |c: &mut Cluster, is_on| ACCEPTORS.map(|name| c.node(name).disk_stalled = is_on);
+    stall(&mut c, true);
+    c.hold("p1 > a Accept");
+    for _ in 0..4 {
+        c.write("x");
+        c.run_ms(1);
+    }
+    c.run_ms(600);
+    stall(&mut c, false);
+    c.run_ms(1);
+    stall(&mut c, true);
+    c.heal();
+    c.release("p1 > a Accept");
+    c.run_ms(600);
+    stall(&mut c, false);
+    c.commit("y");
+    assert_eq!(c.ballot("l1"), ballot);
+}
+
+#[test]
+fn an_election_is_called_off_if_the_overdue_slot_is_chosen_before_the_acceptors_report() {
+    let mut c = Cluster::new(MAJORITY);
+    let ballot = c.ballot("l1");
+    held_votes_of_p1(&mut c);
+    c.hold("p1 > l1");
+    c.hold("a > l1 Report");
+    c.next("l1 > a Probe");
+    c.heal();
+    ["p1 > l1", "a > p1 Accepted", "a > l1 Report"].into_iter().for_each(|held| c.release(held));
+    c.commit("y");
+    assert_eq!(c.ballot("l1"), ballot);
+}
+
+#[test]
+fn a_slot_is_given_up_soon_if_its_proxy_is_silent_or_cannot_get_it_voted() {
+    let faults = [("p1 > *", 110), ("p1 > a", 410), ("p1 > a Accept", 410)];
+    for (lost, limit_ms) in faults {
+        let mut c = Cluster::new(MAJORITY);
+        let ballot = c.ballot("l1");
+        held_votes_of_p1(&mut c);
+        c.lose(lost);
+        c.write("y");
+        c.run_ms(limit_ms);
+        assert!(c.ballot("l1") > ballot, "with {lost} lost");
+    }
+}
+
+#[test]
+fn a_slot_is_given_up_soon_if_its_proxy_answers_but_never_had_the_grant() {
+    let mut c = Cluster::new(Shape { proxies: 1, ..MAJORITY });
+    let ballot = c.ballot("l1");
+    c.lose("l1 > p1 Grant");
+    c.write("x");
+    c.next("l1 > p1 Grant");
+    c.run_ms(110);
+    assert!(c.ballot("l1") > ballot);
 }
