@@ -93,11 +93,6 @@ impl Directory {
         self.extras.iter().for_each(|extras| fetch_line(&extras.limits));
     }
 
-    #[inline]
-    pub(super) fn name(&self) -> &[u8] {
-        self.short_name.get(..self.name_bytes.into()).unwrap_or(&self.long_name)
-    }
-
     /// The rest of `path`, if it ends in a slash and this directory's name.
     #[inline]
     pub(super) fn strip_from<'a>(&self, path: &'a [u8]) -> Option<&'a [u8]> {
