@@ -188,16 +188,17 @@ secure() {
   search "tls and metrics" $mix "$1"
 }
 
-# shards COUNT GUESS: writes alone. Each replica has one core, and all else has the upper 16.
+# shards COUNT GUESS [FLAGS]: writes alone. Each replica has one core, and all else has the upper 16.
+# The flags are for `gridlog up`, to give more shards the larger log that they need.
 shards() {
   local workload=$scratch/writes.toml core=0 pid
   printf '%s\n' [namespace] 'files = 4_000_000' [mix] create=26.0 delete=22.0 rename=13.0 \
     set_attr=17.4 lease=19.5 mkdir=1.7 quota_set=0.4 >"$workload"
   "$gridlog" bench volumes "$workload" >"$scratch/volumes"
   taskset -cp 16-31 $$ >/dev/null
-  start_cluster --shards "$1" --replicas 2 --lanes 1 --batchers 3 --unbatchers 2 --volumes "$scratch/volumes"
+  start_cluster --shards "$1" --replicas 2 --lanes 1 --batchers 3 --unbatchers 2 --volumes "$scratch/volumes" "${@:3}"
   for pid in $(ask '.nodes[] | select(.replica).pid'); do taskset -acp $((core++)) "$pid" >/dev/null; done
-  search "writes on $1 shards" "$workload" "$2" --threads 6
+  search "writes on $1 shards${3:+ with ${*:3}}" "$workload" "$2" --threads 6
 }
 
 # Loads FILES files, and says what they take in memory.

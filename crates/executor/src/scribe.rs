@@ -18,6 +18,8 @@ use crate::Tuning;
 
 /// One thread replays a byte of commands in about the time that four load this many bytes of images.
 const IMAGE_BYTES_PER_REPLAY_BYTE: u64 = 6;
+/// Whoever else syncs on this disk waits while blocks are freed.
+const SAVES_TO_FREE_A_SEGMENT: u64 = 32;
 
 pub(crate) struct Scribe<F: Fs> {
     pub fs: F,
@@ -104,9 +106,7 @@ impl<F: Fs> Scribe<F> {
     pub fn save(&self) -> io::Result<Option<Saved>> {
         let Some(open) = &mut *self.open.lock() else { return Ok(None) };
         let backlog = std::mem::take(&mut *self.backlog.lock());
-        // Spent segments go before their room could make the disk seem to be filling.
-        let wanted = open.journal.bytes() + open.journal.spent_bytes() + backlog.bytes as u64;
-        open.journal.set_recycling(self.room_bytes()? > self.image_bytes() + 2 * wanted)?;
+        self.make_room(&mut open.journal, backlog.bytes as u64)?;
         if !backlog.slots.is_empty() && self.room_bytes()? >= backlog.bytes as u64 {
             open.journal.append(&backlog.slots)?;
         }
@@ -115,6 +115,20 @@ impl<F: Fs> Scribe<F> {
         let lapsed = durable < open.through;
         self.lapsed.store(lapsed, Relaxed);
         Ok(Some(Saved { durable, base: open.journal.base(), lapsed, compactions }))
+    }
+
+    /// Spent segments go before their room could make the disk seem to be filling. There may be
+    /// gigabytes of them, so they begin to go early, and a little at a time.
+    fn make_room(&self, journal: &mut Journal<F>, coming_bytes: u64) -> io::Result<()> {
+        let wanted = 2 * (journal.bytes() + journal.spent_bytes() + coming_bytes);
+        let room = self.room_bytes()?;
+        let has_plenty = room > wanted + self.image_bytes();
+        journal.set_recycling(has_plenty);
+        if has_plenty {
+            return Ok(());
+        }
+        let step = self.tuning.segment_bytes.div_ceil(SAVES_TO_FREE_A_SEGMENT);
+        journal.free_spent(step.max(wanted.saturating_sub(room)))
     }
 
     /// Whether every file may keep a spare, with plenty left for the journal.

@@ -59,7 +59,7 @@ fn nothing_after_a_gap_is_durable_until_the_base_has_passed_it() {
 fn spent_segments_are_written_over_while_there_is_room() {
     let fs = MemFs::new();
     let (mut journal, _) = open(&fs, 0);
-    journal.set_recycling(true).unwrap();
+    journal.set_recycling(true);
     journal.append(&slots(1..=60)).unwrap();
     let files = fs.list().unwrap().len();
     journal.advance_base(Slot(60))(&mut |_| Ok(())).unwrap();
@@ -67,10 +67,32 @@ fn spent_segments_are_written_over_while_there_is_room() {
     assert_eq!(fs.list().unwrap().len(), files);
 
     let with_spent = fs.snapshot();
-    journal.set_recycling(false).unwrap();
+    journal.free_spent(u64::MAX).unwrap();
     assert!(fs.list().unwrap().len() < files);
     fs.restore(with_spent);
     assert_eq!(open(&fs, 60).1, slots(61..=75));
+}
+
+#[test]
+fn spent_segments_are_freed_no_faster_than_asked_and_may_be_used_meanwhile() {
+    let fs = MemFs::new();
+    let (mut journal, _) = open(&fs, 0);
+    journal.set_recycling(true);
+    journal.append(&slots(1..=200)).unwrap();
+    journal.advance_base(Slot(200))(&mut |_| Ok(())).unwrap();
+    let mut last = 200;
+    while journal.spent_bytes() > 0 {
+        let (used, step) = (fs.used_bytes(), journal.spent_bytes().min(70));
+        journal.free_spent(70).unwrap();
+        assert_eq!(used - fs.used_bytes(), step);
+        last += 1;
+        journal.append(&slots(last..=last)).unwrap();
+
+        let restarted = MemFs::new();
+        restarted.restore(fs.snapshot());
+        assert_eq!(open(&restarted, 200).1, slots(201..=last));
+    }
+    assert!(last > 210, "it must take several steps");
 }
 
 #[test]

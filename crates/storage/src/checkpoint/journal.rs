@@ -184,11 +184,22 @@ impl<F: Fs> Journal<F> {
         self.spent.iter().map(|segment| segment.bytes).sum()
     }
 
-    /// Says whether the disk has room for spent segments. If not, they go at once.
-    pub fn set_recycling(&mut self, has_room: bool) -> io::Result<()> {
+    /// Says whether the disk has room to keep the segments that the next base will pass.
+    pub fn set_recycling(&mut self, has_room: bool) {
         self.recycles = has_room;
-        let surplus = self.spent.extract_if(.., |_| !has_room);
-        surplus.map(|old| name(old.first)).try_for_each(|name| self.fs.remove(&name))
+    }
+
+    /// Gives back about `bytes` of the spent segments, or all if they are less.
+    pub fn free_spent(&mut self, mut bytes: u64) -> io::Result<()> {
+        while let Some(whole) = self.spent.pop_if(|last| last.bytes <= bytes) {
+            bytes -= whole.bytes;
+            self.fs.remove(&name(whole.first))?;
+        }
+        let Some(last) = self.spent.last_mut() else { return Ok(()) };
+        last.bytes -= bytes;
+        let file = self.fs.open(&name(last.first))?;
+        file.truncate(last.bytes)?;
+        file.sync().map_err(fatal)
     }
 
     /// Forgets the segments that a new, durable base has made needless. Removing files is slow, so
