@@ -52,3 +52,16 @@ when its own pair is silent. The test's limit was not changed.
 
 Pings first used the tag that a draining node puts on a welcome that nobody asked for, so one could
 be taken for the other. That was found by reading the two side by side.
+
+## At home
+
+A session with a home looked for it every 1 to 2 s, even while it was there, because that was also how its count of
+exiles wore off. It now sleeps while it has its first choice, and the count is cleared by a stay of 20 s. The same
+timer had been what cleared the doubled timeouts after a bad spell, so a session that such a spell drives home
+still wakes once.
+
+When one of three batchers was killed and a quarter of the load refused, we suspected that its sessions fell
+unevenly on the other two. They did not: 130 and 126 of 256. A session's second choice now follows from its home
+rather than from chance, which made that 129 and 127, and matters only where sessions are few. In those two
+runs, of 10 s at 2.73 million a second over 500,000 files, batchers refused 20,000 and 6,000 requests in the 5 s after
+the kill. So the quarter did not recur, and its cause is not known.

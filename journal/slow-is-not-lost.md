@@ -79,3 +79,31 @@ for a frozen process.
 **A burst of pongs.** One long round trip was meant to have little weight in the patience. But a pause
 holds back dozens of pongs, each of which counted, so the patience went to its limit of 2 s and the next
 failover was twenty times slower. Now a peer counts once for each round of pings.
+
+## Slow slots that still cost elections
+
+On [many machines](../docs/performance-cluster.md) a bulk load caused 16 elections, nearly all for an overdue slot.
+Reading the rule showed four ways in which a live proxy could be taken for a lost one. Each now has a script
+that failed before.
+
+- A proxy's word counted from when the ping was *sent*, and one that lagged the others was given 100 ms whatever
+  it said. Its word now counts from when it arrives, so a link that fills up is not a silence.
+- Once a later slot was chosen, a slot had 400 ms from its grant, its time in line included. The time now
+  starts when it is the first that the log waits for.
+- With slow disks, a slot that just missed a sync was overtaken, and already late. The wait now grows with the
+  time that the quickest proxy takes for a vote, up to the old limit of 2 s.
+- An election went ahead though the slot was chosen during its probe. It is now called off.
+
+A silent proxy is given up as soon as ever. `gridlog drill failover --role proxy --rate 20000` on a busy machine,
+once each, write gaps in ms:
+
+| | Killed | Frozen | Deaf | Suddenly 200 ms late |
+| --- | --- | --- | --- | --- |
+| Before | 84 | 98 | 109 | 110 |
+| After | 13 | 108 | 113 | 111 |
+
+The price: a proxy that answers the leader but cannot reach the acceptors holds up the log for up to 400 ms,
+where it was about 100. And a proxy that is silent for 100 ms, as when its host takes the core away, still costs an
+election, since nothing tells it from a dead one. We do not know how many of the 16 were of that kind.
+Loading 30 million files on four busy cores of one machine made no slot overdue with either rule, and the
+load on many machines was not repeated.

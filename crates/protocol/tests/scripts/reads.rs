@@ -1,7 +1,9 @@
 //! A read reflects every write that was acknowledged before it began.
 
-use gridlog_protocol::Note;
+use gridlog_protocol::feed::{Question, Scope};
+use gridlog_protocol::frontend::Request;
 use gridlog_protocol::message::{Message, ToBatcher};
+use gridlog_protocol::{Note, Position};
 
 use crate::harness::{Cluster, GRID, MAJORITY, Reply, Shape};
 
@@ -194,4 +196,20 @@ fn a_read_that_was_sent_back_waits_for_the_membership_and_does_not_bounce() {
     assert!(c.sent("r > b2 Returned").len() <= 1);
     c.heal();
     assert_eq!(c.result(read), "");
+}
+
+#[test]
+fn a_watchers_question_goes_to_a_replica_that_lacks_its_changes_only_if_no_other_is_up() {
+    let mut c = Cluster::new(MAJORITY);
+    let (client, lacking) = (c.connect("b1", 0), vec![c.id("r1")]);
+    let (scope, after, until) = (Scope::All, Some(Position(1)), Position(9));
+    let query = &Question::Changes { scope, filter: &[], after, until, lacking }.encode();
+    let ask = |c: &mut Cluster| {
+        c.request(client, |tag| Request::Read { tag, partition: client.partition, query });
+        c.next("b1 > r Read").to
+    };
+    (0..4).for_each(|_| assert_eq!(ask(&mut c), "r2"));
+    c.crash("r2");
+    c.run_ms(1000);
+    assert_eq!(ask(&mut c), "r1");
 }
