@@ -73,6 +73,10 @@ impl<S: StateMachine, F: Fs> Keeper<S, F> {
                 Event::Ran(outcome)
             }
             Job::Wipe => return self.wipe().map(|()| None),
+            Job::WipeImages => {
+                self.stop();
+                return self.scribe.files.wipe_images().map(|()| None);
+            }
             Job::Plan { attempt, files, placed_at } => self.plan(attempt, files, placed_at)?,
             Job::Store { attempt, bytes } => self.store(attempt, &bytes)?,
             Job::Answer { to, ticket, question } => {

@@ -132,7 +132,12 @@ impl Threaded {
             Job::Run(round) => crew.start(round, &lanes, &next_balance),
             Job::Answer { to, ticket, question } => _ = scribe.send((to, ticket, question)),
             Job::Hold(held) => crew.scribe.held.store(held, Relaxed),
-            Job::Load | Job::Wipe | Job::Plan { .. } | Job::Store { .. } | Job::Freight(_) => {
+            Job::Load
+            | Job::Wipe
+            | Job::WipeImages
+            | Job::Plan { .. }
+            | Job::Store { .. }
+            | Job::Freight(_) => {
                 let is_move = matches!(&job, Job::Freight(task) if !matches!(task, Freight::Weigh));
                 _ = keeper.send(job);
                 crew.board.is_move_waiting.fetch_or(is_move, Relaxed);

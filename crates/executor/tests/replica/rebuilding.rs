@@ -269,3 +269,48 @@ fn no_checkpoint_is_copied_while_the_acceptors_have_the_log() {
     shard.assert_catches_up(0);
     assert_eq!(shard.count(0, Note::ChunksCopied), 0);
 }
+
+/// The first replica has lost a file. Only journals have the latest slots, and the log is trimmed.
+fn damaged_with_a_journal() -> Shard {
+    let mut shard = Shard::new(2);
+    shard.nodes[0].compacts = false;
+    shard.churn(30);
+    shard.nodes.iter_mut().for_each(|node| node.compacts = true);
+    shard.run_for(Duration::from_secs(1));
+    shard.nodes[0].compacts = false;
+    shard.churn(100);
+    shard.run_for(Duration::from_secs(1));
+    shard.nodes[1].compacts = false;
+    shard.churn(30);
+    shard.run_until(|shard| (0..2).all(|index| shard.replica(index).durable == shard.log.end()));
+    shard.trimmed = shard.log.end();
+    shard.crash(0);
+    shard.nodes[0].fs.remove("pack-000").unwrap();
+    shard
+}
+
+#[test]
+fn a_damaged_replica_keeps_its_journal_and_so_needs_only_the_images_of_its_peer() {
+    let mut shard = damaged_with_a_journal();
+    shard.start(0);
+    shard.run_until(|shard| shard.count(0, Note::Rebuilds) == 1);
+    shard.crash(1);
+    shard.assert_catches_up(0);
+    assert_eq!(shard.count(0, Note::SlotsRecited), 0);
+}
+
+#[test]
+fn power_may_fail_at_any_step_of_mending_a_damaged_replica() {
+    for steps in 0.. {
+        let mut shard = damaged_with_a_journal();
+        shard.reseed(steps);
+        shard.nodes[0].fs.fail_after(Some(steps));
+        shard.start(0);
+        shard.run_until(|shard| !shard.is_up(0) || shard.replica(0).serving);
+        if shard.is_up(0) {
+            return assert!(steps > 30 && shard.count(0, Note::Rebuilds) == 1);
+        }
+        shard.start(0);
+        shard.assert_catches_up(0);
+    }
+}

@@ -12,8 +12,8 @@ use crate::status::Mark;
 use crate::value::{Batch, Value};
 use crate::{Epoch, NodeId, Slot, Ticket};
 
-/// Rounds are done in order, and so are the jobs that change the disk: `Load`, `Wipe`, `Plan` and
-/// `Store`. The role sends none of those while a round is unfinished.
+/// Rounds are done in order, and so are the jobs that change the disk: `Load`, the wipes, `Plan`
+/// and `Store`. The role sends none of those while a round is unfinished.
 #[derive(Clone, Debug)]
 pub enum Job {
     /// Forget the state in memory and read the disk. Ends in `Loaded` or `Damaged`.
@@ -22,6 +22,8 @@ pub enum Job {
     Run(Arc<Round>),
     /// Empty the disk.
     Wipe,
+    /// The same, but for the journal, which may reach further than a peer's checkpoint.
+    WipeImages,
     /// Stop checkpointing until the next load, and prepare to take these files from a peer. Ends
     /// in `Planned`.
     Plan {

@@ -181,7 +181,7 @@ impl Replica {
 
     fn on_offer(&mut self, plan: Job, cx: &mut Context) {
         if matches!(self.state, State::Damaged(_)) {
-            self.wipe(cx);
+            super::assign(Job::WipeImages, cx);
         }
         self.state = State::Overtaken;
         super::assign(plan, cx);

@@ -12,7 +12,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::stream::{Draft, FileReader, FileWriter, Pace, Stride, shrink};
-use super::{fatal, is_damage};
+use super::{fatal, is_damage, journal};
 use crate::frame::BadFrame;
 use crate::{File, Fs};
 
@@ -236,7 +236,7 @@ impl<F: Fs> Files<F> {
         Ok((self.get(info.id) == Some(info)).then_some(chunk))
     }
 
-    /// Prepares to take over a peer's checkpoint, whose base must be later than this disk's journal.
+    /// Prepares to take over a peer's checkpoint, whose base must be later than any on this disk.
     pub fn expect(&self, mut files: Vec<FileInfo>) -> Incoming<F> {
         files.sort_by_key(|file| file.id);
         files.retain(|theirs| match (theirs.id, self.get(theirs.id)) {
@@ -276,11 +276,24 @@ impl<F: Fs> Files<F> {
 
     /// Removes everything, the journal too. The base goes first: without it, nothing is needed.
     pub fn wipe(&self) -> io::Result<()> {
+        self.remove_all_but(|_| false)
+    }
+
+    /// Leaves only the journal. The next load replays it if it follows the base that is there then.
+    pub fn wipe_images(&self) -> io::Result<()> {
+        self.remove_all_but(|name| name.starts_with(journal::PREFIX))
+    }
+
+    fn remove_all_but(&self, stays: impl Fn(&str) -> bool) -> io::Result<()> {
         self.catalog().clear();
         self.spares().clear();
         self.remove_if_present(&name(FileId::Base))?;
         self.fs.sync_dir().map_err(fatal)?;
-        self.fs.list()?.iter().try_for_each(|name| self.fs.remove(name))?;
+        self.fs
+            .list()?
+            .iter()
+            .filter(|name| !stays(name))
+            .try_for_each(|name| self.fs.remove(name))?;
         self.fs.sync_dir().map_err(fatal)
     }
 

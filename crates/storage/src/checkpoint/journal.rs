@@ -18,7 +18,7 @@ use crate::fs::{Reader, is_out_of_space};
 use crate::{File, Fs};
 
 const FORMAT: Format = Format { kind: *b"gljournl", version: 1 };
-const PREFIX: &str = "journal-";
+pub(super) const PREFIX: &str = "journal-";
 /// A segment is indexed at about this many places.
 const LANDMARKS: u64 = 256;
 const READ_BUFFER_BYTES: usize = 256 << 10;
