@@ -17,6 +17,7 @@ use std::ops::ControlFlow;
 use gridlog_protocol::codec;
 
 use super::{DirectoryId, Packed, Store};
+use crate::tree::Tree;
 
 pub const FORMAT: u8 = 1;
 /// A block ends with the item that takes it past this.
@@ -30,10 +31,11 @@ impl Store {
     /// Lets go of each leaf once it is written.
     pub fn into_checkpoint(mut self, to: &mut dyn Write) -> io::Result<()> {
         to.write_all(&[FORMAT])?;
-        let mut block = Vec::new();
+        let (mut block, empty) = (Vec::new(), Tree::default());
         let mut waiting = VecDeque::from([DirectoryId::ROOT]);
         while let Some(directory) = waiting.pop_front() {
-            let entries = std::mem::take(&mut self.directory_mut(directory).entries);
+            let entries =
+                std::mem::replace(&mut self.directory_mut(directory).entries, empty.clone());
             let scanned = entries.drain(&mut |name, value| {
                 codec::append(serde_bytes::Bytes::new(name), &mut block);
                 block.extend_from_slice(Packed(value).logical());
