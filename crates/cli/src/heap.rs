@@ -18,6 +18,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const PURGE_DELAY: mi_option_t = 15;
 const LONGEST_KEPT_MS: c_long = 120_000;
 const TICK: Duration = Duration::from_secs(1);
+/// A replica that is catching up gains hundreds of megabytes a second, so growth ends a tick early.
+const GLANCES_PER_TICK: u32 = 8;
 /// A process is quiet if it uses less CPU than this in a tick.
 const QUIET: Duration = Duration::from_millis(30);
 /// A process has grown if it has gained this many bytes, and this fraction of its size.
@@ -35,7 +37,12 @@ pub fn keep_while_busy() -> io::Result<()> {
         let mut schedule = Schedule { settled_bytes: resident_bytes(), ticks_to_go: None };
         loop {
             let before = cpu_time();
-            thread::sleep(TICK);
+            for _ in 0..GLANCES_PER_TICK {
+                thread::sleep(TICK / GLANCES_PER_TICK);
+                if schedule.has_grown(resident_bytes()) {
+                    break;
+                }
+            }
             if schedule.is_due(cpu_time() - before, resident_bytes()) {
                 // SAFETY: any thread may call it at any time, and it touches only free memory.
                 unsafe { mi_collect(true) };
@@ -54,10 +61,14 @@ struct Schedule {
 }
 
 impl Schedule {
+    fn has_grown(&self, resident_bytes: u64) -> bool {
+        let growth = resident_bytes.saturating_sub(self.settled_bytes);
+        growth > GROWTH_BYTES.max(self.settled_bytes / GROWTH_DIVISOR)
+    }
+
     /// To be called every tick.
     fn is_due(&mut self, worked: Duration, resident_bytes: u64) -> bool {
-        let growth = resident_bytes.saturating_sub(self.settled_bytes);
-        let has_grown = growth > GROWTH_BYTES.max(self.settled_bytes / GROWTH_DIVISOR);
+        let has_grown = self.has_grown(resident_bytes);
         let has_passed = self.ticks_to_go == Some(1);
         self.ticks_to_go = match has_grown {
             true => Some(SURGE_TICKS),

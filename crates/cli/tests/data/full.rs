@@ -98,7 +98,6 @@ async fn check_memory(site: &Site) {
             })
             .await;
         let peak_mib = peak_resident_mib(site.nodes.pid(&name).unwrap());
-        eprintln!("{name}: state {state_mib} peak {peak_mib}");
         assert!(state_mib <= LIMIT_MIB * 11 / 10, "{name} has a state of {state_mib} MiB");
         assert!(peak_mib <= LIMIT_MIB + OVERHEAD_MIB, "{name} was resident in {peak_mib} MiB");
     }
