@@ -53,6 +53,9 @@ what compaction writes. That was not tried; [later work](large-replicas.md) chan
   but finished one that was under way, and so dropped the journal that the copier needed next. It
   showed in `status` during a run with real processes. A compaction now stands still while a peer
   copies, unless the disk is filling up.
+- **That cure made restarts long.** A slow replica read a peer's journal for three minutes, and all that time
+  the peer did not compact. We happened to kill that peer, which then had 129 million files to replay and took
+  83 s. Only a copy of the images now stops compaction. A reader of the journal only keeps its segments from being reused.
 - **A peer's journal came too slowly,** at about 40 MB/s on the loaded machine, because the next page
   was asked for only when the last had been handed to the lanes. Fetching now overlaps applying.
   There is still only one page in flight.

@@ -83,8 +83,8 @@ impl<S: StateMachine, F: Fs> Keeper<S, F> {
                 Event::Answered { to, ticket, answer: self.scribe.answer(question)? }
             }
             Job::Freight(task) => return Ok(self.handle(task)?.map(Event::Freight)),
-            Job::Hold(held) => {
-                self.scribe.held.store(held, Relaxed);
+            Job::Hold(hold) => {
+                *self.scribe.hold.lock() = hold;
                 return Ok(None);
             }
         }))
@@ -206,8 +206,8 @@ impl<S: StateMachine, F: Fs> Keeper<S, F> {
         self.replay_bytes += self.lanes.take_replay_bytes();
         let need = self.scribe.need(reshuffled_at, self.replay_bytes)?;
         let is_late = std::mem::take(&mut self.is_fresh);
-        // Going on would replace the files that a peer is copying, and the journal that it needs next.
-        let may_wait = need == Need::None && self.scribe.held.load(Relaxed);
+        // Going on would replace the files that a peer is copying.
+        let may_wait = need == Need::None && self.scribe.are_images_held();
         if may_wait && !self.compaction.as_ref().is_some_and(Compaction::is_repair) {
             return Ok(None);
         }

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use gridlog_protocol::Slot;
-use gridlog_protocol::replica::{Answer, Question, Saved};
+use gridlog_protocol::replica::{Answer, Hold, Question, Saved};
 use gridlog_protocol::value::Value;
 use gridlog_storage::Fs;
 use gridlog_storage::checkpoint::{Files, Journal, Pace, Page, is_damage};
@@ -25,8 +25,7 @@ pub(crate) struct Scribe<F: Fs> {
     pub fs: F,
     pub files: Files<F>,
     pub tuning: Tuning,
-    /// A peer is copying.
-    pub held: AtomicBool,
+    pub hold: Mutex<Hold>,
     /// Something on the disk has been found damaged, so the next compaction rewrites it all.
     pub spoiled: AtomicBool,
     /// No earlier than the last change of placement that the files reflect.
@@ -68,7 +67,7 @@ impl<F: Fs> Scribe<F> {
             files: Files::new(fs.clone()),
             fs,
             tuning,
-            held: AtomicBool::new(false),
+            hold: Mutex::new(Hold::Nothing),
             spoiled: AtomicBool::new(false),
             placed_at: AtomicU64::new(0),
             lapsed: AtomicBool::new(false),
@@ -120,6 +119,7 @@ impl<F: Fs> Scribe<F> {
     /// Spent segments go before their room could make the disk seem to be filling. There may be
     /// gigabytes of them, so they begin to go early, and a little at a time.
     fn make_room(&self, journal: &mut Journal<F>, coming_bytes: u64) -> io::Result<()> {
+        self.keep_for_peers(journal)?;
         let wanted = 2 * (journal.bytes() + journal.spent_bytes() + coming_bytes);
         let room = self.room_bytes()?;
         let has_plenty = room > wanted + self.image_bytes();
@@ -129,6 +129,17 @@ impl<F: Fs> Scribe<F> {
         }
         let step = self.tuning.segment_bytes.div_ceil(SAVES_TO_FREE_A_SEGMENT);
         journal.free_spent(step.max(wanted.saturating_sub(room)))
+    }
+
+    /// A peer that has to wait longer than the disk allows must copy the images instead.
+    fn keep_for_peers(&self, journal: &mut Journal<F>) -> io::Result<()> {
+        let is_held = *self.hold.lock() != Hold::Nothing;
+        journal.set_keeping_past(is_held && journal.readable_bytes() <= self.room_bytes()?);
+        Ok(())
+    }
+
+    pub fn are_images_held(&self) -> bool {
+        *self.hold.lock() == Hold::Everything
     }
 
     /// Whether every file may keep a spare, with plenty left for the journal.
@@ -153,7 +164,7 @@ impl<F: Fs> Scribe<F> {
             None => return Ok(Need::None),
         };
         let images = self.image_bytes();
-        let (room, held) = (self.room_bytes()?, self.held.load(Relaxed));
+        let (room, held) = (self.room_bytes()?, self.are_images_held());
         // Until a compaction ends, the images may grow by as much as the journal holds, and the
         // journal goes on growing too.
         let filling = |margin: u64| journal > self.tuning.segment_bytes && journal * margin > room;
@@ -196,8 +207,14 @@ impl<F: Fs> Scribe<F> {
 
     pub fn on_compacted(&self, base: Slot, pace: Pace) -> io::Result<()> {
         self.compactions.fetch_add(1, Relaxed);
-        let remove = self.open.lock().as_mut().map(|open| open.journal.advance_base(base));
-        remove.map_or(Ok(()), |remove| remove(pace))
+        let remove = match &mut *self.open.lock() {
+            Some(Open { journal, .. }) => {
+                self.keep_for_peers(journal)?;
+                journal.advance_base(base)
+            }
+            None => return Ok(()),
+        };
+        remove(pace)
     }
 
     pub fn answer(&self, question: Question) -> io::Result<Answer> {

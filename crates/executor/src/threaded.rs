@@ -131,7 +131,7 @@ impl Threaded {
         let route = move |job| match job {
             Job::Run(round) => crew.start(round, &lanes, &next_balance),
             Job::Answer { to, ticket, question } => _ = scribe.send((to, ticket, question)),
-            Job::Hold(held) => crew.scribe.held.store(held, Relaxed),
+            Job::Hold(hold) => *crew.scribe.hold.lock() = hold,
             Job::Load
             | Job::Wipe
             | Job::WipeImages

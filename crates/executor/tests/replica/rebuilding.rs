@@ -149,6 +149,32 @@ fn a_peer_sets_aside_a_compaction_under_way_so_that_one_copy_is_enough() {
 }
 
 #[test]
+fn a_peer_goes_on_compacting_while_its_journal_is_read_and_keeps_what_is_still_wanted() {
+    let mut shard = Shard::new(2);
+    shard.churn(20);
+    shard.nodes[1].compacts = false;
+    shard.crash(0);
+    shard.churn(600);
+    shard.trimmed = shard.replica(1).durable;
+    shard.start(0);
+    shard.run_until(|shard| shard.count(0, Note::SlotsRecited) > 0);
+
+    shard.nodes[0].stalled = true;
+    shard.nodes[1].compacts = true;
+    let (before, kept) = (shard.count(1, Note::Compactions), shard.nodes[1].fs.list().unwrap());
+    shard.churn(150);
+    assert!(shard.count(1, Note::Compactions) > before);
+    assert!(shard.count(0, Note::SlotsRecited) < 500);
+
+    shard.nodes[0].stalled = false;
+    shard.assert_catches_up(0);
+    assert_eq!(shard.count(0, Note::ChunksCopied), 0);
+    shard.churn(600);
+    let left = shard.nodes[1].fs.list().unwrap();
+    assert!(!kept.iter().any(|name| name.starts_with("journal") && left.contains(name)));
+}
+
+#[test]
 fn a_peer_whose_file_has_rotted_writes_it_again() {
     let mut shard = left_behind(2);
     shard.run_for(Duration::from_secs(1));

@@ -42,9 +42,18 @@ pub enum Job {
         ticket: Ticket,
         question: Question,
     },
-    /// Whether a peer is copying, so that compaction should wait if it can.
-    Hold(bool),
+    Hold(Hold),
     Freight(Task),
+}
+
+/// What the disk should keep as it is, if it has the room, because a peer is reading it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hold {
+    Nothing,
+    /// Compaction goes on, so that a slow peer cannot lengthen this replica's own restart.
+    Journal,
+    /// The images too, so compaction waits.
+    Everything,
 }
 
 /// Slots to apply, and then reads to answer.

@@ -2,21 +2,24 @@
 
 use std::collections::BTreeMap;
 
-use super::{Answer, Job, Question};
+use super::{Answer, Hold, Job, Question};
 use crate::frontend::Response;
 use crate::message::{Message, ToReplica};
 use crate::{ConnId, Context, Effect, NodeId, Tag, Ticket, Time};
 
 /// Questions beyond this many are dropped, and will be asked again.
 const MAX_UNANSWERED: usize = 64;
+/// A peer that has been silent for this long has no more need of anything.
+const HOLD_IN_PATIENCES: u32 = 30;
 
 #[derive(Default)]
 pub(super) struct Lender {
     unanswered: usize,
     /// Questions that this node has put to its own disk, and for whom.
     orders: BTreeMap<Ticket, (ConnId, Tag)>,
-    /// Compaction would take away what the peer is copying, so it waits until then.
-    held_until: Option<Time>,
+    /// Until when the journal is kept for peers, and the images too.
+    journal_until: Option<Time>,
+    images_until: Option<Time>,
 }
 
 impl Lender {
@@ -27,7 +30,10 @@ impl Lender {
         question: Question,
         cx: &mut Context,
     ) {
-        self.hold(cx);
+        match question {
+            Question::Checkpoint | Question::Chunk { .. } => self.hold(Hold::Everything, cx),
+            _ => self.hold(Hold::Journal, cx),
+        }
         if self.unanswered < MAX_UNANSWERED {
             self.unanswered += 1;
             cx.effects.push(Effect::Replica(Job::Answer { to, ticket, question }));
@@ -46,6 +52,9 @@ impl Lender {
 
     pub fn on_answered(&mut self, to: NodeId, ticket: Ticket, answer: Answer, cx: &mut Context) {
         self.unanswered -= 1;
+        if matches!(answer, Answer::Files { .. }) {
+            self.hold(Hold::Everything, cx);
+        }
         if to == cx.me
             && let Some((conn, tag)) = self.orders.remove(&ticket)
         {
@@ -54,15 +63,34 @@ impl Lender {
         cx.send(to, Message::Replica(ToReplica::Answer { ticket, answer }));
     }
 
-    pub fn hold(&mut self, cx: &mut Context) {
-        if self.held_until.replace(cx.now + cx.settings.patience * 30).is_none() {
-            cx.effects.push(Effect::Replica(Job::Hold(true)));
+    pub fn hold(&mut self, what: Hold, cx: &mut Context) {
+        let before = self.held();
+        self.journal_until = Some(cx.now + cx.settings.patience * HOLD_IN_PATIENCES);
+        if what == Hold::Everything {
+            self.images_until = self.journal_until;
         }
+        self.tell_disk(before, cx);
     }
 
     pub fn poll(&mut self, cx: &mut Context) {
-        if self.held_until.take_if(|until| cx.due(*until)).is_some() {
-            cx.effects.push(Effect::Replica(Job::Hold(false)));
+        let before = self.held();
+        for until in [&mut self.journal_until, &mut self.images_until] {
+            until.take_if(|until| cx.due(*until));
+        }
+        self.tell_disk(before, cx);
+    }
+
+    fn held(&self) -> Hold {
+        match (self.journal_until, self.images_until) {
+            (_, Some(_)) => Hold::Everything,
+            (Some(_), None) => Hold::Journal,
+            (None, None) => Hold::Nothing,
+        }
+    }
+
+    fn tell_disk(&self, before: Hold, cx: &mut Context) {
+        if self.held() != before {
+            cx.effects.push(Effect::Replica(Job::Hold(self.held())));
         }
     }
 }

@@ -22,7 +22,7 @@ mod submit;
 use std::collections::VecDeque;
 
 pub use freight::{Freight, Intake, Label, Parcel, Report, Task, Wanted};
-pub use job::{Event, Job, Loaded, Outcome, Round, Saved, Unstored};
+pub use job::{Event, Hold, Job, Loaded, Outcome, Round, Saved, Unstored};
 pub use peer::{Answer, FileId, FileInfo, Question};
 
 use self::freight::{Exporter, Importer};
@@ -146,7 +146,7 @@ impl Replica {
                 let answer = Answer::Unable;
                 cx.send(from, Message::Replica(ToReplica::Answer { ticket, answer }));
             }
-            ToReplica::StillCopying if may_lend => self.lender.hold(cx),
+            ToReplica::StillCopying if may_lend => self.lender.hold(Hold::Journal, cx),
             ToReplica::Answer { ticket, answer } => self.on_answer(ticket, answer, cx),
             ToReplica::Freight(freight) => self.on_freight(from, freight, cx),
             ToReplica::Marks(_) | ToReplica::StillCopying => {}

@@ -36,6 +36,8 @@ pub struct Journal<F: Fs> {
     /// Segments that the base has passed.
     spent: Vec<Segment>,
     recycles: bool,
+    /// Segments that the base has passed stay in `segments`, where they can still be read.
+    keeps_past: bool,
 }
 
 /// A file of consecutive slots.
@@ -66,8 +68,9 @@ impl<F: Fs> Journal<F> {
         let first_of = |name: &String| name.strip_prefix(PREFIX)?.parse().ok().map(Slot);
         let firsts: Vec<Slot> = fs.list()?.iter().filter_map(first_of).collect();
         let (segments, spent) = (VecDeque::new(), Vec::new());
+        let (recycles, keeps_past) = (false, false);
         let mut journal =
-            Journal { fs, segment_bytes, base, segments, open: None, spent, recycles: false };
+            Journal { fs, segment_bytes, base, segments, open: None, spent, recycles, keeps_past };
         let mut through = base;
         for (index, &first) in firsts.iter().enumerate() {
             let superseded = firsts.get(index + 1).is_some_and(|&next| next <= base.next());
@@ -107,7 +110,8 @@ impl<F: Fs> Journal<F> {
             if !is_damage(&error) {
                 return Err(error);
             }
-            tracing::info!("{} ends after slot {}: {error}", name(segment.first), segment.last);
+            // So ends every segment that was written over a longer one.
+            tracing::debug!("{} ends after slot {}: {error}", name(segment.first), segment.last);
             Ok(())
         })
     }
@@ -126,7 +130,12 @@ impl<F: Fs> Journal<F> {
     /// About how much has been written since the base.
     pub fn bytes(&self) -> u64 {
         let after_base = |segment: &Segment| segment.bytes - segment.landmark(self.base.next()).1;
-        self.segments.iter().map(after_base).sum()
+        self.segments.iter().filter(|segment| segment.last > self.base).map(after_base).sum()
+    }
+
+    /// How much can be read, whether before the base or after it.
+    pub fn readable_bytes(&self) -> u64 {
+        self.segments.iter().map(|segment| segment.bytes).sum()
     }
 
     /// Writes and syncs slots, which must rise but may skip. What the disk has no room for is
@@ -189,6 +198,20 @@ impl<F: Fs> Journal<F> {
         self.recycles = has_room;
     }
 
+    /// Says whether slots should stay readable once the base has passed them. A restart drops them.
+    pub fn set_keeping_past(&mut self, is_wanted: bool) {
+        self.keeps_past = is_wanted;
+        self.spend_past();
+    }
+
+    fn spend_past(&mut self) {
+        let is_spent = |segment: &mut Segment| !self.keeps_past && segment.last <= self.base;
+        self.spent.extend(std::iter::from_fn(|| self.segments.pop_front_if(is_spent)));
+        if self.segments.is_empty() {
+            self.open = None;
+        }
+    }
+
     /// Gives back about `bytes` of the spent segments, or all if they are less.
     pub fn free_spent(&mut self, mut bytes: u64) -> io::Result<()> {
         while let Some(whole) = self.spent.pop_if(|last| last.bytes <= bytes) {
@@ -205,15 +228,13 @@ impl<F: Fs> Journal<F> {
     /// Forgets the segments that a new, durable base has made needless. Removing files is slow, so
     /// that is left to the returned closure.
     pub fn advance_base(&mut self, base: Slot) -> impl FnOnce(Pace) -> io::Result<()> + use<F> {
+        let passed = self.base.next()..=base;
+        let needless = self.segments.iter().filter(|it| passed.contains(&it.last)).count();
         self.base = base;
-        let needless = self.segments.iter().take_while(|segment| segment.last <= base).count();
-        self.spent.extend(self.segments.drain(..needless));
+        self.spend_past();
         // Until the next compaction, about as many will be wanted as since the last.
         let kept = if self.recycles { self.spent.len().min(needless + needless / 4) } else { 0 };
         let surplus: Vec<_> = self.spent.drain(kept..).collect();
-        if self.segments.is_empty() {
-            self.open = None;
-        }
         let fs = self.fs.clone();
         move |pace| {
             surplus.iter().try_for_each(|old| {
