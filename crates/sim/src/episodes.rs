@@ -3,14 +3,15 @@
 
 use std::time::Duration;
 
-use gridlog_protocol::{NodeId, Role, Time};
+use gridlog_protocol::{Role, Time};
+use gridlog_storage::Fs;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use crate::connections::endpoint;
 use crate::env::{Env, PATIENCE};
 use crate::network::{Cut, CutEffect};
-use crate::node::Ending;
+use crate::node::{Ending, Node};
 use crate::oracle::{Violation, require};
 use crate::scenario::Scenario;
 use crate::world::{Run, World};
@@ -20,10 +21,13 @@ const WARM_UP: Duration = Duration::from_secs(4);
 const LENGTH: Duration = Duration::from_secs(14);
 /// Longer than a session lives here, and than a replica keeps its files for a silent borrower.
 const ABSENCE: Duration = Duration::from_secs(6);
+const FEW_CLIENTS: usize = 4;
+/// Their sessions and results make a checkpoint too large to be asked for all at once.
+const MANY_CLIENTS: usize = 64;
 
 /// The clients are cut off, with writes in flight, until their sessions have expired.
 pub fn simulate_lapsed_sessions(seed: u64) -> Result<Run, Violation> {
-    let mut world = warmed_up(seed)?;
+    let mut world = warmed_up(seed, FEW_CLIENTS)?;
     let env = &mut world.env;
     let from = (0..env.scenario.clients).map(endpoint).collect();
     let (to, until) = (env.scenario.first.nodes.keys().copied().collect(), env.now + ABSENCE);
@@ -33,25 +37,33 @@ pub fn simulate_lapsed_sessions(seed: u64) -> Result<Run, Violation> {
 
 /// A replica loses its disk, and freezes until the files that a peer has offered it are replaced.
 pub fn simulate_overtaken_copy(seed: u64) -> Result<Run, Violation> {
-    let mut world = warmed_up(seed)?;
+    freeze_a_copy(warmed_up(seed, FEW_CLIENTS)?, is_asking_a_peer)
+}
+
+/// The same, once some of the files have arrived. So the next attempt finds them on the disk.
+pub fn simulate_overtaken_half_copy(seed: u64) -> Result<Run, Violation> {
+    freeze_a_copy(warmed_up(seed, MANY_CLIENTS)?, has_part_of_a_checkpoint)
+}
+
+fn freeze_a_copy(mut world: World, is_time: fn(&Node) -> bool) -> Result<Run, Violation> {
     let id = world.env.scenario.first.with_role(Role::Replica).next().expect("there are replicas");
     let node = world.nodes.get_mut(&id).expect("a member has a machine");
     node.stop(Ending::PowerCut, &mut world.env);
     node.disk.fs.restore(Default::default());
     node.disk.is_harmed = true;
-    while !is_asking_a_peer(&world, id) {
-        require!(Progress, !world.env.is_calm(), "the replica never asked a peer");
+    while !is_time(&world.nodes[&id]) {
+        require!(Progress, !world.env.is_calm(), "the copy never got that far");
         world.run_until(world.env.now + Duration::from_micros(100))?;
     }
     world.nodes.get_mut(&id).expect("as above").pause(world.env.now + ABSENCE);
     world.run_to_end()
 }
 
-fn warmed_up(seed: u64) -> Result<World, Violation> {
+fn warmed_up(seed: u64, clients: usize) -> Result<World, Violation> {
     let mut scenario = Scenario {
         calm_at: Time::default() + LENGTH,
         tiny_share: 1.0,
-        clients: 4,
+        clients,
         think: PATIENCE / 2,
         read_share: 0.2,
         ..Scenario::large(14, true)
@@ -62,7 +74,13 @@ fn warmed_up(seed: u64) -> Result<World, Violation> {
     Ok(world)
 }
 
-fn is_asking_a_peer(world: &World, replica: NodeId) -> bool {
-    let waiting = world.nodes[&replica].status().map(|status| status.waiting).unwrap_or_default();
+fn is_asking_a_peer(replica: &Node) -> bool {
+    let waiting = replica.status().map(|status| status.waiting).unwrap_or_default();
     waiting.iter().any(|what| what.ends_with("for help"))
+}
+
+fn has_part_of_a_checkpoint(replica: &Node) -> bool {
+    let names = replica.disk.fs.folder("replica").and_then(|it| it.list()).unwrap_or_default();
+    let has = |prefix| names.iter().any(|name| name.starts_with(prefix));
+    (has("image-") || has("pack-")) && !has("base")
 }

@@ -28,7 +28,9 @@ mod world;
 
 pub use campaign::{Campaign, Failed, Reach, current_seed, run_seeds};
 pub use census::{Busiest, Census, census};
-pub use episodes::{simulate_lapsed_sessions, simulate_overtaken_copy};
+pub use episodes::{
+    simulate_lapsed_sessions, simulate_overtaken_copy, simulate_overtaken_half_copy,
+};
 pub use oracle::{Promise, Violation};
 pub use stutter::{Stutter, simulate_stutter};
 pub use world::{Run, simulate, simulate_slow};

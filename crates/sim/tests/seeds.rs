@@ -4,14 +4,16 @@ use std::thread;
 
 use gridlog_sim::{
     Run, Violation, run_seeds, simulate, simulate_lapsed_sessions, simulate_overtaken_copy,
+    simulate_overtaken_half_copy,
 };
 
 /// Replicas that disagree fail a seed before they could note it.
 const UNREACHABLE: [&str; 1] = ["divergences"];
 /// Paths that 2,000 seeds often miss by chance, each with a script that leads there.
-const RARE: [(&str, Script); 2] = [
+const RARE: [(&str, Script); 3] = [
     ("client_session_expired", simulate_lapsed_sessions),
     ("copies_restarted", simulate_overtaken_copy),
+    ("copies_restarted", simulate_overtaken_half_copy),
 ];
 
 type Script = fn(u64) -> Result<Run, Violation>;
