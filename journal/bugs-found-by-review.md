@@ -142,6 +142,21 @@ One test failed meanwhile, because a port was still taken when its cluster was s
 process for gone once its first thread was. In a small experiment the port was still taken at that point
 30 times in 40, and never once the last thread had gone, which the tests now wait for.
 
+## A fourth review
+
+It read the changes that brought look-ahead over whole rounds, shortcuts through a peer's journal, kept
+segments and fewer elections, and found no way to a wrong answer. The simulator's logs are too short for a
+shortcut, so it also ran 6,000 seeds with one taken at 4 slots behind, in stretches of 600 bytes. All passed.
+
+- **A bug:** the feed's question and answer had changed, and replicas had a new question, under the same wire
+  version. Two builds would have met and then misread each other. It is now 2, and the guide says how to cross one.
+- **Narrower, and mended:** the script that replaced a named seed restarted a copy only before any file had
+  arrived. A second script does it halfway. That takes 64 clients: with 4, the whole checkpoint is asked for at once.
+- **Stricter:** the outside check's rules for leases, and the load generator's for refused writes.
+- **As strict:** the script of lapsed sessions, the soak, and the outside check's watcher. Against a stand-in
+  whose resumed watches skipped a change, repeated one or hung, it caught all three. It no longer resumes from
+  more than 8 MiB back, which the old one did only by being slow.
+
 ## Seen and left
 
 - A proxy looks through its whole queue to tell whether a batch is a repeat. That is quadratic during
@@ -152,5 +167,5 @@ process for gone once its first thread was. In a small experiment the port was s
 - Many connections together can still fill the table of sessions. There is no quota for a principal.
 - A client that asks for all the long answers it may, round after round, can still fill the link from a
   replica to its unbatcher. Other clients' answers are then dropped, and they ask again.
-- What a replica keeps of the log for partitions on their way is bounded for each lane, at an eighth of
-  the replica's memory. A move of many busy volumes that cannot reach its supplier could take that on every lane.
+- A damaged replica keeps its journal while it copies a peer's images, but not if it restarts before the copy
+  ends or its disk fills. It then needs the peer's journal too.
