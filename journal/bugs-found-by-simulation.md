@@ -130,9 +130,9 @@ newly made plain: unnoticed damage counts, for as long as it lasts. The new budg
 than that, since the log's end may lie beyond the last report. It costs next to nothing: over 2,000 seeds
 there were 5,415 damaged, emptied or rolled-back disks with the old budget, and 5,413 with the new.
 
-A damaged replica still empties its disk, journal included, when a copy begins and not when it ends.
-Here that journal held the three slots. Keeping it would have saved this seed, though not one in
-which the journal itself is lost.
+A damaged replica also emptied its disk, journal included, when a copy began. Here that journal held
+the three slots. It now keeps the journal, unless the disk fills or it restarts before the copy is
+complete. Its damaged images still go at once: mixed with a peer's, they could pass for a checkpoint.
 
 ## Mistakes in the simulator itself
 

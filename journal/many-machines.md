@@ -100,8 +100,8 @@ The first run of failures at the peak had no gap over 160 ms for 105 s, and then
   bore that batcher a grudge for 30 s, and the overload drove out more. A session with a home now tries to
   return after 1 to 2 s, and then less often. In the same test, the mean was back a second after the freeze.
 - The busiest volume's replica took 66 s to restart, 48 of them to replay over two minutes of its journal on one thread,
-  and then hardly gained on the log. **That is not mended.** Replay could leave out kept results that have
-  since been dropped, or parse on a second thread.
+  and then hardly gained on the log. The likely cause was round trips, and
+  [that is mended](restarts-and-catching-up.md), but it has not been tried on these machines again.
 - Meanwhile its shard had one good checkpoint, so nothing was trimmed. The acceptors filled, refused votes, and
   every overdue slot cost an election: 55 in 80 s. We had saved machines by giving shards two replicas,
   against our own documents. With a third for that shard, the disks did not fill.

@@ -325,7 +325,7 @@ catch_up() {
   started+=($!)
   "$gridlog" node --name $name --data "$cluster/$name" --listen "127.0.0.2:${address#*:}" &>"$scratch/restarted.log" &
   started+=($!)
-  until grep -q 'loaded the checkpoint' "$scratch/restarted.log"; do sleep 0.05; done
+  until grep -qs 'loaded the checkpoint' "$scratch/restarted.log"; do sleep 0.05; done
   echo "loaded with $((began + 25 - SECONDS)) s of load to go, it serves $(time_to_serve $name) later"
   wait $running
   show "catching up"
