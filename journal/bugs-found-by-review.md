@@ -150,6 +150,8 @@ shortcut, so it also ran 6,000 seeds with one taken at 4 slots behind, in stretc
 
 - **A bug:** the feed's question and answer had changed, and replicas had a new question, under the same wire
   version. Two builds would have met and then misread each other. It is now 2, and the guide says how to cross one.
+- **A bug:** the program that makes the fuzzers' first inputs no longer compiled. It is outside the workspace,
+  so no check builds it.
 - **Narrower, and mended:** the script that replaced a named seed restarted a copy only before any file had
   arrived. A second script does it halfway. That takes 64 clients: with 4, the whole checkpoint is asked for at once.
 - **Stricter:** the outside check's rules for leases, and the load generator's for refused writes.

@@ -78,7 +78,8 @@ fn images(votes: &[Vote]) -> Vec<Vec<u8>> {
     let session_ttl = Settings::default().session_ttl;
     let config = LaneConfig { me: ME, shard: ShardId(0), index: 0, count: 1, session_ttl };
     let mut lane = Lane::<Namespace>::new(config, CommonState::genesis(&node::membership()));
-    votes.iter().for_each(|vote| lane.apply(vote.slot, &vote.value, &mut Output::default()));
+    let slots: Vec<_> = votes.iter().map(|vote| (vote.slot, vote.value.clone())).collect();
+    lane.apply(&slots, &mut Output::default());
     let mut inputs = vec![codec::encode(lane.common())];
     for partition in lane.changed_since(Slot(0)) {
         let mut bytes = Vec::new();
