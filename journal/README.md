@@ -22,6 +22,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Large replicas: restarts, small disks and rebuilds](large-replicas.md)
 - [Restarts, and catching up under load](restarts-and-catching-up.md)
 - [Four hundred million files, and eight shards](four-hundred-million.md)
+- [Where a replica's memory goes](memory.md): the soak, churn and a full shard
 - [How the namespace is stored](namespace-store.md), against RocksDB, and [how a directory is found](namespace-lookups.md)
 
 **Around the core**

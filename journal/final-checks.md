@@ -103,4 +103,4 @@ and the script failed.**
 The namespace may have grown: 1.6% of the requests were refused, the generator forgets a file whose delete
 is refused, and listed pages had 41 entries where a short run has 21. That is not proved, since the script does not
 record the state's own size, and [a shorter run with churn](../docs/performance.md#size-and-shards) was also still rising.
-It should record that size, and run again on a quiet machine.
+The generator was later [shown to leave files behind](memory.md), and the script now records that size.

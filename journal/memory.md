@@ -1,0 +1,60 @@
+# Where a replica's memory goes
+
+All figures are from one machine that was also building and testing, at a load average of 14 to 55.
+
+## The soak's leak was in the generator
+
+The generator forgot a file whenever its delete, rename or `stat` was refused, and made another. To show it, we ran
+the soak's mix on a million files at 150,000 a second, froze the replicas for 0.45 s in every 1.15, and summed the
+volumes' names. Both generators had 3.8 million requests refused, against servers of the same build.
+
+| Names added, after about | 30 s | 60 s | 90 s | 120 s |
+| --- | --- | --- | --- | --- |
+| `572884e` | 31,216 | 56,471 | 78,459 | 96,274 |
+| With `103c426` | 7,239 | 7,371 | 7,109 | 7,248 |
+
+A refused request now puts its name back, which also checks that it had no effect. A name in doubt is deleted in
+a create's turn. In a delete's turn, our first plan, it would have left the creates ahead by as much as before.
+
+`scripts/soak.sh 24` then passed, at `cbfb44a` with the change of `4351dd1`. The state stayed at 150.4 to 150.8 MiB.
+The replica took 212 to 216 MiB in minutes 5 to 12, and 219 to 224 from then on. The failed hour's disks had grown
+by 30 MiB, which suggests some 280,000 files a shard, or 20 of its 36 MiB. The rest we take for holes, as below.
+
+## Churn
+
+A temporary probe walked the allocator's pages and summed them by size. Of 1,625 MiB for 20 million files after
+four turns with stalls, 1,338 were in use, 152 were holes in the allocator's pages, and 135 were code, the ends of
+those pages and free memory. Nothing grew that had no bound, but each burst leaves its mark.
+
+- **A directory took 128 bytes,** and there is one for every 20 files. Its limits and any long name are now out of
+  line, and it takes 96. That saved 1.6 bytes a file. In six pairs of runs of `--example measure -- 8` neither
+  side was steadily faster, but they varied by 30%, so a small cost is not ruled out.
+- **Leaves split and hardly ever joined,** so they drifted to smaller sizes and left holes among the larger. After
+  three turnovers of 4 million files, joining below 16 entries gave 74.3 bytes a file and rising, below 24 a level
+  72.7, and below 28 it gave 73.8. It is now 24.
+- **A stall made every client's window of results long,** and a busy window never shrank. The sweep now shrinks it.
+- **Free memory was given back at the height of a burst,** when little was free. It is now given back 10 s later too.
+- **Some of the rise is the benchmark's.** Each turn leaves the files that its generator held, which the figure does
+  not count, and 256 sessions whose results stay for 90 s. On 10 million files those took about 20 MiB a turn.
+
+Two of mimalloc's options made it worse, on 8 million files: never abandoning full pages gave 107 bytes a file, and
+reclaiming across threads 97, against 92.
+
+The figure went from 80.8 to 80.1 at 800,000 a second, so **the target is still missed** there. At 400,000 it is
+level at 77. Not built: a pool of spare pages that all lanes share, and a last renewal when a client hangs up.
+
+## A full shard
+
+`crates/cli/tests/data/full.rs` fills a shard whose limit is 256 MiB. Its first run found a replica resident in
+455 MiB, with a state of 269.
+
+- The buffer of chosen slots and the journal's backlog could each take 128 MiB, and a replay 64, whatever the
+  limit. Under a limit of 2 GiB they now shrink with it.
+- The state was measured twice a second, in which an import can add hundreds of megabytes. It is now also measured
+  after each 256th of the limit has been applied.
+- A replica that was catching up gained over 100 MiB of free memory between two looks at it, and reached 439. It is
+  now looked at eight times a second, and the most in eight runs was 397.
+
+The test first allowed 365 MiB, the machine on which 256 was the default limit. That could not be met, since code,
+threads and spare memory do not shrink with the machine. So the default now leaves at least 256 MiB beside the
+state, and the test allows 192 of those. The limit is on the state, and the process is larger.
