@@ -43,8 +43,8 @@ To bring the stall on, we loaded 160 million files on 4 shards, and during 5 s a
 | 1 MiB a save | 538 MiB | 46 ms | 19.8/15.6 ms |
 
 The first runs were not traced, so this is only their likely cause. It did not raise the number at 400
-million, which is still 1.9 to 2.2 million. That is bound by the two lanes of the largest shard, whose top
-symbols are those that fetch memory.
+million, which is still 1.9 to 2.2 million. The busiest threads are the two lanes of the largest shard, whose top
+symbols are those that fetch memory. But a third lane did not help, in one round that the host disturbed.
 
 ## Eight shards
 
