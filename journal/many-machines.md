@@ -101,9 +101,41 @@ The first run of failures at the peak had no gap over 160 ms for 105 s, and then
   return after 1 to 2 s, and then less often. In the same test, the mean was back a second after the freeze.
 - The busiest volume's replica took 66 s to restart, 48 of them to replay over two minutes of its journal on one thread,
   and then hardly gained on the log. The likely cause was round trips, and
-  [that is mended](restarts-and-catching-up.md), but it has not been tried on these machines again.
+  [that is mended](restarts-and-catching-up.md).
 - Meanwhile its shard had one good checkpoint, so nothing was trimmed. The acceptors filled, refused votes, and
   every overdue slot cost an election: 55 in 80 s. We had saved machines by giving shards two replicas,
   against our own documents. With a third for that shard, the disks did not fill.
 
 Between the two runs the hosts grew busier, so the second refused more even before its first fault.
+
+## 9. The busiest volume again
+
+**Fan-out had undone the prefetching.** A lane overlapped the cache misses of one batch at a time. On one machine a batch
+has hundreds of commands. At the peak, 56 batchers and 28 lanes leave one or two for most lanes, and about five for the
+busiest. No profile on one machine could show that; we found it by doing the sum. A lane now looks ahead across all the
+batches and slots of a round (`572884e`), in replay too.
+
+A throwaway program gave one lane, with 6 million files, rounds of 512 operations cut into batches of each size. These
+are the medians of three alternating runs on a busy machine, in nanoseconds for a `set_attr`/`stat`:
+
+| Operations in a batch | 1 | 2 | 6 | 16 | 512 |
+| --- | --- | --- | --- | --- | --- |
+| Before | 2,608/1,596 | 1,799/914 | 1,346/583 | 1,155/464 | 1,108/435 |
+| After | 1,552/526 | 1,531/533 | 1,390/497 | 1,688/612 | 1,350/529 |
+
+Neighbouring runs differed by up to half, so only the first two columns mean much: a read costs a third to two thirds of what it did,
+and now about the same at any size. A small cost for large batches is not ruled out. We had expected a gain at six, too.
+
+**A slow replica cost its peer a minute.** With that change and [a window for catching up](restarts-and-catching-up.md), we ran
+the volume by itself. One replica, on a slower machine, fell behind during the import and read a peer's journal for minutes.
+We killed that peer, by chance, and it took 83 s to load: lending had [stopped its compaction](checkpoints.md#what-went-wrong).
+It then caught up at 2,800 slots a second, while the log grew by 900. The slow one had to copy 6.4 GB from the third instead,
+which took 143 s. We did not find what held that copy to 45 MB/s.
+
+## Links, which still grow as a product
+
+Each batcher has a link to each replica. We considered a tier between them, which would gather reads and answers as proxy
+leaders gather writes, and did not build it. Its own nodes would grow in number with the traffic, and each would
+need every replica, so it divides the product by a constant and no more. It would add two crossings to the six of a read, on a
+network whose tail is [made of crossings](#2-the-limit-of-20-ms). Only clients that keep to a few shards would end the
+product, and a frontend here may touch any volume.

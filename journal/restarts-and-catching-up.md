@@ -31,7 +31,7 @@ sent by 50 ms. The load went on for 8 to 10 s after the replica had loaded.
 With 20 ms there is less in it: 4.9 and about 8 s before; about 6 s three times after, and once 11 s, in a run that
 refused 1% and that we could not explain. The tails are too noisy to show whether a faster catch-up costs them
 anything. The lane is now fully busy while it catches up, at about 400,000 writes a second, where 120,000 live ones
-take half of it. That is the next bound. **None of this has been repeated on separate machines.**
+take half of it. That is the next bound. [On separate machines](many-machines.md#9-the-busiest-volume-again) it gained at 3.1 times the log's pace.
 
 The first version of this measurement restarted the first replica, whose peers answer on connections that it dialled,
 and so not through the relay.
