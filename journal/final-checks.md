@@ -55,7 +55,7 @@ parts. The documents had fallen behind: they said that a result of 48 bytes need
 
 A reviewer who had written none of the code listed what the documents promise, recorded clients while
 nodes failed under load, and judged the record. [The list and the runs](outside-check.md) have their
-own page. At `56cf63b`, every promise that was checked held:
+own page. At `8f93987`, on one machine, every promise that was checked held:
 
 - Writes are durable, in one order and at most once; reads are linearizable; replicas agree; a definite
   error has no effect; a node with a bad disk catches up first; a grid tolerates what it should.
@@ -65,17 +65,22 @@ own page. At `56cf63b`, every promise that was checked held:
 
 | Where | Faults | Calls | Writes acknowledged |
 | --- | --- | --- | --- |
-| One machine, six layouts | 388, among them 10 kills in the middle of overwriting an image | 945,590 | 430,448 |
-| Three servers | 11 power cuts (9 of all at once, 5 during a compaction), 2 partitions, stepped clocks, packet loss, a destroyed server | 289,953 | 144,152 |
+| One machine at `56cf63b`, six layouts | 388, among them 10 kills in the middle of overwriting an image | 945,590 | 430,448 |
+| Three servers at `56cf63b` | 11 power cuts (9 of all at once, 5 during a compaction), 2 partitions, stepped clocks, packet loss, a destroyed server | 289,953 | 144,152 |
 | One machine again, at `3211221` after some tidying | 284 | 534,773 | 260,088 |
-| One machine, at the final `0c95020` | 344 | 1,571,527 | 653,062 |
+| One machine at `0c95020` | 344 | 1,571,527 | 653,062 |
 | Three servers at `0c95020`, 20,000 a second | 7 power cuts (4 of all at once), 2 partitions, stepped clocks, packet loss, an emptied disk | 187,916 | 93,745 |
 | Three servers at `0c95020`, 150,000 a second: **failed** | 3 power cuts of all, an emptied disk | 77,396 | 38,113 |
+| One machine at `8f93987`, six layouts | 346, among them 13 kills in the middle of overwriting an image | 1,486,797 | 610,894 |
+| One machine at `8f93987`, three shards with TLS, 150,000 a second | 33 | 182,165 | 74,679 |
 
-Another reviewer made the last three runs, once each. In the one that failed, the check's watcher of `/`
+Another reviewer made the three runs at `0c95020`, once each. In the one that failed, the check's watcher of `/`
 read at a third of the pace of the writes, fell two million changes behind, and was told `trimmed`. The
 documents allow that, and the check does not. It found no lost write or wrong answer.
-[The evidence](outside-check.md#at-the-final-commit).
+[The evidence](outside-check.md#a-fourth-reviewer). The check's watcher was the slow part, and has been replaced.
+
+Yet another made [the runs at `8f93987`](outside-check.md#a-sixth-reviewer-at-8f93987), once each. No separate machines could be had for them, so
+**real power loss has not been tried since `0c95020`.**
 
 The check itself had gaps, which were closed first. [Some promises](outside-check.md#not-covered) are
 beyond it, and rest on the project's own tests.

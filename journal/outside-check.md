@@ -115,7 +115,7 @@ A wrong turn: finding 1 seemed to survive its fix, because the second run had us
 
 ## Counts
 
-The last run, after these fixes, with 100 s of faults on a busy shared machine. Every promise held.
+The run after these fixes, with 100 s of faults on a busy shared machine. Every promise held.
 
 | Layout | Faults | Calls | Writes acknowledged | In doubt | Refused | Changes watched |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -131,12 +131,13 @@ None of the earlier runs, at load averages of up to 160, showed a lost write, a 
 On one machine: real power loss (a killed process keeps its unsynced writes), stepped clocks, packet
 loss and delay. Anywhere: the limit of 262,144 waiting commands for two partitions, `no_space`, fairness,
 how soon a session moves, grids with `Q = R` under load, renewing certificates, the gateway's feed and its
-death, the key-value machine, S3, and shards of much over 100 MB. Catching up is judged by answers alone: a premature vote that changes none would not be seen.
+death, the key-value machine, S3, unknown versions of files and of the wire, a watcher that is over 8 MiB
+behind when it resumes, the bounds in [security](../docs/security.md#what-a-caller-can-cost), and shards of much over 100 MB. Catching up is judged by answers alone: a premature vote that changes none would not be seen.
 
 ## Again at a2ee603
 
-A second reviewer, who had written none of the system or of this check, repeated it after the last
-fixes. Each run was made once, at a load average of about 47 on 32 cores, and none failed.
+A second reviewer, who had written none of the system or of this check, repeated it after the
+fixes of that time. Each run was made once, at a load average of about 47 on 32 cores, and none failed.
 
 | Layout | Faults | Calls | Writes acknowledged | In doubt | Refused | Changes watched |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -183,7 +184,7 @@ A second review judged the tightened harness **not quite as strict** in one resp
 unchanged, and so is all else until it falls behind, but from then on it resumes about once in 3,700
 changes, not once in 1,000.
 
-## After the last fix
+## Again at 29ff543
 
 `tools/outside-check/run` at `29ff543`, once: four layouts, 209 faults, 644,748 calls and 248,545
 acknowledged writes. Every promise held, and all 16 doctored records were caught.
@@ -222,9 +223,9 @@ the check tried to freeze a replica in the middle of overwriting a spare image. 
 compactions were rare, and it caught only two; hence the second, where it caught one on every server
 each time.
 
-## At the final commit
+## A fourth reviewer
 
-A fourth reviewer repeated the check at `0c95020`, after the fix to when a replica lends its checkpoint.
+Another reviewer repeated the check at `0c95020`, after the fix to when a replica lends its checkpoint.
 Each run was made once. On one machine, all six layouts held: 344 faults, 1,571,527 calls, 1,684
 compactions, 11 kills while overwriting an image, all 10,489 expectations and all 21 lies. Then on three
 servers, laid out as above:
@@ -246,9 +247,9 @@ behind when refused. Afterwards, on the idle cluster, a bare `gridlog watch /` r
 slow part seems to be the check. The newest two million changes were still there, through all the cuts.
 Of them 163 MiB were the busiest shard's, where a lane may keep 85 MiB, and of the 22 busiest volumes only
 that shard's had lost any. This fits [the documented limit](../docs/change-feed.md#what-is-kept), though no lane's own use was
-seen. The run was not repeated, and so a watch of `/` that keeps up through faults at this load is untried.
+seen. The run was not repeated, and so a watch of `/` that keeps up through faults at this load was left untried.
 
-It did show a weakness. Replicas keep different amounts, and a watcher takes the first `trimmed` as final:
+It did show a weakness. Replicas keep different amounts, and a watcher took the first `trimmed` as final:
 for one volume and position, three to five tries of six were refused, and the others were not.
 
 **A review of the third reviewer's changes (`496a85e`).** They are stricter, but for one answer. So that a
@@ -294,3 +295,44 @@ Each run was made once, on one machine at load averages of 25 to 55, and every p
 | All six layouts | 306 | 932,247 | 789,161 | 812 |
 
 The second also met all 10,554 expectations, and caught all 31 lies.
+
+## A sixth reviewer, at 8f93987
+
+Somebody who had written none of the system or of this check held the documents against the lists above.
+The six promises and the one on leases are unchanged. These are new or changed since `a4edd22`:
+
+| Promise | Check |
+| --- | --- |
+| `trimmed` means that no replica within reach keeps the changes | By hand, below. The tool fails on any `trimmed`, but does not make replicas differ |
+| A replica that is far behind reads a peer's journal, and the peer compacts meanwhile | By answers and digests, after wiped, old and frozen replicas |
+| Releases with different wire versions refuse each other | Not from outside; cli `both_ends_of_a_connection_refuse_an_unknown_wire_version` |
+| A full shard grows again a tenth below its limit | Not from outside; cli `a_full_shard_refuses_to_grow_stays_within_its_memory_and_grows_again_after_deletes` |
+| A failed batcher's sessions are dealt evenly | Not from outside; client `the_few_sessions_whose_home_has_died_are_dealt_evenly_among_the_other_batchers` |
+| The bounds on a move's backlog and on unsent halves | Not from outside |
+
+Each run was made once, with the tool unchanged, on 24 cores of one machine whose load average was 40 to 47.
+Every promise held.
+
+| Layout | Faults | Calls | Writes acknowledged | In doubt | Refused | Changes watched |
+| --- | --- | --- | --- | --- | --- | --- |
+| Default | 60 | 227,613 | 84,650 | 1,405 | 640 | 193,781 |
+| Plain | 49 | 219,044 | 83,264 | 1,471 | 472 | 199,631 |
+| Three shards, TLS | 47 | 209,983 | 80,219 | 1,502 | 439 | 193,618 |
+| 3×2 grid, two shards | 50 | 219,427 | 87,559 | 1,582 | 487 | 202,928 |
+| Heavy | 61 | 377,347 | 154,064 | 2,888 | 696 | 78,242 |
+| Five rows | 79 | 233,383 | 121,138 | 3,726 | 1,411 | 63,783 |
+| Three shards, TLS, offered 150,000 a second | 33 | 182,165 | 74,679 | 1,269 | 442 | 3,292,056 |
+
+The first six are `tools/outside-check/run`. It had 1,629 compactions and 13 kills while overwriting an image,
+met all 10,554 expectations and caught all 31 lies. In the last, 138,574 a second were answered, none wrongly,
+and the watch of `/` kept up through 778 resumptions.
+
+**`trimmed`, by hand.** Two replicas of three had `feed_mib = 1`, and `/` was watched during 8,000 creates with
+long paths. Ten watches from before them, of `/` and of the volume, each gave every change. With the third
+replica killed all ten got `trimmed`, and after its restart all ten were whole again. The script was wrong
+at first: it spoiled the configuration, and then asked for the history of `/` when only the volume had been
+watched, which is rightly `trimmed`.
+
+**Not on separate machines.** None could be had. So real power loss, stepped clocks and packet loss were
+last tried at `0c95020`, before the changes to restarts, catching up and lending, and the run that failed
+there has been repeated only on one machine. At `8f93987` only the simulator and the tests lose unsynced writes.
