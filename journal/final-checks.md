@@ -55,7 +55,7 @@ parts. The documents had fallen behind: they said that a result of 48 bytes need
 
 A reviewer who had written none of the code listed what the documents promise, recorded clients while
 nodes failed under load, and judged the record. [The list and the runs](outside-check.md) have their
-own page. At `8f93987`, on one machine, every promise that was checked held:
+own page. At `8f93987`, every promise that was checked held:
 
 - Writes are durable, in one order and at most once; reads are linearizable; replicas agree; a definite
   error has no effect; a node with a bad disk catches up first; a grid tolerates what it should.
@@ -73,14 +73,16 @@ own page. At `8f93987`, on one machine, every promise that was checked held:
 | Three servers at `0c95020`, 150,000 a second: **failed** | 3 power cuts of all, an emptied disk | 77,396 | 38,113 |
 | One machine at `8f93987`, six layouts | 346, among them 13 kills in the middle of overwriting an image | 1,486,797 | 610,894 |
 | One machine at `8f93987`, three shards with TLS, 150,000 a second | 33 | 182,165 | 74,679 |
+| One server at `8f93987`, clients apart, 20,000 a second | 7 power cuts of all nodes, emptied disks, a stepped clock, and 2 partitions and packet loss towards the clients | 372,823 | 169,554 |
+| The same, 150,000 a second | 3 power cuts of all nodes (2 during a compaction), emptied disks | 117,305 | 54,705 |
 
 Another reviewer made the three runs at `0c95020`, once each. In the one that failed, the check's watcher of `/`
 read at a third of the pace of the writes, fell two million changes behind, and was told `trimmed`. The
 documents allow that, and the check does not. It found no lost write or wrong answer.
 [The evidence](outside-check.md#a-fourth-reviewer). The check's watcher was the slow part, and has been replaced.
 
-Yet another made [the runs at `8f93987`](outside-check.md#a-sixth-reviewer-at-8f93987), once each. No separate machines could be had for them, so
-**real power loss has not been tried since `0c95020`.**
+Yet another made [the runs at `8f93987`](outside-check.md#a-sixth-reviewer-at-8f93987), once each. Three servers could not be had, so
+power loss on only some nodes, and skewed clocks or lost packets between nodes, have not been tried since `0c95020`.
 
 The check itself had gaps, which were closed first. [Some promises](outside-check.md#not-covered) are
 beyond it, and rest on the project's own tests.

@@ -310,7 +310,7 @@ The six promises and the one on leases are unchanged. These are new or changed s
 | A failed batcher's sessions are dealt evenly | Not from outside; client `the_few_sessions_whose_home_has_died_are_dealt_evenly_among_the_other_batchers` |
 | The bounds on a move's backlog and on unsent halves | Not from outside |
 
-Each run was made once, with the tool unchanged, on 24 cores of one machine whose load average was 40 to 47.
+Each run was made once, with the tool unchanged. These were on 24 cores of one machine whose load average was 40 to 47.
 Every promise held.
 
 | Layout | Faults | Calls | Writes acknowledged | In doubt | Refused | Changes watched |
@@ -333,6 +333,17 @@ replica killed all ten got `trimmed`, and after its restart all ten were whole a
 at first: it spoiled the configuration, and then asked for the history of `/` when only the volume had been
 watched, which is rightly `trimmed`.
 
-**Not on separate machines.** None could be had. So real power loss, stepped clocks and packet loss were
-last tried at `0c95020`, before the changes to restarts, catching up and lending, and the run that failed
-there has been repeated only on one machine. At `8f93987` only the simulator and the tests lose unsynced writes.
+**With real power loss.** Only two machines could be had, of 8 cores each. One ran all 20 nodes, with TLS, three
+shards, three lanes and 600,000 files, and the other the load and the recorder. So every cut took all nodes at once.
+
+| Load | Faults | Calls | Writes acknowledged | Changes watched |
+| --- | --- | --- | --- | --- |
+| 20,000 a second for 270 s | 7 power cuts, one of them 2 s after a start. After another, an acceptor and a replica of each shard had empty disks. Wall clock 20 minutes on, and back. Between clients and nodes, a two-way and a one-way partition, and 1% loss with delay | 372,823 | 169,554 | 1,206,106 |
+| 150,000 a second for 100 s | 3 power cuts, at about 22, 53 and 77 s. The first and third came with one and three replicas frozen while overwriting an image. After the second, disks were empty as above | 117,305 | 54,705 | 3,246,843 |
+
+After one more cut both records were read back. Every promise held, the load had no wrong answer, the digests agreed,
+and no node exited by itself. The watch of `/`, which failed under the second load at `0c95020`, reached the end.
+Before three other cuts the check looked for a replica to freeze, and found none.
+
+**Not tried at this commit:** power loss on some nodes while others serve, and clocks that differ or packets that are
+lost *between* nodes. Those need three servers, and were last tried at `0c95020`, before the changes to restarts and catching up.
