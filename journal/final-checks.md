@@ -87,27 +87,34 @@ power loss on only some nodes, and skewed clocks or lost packets between nodes, 
 The check itself had gaps, which were closed first. [Some promises](outside-check.md#not-covered) are
 beyond it, and rest on the project's own tests.
 
-## A million seeds, twice
+## A million seeds, three times
 
 `gridlog-sim --from 10000000 --seeds 1000000` had one failure at `9a7cc37`, [in which two disks of a shard
 were bad at once](bugs-found-by-simulation.md). After the fix and the change to the budget of faults, the
-same million passed at `0c95020` ([the report](../docs/results/million-seeds.txt)).
+same million passed at `0c95020`. A fresh million, from 20000000, passed at `8f93987` on the first try
+([the report](../docs/results/million-seeds.txt)).
 
-The fix made one rare path, a copy that must start again, rarer: 663 seeds against 841, probably because fewer
+That fix made one rare path, a copy that must start again, rarer: 663 seeds against 841, probably because fewer
 peers now lend. The test of 2,000 seeds then missed it, as it would have one time in five anyway. Our first
 replacement tried further seeds until every path was reached, and a review refused that as less strict. The two
-rarest paths now have named seeds. A second review accepted this, noting that it cannot see a path grow rarer.
+rarest paths then got named seeds. A second review accepted this, noting that it cannot see a path grow rarer.
 Any change to the protocol led those seeds astray, so each path now has a script in the simulator, which takes it
 with any seed.
 
-## The soak, which failed
+## The soak
 
-`scripts/soak.sh` ran for an hour at `9a7cc37`, on a machine that the checks above overloaded
-([its output](../docs/results/soak.txt)). None of 531 million answers was wrong, and the digests agreed. The other
-roles' memory was about level, and so were the disks. **But a replica grew from 214 MiB at 10 minutes to 250 at 60,
-and the script failed.**
+`scripts/soak.sh` first ran for an hour at `9a7cc37`, on a machine that the other checks overloaded. No answer was wrong,
+but a replica grew from 214 MiB at 10 minutes to 250 at 60, and **the script failed**. The load generator
+[was leaving files behind](memory.md) whenever a request was refused, which explains over half of that. The rest we take
+for memory that stalls left, some of which replicas now give back.
 
-The namespace may have grown: 1.6% of the requests were refused, the generator forgets a file whose delete
-is refused, and listed pages had 41 entries where a short run has 21. That is not proved, since the script does not
-record the state's own size, and [a shorter run with churn](../docs/performance.md#size-and-shards) was also still rising.
-The generator was later [shown to leave files behind](memory.md), and the script now records that size.
+With both mended, and the same limits, rate and workload, it passed at `8f93987` ([its output](../docs/results/soak.txt)).
+It had 8 cores to itself, and shared the disk with the other checks. So it met fewer stalls: 807 requests were refused,
+against 8.5 million.
+
+| Minute | 1 | 10 | 20 | 30 | 45 | 60 |
+| --- | --- | --- | --- | --- | --- | --- |
+| A replica's memory, MiB | 192 | 206 | 210 | 212 | 212 | 212 |
+| Its disk, MiB | 319 | 778 | 778 | 779 | 779 | 779 |
+
+The other roles stayed under 40 MiB of memory, and an acceptor's disk at 119. None of 540 million answers was wrong, and the digests agreed.
