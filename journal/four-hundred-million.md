@@ -45,6 +45,7 @@ To bring the stall on, we loaded 160 million files on 4 shards, and during 5 s a
 The first runs were not traced, so this is only their likely cause. It did not raise the number at 400
 million, which is still 1.9 to 2.2 million. The busiest threads are the two lanes of the largest shard, whose top
 symbols are those that fetch memory. But a third lane did not help, in one round that the host disturbed.
+One later round that it left alone, at `8f93987`, held 2.64 million, which is 85% of the number at 20 million.
 
 ## Eight shards
 

@@ -43,6 +43,8 @@ reclaiming across threads 97, against 92.
 The figure went from 80.8 to 80.1 at 800,000 a second, so **the target is still missed** there. At 400,000 it is
 level at 77. Not built: a pool of spare pages that all lanes share, and a last renewal when a client hangs up.
 
+Eight turns on the quiet machine, at `8f93987`, ended at 82.2. It rose most in the first two, and in those that refused load.
+
 ## A full shard
 
 `crates/cli/tests/data/full.rs` fills a shard whose limit is 256 MiB. Its first run found a replica resident in

@@ -66,3 +66,6 @@ after the import. Each is timed from the start of the process to the end of its 
 So **the target is still missed in 2 of 10**, where it was in 8. The worst moment is just before a compaction is due.
 Making that sooner would buy the rest with more writing, which the rate of large replicas cannot spare. One volume is
 still replayed on one thread, and a restart still loses the one file that was being written.
+
+On the quiet machine, `restarts 80000000 800000 5` at `8f93987` made 7.4, 8.3, 6.4, 6.2 and 10.3 million files a second.
+At `d7a5a05` it had made 5.3, 4.7, 4.1, 3.6 and 3.0, but on another machine, which was shared.

@@ -75,3 +75,22 @@ pointed to the batcher's estimate of how long its sockets had waited. A pipeline
 a batcher that was merely busy for 50 ms seemed 50 ms behind. `965043d` changes the estimate. After it, none
 of the short runs that held refused anything, but the one long run
 was spoiled by its host. Overloaded with `deep-paths`, the cluster still refused, and answered within 232 ms.
+
+## The long runs
+
+Each is ten minutes of the mix on the quiet machine.
+
+| Commit | Rate | p99 of writes/reads | Refused | Cores that the host withheld |
+| --- | --- | --- | --- | --- |
+| `bb9f84b` | 2.4M | 15.7/15.9 ms | 0.13% | 0.1 |
+| `56cf63b` | 2.4M | never | 27% | 6.6 |
+| `4eeee55` | 2.4M | 48/58 ms | 0.04% | 2.1 |
+| `8f93987` | 2.4M | 14.6/11.6 ms | 0.001% | 0.08 |
+| `8f93987` | 2.7M | 27.2/30.4 ms | 0.06% | 0.03 |
+
+After the two failures we could not rule out that the code had grown slower. The fourth run points to the host. The fifth
+cannot be blamed on it. Its last minute had an answer of 1.4 s, which we did not trace.
+
+We suspected `8f93987` too, when its first short runs were a step lower than those of `56cf63b`. So it alternated with
+`a4edd22`. The mix gave 3.08, 3.36 and 3.08 million against the older commit's 2.80, 2.80 and 3.08. One volume gave 1.0, 1.2 and
+1.2 against 1.2 three times, and on a fresh machine both gave 1.0 three times. That shows no loss, to within the search's 10%.
