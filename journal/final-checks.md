@@ -75,14 +75,17 @@ own page. At `8f93987`, every promise that was checked held:
 | One machine at `8f93987`, three shards with TLS, 150,000 a second | 33 | 182,165 | 74,679 |
 | One server at `8f93987`, clients apart, 20,000 a second | 7 power cuts of all nodes, emptied disks, a stepped clock, and 2 partitions and packet loss towards the clients | 372,823 | 169,554 |
 | The same, 150,000 a second | 3 power cuts of all nodes (2 during a compaction), emptied disks | 117,305 | 54,705 |
+| Three servers at `8f93987`, 20,000 a second | 7 power cuts (4 of all at once), 2 partitions, stepped clocks, packet loss, an emptied disk | 233,403 | 110,314 |
+| The same, 150,000 a second | 3 power cuts of all (the last just after the load; 2 during a compaction), an emptied disk | 60,300 | 29,804 |
+| The same, 20,000 a second, with the servers' clocks up to 40 minutes apart | 2 power cuts of one server, and 1 of two | 41,845 | 20,431 |
 
 Another reviewer made the three runs at `0c95020`, once each. In the one that failed, the check's watcher of `/`
 read at a third of the pace of the writes, fell two million changes behind, and was told `trimmed`. The
 documents allow that, and the check does not. It found no lost write or wrong answer.
 [The evidence](outside-check.md#a-fourth-reviewer). The check's watcher was the slow part, and has been replaced.
 
-Yet another made [the runs at `8f93987`](outside-check.md#a-sixth-reviewer-at-8f93987), once each. Three servers could not be had, so
-power loss on only some nodes, and skewed clocks or lost packets between nodes, have not been tried since `0c95020`.
+Two more made the runs at `8f93987`, once each: one [on one machine and on one server](outside-check.md#a-sixth-reviewer-at-8f93987), and the other
+[on three servers](outside-check.md#a-seventh-reviewer-on-three-servers), with power loss on only some nodes, and skewed clocks and lost packets between nodes.
 
 The check itself had gaps, which were closed first. [Some promises](outside-check.md#not-covered) are
 beyond it, and rest on the project's own tests.

@@ -345,5 +345,24 @@ After one more cut both records were read back. Every promise held, the load had
 and no node exited by itself. The watch of `/`, which failed under the second load at `0c95020`, reached the end.
 Before three other cuts the check looked for a replica to freeze, and found none.
 
-**Not tried at this commit:** power loss on some nodes while others serve, and clocks that differ or packets that are
-lost *between* nodes. Those need three servers, and were last tried at `0c95020`, before the changes to restarts and catching up.
+Power loss on some nodes while others serve, and clocks that differ or packets that are lost *between* nodes, need three
+servers. The next reviewer had them.
+
+## A seventh reviewer, on three servers
+
+Somebody who had written none of the system or of this check ran `8f93987` on three servers of 4 cores, with TLS, three shards,
+three lanes and 600,000 files. The load and the recorder had a machine each. Each run was made once, with the tool unchanged.
+
+| Load | Faults | Calls | Writes acknowledged | Changes watched |
+| --- | --- | --- | --- | --- |
+| 20,000 a second for 270 s | Power cut on each server, one of which came back with an empty disk, and on all four times: once 2 s after a start, and once with a replica frozen while overwriting an image. A two-way and a one-way partition between servers. 1% loss, with delay. All servers' wall clocks 20 minutes on, and back | 233,403 | 110,314 | 1,236,837 |
+| 150,000 a second for 100 s | Power cut on all at 26 s, with a replica frozen on every server; at 66 s, after which one disk was empty; and at 107 s, just after the load, with one frozen | 60,300 | 29,804 | 3,239,827 |
+| 20,000 a second for 60 s | One server's wall clock 20 minutes ahead and another's 20 behind. Meanwhile, a power cut on each of those two, and then on two servers together | 41,845 | 20,431 | 289,949 |
+
+The third run is new: the first steps all servers' clocks together, so they differ only from the clients'.
+
+After one more cut of all, the three records were read back. Every promise that a record can show held, the load had no wrong answer, all nine
+replicas' digests agreed, and no node exited by itself. The watch of `/` reached the end each time. These runs had no backup, move or change of membership.
+
+With one server off or cut off, the recorded clients never went more than 0.5 s without an acknowledged write. With two or three off, the
+gap was the outage and 1 to 4 s more. The load was refused 12%, 8% and 7% of its requests.
