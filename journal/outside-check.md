@@ -365,4 +365,4 @@ After one more cut of all, the three records were read back. Every promise that 
 replicas' digests agreed, and no node exited by itself. The watch of `/` reached the end each time. These runs had no backup, move or change of membership.
 
 With one server off or cut off, the recorded clients never went more than 0.5 s without an acknowledged write. With two or three off, the
-gap was the outage and 1 to 4 s more. The load was refused 12%, 8% and 7% of its requests.
+gap was the outage and at most 4 s more. The load was refused 12%, 8% and 7% of its requests.
