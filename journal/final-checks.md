@@ -121,3 +121,11 @@ against 8.5 million.
 | Its disk, MiB | 319 | 778 | 778 | 779 | 779 | 779 |
 
 The other roles stayed under 40 MiB of memory, and an acceptor's disk at 119. None of 540 million answers was wrong, and the digests agreed.
+
+## The rest, at `8f93987`
+
+All 36 [planted bugs](planted-bugs.md) were caught. `gridlog drill failover` had no gap over 468 ms in its 48 cases, in one
+run on the Xeon. The fuzzers and the model checker's long cases were not run again.
+
+[The figures](../docs/performance.md) were taken again, alternating with the baseline: 1.5 times its number. Ten minutes at 2.4 million,
+which had failed twice on a disturbed host, held. Memory under churn did not level off, and is reported as missed.

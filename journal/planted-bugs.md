@@ -6,7 +6,7 @@ A check that has never failed proves little. `mutants/run.py` plants each bug of
 in the program, and patches would break whenever a nearby line changed. No test insists that they
 still apply, since that would tax every edit. `--dry-run` says so in a second.
 
-A named test catches all 36. The simulator misses 10.
+A named test catches all 36. The simulator misses 10. Both were still so at `8f93987`; the table is older.
 
 | Bug | Seeds that fail, of 2,000 | Tests that fail |
 | --- | ---: | --- |
