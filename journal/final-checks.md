@@ -108,7 +108,7 @@ with any seed.
 
 `scripts/soak.sh` first ran for an hour at `9a7cc37`, on a machine that the other checks overloaded. No answer was wrong,
 but a replica grew from 214 MiB at 10 minutes to 250 at 60, and **the script failed**. The load generator
-[was leaving files behind](memory.md) whenever a request was refused, which explains over half of that. The rest we take
+[was leaving files behind](memory.md) whenever a request was refused, which we estimate, from the growth of the disks, was over half of that. The rest we take
 for memory that stalls left, some of which replicas now give back.
 
 With both mended, and the same limits, rate and workload, it passed at `8f93987` ([its output](../docs/results/soak.txt)).

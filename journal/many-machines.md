@@ -127,10 +127,10 @@ Neighbouring runs differed by up to half, so only the first two columns mean muc
 and now about the same at any size. A small cost for large batches is not ruled out. We had expected a gain at six, too.
 
 **A slow replica cost its peer a minute.** With that change and [a window for catching up](restarts-and-catching-up.md), we ran
-the volume by itself. One replica, on a slower machine, fell behind during the import and read a peer's journal for minutes.
+the volume by itself. One replica fell behind during the import, we do not know why, and read a peer's journal for minutes.
 We killed that peer, by chance, and it took 83 s to load: lending had [stopped its compaction](checkpoints.md#what-went-wrong).
 It then caught up at 2,800 slots a second, while the log grew by 900. The slow one had to copy 6.4 GB from the third instead,
-which took 143 s. We did not find what held that copy to 45 MB/s.
+which took 143 s with one fresh start. We did not find what held that copy to about 50 MB/s.
 
 ## Links, which still grow as a product
 
