@@ -86,8 +86,9 @@ def trial(trees, mutant, options):
 def scratch_copy(number, options):
     """A copy of the sources that is known to pass. Its build is kept from run to run."""
     tree = SCRATCH / str(number)
-    shutil.rmtree(tree / "crates", ignore_errors=True)
-    shutil.copytree(ROOT / "crates", tree / "crates", copy_function=shutil.copy)
+    for folder in ["crates", "fuzz", "proto"]:
+        shutil.rmtree(tree / folder, ignore_errors=True)
+        shutil.copytree(ROOT / folder, tree / folder, copy_function=shutil.copy)
     for name in ["Cargo.toml", "Cargo.lock"]:
         shutil.copy(ROOT / name, tree)
     for crate in ["protocol", "execution"]:

@@ -1,5 +1,12 @@
-//! What the fuzz targets share: a running node to attack, and genuine bytes to start from.
+//! The fuzz targets, and what they share: a running node to attack, and valid inputs to start from.
+//!
+//! A target is an ordinary function of bytes that panics if it finds a fault. `cargo test` runs
+//! each over its seeds and a few mutations of them. `fuzz/run.sh` gives them to libFuzzer.
 
-pub mod damage;
-pub mod node;
-pub mod samples;
+mod damage;
+mod node;
+mod samples;
+mod seeds;
+mod targets;
+
+pub use self::targets::{TARGETS, Target};

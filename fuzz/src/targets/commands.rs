@@ -1,7 +1,5 @@
 //! Commands and queries, each after its length, into both state machines by every route.
 
-#![no_main]
-
 use gridlog_metadata::api::{Op, partition_of};
 use gridlog_protocol::{Moment, PartitionId, Position, Reading, Route, Side, StateMachine, codec};
 
@@ -35,13 +33,13 @@ fn run<S: StateMachine>(partitions: [PartitionId; 2], input: &[u8], spans: fn(&[
     }
 }
 
-libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+pub fn fuzz(input: &[u8]) {
     // What does not decode goes either way, as a client that lies about the route could send it.
     let spans = |command: &[u8]| match codec::decode::<Op>(command) {
         Ok(op) => matches!(op.route(), Route::Two(..)),
-        Err(_) => command.len() % 2 == 0,
+        Err(_) => command.len().is_multiple_of(2),
     };
     run::<gridlog_metadata::Namespace>(["/a", "/b"].map(partition_of), input, spans);
     let keys = [b"a", b"b"].map(|key| gridlog_kv::partition_of(key));
-    run::<gridlog_kv::Store>(keys, input, |command| command.len() % 2 == 0);
-});
+    run::<gridlog_kv::Store>(keys, input, |command| command.len().is_multiple_of(2));
+}

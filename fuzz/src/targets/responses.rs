@@ -1,22 +1,21 @@
 //! A node's frames, into a client that has a read and a write under way.
 
-#![no_main]
-
 use std::sync::Arc;
 use std::time::Duration;
 
 use gridlog_client::core::{Call, Directory, Failure, LinkId, Options, Session};
-use gridlog_fuzz::node::{self, ME};
 use gridlog_protocol::frontend::Response;
 use gridlog_protocol::{ClusterId, PartitionId, Route, Settings, Time, codec};
 use gridlog_transport::frame;
 use gridlog_transport::handshake::{Identity, Reply};
 
+use crate::node::{self, ME};
+
 fn on_done(_: u64, outcome: Result<&[u8], Failure>) {
     let _ = outcome.map(gridlog_metadata::api::decode_outcome);
 }
 
-libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+pub fn fuzz(input: &[u8]) {
     on_done(0, Ok(input));
     let _ = (gridlog_kv::Answer::decode(input), gridlog_protocol::feed::decode_page(input));
 
@@ -44,4 +43,4 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         }
     }
     session.poll(now + Duration::from_secs(60), on_done);
-});
+}

@@ -1,11 +1,10 @@
 //! A benchmark's workload file.
 
-#![no_main]
-
 use gridlog_bench::workload::Workload;
 
-libfuzzer_sys::fuzz_target!(|text: &str| {
+pub fn fuzz(input: &[u8]) {
+    let Ok(text) = str::from_utf8(input) else { return };
     if let Ok(workload) = toml::from_str::<Workload>(text) {
         let _ = workload.validate();
     }
-});
+}

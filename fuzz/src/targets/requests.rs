@@ -1,14 +1,13 @@
 //! A client's frame, followed through the log and into the namespace.
 
-#![no_main]
-
 use std::time::Duration;
 
-use gridlog_fuzz::node::{CONN, Node};
 use gridlog_protocol::codec;
 use gridlog_protocol::frontend::Response;
 
-libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+use crate::node::{CONN, Node};
+
+pub fn fuzz(input: &[u8]) {
     let (mut node, _) = Node::start();
     for request in codec::decode_each(input).map_while(Result::ok) {
         node.host.on_request(CONN, request);
@@ -17,4 +16,4 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     node.run(2, Duration::from_millis(30));
     let mut answers = node.answers.iter().flat_map(|frame| codec::decode_each::<Response>(frame));
     assert!(answers.all(|answer| answer.is_ok()));
-});
+}

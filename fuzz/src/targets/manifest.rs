@@ -1,12 +1,10 @@
 //! The manifest of a backup. Its other files are a checkpoint's, and slots as in a journal.
 
-#![no_main]
-
 use gridlog_backup::Manifest;
 use gridlog_protocol::codec;
 
-libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+pub fn fuzz(input: &[u8]) {
     if let Ok(manifest) = serde_json::from_slice::<Manifest>(input) {
         codec::encode(&manifest);
     }
-});
+}

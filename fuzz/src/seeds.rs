@@ -1,14 +1,11 @@
-//! Writes genuine inputs into `corpus/`, for the targets that would be slow to find any.
+//! Valid inputs for each target. The fuzzer starts from them, and so does the smoke test.
 
 use std::fs;
-use std::io::Result;
 use std::path::Path;
 use std::sync::Arc;
 
 use gridlog_cluster::{Config, Layout, Machine};
 use gridlog_execution::{CommonState, Lane, LaneConfig, Output};
-use gridlog_fuzz::node::{self, ME, Node};
-use gridlog_fuzz::samples;
 use gridlog_metadata::Namespace;
 use gridlog_protocol::disk::{DiskEvent, DiskJob, Vote};
 use gridlog_protocol::frontend::{Admin, Request, Response};
@@ -16,36 +13,50 @@ use gridlog_protocol::message::{Envelope, Message, Progress, ToAcceptor, ToProxy
 use gridlog_protocol::{Epoch, Membership, Settings, ShardId, Slot, Tag, Ticket, codec};
 use gridlog_storage::VoteLog;
 
+use crate::node::{self, ME, Node};
+use crate::samples;
+
 const MANIFEST: &str = r#"{"id": "1", "slot": 9, "taken_ms": 1, "release": "1", "config": "",
     "shards": [{"shard": 0, "journal": [],
         "files": [{"info": {"id": "Base", "slot": 9, "bytes": 1, "hash": 1}, "parts": []}]}]}"#;
 
-fn main() -> Result<()> {
-    let used = samples::used_node();
-    let votes = votes_of(&used);
-    let next = Arc::new(Membership { epoch: Epoch(1), ..Membership::clone(&node::membership()) });
-
-    let requests = samples::requests(Node::start().1, 1);
-    let order = Admin::Reconfigure(next.clone());
-    plant("requests", [requests.concat(), codec::encode(&Request::Admin { tag: Tag(1), order })])?;
-    plant("responses", used.answers.iter().cloned())?;
-    let membership = Response::Membership { tag: Tag(0), membership: next.clone() };
-    plant("responses", [codec::encode(&membership)])?;
-    plant("commands", [samples::ops().iter().flat_map(length_first).collect()])?;
-    plant("messages", messages(&votes, next))?;
-    plant("images", images(&votes))?;
-    plant("manifest", [MANIFEST.into()])?;
-    let layout = Layout::default().membership().expect("the default layout is sound");
-    plant("config", [Config::new(layout, Machine::Metadata).to_toml().into_bytes()])?;
-    let workloads = fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../workloads"))?;
-    plant("workload", workloads.flatten().filter_map(|entry| fs::read(entry.path()).ok()))
+/// For the targets whose input is damage to a disk, or raw bytes: any bytes are a valid input.
+pub fn any_bytes() -> Vec<Vec<u8>> {
+    vec![Vec::new(), (0..20).collect()]
 }
 
-fn plant(target: &str, inputs: impl IntoIterator<Item = Vec<u8>>) -> Result<()> {
-    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("corpus").join(target);
-    fs::create_dir_all(&folder)?;
-    let first = fs::read_dir(&folder)?.count();
-    (first..).zip(inputs).try_for_each(|(n, input)| fs::write(folder.join(n.to_string()), input))
+pub fn requests() -> Vec<Vec<u8>> {
+    let order = Admin::Reconfigure(next_membership());
+    let admin = codec::encode(&Request::Admin { tag: Tag(1), order });
+    vec![samples::requests(Node::start().1, 1).concat(), admin]
+}
+
+pub fn responses() -> Vec<Vec<u8>> {
+    let membership = Response::Membership { tag: Tag(0), membership: next_membership() };
+    samples::used_node().answers.into_iter().chain([codec::encode(&membership)]).collect()
+}
+
+pub fn commands() -> Vec<Vec<u8>> {
+    vec![samples::ops().iter().flat_map(length_first).collect()]
+}
+
+pub fn manifests() -> Vec<Vec<u8>> {
+    vec![MANIFEST.into()]
+}
+
+pub fn configs() -> Vec<Vec<u8>> {
+    let layout = Layout::default().membership().expect("the default layout is sound");
+    vec![Config::new(layout, Machine::Metadata).to_toml().into_bytes()]
+}
+
+pub fn workloads() -> Vec<Vec<u8>> {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../workloads");
+    let entries = fs::read_dir(folder).expect("the repository has its workloads");
+    entries.flatten().filter_map(|entry| fs::read(entry.path()).ok()).collect()
+}
+
+fn next_membership() -> Arc<Membership> {
+    Arc::new(Membership { epoch: Epoch(1), ..Membership::clone(&node::membership()) })
 }
 
 fn length_first(op: &gridlog_metadata::api::Op) -> Vec<u8> {
@@ -60,7 +71,8 @@ fn votes_of(node: &Node) -> Vec<Vote> {
     }
 }
 
-fn messages(votes: &[Vote], next: Arc<Membership>) -> Vec<Vec<u8>> {
+pub fn messages() -> Vec<Vec<u8>> {
+    let (votes, next) = (votes_of(&samples::used_node()), next_membership());
     let carriers = |vote: &Vote| {
         let (Vote { slot, value, .. }, progress) = (vote.clone(), Progress::default());
         let submit = |batch| Message::Proxy(ToProxy::Submit { ticket: Ticket(slot.0), batch });
@@ -74,7 +86,8 @@ fn messages(votes: &[Vote], next: Arc<Membership>) -> Vec<Vec<u8>> {
     all.map(|message| codec::encode(&Envelope { epoch: Epoch(0), message })).collect()
 }
 
-fn images(votes: &[Vote]) -> Vec<Vec<u8>> {
+pub fn images() -> Vec<Vec<u8>> {
+    let votes = votes_of(&samples::used_node());
     let session_ttl = Settings::default().session_ttl;
     let config = LaneConfig { me: ME, shard: ShardId(0), index: 0, count: 1, session_ttl };
     let mut lane = Lane::<Namespace>::new(config, CommonState::genesis(&node::membership()));

@@ -1,11 +1,9 @@
 //! The first bytes of a connection and its frames, in either direction, cut into any pieces.
 
-#![no_main]
-
 use gridlog_transport::frame::{self, Deframer, FrameError};
 use gridlog_transport::handshake::{CallerReader, Greeting, MAGIC, WIRE_VERSION};
 
-libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+pub fn fuzz(input: &[u8]) {
     let Some((&piece, body)) = input.split_first() else { return };
     let mut well_framed = [&MAGIC[..], &WIRE_VERSION.to_le_bytes()].concat();
     body.split(|&byte| byte == 0xfe).for_each(|payload| frame::append(payload, &mut well_framed));
@@ -19,10 +17,13 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         let frames = |piece| {
             let (mut deframer, mut frames) = (Deframer::new(64), Vec::new());
             let outcome: Result<(), FrameError> = rest.chunks(piece).try_for_each(|bytes| {
-                deframer.feed(bytes, |payload| Ok(frames.push(payload.to_vec())))
+                deframer.feed(bytes, |payload| {
+                    frames.push(payload.to_vec());
+                    Ok(())
+                })
             });
             (outcome, frames)
         };
         assert_eq!(frames(usize::from(piece) + 1), frames(usize::MAX));
     }
-});
+}

@@ -1,7 +1,5 @@
 //! A partition's image, the common state and a membership, with no checksum in the way.
 
-#![no_main]
-
 use gridlog_execution::{CommonState, Image};
 use gridlog_protocol::{Membership, StateMachine, codec};
 
@@ -13,9 +11,9 @@ fn read<S: StateMachine>(mut input: &[u8]) {
     }
 }
 
-libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+pub fn fuzz(input: &[u8]) {
     read::<gridlog_metadata::Namespace>(input);
     read::<gridlog_kv::Store>(input);
     let _ = codec::decode::<CommonState>(input);
     let _ = codec::decode::<Membership>(input).map(|membership| membership.check());
-});
+}
