@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use gridlog_executor::{Inline, Setup, Tuning};
 use gridlog_metadata::Namespace;
+use gridlog_protocol::access::Credentials;
 use gridlog_protocol::frontend::{Request, Response};
 use gridlog_protocol::{
     ClientId, ConnId, Context, Effect, Epoch, Grid, Host, Member, Membership, NodeId, Placement,
-    Principal, Role, Settings, ShardId, Slot, Tag, codec,
+    Role, Settings, ShardId, Slot, Tag, codec,
 };
 use gridlog_storage::{MemFs, VoteLog, VoteLogOptions};
 
@@ -87,7 +88,7 @@ impl Node {
         let executor = executor(&replica_disk);
         let mut node = Node { host, vote_disk, replica_disk, answers: Vec::new(), votes, executor };
         node.run(3, Duration::from_millis(100));
-        node.host.on_client_open(CONN, Principal(0));
+        node.host.on_client_open(CONN, Credentials::UNAUTHENTICATED);
         node.host.on_request(CONN, Request::Attach { unbatcher: ME, conn: CONN });
         node.host.on_request(CONN, Request::OpenSession { tag: Tag(0) });
         node.run(2, Duration::from_millis(10));

@@ -1,37 +1,19 @@
-//! Where the network meets the roles, and where a client's certificate is held against what it asks.
+//! Passes what the network delivers on to the node's roles.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use foldhash::{HashMap, HashSet};
-use gridlog_protocol::codec::{self, Malformed};
-use gridlog_protocol::frontend::{Refusal, Request, Response};
+use gridlog_protocol::access::Credentials;
+use gridlog_protocol::codec::Malformed;
 use gridlog_protocol::message::Envelope;
-use gridlog_protocol::{ConnId, Host, NodeId, Route};
+use gridlog_protocol::{ConnId, Host, NodeId};
 use gridlog_transport::Handler;
-use gridlog_transport::tls::{Grant, Holder, Kind};
+use gridlog_transport::tls::Holder;
 
 use crate::gauges::Gauges;
-
-/// Says whether a command or query, on this route, stays within the volumes granted. The log knows
-/// nothing of volumes, so the service supplies it. It must refuse whatever it cannot decode.
-pub type Gate = fn(&BTreeSet<String>, Route, &[u8]) -> bool;
 
 pub struct Edge {
     pub host: Host,
     pub gauges: Gauges,
-    pub requests_denied: u64,
-    gate: Gate,
-    /// Of connections with a client's or a gateway's certificate. The others may do anything.
-    grants: HashMap<ConnId, Grant>,
-    gateways: HashSet<ConnId>,
-}
-
-impl Edge {
-    pub fn new(host: Host, gauges: Gauges, gate: Gate) -> Edge {
-        let (grants, gateways) = Default::default();
-        Edge { host, gauges, requests_denied: 0, gate, grants, gateways }
-    }
 }
 
 impl Handler for Edge {
@@ -45,15 +27,8 @@ impl Handler for Edge {
 
     fn on_client_open(&mut self, conn: ConnId, holder: Option<Holder>) {
         self.host.cx.process.clients += 1;
-        self.host.on_client_open(conn, holder.as_ref().map(Holder::principal).unwrap_or_default());
-        match holder.map(|holder| holder.kind) {
-            Some(Kind::Client(grant)) => _ = self.grants.insert(conn, grant),
-            Some(Kind::Gateway) => {
-                self.grants.insert(conn, Grant::All);
-                self.gateways.insert(conn);
-            }
-            Some(Kind::Node | Kind::Admin) | None => {}
-        }
+        let credentials = holder.map_or(Credentials::UNAUTHENTICATED, Holder::into_credentials);
+        self.host.on_client_open(conn, credentials);
     }
 
     fn on_client_backlog(&mut self, wait: Duration) {
@@ -61,49 +36,11 @@ impl Handler for Edge {
     }
 
     fn on_client_frame(&mut self, conn: ConnId, frame: &[u8]) -> Result<(), Malformed> {
-        let grant = self.grants.get(&conn);
-        for request in codec::decode_each(frame) {
-            let request: Request<'_> = request?;
-            if grant.is_some_and(|grant| !permits(grant, &request, self.gate)) {
-                self.requests_denied += 1;
-                let tag = request.tag().expect("whatever can be denied has a response");
-                self.host.cx.answer(conn, &Response::Refused { tag, why: Refusal::Denied });
-                continue;
-            }
-            if let Request::ActFor { principal } = request {
-                if self.gateways.contains(&conn) {
-                    self.host.on_client_open(conn, principal);
-                }
-                continue;
-            }
-            if let Request::Admin { .. } = request {
-                self.gauges.read(&mut self.host.cx.process);
-            }
-            self.host.on_request(conn, request);
-        }
-        Ok(())
+        self.host.on_client_frame(conn, frame, |process| self.gauges.read(process))
     }
 
     fn on_client_close(&mut self, conn: ConnId) {
         self.host.cx.process.clients -= 1;
-        self.grants.remove(&conn);
-        self.gateways.remove(&conn);
         self.host.on_client_close(conn);
-    }
-}
-
-fn permits(grant: &Grant, request: &Request<'_>, gate: Gate) -> bool {
-    let (route, bytes) = match *request {
-        Request::Write { route, command, .. } => (route, command),
-        Request::Read { partition, query, .. } => (Route::One(partition), query),
-        Request::Admin { .. } => return false,
-        // Replicas check that a session is its principal's own.
-        Request::OpenSession { .. } | Request::Renew { .. } => return true,
-        Request::ActFor { .. } => return true,
-        Request::Hello { .. } | Request::Attach { .. } | Request::Membership { .. } => return true,
-    };
-    match grant {
-        Grant::All => true,
-        Grant::Only(volumes) => gate(volumes, route, bytes),
     }
 }

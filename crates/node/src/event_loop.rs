@@ -164,7 +164,7 @@ impl EventLoop {
     }
 
     fn snapshot(&mut self) -> Snapshot {
-        let Edge { host, gauges, requests_denied, .. } = &mut self.edge;
+        let Edge { host, gauges } = &mut self.edge;
         gauges.read(&mut host.cx.process);
         let mut status = host.status();
         if host.is_cut_off() {
@@ -177,7 +177,6 @@ impl EventLoop {
             member: self.member.clone(),
             status,
             traffic: self.endpoint.traffic(),
-            requests_denied: *requests_denied,
             state_limit_bytes: Some(host.cx.settings.state_limit_bytes).filter(|&it| it < u64::MAX),
             certificate_expiry_s: self.tls.as_ref().map(|tls| since_1970(tls.expiry()).as_secs()),
         }

@@ -28,8 +28,8 @@ use gridlog_cluster::Config;
 use gridlog_protocol::{Role, StateMachine};
 use gridlog_storage::{DataDir, Fs, Identity, VoteLog, VoteLogOptions};
 
-pub use crate::edge::Gate;
 pub use crate::error::NodeError;
+pub use gridlog_protocol::access::Gate;
 
 const REPLICA_FOLDER: &str = "replica";
 

@@ -13,7 +13,6 @@ pub struct Snapshot {
     #[serde(flatten)]
     pub status: Status,
     pub traffic: Traffic,
-    pub requests_denied: u64,
     pub state_limit_bytes: Option<u64>,
     /// Since 1970.
     pub certificate_expiry_s: Option<u64>,

@@ -67,7 +67,7 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
         is_pinned: options.listen.is_some(),
         phase: Phase::Serving,
         started,
-        edge: Edge::new(host, Gauges::new(started), options.gate),
+        edge: Edge { host: host.with_gate(options.gate), gauges: Gauges::new(started) },
         endpoint,
         tls,
         inbox,

@@ -22,6 +22,7 @@ mod proxy;
 mod survey;
 mod unbatcher;
 
+pub mod access;
 pub mod cache;
 pub mod codec;
 pub mod context;

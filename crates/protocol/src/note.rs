@@ -8,6 +8,7 @@ pub enum Note {
     MessagesSent,
     MessagesReceived,
     MembershipsLearned,
+    RequestsDenied,
     // Batcher
     WritesAdmitted,
     ReadsAdmitted,

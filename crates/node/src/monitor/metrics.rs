@@ -96,7 +96,7 @@ impl Page<'_> {
         )
     }
 
-    fn network(&mut self, Snapshot { traffic, requests_denied, .. }: &Snapshot) -> fmt::Result {
+    fn network(&mut self, Snapshot { traffic, .. }: &Snapshot) -> fmt::Result {
         let counters = [
             ("network_received_bytes", "Bytes from nodes and clients.", traffic.bytes_in),
             ("network_sent_bytes", "Bytes to nodes and clients.", traffic.bytes_out),
@@ -111,7 +111,6 @@ impl Page<'_> {
             ),
             ("network_link_failures", "Links lost, and calls that failed.", traffic.link_failures),
             ("network_dropped_callers", "Callers turned away or cut off.", traffic.callers_dropped),
-            ("requests_denied", "Requests beyond a client's certificate.", *requests_denied),
         ];
         counters.into_iter().try_for_each(|(name, help, count)| self.counter(name, help, count))
     }

@@ -3,14 +3,14 @@
 use std::collections::VecDeque;
 
 use gridlog_protocol::frontend::Request;
-use gridlog_protocol::{ConnId, Note, Tag};
+use gridlog_protocol::{Note, Tag};
 
 use crate::harness::{Cluster, MAJORITY, Sent, Shape};
 
 const ACCEPTORS: [&str; 3] = ["a1", "a2", "a3"];
 
 fn say_hello(c: &mut Cluster) {
-    c.host("u1").on_request(ConnId(0), Request::Hello { tag: Tag(0) });
+    c.send_once("u1", Request::Hello { tag: Tag(0) });
     c.run_ms(200);
 }
 

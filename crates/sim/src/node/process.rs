@@ -4,12 +4,11 @@ use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::time::Duration;
 
+use gridlog_protocol::access::{Credentials, Rights};
 use gridlog_protocol::disk::{DiskEvent, DiskJob};
-use gridlog_protocol::frontend::{MAX_REQUEST_FRAME_BYTES, Request, Response};
+use gridlog_protocol::frontend::{Admin, MAX_REQUEST_FRAME_BYTES, Refusal, Request, Response};
 use gridlog_protocol::message::{Envelope, Message, ToReplica};
-use gridlog_protocol::{
-    ConnId, Context, Effect, Host, NodeId, Principal, Role, Tag, Time, codec, replica,
-};
+use gridlog_protocol::{ConnId, Context, Effect, Host, NodeId, Role, Tag, Time, codec, replica};
 use gridlog_storage::VoteLogError;
 use gridlog_transport::frame;
 use gridlog_transport::handshake::{Greeting, Identity, Reply};
@@ -232,7 +231,14 @@ impl Process {
                 }
             }
             Input::Packet(Packet::Order(order)) => {
-                self.host.on_request(OPERATOR, Request::Admin { tag: Tag(0), order });
+                let client =
+                    Credentials { rights: Rights::AllVolumes, ..Credentials::UNAUTHENTICATED };
+                self.give_order(client, order.clone());
+                let denied =
+                    codec::encode(&Response::Refused { tag: Tag(0), why: Refusal::Denied });
+                let answer = self.host.cx.effects.pop();
+                assert!(matches!(answer, Some(Effect::Answer(_, it)) if it == denied));
+                self.give_order(Credentials::UNAUTHENTICATED, order);
             }
             Input::Disk(event) => {
                 env.trace(format_args!("{me} disk {event:?}"));
@@ -245,6 +251,12 @@ impl Process {
         }
     }
 
+    fn give_order(&mut self, credentials: Credentials, order: Admin) {
+        self.host.on_client_open(OPERATOR, credentials);
+        self.host.on_request(OPERATOR, Request::Admin { tag: Tag(0), order });
+        self.host.on_client_close(OPERATOR);
+    }
+
     fn serve(&mut self, conn: ConnId, mut bytes: &[u8], env: &mut Env) {
         if !self.clients.contains(&conn) {
             // Without a greeting, it is a connection to an earlier run.
@@ -255,7 +267,7 @@ impl Process {
             Reply(Ok(Identity { cluster: CLUSTER, node: self.me() })).append(&mut reply);
             env.send_to_client(conn, Some(reply));
             self.clients.insert(conn);
-            self.host.on_client_open(conn, Principal::default());
+            self.host.on_client_open(conn, Credentials::UNAUTHENTICATED);
         }
         while let Some(payload) = frame::take(&mut bytes, MAX_REQUEST_FRAME_BYTES).expect("sound") {
             for request in codec::decode_each::<Request>(payload) {

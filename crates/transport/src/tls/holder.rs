@@ -8,6 +8,7 @@
 use std::collections::BTreeSet;
 
 use gridlog_protocol::Principal;
+use gridlog_protocol::access::{Credentials, Rights};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use rustls::pki_types::CertificateDer;
 use twox_hash::XxHash3_64;
@@ -43,6 +44,18 @@ impl Holder {
     /// TLS.
     pub fn principal(&self) -> Principal {
         Principal(XxHash3_64::oneshot(self.title().as_bytes()).max(1))
+    }
+
+    /// What a connection that presents this certificate may do.
+    pub fn into_credentials(self) -> Credentials {
+        let principal = self.principal();
+        let rights = match self.kind {
+            Kind::Node | Kind::Admin => Rights::Admin,
+            Kind::Gateway => Rights::Gateway,
+            Kind::Client(Grant::All) => Rights::AllVolumes,
+            Kind::Client(Grant::Only(volumes)) => Rights::Volumes(volumes.into()),
+        };
+        Credentials { principal, rights }
     }
 
     /// `None` unless the certificate names exactly one holder. It is not verified here.

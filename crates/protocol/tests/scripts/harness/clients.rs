@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 
+use gridlog_protocol::access::Credentials;
 use gridlog_protocol::frontend::{Admin, Refusal, Request, Response};
-use gridlog_protocol::{
-    ClientId, ConnId, Membership, PartitionId, Principal, Route, Seq, Tag, codec,
-};
+use gridlog_protocol::{ClientId, ConnId, Membership, PartitionId, Route, Seq, Tag, codec};
 
 use super::Cluster;
 
@@ -27,7 +26,7 @@ pub enum Reply {
 impl Cluster {
     pub fn connect(&mut self, batcher: &'static str, partition: u16) -> Client {
         let (conn, unbatcher) = (ConnId(self.tag().0), self.id("u1"));
-        self.host(batcher).on_client_open(conn, Principal(0));
+        self.host(batcher).on_client_open(conn, Credentials::UNAUTHENTICATED);
         self.host(batcher).on_request(conn, Request::Attach { unbatcher, conn });
         Client { batcher, conn, partition: PartitionId(partition) }
     }
@@ -83,9 +82,17 @@ impl Cluster {
         panic!("every read was refused");
     }
 
+    /// Sends a request on a connection that is closed again at once. Its answer is still recorded.
+    pub fn send_once(&mut self, node: &str, request: Request<'_>) {
+        let (conn, host) = (ConnId(0), self.host(node));
+        host.on_client_open(conn, Credentials::UNAUTHENTICATED);
+        host.on_request(conn, request);
+        host.on_client_close(conn);
+    }
+
     pub fn order(&mut self, node: &str, order: Admin) -> Result<(), String> {
         let tag = self.tag();
-        self.host(node).on_request(ConnId(0), Request::Admin { tag, order });
+        self.send_once(node, Request::Admin { tag, order });
         match self.wait_for(tag) {
             Reply::Done(outcome) => outcome,
             other => panic!("an order was answered with {other:?}"),

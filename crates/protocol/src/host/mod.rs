@@ -1,22 +1,21 @@
 //! The roles of one node, behind one door.
 
+mod clients;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use crate::acceptor::Acceptor;
+use crate::access::{Credentials, Gate};
 use crate::batcher::Batcher;
 use crate::disk::{DiskEvent, Recovered};
-use crate::frontend::{Admin, Refusal, Request, Response, Welcome};
 use crate::leader::Leader;
 use crate::message::{Envelope, Found, Message};
 use crate::proxy::Proxy;
 use crate::replica::{self, Replica};
 use crate::status::Status;
 use crate::unbatcher::Unbatcher;
-use crate::{
-    ConnId, Context, Effect, Membership, NodeId, Note, Principal, Role, Tag, Time, unbatcher,
-};
+use crate::{ConnId, Context, Effect, Membership, NodeId, Note, Role, Tag, Time, unbatcher};
 
 /// A driver sets the clocks in [`cx`](Self::cx), reports a round of events, calls
 /// [`poll`](Self::poll), and carries out the effects. The longer the round, the larger the batches.
@@ -28,7 +27,8 @@ pub struct Host {
     acceptor: Option<Acceptor>,
     replica: Option<Replica>,
     unbatcher: Option<Unbatcher>,
-    clients: BTreeMap<ConnId, Principal>,
+    clients: BTreeMap<ConnId, Credentials>,
+    gate: Gate,
     /// When each node of another epoch may next be told of this one's.
     next_gossip: BTreeMap<NodeId, Time>,
     next_hello: Time,
@@ -61,11 +61,17 @@ impl Host {
             replica: has_shard.then(|| Replica::new(&mut cx)),
             unbatcher: roles.contains(&Role::Unbatcher).then(Unbatcher::default),
             clients: BTreeMap::new(),
+            gate: |_, _, _| false,
             next_gossip: BTreeMap::new(),
             next_hello: cx.now,
             draining_since: None,
             cx,
         }
+    }
+
+    /// Without a gate, a client that is limited to some volumes can use none.
+    pub fn with_gate(self, gate: Gate) -> Host {
+        Host { gate, ..self }
     }
 
     pub fn on_message(&mut self, from: NodeId, Envelope { epoch, message }: Envelope) {
@@ -160,82 +166,11 @@ impl Host {
         self.replica.as_mut().expect("only replicas execute").on_event(event, &mut self.cx);
     }
 
-    pub fn on_client_open(&mut self, conn: ConnId, principal: Principal) {
-        self.clients.insert(conn, principal);
-    }
-
-    pub fn on_client_close(&mut self, conn: ConnId) {
-        self.clients.remove(&conn);
-        self.batcher.iter_mut().for_each(|batcher| batcher.detach(conn));
-    }
-
-    /// The requests that come next are from a connection on which they wait this long to be read.
-    pub fn on_client_backlog(&mut self, wait: Duration) {
-        self.batcher.iter_mut().for_each(|batcher| batcher.on_backlog(wait, &self.cx));
-    }
-
-    #[inline]
-    pub fn on_request(&mut self, conn: ConnId, request: Request<'_>) {
-        match (request, &mut self.batcher) {
-            (Request::Hello { tag }, _) => self.welcome(conn, tag),
-            (Request::Admin { tag, order }, _) => self.on_admin(conn, tag, order),
-            (Request::Membership { tag }, _) => {
-                let membership = self.cx.membership.clone();
-                self.cx.answer(conn, &Response::Membership { tag, membership });
-            }
-            (Request::Attach { unbatcher, conn: there }, Some(batcher)) => {
-                if let Some(&principal) = self.clients.get(&conn) {
-                    batcher.attach(conn, principal, unbatcher, there);
-                }
-            }
-            (request, Some(batcher)) => batcher.on_request(conn, request, &mut self.cx),
-            (request, None) => {
-                if let Some(tag) = request.tag() {
-                    self.cx.answer(conn, &Response::Refused { tag, why: Refusal::Unavailable });
-                }
-            }
-        }
-    }
-
     /// Whether this is a batcher that has nowhere to send its clients' requests, or an unbatcher
     /// that their results cannot reach.
     pub fn is_cut_off(&self) -> bool {
         self.batcher.as_ref().is_some_and(|batcher| batcher.is_cut_off(&self.cx))
             || self.unbatcher.as_ref().is_some_and(|unbatcher| unbatcher.is_cut_off(&self.cx))
-    }
-
-    fn welcome(&mut self, conn: ConnId, tag: Tag) {
-        let (cut_off, cx) = (self.is_cut_off(), &mut self.cx);
-        self.unbatcher.iter_mut().for_each(|unbatcher| unbatcher.on_hello(cx));
-        let leader = self.leader.as_ref().and_then(|leader| leader.leader(cx));
-        let welcome = Welcome {
-            node: cx.me,
-            conn,
-            epoch: cx.membership.epoch,
-            redirect: leader.filter(|&leader| cx.membership.plain && leader != cx.me),
-            leave: cut_off || self.draining_since.is_some(),
-        };
-        cx.answer(conn, &Response::Welcome { tag, welcome });
-    }
-
-    fn on_admin(&mut self, conn: ConnId, tag: Tag, order: Admin) {
-        let outcome = match (order, &mut self.leader, &mut self.acceptor) {
-            (Admin::Status, ..) => {
-                let status = Box::new(self.status());
-                return self.cx.answer(conn, &Response::Status { tag, status });
-            }
-            (Admin::Lend(question), ..) => match &mut self.replica {
-                Some(replica) => return replica.lend((conn, tag), question, &mut self.cx),
-                None => Err("this node is not a replica".into()),
-            },
-            (Admin::Reconfigure(next), Some(leader), _) => {
-                return leader.reconfigure(next, (conn, tag), &mut self.cx);
-            }
-            (Admin::Reconfigure(_), None, _) => Err("this node is not a leader".into()),
-            (Admin::Vouch, _, Some(acceptor)) => acceptor.vouch(),
-            (Admin::Vouch, _, None) => Err("this node is not an acceptor".into()),
-        };
-        self.cx.answer(conn, &Response::Done { tag, outcome });
     }
 
     /// Flushes batches and fires timers. Returns when it should next be called.
