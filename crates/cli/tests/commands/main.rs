@@ -5,6 +5,7 @@ mod files;
 mod harness;
 mod import;
 mod membership;
+mod old_backups;
 mod pipe;
 mod shards;
 mod up;

@@ -1,0 +1,57 @@
+//! Backups made by earlier releases restore with the same IDs, versions, leases and quotas.
+//!
+//! If this fails after you changed how a checkpoint, a log value, the manifest or `cluster.toml`
+//! is encoded, leave the sample as it is. Keep a copy of the old types in
+//! `crates/backup/src/release_0_1.rs` (create it if you are the first), and convert from them where
+//! `crates/backup/src/restore.rs` reads a part whose format has the old version. If you changed
+//! what a logged command does, the old journal must still be replayed with the old meaning.
+
+use std::fs;
+use std::path::Path;
+
+use serde_json::{Value, json};
+
+use crate::harness::Shell;
+
+#[test]
+fn a_backup_of_release_0_1_0_restores_with_the_same_ids_and_versions() {
+    let sample = Path::new(env!("CARGO_MANIFEST_DIR")).join("../backup/samples/0.1.0");
+    let mut shell = Shell::new();
+    std::os::unix::fs::symlink(sample.join("backup"), shell.path("backup")).unwrap();
+    shell.run("restore --from backup --check");
+    shell.run("restore --from backup --dir gridlog-data --shards 3 --replicas 2 --lanes 1");
+    shell.up("");
+
+    let mut pipe = shell.pipe("--timeout 60");
+    for line in fs::read_to_string(sample.join("answers.jsonl")).unwrap().lines() {
+        let Value::Object(recorded) = serde_json::from_str(line).unwrap() else { panic!("{line}") };
+        let (request, then) = (&recorded["request"], &recorded["answer"]);
+        let now = pipe.ask(request.clone());
+        assert!(
+            says_all_of(&now, then),
+            "{request} was answered with\n{then}\nand now with\n{now}"
+        );
+    }
+
+    // The restored state also takes writes, under the old leases.
+    let leased = "/east/checkpointed/leased";
+    pipe.refused(json!({"op": "delete", "path": leased}), "lease_held");
+    pipe.ok(json!({"op": "rename", "from": leased, "to": "/west/leased", "token": 20}));
+    assert_eq!(pipe.ok(json!({"op": "stat", "path": "/west/leased"}))["id"], 14);
+    shell.run("verify");
+}
+
+/// Whether `now` has every field of `then` with the same value. Later releases may add fields, and
+/// the time left on a lease runs down.
+fn says_all_of(now: &Value, then: &Value) -> bool {
+    match (now, then) {
+        (Value::Object(now), Value::Object(then)) => then.iter().all(|(field, then)| {
+            now.get(field).is_some_and(|now| field == "remaining_ms" || says_all_of(now, then))
+        }),
+        (Value::Array(now), Value::Array(then)) => {
+            now.len() == then.len()
+                && now.iter().zip(then).all(|(now, then)| says_all_of(now, then))
+        }
+        _ => now == then,
+    }
+}
