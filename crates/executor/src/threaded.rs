@@ -33,6 +33,10 @@ const LONGEST_SAVE_INTERVAL: Duration = Duration::from_millis(100);
 const ANSWERS_BETWEEN_SAVES: usize = 8;
 /// How often the keeper looks whether a compaction is due.
 const KEEPER_INTERVAL: Duration = Duration::from_millis(250);
+/// How long to wait before trying a checkpoint again on a disk that was full.
+const FULL_DISK_RETRY: Duration = Duration::from_secs(2);
+/// The most jobs that are done before a checkpoint step that is due.
+const JOBS_BETWEEN_STEPS: usize = 64;
 const BALANCE_INTERVAL: Duration = Duration::from_millis(500);
 /// Doing a round this small takes less time than waking the lanes for it.
 const SMALL_ROUND_BYTES: usize = 2 << 10;
@@ -299,25 +303,37 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
             .clamp(SHORTEST_SAVE_INTERVAL, LONGEST_SAVE_INTERVAL)
     }
 
+    /// Alternates between jobs and checkpointing, so that neither can starve the other. The next
+    /// checkpoint step has a deadline of its own, which the arrival of a job does not move.
     fn run_keeper(&self, mut keeper: Keeper<S, F>, jobs: Receiver<Job>) -> io::Result<()> {
-        let mut wait = KEEPER_INTERVAL;
+        let mut next_step = Instant::now() + KEEPER_INTERVAL;
         loop {
             self.board.is_move_waiting.store(false, Relaxed);
-            match jobs.recv_timeout(wait) {
-                Ok(job) => keeper.run(job)?.into_iter().for_each(|event| self.emit(event)),
-                Err(RecvTimeoutError::Disconnected) => return Ok(()),
-                Err(RecvTimeoutError::Timeout) => {
-                    let mut since = Instant::now();
-                    let step =
-                        keeper.compact(&mut |bytes, haste| self.pace(bytes, haste, &mut since));
-                    wait = match step? {
-                        Step::Wrote => Duration::ZERO,
-                        Step::Idle => KEEPER_INTERVAL,
-                        Step::DiskFull => KEEPER_INTERVAL * 8,
-                    };
+            match jobs.recv_timeout(next_step.saturating_duration_since(Instant::now())) {
+                Ok(first) => {
+                    let waiting = jobs.try_iter().take(JOBS_BETWEEN_STEPS - 1);
+                    for job in std::iter::once(first).chain(waiting) {
+                        keeper.run(job)?.into_iter().for_each(|event| self.emit(event));
+                    }
                 }
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return Ok(()),
+            }
+            if Instant::now() >= next_step {
+                let pause = self.checkpoint_step(&mut keeper)?;
+                next_step = Instant::now() + pause;
             }
         }
+    }
+
+    /// Writes one file of a checkpoint, if one is due, and returns the pause before the next step.
+    fn checkpoint_step(&self, keeper: &mut Keeper<S, F>) -> io::Result<Duration> {
+        let mut since = Instant::now();
+        Ok(match keeper.compact(&mut |bytes, haste| self.pace(bytes, haste, &mut since))? {
+            Step::Wrote => Duration::ZERO,
+            Step::Idle => KEEPER_INTERVAL,
+            Step::DiskFull => FULL_DISK_RETRY,
+        })
     }
 
     /// Waits until `bytes`, written `since` then, have taken as long as they should.

@@ -8,4 +8,5 @@ mod ledger;
 mod moves;
 mod refusals;
 mod site;
+mod timeouts;
 mod versions;

@@ -52,6 +52,10 @@ impl Site {
         .await
     }
 
+    pub async fn with_tuning(layout: &Layout, tune: impl FnOnce(&mut Tuning)) -> Site {
+        Site::start(tempfile::tempdir().unwrap(), layout, tune).await
+    }
+
     /// Runs `gridlog restore` with these flags, and starts what it made.
     pub async fn restored(mut restore: Command, flags: &str) -> Site {
         let dir = tempfile::tempdir().unwrap();
