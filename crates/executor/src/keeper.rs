@@ -91,10 +91,8 @@ impl<S: StateMachine, F: Fs> Keeper<S, F> {
     }
 
     fn handle(&mut self, task: Task) -> io::Result<Option<Report>> {
-        match task {
-            Task::Weigh if self.parallel => self.release.tick(),
-            Task::Pack { .. } | Task::Unpack(_) => self.release.schedule(),
-            _ => {}
+        if matches!(task, Task::Pack { .. } | Task::Unpack(_)) {
+            self.release.schedule();
         }
         Ok(Some(match task {
             Task::Review => Report::Needs(self.lanes.needs(self.shard)),
@@ -177,6 +175,9 @@ impl<S: StateMachine, F: Fs> Keeper<S, F> {
     ) -> io::Result<Step> {
         if self.lanes.free_departed() {
             self.release.schedule();
+        }
+        if self.parallel {
+            self.release.tick();
         }
         let has_room = self.scribe.has_room_for_spares()?;
         self.scribe.files.set_recycling(has_room, &mut |bytes| pace(bytes, Haste::Leading(0)))?;

@@ -3,12 +3,16 @@
 //! The allocator does that only in the course of further work, of which a replica that has just
 //! lost its volumes may have none.
 
+use std::time::{Duration, Instant};
+
 /// Some of what a move used is freed later and by other threads, so once is not enough.
 const RELEASES_PER_MOVE: u32 = 5;
+const RELEASE_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Release {
     due: u32,
+    last: Option<Instant>,
 }
 
 impl Release {
@@ -16,11 +20,13 @@ impl Release {
         self.due = RELEASES_PER_MOVE;
     }
 
-    /// To be called every few seconds.
+    /// Gives memory back if that is due. It may be called as often as is convenient.
     #[allow(unsafe_code)]
     pub fn tick(&mut self) {
-        if let Some(left) = self.due.checked_sub(1) {
-            self.due = left;
+        if let Some(left) = self.due.checked_sub(1)
+            && self.last.is_none_or(|last| last.elapsed() >= RELEASE_INTERVAL)
+        {
+            (self.due, self.last) = (left, Some(Instant::now()));
             // SAFETY: it takes no pointer, may be called from any thread at any time, and touches
             // only memory that is already free.
             unsafe { libmimalloc_sys::mi_collect(true) }

@@ -1,6 +1,7 @@
 //! Serving a peer that the log has left behind, or an operator who is taking a backup.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use super::{Answer, Hold, Job, Question};
 use crate::frontend::Response;
@@ -11,6 +12,13 @@ use crate::{ConnId, Context, Effect, NodeId, Tag, Ticket, Time};
 const MAX_UNANSWERED: usize = 64;
 /// A peer that has been silent for this long has no more need of anything.
 const HOLD_IN_PATIENCES: u32 = 30;
+const RENEWALS_PER_HOLD: u32 = 10;
+
+/// How often a peer must renew its hold. This is a fraction of the hold's length, and not of the
+/// adaptive timeout, which on a slow network could grow longer than the hold.
+pub(super) fn hold_renewal_period(cx: &Context) -> Duration {
+    cx.settings.patience * HOLD_IN_PATIENCES / RENEWALS_PER_HOLD
+}
 
 #[derive(Default)]
 pub(super) struct Lender {

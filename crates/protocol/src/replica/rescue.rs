@@ -106,7 +106,7 @@ impl Replica {
 
     /// Asks the peer whose checkpoint is being loaded to keep the journal that follows it.
     pub(super) fn keep_source(&mut self, source: NodeId, cx: &mut Context) {
-        if cx.every(&mut self.next_reminder, cx.patience() * 3) {
+        if cx.every(&mut self.next_reminder, super::lend::hold_renewal_period(cx)) {
             cx.send(source, Message::Replica(ToReplica::StillCopying));
         }
     }
