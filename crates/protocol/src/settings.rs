@@ -20,6 +20,13 @@ pub struct Settings {
 }
 
 impl Settings {
+    /// The most memory in which a replica's process is ever resident: a quarter more than the limit
+    /// on its state, and 128 MiB. Other roles in the same process come on top.
+    pub fn most_resident_bytes(&self) -> u64 {
+        let limit = self.state_limit_bytes;
+        limit.saturating_add(limit / 4).saturating_add(128 << 20)
+    }
+
     /// The bound on each of a replica's large buffers. Together they must fit in what a small
     /// machine has beside the state, and each must hold a few of the largest slots.
     pub fn buffer_limit_bytes(&self) -> usize {
