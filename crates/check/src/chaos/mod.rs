@@ -50,7 +50,13 @@ pub fn run(args: Args, program: &Path) -> Result<()> {
     std::fs::create_dir_all(&parent)
         .with_context(|| format!("cannot make {}", parent.display()))?;
     let dir = tempfile::TempDir::with_prefix_in(format!("gridlog-chaos-{seed}-"), parent)?;
-    let plan = Plan { layout, load: load::Size { teams: 3, counters: 4 }, seed, relayed: true };
+    let plan = Plan {
+        layout,
+        load: load::Size { teams: 3, counters: 4 },
+        seed,
+        relayed: true,
+        memory_limit_mib: None,
+    };
     torment(program, dir.path(), &plan, Duration::from_secs(args.seconds)).with_context(|| {
         format!("seed {seed} failed; its faults, history and logs are in {}", dir.keep().display())
     })

@@ -1,10 +1,11 @@
 //! `gridlog drill`: one known misfortune at a time, and what it costs the clients.
 //!
-//! Drills are benchmarks. They report times and rates, and fail only for a wrong answer, a lost
-//! write, or a cluster that does not recover.
+//! Drills are benchmarks. They report times and rates, and never fail for being slow. They fail for
+//! a wrong answer, a lost write, a cluster that does not recover, or a broken bound on memory.
 
 mod failover;
 mod full_disk;
+mod hostile_tenant;
 mod overload;
 mod probes;
 
@@ -21,7 +22,7 @@ use gridlog_cluster::{Layout, Machine};
 use crate::load;
 use crate::rig::{Plan, Rig};
 
-/// Measure what a failed node, an overload or a full disk costs the clients of a local cluster
+/// Measure what a failed node, an overload, a full disk or a hostile tenant costs other clients
 #[derive(Debug, clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -33,6 +34,7 @@ enum Drill {
     Failover(failover::Args),
     Overload(overload::Args),
     FullDisk(full_disk::Args),
+    HostileTenant(hostile_tenant::Args),
 }
 
 /// `program` is the `gridlog` executable.
@@ -41,6 +43,46 @@ pub fn run(args: Args, program: &Path) -> Result<()> {
         Drill::Failover(args) => args.run(program),
         Drill::Overload(args) => args.run(program),
         Drill::FullDisk(args) => args.run(program),
+        Drill::HostileTenant(args) => args.run(program),
+    }
+}
+
+/// The temporary cluster that a drill is run on.
+#[derive(Debug, clap::Args)]
+struct TestCluster {
+    /// Where to make the cluster's folder, which is kept after a failure [default: temporary]
+    #[arg(long, value_name = "D")]
+    dir: Option<PathBuf>,
+    #[command(flatten)]
+    layout: Layout,
+}
+
+impl TestCluster {
+    fn plan(&self) -> Plan {
+        Plan {
+            layout: self.layout.clone(),
+            load: load::Size { teams: 1, counters: 0 },
+            seed: rand::random(),
+            relayed: false,
+            memory_limit_mib: None,
+        }
+    }
+
+    /// Runs `drill` on a new cluster, beside a few clients whose history is then checked.
+    fn run(
+        &self,
+        program: &Path,
+        plan: &Plan,
+        drill: impl FnOnce(&mut Rig) -> Result<()>,
+    ) -> Result<()> {
+        ensure!(self.layout.machine != Some(Machine::Kv), "drills use only --machine metadata");
+        let parent = self.dir.clone().unwrap_or_else(std::env::temp_dir);
+        let dir = tempfile::TempDir::with_prefix_in("gridlog-drill-", &parent)
+            .with_context(|| format!("cannot make a folder in {}", parent.display()))?;
+        let outcome = Rig::launch(program, dir.path(), plan)?.trial(drill);
+        outcome.with_context(|| format!("the history and logs are in {}", dir.keep().display()))?;
+        println!("\nThe history is linearizable, and the replicas' digests agree.");
+        Ok(())
     }
 }
 
@@ -53,37 +95,25 @@ struct Stage {
     /// How many files to load first
     #[arg(long, value_name = "N", default_value_t = 100_000)]
     files: u64,
-    /// Where to make the cluster's folder, which is kept after a failure [default: temporary]
-    #[arg(long, value_name = "D")]
-    dir: Option<PathBuf>,
     #[command(flatten)]
-    layout: Layout,
+    cluster: TestCluster,
 }
 
 impl Stage {
-    /// Runs `drill` on a new cluster, beside a few clients whose history is then judged.
+    /// Runs `drill` on a new cluster, with a load generator that has loaded its files.
     fn perform(
         &self,
         program: &Path,
         relayed: bool,
         drill: impl FnOnce(&mut Rig, &mut Traffic) -> Result<()>,
     ) -> Result<()> {
-        ensure!(self.layout.machine != Some(Machine::Kv), "drills use only --machine metadata");
         let workload = self.workload()?;
-        let parent = self.dir.clone().unwrap_or_else(std::env::temp_dir);
-        let dir = tempfile::TempDir::with_prefix_in("gridlog-drill-", &parent)
-            .with_context(|| format!("cannot make a folder in {}", parent.display()))?;
-        let load = load::Size { teams: 1, counters: 0 };
-        let plan = Plan { layout: self.layout.clone(), load, seed: rand::random(), relayed };
-        let outcome = Rig::launch(program, dir.path(), &plan)?.trial(|rig| {
+        self.cluster.run(program, &Plan { relayed, ..self.cluster.plan() }, |rig| {
             let options = Options { warmup: Duration::ZERO, ..Options::default() };
             let bench = Bench::prepare(rig.nodes.config(), workload, options);
             let bench = rig.runtime.block_on(bench)?;
             drill(rig, &mut Traffic(bench))
-        });
-        outcome.with_context(|| format!("the history and logs are in {}", dir.keep().display()))?;
-        println!("\nThe history is linearizable, and the replicas' digests agree.");
-        Ok(())
+        })
     }
 
     fn workload(&self) -> Result<Workload> {

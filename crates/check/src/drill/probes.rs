@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use gridlog_client::{Client, Error, Namespace, Options};
+use gridlog_client::{Client, Cluster, Error, Namespace, Options};
 use gridlog_metadata::api::Op;
 use tokio::task::JoinSet;
 
@@ -42,16 +42,27 @@ struct Sample {
 pub struct Timings(Vec<Series>);
 
 impl Probes {
-    /// The sessions are new, so they bear no grudge against a node that an earlier drill broke.
+    /// The sessions are new, so they do not avoid a node that an earlier drill broke.
     pub fn start(rig: &Rig, clients: usize, options: &Options) -> Result<Probes> {
+        let volume = |_| format!("/probe-{:016x}", rand::random::<u64>());
+        let volumes: Vec<_> = (0..clients).map(volume).collect();
+        Probes::start_in(rig, &rig.cluster, &volumes, options)
+    }
+
+    /// Makes each of `volumes` and starts a client in it, with the certificate of `cluster`.
+    pub fn start_in(
+        rig: &Rig,
+        cluster: &Cluster,
+        volumes: &[String],
+        options: &Options,
+    ) -> Result<Probes> {
         let mut probes = Probes { stopping: Arc::default(), tasks: JoinSet::new() };
         let _context = rig.runtime.enter();
-        for _ in 0..clients {
-            let files = Namespace::from(Client::new(&rig.cluster, options.clone()));
-            let volume = format!("/probe-{:016x}", rand::random::<u64>());
+        for volume in volumes {
+            let files = Namespace::from(Client::new(cluster, options.clone()));
             let path = format!("{volume}/file");
             rig.runtime.block_on(async {
-                files.mkdir(&volume).await?;
+                files.mkdir(volume).await?;
                 files.create(&path, 0).await
             })?;
             for kind in [Kind::Write, Kind::Read] {
@@ -117,12 +128,17 @@ impl Timings {
         let of_client = |samples: &[Sample]| {
             let answered =
                 samples.iter().filter(|it| it.error.is_none() && span.contains(&it.ended));
-            let mut latencies: Vec<_> = answered.map(|it| it.ended - it.asked).collect();
-            latencies.sort_unstable();
-            let rank = (latencies.len() as f64 * quantile) as usize;
-            latencies.get(rank).copied().unwrap_or(span.end - span.start)
+            latency_quantile(answered, quantile).unwrap_or(span.end - span.start)
         };
         self.of(kind).map(of_client).max().unwrap_or_default()
+    }
+
+    /// This quantile of the latency of all clients' requests that were in flight during `span`.
+    /// A request that failed counts with the time that it took to fail.
+    pub fn latency(&self, kind: Kind, quantile: f64, span: &Range<Instant>) -> Duration {
+        let samples = self.of(kind).flatten();
+        let during = samples.filter(|it| it.asked < span.end && it.ended > span.start);
+        latency_quantile(during, quantile).unwrap_or_default()
     }
 
     /// How many requests ended in `span` with each error, or with none.
@@ -137,4 +153,13 @@ impl Timings {
     fn of(&self, kind: Kind) -> impl Iterator<Item = &[Sample]> {
         self.0.iter().filter(move |series| series.kind == kind).map(|series| &series.samples[..])
     }
+}
+
+fn latency_quantile<'a>(
+    samples: impl Iterator<Item = &'a Sample>,
+    quantile: f64,
+) -> Option<Duration> {
+    let mut latencies: Vec<_> = samples.map(|it| it.ended - it.asked).collect();
+    latencies.sort_unstable();
+    latencies.get((latencies.len() as f64 * quantile) as usize).copied()
 }

@@ -35,6 +35,8 @@ pub struct Plan {
     pub seed: u64,
     /// Whether connections go through the [`Network`]. It hides that a connection was refused.
     pub relayed: bool,
+    /// The replicas' memory limit. Unset, it follows from the machine's memory.
+    pub memory_limit_mib: Option<u64>,
 }
 
 pub struct Rig {
@@ -55,7 +57,10 @@ impl Rig {
     pub fn launch(program: &Path, dir: &Path, plan: &Plan) -> Result<Rig> {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
-        let nodes = LocalCluster::open_with(program, dir, &plan.layout, None, hurry_housekeeping)?;
+        let nodes = LocalCluster::open_with(program, dir, &plan.layout, None, |config| {
+            hurry_housekeeping(config);
+            config.tuning.memory_limit_mib = plan.memory_limit_mib;
+        })?;
         let cluster = Cluster::new(nodes.config())?;
         let load = runtime.block_on(async { Load::start(&cluster, plan.load, plan.seed) });
         let (network, relays) = (Network::default(), plan.relayed.then(BTreeMap::new));

@@ -48,7 +48,13 @@ pub fn relayed_trial(layout: Layout, faults: impl FnOnce(&mut Rig) -> Result<()>
 
 fn run(layout: Layout, relayed: bool, faults: impl FnOnce(&mut Rig) -> Result<()>) {
     let (_turn, dir) = (Turn::wait(), tempfile::TempDir::with_prefix("gridlog-trial-").unwrap());
-    let plan = Plan { layout, load: Size { teams: 2, counters: 2 }, seed: 1, relayed };
+    let plan = Plan {
+        layout,
+        load: Size { teams: 2, counters: 2 },
+        seed: 1,
+        relayed,
+        memory_limit_mib: None,
+    };
     let launched = Rig::launch(Path::new(GRIDLOG), dir.path(), &plan);
     if let Err(error) = launched.and_then(|mut rig| rig.trial(faults)) {
         panic!("{error:#}\nthe history and logs are in {}", dir.keep().display());

@@ -1,0 +1,232 @@
+//! Every kind of request that a client can send, each at its most costly.
+
+use std::future::pending;
+
+use anyhow::Result;
+use gridlog_metadata::api::{MAX_PAGE_ENTRIES, Op, partition_of};
+use gridlog_protocol::feed::{Question, Scope};
+use gridlog_protocol::frontend::{Admin, MAX_COMMAND_BYTES, Request};
+use gridlog_protocol::{Position, Principal, Seq, Tag, codec};
+use gridlog_transport::frame;
+
+use super::attacker::{
+    Attacker, FILE, Floor, VOLUME, VOLUMES, WIDE_DIRECTORY, Writes, change, deepest_path, flood,
+    full_frame, largest_import, read_request,
+};
+use super::connection::attach_request;
+
+/// How many connections each attacker holds in the attacks that are about their number.
+const HELD_CONNECTIONS: usize = 64;
+/// How many sessions each attacker renews.
+const RENEWED_SESSIONS: usize = 16;
+const TAG: Tag = Tag(0);
+
+/// They run in this order. Those whose effects outlast them come last.
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum, strum::Display, strum::VariantArray)]
+#[strum(serialize_all = "kebab-case")]
+pub enum Attack {
+    /// Ask every node for the membership: two bytes in, a kilobyte out
+    Membership,
+    /// Ping every node
+    Hello,
+    /// Send every node an operator's orders, and reads of another tenant's volume
+    Denied,
+    /// Attach again and again, and claim to be a gateway
+    Attach,
+    /// Send every node one request to a frame
+    TinyFrames,
+    /// Hold many connections, each with all but the last byte of the largest frame
+    UnfinishedFrames,
+    /// Open and drop TLS connections
+    Handshakes,
+    /// Read one file
+    Stats,
+    /// Read the deepest path
+    DeepPaths,
+    /// List three entries at a time
+    ShortLists,
+    /// List the largest page
+    LongLists,
+    /// List the largest page on many connections, and never read the answers
+    UnreadAnswers,
+    /// Change one file
+    Writes,
+    /// Change the deepest path
+    DeepWrites,
+    /// Send the largest commands, which change nothing
+    LargeWrites,
+    /// Rename a file between two volumes, and change a volume's entry in `/`
+    CrossVolume,
+    /// Have the change feed search many changes for a path that has none
+    FeedScans,
+    /// Ask the change feed for its largest page
+    FeedPages,
+    /// Renew many sessions in turn
+    Renewals,
+    /// Write in ever more sessions, and never collect a result
+    StoredResults,
+    /// Open sessions, and never close them
+    Sessions,
+    /// Import files with the longest names, until there is no room for more
+    Fill,
+}
+
+impl Attack {
+    pub fn reads_the_feed(self) -> bool {
+        matches!(self, Attack::FeedScans | Attack::FeedPages)
+    }
+
+    /// Goes on until a node closes a connection.
+    pub async fn run(self, attacker: &Attacker) -> Result<()> {
+        let list = |limit| Op::List { path: WIDE_DIRECTORY, after: None, limit: Some(limit) };
+        match self {
+            Attack::Membership => {
+                flood_any_node(attacker, &[Request::Membership { tag: TAG }]).await
+            }
+            Attack::Hello => flood_any_node(attacker, &[Request::Hello { tag: TAG }]).await,
+            Attack::Denied => denied(attacker).await,
+            Attack::Attach => attach(attacker).await,
+            Attack::TinyFrames => tiny_frames(attacker).await,
+            Attack::UnfinishedFrames => unfinished_frames(attacker).await,
+            Attack::Handshakes => handshakes(attacker).await,
+            Attack::Stats => attacker.flood_reads(Op::Stat { path: FILE }).await,
+            Attack::DeepPaths => attacker.flood_reads(Op::Stat { path: &deepest_path() }).await,
+            Attack::ShortLists => attacker.flood_reads(list(3)).await,
+            Attack::LongLists => attacker.flood_reads(list(MAX_PAGE_ENTRIES)).await,
+            Attack::UnreadAnswers => unread_answers(attacker, list(MAX_PAGE_ENTRIES)).await,
+            Attack::Writes => attacker.flood_writes(&[change(FILE)]).await,
+            Attack::DeepWrites => attacker.flood_writes(&[change(&deepest_path())]).await,
+            Attack::LargeWrites => large_writes(attacker).await,
+            Attack::CrossVolume => cross_volume(attacker).await,
+            Attack::FeedScans => feed(attacker, "/hostile/never-changed").await,
+            Attack::FeedPages => feed(attacker, VOLUME).await,
+            Attack::Renewals => renewals(attacker).await,
+            Attack::StoredResults => stored_results(attacker).await,
+            Attack::Sessions => sessions(attacker).await,
+            Attack::Fill => fill(attacker).await,
+        }
+    }
+}
+
+fn encode_all(requests: &[Request<'_>]) -> Vec<u8> {
+    requests.iter().flat_map(codec::encode).collect()
+}
+
+async fn flood_any_node(attacker: &Attacker, requests: &[Request<'_>]) -> Result<()> {
+    let mut connection = attacker.connect_to_any_node().await?;
+    let payload = full_frame(&encode_all(requests));
+    loop {
+        connection.send(&payload).await?;
+    }
+}
+
+async fn denied(attacker: &Attacker) -> Result<()> {
+    let foreign = codec::encode(&Op::Stat { path: "/another-tenant" });
+    let order = Request::Admin { tag: TAG, order: Admin::Status };
+    flood_any_node(attacker, &[order, read_request(&foreign)]).await
+}
+
+async fn attach(attacker: &Attacker) -> Result<()> {
+    let pair = attacker.connect_as_client().await?;
+    let act_for = Request::ActFor { principal: Principal(1) };
+    flood_any_node(attacker, &[attach_request(&pair.unbatcher.welcome), act_for]).await
+}
+
+async fn tiny_frames(attacker: &Attacker) -> Result<()> {
+    let (mut connection, mut one) = (attacker.connect_to_any_node().await?, Vec::new());
+    frame::append(&codec::encode(&Request::Hello { tag: TAG }), &mut one);
+    loop {
+        connection.send_bytes(&one).await?;
+    }
+}
+
+async fn unfinished_frames(attacker: &Attacker) -> Result<()> {
+    let (mut held, mut unfinished) = (Vec::new(), Vec::new());
+    frame::append(&full_frame(&codec::encode(&Request::Hello { tag: TAG })), &mut unfinished);
+    unfinished.pop();
+    for _ in 0..HELD_CONNECTIONS {
+        held.push_mut(attacker.connect_to_any_node().await?).send_bytes(&unfinished).await?;
+    }
+    pending().await
+}
+
+async fn handshakes(attacker: &Attacker) -> Result<()> {
+    loop {
+        attacker.connect_to_any_node().await?;
+    }
+}
+
+async fn unread_answers(attacker: &Attacker, list: Op<'_>) -> Result<()> {
+    let lists = codec::encode(&read_request(&codec::encode(&list))).repeat(16);
+    let mut held = Vec::new();
+    for _ in 0..HELD_CONNECTIONS {
+        let pair = held.push_mut(attacker.connect_as_client().await?);
+        pair.batcher.stop_reading();
+        pair.unbatcher.stop_reading();
+        for pair in &mut held {
+            pair.batcher.send(&lists).await?;
+        }
+    }
+    Ok(())
+}
+
+async fn large_writes(attacker: &Attacker) -> Result<()> {
+    let items = &vec![0xff; MAX_COMMAND_BYTES - 64];
+    let count = items.len() as u32;
+    attacker.flood_writes(&[Op::Import { path: VOLUME, count, items }]).await
+}
+
+async fn cross_volume(attacker: &Attacker) -> Result<()> {
+    let [here, there] = &VOLUMES.map(|volume| format!("{volume}/moving-{}", attacker.index));
+    let create = Op::Create { path: here, size: None, mode: None, owner: None };
+    let rename = |from, to| Op::Rename { from, to, replace: true, token: None, to_token: None };
+    attacker.flood_writes(&[create, rename(here, there), rename(there, here), change(VOLUME)]).await
+}
+
+async fn feed(attacker: &Attacker, filter: &str) -> Result<()> {
+    let question = Question::Changes {
+        scope: Scope::One(partition_of(VOLUME)),
+        filter: filter.as_bytes(),
+        after: Some(attacker.feed_start),
+        until: Position(u64::MAX),
+        lacking: Vec::new(),
+    };
+    let mut pair = attacker.connect_as_client().await?;
+    flood(&mut pair.batcher, &read_request(&question.encode())).await
+}
+
+async fn renewals(attacker: &Attacker) -> Result<()> {
+    let (mut pair, mut renewals) = (attacker.connect_as_client().await?, Vec::new());
+    for _ in 0..RENEWED_SESSIONS {
+        renewals.push(Request::Renew { client: pair.open_session().await?, floor: Seq(1) });
+    }
+    let payload = full_frame(&encode_all(&renewals));
+    loop {
+        pair.batcher.send(&payload).await?;
+    }
+}
+
+async fn stored_results(attacker: &Attacker) -> Result<()> {
+    let mut pair = attacker.connect_as_client().await?;
+    let delete_nothing = Op::Delete { path: "/hostile/x", if_version: None, token: None };
+    loop {
+        for floor in [Floor::Stuck, Floor::Absent] {
+            let mut writes = Writes::new(pair.open_session().await?, floor);
+            pair.batcher.send(&writes.fill_frame(&[delete_nothing])).await?;
+        }
+    }
+}
+
+async fn sessions(attacker: &Attacker) -> Result<()> {
+    let mut pair = attacker.connect_as_client().await?;
+    flood(&mut pair.batcher, &Request::OpenSession { tag: TAG }).await
+}
+
+async fn fill(attacker: &Attacker) -> Result<()> {
+    let mut pair = attacker.connect_as_client().await?;
+    let mut writes = Writes::new(pair.open_session().await?, Floor::Rising);
+    loop {
+        let imports = [(); 3].map(|()| largest_import(VOLUME, rand::random()));
+        pair.batcher.send(&writes.fill_frame(&imports.each_ref().map(|it| it.op()))).await?;
+    }
+}

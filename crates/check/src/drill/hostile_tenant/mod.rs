@@ -1,0 +1,286 @@
+//! One tenant sends every kind of request at its worst, while another measures what that costs it.
+//!
+//! Each attack follows a calm period of the same length. The quiet tenant's latency in the two is
+//! compared, so a machine whose speed drifts during the drill does not distort the result.
+
+mod attacker;
+mod attacks;
+mod connection;
+mod memory;
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anstream::{eprintln, println};
+use anyhow::{Context, Result, ensure};
+use gridlog_client::{Cluster, Namespace, Options};
+use gridlog_cluster::certificates;
+use gridlog_protocol::Position;
+use gridlog_transport::tls::{Authority, Grant, Holder, Kind as HolderKind, Tls};
+use strum::VariantArray;
+use tokio::runtime::Runtime;
+use tokio::task::JoinSet;
+
+use self::attacker::Attacker;
+use self::attacks::Attack;
+use self::connection::Tally;
+use self::memory::Peak;
+use super::probes::{Kind, Probes, Timings};
+use super::{TestCluster, ms};
+use crate::rig::{Plan, Rig};
+
+const QUIET_CLIENTS: usize = 16;
+/// The attackers get few threads, so that they do not simply take the machine from the cluster.
+const ATTACK_THREADS: usize = 2;
+/// How long an attacker waits before it calls a node that has closed its connection.
+const RECONNECT_PAUSE: Duration = Duration::from_millis(10);
+/// How long the cluster is given to finish an attack's requests before the next calm period.
+const DRAIN_TIME: Duration = Duration::from_secs(1);
+/// The quiet tenant's p99 should stay within this many times its usual value.
+const TOLERATED_SLOWDOWN: f64 = 3.0;
+
+/// Have one tenant send every kind of request at its worst, beside a quiet tenant
+///
+/// The cluster uses TLS. The hostile tenant has a certificate for two volumes, and sends raw frames.
+/// The drill reports the quiet tenant's latency. It fails if a request of the quiet tenant fails,
+/// or if a node uses more memory than its documented bound.
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// Run only this attack; or several, by repeating this [default: each in turn, then all at once]
+    #[arg(long = "attack", value_enum, value_name = "NAME")]
+    attacks: Vec<Attack>,
+    /// Run the attacks only all at once, and not each in turn
+    #[arg(long)]
+    together: bool,
+    /// How long each attack lasts
+    #[arg(long, value_name = "S", default_value_t = 3, value_parser = clap::value_parser!(u64).range(1..))]
+    seconds: u64,
+    /// How many clients the hostile tenant runs
+    #[arg(long, value_name = "N", default_value_t = 32, value_parser = clap::value_parser!(u16).range(1..))]
+    attackers: u16,
+    /// The replicas' memory limit
+    #[arg(long, value_name = "MIB", default_value_t = 64, value_parser = clap::value_parser!(u64).range(1..))]
+    memory_limit_mib: u64,
+    #[command(flatten)]
+    cluster: TestCluster,
+}
+
+impl Args {
+    pub(super) fn run(&self, program: &Path) -> Result<()> {
+        let mut plan =
+            Plan { memory_limit_mib: Some(self.memory_limit_mib), ..self.cluster.plan() };
+        plan.layout.tls = true;
+        self.cluster.run(program, &plan, |rig| {
+            let phases = self.phases();
+            let drill = Drill::prepare(self, rig, phases.len())?;
+            let probes =
+                Probes::start_in(rig, &drill.quiet, &probe_volumes(), &Options::default())?;
+            let mut measured = Vec::new();
+            for (number, attacks) in phases.iter().enumerate() {
+                measured.push(drill.run_phase(rig, number, attacks)?);
+            }
+            report(&measured, &probes.stop(rig))
+        })
+    }
+
+    /// The attacks that run together in each phase.
+    fn phases(&self) -> Vec<&[Attack]> {
+        match (&self.attacks[..], self.together) {
+            ([], true) => vec![Attack::VARIANTS],
+            ([], false) => Attack::VARIANTS.chunks(1).chain([Attack::VARIANTS]).collect(),
+            (chosen, true) => vec![chosen],
+            (chosen, false) => chosen.chunks(1).collect(),
+        }
+    }
+}
+
+fn probe_volumes() -> Vec<String> {
+    (0..QUIET_CLIENTS).map(|client| format!("/quiet-{client}")).collect()
+}
+
+fn newcomer_volume(phase: usize) -> String {
+    format!("/newcomer-{phase}")
+}
+
+/// What all phases share.
+struct Drill<'a> {
+    args: &'a Args,
+    quiet: Cluster,
+    attack_runtime: Runtime,
+}
+
+/// What was measured in one phase, apart from the quiet tenant's latency.
+struct Phase {
+    name: String,
+    calm: Range<Instant>,
+    attack: Range<Instant>,
+    tally: Arc<Tally>,
+    /// Whether a new client of the quiet tenant could make a volume and a file during the attack.
+    newcomer: Result<()>,
+    peak: Peak,
+}
+
+impl<'a> Drill<'a> {
+    fn prepare(args: &'a Args, rig: &Rig, phases: usize) -> Result<Drill<'a>> {
+        let quiet_volumes = probe_volumes().into_iter().chain((0..phases).map(newcomer_volume));
+        let quiet_tls = issue_certificate(rig, "quiet", quiet_volumes)?;
+        let quiet = Cluster::with_tls(rig.nodes.config(), Some(quiet_tls));
+        rig.runtime
+            .block_on(async { attacker::create_files(&rig.cluster.client().into()).await })?;
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let attack_runtime = builder.worker_threads(ATTACK_THREADS).enable_all().build()?;
+        Ok(Drill { args, quiet, attack_runtime })
+    }
+
+    fn run_phase(&self, rig: &mut Rig, number: usize, attacks: &[Attack]) -> Result<Phase> {
+        let name = match attacks {
+            [attack] => attack.to_string(),
+            _ => "all at once".into(),
+        };
+        eprintln!("attack: {name}");
+        let attacker = prepare_attacker(rig, number, attacks)?;
+        sleep(DRAIN_TIME);
+        let length = Duration::from_secs(self.args.seconds);
+        let calm = span_of(|| sleep(length));
+
+        let began = Instant::now();
+        let mut attackers = self.start_attackers(attacks, &attacker);
+        sleep(length);
+        let newcomer = rig.runtime.block_on(self.use_new_client(&newcomer_volume(number)));
+        self.attack_runtime.block_on(attackers.shutdown());
+        let attack = began..Instant::now();
+
+        sleep(DRAIN_TIME);
+        rig.survey()?;
+        let peak = memory::take_worst_peak(rig)?;
+        Ok(Phase { name, calm, attack, tally: attacker.tally, newcomer, peak })
+    }
+
+    /// Deals `attacks` over copies of `first`, and starts at least one attacker for each.
+    fn start_attackers(&self, attacks: &[Attack], first: &Attacker) -> JoinSet<()> {
+        let count = attacks.len().max(self.args.attackers.into());
+        let mut attackers = JoinSet::new();
+        for (index, &attack) in attacks.iter().cycle().take(count).enumerate() {
+            let attacker = Attacker { index, ..first.clone() };
+            attackers.spawn_on(keep_attacking(attack, attacker), self.attack_runtime.handle());
+        }
+        attackers
+    }
+
+    /// Connects, opens a session, and adds to the state: all that a full table would prevent.
+    async fn use_new_client(&self, volume: &str) -> Result<()> {
+        let files = Namespace::from(self.quiet.client());
+        files.mkdir(volume).await?;
+        files.create(&format!("{volume}/file"), 0).await?;
+        Ok(())
+    }
+}
+
+/// Each phase has a certificate of its own. Otherwise an attack that used up the hostile tenant's
+/// sessions or stored results would leave the later attacks harmless.
+fn prepare_attacker(rig: &Rig, phase: usize, attacks: &[Attack]) -> Result<Attacker> {
+    let volumes = attacker::VOLUMES.map(String::from);
+    let tls = issue_certificate(rig, &format!("hostile-{phase}"), volumes)?;
+    let mut feed_start = Position(0);
+    if attacks.iter().any(|attack| attack.reads_the_feed()) {
+        let filling = async { attacker::fill_feed(&rig.cluster.client().into()).await };
+        feed_start = rig.runtime.block_on(filling).context("cannot fill the change feed")?;
+    }
+    let membership = rig.nodes.membership().clone();
+    Ok(Attacker { index: 0, tls, membership, feed_start, tally: Arc::default() })
+}
+
+fn issue_certificate(
+    rig: &Rig,
+    name: &str,
+    volumes: impl IntoIterator<Item = String>,
+) -> Result<Tls> {
+    let folder = &rig.nodes.config().tls.as_ref().context("the cluster has no TLS")?.dir;
+    let names = volumes.into_iter().map(|path| path.trim_start_matches('/').to_owned());
+    let holder =
+        Holder { name: name.into(), kind: HolderKind::Client(Grant::Only(names.collect())) };
+    Ok(Tls::load(Authority::open(folder)?.issue(&holder, certificates::days(1))?)?)
+}
+
+/// Being cut off is an expected outcome of an attack, so the attacker starts again.
+async fn keep_attacking(attack: Attack, attacker: Attacker) {
+    loop {
+        _ = attack.run(&attacker).await;
+        tokio::time::sleep(RECONNECT_PAUSE).await;
+    }
+}
+
+fn span_of(work: impl FnOnce()) -> Range<Instant> {
+    let began = Instant::now();
+    work();
+    began..Instant::now()
+}
+
+fn report(phases: &[Phase], quiet: &Timings) -> Result<()> {
+    println!(
+        "| Attack | Sent | Answered | Refused | Quiet write p99, calm | attacked \
+         | Quiet read p99, calm | attacked | Slowdown | Nearest to its memory bound |"
+    );
+    println!("| --- | --: | --: | --: | --: | --: | --: | --: | --: | --- |");
+    phases.iter().for_each(|phase| println!("{}", phase.row(quiet)));
+    let slow = phases.iter().filter(|phase| phase.slowdown(quiet) > TOLERATED_SLOWDOWN).count();
+    println!(
+        "\n{slow} of {} attacks made the quiet tenant's p99 more than {TOLERATED_SLOWDOWN} times longer.",
+        phases.len()
+    );
+    let faults: Vec<_> = phases.iter().flat_map(|phase| phase.faults(quiet)).collect();
+    ensure!(faults.is_empty(), "the hostile tenant did harm:\n  {}", faults.join("\n  "));
+    Ok(())
+}
+
+impl Phase {
+    /// The quiet tenant's p99 in milliseconds, when calm and when attacked.
+    fn p99s(&self, kind: Kind, quiet: &Timings) -> [f64; 2] {
+        [&self.calm, &self.attack].map(|span| ms(quiet.latency(kind, 0.99, span)))
+    }
+
+    /// How many times longer the attack made the p99 of writes or of reads, whichever is more.
+    fn slowdown(&self, quiet: &Timings) -> f64 {
+        let ratio = |[calm, attacked]: [f64; 2]| attacked / calm;
+        ratio(self.p99s(Kind::Write, quiet)).max(ratio(self.p99s(Kind::Read, quiet)))
+    }
+
+    fn row(&self, quiet: &Timings) -> String {
+        let ([write_calm, write], [read_calm, read]) =
+            (self.p99s(Kind::Write, quiet), self.p99s(Kind::Read, quiet));
+        format!(
+            "| {} | {} MiB | {} | {} | {write_calm:.1} ms | {write:.1} ms | {read_calm:.1} ms \
+             | {read:.1} ms | {:.1} | {}: {} of {} MiB |",
+            self.name,
+            self.tally.sent_bytes.load(Relaxed) >> 20,
+            self.tally.answered.load(Relaxed),
+            self.tally.refused.load(Relaxed),
+            self.slowdown(quiet),
+            self.peak.node,
+            self.peak.bytes >> 20,
+            self.peak.bound_bytes >> 20,
+        )
+    }
+
+    fn faults(&self, quiet: &Timings) -> Vec<String> {
+        let (Phase { name, peak, .. }, mut faults) = (self, Vec::new());
+        let span = self.calm.start..self.attack.end + DRAIN_TIME * 2;
+        for (error, count) in
+            [Kind::Write, Kind::Read].iter().flat_map(|&it| quiet.outcomes(it, &span))
+        {
+            faults
+                .extend(error.map(|error| format!("{name}: {count} quiet requests got: {error}")));
+        }
+        if let Err(error) = &self.newcomer {
+            faults.push(format!("{name}: a new client got: {error}"));
+        }
+        if peak.bytes > peak.bound_bytes {
+            faults.push(format!("{name}: {} used {} MiB", peak.node, peak.bytes >> 20));
+        }
+        faults
+    }
+}
