@@ -26,6 +26,7 @@ mod cluster;
 pub mod core;
 mod namespace;
 mod pipeline;
+mod reader;
 mod watch;
 
 pub use gridlog_metadata::api;
@@ -37,4 +38,5 @@ pub use self::cluster::Cluster;
 pub use self::core::{Call, Failure, Full, Identity, Options, Token};
 pub use self::namespace::{Error, Namespace};
 pub use self::pipeline::Pipeline;
+pub use self::reader::Reader;
 pub use self::watch::{Change, Event, Feed, Watch, WatchError};

@@ -56,7 +56,7 @@ impl Session {
     }
 
     /// See [`Cluster::acting_for`](crate::Cluster::acting_for).
-    pub(crate) fn acting_for(mut self, principal: Option<Principal>) -> Session {
+    pub fn acting_for(mut self, principal: Option<Principal>) -> Session {
         self.steering.dialler.acting_for = principal;
         self
     }

@@ -1,25 +1,24 @@
 //! Pulls pages of any state machine's changes, and merges them into log order.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::try_join_all;
 use gridlog_protocol::feed::{self, Entry, Miss, PARTITION_MAP_BYTES, Question, Scope};
 use gridlog_protocol::{PartitionId, Position, codec};
-use tokio::time::{Instant, sleep, sleep_until};
 
 use super::WatchError;
-use crate::{Client, Failure};
+use crate::{Client, Failure, Reader};
 
 /// While nothing changes, the pause between questions doubles from the first of these to the last.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 const UNBOUNDED: Position = Position(u64::MAX);
 
-/// A cursor, and all that a watch is.
+/// A watcher's cursor in the change feed. The cluster keeps nothing for it.
 #[derive(Debug)]
-pub struct Feed {
-    client: Client,
+pub struct Feed<R = Client> {
+    client: R,
     scope: Scope,
     filter: Vec<u8>,
     position: Position,
@@ -50,16 +49,16 @@ struct Round {
     lanes: Vec<PartitionId>,
 }
 
-impl Feed {
+impl<R: Reader> Feed<R> {
     /// Begins `after` a position, or else now. See [`Question::Changes`].
     pub async fn open(
-        client: Client,
+        client: R,
         scope: Scope,
         filter: Vec<u8>,
         after: Option<Position>,
-    ) -> Result<Feed, WatchError> {
+    ) -> Result<Self, WatchError> {
         let first = if let Scope::One(partition) = scope { partition } else { PartitionId(0) };
-        let deadline = Instant::now() + client.timeout();
+        let deadline = client.now() + client.timeout();
         // It asks for no changes, but learns whether there is a page after that position.
         let inquiry = Inquiry { scope, filter: &filter, after, until: Position(0) };
         let position = loop {
@@ -67,11 +66,11 @@ impl Feed {
             match (feed::decode_page(&answer).map_err(|_| WatchError::Unreadable)?, after) {
                 (Ok(page), _) => break page.through,
                 (Err(miss), Some(after)) => return Err(explain(miss, after)),
-                (Err(_), None) if Instant::now() < deadline => sleep(SHORTEST_PAUSE).await,
+                (Err(_), None) if client.now() < deadline => client.sleep(SHORTEST_PAUSE).await,
                 (Err(_), None) => return Err(Failure::Unavailable.into()),
             }
         };
-        let (lanes, pause, next_round) = (vec![first], SHORTEST_PAUSE, Instant::now());
+        let (lanes, pause, next_round) = (vec![first], SHORTEST_PAUSE, client.now());
         Ok(Feed { client, scope, filter, position, lanes, until: UNBOUNDED, pause, next_round })
     }
 
@@ -85,7 +84,7 @@ impl Feed {
         &mut self,
         decode: impl Fn(&[u8]) -> Option<T>,
     ) -> Result<Vec<(Position, T)>, WatchError> {
-        sleep_until(self.next_round).await;
+        self.client.sleep_until(self.next_round).await;
         let Round { changes, through, more, lanes, .. } = self.round().await?;
         let changes = changes.range(..=through).map(|(&at, change)| Some((at, decode(change)?)));
         let changes: Vec<_> = changes.collect::<Option<_>>().ok_or(WatchError::Unreadable)?;
@@ -94,7 +93,7 @@ impl Feed {
         self.until = if more && stride > 0 { Position(through.0 + 2 * stride) } else { UNBOUNDED };
         self.pause =
             if changes.is_empty() { LONGEST_PAUSE.min(self.pause * 2) } else { SHORTEST_PAUSE };
-        self.next_round = Instant::now() + if more { Duration::ZERO } else { self.pause };
+        self.next_round = self.client.now() + if more { Duration::ZERO } else { self.pause };
         (self.position, self.lanes) = (through, lanes);
         Ok(changes)
     }
@@ -127,7 +126,7 @@ impl Feed {
 impl Inquiry<'_> {
     /// Asks one replica after another, until one has the changes or none is left. The batcher shows
     /// that by passing the question to one that has answered it already.
-    async fn make(self, client: &Client, lane: PartitionId) -> Result<Vec<u8>, Failure> {
+    async fn make(self, client: &impl Reader, lane: PartitionId) -> Result<Vec<u8>, Failure> {
         let Inquiry { scope, filter, after, until } = self;
         let mut asked = Vec::new();
         loop {
