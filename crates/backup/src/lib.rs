@@ -12,6 +12,7 @@ mod manifest;
 mod place;
 mod restore;
 mod shard;
+mod source;
 mod take;
 
 use std::io;
@@ -21,8 +22,9 @@ use gridlog_protocol::ShardId;
 
 pub use manifest::Manifest;
 pub use place::Place;
-pub use restore::{Target, restore, verify};
-pub use take::take;
+pub use restore::{Replay, Target, restore, verify};
+pub use source::Source;
+pub use take::{Plan, take, take_from};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
+use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt};
@@ -54,6 +55,11 @@ impl Place {
             Some(_) => return Err(bad()),
         };
         Ok(Place { name, store })
+    }
+
+    /// A place that lasts as long as its clones do.
+    pub fn in_memory() -> Place {
+        Place { name: "memory".into(), store: Arc::new(InMemory::new()) }
     }
 
     pub(crate) fn name_of(&self, object: &str) -> String {

@@ -1,7 +1,7 @@
 //! Checks a backup, and deals its partitions out to the replicas of a new cluster.
 
+use std::io;
 use std::path::{Path, PathBuf};
-use std::{fs, io};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use gridlog_cluster::Config;
@@ -60,34 +60,55 @@ pub async fn restore<S: StateMachine>(
     let scratch = RealFs::new(scratch)?;
     let folders = targets.iter().map(|target| Ok((target.shard, RealFs::new(&target.folder)?)));
     let folders = folders.collect::<io::Result<Vec<_>>>()?;
-    let mut recipients = Recipients::new(config.membership(), folders, scratch.folder("packs")?);
-    let mut common = None;
-    for copy in &manifest.shards {
-        let files = scratch.folder("shard")?;
-        let donor = load::<S>(place, manifest, copy, files.clone(), progress).await?;
-        common = Some(check_whole(place, manifest, donor.common())?);
-        let lacking = || incoherent(place, format!("lacks volumes of shard {}", copy.shard));
-        donor.images().ok_or_else(lacking)?.try_for_each(|image| recipients.give(&image))?;
-        fs::remove_dir_all(files.path())?;
-    }
-    let common = common.ok_or_else(|| incoherent(place, "has no shards".into()))?;
-    Ok(recipients.finish(common)?)
+    let recipients = Recipients::new(config.membership(), folders, scratch.folder("packs")?);
+    let lanes = std::thread::available_parallelism().map_or(1, usize::from).min(MOST_LANES);
+    let replay = Replay { place, manifest, old: &manifest.config(), lanes, progress };
+    replay.onto::<S, _>(recipients, &scratch.folder("shard")?).await
 }
 
-async fn load<S: StateMachine>(
-    place: &Place,
-    manifest: &Manifest,
+/// A backup that is being restored, on any file system.
+#[derive(Clone, Copy)]
+pub struct Replay<'a> {
+    pub place: &'a Place,
+    pub manifest: &'a Manifest,
+    /// The configuration of the cluster that was copied.
+    pub old: &'a Config,
+    pub lanes: usize,
+    pub progress: &'a ProgressBar,
+}
+
+impl Replay<'_> {
+    /// Replays each old shard in the empty folder `scratch`, and hands out its partitions.
+    pub async fn onto<S: StateMachine, F: Fs>(
+        self,
+        mut recipients: Recipients<F>,
+        scratch: &F,
+    ) -> Result<(), Error> {
+        let (Replay { place, manifest, .. }, mut common) = (self, None);
+        for copy in &manifest.shards {
+            let files = scratch.folder(&copy.shard.to_string())?;
+            let donor = load::<S, F>(self, copy, files.clone()).await?;
+            common = Some(check_whole(place, manifest, donor.common())?);
+            let lacking = || incoherent(place, format!("lacks volumes of shard {}", copy.shard));
+            donor.images().ok_or_else(lacking)?.try_for_each(|image| recipients.give(&image))?;
+            files.list()?.iter().try_for_each(|name| files.remove(name))?;
+        }
+        let common = common.ok_or_else(|| incoherent(place, "has no shards".into()))?;
+        Ok(recipients.finish(common)?)
+    }
+}
+
+async fn load<S: StateMachine, F: Fs>(
+    Replay { place, old, lanes, progress, .. }: Replay<'_>,
     copy: &ShardCopy,
-    scratch: RealFs,
-    progress: &ProgressBar,
-) -> Result<Donor<S, RealFs>, Error> {
-    let old = manifest.config();
+    scratch: F,
+) -> Result<Donor<S, F>, Error> {
     let setup = Setup {
         me: NodeId::default(),
         shard: copy.shard,
         first: old.membership(),
         session_ttl: old.settings().session_ttl,
-        lanes: std::thread::available_parallelism().map_or(1, usize::from).min(MOST_LANES),
+        lanes,
         tuning: Tuning::default(),
     };
     let mut donor = Donor::new(scratch, &setup, copy.files.iter().map(|file| file.info).collect());

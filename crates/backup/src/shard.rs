@@ -2,20 +2,18 @@
 
 use std::cell::Cell;
 use std::io;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use gridlog_client::Cluster;
-use gridlog_client::admin::{self, Borrower};
+use gridlog_client::{Reader, admin};
 use gridlog_protocol::replica::{Answer, FileId, FileInfo, Question};
 use gridlog_protocol::value::Value;
 use gridlog_protocol::{Epoch, ShardId, Slot};
 use indicatif::ProgressBar;
-use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::manifest::{FileCopy, JOURNAL, ShardCopy};
 use crate::place::Part;
-use crate::{Error, Place};
+use crate::{Error, Place, Source};
 
 /// About the most that a copier holds in memory.
 const PART_BYTES: usize = 8 << 20;
@@ -26,12 +24,12 @@ const TRIES_PER_REPLICA: u32 = 20;
 const MAX_CHECKPOINTS: u32 = 32;
 
 /// What the copiers of one backup share.
-pub(crate) struct Common<'a> {
+pub(crate) struct Common<'a, S> {
     pub id: &'a str,
     /// The epoch in which the backup began, and its first slot.
     pub epoch: Epoch,
     pub since: Slot,
-    pub cluster: &'a Cluster,
+    pub source: &'a S,
     pub place: &'a Place,
     pub patience: Duration,
     pub progress: &'a ProgressBar,
@@ -39,8 +37,8 @@ pub(crate) struct Common<'a> {
     pub goal: &'a Cell<Slot>,
 }
 
-pub(crate) struct Copier<'a> {
-    common: &'a Common<'a>,
+pub(crate) struct Copier<'a, S: Source> {
+    common: &'a Common<'a, S>,
     /// Once it has a checkpoint, it is always loadable, and good up to `through`.
     copy: ShardCopy,
     through: Option<Slot>,
@@ -48,7 +46,7 @@ pub(crate) struct Copier<'a> {
     copied: Vec<FileCopy>,
     parts_put: u64,
     checkpoints: u32,
-    replica: Option<Borrower>,
+    replica: Option<S::Connection>,
     replicas_tried: usize,
     last_progress: Instant,
 }
@@ -76,8 +74,8 @@ impl From<admin::Error> for Setback {
     }
 }
 
-impl<'a> Copier<'a> {
-    pub fn new(shard: ShardId, common: &'a Common<'a>) -> Self {
+impl<'a, S: Source> Copier<'a, S> {
+    pub fn new(shard: ShardId, common: &'a Common<'a, S>) -> Self {
         Copier {
             common,
             copy: ShardCopy { shard, files: Vec::new(), journal: Vec::new() },
@@ -87,7 +85,7 @@ impl<'a> Copier<'a> {
             checkpoints: 0,
             replica: None,
             replicas_tried: 0,
-            last_progress: Instant::now(),
+            last_progress: common.source.reader().now(),
         }
     }
 
@@ -96,15 +94,15 @@ impl<'a> Copier<'a> {
     }
 
     pub async fn reach_goal(&mut self) -> Result<(), Error> {
-        let mut tries = 0;
-        self.last_progress = Instant::now();
+        let (clock, mut tries) = (self.common.source.reader(), 0);
+        self.last_progress = clock.now();
         while !self.is_at_goal() {
             let why = match self.step().await {
                 Ok(()) => continue,
                 Err(Setback::Fatal(error)) => return Err(error),
                 Err(Setback::NotYet) if tries < TRIES_PER_REPLICA => {
                     tries += 1;
-                    sleep(PAUSE).await;
+                    clock.sleep(PAUSE).await;
                     continue;
                 }
                 Err(Setback::NotYet) => {
@@ -112,11 +110,11 @@ impl<'a> Copier<'a> {
                 }
                 Err(Setback::Replica(why)) => why,
             };
-            if self.last_progress.elapsed() > self.common.patience {
+            if clock.now() - self.last_progress > self.common.patience {
                 return Err(Error::Stalled { shard: self.copy.shard, why });
             }
             (self.replica, tries) = (None, 0);
-            sleep(PAUSE).await;
+            clock.sleep(PAUSE).await;
         }
         Ok(())
     }
@@ -217,7 +215,7 @@ impl<'a> Copier<'a> {
         self.parts_put += 1;
         let part = self.common.place.put_part(name, bytes).await?;
         self.common.progress.inc(part.bytes);
-        self.last_progress = Instant::now();
+        self.last_progress = self.common.source.reader().now();
         Ok(part)
     }
 
@@ -231,20 +229,20 @@ impl<'a> Copier<'a> {
             Some(replica) => replica,
             None => self.call_next_replica().await?,
         };
-        self.replica.insert(replica).ask(question).await
+        self.common.source.ask(self.replica.insert(replica), question).await
     }
 
-    async fn call_next_replica(&mut self) -> Result<Borrower, admin::Error> {
-        let membership = admin::membership(self.common.cluster).await?;
+    async fn call_next_replica(&mut self) -> Result<S::Connection, admin::Error> {
+        let membership = self.common.source.membership().await?;
         let replicas: Vec<_> = membership.replicas_of(self.copy.shard).collect();
         let turn = self.replicas_tried.checked_rem(replicas.len());
         self.replicas_tried += 1;
         let replica = replicas[turn.ok_or(admin::Error::Unreachable)?];
         // One that has yet to save what was moved to it does not count its journal as durable.
-        let status = admin::node_status(self.common.cluster, &membership, replica).await?;
+        let status = self.common.source.status(&membership, replica).await?;
         if status.replica.is_none_or(|it| it.durable < membership.since) {
             return Err(io::Error::other("its replicas' checkpoints are behind").into());
         }
-        Borrower::call(self.common.cluster, &membership, replica).await
+        self.common.source.connect(&membership, replica).await
     }
 }

@@ -4,13 +4,26 @@ use std::cell::Cell;
 use std::time::{Duration, SystemTime};
 
 use futures_util::future::try_join_all;
-use gridlog_client::{Cluster, Failure, admin};
+use gridlog_client::{Cluster, Failure, Reader, admin};
 use gridlog_cluster::Config;
 use gridlog_protocol::{PartitionId, Slot, feed};
 use indicatif::ProgressBar;
 
 use crate::shard::{Common, Copier};
-use crate::{Error, Manifest, Place};
+use crate::source::Remote;
+use crate::{Error, Manifest, Place, Source};
+
+/// What backup to take, and where to put it.
+pub struct Plan<'a> {
+    /// No other backup may have the same.
+    pub id: u64,
+    pub began: SystemTime,
+    pub config: &'a Config,
+    pub place: &'a Place,
+    /// The backup gives up on a shard from which nothing has come for this long.
+    pub patience: Duration,
+    pub progress: &'a ProgressBar,
+}
 
 /// Copies the cluster, with every write that was acknowledged before this was called. It gives up
 /// on a shard from which nothing has come for `patience`.
@@ -21,19 +34,27 @@ pub async fn take(
     patience: Duration,
     progress: &ProgressBar,
 ) -> Result<Manifest, Error> {
+    let source = Remote { cluster, client: cluster.client().with_timeout(patience) };
+    let (id, began) = (rand::random(), SystemTime::now());
+    take_from(&source, Plan { id, began, config, place, patience, progress }).await
+}
+
+/// As [`take`], but with no network, clock or randomness of its own.
+pub async fn take_from(source: &impl Source, plan: Plan<'_>) -> Result<Manifest, Error> {
+    let Plan { id, began, config, place, patience, progress } = plan;
     place.check_empty().await?;
-    let taken = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    let taken = began.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
     // A cluster restored at slot 0 would have nothing trimmed to keep an empty replica from serving.
-    let present = present(cluster, patience).await?.max(Slot(1));
-    let membership = admin::membership(cluster).await?;
+    let present = present(source.reader()).await?.max(Slot(1));
+    let membership = source.membership().await?;
     if membership.placement.target.is_some() {
         return Err(Error::Moving);
     }
     let (epoch, since) = (membership.epoch, membership.since);
     // A move may have only just ended, and before that other shards were needed.
     let goal = Cell::new(present.max(since));
-    let id = format!("{:016x}", rand::random::<u64>());
-    let common = Common { id: &id, epoch, since, cluster, place, patience, progress, goal: &goal };
+    let id = format!("{id:016x}");
+    let common = Common { id: &id, epoch, since, source, place, patience, progress, goal: &goal };
 
     let shards = membership.placement.shards().into_iter();
     let mut copiers: Vec<_> = shards.map(|shard| Copier::new(shard, &common)).collect();
@@ -41,7 +62,7 @@ pub async fn take(
     while !copiers.iter().all(Copier::is_at_goal) {
         try_join_all(copiers.iter_mut().map(Copier::reach_goal)).await?;
     }
-    if admin::membership(cluster).await?.placement != membership.placement {
+    if source.membership().await?.placement != membership.placement {
         return Err(Error::Moving);
     }
 
@@ -60,8 +81,7 @@ pub async fn take(
     manifest.write(place).await.map(|()| manifest)
 }
 
-async fn present(cluster: &Cluster, patience: Duration) -> Result<Slot, Error> {
-    let client = cluster.client().with_timeout(patience);
+async fn present(client: &impl Reader) -> Result<Slot, Error> {
     let answer = client.read(PartitionId(0), &feed::Question::Now.encode()).await;
     let answer = answer.map_err(|failure| match failure {
         Failure::Denied => Error::Admin(admin::Error::denied()),

@@ -1,0 +1,76 @@
+//! The cluster that a backup is taken from. All of a backup's network and clock is behind this
+//! trait, so the simulator runs the same code against simulated replicas.
+
+use std::sync::Arc;
+
+use gridlog_client::admin::{self, Borrower};
+use gridlog_client::{Client, Cluster, Reader};
+use gridlog_protocol::replica::{Answer, Question};
+use gridlog_protocol::status::Status;
+use gridlog_protocol::{Membership, NodeId};
+
+pub trait Source {
+    /// A connection to one replica. It is dropped after an error.
+    type Connection;
+
+    fn reader(&self) -> &impl Reader;
+
+    /// The membership that some node has, or a later one if that was known before.
+    fn membership(&self) -> impl Future<Output = Result<Arc<Membership>, admin::Error>>;
+
+    fn status(
+        &self,
+        membership: &Membership,
+        node: NodeId,
+    ) -> impl Future<Output = Result<Status, admin::Error>>;
+
+    fn connect(
+        &self,
+        membership: &Membership,
+        replica: NodeId,
+    ) -> impl Future<Output = Result<Self::Connection, admin::Error>>;
+
+    fn ask(
+        &self,
+        replica: &mut Self::Connection,
+        question: Question,
+    ) -> impl Future<Output = Result<Answer, admin::Error>>;
+}
+
+/// A cluster that is reached over the network.
+pub(crate) struct Remote<'a> {
+    pub cluster: &'a Cluster,
+    pub client: Client,
+}
+
+impl Source for Remote<'_> {
+    type Connection = Borrower;
+
+    fn reader(&self) -> &impl Reader {
+        &self.client
+    }
+
+    async fn membership(&self) -> Result<Arc<Membership>, admin::Error> {
+        admin::membership(self.cluster).await
+    }
+
+    async fn status(&self, membership: &Membership, node: NodeId) -> Result<Status, admin::Error> {
+        admin::node_status(self.cluster, membership, node).await
+    }
+
+    async fn connect(
+        &self,
+        membership: &Membership,
+        replica: NodeId,
+    ) -> Result<Borrower, admin::Error> {
+        Borrower::call(self.cluster, membership, replica).await
+    }
+
+    async fn ask(
+        &self,
+        replica: &mut Borrower,
+        question: Question,
+    ) -> Result<Answer, admin::Error> {
+        replica.ask(question).await
+    }
+}
