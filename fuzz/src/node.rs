@@ -42,20 +42,16 @@ pub fn membership() -> Arc<Membership> {
         nodes: [(ME, member)].into(),
         next_id: NodeId(2),
         grid: Grid::new(vec![vec![ME]], 1),
+        next_shard: ShardId(1),
         placement: Placement::even(1),
         plain: false,
+        settings: Default::default(),
     })
 }
 
 pub fn executor(disk: &MemFs) -> Inline<Namespace, MemFs> {
-    let setup = Setup {
-        me: ME,
-        shard: ShardId(0),
-        first: membership(),
-        session_ttl: Settings::default().session_ttl,
-        lanes: 2,
-        tuning: Tuning::tiny(),
-    };
+    let setup =
+        Setup { me: ME, shard: ShardId(0), first: membership(), lanes: 2, tuning: Tuning::tiny() };
     Inline::new(disk.clone(), setup)
 }
 

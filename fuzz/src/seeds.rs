@@ -10,7 +10,7 @@ use gridlog_metadata::Namespace;
 use gridlog_protocol::disk::{DiskEvent, DiskJob, Vote};
 use gridlog_protocol::frontend::{Admin, Request, Response};
 use gridlog_protocol::message::{Envelope, Message, Progress, ToAcceptor, ToProxy, ToReplica};
-use gridlog_protocol::{Epoch, Membership, Settings, ShardId, Slot, Tag, Ticket, codec};
+use gridlog_protocol::{Epoch, Membership, ShardId, Slot, Tag, Ticket, codec};
 use gridlog_storage::VoteLog;
 
 use crate::node::{self, ME, Node};
@@ -88,8 +88,7 @@ pub fn messages() -> Vec<Vec<u8>> {
 
 pub fn images() -> Vec<Vec<u8>> {
     let votes = votes_of(&samples::used_node());
-    let session_ttl = Settings::default().session_ttl;
-    let config = LaneConfig { me: ME, shard: ShardId(0), index: 0, count: 1, session_ttl };
+    let config = LaneConfig { me: ME, shard: ShardId(0), index: 0, count: 1 };
     let mut lane = Lane::<Namespace>::new(config, CommonState::genesis(&node::membership()));
     let slots: Vec<_> = votes.iter().map(|vote| (vote.slot, vote.value.clone())).collect();
     lane.apply(&slots, &mut Output::default());

@@ -5,7 +5,6 @@ import itertools
 import json
 import signal
 import tempfile
-from pathlib import Path
 
 from cluster import Cluster, wait_for
 from faults import RECOVERY_SECONDS
@@ -109,9 +108,8 @@ def restarts_wait_for_all_or_a_word(t, cluster):
 
 
 def an_expired_session_never_runs(t, cluster):
+    t.holds(cluster.program.run("settings", "set", "session-ttl", "3s").returncode == 0, "settings set failed")
     cluster.close()
-    config = Path(cluster.program.config)
-    config.write_text(config.read_text().replace("session_ttl_s = 90", "session_ttl_s = 3"))
     restart(cluster, cluster.nodes)
     recovers(t, cluster)
     identity = {"client": ask(cluster, "open_session")["client"], "seq": 1}

@@ -10,6 +10,7 @@
 
 mod manifest;
 mod place;
+mod release_0_1;
 mod restore;
 mod shard;
 mod source;

@@ -1,18 +1,22 @@
 //! The list of what a backup holds. It is written last, so a backup without one is unfinished.
 
+use std::sync::Arc;
+
 use gridlog_cluster::{Config, Restored};
 use gridlog_protocol::replica::FileInfo;
-use gridlog_protocol::{ShardId, Slot, codec};
+use gridlog_protocol::{ClusterSettings, ShardId, Slot, codec};
 use gridlog_storage::frame::Format;
 use serde::{Deserialize, Serialize};
 
 use crate::place::{Part, checksum};
-use crate::{Error, Place};
+use crate::{Error, Place, release_0_1};
 
 const NAME: &str = "manifest.json";
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
+/// That of release 0.1.
+const OLDEST_VERSION: u32 = 1;
 /// A part of a journal: one list of values.
-pub(crate) const JOURNAL: Format = Format { kind: *b"glbackup", version: 1 };
+pub(crate) const JOURNAL: Format = Format { kind: *b"glbackup", version: 2 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Manifest {
@@ -27,6 +31,9 @@ pub struct Manifest {
     /// The cluster's `cluster.toml`, without which its journal could not be replayed.
     pub(crate) config: String,
     pub(crate) shards: Vec<ShardCopy>,
+    /// The settings in the log when the backup was taken. Only those of release 0.1 lack them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) settings: Option<ClusterSettings>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -63,7 +70,7 @@ impl Manifest {
         let damaged = |fault: String| Error::Damaged { name: name.clone(), fault };
         let unreadable = |error| damaged(format!("cannot be read ({error})"));
         let Versioned { version } = serde_json::from_slice(&text).map_err(unreadable)?;
-        if version != VERSION {
+        if !(OLDEST_VERSION..=VERSION).contains(&version) {
             return Err(Error::UnknownVersion { name, found: version, known: VERSION });
         }
         let sealed: Sealed<Manifest> = serde_json::from_slice(&text).map_err(unreadable)?;
@@ -89,15 +96,22 @@ impl Manifest {
     /// Makes `config` that of a cluster which begins where this backup ends.
     pub fn bequeath(&self, config: &mut Config) {
         let old = self.config();
+        let settings = self.settings.unwrap_or_else(|| release_0_1::settings(&old).clamped());
         config.machine = old.machine;
         config.tuning = gridlog_cluster::Tuning {
             // These go with the machines, and the new ones may differ.
             lanes: config.tuning.lanes,
             memory_limit_mib: config.tuning.memory_limit_mib,
             trust_disks: config.tuning.trust_disks,
+            session_ttl_s: None,
             ..old.tuning
         };
+        Arc::make_mut(&mut config.first).settings = settings;
         config.restored = Some(Restored { backup: self.id.clone(), slot: self.slot });
+    }
+
+    pub(crate) fn is_of_release_0_1(&self) -> bool {
+        self.settings.is_none()
     }
 
     pub fn size_bytes(&self) -> u64 {

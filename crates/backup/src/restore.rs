@@ -2,13 +2,14 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use gridlog_cluster::Config;
-use gridlog_execution::CommonState;
+use gridlog_execution::{CommonState, CommonStateOfRelease01};
 use gridlog_executor::{Donor, Recipients, Setup, Tuning};
 use gridlog_protocol::value::Value;
-use gridlog_protocol::{NodeId, ShardId, StateMachine};
+use gridlog_protocol::{ClusterSettings, Membership, NodeId, ShardId, StateMachine};
 use gridlog_storage::checkpoint::IMAGE_FORMAT;
 use gridlog_storage::frame::{BadFrame, Format};
 use gridlog_storage::{Fs, RealFs};
@@ -16,7 +17,7 @@ use indicatif::ProgressBar;
 
 use crate::manifest::{JOURNAL, ShardCopy};
 use crate::place::Part;
-use crate::{Error, Manifest, Place};
+use crate::{Error, Manifest, Place, release_0_1};
 
 const PARTS_AT_ONCE: usize = 8;
 const MOST_LANES: usize = 8;
@@ -33,10 +34,11 @@ pub async fn verify(
     manifest: &Manifest,
     progress: &ProgressBar,
 ) -> Result<(), Error> {
+    let journal = if manifest.is_of_release_0_1() { release_0_1::JOURNAL } else { JOURNAL };
     let parts = manifest.shards.iter().flat_map(|shard| {
         let files = shard.files.iter().flat_map(|file| file.parts.iter().enumerate());
         let files = files.map(|(index, part)| (part, (index == 0).then_some(IMAGE_FORMAT)));
-        files.chain(shard.journal.iter().map(|part| (part, Some(JOURNAL))))
+        files.chain(shard.journal.iter().map(move |part| (part, Some(journal))))
     });
     let check = async |(part, format): (&Part, Option<Format>)| {
         let bytes = place.get_part(part).await?;
@@ -99,15 +101,16 @@ impl Replay<'_> {
 }
 
 async fn load<S: StateMachine, F: Fs>(
-    Replay { place, old, lanes, progress, .. }: Replay<'_>,
+    Replay { place, manifest, old, lanes, progress }: Replay<'_>,
     copy: &ShardCopy,
     scratch: F,
 ) -> Result<Donor<S, F>, Error> {
+    let unlogged = manifest.is_of_release_0_1().then(|| release_0_1::settings(old));
+    let settings = unlogged.unwrap_or(old.first.settings);
     let setup = Setup {
         me: NodeId::default(),
         shard: copy.shard,
-        first: old.membership(),
-        session_ttl: old.settings().session_ttl,
+        first: Arc::new(Membership { settings, ..Membership::clone(&old.first) }),
         lanes,
         tuning: Tuning::default(),
     };
@@ -116,13 +119,23 @@ async fn load<S: StateMachine, F: Fs>(
         donor.receive(&place.get_part(part).await?)?;
         progress.inc(part.bytes);
     }
+    if let Some(settings) = unlogged {
+        donor.upgrade_base(|old: CommonStateOfRelease01| old.upgrade(settings))?;
+    }
     donor.load()?;
     for part in &copy.journal {
-        let values = JOURNAL.decode::<Vec<Value>>(&place.get_part(part).await?);
+        let values = decode_journal(&place.get_part(part).await?, unlogged);
         donor.replay(values.map_err(|bad| fault(place, part, bad))?);
         progress.inc(part.bytes);
     }
     Ok(donor)
+}
+
+/// `unlogged` are the settings of a backup of release 0.1, whose log did not have them.
+fn decode_journal(part: &[u8], unlogged: Option<ClusterSettings>) -> Result<Vec<Value>, BadFrame> {
+    let Some(settings) = unlogged else { return JOURNAL.decode(part) };
+    let old: Vec<release_0_1::Value> = release_0_1::JOURNAL.decode(part)?;
+    Ok(old.into_iter().map(|value| value.upgrade(settings)).collect())
 }
 
 /// Makes sure that a shard has reached the backup's slot, and knows of no shard that is absent.

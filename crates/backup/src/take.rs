@@ -62,7 +62,8 @@ pub async fn take_from(source: &impl Source, plan: Plan<'_>) -> Result<Manifest,
     while !copiers.iter().all(Copier::is_at_goal) {
         try_join_all(copiers.iter_mut().map(Copier::reach_goal)).await?;
     }
-    if source.membership().await?.placement != membership.placement {
+    let latest = source.membership().await?;
+    if latest.placement != membership.placement {
         return Err(Error::Moving);
     }
 
@@ -77,6 +78,7 @@ pub async fn take_from(source: &impl Source, plan: Plan<'_>) -> Result<Manifest,
         release: env!("CARGO_PKG_VERSION").into(),
         config: config.to_toml(),
         shards,
+        settings: Some(latest.settings),
     };
     manifest.write(place).await.map(|()| manifest)
 }

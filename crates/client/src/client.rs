@@ -6,11 +6,11 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use gridlog_protocol::frontend::NO_FLOOR;
-use gridlog_protocol::{ClientId, PartitionId, Route, codec};
+use gridlog_protocol::{ClientId, PartitionId, Route};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
-use crate::{Call, Cluster, Failure, Identity, Options, Pipeline, Token};
+use crate::{Call, Cluster, Failure, Identity, OpenedSession, Options, Pipeline, Token};
 
 /// Callers beyond the window and this many more wait their turn, within their timeouts.
 const QUEUED_JOBS: usize = 256;
@@ -77,8 +77,13 @@ impl Client {
 
     /// Opens a session for [`write_as`](Self::write_as). Only its writes keep it alive.
     pub async fn open_session(&self) -> Result<ClientId, Failure> {
+        Ok(self.open_session_with_ttl().await?.client)
+    }
+
+    /// As [`open_session`](Self::open_session), and also says how long the session may be idle.
+    pub async fn open_session_with_ttl(&self) -> Result<OpenedSession, Failure> {
         let opened = self.call(Call::OpenSession).await?;
-        Ok(codec::decode(&opened).expect("the session encoded it"))
+        Ok(OpenedSession::decode(&opened).expect("the session encoded it"))
     }
 
     pub async fn call(&self, call: Call<'_>) -> Result<Vec<u8>, Failure> {

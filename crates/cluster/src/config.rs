@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
-use gridlog_protocol::{ClusterId, Membership, Role, Settings, Slot};
+use gridlog_protocol::{ClusterId, ClusterSettings, Membership, Role, Settings, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::file::File;
@@ -58,13 +58,16 @@ pub enum Machine {
     Kv,
 }
 
-/// The `[settings]` table. See [`Settings`] for the first five.
+/// The `[settings]` table. Each node may have its own, and none of them can change the result of a
+/// command. See [`Settings`] for those without a comment.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
     pub patience_ms: u64,
     pub messages_per_second: u32,
-    pub session_ttl_s: u64,
+    /// Ignored: the session TTL is in the log. Earlier releases wrote it here, so it is accepted,
+    /// and [`Config::ignored_setting`] warns of it.
+    pub session_ttl_s: Option<u64>,
     pub trim_slack_s: u64,
     pub trust_disks: bool,
     /// How many threads a replica applies commands on. Unset, it goes by its cores.
@@ -169,10 +172,21 @@ impl Config {
                 .map_or(u64::MAX, |mib| mib.saturating_mul(1 << 20)),
             patience: Duration::from_millis(self.tuning.patience_ms),
             messages_per_second: self.tuning.messages_per_second,
-            session_ttl: Duration::from_secs(self.tuning.session_ttl_s),
             trim_slack: Duration::from_secs(self.tuning.trim_slack_s),
             trust_disks: self.tuning.trust_disks,
         }
+    }
+
+    /// A warning, if the file asks for a value that the log does not have. `logged` is what the
+    /// caller knows of the log.
+    pub fn ignored_setting(&self, logged: &ClusterSettings) -> Option<String> {
+        let asked = self.tuning.session_ttl_s?;
+        (Duration::from_secs(asked) != logged.session_ttl()).then(|| {
+            format!(
+                "session_ttl_s = {asked} in the configuration is ignored, because the session TTL is \
+                 kept in the log; remove the line, and run `gridlog settings set session-ttl {asked}s`"
+            )
+        })
     }
 
     /// Every address at which the cluster may be found, the likeliest first.
@@ -190,7 +204,7 @@ impl Default for Tuning {
         Tuning {
             patience_ms: settings.patience.as_millis() as u64,
             messages_per_second: settings.messages_per_second,
-            session_ttl_s: settings.session_ttl.as_secs(),
+            session_ttl_s: None,
             trim_slack_s: settings.trim_slack.as_secs(),
             trust_disks: settings.trust_disks,
             lanes: None,
@@ -206,7 +220,6 @@ impl Tuning {
         let zeroes = [
             ("patience_ms", self.patience_ms == 0),
             ("messages_per_second", self.messages_per_second == 0),
-            ("session_ttl_s", self.session_ttl_s == 0),
             ("journal_floor_kib", self.journal_floor_kib == Some(0)),
             ("feed_mib", self.feed_mib == Some(0)),
             ("lanes", self.lanes == Some(0)),

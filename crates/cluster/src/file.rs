@@ -5,7 +5,8 @@ use std::fmt;
 use std::sync::Arc;
 
 use gridlog_protocol::{
-    ClusterId, Epoch, Grid, Member, Membership, NodeId, PartitionId, Placement, Role, ShardId, Slot,
+    ClusterId, ClusterSettings, Epoch, Grid, Member, Membership, NodeId, PartitionId, Placement,
+    Role, ShardId, Slot,
 };
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +37,9 @@ pub struct File {
     seeds: Vec<String>,
     #[serde(default)]
     settings: Tuning,
+    /// The logged settings at the start of the log. A restored cluster has those of its backup.
+    #[serde(default, skip_serializing_if = "is_initial")]
+    first_settings: ClusterSettings,
     tls: Option<Tls>,
     restored: Option<Restored>,
     grid: NamedGrid,
@@ -89,6 +93,10 @@ struct Versioned {
     version: u32,
 }
 
+fn is_initial(settings: &ClusterSettings) -> bool {
+    *settings == ClusterSettings::INITIAL
+}
+
 fn first_version() -> u32 {
     1
 }
@@ -116,6 +124,7 @@ impl File {
             shards: first.placement.map.spread.len() as u16,
             seeds: config.extra_seeds.clone(),
             settings: config.tuning.clone(),
+            first_settings: first.settings,
             tls: config.tls.clone(),
             restored: config.restored.clone(),
             grid: NamedGrid {
@@ -138,13 +147,16 @@ impl File {
         for Pin { shard, partitions } in self.pin {
             placement.map.pinned.extend(partitions.into_iter().map(|partition| (partition, shard)));
         }
+        let last_shard = nodes.values().filter_map(|member| member.shard).max();
         let first = Membership {
             epoch: Epoch::default(),
             since: Slot::default(),
             next_id: NodeId(nodes.keys().last().map_or(0, |last| last.0.saturating_add(1))),
+            next_shard: ShardId(last_shard.map_or(0, |last| last.0.saturating_add(1))),
             grid: self.grid.resolve(&nodes)?,
             placement,
             plain: self.plain,
+            settings: self.first_settings,
             nodes,
         };
         first.check().map_err(|unsound| unsound.to_string())?;

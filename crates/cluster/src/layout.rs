@@ -118,8 +118,10 @@ impl Layout {
             next_id: roster.next_id(),
             nodes: roster.0,
             grid: Grid::new(columns, self.write_quorum().into()),
+            next_shard: ShardId(self.shards.unwrap_or(1)),
             placement: Placement::even(self.shards.unwrap_or(1)),
             plain: self.plain,
+            settings: Default::default(),
         };
         membership.check()?;
         Ok(membership)

@@ -3,7 +3,7 @@
 //! `cargo run --release -p gridlog-execution --example throughput`
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use gridlog_execution::{CommonState, Lane, LaneConfig, Output};
 use gridlog_kv::{Op, Store, partition_of};
@@ -46,10 +46,12 @@ fn run(log: &[(Slot, Value)], index: usize, count: usize) -> Lane<Store> {
         nodes: BTreeMap::new(),
         next_id: NodeId(2),
         grid: Grid::new(Vec::new(), 1),
+        next_shard: ShardId(1),
         placement: Placement::even(1),
         plain: false,
+        settings: Default::default(),
     };
-    let config = LaneConfig { me: ME, shard: SHARD, index, count, session_ttl: Duration::MAX };
+    let config = LaneConfig { me: ME, shard: SHARD, index, count };
     let (mut lane, mut out) =
         (Lane::new(config, CommonState::genesis(&membership)), Output::default());
     for round in log.chunks(1) {

@@ -1,14 +1,18 @@
 //! The state of which every lane keeps its own copy.
 
+mod release_0_1;
+
 use std::collections::BTreeMap;
 
 use gridlog_protocol::value::{Body, Value};
 use gridlog_protocol::{
-    Epoch, Membership, Moment, PartitionId, PartitionSet, Placement, Position, ShardId, Slot, codec,
+    ClusterSettings, Epoch, Membership, Moment, PartitionId, PartitionSet, Placement, Position,
+    ShardId, Slot, codec,
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+pub use self::release_0_1::CommonStateOfRelease01;
 use crate::clock::LogClock;
 use crate::feed::Watches;
 use crate::sessions::Sessions;
@@ -24,6 +28,7 @@ const POSITIONS_SKIPPED_AT_RESTORE: u64 = 1 << 42;
 pub struct CommonState {
     slot: Slot,
     epoch: Epoch,
+    settings: ClusterSettings,
     placement: Placement,
     /// The last slots at which the placement changed, and the shard gained and lost partitions.
     placed_at: Slot,
@@ -52,6 +57,7 @@ impl CommonState {
         CommonState {
             slot: first.since,
             epoch: first.epoch,
+            settings: first.settings,
             placement: first.placement.clone(),
             placed_at: Slot::default(),
             gained_at: Slot::default(),
@@ -95,6 +101,11 @@ impl CommonState {
     /// The epoch that governs the next slot.
     pub fn epoch(&self) -> Epoch {
         self.epoch
+    }
+
+    /// The settings that govern the next slot.
+    pub fn settings(&self) -> &ClusterSettings {
+        &self.settings
     }
 
     pub fn placement(&self) -> &Placement {
@@ -150,7 +161,7 @@ impl CommonState {
         self.sessions.remove_some_expired(self.log_ms());
         let mut reshuffle = None;
         if let Body::Reconfigure(next) = &value.body {
-            self.epoch = next.epoch;
+            (self.epoch, self.settings) = (next.epoch, next.settings);
             reshuffle =
                 (next.placement != self.placement).then(|| self.place(&next.placement, shard));
             self.may_grow = next.shards().into_iter().map(|s| (s, self.may_grow(s))).collect();

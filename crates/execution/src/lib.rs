@@ -30,7 +30,7 @@ mod unsettled;
 
 pub use allowance::Allowance;
 pub use awaited::Backlog;
-pub use common::CommonState;
+pub use common::{CommonState, CommonStateOfRelease01};
 pub use feed::DEFAULT_FEED_BYTES;
 pub use held::MAX_HELD_COMMANDS;
 pub use image::Image;

@@ -1,6 +1,6 @@
 //! Which clients may write. Only records that every shard sees change this, so all shards agree.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap};
 
 use gridlog_protocol::frontend::Refusal;
 use gridlog_protocol::value::Command;
@@ -18,8 +18,8 @@ const REVIEWS_PER_SLOT: usize = 256;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Sessions {
     table: HashMap<ClientId, Session, Hasher>,
-    /// Each session once, with the log time at which to see whether it has expired.
-    reviews: VecDeque<(u64, ClientId)>,
+    /// Each session once, ordered by the log time at which to see whether it has expired.
+    reviews: BTreeSet<(u64, ClientId)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,34 +28,46 @@ struct Session {
     floor: Seq,
     /// The last millisecond of its life. It ends then, however much later it leaves the table.
     until_ms: u64,
+    /// The TTL that its client was told of at the opening, and by which that client paces its
+    /// renewals. No renewal is for less, even if the setting has been lowered since.
+    promised_ttl_ms: u64,
 }
 
 impl Sessions {
     /// Returns false if the table is full.
-    pub fn open(&mut self, client: ClientId, principal: Principal, until_ms: u64) -> bool {
+    pub fn open(
+        &mut self,
+        client: ClientId,
+        principal: Principal,
+        now_ms: u64,
+        ttl_ms: u64,
+    ) -> bool {
         let has_room = self.table.len() < MAX_SESSIONS;
         if has_room {
-            self.table.insert(client, Session { principal, floor: Seq(0), until_ms });
-            self.reviews.push_back((until_ms, client));
+            let (until_ms, promised_ttl_ms) = (now_ms + ttl_ms, ttl_ms);
+            self.table
+                .insert(client, Session { principal, floor: Seq(0), until_ms, promised_ttl_ms });
+            self.reviews.insert((until_ms, client));
         }
         has_room
     }
 
-    /// Extends a session that is alive at `now_ms`, if `principal` owns it.
+    /// Extends a session that is alive at `now_ms`, if `principal` owns it. `ttl_ms` is the present
+    /// setting. Batchers space their renewals by that, so a raised one applies to every session.
     pub fn renew(
         &mut self,
         client: ClientId,
         principal: Principal,
         floor: Seq,
         now_ms: u64,
-        until_ms: u64,
+        ttl_ms: u64,
     ) {
         if let Some(session) = self.table.get_mut(&client)
             && now_ms <= session.until_ms
             && session.principal == principal
         {
             session.floor = session.floor.max(floor);
-            session.until_ms = until_ms;
+            session.until_ms = session.until_ms.max(now_ms + ttl_ms.max(session.promised_ttl_ms));
         }
     }
 
@@ -77,12 +89,13 @@ impl Sessions {
 
     pub fn remove_some_expired(&mut self, now_ms: u64) {
         for _ in 0..REVIEWS_PER_SLOT {
-            let Some((_, client)) = self.reviews.pop_front_if(|(due_ms, _)| *due_ms < now_ms)
+            let Some(&(_, client)) = self.reviews.first().filter(|(due_ms, _)| *due_ms < now_ms)
             else {
                 return;
             };
+            self.reviews.pop_first();
             match self.alive(client, now_ms) {
-                Some(session) => self.reviews.push_back((session.until_ms, client)),
+                Some(session) => _ = self.reviews.insert((session.until_ms, client)),
                 None => drop(self.table.remove(&client)),
             }
         }

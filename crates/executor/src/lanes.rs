@@ -211,8 +211,8 @@ impl<S: StateMachine> Lanes<S> {
 
 impl<S: StateMachine> Cell<S> {
     fn new(setup: &Setup, index: usize, common: &CommonState, backlogs: &Allowance) -> Self {
-        let &Setup { me, shard, session_ttl, lanes: count, .. } = setup;
-        let lane = Lane::new(LaneConfig { me, shard, index, count, session_ttl }, common.clone());
+        let &Setup { me, shard, lanes: count, .. } = setup;
+        let lane = Lane::new(LaneConfig { me, shard, index, count }, common.clone());
         let lane = lane.with_backlog_limit(backlogs.share());
         let lane = lane.with_feed_limit(setup.tuning.feed_bytes);
         Cell { lane, output: Output::default(), gauge: Gauge::new(setup.tuning.state_limit_bytes) }

@@ -11,7 +11,6 @@ pub struct Setup {
     pub shard: ShardId,
     /// The membership that the cluster was formatted with. An empty disk starts from it.
     pub first: Arc<Membership>,
-    pub session_ttl: Duration,
     pub lanes: usize,
     pub tuning: Tuning,
 }

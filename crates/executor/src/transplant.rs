@@ -12,6 +12,7 @@ use gridlog_protocol::{Membership, ShardId, Slot, StateMachine};
 use gridlog_storage::checkpoint::{Files, Incoming, pack_of};
 use gridlog_storage::fs::Reader;
 use gridlog_storage::{File, Fs};
+use serde::de::DeserializeOwned;
 
 use crate::keeper::Keeper;
 use crate::outgrown::write_outgrown;
@@ -34,6 +35,16 @@ impl<S: StateMachine, F: Fs> Donor<S, F> {
     /// Takes the next bytes of the files, in the order of their IDs.
     pub fn receive(&mut self, bytes: &[u8]) -> io::Result<()> {
         self.keeper.scribe.files.receive(&mut self.incoming, bytes)
+    }
+
+    /// Rewrites the common state among the files, which an earlier release encoded as `Old`.
+    pub fn upgrade_base<Old: DeserializeOwned>(
+        &mut self,
+        upgrade: impl FnOnce(Old) -> CommonState,
+    ) -> io::Result<()> {
+        let files = &self.keeper.scribe.files;
+        let Some(common) = files.read_base(&files.scan()?)?.map(upgrade) else { return Ok(()) };
+        files.write_base(common.slot(), &common, &mut |_| Ok(()))
     }
 
     pub fn load(&mut self) -> io::Result<()> {

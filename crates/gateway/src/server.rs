@@ -63,7 +63,6 @@ pub struct Gateway {
     address: SocketAddr,
     cluster: Cluster,
     tls: Option<Tls>,
-    session_ttl: Duration,
 }
 
 impl Gateway {
@@ -79,7 +78,7 @@ impl Gateway {
             return Err(GatewayError::Insecure(address));
         }
         let cluster = Cluster::with_tls(config, tls.clone());
-        Ok(Gateway { listener, address, cluster, tls, session_ttl: config.settings().session_ttl })
+        Ok(Gateway { listener, address, cluster, tls })
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -88,7 +87,7 @@ impl Gateway {
 
     /// Serves until `stop`, and then finishes the calls that it has begun.
     pub async fn serve(self, stop: impl Future<Output = ()>) -> Result<(), GatewayError> {
-        let Gateway { listener, cluster, tls, session_ttl, .. } = self;
+        let Gateway { listener, cluster, tls, .. } = self;
         let seats = seats();
         // Without TLS all callers are one, and there is nobody to leave room for.
         let each = if tls.is_some() { seats / 2 } else { seats };
@@ -104,8 +103,7 @@ impl Gateway {
         let (health, health_service) = tonic_health::server::health_reporter();
         report(&health, ServingStatus::Serving).await;
         let (stopping, is_stopping) = watch::channel(false);
-        let service =
-            NamespaceServer::new(Service { session_ttl, is_stopping: is_stopping.clone() });
+        let service = NamespaceServer::new(Service { is_stopping: is_stopping.clone() });
         let routes = reflection()
             .add_service(health_service)
             .add_service(service.max_decoding_message_size(REQUEST_BYTES));

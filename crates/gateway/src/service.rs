@@ -19,7 +19,6 @@ use crate::refusal::status;
 pub const LONGEST_CALL: Duration = Duration::from_secs(10);
 
 pub struct Service {
-    pub session_ttl: Duration,
     pub is_stopping: watch::Receiver<bool>,
 }
 
@@ -44,9 +43,10 @@ impl pb::namespace_server::Namespace for Service {
         let caller = caller(&request);
         let _turn = caller.turn().map_err(status)?;
         let client = caller.client().with_timeout(patience(&request));
+        let opened = client.open_session_with_ttl().await.map_err(status)?;
         Ok(Response::new(pb::OpenSessionResponse {
-            client: client.open_session().await.map_err(status)?.0,
-            idle_ms: self.session_ttl.as_millis() as u64,
+            client: opened.client.0,
+            idle_ms: opened.ttl.as_millis() as u64,
             remembered: Identity::REMEMBERED,
         }))
     }

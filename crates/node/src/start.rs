@@ -35,6 +35,9 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
     let dir = DataDir::open(&options.data, &options.identity(config))?;
     let (me, membership) = joining::join(config, &options.name, &dir, tls.as_ref(), &runtime)?;
     let member = &membership.nodes[&me];
+    if let Some(warning) = config.ignored_setting(&membership.settings) {
+        tracing::warn!("{warning}");
+    }
 
     let mut endpoint = listen(config, options, me, member, tls.clone())?;
     endpoint.set_membership(&membership);
@@ -132,7 +135,6 @@ fn executor<S: StateMachine>(
         me,
         shard,
         first: config.membership(),
-        session_ttl: config.settings().session_ttl,
         lanes: config.tuning.lanes.unwrap_or_else(|| Share::of(me, membership).lanes),
         tuning,
     };

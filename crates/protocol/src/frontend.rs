@@ -114,6 +114,8 @@ pub enum Response<'a> {
     SessionOpened {
         tag: Tag,
         client: ClientId,
+        /// The session lasts at least this long after each renewal, whatever is set later.
+        ttl_ms: u64,
     },
     Welcome {
         tag: Tag,

@@ -24,6 +24,7 @@ mod unbatcher;
 
 pub mod access;
 pub mod cache;
+pub mod cluster_settings;
 pub mod codec;
 pub mod context;
 pub mod disk;
@@ -46,6 +47,7 @@ mod testing;
 pub mod time;
 pub mod value;
 
+pub use cluster_settings::{ClusterSettings, Setting};
 pub use context::{Context, Effect};
 pub use grid::Grid;
 pub use host::Host;

@@ -1,10 +1,10 @@
-//! Who is in the cluster.
+//! Who is in the cluster, where the data is placed, and the settings that all must share.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Grid, NodeId, Placement, ShardId, Slot};
+use crate::{ClusterSettings, Epoch, Grid, NodeId, Placement, Setting, ShardId, Slot};
 
 #[derive(
     Clone,
@@ -56,10 +56,13 @@ pub struct Membership {
     pub nodes: BTreeMap<NodeId, Member>,
     /// Above every ID that was ever used.
     pub next_id: NodeId,
+    /// Above every shard number that was ever used. A shard that has been removed never returns.
+    pub next_shard: ShardId,
     pub grid: Grid,
     pub placement: Placement,
     /// Plain MultiPaxos: every client is sent to the leader's node.
     pub plain: bool,
+    pub settings: ClusterSettings,
 }
 
 /// Why a membership could not work.
@@ -81,6 +84,8 @@ pub enum Unsound {
     EmptyShard(ShardId),
     #[error("there must be at least one shard")]
     NoShards,
+    #[error("{0} must be from {range}", range = .0.range())]
+    OutOfRange(Setting),
 }
 
 impl Membership {
@@ -121,6 +126,9 @@ impl Membership {
         use strum::VariantArray;
         if let Some(&role) = Role::VARIANTS.iter().find(|&&r| self.with_role(r).next().is_none()) {
             return Err(Unsound::Missing(role));
+        }
+        if let Some(setting) = self.settings.out_of_range() {
+            return Err(Unsound::OutOfRange(setting));
         }
         self.check_nodes()?;
         self.check_grid()?;

@@ -1,4 +1,7 @@
-//! Timeouts and bounds. Any values are safe; the defaults suit one data centre.
+//! One node's own timeouts and bounds. The defaults suit one data centre.
+//!
+//! They may differ between nodes and change at any restart, so none may decide the result of a
+//! logged command. Those that do are [`ClusterSettings`](crate::ClusterSettings).
 
 use std::time::Duration;
 
@@ -9,8 +12,6 @@ pub struct Settings {
     pub patience: Duration,
     /// Batches grow so that a batcher or a proxy sends about this many messages a second at most.
     pub messages_per_second: u32,
-    /// A session ends after this much log time without a renewal. The same on every replica.
-    pub session_ttl: Duration,
     /// How long trimming waits for a replica that is down or behind, while there is room.
     pub trim_slack: Duration,
     /// Take it that no acceptor's disk is ever rolled back, as classic Paxos does.
@@ -39,7 +40,6 @@ impl Default for Settings {
         Settings {
             patience: Duration::from_millis(100),
             messages_per_second: 20_000,
-            session_ttl: Duration::from_secs(90),
             trim_slack: Duration::from_secs(20),
             trust_disks: false,
             state_limit_bytes: u64::MAX,

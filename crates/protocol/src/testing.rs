@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::{Context, Grid, Member, Membership, NodeId, Placement, Role, Settings};
+use crate::{Context, Grid, Member, Membership, NodeId, Placement, Role, Settings, ShardId};
 
 pub fn two_proxies() -> Context {
     proxies(2)
@@ -21,8 +21,10 @@ pub fn proxies(count: u32) -> Context {
         next_id: NodeId(count + 2),
         nodes: (1..=count).map(proxy).collect(),
         grid: Grid::new(Vec::new(), 1),
+        next_shard: ShardId(1),
         placement: Placement::even(1),
         plain: false,
+        settings: Default::default(),
     };
     Context::new(NodeId(count + 1), Arc::new(membership), Settings::default(), 1)
 }

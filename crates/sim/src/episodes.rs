@@ -1,6 +1,7 @@
 //! Faults that chance seldom arranges, arranged on purpose. A seed that happens upon one is led
 //! astray by the next change to the protocol, but these take their paths with any seed.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use gridlog_protocol::{Role, Time};
@@ -68,7 +69,8 @@ fn warmed_up(seed: u64, clients: usize) -> Result<World, Violation> {
         read_share: 0.2,
         ..Scenario::large(14, true)
     };
-    (scenario.settings.session_ttl, scenario.settings.trim_slack) = (ABSENCE / 2, Duration::ZERO);
+    Arc::make_mut(&mut scenario.first).settings.session_ttl_ms = ABSENCE.as_millis() as u64 / 2;
+    scenario.settings.trim_slack = Duration::ZERO;
     let mut world = World::new(Env::new(scenario, SmallRng::seed_from_u64(seed), false));
     world.run_until(Time::default() + WARM_UP)?;
     Ok(world)

@@ -55,13 +55,15 @@ impl Scenario {
             let chance = if fault.is_subtle() { variety + 0.25 } else { variety };
             (fault, u32::from(rng.random_bool(chance)) * pick(rng, [1, 2, 6]))
         });
+        let (faults, mut first) = (faults.collect(), layout(rng));
+        let messages_per_second = pick(rng, [2_000, 20_000]);
+        first.settings.session_ttl_ms = pick(rng, [3_000, 90_000, 90_000]);
         Scenario {
-            faults: faults.collect(),
-            first: Arc::new(layout(rng)),
+            faults,
+            first: Arc::new(first),
             settings: Settings {
                 patience: PATIENCE,
-                messages_per_second: pick(rng, [2_000, 20_000]),
-                session_ttl: PATIENCE * pick(rng, [30, 900, 900]),
+                messages_per_second,
                 trim_slack: PATIENCE * pick(rng, [0, 0, 5, 200]),
                 trust_disks: rng.random_bool(0.25),
                 state_limit_bytes: if rng.random_bool(0.1) { 2_000 } else { u64::MAX },
@@ -140,8 +142,10 @@ fn unstaffed(shards: u16, write_quorum: usize, plain: bool) -> Membership {
         nodes: BTreeMap::new(),
         next_id: NodeId(1),
         grid: Grid::new(Vec::new(), write_quorum),
+        next_shard: ShardId(shards),
         placement: Placement::even(shards),
         plain,
+        settings: Default::default(),
     }
 }
 

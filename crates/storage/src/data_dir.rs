@@ -11,9 +11,9 @@ use crate::fs::is_out_of_space;
 use crate::{Fs, RealFs};
 
 const IDENTITY_FILE: &str = "identity";
-const IDENTITY: Format = Format { kind: *b"identity", version: 1 };
+const IDENTITY: Format = Format { kind: *b"identity", version: 2 };
 const MEMBERSHIP_FILE: &str = "membership";
-const MEMBERSHIP: Format = Format { kind: *b"members ", version: 1 };
+const MEMBERSHIP: Format = Format { kind: *b"members ", version: 2 };
 /// What a new file system holds, and what a crash while claiming a folder leaves.
 const DEBRIS: [&str; 2] = ["lost+found", "identity.draft"];
 

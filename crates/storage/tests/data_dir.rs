@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use gridlog_protocol::{ClusterId, Grid, Membership, Placement};
+use gridlog_protocol::{ClusterId, Grid, Membership, Placement, ShardId};
 use gridlog_storage::data_dir::Refusal;
 use gridlog_storage::{DataDir, Identity};
 
@@ -53,8 +53,10 @@ fn a_cached_membership_comes_back_unless_it_is_damaged() {
         nodes: Default::default(),
         next_id: Default::default(),
         grid: Grid::new(Vec::new(), 1),
+        next_shard: ShardId(3),
         placement: Placement::even(3),
         plain: false,
+        settings: Default::default(),
     };
     dir.cache_membership(&membership).unwrap();
     assert_eq!(dir.cached_membership().unwrap(), Some(membership));

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use gridlog_protocol::disk::{DiskEvent, DiskJob, LOAD_LIMIT_BYTES, Record, Recovered, Vote};
 use gridlog_protocol::message::Progress;
 use gridlog_protocol::value::{Batch, Body, Stamp, Value};
-use gridlog_protocol::{Ballot, Grid, Membership, Placement, Slot, Ticket};
+use gridlog_protocol::{Ballot, Grid, Membership, Placement, ShardId, Slot, Ticket};
 use gridlog_storage::frame::{Format, Salt};
 use gridlog_storage::{File, Fs, MemFs, RealFs, VoteLog, VoteLogError, VoteLogOptions};
 use proptest::prelude::{any, proptest};
@@ -40,8 +40,10 @@ fn membership(since: u64) -> Record {
         nodes: BTreeMap::new(),
         next_id: Default::default(),
         grid: Grid::new(Vec::new(), 1),
+        next_shard: ShardId(1),
         placement: Placement::even(1),
         plain: false,
+        settings: Default::default(),
     };
     Record::Membership(membership.into())
 }
@@ -291,7 +293,7 @@ fn only_a_first_format_makes_a_log_whole() {
 #[test]
 fn a_log_from_another_release_is_refused() {
     let fs = formatted();
-    let preamble = Format { kind: *b"votes   ", version: 2 }.preamble(Salt(0));
+    let preamble = Format { kind: *b"votes   ", version: 99 }.preamble(Salt(0));
     fs.open(&segments(&fs)[0]).unwrap().write_at(0, &preamble).unwrap();
     let before = fs.snapshot();
     assert!(matches!(VoteLog::open(&fs, TINY, 1), Err(VoteLogError::Unreadable(_))));

@@ -15,6 +15,7 @@ mod member;
 mod node;
 mod pipe;
 mod restore;
+mod settings;
 mod shard;
 mod status;
 mod up;
@@ -50,6 +51,7 @@ pub enum Command {
     Grid(grid::Args),
     Shard(shard::Args),
     Volume(volume::Args),
+    Settings(settings::Args),
     Vouch(vouch::Args),
     Bench(gridlog_bench::Args),
     Chaos(gridlog_check::chaos::Args),
@@ -87,6 +89,7 @@ impl Command {
             Command::Grid(args) => grid::run(args, config),
             Command::Shard(args) => shard::run(args, config),
             Command::Volume(args) => volume::run(args, config),
+            Command::Settings(args) => settings::run(args, config),
             Command::Vouch(args) => vouch::run(args, config),
             Command::Bench(args) => gridlog_bench::run(args, || config.load()),
             Command::Chaos(args) => gridlog_check::chaos::run(args, &std::env::current_exe()?),

@@ -7,5 +7,6 @@ mod import;
 mod membership;
 mod old_backups;
 mod pipe;
+mod settings;
 mod shards;
 mod up;

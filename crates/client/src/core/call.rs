@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use gridlog_protocol::codec::{self, Malformed};
 use gridlog_protocol::frontend::REMEMBERED_WRITES;
 use gridlog_protocol::{ClientId, PartitionId, Route, Seq};
 
@@ -30,8 +31,27 @@ pub enum Call<'a> {
         width: u32,
         command: &'a [u8],
     },
-    /// Opens a session for [`Call::WriteAs`]. The result is an encoded [`ClientId`].
+    /// Opens a session for [`Call::WriteAs`]. The result is an encoded [`OpenedSession`].
     OpenSession,
+}
+
+/// A session that the cluster has just opened.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OpenedSession {
+    pub client: ClientId,
+    /// It may be idle for this long. A later change of the cluster's setting never shortens that.
+    pub ttl: Duration,
+}
+
+impl OpenedSession {
+    pub(super) fn encode(self) -> Vec<u8> {
+        codec::encode(&(self.client, self.ttl))
+    }
+
+    /// Reads the result of a [`Call::OpenSession`].
+    pub fn decode(result: &[u8]) -> Result<OpenedSession, Malformed> {
+        codec::decode(result).map(|(client, ttl)| OpenedSession { client, ttl })
+    }
 }
 
 /// Names one write for good.

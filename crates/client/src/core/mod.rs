@@ -29,7 +29,7 @@ use gridlog_protocol::frontend::Response;
 use gridlog_protocol::{ClientId, NodeId, Principal, Time, codec};
 
 use self::alarm::Alarm;
-pub use self::call::{Call, Failure, Full, Identity, Options, Token};
+pub use self::call::{Call, Failure, Full, Identity, OpenedSession, Options, Token};
 pub use self::directory::Directory;
 pub use self::link::{Link, LinkId};
 use self::requests::Requests;
@@ -185,8 +185,9 @@ impl Session {
         match response {
             Response::Result { tag, result } => self.requests.on_result(tag, result, now, on_done),
             Response::Refused { tag, why } => self.requests.on_refusal(tag, why, now, on_done),
-            Response::SessionOpened { tag, client } => {
-                self.requests.on_session_opened(tag, client, now, on_done);
+            Response::SessionOpened { tag, client, ttl_ms } => {
+                let opened = OpenedSession { client, ttl: Duration::from_millis(ttl_ms) };
+                self.requests.on_session_opened(tag, opened, now, on_done);
             }
             Response::Welcome { tag, welcome } => self.steering.on_welcome(id, tag, welcome, now),
             Response::Membership { membership, .. } => {

@@ -20,6 +20,7 @@ pub struct Numbering {
     finished: VecDeque<bool>,
     /// When the cluster was last sent something that keeps the session alive.
     touched: Time,
+    /// What the cluster promised when it opened the session.
     ttl: Duration,
 }
 

@@ -14,7 +14,7 @@ use super::link::Link;
 use super::numbering::Numbering;
 use super::steering::Demand;
 use super::window::{Kind, Number, Stage, Window};
-use super::{Call, Failure, Full, OnDone, Options, Token};
+use super::{Call, Failure, Full, OnDone, OpenedSession, Options, Token};
 
 pub struct Requests {
     pub options: Options,
@@ -233,17 +233,17 @@ impl Requests {
     pub fn on_session_opened(
         &mut self,
         tag: Tag,
-        client: ClientId,
+        opened: OpenedSession,
         now: Time,
         on_done: &mut impl OnDone,
     ) {
         self.fruitless_since = None;
         match self.window.get(tag).map(|pending| pending.kind) {
-            Some(Kind::OpenSession) => self.finish(tag, Ok(&codec::encode(&client)), now, on_done),
+            Some(Kind::OpenSession) => self.finish(tag, Ok(&opened.encode()), now, on_done),
             Some(Kind::OpenOwnSession) => {
                 self.window.remove(tag);
                 self.is_opening = false;
-                self.numbering = Some(Numbering::new(client, self.settings.session_ttl, now));
+                self.numbering = Some(Numbering::new(opened.client, opened.ttl, now));
                 self.parked.drain(..).rev().for_each(|tag| self.queue.push_front(tag));
             }
             _ => {}

@@ -266,7 +266,11 @@ impl World {
                 self.sessions += 1;
                 self.result(
                     link,
-                    &Response::SessionOpened { tag, client: ClientId(self.sessions) },
+                    &Response::SessionOpened {
+                        tag,
+                        client: ClientId(self.sessions),
+                        ttl_ms: self.membership.settings.session_ttl_ms,
+                    },
                     1,
                 );
             }

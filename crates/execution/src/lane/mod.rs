@@ -7,8 +7,6 @@ mod share;
 mod upcoming;
 mod write;
 
-use std::time::Duration;
-
 use gridlog_protocol::cache::fetch_span;
 use gridlog_protocol::record::{Record, Records};
 use gridlog_protocol::status::Mark;
@@ -34,6 +32,7 @@ const MOST_FETCHED_BYTES: usize = 64 << 10;
 /// How many halves are offered for sending again at once.
 const MAX_RESENT_HALVES: usize = 1 << 14;
 
+/// Where a lane runs. Nothing here may decide a result: whatever does is in the [`CommonState`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LaneConfig {
     pub me: NodeId,
@@ -41,8 +40,6 @@ pub struct LaneConfig {
     /// Which lane this is, of `count`. The count may differ between replicas, and between runs.
     pub index: usize,
     pub count: usize,
-    /// Must be the same on every replica.
-    pub session_ttl: Duration,
 }
 
 /// Is given every slot and every batch of reads, and takes from them what is for its partitions.

@@ -53,8 +53,9 @@ impl<S: StateMachine> Lane<S> {
                 self.open_session(ClientId(position.0), principal, responder, reply_to, sink);
             }
             Common::Renew { principal, client, floor } => {
-                let (now_ms, until_ms) = (self.common.log_ms(), self.session_until_ms());
-                self.common.sessions.renew(client, principal, floor, now_ms, until_ms);
+                let (now_ms, ttl_ms) =
+                    (self.common.log_ms(), self.common.settings().session_ttl_ms);
+                self.common.sessions.renew(client, principal, floor, now_ms, ttl_ms);
             }
             Common::Spanning { partitions, responder, command } => {
                 self.apply_spanning(partitions, &command, position, responder, sink);
@@ -85,9 +86,10 @@ impl<S: StateMachine> Lane<S> {
         reply_to: ReplyTo,
         sink: &mut Sink<'_>,
     ) {
-        let (tag, until_ms) = (reply_to.tag, self.session_until_ms());
-        let response = if self.common.sessions.open(client, principal, until_ms) {
-            Response::SessionOpened { tag, client }
+        let (now_ms, ttl_ms) = (self.common.log_ms(), self.common.settings().session_ttl_ms);
+        let tag = reply_to.tag;
+        let response = if self.common.sessions.open(client, principal, now_ms, ttl_ms) {
+            Response::SessionOpened { tag, client, ttl_ms }
         } else {
             Response::Refused { tag, why: Refusal::Again }
         };
@@ -232,10 +234,5 @@ impl<S: StateMachine> Lane<S> {
     #[inline]
     fn enter(&mut self, id: PartitionId) -> Option<&mut Partition<S>> {
         self.partitions.entry(id).or_insert_with(|| Partition::new(id)).enter(self.common.slot())
-    }
-
-    fn session_until_ms(&self) -> u64 {
-        let ttl_ms = u64::try_from(self.config.session_ttl.as_millis()).unwrap_or(u64::MAX);
-        self.common.log_ms().saturating_add(ttl_ms)
     }
 }

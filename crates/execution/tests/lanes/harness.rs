@@ -1,7 +1,6 @@
 //! One replica of each shard, with the test as batcher, leader and unbatcher.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use gridlog_execution::{CommonState, Lane, LaneConfig, Output};
 use gridlog_protocol::frontend::{Refusal, Response};
@@ -61,8 +60,10 @@ pub fn membership(shards: u16) -> Membership {
         nodes: (0..shards).map(|shard| (replica_of(ShardId(shard)), replica(shard))).collect(),
         next_id: NodeId(shards.into()),
         grid: Grid::new(Vec::new(), 1),
+        next_shard: ShardId(shards),
         placement: Placement::even(shards),
         plain: false,
+        settings: ClusterSettings { session_ttl_ms: SESSION_TTL_MS },
     }
 }
 
@@ -71,8 +72,8 @@ pub fn replica_of(shard: ShardId) -> NodeId {
 }
 
 pub fn lanes<S: StateMachine>(shard: ShardId, count: usize, common: &CommonState) -> Vec<Lane<S>> {
-    let (me, session_ttl) = (replica_of(shard), Duration::from_millis(SESSION_TTL_MS));
-    let config = |index| LaneConfig { me, shard, index, count, session_ttl };
+    let me = replica_of(shard);
+    let config = |index| LaneConfig { me, shard, index, count };
     (0..count).map(|index| Lane::new(config(index), common.clone())).collect()
 }
 
@@ -189,6 +190,15 @@ impl<S: StateMachine> Cluster<S> {
         });
     }
 
+    /// Logs a membership that differs only in the session TTL.
+    pub fn set_session_ttl(&mut self, session_ttl_ms: u64) {
+        self.membership.epoch.0 += 1;
+        self.membership.settings.session_ttl_ms = session_ttl_ms;
+        self.apply(Value::reconfigure(self.membership.clone().into()));
+        self.apply(Value::no_op(stamp(1, None)));
+        self.tick(0);
+    }
+
     /// Logs halves until there are no more.
     pub fn settle(&mut self) {
         while !self.halves.is_empty() {
@@ -280,7 +290,7 @@ pub fn replies(out: &mut Output) -> Vec<(Tag, Reply)> {
                 let (tag, reply) = match response.unwrap() {
                     Response::Result { tag, result } => (tag, Reply::Result(result.to_vec())),
                     Response::Refused { tag, why } => (tag, Reply::Refused(why)),
-                    Response::SessionOpened { tag, client } => (tag, Reply::Opened(client)),
+                    Response::SessionOpened { tag, client, .. } => (tag, Reply::Opened(client)),
                     other => panic!("a lane sent {other:?}"),
                 };
                 assert_eq!(conn.0, tag.0 / 5, "a reply went to the wrong connection");

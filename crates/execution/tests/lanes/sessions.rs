@@ -95,6 +95,36 @@ fn a_session_lasts_its_whole_term_and_is_never_revived() {
 }
 
 #[test]
+fn a_lowered_ttl_is_for_new_sessions_which_leave_the_table_before_the_older_ones() {
+    let (mut cluster, older) = start();
+    cluster.set_session_ttl(SESSION_TTL_MS / 3);
+    let newer = cluster.open();
+    cluster.add_renew(older, 0);
+    cluster.tick(1);
+    cluster.tick(SESSION_TTL_MS / 3);
+    assert_eq!(cluster.lanes[0].common().session_count(), 1);
+    let late = cluster.write(&Write::new(newer, 1, one(1)));
+    assert_eq!(cluster.refusal(late), Some(Refusal::SessionExpired));
+
+    cluster.tick(SESSION_TTL_MS - SESSION_TTL_MS / 3);
+    let in_time = cluster.write(&Write::new(older, 1, one(1)));
+    assert_eq!(cluster.seen(in_time).runs, 1);
+}
+
+#[test]
+fn a_raised_ttl_holds_from_a_sessions_next_renewal_and_revives_none() {
+    let (mut cluster, renewed) = start();
+    let idle = cluster.open();
+    cluster.set_session_ttl(SESSION_TTL_MS * 3);
+    cluster.add_renew(renewed, 0);
+    cluster.tick(0);
+    cluster.tick(SESSION_TTL_MS * 3);
+    let [in_time, late] = [renewed, idle].map(|it| cluster.write(&Write::new(it, 1, one(1))));
+    assert_eq!(cluster.seen(in_time).runs, 1);
+    assert_eq!(cluster.refusal(late), Some(Refusal::SessionExpired));
+}
+
+#[test]
 fn another_principal_can_neither_use_nor_renew_a_session() {
     let (mut cluster, client) = start();
     let principal = Principal(99);

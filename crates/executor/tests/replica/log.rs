@@ -37,14 +37,16 @@ pub fn membership(replicas: u32) -> Membership {
         nodes: replicas.chain([hub]).chain(PROXIES.map(|id| member(id, &[Role::Proxy]))).collect(),
         next_id: NodeId(200),
         grid: Grid::new(vec![vec![HUB]], 1),
+        next_shard: ShardId(1),
         placement: Placement::even(1),
         plain: false,
+        settings: ClusterSettings { session_ttl_ms: 24 * 3_600_000 },
     }
 }
 
 pub fn setup(me: NodeId, first: &Arc<Membership>, tuning: Tuning) -> Setup {
-    let (session_ttl, lanes) = (std::time::Duration::from_secs(1 << 20), 2 + me.0 as usize);
-    Setup { me, shard: SHARD, first: first.clone(), session_ttl, lanes, tuning }
+    let lanes = 2 + me.0 as usize;
+    Setup { me, shard: SHARD, first: first.clone(), lanes, tuning }
 }
 
 pub fn reply_to(tag: u64) -> ReplyTo {
@@ -66,8 +68,8 @@ pub struct Log {
 
 impl Log {
     pub fn new(first: &Arc<Membership>) -> Log {
-        let Setup { me, shard, session_ttl, .. } = setup(HUB, first, Tuning::tiny());
-        let config = LaneConfig { me, shard, index: 0, count: 1, session_ttl };
+        let Setup { me, shard, .. } = setup(HUB, first, Tuning::tiny());
+        let config = LaneConfig { me, shard, index: 0, count: 1 };
         let reference = Lane::new(config, CommonState::genesis(first));
         let mut log = Log { values: Vec::new(), marks: Vec::new(), reference, seq: 0 };
         let (reply_to, principal) = (reply_to(0), Principal(0));

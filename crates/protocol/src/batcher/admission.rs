@@ -31,7 +31,7 @@ const SESSIONS_AT_ONCE: u32 = 512;
 
 impl SessionAllowance {
     pub fn take(&mut self, cx: &Context) -> Result<(), Refusal> {
-        let price = cx.settings.session_ttl / SESSIONS_PER_TTL;
+        let price = cx.membership.settings.session_ttl() / SESSIONS_PER_TTL;
         if self.settled.since(cx.now) > price * SESSIONS_AT_ONCE {
             return Err(Refusal::Overloaded);
         }

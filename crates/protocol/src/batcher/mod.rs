@@ -27,6 +27,9 @@ use crate::{
     ClientId, ConnId, Context, Epoch, NodeId, Note, Principal, Role, Route, Seq, Tag, Time,
 };
 
+/// A busy session is renewed in the log this many times within the session TTL.
+const RENEWALS_PER_TTL: u32 = 100;
+
 pub(crate) struct Batcher {
     clients: HashMap<ConnId, Client>,
     writes: Writes,
@@ -54,10 +57,11 @@ impl Client {
         ReplyTo { unbatcher: self.unbatcher, conn: self.conn, tag }
     }
 
-    /// Every shard must hear that a session is alive, but about once a second is enough.
+    /// Logs that the session is alive, unless that was done a moment ago.
     fn renew(&mut self, client: ClientId, floor: Seq, writes: &mut Writes, cx: &Context) {
         if self.renewed.0 != client || self.renewed.1 <= cx.now {
-            self.renewed = (client, cx.now + cx.settings.session_ttl / 100);
+            let period = cx.membership.settings.session_ttl() / RENEWALS_PER_TTL;
+            self.renewed = (client, cx.now + period);
             writes.push_common(&Common::Renew { principal: self.principal, client, floor });
         }
     }
@@ -181,6 +185,8 @@ impl Batcher {
     }
 
     pub fn on_membership(&mut self, cx: &mut Context) {
+        // The session TTL may have been lowered, and with it the time between renewals.
+        self.clients.values_mut().for_each(|client| client.renewed = Default::default());
         self.shards = Shards::new(cx);
         self.writes.on_membership(cx);
         self.reads.on_membership(&mut self.shards, cx);

@@ -55,7 +55,6 @@ impl Executor {
             me,
             shard,
             first: env.scenario.first.clone(),
-            session_ttl: env.scenario.settings.session_ttl,
             lanes: env.rng.random_range(1..=3),
             tuning: if env.rng.random_bool(env.scenario.tiny_share) {
                 Tuning::tiny()

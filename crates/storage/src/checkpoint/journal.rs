@@ -17,7 +17,7 @@ use crate::frame::{self, BadFrame, Format, HEADER_BYTES, PREAMBLE_BYTES, Salt};
 use crate::fs::{Reader, is_out_of_space};
 use crate::{File, Fs};
 
-const FORMAT: Format = Format { kind: *b"gljournl", version: 1 };
+const FORMAT: Format = Format { kind: *b"gljournl", version: 2 };
 pub(super) const PREFIX: &str = "journal-";
 /// A segment is indexed at about this many places.
 const LANDMARKS: u64 = 256;

@@ -12,7 +12,7 @@ use super::ledger::{Place, Summary};
 use crate::frame::{self, Format, HEADER_BYTES, PREAMBLE_BYTES, Salt};
 use crate::{File, Fs};
 
-pub const FORMAT: Format = Format { kind: *b"votes   ", version: 1 };
+pub const FORMAT: Format = Format { kind: *b"votes   ", version: 2 };
 pub const SEAL_BYTES: u64 = HEADER_BYTES as u64 + 1;
 
 /// The kinds of file in the log's folder.

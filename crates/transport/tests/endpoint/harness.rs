@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use gridlog_protocol::codec::{self, Malformed};
 use gridlog_protocol::message::{Envelope, Message, Replies};
 use gridlog_protocol::{
-    ClusterId, ConnId, Epoch, Grid, Member, Membership, NodeId, Placement, Slot,
+    ClusterId, ConnId, Epoch, Grid, Member, Membership, NodeId, Placement, ShardId, Slot,
 };
 use gridlog_transport::handshake::{CallerReader, Greeting, Identity, WireError};
 use gridlog_transport::tls::{Holder, Tls};
@@ -94,8 +94,10 @@ impl Node {
             nodes: [(peer, member)].into(),
             next_id: NodeId(100),
             grid: Grid::new(Vec::new(), 1),
+            next_shard: ShardId(1),
             placement: Placement::even(1),
             plain: false,
+            settings: Default::default(),
         });
     }
 

@@ -18,6 +18,7 @@ pub fn of(survey: &Survey, config: &Config) -> Value {
         "machine": config.machine,
         "epoch": membership.epoch,
         "plain": membership.plain,
+        "settings": membership.settings,
         "shards": membership.shards().len(),
         "grid": { "write_quorum": membership.grid.write_quorum, "columns": columns },
         "leader": survey.leader_name(),

@@ -10,6 +10,7 @@ use gridlog_protocol::{NodeId, Role};
 use indicatif::HumanBytes;
 
 use super::{busiest, roles_of};
+use crate::commands::settings;
 use crate::common::say;
 use crate::table::{self, some_of};
 
@@ -43,6 +44,7 @@ fn headline(survey: &Survey, config: &Config) -> io::Result<()> {
     )?;
     let (rows, columns, shards) = (grid.rows(), grid.columns.len(), membership.shards().len());
     say!("grid {rows}x{columns}, write quorum {}, shards {shards}", grid.write_quorum)?;
+    say!("settings: {}", settings::summary(&membership.settings))?;
     say!("leader: {}", survey.leader_name().unwrap_or("none"))?;
     let Some((member, status)) = busiest(survey) else { return Ok(()) };
     say!(

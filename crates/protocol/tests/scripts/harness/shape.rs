@@ -56,8 +56,10 @@ impl Shape {
             next_id: NodeId(nodes.len() as u32 + 1),
             nodes,
             grid: Grid::new(seated.chunks(self.rows).map(Vec::from).collect(), self.write_quorum),
+            next_shard: ShardId(self.shards),
             placement: Placement::even(self.shards),
             plain: false,
+            settings: Default::default(),
         }
     }
 }

@@ -1,0 +1,107 @@
+//! Settings that decide results are in the log, and no edit of a file changes a result.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::harness::{Pipe, Shell, eventually};
+
+const CONFIG: &str = "gridlog-data/cluster.toml";
+const REPLICAS: [&str; 2] = ["replica-0-0", "replica-0-1"];
+
+/// Waits until `ms` of log time have passed, which a lease of that length measures.
+fn let_log_time_pass(shell: &Shell, ms: u64) {
+    let mut pipe = shell.pipe("--timeout 60");
+    pipe.ask(json!({"op": "create", "path": "/v/clock"}));
+    pipe.ok(json!({"op": "lease_acquire", "path": "/v/clock", "ttl_ms": ms}));
+    let mut lease = || pipe.ok(json!({"op": "stat", "path": "/v/clock"}))["lease"].take();
+    eventually("the lease has run out", || lease().is_null());
+}
+
+fn open_session(pipe: &mut Pipe) -> Value {
+    pipe.ok(json!({"op": "open_session"}))["client"].take()
+}
+
+fn create_as(client: &Value, seq: u64, path: &str) -> Value {
+    json!({"op": "create", "path": path, "client": client, "seq": seq})
+}
+
+/// Stops the cluster cleanly, writes `session_ttl_s` into its file, and starts it again. One
+/// replica replays its journal, and the other has lost its disk and starts from slot 1.
+fn restart_with_session_ttl_s(shell: &mut Shell, seconds: u64) {
+    assert!(shell.end_up(Signal::TERM));
+    let text = shell.read(CONFIG);
+    let others: Vec<_> = text.lines().filter(|line| !line.starts_with("session_ttl_s")).collect();
+    let edited = format!("\n[settings]\nsession_ttl_s = {seconds}\n");
+    shell.write(CONFIG, others.join("\n").replace("\n[settings]\n", &edited));
+    fs::remove_dir_all(shell.path(&format!("gridlog-data/{}", REPLICAS[1]))).unwrap();
+    shell.up("");
+    let is_serving = |name| shell.node(name)["replica"]["serving"] == true;
+    eventually("both replicas serve", || REPLICAS.into_iter().all(is_serving));
+}
+
+#[test]
+fn lowering_session_ttl_s_in_the_file_loses_no_acknowledged_write() {
+    let mut shell = Shell::with_cluster("--replicas 2");
+    shell.run("mkdir /v");
+    let mut pipe = shell.pipe("--timeout 60");
+    let client = open_session(&mut pipe);
+    let_log_time_pass(&shell, 1500);
+    let created = pipe.ok(create_as(&client, 1, "/v/kept"));
+
+    restart_with_session_ttl_s(&mut shell, 1);
+    let found = shell.pipe("--timeout 60").ok(json!({"op": "stat", "path": "/v/kept"}));
+    assert_eq!(found["id"], created["id"]);
+    shell.run("verify");
+    let log = shell.read("gridlog-data/replica-0-0.log");
+    assert!(log.contains("gridlog settings set session-ttl 1s"), "{log}");
+}
+
+#[test]
+fn raising_the_session_ttl_never_runs_a_write_that_was_refused() {
+    let mut shell = Shell::with_cluster("--replicas 2");
+    shell.run("mkdir /v");
+    shell.run("settings set session-ttl 1s");
+    let mut pipe = shell.pipe("--timeout 60");
+    let client = open_session(&mut pipe);
+    let_log_time_pass(&shell, 1500);
+    pipe.refused(create_as(&client, 1, "/v/refused"), "session_expired");
+
+    shell.run("settings set session-ttl 2m");
+    restart_with_session_ttl_s(&mut shell, 600);
+    shell.fail("stat /v/refused", "no such");
+    shell.run("verify");
+    assert_eq!(shell.status()["settings"]["session_ttl_ms"], 120_000);
+}
+
+#[test]
+fn lowering_the_session_ttl_spares_open_sessions_and_a_restore_keeps_it() {
+    let mut shell = Shell::with_cluster("");
+    shell.run("mkdir /v");
+    let mut pipe = shell.pipe("--timeout 60");
+    let earlier = open_session(&mut pipe);
+    assert!(shell.run("settings").contains("session-ttl  90s"));
+    shell.fail("settings set session-ttl 10ms", "session-ttl must be from 1s to 24h");
+    shell.fail("settings set session-ttl 20", "a unit");
+    shell.fail("settings set patience 1s", "the settings in the log are: session-ttl");
+    assert!(shell.run("settings set session-ttl 1s").contains("session-ttl  1s"));
+
+    let later = open_session(&mut pipe);
+    pipe.ok(create_as(&earlier, 1, "/v/a"));
+    let_log_time_pass(&shell, 1500);
+    pipe.ok(create_as(&earlier, 2, "/v/b"));
+    pipe.refused(create_as(&later, 1, "/v/c"), "session_expired");
+
+    shell.run("backup --to backup");
+    assert!(shell.end_up(Signal::TERM));
+    fs::remove_dir_all(shell.path("gridlog-data")).unwrap();
+    shell.run("restore --from backup --dir gridlog-data");
+    shell.up("");
+    assert!(shell.run("status").contains("session-ttl 1s"));
+    let mut pipe = shell.pipe("--timeout 60");
+    pipe.ok(json!({"op": "stat", "path": "/v/b"}));
+    let restored = open_session(&mut pipe);
+    let_log_time_pass(&shell, 1500);
+    pipe.refused(create_as(&restored, 1, "/v/c"), "session_expired");
+}

@@ -1,0 +1,70 @@
+//! The common state as release 0.1 wrote it, so that its backups can still be restored.
+
+use std::collections::BTreeMap;
+
+use gridlog_protocol::{
+    ClientId, ClusterSettings, Epoch, Placement, Position, Principal, Seq, ShardId, Slot,
+};
+use serde::Deserialize;
+
+use super::CommonState;
+use crate::clock::LogClock;
+use crate::feed::Watches;
+use crate::sessions::Sessions;
+use crate::unsettled::Unsettled;
+
+/// The [`CommonState`] of release 0.1, which had no settings in the log.
+#[derive(Deserialize)]
+pub struct CommonStateOfRelease01 {
+    slot: Slot,
+    epoch: Epoch,
+    placement: Placement,
+    placed_at: Slot,
+    gained_at: Slot,
+    lost_at: Slot,
+    may_grow: BTreeMap<ShardId, bool>,
+    next_position: Position,
+    clock: LogClock,
+    wall_ms: u64,
+    log_digest: u64,
+    sessions: BTreeMap<ClientId, OldSession>,
+    _session_reviews: Vec<(u64, ClientId)>,
+    watches: Watches,
+    unsettled: Unsettled,
+}
+
+#[derive(Deserialize)]
+struct OldSession {
+    principal: Principal,
+    floor: Seq,
+    until_ms: u64,
+}
+
+impl CommonStateOfRelease01 {
+    /// `settings` are those that the old cluster's configuration gave to its replicas.
+    pub fn upgrade(self, settings: ClusterSettings) -> CommonState {
+        let (mut sessions, ttl_ms) = (Sessions::default(), settings.session_ttl_ms);
+        for (client, OldSession { principal, floor, until_ms }) in self.sessions {
+            let renewed_ms = until_ms.saturating_sub(ttl_ms);
+            sessions.open(client, principal, renewed_ms, ttl_ms);
+            sessions.renew(client, principal, floor, renewed_ms, ttl_ms);
+        }
+        CommonState {
+            slot: self.slot,
+            epoch: self.epoch,
+            settings,
+            placement: self.placement,
+            placed_at: self.placed_at,
+            gained_at: self.gained_at,
+            lost_at: self.lost_at,
+            may_grow: self.may_grow,
+            next_position: self.next_position,
+            clock: self.clock,
+            wall_ms: self.wall_ms,
+            log_digest: self.log_digest,
+            sessions,
+            watches: self.watches,
+            unsettled: self.unsettled,
+        }
+    }
+}
