@@ -3,6 +3,7 @@
 mod commands;
 mod common;
 mod errors;
+mod escape;
 mod heap;
 mod logging;
 mod mover;

@@ -1,6 +1,6 @@
 //! The commands that people type to use the namespace.
 
-use std::io;
+use std::io::{self, Write};
 use std::time::Duration;
 
 use anyhow::anyhow;
@@ -9,7 +9,7 @@ use gridlog_cluster::Machine;
 use gridlog_metadata::api::{Answer, Attributes, Entry, Kind, Op, Quota};
 
 use crate::common::{ConfigPath, Timeout, block_on, say, seconds};
-use crate::errors;
+use crate::{errors, escape};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -33,12 +33,14 @@ pub enum Command {
     /// Show the attributes of a file or directory
     Stat(Target),
     /// List a directory, or the volumes
+    ///
+    /// Each entry is one line. Backslashes and control characters in a name are escaped, and
+    /// `printf %b` restores them.
     Ls {
         #[arg(default_value = "/", value_parser = path)]
         path: String,
-        /// Show mode, owner, size and version too
-        #[arg(short, long)]
-        long: bool,
+        #[command(flatten)]
+        format: ListFormat,
         #[command(flatten)]
         timeout: Timeout,
     },
@@ -145,6 +147,16 @@ pub struct Target {
     timeout: Timeout,
 }
 
+#[derive(clap::Args, Clone, Copy, Default)]
+pub struct ListFormat {
+    /// Show mode, owner, size and version too
+    #[arg(short, long)]
+    long: bool,
+    /// End each entry with NUL instead of a newline, and do not escape names
+    #[arg(short = '0', long)]
+    zero: bool,
+}
+
 #[derive(clap::Args)]
 pub struct Access {
     /// Permission bits, in octal. They are stored, not enforced
@@ -236,36 +248,40 @@ impl Target {
 
 pub fn run(command: Command, config: &ConfigPath) -> anyhow::Result<()> {
     let cluster = config.cluster_of(Machine::Metadata)?;
-    let ((op, timeout), is_long) =
-        (command.op(), matches!(command, Command::Ls { long: true, .. }));
+    let (op, timeout) = command.op();
+    let format = if let Command::Ls { format, .. } = command { format } else { Default::default() };
     block_on(async {
         let namespace = Namespace::from(timeout.client(&cluster));
         let execute = async |op: Op<'_>| {
             namespace.execute(op).await.map_err(|error| {
                 let (why, name) = (errors::explain(error, op, &cluster), error.name());
                 match op {
-                    Op::Rename { from, to, .. } => anyhow!("{from} to {to}: {why} [{name}]"),
-                    _ => anyhow!("{}: {why} [{name}]", op.path()),
+                    Op::Rename { from, to, .. } => {
+                        anyhow!("{} to {}: {why} [{name}]", escape::line(from), escape::line(to))
+                    }
+                    _ => anyhow!("{}: {why} [{name}]", escape::line(op.path())),
                 }
             })
         };
         let mut answer = execute(op).await?;
         loop {
-            show(&answer, is_long)?;
-            let Answer::Page { entries, more: true } = &answer else { return Ok(()) };
+            show(&answer, format)?;
+            let Answer::Page { entries, more: true } = &answer else {
+                return Ok(io::stdout().flush()?);
+            };
             let after = entries.last().map(|entry| &*entry.name);
             answer = execute(Op::List { path: op.path(), after, limit: None }).await?;
         }
     })
 }
 
-fn show(answer: &Answer, is_long: bool) -> io::Result<()> {
+fn show(answer: &Answer, format: ListFormat) -> io::Result<()> {
     match answer {
         Answer::Done | Answer::Created { .. } | Answer::Imported(_) => Ok(()),
         Answer::Changed { version: number } | Answer::Leased { token: number } => say!("{number}"),
         Answer::Stat(attributes) => show_attributes(attributes),
         Answer::Page { entries, .. } => {
-            entries.iter().try_for_each(|entry| show_entry(entry, is_long))
+            entries.iter().try_for_each(|entry| show_entry(entry, format))
         }
         Answer::Quota(Quota { names, bytes, used_names, used_bytes }) => {
             let limit = |limit: &Option<u64>| {
@@ -290,11 +306,13 @@ fn show_attributes(attributes: &Attributes) -> io::Result<()> {
     })
 }
 
-fn show_entry(Entry { name, attributes }: &Entry, is_long: bool) -> io::Result<()> {
+fn show_entry(Entry { name, attributes }: &Entry, format: ListFormat) -> io::Result<()> {
     let Attributes { kind, size, mode, owner, version, .. } = attributes;
     let slash = if *kind == Kind::Directory { "/" } else { "" };
-    match is_long {
-        true => say!("{mode:04o} {owner:>6} {size:>14} v{version:<4} {name}{slash}"),
-        false => say!("{name}{slash}"),
+    let (name, end) = if format.zero { (name.clone(), '\0') } else { (escape::line(name), '\n') };
+    let mut out = io::stdout();
+    if format.long {
+        write!(out, "{mode:04o} {owner:>6} {size:>14} v{version:<4} ")?;
     }
+    write!(out, "{name}{slash}{end}")
 }

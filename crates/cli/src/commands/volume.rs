@@ -9,7 +9,7 @@ use indicatif::HumanBytes;
 use crate::common::{ConfigPath, block_on, say};
 use crate::mover::{self, at_rest, census_of, existing};
 use crate::operator::{Operator, Patience};
-use crate::table;
+use crate::{escape, table};
 
 /// Show which shard holds each volume, or move one while it serves
 #[derive(clap::Args)]
@@ -72,7 +72,7 @@ async fn list(operator: &Operator, volumes: &[(String, PartitionId)]) -> anyhow:
             Some(weight) => [HumanBytes(weight.bytes).to_string(), weight.ops.to_string()],
             None => ["-", "-"].map(String::from),
         };
-        [name.clone(), shard, partition.to_string(), size, ops]
+        [escape::word(name), shard, partition.to_string(), size, ops]
     });
     Ok(table::print(["VOLUME", "SHARD", "PARTITION", "SIZE", "OPS/S A REPLICA"], rows)?)
 }
@@ -94,6 +94,7 @@ async fn relocate(
     let (shard, now) = (existing(&survey.membership, shard)?, at_rest(&survey.membership)?);
     if now.shard_of(partition) != shard {
         if !sharers.is_empty() {
+            let sharers: Vec<_> = sharers.iter().map(escape::word).collect();
             eprintln!("moving with it, in the same partition: {}", table::some_of(&sharers));
         }
         let mut target = now.clone();
@@ -101,5 +102,5 @@ async fn relocate(
         mover::check(&survey, &census_of(&survey), std::slice::from_ref(&target))?;
         operator.shift(now, &target).await?;
     }
-    Ok(say!("{name} is on shard {shard}")?)
+    Ok(say!("{} is on shard {shard}", escape::word(name))?)
 }

@@ -11,11 +11,13 @@ use serde_json::{Map, Value, json};
 use super::files::without_last_slash;
 use crate::common::{ConfigPath, Timeout, block_on, interrupted};
 use crate::errors::{PATH_RULES, explain_failure};
+use crate::escape;
 
 /// Print the changes at or below a path as they are committed, in log order
 ///
 /// Each line begins with a position. Give the last one that you have dealt with to --from, and the
 /// watch resumes with no gap and no repeat. It waits out outages, and runs until it is interrupted.
+/// Spaces, backslashes and control characters in a path are escaped, and `printf %b` restores them.
 #[derive(clap::Args)]
 pub struct Args {
     /// It need not exist. `/` watches every volume
@@ -91,8 +93,8 @@ fn line(Event { position, change }: Event, as_json: bool) -> String {
         return Value::Object(head.into_iter().chain(fields).collect::<Map<_, _>>()).to_string();
     }
     let words = fields.iter().map(|(name, value)| match (name.as_str(), value.as_str()) {
-        ("path", Some(path)) => format!(" {}", path.escape_debug()),
-        (_, Some(path)) => format!(" {name} {}", path.escape_debug()),
+        ("path", Some(path)) => format!(" {}", escape::word(path)),
+        (_, Some(path)) => format!(" {name} {}", escape::word(path)),
         (_, None) => format!(" {name}={value}"),
     });
     format!("{position} {op}{}", words.collect::<String>())

@@ -1,5 +1,10 @@
 //! The commands that people type.
 
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
+use serde_json::json;
+
 use crate::harness::Shell;
 
 #[test]
@@ -51,4 +56,25 @@ fn a_key_value_cluster_keeps_values() {
     shell.run("kv delete colour");
     shell.fail("kv get colour", "no such key");
     shell.fail("ls", "is of a kv cluster");
+}
+
+#[test]
+fn a_name_cannot_forge_a_line_or_a_field_of_the_output() {
+    let shell = Shell::with_cluster("--plain");
+    let mut pipe = shell.pipe("");
+    pipe.ok(json!({"op": "mkdir", "path": "/v"}));
+    let mut watch = shell.command("watch /v --count 1");
+    let mut watch = watch.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut said = BufReader::new(watch.stderr.take().unwrap()).lines();
+    assert!(said.next().unwrap().unwrap().starts_with("watching"));
+    pipe.ok(json!({"op": "mkdir", "path": "/w 0\nforged"}));
+    let id = &pipe.ok(json!({"op": "create", "path": "/v/a id=1\nb\u{1b}"}))["id"];
+    assert_eq!(shell.run("ls /v"), r"a id=1\nb\x1b");
+    assert!(shell.run("ls -l /v").ends_with(r" a id=1\nb\x1b"));
+    assert_eq!(shell.run("ls -0 /v"), "a id=1\nb\x1b\0");
+    assert!(shell.run("volume list").lines().last().unwrap().starts_with(r"w\x200\nforged "));
+    assert_eq!(
+        String::from_utf8(watch.wait_with_output().unwrap().stdout).unwrap().trim_end(),
+        format!(r"{id} create /v/a\x20id=1\nb\x1b id={id} size=0")
+    );
 }

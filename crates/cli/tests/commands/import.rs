@@ -1,15 +1,22 @@
 //! Loading a listing.
 
+use std::ffi::OsStr;
 use std::fmt::Write;
+use std::fs;
+use std::os::unix::ffi::OsStrExt;
+use std::process::{Command, Output};
 
 use serde_json::json;
 
 use crate::harness::Shell;
 
 #[test]
-fn an_import_keeps_attributes_makes_missing_directories_and_passes_over_links() {
+fn an_import_keeps_attributes_and_makes_missing_directories() {
     let shell = Shell::with_cluster("--plain");
-    shell.write("list", "d 4096 755 0 1.0 \nd 4096 700 5 2.5 d\nf 7 640 6 3.25 d/a b\nl 1 777 0 4 d/link\n/x/y/z\n/e/\n");
+    shell.write(
+        "list",
+        "d 4096 755 0 1.0 \0d 4096 700 5 2.5 d\0f 7 640 6 3.25 d/a b\0/x/y/z\0/e/\0",
+    );
     assert!(shell.run("import list --into /v/sub").contains("created 8 entries"));
     assert_eq!(shell.run("ls /v/sub"), "d/\ne/\nx/");
     let mut pipe = shell.pipe("");
@@ -27,9 +34,9 @@ fn an_import_that_is_stopped_goes_on_from_where_it_was() {
     let shell = Shell::with_cluster("--plain");
     let mut listing = String::new();
     for file in 0..200_000 {
-        writeln!(
+        write!(
             listing,
-            "/v{}/d{}/a-name-of-the-usual-length-{file}",
+            "/v{}/d{}/a-name-of-the-usual-length-{file}\0",
             file / 150_000,
             file / 2_500
         )
@@ -52,20 +59,130 @@ fn an_import_that_is_stopped_goes_on_from_where_it_was() {
 #[test]
 fn the_deepest_path_is_imported_though_its_directories_overflow_a_command() {
     let shell = Shell::with_cluster("--plain");
-    shell.write("list", "/a".repeat(2048));
+    shell.write("list", "/a".repeat(2048) + "\0");
     assert!(shell.run("import list").contains("created 2048 entries"));
 }
 
 #[test]
-fn a_bad_line_is_named_and_what_came_before_is_kept() {
+fn a_malformed_or_cut_off_record_is_named_and_what_came_before_is_kept() {
     let shell = Shell::with_cluster("--plain");
-    for (bad, complaint) in
-        [("/v/../x", "is not a path"), ("what", "write `/PATH`"), ("/top", "--into")]
-    {
-        shell.write("list", format!("/v/good\n{bad}\n"));
-        shell.fail("import list", "line 2");
-        shell.fail("import list", complaint);
+    for (bad, complaint) in [("what\0", "write `/PATH`"), ("/v/half-a-na", "cut off")] {
+        shell.write("list", format!("/v/good\0{bad}"));
+        shell.fail("import list --allow-dropped", "record 2");
+        shell.fail("import list --allow-dropped", complaint);
     }
     assert_eq!(shell.run("ls /v"), "good");
     shell.fail("import nowhere", "cannot read nowhere");
+}
+
+#[test]
+fn a_listing_with_newlines_is_refused_unless_that_is_asked_for() {
+    let shell = Shell::with_cluster("--plain");
+    for lines in [1, 10_000] {
+        shell.write("list", "/v/a\n".repeat(lines));
+        shell.fail("import list --allow-dropped", r"-printf '%y %s %m %U %T@ %P\0'");
+    }
+    assert_eq!(shell.run("ls"), "");
+    shell.run("import list --newlines");
+    shell.write("list", "/v/b\n/v/cut");
+    shell.fail("import list --newlines", "cut off");
+    shell.write("list", "/v/c\n/v/d\0/v/e\n");
+    shell.fail("import list --newlines", "leave out --newlines");
+    assert_eq!(shell.run("ls /v"), "a\nb\nc");
+}
+
+/// Runs an import that must exit with `code`, and returns the paths that it says it dropped.
+#[track_caller]
+fn dropped_by(shell: &Shell, line: &str, code: i32) -> Vec<String> {
+    let Output { status, stderr, .. } = shell.command(line).output().unwrap();
+    let said = String::from_utf8(stderr).unwrap();
+    assert_eq!(status.code(), Some(code), "{said}");
+    let lines = said.lines().filter_map(|line| line.strip_prefix("dropped "));
+    let mut paths: Vec<String> =
+        lines.map(|line| line.split_once(": ").unwrap().0.into()).collect();
+    paths.sort();
+    paths
+}
+
+/// Runs a shell script in the test's folder.
+fn sh(shell: &Shell, script: &str) {
+    let status = Command::new("bash").args(["-ec", script]).current_dir(shell.path("")).status();
+    assert!(status.unwrap().success(), "{script}");
+}
+
+#[test]
+fn the_documented_find_forges_nothing_and_every_dropped_entry_is_named() {
+    let shell = Shell::with_cluster("--plain");
+    let tree = |name: &[u8]| shell.path("tree").join(OsStr::from_bytes(name));
+    let mut kept = [" lead", "a\nf 9 4755 0 0 forged", "f 1 644 0 0 x", "tab\t\r\x1b[2J", "z\n"];
+    fs::create_dir_all(tree(b"bad\xff\n")).unwrap();
+    for name in kept.map(str::as_bytes).into_iter().chain([&b"bad\xff\n/child"[..]]) {
+        fs::write(tree(name), "").unwrap();
+    }
+    // Each level adds 251 bytes, so the last 24 are beyond the longest path.
+    let deep = "n=$(printf %0250d 0); for _ in {1..40}; do mkdir $n; cd -P $n; done";
+    sh(&shell, &format!("cd tree; ln -s z link; mkfifo pipe; mkdir ~deep; cd ./~deep; {deep}"));
+    let help = shell.run("import --help");
+    let find = help.lines().find(|line| line.trim().starts_with("find ")).unwrap();
+    sh(&shell, find.replace("/srv/acme", "tree").trim_end_matches('&'));
+
+    for (flags, code) in [("", 1), ("--allow-dropped", 0)] {
+        let dropped = dropped_by(&shell, &format!("import acme.list --into /v {flags}"), code);
+        assert_eq!(dropped[..4], [r"/v/bad\xff\n", r"/v/bad\xff\n/child", "/v/link", "/v/pipe"]);
+        assert_eq!(dropped.len(), 4 + 24);
+    }
+    kept.sort();
+    assert_eq!(shell.run("ls /v --zero"), kept.join("\0") + "\0~deep/\0");
+    assert!(shell.run("quota get /v").starts_with("names: 22 used"));
+}
+
+#[test]
+fn entries_that_conflict_or_cannot_exist_are_dropped_and_the_rest_are_imported() {
+    let shell = Shell::with_cluster("--plain");
+    for line in ["mkdir /v", "create /v/file", "mkdir /v/dir", "create /v/other --size 1"] {
+        shell.run(line);
+    }
+    let huge = |name, size: u64| format!("f {size} 644 0 0 v/{name}");
+    let records = [
+        "/v/file/",
+        "/v/file/a",
+        "/v/file/b/",
+        "/v/file/b/c",
+        "/v/dir",
+        "f 2 644 0 0 v/other",
+        "/v/../x",
+        "/top",
+        &huge("huge", 1 << 53),
+        &huge("half", 1 << 52),
+        &huge("more", 1 << 52),
+        "/v/dir/last",
+    ];
+    shell.write("list", records.join("\0") + "\0");
+    let expected =
+        "/top /v/../x /v/dir /v/file /v/file/a /v/file/b /v/file/b/c /v/huge /v/more /v/other";
+    assert_eq!(dropped_by(&shell, "import list", 1).join(" "), expected);
+    assert_eq!(shell.run("ls /v"), "dir/\nfile\nhalf\nother");
+    assert_eq!(shell.run("ls /v/dir"), "last");
+}
+
+#[test]
+fn a_resumed_import_names_what_the_earlier_runs_dropped() {
+    let shell = Shell::with_cluster("--plain");
+    let files = |volume| (0..30_000).map(move |file| format!("/{volume}/d/file-{file}\0"));
+    let listing: String = files("a").chain(files("b")).collect();
+    shell.write("list", format!("l 1 777 0 0 a/link\0{listing}"));
+    for line in ["mkdir /a", "mkdir /a/d", "mkdir /a/d/file-7", "mkdir /b"] {
+        shell.run(line);
+    }
+    for (names, loses_its_log) in [(1, false), (2, true)] {
+        shell.run(&format!("quota set /b --names {names}"));
+        shell.fail("import list --allow-dropped", "a quota would be exceeded");
+        assert!(shell.path("list.progress").exists());
+        if loses_its_log {
+            fs::remove_file(shell.path("list.dropped")).unwrap();
+        }
+        shell.run("quota set /b");
+        assert_eq!(dropped_by(&shell, "import list", 1), ["/a/d/file-7", "/a/link"]);
+        shell.run("rm /b/d/file-0");
+    }
 }

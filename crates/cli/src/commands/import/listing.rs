@@ -1,52 +1,143 @@
-//! The lines of a listing.
+//! Splits a listing into records, and parses them.
+//!
+//! A record ends with NUL, the one byte that no file name can hold, and its path is its last field.
+//! So nothing in a name can be mistaken for another field or another record.
 
+use std::io::{BufRead, Read};
+
+use anyhow::{Context, bail, ensure};
 use gridlog_metadata::NewEntry;
-use gridlog_metadata::api::{Kind, MAX_NUMBER};
+use gridlog_metadata::api::{Kind, MAX_NUMBER, MAX_PATH_BYTES};
 
-#[derive(Debug, PartialEq)]
-pub enum Line<'a> {
-    /// The entry's `name` is its whole path in the listing, without a slash at either end.
-    Entry(NewEntry<'a>),
-    /// Empty, or the top of the listed tree.
-    Nothing,
-    /// A link, a device or the like.
-    Unsupported,
-}
+use super::bookmark::Position;
+use super::dropped::Reason;
+
+/// Only this much of a record is kept. A longer one has a path that is too long.
+const MAX_RECORD_BYTES: u64 = 2 * MAX_PATH_BYTES as u64;
+/// A listing with no terminator this near its start is in the wrong format, and is read no further.
+const MAX_FIRST_RECORD_BYTES: u64 = 16 << 20;
 
 const FORMS: &str = "write `/PATH`, `/PATH/` or `KIND SIZE MODE OWNER MTIME PATH`; see --help";
+const NOT_NUL_TERMINATED: &str = r"it does not end with NUL. Make the listing with
+  find DIRECTORY -printf '%y %s %m %U %T@ %P\0'
+If its records end with newlines, and you are sure that no name holds one, pass --newlines";
+const CUT_OFF: &str = "the listing is cut off in the middle of it; make the listing again";
 
-pub fn parse(line: &[u8]) -> Result<Line<'_>, &'static str> {
-    let line = line.strip_suffix(b"\n").unwrap_or(line);
-    let line = str::from_utf8(line).map_err(|_| "names must be UTF-8")?;
-    let entry = match line.strip_prefix('/') {
-        _ if line.is_empty() => return Ok(Line::Nothing),
-        Some(path) => path.strip_suffix('/').map_or(NewEntry::file(path, 0), NewEntry::directory),
-        None => match detailed(line).ok_or(FORMS)? {
-            Some(entry) => entry,
-            None => return Ok(Line::Unsupported),
-        },
-    };
-    Ok(if entry.name.is_empty() { Line::Nothing } else { Line::Entry(entry) })
+/// What ends each record.
+#[derive(Clone, Copy, PartialEq)]
+#[repr(u8)]
+pub enum Terminator {
+    Nul = 0,
+    Newline = b'\n',
 }
 
-/// The inner `None` is for a kind that the namespace lacks.
-fn detailed(line: &str) -> Option<Option<NewEntry<'_>>> {
-    let mut fields = line.splitn(6, ' ');
-    let kind = match fields.next()? {
-        "f" => Some(Kind::File),
-        "d" => Some(Kind::Directory),
-        other if other.len() == 1 => None,
-        _ => return None,
-    };
-    let size = fields.next()?.parse().ok().filter(|&size| size <= MAX_NUMBER)?;
-    let mode = Some(u32::from_str_radix(fields.next()?, 8).ok()?);
-    let owner = Some(fields.next()?.parse().ok()?);
-    let seconds: f64 = fields.next()?.parse().ok()?;
+pub struct Listing<R> {
+    input: R,
+    terminator: Terminator,
+    position: Position,
+    record: Vec<u8>,
+}
+
+pub enum Record<'a> {
+    /// The entry's `name` is its whole path in the listing, without a slash at either end.
+    Entry(NewEntry<'a>),
+    /// An entry that the namespace cannot hold, with its path in the listing.
+    Unsupported(&'a [u8], Reason),
+    /// An empty record, or the directory at the top of the listed tree.
+    Nothing,
+}
+
+impl<R: BufRead> Listing<R> {
+    /// `input` must already be at `position`.
+    pub fn new(input: R, terminator: Terminator, position: Position) -> Self {
+        Listing { input, terminator, position, record: Vec::new() }
+    }
+
+    /// The end of the last record that was returned.
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    /// Returns `None` at the end. An error means that the listing itself is at fault, never a name.
+    pub fn next(&mut self) -> anyhow::Result<Option<Record<'_>>> {
+        let number = self.position.records + 1;
+        let place = || format!("record {number}");
+        let length = self.read_record().with_context(place)?;
+        if length == 0 {
+            return Ok(None);
+        }
+        self.position = Position { records: number, bytes: self.position.bytes + length };
+        let (entry, path) = parse_fields(&self.record).context(FORMS).with_context(place)?;
+        let is_truncated = length > MAX_RECORD_BYTES;
+        Ok(Some(match entry {
+            _ if is_truncated => Record::Unsupported(path, Reason::TooLong),
+            Some(entry) => with_name(entry, path),
+            None => Record::Unsupported(path, Reason::OtherKind),
+        }))
+    }
+
+    /// Keeps the start of the next record, without its terminator, and returns its whole length.
+    fn read_record(&mut self) -> anyhow::Result<u64> {
+        let (terminator, is_first) = (self.terminator as u8, self.position.records == 0);
+        let (mut length, mut overflow) = (0, Vec::new());
+        self.record.clear();
+        loop {
+            let piece = if length == 0 { &mut self.record } else { &mut overflow };
+            piece.clear();
+            let read = (&mut self.input).take(MAX_RECORD_BYTES).read_until(terminator, piece)?;
+            length += read as u64;
+            let has_ended = piece.pop_if(|last| *last == terminator).is_some();
+            ensure!(
+                self.terminator == Terminator::Nul || !piece.contains(&0),
+                "it holds a NUL, so leave out --newlines"
+            );
+            if has_ended || length == 0 {
+                return Ok(length);
+            }
+            if read == 0 || is_first && length > MAX_FIRST_RECORD_BYTES {
+                let is_other_format = is_first && self.terminator == Terminator::Nul;
+                bail!(if is_other_format { NOT_NUL_TERMINATED } else { CUT_OFF });
+            }
+        }
+    }
+}
+
+/// Returns the attributes, or `None` for a kind that the namespace lacks, and the path.
+fn parse_fields(record: &[u8]) -> Option<(Option<NewEntry<'static>>, &[u8])> {
+    let directory = Some(NewEntry::directory(""));
+    match record {
+        [] | b"/" => Some((directory, &[])),
+        [b'/', path @ .., b'/'] => Some((directory, path)),
+        [b'/', path @ ..] => Some((Some(NewEntry::file("", 0)), path)),
+        [kind, b' ', rest @ ..] => parse_detailed(*kind, rest),
+        _ => None,
+    }
+}
+
+fn parse_detailed(kind: u8, rest: &[u8]) -> Option<(Option<NewEntry<'static>>, &[u8])> {
+    let mut fields = rest.splitn(5, |&byte| byte == b' ');
+    let mut text = || str::from_utf8(fields.next()?).ok();
+    let size = text()?.parse().ok()?;
+    let mode = Some(u32::from_str_radix(text()?, 8).ok()?);
+    let owner = Some(text()?.parse().ok()?);
+    let seconds = text()?.parse::<f64>().ok().filter(|seconds| seconds.is_finite())?;
     let mtime_ms = Some(((seconds * 1000.0) as u64).min(MAX_NUMBER));
     let path = fields.next()?;
-    let name = path.strip_prefix('/').unwrap_or(path);
-    Some(kind.map(|kind| {
-        let size = if kind == Kind::File { size } else { 0 };
-        NewEntry { name, kind, size, mode, owner, mtime_ms }
-    }))
+    let entry = match kind {
+        b'f' => Some(NewEntry::file("", size)),
+        b'd' => Some(NewEntry::directory("")),
+        _ => None,
+    };
+    let entry = entry.map(|entry| NewEntry { mode, owner, mtime_ms, ..entry });
+    Some((entry, path.strip_prefix(b"/").unwrap_or(path)))
+}
+
+fn with_name<'a>(entry: NewEntry<'static>, path: &'a [u8]) -> Record<'a> {
+    match str::from_utf8(path) {
+        Err(_) => Record::Unsupported(path, Reason::NotUtf8),
+        Ok("") if entry.kind == Kind::Directory => Record::Nothing,
+        Ok("") => Record::Unsupported(path, Reason::BadName),
+        Ok(_) if entry.size > MAX_NUMBER => Record::Unsupported(path, Reason::TooLarge),
+        Ok(name) => Record::Entry(NewEntry { name, ..entry }),
+    }
 }

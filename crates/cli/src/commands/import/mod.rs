@@ -1,11 +1,15 @@
+//! `gridlog import`: loads a listing of an existing tree, and accounts for every entry in it.
+
+mod batch;
 mod bookmark;
+mod dropped;
 mod listing;
 mod packer;
 mod sender;
 
 use std::collections::HashSet;
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
+use std::io::{self, BufRead, BufReader, Seek, SeekFrom};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -13,24 +17,28 @@ use anstream::eprintln;
 use anyhow::{Context, anyhow, ensure};
 use gridlog_client::Namespace;
 use gridlog_cluster::Machine;
-use gridlog_metadata::api::{Kind, MAX_PATH_BYTES, volume_of};
+use gridlog_metadata::api::{Kind, MAX_NAME_BYTES, MAX_PATH_BYTES, volume_of};
 use gridlog_metadata::{NewEntry, Path};
 use indicatif::{ProgressBar, ProgressStyle};
 
+use self::batch::Batch;
 use self::bookmark::{Bookmark, Position};
-use self::listing::Line;
+use self::dropped::{Dropped, Reason};
+use self::listing::{Listing, Record, Terminator};
 use self::packer::Packer;
-use self::sender::Sender;
+use self::sender::{Section, Sender, Totals};
 use crate::common::{ConfigPath, say, seconds};
-use crate::errors::PATH_RULES;
 
-const MAX_LINE_BYTES: u64 = 2 * MAX_PATH_BYTES as u64;
+/// A batch is sent early once this many dropped entries wait to be reported with it.
+const MAX_UNREPORTED_DROPS: usize = 4096;
 
 /// Load an existing namespace from a listing, thousands of entries to a command
 ///
-/// Missing volumes and directories are made, and a name that exists is left as it is. If it is
-/// stopped, run it again: it goes on from where it was, by LISTING.progress. It is fastest when
-/// each directory's entries are together, as `find` prints them.
+/// Missing volumes and directories are made, and a name that exists is left as it is. An entry that
+/// cannot be imported is dropped and named on standard error. The rest are still imported, and the
+/// exit status is then 1. If it is stopped, run it again: it goes on from where it was, by
+/// LISTING.progress and LISTING.dropped. It is fastest when each directory's entries are together,
+/// as `find` prints them.
 #[derive(clap::Args)]
 #[command(after_long_help = HELP)]
 pub struct Args {
@@ -39,54 +47,60 @@ pub struct Args {
     /// The directory that the listing's paths are below
     #[arg(long, value_name = "PATH", default_value = "/", value_parser = super::files::path)]
     into: String,
+    /// Exit with status 0 even if entries were dropped. They are still named
+    #[arg(long)]
+    allow_dropped: bool,
+    /// Records end with a newline instead of NUL. Unsafe if others chose the names: one that holds
+    /// a newline can forge records
+    #[arg(long)]
+    newlines: bool,
     /// How long to retry each command
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
     timeout: Duration,
 }
 
-const HELP: &str = r"Each line of the listing is one of:
+const HELP: &str = r"Each record of the listing ends with a NUL byte, and is one of:
   /PATH                            an empty file
   /PATH/                           a directory
-  KIND SIZE MODE OWNER MTIME PATH  KIND is f or d (others are passed over), MODE is octal,
+  KIND SIZE MODE OWNER MTIME PATH  KIND is f or d (others are dropped), MODE is octal,
                                    and MTIME is in seconds since 1970
 
 Example:
-  find /srv/acme -printf '%y %s %m %U %T@ %P\n' > acme.list
-  gridlog import acme.list --into /acme";
+  find /srv/acme -printf '%y %s %m %U %T@ %P\0' > acme.list &&
+    gridlog import acme.list --into /acme";
 
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     let cluster = config.cluster_of(Machine::Metadata)?;
-    let bookmark = Bookmark::beside(&args.listing, config.load()?.cluster, &args.into);
-    let start = bookmark.as_ref().and_then(Bookmark::load).unwrap_or_default();
+    let mut bookmark = Bookmark::beside(&args.listing, config.load()?.cluster, &args.into);
+    let resumed = bookmark.as_mut().map(|bookmark| bookmark.resume(|line| eprintln!("{line}")));
+    let resumed = resumed.unwrap_or_default();
+    let start = resumed.position;
     let input =
         open(&args, start).with_context(|| format!("cannot read {}", args.listing.display()))?;
+    let terminator = if args.newlines { Terminator::Newline } else { Terminator::Nul };
     let bar = progress_bar(bookmark.as_ref().map(Bookmark::listing_bytes), start)?;
 
     // The client has a thread of its own, because this one blocks on the listing.
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let client = runtime.block_on(async { cluster.client() }).with_timeout(args.timeout);
-    let mut import = Import {
-        sender: Sender::new(Namespace::from(client), bookmark, bar, start),
-        packer: Packer::new(""),
-        volumes: HashSet::new(),
-        read: start,
-        unsupported: 0,
-    };
+    let sender = Sender::new(Namespace::from(client), bookmark, bar, resumed);
+    let mut import = Import::new(sender, &args.into, start);
     let began = Instant::now();
-    let outcome = runtime.block_on(import.all(input, args.into.trim_end_matches('/')));
-    let created = import.sender.finish(outcome.is_ok());
-    outcome.map_err(|error| {
-        anyhow!("{error:#}; what came before is kept, so run it again to go on")
+    let outcome = runtime.block_on(import.all(Listing::new(input, terminator, start)));
+    let Totals { created, dropped } = import.sender.finish(outcome.is_ok());
+    outcome.map_err(|error| match import.read.records {
+        0 => error,
+        _ => anyhow!("{error:#}; what came before is kept, so run it again to go on"),
     })?;
-    if import.unsupported > 0 {
-        eprintln!(
-            "passed over {} entries that are neither files nor directories",
-            import.unsupported
-        );
-    }
-    let (lines, took) = (import.read.lines - start.lines, began.elapsed().as_secs_f64());
-    Ok(say!("read {lines} lines and created {created} entries in {took:.1} s")?)
+    let (records, took) = (import.read.records - start.records, began.elapsed().as_secs_f64());
+    say!("read {records} records, created {created} entries and dropped {dropped} in {took:.1} s")?;
+    ensure!(
+        dropped == 0 || args.allow_dropped,
+        "{dropped} of the entries were dropped, as listed above, and all others are imported; \
+         pass --allow-dropped to accept that"
+    );
+    Ok(())
 }
 
 fn open(args: &Args, start: Position) -> io::Result<Box<dyn BufRead>> {
@@ -95,7 +109,7 @@ fn open(args: &Args, start: Position) -> io::Result<Box<dyn BufRead>> {
     }
     let mut file = File::open(&args.listing)?;
     if start.bytes > 0 {
-        eprintln!("resuming after line {}", start.lines);
+        eprintln!("resuming after record {}", start.records);
         file.seek(SeekFrom::Start(start.bytes))?;
     }
     Ok(Box::new(BufReader::with_capacity(1 << 20, file)))
@@ -112,37 +126,58 @@ fn progress_bar(total_bytes: Option<u64>, start: Position) -> anyhow::Result<Pro
 struct Import {
     sender: Sender,
     packer: Packer,
+    /// The directory that paths are below, without a slash at its end.
+    into: String,
     /// Those known to exist.
     volumes: HashSet<String>,
-    /// All of the listing up to here has been packed.
+    /// Every entry up to here has been packed or dropped.
     read: Position,
-    unsupported: u64,
+    /// The entries dropped since the last batch was sent.
+    dropped: Vec<Dropped>,
 }
 
 impl Import {
-    async fn all(&mut self, mut input: impl BufRead, into: &str) -> anyhow::Result<()> {
-        let (mut line, mut path) = (Vec::new(), String::new());
-        while (&mut input).take(MAX_LINE_BYTES).read_until(b'\n', &mut line)? > 0 {
-            match locate(&line, into, &mut path) {
-                Ok(Line::Entry(entry)) => self.add(&path, entry).await?,
-                Ok(Line::Unsupported) => self.unsupported += 1,
-                Ok(Line::Nothing) => {}
-                Err(fault) => {
-                    self.flush().await?;
-                    return Err(fault.context(format!("line {}", self.read.lines + 1)));
+    fn new(sender: Sender, into: &str, read: Position) -> Import {
+        let (packer, into) = (Packer::new(""), into.trim_end_matches('/').into());
+        Import { sender, packer, into, volumes: HashSet::new(), read, dropped: Vec::new() }
+    }
+
+    async fn all(&mut self, mut listing: Listing<impl BufRead>) -> anyhow::Result<()> {
+        let mut path = String::new();
+        let end = loop {
+            match listing.next() {
+                Ok(Some(Record::Entry(entry))) => {
+                    path.clear();
+                    path.extend([&self.into, "/", entry.name]);
+                    match check_path(&path, entry.kind) {
+                        Ok(()) => self.add(&path, entry).await?,
+                        Err(reason) => self.drop_entry(entry.name.as_bytes(), reason),
+                    }
                 }
+                Ok(Some(Record::Unsupported(name, reason))) => self.drop_entry(name, reason),
+                Ok(Some(Record::Nothing)) => {}
+                Ok(None) => break Ok(()),
+                Err(fault) => break Err(fault),
             }
-            self.read =
-                Position { lines: self.read.lines + 1, bytes: self.read.bytes + line.len() as u64 };
-            line.clear();
-        }
-        self.flush().await
+            self.read = listing.position();
+            if self.dropped.len() >= MAX_UNREPORTED_DROPS {
+                self.send_unfinished().await?;
+            }
+        };
+        self.send_unfinished().await?;
+        self.sender.settle(0).await?;
+        end
+    }
+
+    fn drop_entry(&mut self, name: &[u8], reason: Reason) {
+        self.dropped.push(Dropped { path: [self.into.as_bytes(), b"/", name].concat(), reason });
     }
 
     async fn add(&mut self, path: &str, entry: NewEntry<'_>) -> anyhow::Result<()> {
         let volume = &path[..1 + volume_of(path).len()];
         if volume != self.packer.volume() {
-            self.sender.send(self.packer.switch_to(volume), self.read).await?;
+            let batch = self.packer.switch_to(volume);
+            self.send(batch).await?;
             if self.volumes.insert(volume.into()) {
                 let attributes = if volume == path { entry } else { NewEntry::directory("") };
                 self.sender.make_volume(volume, attributes).await?;
@@ -150,31 +185,30 @@ impl Import {
         }
         if volume != path {
             for batch in self.packer.push(path, entry) {
-                self.sender.send(batch, self.read).await?;
+                self.send(batch).await?;
             }
         }
         Ok(())
     }
 
-    async fn flush(&mut self) -> anyhow::Result<()> {
-        self.sender.send(self.packer.take(), self.read).await?;
-        self.sender.settle(0).await
+    async fn send_unfinished(&mut self) -> anyhow::Result<()> {
+        let batch = self.packer.take();
+        self.send(batch).await
+    }
+
+    async fn send(&mut self, batch: Batch) -> anyhow::Result<()> {
+        let dropped = std::mem::take(&mut self.dropped);
+        self.sender.send(Section { batch, dropped, end: self.read }).await
     }
 }
 
-/// Parses a line, and leaves the whole path of its entry in `path`.
-fn locate<'a>(line: &'a [u8], into: &str, path: &mut String) -> anyhow::Result<Line<'a>> {
-    ensure!((line.len() as u64) < MAX_LINE_BYTES, "it is too long: {PATH_RULES}");
-    let line = listing::parse(line).map_err(|fault| anyhow!(fault))?;
-    if let Line::Entry(entry) = &line {
-        path.clear();
-        path.extend([into, "/", entry.name]);
-        let parsed =
-            Path::parse(path).map_err(|_| anyhow!("{path:?} is not a path: {PATH_RULES}"))?;
-        ensure!(
-            entry.kind == Kind::Directory || parsed.depth() > 1,
-            "the file {path} is not inside a volume; name one with --into"
-        );
+fn check_path(path: &str, kind: Kind) -> Result<(), Reason> {
+    let is_too_long =
+        || path.len() > MAX_PATH_BYTES || path.split('/').any(|name| name.len() > MAX_NAME_BYTES);
+    match Path::parse(path) {
+        Ok(parsed) if kind == Kind::File && parsed.depth() <= 1 => Err(Reason::OutsideVolumes),
+        Ok(_) => Ok(()),
+        Err(_) if is_too_long() => Err(Reason::TooLong),
+        Err(_) => Err(Reason::BadName),
     }
-    Ok(line)
 }

@@ -3,8 +3,10 @@
 //! Batches may be applied in any order, so each one makes every directory that it needs. One that
 //! exists already is skipped.
 
+use gridlog_metadata::NewEntry;
 use gridlog_metadata::api::Kind;
-use gridlog_metadata::{ImportBatch, NewEntry};
+
+use super::batch::{Batch, Origin, is_within};
 
 pub struct Packer {
     volume: String,
@@ -16,17 +18,12 @@ pub struct Packer {
     has_attributes: bool,
 }
 
-pub struct Batch {
-    pub entries: ImportBatch,
-    /// It makes a directory with default attributes, which an earlier batch may have the real
-    /// ones for. That happens only when a listing leaves a directory and comes back to it.
-    pub must_follow: bool,
-}
-
 struct Directory {
     path: String,
     /// Without its name. `None` if the listing has not just given it.
     listed: Option<NewEntry<'static>>,
+    /// What it is to the next batch that takes it.
+    origin: Origin,
 }
 
 impl Packer {
@@ -50,6 +47,7 @@ impl Packer {
             self.trail.push(Directory {
                 path: path.into(),
                 listed: Some(NewEntry { name: "", ..entry }),
+                origin: Origin::Listed,
             });
         }
         let mut full = Vec::new();
@@ -77,38 +75,29 @@ impl Packer {
     }
 
     fn walk_to(&mut self, directory: &str) {
-        let is_on_the_way = |step: &Directory| {
-            directory
-                .strip_prefix(&step.path)
-                .is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
-        };
-        while self.trail.pop_if(|step| !is_on_the_way(step)).is_some() {}
+        while self.trail.pop_if(|step| !is_within(directory, &step.path)).is_some() {}
         self.packed = self.packed.min(self.trail.len());
         let mut end = self.trail.last().map_or(&self.volume, |step| &step.path).len();
         for name in directory[end..].split('/').skip(1) {
             end += 1 + name.len();
-            self.trail.push(Directory { path: directory[..end].into(), listed: None });
+            let path = directory[..end].into();
+            self.trail.push(Directory { path, listed: None, origin: Origin::Implied });
         }
     }
 
     fn try_push(&mut self, parent: &str, file: Option<NewEntry<'_>>) -> bool {
-        while let Some(Directory { path, listed }) = self.trail.get(self.packed) {
+        while let Some(Directory { path, listed, origin }) = self.trail.get_mut(self.packed) {
             let (above, name) = split(path);
             let entry =
                 listed.map_or(NewEntry::directory(name), |listed| NewEntry { name, ..listed });
-            if !self.batch.entries.push(above, entry) {
+            if !self.batch.push(above, entry, *origin) {
                 return false;
             }
+            *origin = Origin::Repeated;
             self.batch.must_follow |= listed.is_none() && self.has_attributes;
             self.packed += 1;
         }
-        file.is_none_or(|file| self.batch.entries.push(parent, file))
-    }
-}
-
-impl Batch {
-    fn new(volume: &str) -> Batch {
-        Batch { entries: ImportBatch::new(volume), must_follow: false }
+        file.is_none_or(|file| self.batch.push(parent, file, Origin::Listed))
     }
 }
 

@@ -1,19 +1,20 @@
-//! Keeps several batches in flight, and records how far all before them have got.
+//! Keeps several batches in flight, and accounts for their entries in the listing's order.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use anstream::eprintln;
-use anyhow::{Context, bail};
+use anyhow::bail;
 use gridlog_client::{Error, Namespace};
-use gridlog_metadata::api::{self, Answer, Imported, Op};
-use gridlog_metadata::{ImportBatch, ImportItem, NewEntry};
-use gridlog_protocol::codec;
+use gridlog_metadata::NewEntry;
+use gridlog_metadata::api::{self, Op};
 use indicatif::{HumanCount, ProgressBar};
 use tokio::task::JoinHandle;
 
-use super::bookmark::{Bookmark, Position};
-use super::packer::Batch;
+use super::batch::Batch;
+use super::bookmark::{Bookmark, Position, Progress};
+use super::dropped::Dropped;
+use crate::escape;
 
 const BATCHES_IN_FLIGHT: usize = 8;
 const SAVE_EVERY: Duration = Duration::from_secs(1);
@@ -22,11 +23,24 @@ pub struct Sender {
     namespace: Namespace,
     bookmark: Option<Bookmark>,
     bar: ProgressBar,
-    /// Each with the position up to which the listing is in it or in those before.
-    in_flight: VecDeque<(JoinHandle<anyhow::Result<u32>>, Position)>,
-    done: Position,
+    in_flight: VecDeque<JoinHandle<anyhow::Result<(Section, u64)>>>,
+    done: Progress,
     saved: Instant,
     created: u64,
+}
+
+/// A stretch of the listing, from the end of the one before.
+pub struct Section {
+    pub batch: Batch,
+    /// Its entries that were not fit to send.
+    pub dropped: Vec<Dropped>,
+    pub end: Position,
+}
+
+pub struct Totals {
+    pub created: u64,
+    /// With those of the runs that this one resumed.
+    pub dropped: u64,
 }
 
 impl Sender {
@@ -34,7 +48,7 @@ impl Sender {
         namespace: Namespace,
         bookmark: Option<Bookmark>,
         bar: ProgressBar,
-        done: Position,
+        done: Progress,
     ) -> Sender {
         let (in_flight, saved) = (VecDeque::new(), Instant::now());
         Sender { namespace, bookmark, bar, in_flight, done, saved, created: 0 }
@@ -48,79 +62,82 @@ impl Sender {
         match self.namespace.execute(Op::Mkdir { path, mode, owner }).await {
             Ok(_) => self.created += 1,
             Err(Error::Rejected(api::Error::Exists)) => {}
-            Err(error) => bail!("cannot make the volume {path}: {error}"),
+            Err(error) => bail!("cannot make the volume {}: {error}", escape::word(path)),
         }
         Ok(())
     }
 
-    pub async fn send(
-        &mut self,
-        Batch { entries, must_follow }: Batch,
-        up_to: Position,
-    ) -> anyhow::Result<()> {
-        if !entries.is_empty() {
-            self.settle(if must_follow { 0 } else { BATCHES_IN_FLIGHT - 1 }).await?;
-            self.in_flight
-                .push_back((tokio::spawn(import(self.namespace.clone(), entries)), up_to));
+    pub async fn send(&mut self, section: Section) -> anyhow::Result<()> {
+        if section.batch.is_empty() && section.dropped.is_empty() {
+            return Ok(());
         }
+        self.settle(if section.batch.must_follow { 0 } else { BATCHES_IN_FLIGHT - 1 }).await?;
+        let namespace = self.namespace.clone();
+        self.in_flight.push_back(tokio::spawn(async move {
+            let created = section.batch.run(&namespace).await?;
+            Ok((section, created))
+        }));
         Ok(())
     }
 
     /// Waits until at most `leaving` batches are in flight.
     pub async fn settle(&mut self, leaving: usize) -> anyhow::Result<()> {
         while self.in_flight.len() > leaving {
-            let Some((task, up_to)) = self.in_flight.pop_front() else { break };
-            self.created += u64::from(task.await??);
-            self.done = up_to;
-            self.bar.set_position(up_to.bytes);
-            self.bar.set_message(format!("{} created", HumanCount(self.created)));
-            if self.saved.elapsed() >= SAVE_EVERY {
-                self.saved = Instant::now();
-                self.bookmark.iter().for_each(|bookmark| bookmark.save(up_to));
-                if self.bar.is_hidden() {
-                    eprintln!("{} lines imported", up_to.lines);
+            let (sections, created_all) = self.next_group().await?;
+            for mut section in sections {
+                if !created_all {
+                    section.dropped.extend(section.batch.find_dropped(&self.namespace).await?);
                 }
+                self.complete(section);
             }
         }
         Ok(())
     }
 
-    /// Returns how many entries were created.
-    pub fn finish(self, is_complete: bool) -> u64 {
+    /// Waits for the oldest batch, and says whether all its new entries were created.
+    ///
+    /// The service only counts what it creates. A later batch may have run first and created a
+    /// directory that they share, so a batch that falls short is counted with all those in flight.
+    async fn next_group(&mut self) -> anyhow::Result<(Vec<Section>, bool)> {
+        let (mut sections, mut expected) = (Vec::new(), self.created);
+        while let Some(task) = self.in_flight.pop_front() {
+            let (section, created) = task.await??;
+            expected += section.batch.new_entries();
+            self.created += created;
+            sections.push(section);
+            if self.created == expected {
+                return Ok((sections, true));
+            }
+        }
+        Ok((sections, false))
+    }
+
+    fn complete(&mut self, Section { dropped, end, .. }: Section) {
+        self.done = Progress { position: end, dropped: self.done.dropped + dropped.len() as u64 };
+        if !dropped.is_empty() {
+            self.bar.suspend(|| dropped.iter().for_each(|entry| eprintln!("{entry}")));
+        }
+        self.bar.set_position(end.bytes);
+        self.bar.set_message(format!("{} created", HumanCount(self.created)));
+        if let Some(bookmark) = &mut self.bookmark {
+            dropped.iter().for_each(|entry| bookmark.record(entry));
+        }
+        if self.saved.elapsed() >= SAVE_EVERY {
+            self.saved = Instant::now();
+            self.bookmark.iter_mut().for_each(|bookmark| bookmark.save(self.done));
+            if self.bar.is_hidden() {
+                eprintln!("{} records done", end.records);
+            }
+        }
+    }
+
+    pub fn finish(self, is_complete: bool) -> Totals {
         self.bar.finish_and_clear();
-        match &self.bookmark {
-            Some(bookmark) if is_complete => bookmark.remove(),
-            Some(bookmark) => bookmark.save(self.done),
+        match self.bookmark {
+            Some(bookmark) if is_complete || self.done.position.records == 0 => bookmark.remove(),
+            Some(mut bookmark) => bookmark.save(self.done),
             None => {}
         }
-        self.created
+        Totals { created: self.created, dropped: self.done.dropped }
     }
-}
-
-async fn import(namespace: Namespace, batch: ImportBatch) -> anyhow::Result<u32> {
-    let op = batch.op();
-    match namespace
-        .execute(op)
-        .await
-        .with_context(|| format!("cannot import into {}", op.path()))?
-    {
-        Answer::Imported(Imported { created, stopped: None, .. }) => Ok(created),
-        Answer::Imported(Imported { created, skipped, stopped: Some(error) }) => {
-            bail!("{}: {error}", path_of(op, created + skipped).unwrap_or_default())
-        }
-        _ => bail!(Error::Unreadable),
-    }
-}
-
-/// The path of one of an import's entries.
-fn path_of(op: Op<'_>, index: u32) -> Option<String> {
-    let Op::Import { path: mut directory, items, .. } = op else { return None };
-    let mut paths = codec::decode_each(items).flatten().filter_map(|item| match item {
-        ImportItem::In(path) => {
-            directory = path;
-            None
-        }
-        ImportItem::Entry(entry) => Some(format!("{directory}/{}", entry.name)),
-    });
-    paths.nth(index as usize)
 }

@@ -1,0 +1,169 @@
+//! One import command: running it, and finding the entries that it did not create.
+
+use anyhow::{Context, bail};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use gridlog_client::{Error, Namespace};
+use gridlog_metadata::api::{self, Answer, Attributes, Imported, Kind, MAX_NUMBER, Op};
+use gridlog_metadata::{ImportBatch, ImportItem, NewEntry};
+use gridlog_protocol::codec;
+
+use super::dropped::{Dropped, Reason};
+use crate::escape;
+
+/// How many entries are compared with the namespace at once.
+const STATS_IN_FLIGHT: usize = 512;
+
+/// Why an entry is in a batch.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Origin {
+    Listed,
+    /// A directory that the listing leaves out, above an entry that it has.
+    Implied,
+    /// A directory that an earlier batch also has.
+    Repeated,
+}
+
+pub struct Batch {
+    entries: ImportBatch,
+    /// One for each of `entries`.
+    origins: Vec<Origin>,
+    /// It makes a directory with default attributes, which an earlier batch may have the real
+    /// ones for. That happens only when a listing leaves a directory and comes back to it.
+    pub must_follow: bool,
+}
+
+impl Batch {
+    pub fn new(volume: &str) -> Batch {
+        Batch { entries: ImportBatch::new(volume), origins: Vec::new(), must_follow: false }
+    }
+
+    /// Returns false if the batch is full.
+    pub fn push(&mut self, directory: &str, entry: NewEntry<'_>, origin: Origin) -> bool {
+        let fits = self.entries.push(directory, entry);
+        self.origins.extend(fits.then_some(origin));
+        fits
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    /// How many entries no earlier batch has.
+    pub fn new_entries(&self) -> u64 {
+        self.origins.iter().filter(|&&origin| origin != Origin::Repeated).count() as u64
+    }
+
+    /// Returns how many entries it created. It goes on past those that can never be created, and
+    /// fails on an error that an operator can remove, such as a quota.
+    pub async fn run(&self, namespace: &Namespace) -> anyhow::Result<u64> {
+        let (mut remaining, mut total) = (self.entries.clone(), 0);
+        while !remaining.is_empty() {
+            let Imported { created, skipped, stopped } = import(namespace, &remaining).await?;
+            total += u64::from(created);
+            let Some(error) = stopped else { break };
+            let mut rest = entries_of(&remaining).skip((created + skipped) as usize);
+            let (directory, entry) = rest.next().ok_or(Error::Unreadable)?;
+            let below_file = match error {
+                api::Error::NotADirectory => Some(directory),
+                api::Error::QuotaExceeded
+                    if overflows_volume(namespace, directory, entry).await? =>
+                {
+                    None
+                }
+                _ => bail!("{}: {error}", escape::word(format!("{directory}/{}", entry.name))),
+            };
+            let rest = rest.filter(|&(its, _)| below_file.is_none_or(|top| !is_within(its, top)));
+            remaining = batch_of(remaining.op().path(), rest);
+        }
+        Ok(total)
+    }
+
+    /// Compares each listed entry with the namespace, once the batch has run.
+    pub async fn find_dropped(&self, namespace: &Namespace) -> anyhow::Result<Vec<Dropped>> {
+        let entries = entries_of(&self.entries).zip(&self.origins);
+        let listed = entries.filter(|&(_, &origin)| origin == Origin::Listed);
+        stream::iter(listed)
+            .map(|((directory, entry), _)| compare(namespace, directory, entry))
+            .buffered(STATS_IN_FLIGHT)
+            .try_filter_map(async |dropped| Ok(dropped))
+            .try_collect()
+            .await
+    }
+}
+
+async fn import(namespace: &Namespace, batch: &ImportBatch) -> anyhow::Result<Imported> {
+    let failed = || format!("cannot import into {}", escape::word(batch.op().path()));
+    match namespace.execute(batch.op()).await.with_context(failed)? {
+        Answer::Imported(imported) => Ok(imported),
+        _ => bail!(Error::Unreadable),
+    }
+}
+
+/// Whether the file would pass the limit that every volume has, which no quota can raise.
+async fn overflows_volume(
+    namespace: &Namespace,
+    directory: &str,
+    file: NewEntry<'_>,
+) -> Result<bool, Error> {
+    let volume = namespace.quota_get(&format!("/{}", api::volume_of(directory))).await?;
+    Ok(volume.used_bytes + file.size > MAX_NUMBER)
+}
+
+async fn compare(
+    namespace: &Namespace,
+    directory: &str,
+    entry: NewEntry<'_>,
+) -> anyhow::Result<Option<Dropped>> {
+    let path = format!("{directory}/{}", entry.name);
+    let reason = match namespace.stat(&path).await {
+        Ok(found) => difference(entry, &found),
+        Err(Error::Rejected(api::Error::NotADirectory)) => Some(Reason::BelowFile),
+        Err(Error::Rejected(api::Error::NotFound))
+            if overflows_volume(namespace, directory, entry).await? =>
+        {
+            Some(Reason::TooLarge)
+        }
+        Err(error) => bail!("cannot check {}: {error}", escape::word(&path)),
+    };
+    Ok(reason.map(|reason| Dropped { path: path.into(), reason }))
+}
+
+/// Directories of one name are merged, and a record that is only a path gives no attributes.
+fn difference(listed: NewEntry<'_>, found: &Attributes) -> Option<Reason> {
+    if listed.kind != found.kind {
+        return Some(Reason::TakenByOtherKind);
+    }
+    let is_compared = listed.kind == Kind::File && listed.mode.is_some();
+    let is_same = (listed.size, listed.mode, listed.owner, listed.mtime_ms)
+        == (found.size, Some(found.mode), Some(found.owner), Some(found.mtime_ms));
+    (is_compared && !is_same).then_some(Reason::TakenByOtherFile)
+}
+
+/// Each entry, with the path of its directory.
+fn entries_of(batch: &ImportBatch) -> impl Iterator<Item = (&str, NewEntry<'_>)> {
+    let Op::Import { path: mut directory, items, .. } = batch.op() else {
+        unreachable!("a batch is an import")
+    };
+    codec::decode_each(items).flatten().filter_map(move |item| match item {
+        ImportItem::In(path) => {
+            directory = path;
+            None
+        }
+        ImportItem::Entry(entry) => Some((directory, entry)),
+    })
+}
+
+fn batch_of<'a>(
+    volume: &str,
+    entries: impl Iterator<Item = (&'a str, NewEntry<'a>)>,
+) -> ImportBatch {
+    let mut batch = ImportBatch::new(volume);
+    for (directory, entry) in entries {
+        assert!(batch.push(directory, entry), "part of a batch fits in a batch");
+    }
+    batch
+}
+
+pub fn is_within(path: &str, directory: &str) -> bool {
+    path.strip_prefix(directory).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
+}

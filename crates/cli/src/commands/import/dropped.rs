@@ -1,0 +1,42 @@
+//! Entries of the listing that are not imported, and why.
+
+use std::fmt;
+
+use crate::escape;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Reason {
+    OtherKind,
+    NotUtf8,
+    TooLong,
+    BadName,
+    TooLarge,
+    OutsideVolumes,
+    TakenByOtherKind,
+    TakenByOtherFile,
+    BelowFile,
+}
+
+pub struct Dropped {
+    /// Where it would have been in the namespace.
+    pub path: Vec<u8>,
+    pub reason: Reason,
+}
+
+/// One line, whatever bytes the path holds.
+impl fmt::Display for Dropped {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let why = match self.reason {
+            Reason::OtherKind => "it is neither a file nor a directory",
+            Reason::NotUtf8 => "its path is not UTF-8",
+            Reason::TooLong => "its path is over 4,096 bytes, or has a name of over 255",
+            Reason::BadName => "its path has a name that is empty, `.` or `..`",
+            Reason::TooLarge => "its size would take the volume to 2^53 bytes or more",
+            Reason::OutsideVolumes => "a file must be inside a volume; name one with --into",
+            Reason::TakenByOtherKind => "an entry of the other kind has that name",
+            Reason::TakenByOtherFile => "a file with other attributes has that name",
+            Reason::BelowFile => "a file has the name of a directory above it",
+        };
+        write!(f, "dropped {}: {why}", escape::word(&self.path))
+    }
+}
