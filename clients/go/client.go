@@ -31,7 +31,8 @@ type Config struct {
 	TLS *tls.Config
 	// Timeout limits a call whose context has no deadline. The default is 10 s.
 	Timeout time.Duration
-	// DialOptions are added to the client's own.
+	// DialOptions are added to the client's own. An interceptor must pass on the context that it is
+	// given, or one derived from it: that is how the client knows whether a write was sent.
 	DialOptions []grpc.DialOption
 }
 
@@ -59,6 +60,7 @@ func New(config Config) (*Client, error) {
 		grpc.WithTransportCredentials(security),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: redial, MinConnectTimeout: 5 * time.Second}),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxAnswerBytes)),
+		grpc.WithStatsHandler(sendTracker{}),
 	}, config.DialOptions...)
 
 	c := &Client{timeout: cmp.Or(config.Timeout, 10*time.Second)}

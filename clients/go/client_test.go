@@ -13,6 +13,8 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -231,4 +233,70 @@ func TestAWatchSeesEachChangeOnceThroughALeaderKillAndAGatewayKill(t *testing.T)
 		equal(t, must(change, err)(t).Op, pb.Change_OP_DELETE)
 		break
 	}
+}
+
+func TestAWriteThatNeverLeftTheProcessFailsAtOnceAndDefinitely(t *testing.T) {
+	var attempts atomic.Int64
+	var lastSeq atomic.Uint64
+	counting := grpc.WithUnaryInterceptor(func(
+		ctx context.Context, method string, request, answer any,
+		conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+	) error {
+		if q, ok := request.(*pb.CreateRequest); ok {
+			attempts.Add(1)
+			lastSeq.Store(q.Identity.Seq)
+		}
+		return invoke(ctx, method, request, answer, conn, options...)
+	})
+	ctx := t.Context()
+	files := start(t).client(counting, grpc.WithDefaultCallOptions(grpc.MaxCallSendMsgSize(2000)))
+	must(files.Create(ctx, "/acme/first", none))(t)
+
+	// These are refused before they are given a number.
+	cancelled, cancel := context.WithCancel(ctx)
+	cancel()
+	fails(t, failure(files.Create(cancelled, file, none)), gridlog.ErrUnavailable)
+	fails(t, failure(files.Create(ctx, "/acme/\xff", none)), gridlog.ErrInvalid)
+	fails(t, failure(files.Create(ctx, strings.Repeat("/acme", 1<<18), none)), gridlog.ErrInvalid)
+	fails(t, failure(files.Stat(ctx, "/acme/\xff")), gridlog.ErrInvalid)
+	fails(t, failure(files.Watch(ctx, "/acme/\xff")), gridlog.ErrInvalid)
+	must(files.Create(ctx, "/acme/second", none))(t)
+	equal(t, lastSeq.Load(), 2)
+
+	// gRPC refuses these, and each is tried only once.
+	fails(t, failure(files.Create(ctx, strings.Repeat("/acme", 500), none)), gridlog.ErrInvalid)
+	badHeader := metadata.AppendToOutgoingContext(ctx, "bad key", "")
+	fails(t, failure(files.Create(badHeader, file, none)), gridlog.ErrInvalid)
+	must(files.Create(ctx, "/acme/third", none))(t)
+	check(t, files.Close())
+	fails(t, failure(files.Create(ctx, file, none)), gridlog.ErrUnavailable)
+	equal(t, attempts.Load(), 6)
+}
+
+func TestALocalFailureDoesNotHideAnEarlierAttemptThatMayHaveRun(t *testing.T) {
+	var files *gridlog.Client
+	files = start(t).client(losingAnswers(func(*pb.SetAttrRequest) bool { return files.Close() == nil }))
+	must(files.Create(t.Context(), file, none))(t)
+	fails(t, failure(files.SetAttr(t.Context(), file, none, always)), gridlog.ErrUnknown)
+}
+
+func TestAWriteIsNotInDoubtIfNoGatewayCouldBeReached(t *testing.T) {
+	var conn atomic.Pointer[grpc.ClientConn]
+	c := start(t)
+	files := c.client(grpc.WithUnaryInterceptor(func(
+		ctx context.Context, method string, request, answer any,
+		used *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+	) error {
+		conn.Store(used)
+		return invoke(ctx, method, request, answer, used, options...)
+	}))
+	must(files.Create(t.Context(), file, none))(t)
+	for _, gateway := range c.gateways {
+		check(t, gateway.Kill())
+		must(gateway.Wait())(t)
+	}
+	eventually(t, func() bool { return conn.Load().GetState() != connectivity.Ready })
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	fails(t, files.Delete(ctx, file, always), gridlog.ErrUnavailable)
 }

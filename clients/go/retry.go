@@ -14,6 +14,7 @@ import (
 	health "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"gridlog/pb"
 )
@@ -37,22 +38,26 @@ type rpc[Q, A any] func(pb.NamespaceClient, context.Context, Q, ...grpc.CallOpti
 // attempt makes one call. On failure, the Code is what is known of this attempt alone.
 func attempt[Q, A any](ctx context.Context, g *gateway, method rpc[Q, A], request Q) (A, Code, error) {
 	var none A
-	if err := g.check(ctx); err != nil {
-		return none, ErrUnavailable, err
+	if code, why := g.check(ctx); why != nil {
+		return none, code, why
 	}
+	ctx, wasSent := trackSending(ctx)
 	var trailer metadata.MD
 	answer, err := method(pb.NewNamespaceClient(g.conn), ctx, request, grpc.Trailer(&trailer))
 	if err == nil {
 		return answer, "", nil
 	}
-	code, why := g.verdict(trailer, err)
+	code, why := g.verdict(trailer, err, wasSent.Load())
 	return none, code, why
 }
 
-func (g *gateway) verdict(trailer metadata.MD, err error) (Code, error) {
+func (g *gateway) verdict(trailer metadata.MD, err error, wasSent bool) (Code, error) {
 	failure := status.Convert(err)
 	if names := trailer.Get("gridlog-error"); len(names) == 1 {
 		return Code(names[0]), errors.New(strings.TrimPrefix(failure.Message(), names[0]+": "))
+	}
+	if !wasSent {
+		return g.notSent(err)
 	}
 	// A gateway says this of a request that is too large to read, and nothing else does.
 	if failure.Code() == codes.OutOfRange {
@@ -61,19 +66,23 @@ func (g *gateway) verdict(trailer metadata.MD, err error) (Code, error) {
 	return ErrUnknown, fmt.Errorf("%s: %w", g.conn.Target(), err)
 }
 
-func (g *gateway) check(ctx context.Context) error {
+// check asks a gateway that has failed whether it serves again.
+func (g *gateway) check(ctx context.Context) (Code, error) {
 	if g.answering.Load() {
-		return nil
+		return "", nil
 	}
+	ctx, wasSent := trackSending(ctx)
 	report, err := health.NewHealthClient(g.conn).Check(ctx, &health.HealthCheckRequest{})
-	if err != nil {
-		return fmt.Errorf("%s: %w", g.conn.Target(), err)
-	}
-	if report.Status != health.HealthCheckResponse_SERVING {
-		return fmt.Errorf("%s is stopping, or cut off from the cluster", g.conn.Target())
+	switch {
+	case err != nil && !wasSent.Load():
+		return g.notSent(err)
+	case err != nil:
+		return ErrUnavailable, fmt.Errorf("%s: %w", g.conn.Target(), err)
+	case report.Status != health.HealthCheckResponse_SERVING:
+		return ErrUnavailable, fmt.Errorf("%s is stopping, or cut off from the cluster", g.conn.Target())
 	}
 	g.answering.Store(true)
-	return nil
+	return "", nil
 }
 
 // moveOn leaves the gateway of that turn, unless another call has already.
@@ -101,10 +110,12 @@ func retry[Q, A any](ctx context.Context, c *Client, method rpc[Q, A], request Q
 		limited, cancel := context.WithTimeout(ctx, patience)
 		answer, code, why := attempt(limited, c.gateway(turn), method, request)
 		cancel()
-		switch code {
-		case "":
+		switch {
+		case code == "":
 			return answer, nil
-		case ErrOverloaded, ErrUnavailable, ErrUnknown:
+		case code == ErrDenied, errors.As(why, new(localError)):
+			// Another attempt would fail in the same way.
+		case code == ErrOverloaded, code == ErrUnavailable, code == ErrUnknown:
 			inDoubt = inDoubt || (isWrite && code == ErrUnknown)
 			c.moveOn(turn)
 			if time.Since(began) > patience/2 {
@@ -113,7 +124,6 @@ func retry[Q, A any](ctx context.Context, c *Client, method rpc[Q, A], request Q
 			if sleep(ctx, pause/2+rand.N(pause/2)) {
 				continue
 			}
-		case ErrDenied:
 		default:
 			// The service's own answer, which is the same for every attempt.
 			return answer, code.because(why)
@@ -141,14 +151,20 @@ func sleep(ctx context.Context, d time.Duration) bool {
 	}
 }
 
-func read[Q, A any](ctx context.Context, c *Client, method rpc[Q, A], request Q) (A, error) {
+func read[Q proto.Message, A any](ctx context.Context, c *Client, method rpc[Q, A], request Q) (answer A, err error) {
+	if err := checkSendable(ctx, request); err != nil {
+		return answer, err
+	}
 	ctx, cancel := c.bounded(ctx)
 	defer cancel()
 	return retry(ctx, c, method, request, false)
 }
 
 // write gives the request an identity, by way of its field, and keeps that for every attempt.
-func write[Q, A any](ctx context.Context, c *Client, method rpc[Q, A], request Q, field **pb.Identity) (answer A, err error) {
+func write[Q proto.Message, A any](ctx context.Context, c *Client, method rpc[Q, A], request Q, field **pb.Identity) (answer A, err error) {
+	if err := checkSendable(ctx, request); err != nil {
+		return answer, err
+	}
 	ctx, cancel := c.bounded(ctx)
 	defer cancel()
 	s, seq, err := c.number(ctx)

@@ -17,7 +17,14 @@ FIRST_PATIENCE = 1.0
 SHORTEST_PAUSE = 0.01
 LONGEST_PAUSE = 1.0
 MAX_ANSWER_BYTES = 64 << 20
+# How gRPC begins the message of a call for which it found no connection. If the wording changes,
+# such a write is reported as in doubt, which is safe.
+NO_CONNECTION = "failed to connect to all addresses"
 PASSING = (errors.Overloaded, errors.Unavailable, errors.Unknown)
+
+
+class Closed(errors.Unavailable):
+    """The client has been closed, so there is no point in another attempt."""
 
 
 @dataclass(frozen=True)
@@ -37,7 +44,12 @@ class Gateway:
         self.address, self._tls = address, tls
         # A write to a dead gateway would be in doubt, so one that has failed is checked first.
         self.answering = False
+        self._is_closed = False
         self._dial()
+
+    def close(self) -> None:
+        self._is_closed = True
+        self.channel.close()
 
     def _dial(self) -> None:
         options = [
@@ -70,14 +82,21 @@ class Gateway:
 
     def attempt(self, method: str, request, deadline: float):
         """One call, or a stream's first message. What it raises speaks for this attempt alone."""
-        self.check(deadline - time.monotonic())
-        if (timeout := deadline - time.monotonic()) <= 0:
-            raise errors.Unavailable("there was no time left to send it")
+        if self._is_closed:
+            raise Closed("the client is closed")
         try:
+            self.check(deadline - time.monotonic())
+            if (timeout := deadline - time.monotonic()) <= 0:
+                raise errors.Unavailable("there was no time left to send it")
             answer = getattr(self.stub, method)(request, timeout=timeout)
             return next(answer) if isinstance(answer, Iterator) else answer
         except grpc.RpcError as error:
             raise self.verdict(error) from error
+        except ValueError as error:
+            if not self._is_closed:
+                raise
+            # Another thread closed the channel, and the request may have been sent by then.
+            raise errors.Unknown("the client was closed during the call") from error
 
     def verdict(self, error: grpc.RpcError) -> errors.Error:
         if name := dict(error.trailing_metadata() or ()).get("gridlog-error"):
@@ -86,6 +105,10 @@ class Gateway:
         # A gateway says this of a request that is too large to read, and nothing else does.
         if error.code() == grpc.StatusCode.OUT_OF_RANGE:
             return errors.Invalid(error.details())
+        if error.code() == grpc.StatusCode.UNAVAILABLE and error.details().startswith(
+            NO_CONNECTION
+        ):
+            return errors.Unavailable(f"{self.address}: {error.details()}")
         return errors.Unknown(f"{self.address}: {error.details()}")
 
 
@@ -98,7 +121,7 @@ class Gateways:
 
     def close(self) -> None:
         for gateway in self._all:
-            gateway.channel.close()
+            gateway.close()
 
     def current(self) -> Gateway:
         return self._all[self._current]
@@ -115,7 +138,7 @@ class Gateways:
             gateway, began = self.current(), time.monotonic()
             try:
                 return gateway.attempt(method, request, min(deadline, began + patience))
-            except errors.Denied as error:
+            except (errors.Denied, Closed) as error:
                 last = error
                 break
             except PASSING as error:

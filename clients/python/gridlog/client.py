@@ -5,6 +5,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from typing import Self
 
 from ._gateways import Gateways, Tls
+from ._requests import build
 from ._sessions import Sessions
 from .lease import Lease
 from .v1 import namespace_pb2 as pb
@@ -34,13 +35,13 @@ class Client:
 
     def mkdir(self, path: str, *, mode: int | None = None, owner: int | None = None) -> int:
         """Makes a directory, or at the top level a volume, and returns its ID."""
-        return self._write("Mkdir", pb.MkdirRequest(path=path, mode=mode, owner=owner)).id
+        return self._write("Mkdir", build(pb.MkdirRequest, path=path, mode=mode, owner=owner)).id
 
     def create(
         self, path: str, *, size: int = 0, mode: int | None = None, owner: int | None = None
     ) -> int:
         """Makes a file, and returns its ID."""
-        request = pb.CreateRequest(path=path, size=size, mode=mode, owner=owner)
+        request = build(pb.CreateRequest, path=path, size=size, mode=mode, owner=owner)
         return self._write("Create", request).id
 
     def set_attr(
@@ -54,14 +55,22 @@ class Client:
         token: int | None = None,
     ) -> int:
         """Raises the version by one, and returns it."""
-        request = pb.SetAttrRequest(
-            path=path, size=size, mode=mode, owner=owner, if_version=if_version, token=token
+        request = build(
+            pb.SetAttrRequest,
+            path=path,
+            size=size,
+            mode=mode,
+            owner=owner,
+            if_version=if_version,
+            token=token,
         )
         return self._write("SetAttr", request).version
 
     def delete(self, path: str, *, if_version: int | None = None, token: int | None = None) -> None:
         """Removes a file or an empty directory."""
-        self._write("Delete", pb.DeleteRequest(path=path, if_version=if_version, token=token))
+        self._write(
+            "Delete", build(pb.DeleteRequest, path=path, if_version=if_version, token=token)
+        )
 
     def rename(
         self,
@@ -73,22 +82,22 @@ class Client:
         to_token: int | None = None,
     ) -> None:
         """Atomic. Only files may cross volumes."""
-        request = pb.RenameRequest(
-            path=path, to=to, replace=replace, token=token, to_token=to_token
+        request = build(
+            pb.RenameRequest, path=path, to=to, replace=replace, token=token, to_token=to_token
         )
         self._write("Rename", request)
 
     def import_entries(self, volume: str, entries: Iterable[pb.NewEntry]) -> pb.ImportResponse:
         """Adds up to 256 KiB of entries, skipping those whose names are taken."""
-        return self._write("Import", pb.ImportRequest(path=volume, entries=entries))
+        return self._write("Import", build(pb.ImportRequest, path=volume, entries=entries))
 
     def stat(self, path: str) -> pb.Attributes:
-        return self._read("Stat", pb.StatRequest(path=path)).attributes
+        return self._read("Stat", build(pb.StatRequest, path=path)).attributes
 
     def list(self, path: str, *, after: str | None = None) -> Iterator[pb.Entry]:
         """A directory's entries in byte order. Each page of 1,000 is a read of its own."""
         while True:
-            page = self._read("List", pb.ListRequest(path=path, after=after))
+            page = self._read("List", build(pb.ListRequest, path=path, after=after))
             yield from page.entries
             if not page.more:
                 return
@@ -100,10 +109,10 @@ class Client:
 
     def set_quota(self, path: str, *, names: int | None = None, bytes: int | None = None) -> None:
         """Replaces both limits on what is below a directory."""
-        self._write("QuotaSet", pb.QuotaSetRequest(path=path, names=names, bytes=bytes))
+        self._write("QuotaSet", build(pb.QuotaSetRequest, path=path, names=names, bytes=bytes))
 
     def quota(self, path: str) -> pb.QuotaGetResponse:
-        return self._read("QuotaGet", pb.QuotaGetRequest(path=path))
+        return self._read("QuotaGet", build(pb.QuotaGetRequest, path=path))
 
     def watch(self, path: str, *, after: int | None = None) -> Watch:
         """Follows the changes at or below `path`, after a position or else from now."""

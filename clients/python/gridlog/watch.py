@@ -7,6 +7,7 @@ from collections.abc import Iterator
 import grpc
 
 from ._gateways import SHORTEST_PAUSE, Gateways
+from ._requests import build
 from .v1 import namespace_pb2 as pb
 
 # A stream is opened afresh this often, which is how a frozen gateway is found out.
@@ -22,11 +23,11 @@ class Watch:
 
     def __init__(self, gateways: Gateways, path: str, after: int | None, timeout: float):
         self._gateways, self._path, self._timeout = gateways, path, timeout
-        self.position: int = self._open(pb.WatchRequest(path=path, after=after)).position
+        self.position: int = self._open(build(pb.WatchRequest, path=path, after=after)).position
 
     def __iter__(self) -> Iterator[pb.Change]:
         while True:
-            request = pb.WatchRequest(path=self._path, after=self.position)
+            request = build(pb.WatchRequest, path=self._path, after=self.position)
             # This finds a gateway that works, or the reason why the last stream ended.
             self._open(request)
             with contextlib.suppress(grpc.RpcError):

@@ -3,6 +3,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import grpc
 import pytest
 from conftest import LONG, eventually
 
@@ -138,3 +139,45 @@ def test_a_watch_sees_each_change_once_through_a_leader_kill_and_a_gateway_kill(
         assert files.set_attr(FILE) == next(changes).version
     files.delete(FILE)
     assert next(iter(files.watch(FILE, after=watch.position))).op == pb.Change.OP_DELETE
+
+
+def test_a_write_that_never_left_the_process_fails_at_once_and_definitely(files, monkeypatch):
+    attempt, numbers = Gateway.attempt, []
+
+    def counting(gateway, method, request, deadline):
+        if method == "Create":
+            numbers.append(request.identity.seq)
+        return attempt(gateway, method, request, deadline)
+
+    monkeypatch.setattr(Gateway, "attempt", counting)
+    files.create("/acme/first")
+    for path in ["/acme/\udcff", b"/acme/\xff", 7, "/acme" * 2**18]:
+        for call in [files.create, files.stat, files.watch]:
+            pytest.raises(errors.Invalid, call, path)
+    for size in [-1, 2**64, "7"]:
+        pytest.raises(errors.Invalid, files.create, FILE, size=size)
+    for ttl in [-1, float("nan"), float("inf")]:
+        pytest.raises(errors.Invalid, files.lease, "/acme/first", ttl)
+    files.create("/acme/second")
+    assert numbers == [1, 2]
+    files.close()
+    pytest.raises(errors.Unavailable, files.create, FILE)
+    assert len(numbers) <= 3
+
+
+def test_a_local_failure_does_not_hide_an_earlier_attempt_that_may_have_run(files, monkeypatch):
+    files.create(FILE)
+    lose_answers(monkeypatch, lambda _: files.close() or True)
+    pytest.raises(errors.Unknown, files.set_attr, FILE)
+
+
+def test_a_write_is_not_in_doubt_if_no_gateway_could_be_reached(cluster, files):
+    files.create(FILE)
+    for gateway in cluster.gateways:
+        gateway.kill()
+        gateway.wait()
+    # A call made behind the client's back shows when gRPC has noticed.
+    with pytest.raises(grpc.RpcError):
+        files._gateways.current().stub.Stat(pb.StatRequest(path=FILE), timeout=LONG)
+    files.timeout = 1
+    pytest.raises(errors.Unavailable, files.delete, FILE)

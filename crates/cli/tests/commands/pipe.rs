@@ -132,3 +132,16 @@ fn a_pipe_outlives_an_outage() {
         pipe.ask(json!({"op": "stat", "path": "/never"}))["error"] == "not_found"
     });
 }
+
+/// With no cluster to answer, anything that was sent or retried would end as `unavailable`.
+#[test]
+fn a_request_that_cannot_be_sent_is_invalid_without_asking_the_cluster() {
+    let shell = Shell::new();
+    shell.write("hosts", "127.0.0.1");
+    shell.run("init --hosts hosts --plain --output cluster.toml");
+    let mut pipe = shell.pipe("--config cluster.toml");
+    pipe.refused(json!({"op": "create", "path": "/a".repeat(200_000)}), "invalid");
+    pipe.refused(json!({"op": "create", "path": "/a/b", "size": -1}), "invalid");
+    pipe.refused(json!({"op": "create", "path": "/a/b", "mode": 1u64 << 32}), "invalid");
+    assert_eq!(pipe.ask_raw(br#"{"op":"create","path":"/a/\udcff"}"#)["error"], "invalid");
+}
