@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
-use gridlog_cluster::{Config, Layout, Machine};
+use gridlog_cluster::{Config, Layout, stock};
 use gridlog_execution::{CommonState, Lane, LaneConfig, Output};
 use gridlog_metadata::Namespace;
 use gridlog_protocol::disk::{DiskEvent, DiskJob, Vote};
@@ -46,7 +46,7 @@ pub fn manifests() -> Vec<Vec<u8>> {
 
 pub fn configs() -> Vec<Vec<u8>> {
     let layout = Layout::default().membership().expect("the default layout is sound");
-    vec![Config::new(layout, Machine::Metadata).to_toml().into_bytes()]
+    vec![Config::new(layout, stock::METADATA).to_toml().into_bytes()]
 }
 
 pub fn workloads() -> Vec<Vec<u8>> {

@@ -9,6 +9,7 @@
 //! it. The files are of many slots; it is the replay that makes them of one.
 
 mod manifest;
+mod nodes;
 mod place;
 mod release_0_1;
 mod restore;
@@ -17,13 +18,15 @@ mod source;
 mod take;
 
 use std::io;
+use std::path::PathBuf;
 
 use gridlog_client::{Failure, admin};
-use gridlog_protocol::ShardId;
+use gridlog_protocol::{MachineMismatch, ShardId};
 
 pub use manifest::Manifest;
+pub use nodes::{check_made_for, check_vacant, restore};
 pub use place::Place;
-pub use restore::{Replay, Target, restore, verify};
+pub use restore::{Replay, verify};
 pub use source::Source;
 pub use take::{Plan, take, take_from};
 
@@ -46,6 +49,16 @@ pub enum Error {
          use the release that made it"
     )]
     UnknownVersion { name: String, found: u32, known: u32 },
+    #[error("the backup {0}; restore it with the program that was built with that machine")]
+    OtherMachine(MachineMismatch),
+    #[error(
+        "the configuration was not made for this backup; make one with `gridlog init --restore {0}`"
+    )]
+    OtherBackup(String),
+    #[error("{0} is not empty, and a restore overwrites nothing; choose another")]
+    NotVacant(PathBuf),
+    #[error(transparent)]
+    Node(#[from] gridlog_node::NodeError),
     #[error(transparent)]
     Admin(#[from] admin::Error),
     #[error(transparent)]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use gridlog_cluster::{Config, Restored};
 use gridlog_protocol::replica::FileInfo;
-use gridlog_protocol::{ClusterSettings, ShardId, Slot, codec};
+use gridlog_protocol::{ClusterSettings, MachineId, MachineMismatch, ShardId, Slot, codec};
 use gridlog_storage::frame::Format;
 use serde::{Deserialize, Serialize};
 
@@ -93,11 +93,26 @@ impl Manifest {
         Config::from_toml(&self.config).expect("it was checked when the manifest was read")
     }
 
-    /// Makes `config` that of a cluster which begins where this backup ends.
+    /// The state machine whose data this is.
+    pub fn machine(&self) -> MachineId {
+        self.config().machine
+    }
+
+    /// Says which state machine made a backup of release 0.1.0, whose configurations could name
+    /// only `metadata` or `kv`. A later backup names its own, which cannot be overruled.
+    pub fn assume_machine(&mut self, machine: MachineId) -> Result<(), MachineMismatch> {
+        if !self.is_of_release_0_1() {
+            return self.machine().must_be(machine);
+        }
+        self.config = Config { machine, ..self.config() }.to_toml();
+        Ok(())
+    }
+
+    /// Makes `config` that of a cluster which begins where this backup ends. It leaves
+    /// `config.machine` to the caller, since a later version of the machine may take over.
     pub fn bequeath(&self, config: &mut Config) {
         let old = self.config();
         let settings = self.settings.unwrap_or_else(|| release_0_1::settings(&old).clamped());
-        config.machine = old.machine;
         config.tuning = gridlog_cluster::Tuning {
             // These go with the machines, and the new ones may differ.
             lanes: config.tuning.lanes,

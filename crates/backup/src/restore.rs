@@ -10,7 +10,7 @@ use gridlog_execution::{CommonState, CommonStateOfRelease01};
 use gridlog_executor::{Donor, Recipients, Setup, Tuning};
 use gridlog_protocol::value::Value;
 use gridlog_protocol::{ClusterSettings, Membership, NodeId, ShardId, StateMachine};
-use gridlog_storage::checkpoint::IMAGE_FORMAT;
+use gridlog_storage::checkpoint::{IMAGE_FORMAT, claim_for};
 use gridlog_storage::frame::{BadFrame, Format};
 use gridlog_storage::{Fs, RealFs};
 use indicatif::ProgressBar;
@@ -23,7 +23,7 @@ const PARTS_AT_ONCE: usize = 8;
 const MOST_LANES: usize = 8;
 
 /// A replica of the new cluster, and the empty folder in which to make its checkpoint.
-pub struct Target {
+pub(crate) struct Target {
     pub shard: ShardId,
     pub folder: PathBuf,
 }
@@ -51,7 +51,7 @@ pub async fn verify(
 
 /// Writes the checkpoints of `targets`, which are replicas in `config`. It holds one of the old
 /// shards at a time in memory, and its files in the folder `scratch`.
-pub async fn restore<S: StateMachine>(
+pub(crate) async fn write_checkpoints<S: StateMachine>(
     place: &Place,
     manifest: &Manifest,
     config: &Config,
@@ -62,6 +62,7 @@ pub async fn restore<S: StateMachine>(
     let scratch = RealFs::new(scratch)?;
     let folders = targets.iter().map(|target| Ok((target.shard, RealFs::new(&target.folder)?)));
     let folders = folders.collect::<io::Result<Vec<_>>>()?;
+    folders.iter().try_for_each(|(_, folder)| claim_for(config.machine, folder))?;
     let recipients = Recipients::new(config.membership(), folders, scratch.folder("packs")?);
     let lanes = std::thread::available_parallelism().map_or(1, usize::from).min(MOST_LANES);
     let replay = Replay { place, manifest, old: &manifest.config(), lanes, progress };

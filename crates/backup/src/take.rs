@@ -34,6 +34,7 @@ pub async fn take(
     patience: Duration,
     progress: &ProgressBar,
 ) -> Result<Manifest, Error> {
+    check_machine(config, cluster).await?;
     let source = Remote { cluster, client: cluster.client().with_timeout(patience) };
     let (id, began) = (rand::random(), SystemTime::now());
     take_from(&source, Plan { id, began, config, place, patience, progress }).await
@@ -81,6 +82,16 @@ pub async fn take_from(source: &impl Source, plan: Plan<'_>) -> Result<Manifest,
         settings: Some(latest.settings),
     };
     manifest.write(place).await.map(|()| manifest)
+}
+
+/// Makes sure that the machine which the manifest will name is the one that the nodes run. They
+/// check it on every connection, so this only reports a mismatch sooner and more clearly.
+async fn check_machine(config: &Config, cluster: &Cluster) -> Result<(), Error> {
+    assert_eq!(cluster.directory().machine, Some(config.machine), "`cluster` is not of `config`");
+    match admin::membership(cluster).await {
+        Err(error) if error.is_other_machine() => Err(error.into()),
+        _ => Ok(()),
+    }
 }
 
 async fn present(client: &impl Reader) -> Result<Slot, Error> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anstream::eprintln;
 use anyhow::{Context, Result, ensure};
 use gridlog_client::{Cluster, admin};
-use gridlog_cluster::{Config, Machine};
+use gridlog_cluster::{Config, stock};
 
 use crate::generator::{Generator, Plan, Trial, share, shares_before};
 use crate::namespace::Model;
@@ -64,7 +64,7 @@ pub struct Bench {
 /// Waits for the cluster, and loads this part of the workload's namespace unless that is done.
 pub async fn load(config: &Config, workload: &Workload, part: Part) -> Result<Cluster> {
     workload.validate()?;
-    let machine = if workload.keys.is_some() { Machine::Kv } else { Machine::Metadata };
+    let machine = if workload.keys.is_some() { stock::KV } else { stock::METADATA };
     ensure!(
         config.machine == machine,
         "this workload is for the {machine} machine, and the cluster runs the {} machine; \
@@ -74,7 +74,7 @@ pub async fn load(config: &Config, workload: &Workload, part: Part) -> Result<Cl
     let cluster = Cluster::new(config)?;
     admin::membership(&cluster).await?;
     admin::wait_ready(&cluster, READY_WITHIN).await?;
-    if machine == Machine::Metadata {
+    if machine == stock::METADATA {
         load::load(&cluster, &Arc::new(Model::new(&workload.namespace)), part).await?;
     }
     Ok(cluster)

@@ -7,8 +7,8 @@ use std::time::Duration;
 use anstream::eprintln;
 use anyhow::{bail, ensure};
 use gridlog_client::{Client, Cluster, Options};
-use gridlog_cluster::{CONFIG_FILE, Config, Machine};
-use gridlog_protocol::{Membership, Role};
+use gridlog_cluster::{CONFIG_FILE, Config};
+use gridlog_protocol::{MachineId, Membership, Role};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Where a bare `gridlog up` keeps its cluster.
@@ -57,14 +57,16 @@ impl ConfigPath {
     }
 
     /// The cluster, provided that it runs `machine`: another would misread the commands.
-    pub fn cluster_of(&self, machine: Machine) -> anyhow::Result<Cluster> {
+    pub fn cluster_of(&self, machine: MachineId) -> anyhow::Result<Cluster> {
         let config = self.load()?;
         ensure!(
             config.machine == machine,
-            "this command is for a {machine} cluster, and {} is of a {} cluster; \
-             make one with `gridlog up --machine {machine} --dir DIR`",
+            "this command is for a {name} cluster, and {} is of a {} cluster ({}, not {machine}); \
+             make one with `gridlog up --machine {name} --dir DIR`",
             self.path().display(),
+            config.machine.name(),
             config.machine,
+            name = machine.name(),
         );
         Ok(Cluster::new(&config)?)
     }

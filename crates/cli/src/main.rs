@@ -1,5 +1,6 @@
 //! The `gridlog` program. Results go to standard output, and everything else to standard error.
 
+mod built_in;
 mod commands;
 mod common;
 mod errors;

@@ -6,7 +6,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use gridlog_protocol::frontend::NO_FLOOR;
-use gridlog_protocol::{ClientId, PartitionId, Route};
+use gridlog_protocol::{ClientId, MachineId, PartitionId, Route};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
@@ -22,6 +22,7 @@ const FOREVER: Duration = Duration::from_secs(365 * 24 * 3600);
 #[derive(Clone, Debug)]
 pub struct Client {
     jobs: mpsc::Sender<Job>,
+    machine: Option<MachineId>,
     timeout: Duration,
 }
 
@@ -39,7 +40,8 @@ impl Client {
     /// It must be made inside a tokio runtime, where it works until its last clone is dropped.
     pub fn new(cluster: &Cluster, options: Options) -> Client {
         let (jobs, inbox) = mpsc::channel(QUEUED_JOBS);
-        let client = Client { jobs, timeout: options.timeout };
+        let client =
+            Client { jobs, machine: cluster.directory().machine, timeout: options.timeout };
         let pipeline = cluster.pipeline(options);
         let mut worker = Worker { pipeline, inbox, replies: HashMap::new(), last_token: 0 };
         tokio::spawn(poll_fn(move |cx| worker.poll(cx)));
@@ -49,6 +51,11 @@ impl Client {
     /// The same client, with another limit on how long each request is retried.
     pub fn with_timeout(&self, timeout: Duration) -> Client {
         Client { timeout, ..self.clone() }
+    }
+
+    /// The state machine that its connections ask for.
+    pub fn machine(&self) -> Option<MachineId> {
+        self.machine
     }
 
     pub fn timeout(&self) -> Duration {

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use gridlog_cluster::{Config, ConfigError};
-use gridlog_protocol::{Principal, Settings};
+use gridlog_protocol::{MachineId, Principal, Settings};
 use gridlog_transport::tls::{Tls, TlsFiles};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
@@ -35,7 +35,8 @@ impl Cluster {
 
     /// With a certificate of the caller's choosing.
     pub fn with_tls(config: &Config, tls: Option<Tls>) -> Cluster {
-        let directory = Directory::new(Some(config.cluster), config.seeds(), config.settings());
+        let directory = Directory::new(Some(config.cluster), config.seeds(), config.settings())
+            .with_machine(config.machine);
         directory.learn(config.membership());
         Cluster { directory: Arc::new(directory), tls, acting_for: None }
     }
@@ -45,10 +46,10 @@ impl Cluster {
         Cluster::new(&Config::load(path)?)
     }
 
-    /// From the `HOST:PORT` of a few of its nodes, of any role.
-    pub fn from_seeds(seeds: impl IntoIterator<Item: Into<String>>) -> Cluster {
+    /// From the `HOST:PORT` of a few of its nodes, of any role, and the state machine that it runs.
+    pub fn from_seeds(machine: MachineId, seeds: impl IntoIterator<Item: Into<String>>) -> Cluster {
         let seeds = seeds.into_iter().map(Into::into).collect();
-        let directory = Directory::new(None, seeds, Settings::default());
+        let directory = Directory::new(None, seeds, Settings::default()).with_machine(machine);
         Cluster { directory: Arc::new(directory), tls: None, acting_for: None }
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use gridlog_metadata::api::{self, Answer, Attributes, Entry, Op, Quota};
 use gridlog_protocol::frontend::NO_FLOOR;
-use gridlog_protocol::{Seq, codec};
+use gridlog_protocol::{MachineId, MachineMismatch, Seq, codec};
 
 use crate::{Call, Client, Failure, Identity};
 
@@ -28,6 +28,9 @@ pub enum Error {
          and the cluster's `machine` and release"
     )]
     Unreadable,
+    /// Nothing was sent.
+    #[error("the cluster {0}")]
+    OtherMachine(#[from] MachineMismatch),
 }
 
 impl Error {
@@ -37,13 +40,14 @@ impl Error {
             Error::Rejected(rejected) => rejected.into(),
             Error::Failed(failure) => failure.into(),
             Error::Unreadable => Failure::Unknown.into(),
+            Error::OtherMachine(_) => Failure::Invalid.into(),
         }
     }
 
     /// Whether it is certain that the operation had no effect and never will.
     pub fn is_definite(self) -> bool {
         match self {
-            Error::Rejected(_) => true,
+            Error::Rejected(_) | Error::OtherMachine(_) => true,
             Error::Failed(failure) => failure.is_definite(),
             Error::Unreadable => false,
         }
@@ -92,6 +96,9 @@ impl Namespace {
         identity: Option<Identity>,
         op: Op<'_>,
     ) -> Result<Answer, Error> {
+        if let Some(machine) = self.client.machine() {
+            machine.must_be(MachineId::of::<gridlog_metadata::Namespace>())?;
+        }
         let (route, width, command) = (op.route(), op.width(), &codec::encode(&op)[..]);
         let call = match identity {
             _ if op.is_read() => {

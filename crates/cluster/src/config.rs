@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
-use gridlog_protocol::{ClusterId, ClusterSettings, Membership, Role, Settings, Slot};
+use gridlog_protocol::{ClusterId, ClusterSettings, MachineId, Membership, Role, Settings, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::file::File;
@@ -14,7 +14,8 @@ use crate::file::File;
 #[derive(Clone, Debug, PartialEq)]
 pub struct Config {
     pub cluster: ClusterId,
-    pub machine: Machine,
+    /// The service that the log replicates.
+    pub machine: MachineId,
     /// The membership that the log begins with. Later ones are learned from the cluster.
     pub first: Arc<Membership>,
     /// More addresses at which to find the cluster, for when its first members have gone.
@@ -33,29 +34,6 @@ pub struct Config {
 pub struct Restored {
     pub backup: String,
     pub slot: Slot,
-}
-
-/// The service that the log replicates.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    Serialize,
-    Deserialize,
-    clap::ValueEnum,
-    strum::Display,
-)]
-#[serde(rename_all = "snake_case")]
-#[strum(serialize_all = "snake_case")]
-pub enum Machine {
-    /// Volumes, directories, files, leases and quotas
-    #[default]
-    Metadata,
-    /// A key-value store
-    Kv,
 }
 
 /// The `[settings]` table. Each node may have its own, and none of them can change the result of a
@@ -119,7 +97,7 @@ pub enum ConfigError {
 
 impl Config {
     /// The configuration of a new cluster, with a fresh identity.
-    pub fn new(first: Membership, machine: Machine) -> Config {
+    pub fn new(first: Membership, machine: MachineId) -> Config {
         Config {
             cluster: ClusterId(rand::random()),
             machine,

@@ -5,13 +5,13 @@ use std::fmt;
 use std::sync::Arc;
 
 use gridlog_protocol::{
-    ClusterId, ClusterSettings, Epoch, Grid, Member, Membership, NodeId, PartitionId, Placement,
-    Role, ShardId, Slot,
+    ClusterId, ClusterSettings, Epoch, Grid, MachineId, Member, Membership, NodeId, PartitionId,
+    Placement, Role, ShardId, Slot,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::hosts::{check_address, check_name};
-use crate::{Config, Machine, Restored, Tls, Tuning};
+use crate::{Config, Restored, Tls, Tuning, stock};
 
 const VERSION: u32 = 1;
 const PREAMBLE: &str = "\
@@ -28,8 +28,10 @@ pub struct File {
     version: u32,
     /// In hexadecimal, because TOML's integers are signed.
     cluster: String,
-    #[serde(default)]
-    machine: Machine,
+    #[serde(default = "default_machine")]
+    machine: String,
+    #[serde(default = "first_version")]
+    machine_version: u32,
     #[serde(default)]
     plain: bool,
     shards: u16,
@@ -97,6 +99,10 @@ fn is_initial(settings: &ClusterSettings) -> bool {
     *settings == ClusterSettings::INITIAL
 }
 
+fn default_machine() -> String {
+    stock::METADATA.name().into()
+}
+
 fn first_version() -> u32 {
     1
 }
@@ -119,7 +125,8 @@ impl File {
         File {
             version: VERSION,
             cluster: format!("{:016x}", config.cluster.0),
-            machine: config.machine,
+            machine: config.machine.name().into(),
+            machine_version: config.machine.version(),
             plain: first.plain,
             shards: first.placement.map.spread.len() as u16,
             seeds: config.extra_seeds.clone(),
@@ -140,6 +147,8 @@ impl File {
         let cluster = u64::from_str_radix(&self.cluster, 16).map_err(|_| {
             format!("cluster = {:?} must be up to 16 hexadecimal digits", self.cluster)
         })?;
+        let machine = MachineId::new(&self.machine, self.machine_version)
+            .map_err(|bad| format!("machine = {:?}: {bad}", self.machine))?;
         self.settings.check()?;
         self.seeds.iter().try_for_each(|seed| check_address(seed))?;
         let nodes = members(self.node)?;
@@ -162,7 +171,7 @@ impl File {
         first.check().map_err(|unsound| unsound.to_string())?;
         Ok(Config {
             cluster: ClusterId(cluster),
-            machine: self.machine,
+            machine,
             first: Arc::new(first),
             extra_seeds: self.seeds,
             tuning: self.settings,

@@ -7,10 +7,12 @@ use std::str::FromStr;
 
 use clap::value_parser;
 use gridlog_protocol::membership::Unsound;
-use gridlog_protocol::{Epoch, Grid, Member, Membership, NodeId, Placement, Role, ShardId, Slot};
+use gridlog_protocol::{
+    Epoch, Grid, MachineId, Member, Membership, NodeId, Placement, Role, ShardId, Slot,
+};
 use strum::VariantArray;
 
-use crate::{Config, Machine, volumes};
+use crate::{Config, stock, volumes};
 
 /// Two of a role that keeps nothing on disk are enough to lose one.
 const DEFAULT_COUNT: u16 = 2;
@@ -51,9 +53,9 @@ pub struct Layout {
     /// Plain MultiPaxos: a node for each seat in the grid, each hosting every role
     #[arg(long, conflicts_with_all = ["batchers", "leaders", "proxies", "shards", "replicas", "unbatchers"])]
     pub plain: bool,
-    /// The service to replicate [default: metadata]
-    #[arg(long, value_enum)]
-    pub machine: Option<Machine>,
+    /// The service to replicate: metadata, kv, or a state machine of your own [default: metadata]
+    #[arg(long, value_name = "NAME[@VERSION]", value_parser = stock::parse_machine)]
+    pub machine: Option<MachineId>,
     /// Threads on which each replica applies commands [default: by its cores]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=256))]
     pub lanes: Option<u16>,
@@ -98,7 +100,7 @@ impl Layout {
         }
         place(&mut first)?;
         first.check().map_err(LayoutError::from)?;
-        let mut config = Config::new(first, self.machine.unwrap_or_default());
+        let mut config = Config::new(first, self.machine.unwrap_or(stock::METADATA));
         config.tuning.lanes = self.lanes.map(usize::from);
         config.tls = self.tls.then(|| crate::Tls { dir: "certs".into(), client: None });
         Ok(config)

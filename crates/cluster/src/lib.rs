@@ -15,10 +15,11 @@ mod local;
 mod ports;
 mod process;
 mod sizing;
+pub mod stock;
 mod tolerance;
 mod volumes;
 
-pub use config::{Config, ConfigError, Machine, Restored, Tls, Tuning};
+pub use config::{Config, ConfigError, Restored, Tls, Tuning};
 pub use layout::{Layout, LayoutError, Shape};
 pub use local::{CONFIG_FILE, Changes, LocalCluster, LocalError, is_local};
 pub use ports::Ports;

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use futures_util::{Stream, future, stream};
 use gridlog_client::{Cluster, admin};
-use gridlog_cluster::{Config, Machine, raise_file_limit};
+use gridlog_cluster::{Config, raise_file_limit, stock};
+use gridlog_protocol::MachineMismatch;
 use gridlog_transport::tls::{Kind, Tls, TlsError, TlsFiles};
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, mpsc, watch};
@@ -40,8 +41,8 @@ pub struct Options {
 
 #[derive(Debug, thiserror::Error)]
 pub enum GatewayError {
-    #[error("the gateway serves the metadata service, and this is a {0} cluster")]
-    OtherMachine(Machine),
+    #[error("the gateway serves the metadata service, and this cluster {0}")]
+    OtherMachine(#[from] MachineMismatch),
     #[error("a gateway needs the certificate that `gridlog certs gateway` makes")]
     Tls(#[from] TlsError),
     #[error("{0} is not a gateway's certificate; make one with `gridlog certs gateway`")]
@@ -67,9 +68,7 @@ pub struct Gateway {
 
 impl Gateway {
     pub async fn bind(config: &Config, options: &Options) -> Result<Gateway, GatewayError> {
-        if config.machine != Machine::Metadata {
-            return Err(GatewayError::OtherMachine(config.machine));
-        }
+        config.machine.must_be(stock::METADATA)?;
         let tls = config.tls.as_ref().map(credentials).transpose()?;
         let deaf = |error| GatewayError::Listen(options.listen.clone(), error);
         let listener = TcpListener::bind(&options.listen).await.map_err(deaf)?;

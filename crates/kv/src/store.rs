@@ -34,6 +34,9 @@ struct Offer<'a> {
 }
 
 impl StateMachine for Store {
+    const NAME: &'static str = "kv";
+    const VERSION: u32 = 1;
+
     fn new(partition: PartitionId) -> Store {
         Store { partition, entries: Table::new(), totals: Totals::default() }
     }

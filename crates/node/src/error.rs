@@ -4,6 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 
 use gridlog_cluster::ConfigError;
+use gridlog_protocol::MachineMismatch;
 use gridlog_storage::{DataDirError, VoteLogError};
 use gridlog_transport::tls::TlsError;
 
@@ -11,6 +12,8 @@ use gridlog_transport::tls::TlsError;
 pub enum NodeError {
     #[error(transparent)]
     Config(#[from] ConfigError),
+    #[error("the configuration {0}; run the program that was built with that machine")]
+    OtherMachine(#[from] MachineMismatch),
     #[error(transparent)]
     DataDir(#[from] DataDirError),
     #[error(transparent)]

@@ -64,7 +64,7 @@ impl Options {
     }
 
     fn identity(&self, config: &Config) -> Identity {
-        Identity { cluster: config.cluster, node: self.name.clone() }
+        Identity { cluster: config.cluster, machine: config.machine, node: self.name.clone() }
     }
 }
 
@@ -95,6 +95,8 @@ pub fn format_with(
 }
 
 /// Runs a node until SIGTERM or SIGINT, or until it is removed from the cluster.
+///
+/// It refuses a configuration, a data folder or a peer that is for another machine than `S`.
 ///
 /// It takes over the process: it handles those signals, raises the limit on open files, and exits
 /// if a stop takes too long. After an error the process must end.

@@ -8,8 +8,10 @@ use std::time::Instant;
 use gridlog_client::Cluster;
 use gridlog_cluster::{Config, raise_file_limit};
 use gridlog_executor::{Setup, Threaded, Tuning};
-use gridlog_protocol::{Context, Host, Member, Membership, NodeId, Role, Settings, StateMachine};
-use gridlog_storage::{DataDir, Fs, VoteLog, VoteLogOptions};
+use gridlog_protocol::{
+    Context, Host, MachineId, Member, Membership, NodeId, Role, Settings, StateMachine,
+};
+use gridlog_storage::{DataDir, Fs, VoteLog, VoteLogOptions, checkpoint};
 use gridlog_transport::handshake::Identity;
 use gridlog_transport::tls::{Holder, Kind, Tls, TlsFiles};
 use gridlog_transport::{Endpoint, Limits};
@@ -30,6 +32,7 @@ const FILES_RESERVED_WITH_DATA: u64 = 2048;
 
 pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<EventLoop, NodeError> {
     let started = Instant::now();
+    config.machine.must_be(MachineId::of::<S>())?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let tls = load_certificate(config, &options.name)?;
     let dir = DataDir::open(&options.data, &options.identity(config))?;
@@ -37,6 +40,11 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
     let member = &membership.nodes[&me];
     if let Some(warning) = config.ignored_setting(&membership.settings) {
         tracing::warn!("{warning}");
+    }
+
+    if member.shard.is_some() {
+        let folder = dir.fs().folder(crate::REPLICA_FOLDER).map_err(NodeError::Replica)?;
+        checkpoint::claim_for(config.machine, &folder).map_err(NodeError::Replica)?;
     }
 
     let mut endpoint = listen(config, options, me, member, tls.clone())?;
@@ -102,7 +110,7 @@ fn listen(
         return Err(NodeError::Insecure(address));
     }
     let limits = Limits::new(socket_budget(member), config.settings().patience);
-    let identity = Identity { cluster: config.cluster, node: me };
+    let identity = Identity { cluster: config.cluster, machine: config.machine, node: me };
     Endpoint::bind(address, identity, limits, tls).map_err(cannot_listen(text))
 }
 

@@ -59,6 +59,22 @@ pub struct Reading<'a, S> {
 /// A checkpoint is a clone that another thread saves while commands go on, so `clone` should take
 /// constant time and share its memory. Between commands, several threads may read at once.
 pub trait StateMachine: Clone + Send + Sync + 'static {
+    /// Tells this state machine from every other: 1 to 28 ASCII letters, digits, `-`, `_` or `.`.
+    /// Disks, backups and connections that carry another name are refused.
+    const NAME: &'static str;
+
+    /// Raise this whenever a command's effect or result changes, or the layout of a checkpoint.
+    /// Replicas that differ in either would diverge, so another version is refused as another
+    /// name is. Data passes to a new version through a backup: see [`restores`](Self::restores).
+    const VERSION: u32;
+
+    /// Whether a backup made by that version of this machine can be restored. It can if
+    /// [`restore`](Self::restore) reads that version's checkpoints, and the commands that it
+    /// accepted or refused still have the same effects, because a backup's journal is replayed.
+    fn restores(version: u32) -> bool {
+        version == Self::VERSION
+    }
+
     /// An empty partition. There may be tens of thousands, so it should be small.
     fn new(partition: PartitionId) -> Self;
 

@@ -80,6 +80,9 @@ impl Chain {
 }
 
 impl StateMachine for Chain {
+    const NAME: &'static str = "chain";
+    const VERSION: u32 = 1;
+
     fn new(partition: PartitionId) -> Chain {
         Chain { partition, tip: Tip::default(), namespace: Namespace::new(partition) }
     }

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use gridlog_protocol::{ClusterId, Membership};
+use gridlog_protocol::{ClusterId, MachineId, MachineMismatch, Membership};
 use serde::{Deserialize, Serialize};
 
 use crate::frame::{BadFrame, Format};
@@ -20,6 +20,7 @@ const DEBRIS: [&str; 2] = ["lost+found", "identity.draft"];
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
     pub cluster: ClusterId,
+    pub machine: MachineId,
     pub node: String,
 }
 
@@ -44,16 +45,29 @@ pub enum Refusal {
     Locked,
     #[error("it belongs to cluster {found}, not {wanted}; check the configuration and the path")]
     OtherCluster { found: ClusterId, wanted: ClusterId },
+    #[error("it {0}; check the program, and `machine` in the configuration")]
+    OtherMachine(#[from] MachineMismatch),
     #[error("it belongs to node {found:?}, not {wanted:?}; check the name and the path")]
     OtherNode { found: String, wanted: String },
     #[error("it holds {0:?} but is not a gridlog data folder; choose an empty one")]
     NotEmpty(String),
     #[error("it is already in use, and a node is formatted only once; just start the node")]
     AlreadyFormatted,
+    #[error("another release of gridlog wrote it: {0}")]
+    OtherRelease(BadFrame),
     #[error("its identity file is unreadable ({0}); with an empty folder the node will catch up")]
-    BadIdentity(#[from] BadFrame),
+    BadIdentity(BadFrame),
     #[error(transparent)]
     Io(#[from] io::Error),
+}
+
+impl From<BadFrame> for Refusal {
+    fn from(bad: BadFrame) -> Refusal {
+        match bad {
+            BadFrame::UnknownVersion { .. } => Refusal::OtherRelease(bad),
+            _ => Refusal::BadIdentity(bad),
+        }
+    }
 }
 
 impl DataDir {
@@ -135,6 +149,7 @@ impl Identity {
         if found.cluster != self.cluster {
             return Err(Refusal::OtherCluster { found: found.cluster, wanted: self.cluster });
         }
+        found.machine.must_be(self.machine)?;
         if found.node != self.node {
             return Err(Refusal::OtherNode { found: found.node, wanted: self.node.clone() });
         }

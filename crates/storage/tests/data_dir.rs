@@ -2,12 +2,16 @@
 
 use std::fs;
 
-use gridlog_protocol::{ClusterId, Grid, Membership, Placement, ShardId};
+use gridlog_protocol::{ClusterId, Grid, MachineId, Membership, Placement, ShardId};
 use gridlog_storage::data_dir::Refusal;
 use gridlog_storage::{DataDir, Identity};
 
 fn identity(cluster: u64, node: &str) -> Identity {
-    Identity { cluster: ClusterId(cluster), node: node.into() }
+    Identity {
+        cluster: ClusterId(cluster),
+        machine: MachineId::constant("ledger", 1),
+        node: node.into(),
+    }
 }
 
 #[test]
@@ -28,6 +32,10 @@ fn a_folder_of_another_node_or_cluster_is_refused_and_left_alone() {
     let refusal = |identity| DataDir::open(path, &identity).unwrap_err().reason;
     assert!(matches!(refusal(identity(2, "a")), Refusal::OtherCluster { .. }));
     assert!(matches!(refusal(identity(1, "b")), Refusal::OtherNode { .. }));
+    for machine in [MachineId::constant("kv", 1), MachineId::constant("ledger", 2)] {
+        let said = refusal(Identity { machine, ..identity(1, "a") }).to_string();
+        assert!(said.contains(&format!("ledger@1, not {machine}")), "{said}");
+    }
     let again = DataDir::format(path, &identity(1, "a")).unwrap_err();
     assert!(matches!(again.reason, Refusal::AlreadyFormatted));
     DataDir::open(path, &identity(1, "a")).unwrap();

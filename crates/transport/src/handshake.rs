@@ -6,7 +6,7 @@
 
 use gridlog_protocol::codec::{self, Malformed};
 use gridlog_protocol::message::MAX_MESSAGE_BYTES;
-use gridlog_protocol::{ClusterId, NodeId};
+use gridlog_protocol::{ClusterId, MachineId, MachineMismatch, NodeId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +39,9 @@ pub enum Speaker {
 pub struct Greeting {
     /// A client that has only seed addresses does not know it yet. A node must say.
     pub cluster: Option<ClusterId>,
+    /// The state machine whose commands the caller speaks. A node must say, and so does every
+    /// client made from a `Cluster`.
+    pub machine: Option<MachineId>,
     pub speaker: Speaker,
     /// Whom the caller means to reach, if it cares. Addresses are reused and node IDs never are.
     pub callee: Option<NodeId>,
@@ -48,6 +51,7 @@ pub struct Greeting {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
     pub cluster: ClusterId,
+    pub machine: MachineId,
     pub node: NodeId,
 }
 
@@ -70,6 +74,8 @@ pub enum Rejection {
     TlsRequired,
     #[error("the certificate does not allow its holder to speak as that node")]
     WrongCertificate,
+    #[error("the node {0}; check the program, and `machine` in the configuration")]
+    OtherMachine(MachineMismatch),
 }
 
 /// Why a connection's bytes cannot be used.
@@ -94,7 +100,7 @@ pub enum WireError {
 
 impl Greeting {
     pub fn client(cluster: Option<ClusterId>, callee: Option<NodeId>) -> Greeting {
-        Greeting { cluster, speaker: Speaker::Client, callee }
+        Greeting { cluster, machine: None, speaker: Speaker::Client, callee }
     }
 
     pub fn append(&self, out: &mut Vec<u8>) {
@@ -106,11 +112,16 @@ impl Greeting {
         take(bytes)
     }
 
-    /// Whether the caller has reached the cluster and the node that it meant to.
+    /// Whether the caller has reached the cluster, the state machine and the node that it meant to.
     pub fn check(&self, listener: Identity) -> Result<(), Rejection> {
         let may_be_unsure = self.speaker == Speaker::Client;
         if self.cluster.map_or(!may_be_unsure, |cluster| cluster != listener.cluster) {
             return Err(Rejection::OtherCluster(listener.cluster));
+        }
+        match self.machine {
+            Some(wanted) => listener.machine.must_be(wanted).map_err(Rejection::OtherMachine)?,
+            None if may_be_unsure => {}
+            None => return Err(Rejection::Unreadable),
         }
         if self.callee.map_or(!may_be_unsure, |callee| callee != listener.node) {
             return Err(Rejection::OtherNode(listener.node));

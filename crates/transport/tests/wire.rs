@@ -1,12 +1,13 @@
 //! The handshake and the framing, without sockets.
 
-use gridlog_protocol::{ClusterId, NodeId};
+use gridlog_protocol::{ClusterId, MachineId, MachineMismatch, NodeId};
 use gridlog_transport::frame::{self, Deframer, FrameError};
 use gridlog_transport::handshake::*;
 use proptest::collection::vec;
 use proptest::prelude::*;
 
-const LISTENER: Identity = Identity { cluster: ClusterId(7), node: NodeId(3) };
+const MACHINE: MachineId = MachineId::constant("ledger", 2);
+const LISTENER: Identity = Identity { cluster: ClusterId(7), machine: MACHINE, node: NodeId(3) };
 
 fn read(stream: &[u8], piece: usize) -> Result<Vec<Vec<u8>>, WireError> {
     let (mut reader, mut frames) = (CallerReader::default(), Vec::new());
@@ -84,4 +85,25 @@ fn only_a_client_may_be_unsure_whom_it_is_calling() {
     assert_eq!(node.check(LISTENER), Err(Rejection::OtherCluster(ClusterId(7))));
     let lost = Greeting::client(Some(ClusterId(7)), Some(NodeId(4)));
     assert_eq!(lost.check(LISTENER), Err(Rejection::OtherNode(NodeId(3))));
+}
+
+#[test]
+fn a_caller_of_another_state_machine_or_version_is_told_both() {
+    let longest = MachineId::constant("abcdefghijklmnopqrstuvwxyz01", u32::MAX);
+    let client = Greeting::client(Some(LISTENER.cluster), Some(LISTENER.node));
+    let node =
+        Greeting { speaker: Speaker::Node { id: NodeId(1), class: Class::Urgent }, ..client };
+    assert_eq!(node.check(LISTENER), Err(Rejection::Unreadable), "a node must name its machine");
+    for caller in [client, node] {
+        assert_eq!(Greeting { machine: Some(MACHINE), ..caller }.check(LISTENER), Ok(()));
+        for wanted in [longest, MachineId::constant("ledger", 1)] {
+            let rejection =
+                Greeting { machine: Some(wanted), ..caller }.check(LISTENER).unwrap_err();
+            assert_eq!(
+                rejection,
+                Rejection::OtherMachine(MachineMismatch { found: MACHINE, wanted })
+            );
+            assert_eq!(read(&stream(Reply(Err(rejection)), &[]), 1), Err(rejection.into()));
+        }
+    }
 }

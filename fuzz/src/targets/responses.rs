@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use gridlog_client::core::{Call, Directory, Failure, LinkId, Options, Session};
 use gridlog_protocol::frontend::Response;
-use gridlog_protocol::{ClusterId, PartitionId, Route, Settings, Time, codec};
+use gridlog_protocol::{ClusterId, MachineId, PartitionId, Route, Settings, Time, codec};
 use gridlog_transport::frame;
 use gridlog_transport::handshake::{Identity, Reply};
 
@@ -36,7 +36,8 @@ pub fn fuzz(input: &[u8]) {
             let mut bytes = Vec::new();
             if !greeted.contains(&link) {
                 greeted.push(link);
-                Reply(Ok(Identity { cluster: ClusterId(1), node: ME })).append(&mut bytes);
+                let machine = MachineId::constant("kv", 1);
+                Reply(Ok(Identity { cluster: ClusterId(1), machine, node: ME })).append(&mut bytes);
             }
             frame::append(&codec::encode(&response), &mut bytes);
             session.on_bytes(now, link, &bytes, on_done);

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use anstream::{eprintln, println};
 use anyhow::{Context, Result, ensure};
-use gridlog_cluster::{Layout, Machine, Shape};
+use gridlog_cluster::{Layout, Shape, stock};
 
 use crate::load;
 use crate::rig::{Plan, Rig};
@@ -40,7 +40,10 @@ pub struct Args {
 
 /// `program` is the `gridlog` executable.
 pub fn run(args: Args, program: &Path) -> Result<()> {
-    ensure!(args.layout.machine != Some(Machine::Kv), "chaos checks only --machine metadata");
+    ensure!(
+        args.layout.machine.is_none_or(|machine| machine == stock::METADATA),
+        "chaos checks only --machine metadata"
+    );
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let tls = args.layout.tls;
     let is_open = args.layout == Layout { tls, ..Layout::default() };

@@ -17,7 +17,7 @@ use anyhow::{Context, Result, ensure};
 use gridlog_bench::report::Report;
 use gridlog_bench::workload::Workload;
 use gridlog_bench::{Bench, Options};
-use gridlog_cluster::{Layout, Machine};
+use gridlog_cluster::{Layout, stock};
 
 use crate::load;
 use crate::rig::{Plan, Rig};
@@ -75,7 +75,10 @@ impl TestCluster {
         plan: &Plan,
         drill: impl FnOnce(&mut Rig) -> Result<()>,
     ) -> Result<()> {
-        ensure!(self.layout.machine != Some(Machine::Kv), "drills use only --machine metadata");
+        ensure!(
+            self.layout.machine.is_none_or(|machine| machine == stock::METADATA),
+            "drills use only --machine metadata"
+        );
         let parent = self.dir.clone().unwrap_or_else(std::env::temp_dir);
         let dir = tempfile::TempDir::with_prefix_in("gridlog-drill-", &parent)
             .with_context(|| format!("cannot make a folder in {}", parent.display()))?;

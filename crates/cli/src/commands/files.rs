@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use gridlog_client::Namespace;
-use gridlog_cluster::Machine;
+use gridlog_cluster::stock;
 use gridlog_metadata::api::{Answer, Attributes, Entry, Kind, Op, Quota};
 
 use crate::common::{ConfigPath, Timeout, block_on, say, seconds};
@@ -247,7 +247,7 @@ impl Target {
 }
 
 pub fn run(command: Command, config: &ConfigPath) -> anyhow::Result<()> {
-    let cluster = config.cluster_of(Machine::Metadata)?;
+    let cluster = config.cluster_of(stock::METADATA)?;
     let (op, timeout) = command.op();
     let format = if let Command::Ls { format, .. } = command { format } else { Default::default() };
     block_on(async {

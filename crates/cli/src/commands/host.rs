@@ -10,6 +10,7 @@ use gridlog_cluster::hosts::split_address;
 use gridlog_cluster::{Config, Process, terminate};
 use gridlog_protocol::{Member, Role};
 
+use crate::built_in::BuiltIn;
 use crate::common::{ConfigPath, EXIT_REMOVED, block_on, interrupted};
 
 const POLL: Duration = Duration::from_secs(1);
@@ -36,6 +37,7 @@ pub struct Args {
 
 pub fn run(args: Args, path: &ConfigPath) -> anyhow::Result<()> {
     let config = path.load()?;
+    BuiltIn::find(config.machine)?;
     let members = members_on(&config, args.host.as_deref())?;
     fs::create_dir_all(&args.data)
         .with_context(|| format!("cannot make {}", args.data.display()))?;

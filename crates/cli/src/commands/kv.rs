@@ -1,7 +1,7 @@
 use std::io::{self, Write};
 
 use anyhow::{anyhow, bail};
-use gridlog_cluster::Machine;
+use gridlog_cluster::stock;
 use gridlog_kv::{Answer, MAX_ENTRY_BYTES, Op, partition_of};
 
 use crate::common::{ConfigPath, Timeout, block_on};
@@ -27,7 +27,7 @@ enum Order {
 }
 
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
-    let cluster = config.cluster_of(Machine::Kv)?;
+    let cluster = config.cluster_of(stock::KV)?;
     let op = match &args.order {
         Order::Get { key } => Op::Get { key: key.as_bytes() },
         Order::Put { key, value } => Op::Put { key: key.as_bytes(), value: value.as_bytes() },

@@ -2,9 +2,9 @@
 
 use std::path::PathBuf;
 
-use gridlog_cluster::Machine;
 use gridlog_node::Options;
 
+use crate::built_in::BuiltIn;
 use crate::common::ConfigPath;
 use crate::logging::Logging;
 
@@ -66,12 +66,12 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
         insecure: args.insecure,
         ..Options::new(args.node.name, args.node.data)
     };
-    match config.machine {
-        Machine::Metadata => {
+    match BuiltIn::find(config.machine)? {
+        BuiltIn::Metadata => {
             let options = Options { gate: gridlog_metadata::stays_within, ..options };
             gridlog_node::run::<gridlog_metadata::Namespace>(&config, &options)?;
         }
-        Machine::Kv => gridlog_node::run::<gridlog_kv::Store>(&config, &options)?,
+        BuiltIn::Kv => gridlog_node::run::<gridlog_kv::Store>(&config, &options)?,
     }
     Ok(())
 }

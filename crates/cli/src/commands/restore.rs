@@ -1,18 +1,14 @@
-use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, bail, ensure};
-use gridlog_backup::{Manifest, Place, Target};
-use gridlog_cluster::{CONFIG_FILE, Config, Layout, LocalCluster, Machine};
-use gridlog_node::Options;
+use anyhow::ensure;
+use gridlog_backup::{Manifest, Place, check_made_for, check_vacant, restore};
+use gridlog_cluster::{CONFIG_FILE, Config, Layout, LocalCluster};
 use gridlog_protocol::Member;
 
 use super::backup::progress;
 use super::host::members_on;
+use crate::built_in::BuiltIn;
 use crate::common::{ConfigPath, block_on, say};
-
-/// Checkpoints are made in here, and move to their nodes' folders only once all are whole.
-const WORK_FOLDER: &str = ".restoring";
 
 /// Make a new cluster from a backup
 ///
@@ -67,10 +63,13 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
 /// Makes `config` that of a cluster which begins where the backup ends.
 pub fn inherit(manifest: &Manifest, layout: &Layout, config: &mut Config) -> anyhow::Result<()> {
     manifest.bequeath(config);
+    let old = manifest.machine();
+    config.machine = layout.machine.unwrap_or(BuiltIn::successor_of(old));
     ensure!(
-        layout.machine.is_none_or(|asked| asked == config.machine),
-        "the backup is of a {} cluster; leave out --machine",
-        config.machine
+        config.machine.name() == old.name(),
+        "the backup is of a {} cluster, not a {} cluster; leave out --machine",
+        old.name(),
+        config.machine.name()
     );
     Ok(())
 }
@@ -98,14 +97,8 @@ impl Backup {
         host: Option<&str>,
         data: &Path,
     ) -> anyhow::Result<()> {
-        ensure!(
-            config.restored.as_ref().is_some_and(|it| it.backup == self.manifest.id),
-            "the configuration was not made for this backup; \
-             make one with `gridlog init --restore {}`",
-            self.place
-        );
+        check_made_for(&self.place, &self.manifest, config)?;
         let members = members_on(config, host)?;
-        members.iter().try_for_each(|member| check_vacant(&data.join(&member.name)))?;
         self.make_nodes(config, &members, data).await?;
         let (slot, nodes) = (self.manifest.slot, members.len());
         Ok(say!("restored slot {slot} for {nodes} nodes; run `gridlog host`, without --format")?)
@@ -117,68 +110,20 @@ impl Backup {
         members: &[&Member],
         dir: &Path,
     ) -> anyhow::Result<()> {
-        let work = dir.join(WORK_FOLDER);
-        let checkpoint_of = |member: &Member| work.join("nodes").join(&member.name);
-        let target = |it: &&Member| Some(Target { shard: it.shard?, folder: checkpoint_of(it) });
-        let targets: Vec<_> = members.iter().filter_map(target).collect();
-        if !targets.is_empty() {
-            self.verify().await?;
-            discard(&work)?;
-            let made = self.make_checkpoints(config, &targets, &work).await;
-            made.inspect_err(|_| _ = discard(&work))?;
-        }
-        for member in members {
-            let options = Options::new(&member.name, dir.join(&member.name));
-            let checkpoint = member.shard.map(|_| checkpoint_of(member));
-            gridlog_node::format_with(config, &options, checkpoint.as_deref())?;
-        }
-        discard(&work)
+        let (Backup { place, manifest }, bar) = (self, progress("restoring", 0));
+        Ok(match BuiltIn::find(config.machine)? {
+            BuiltIn::Metadata => {
+                restore::<gridlog_metadata::Namespace>(place, manifest, config, members, dir, &bar)
+                    .await
+            }
+            BuiltIn::Kv => {
+                restore::<gridlog_kv::Store>(place, manifest, config, members, dir, &bar).await
+            }
+        }?)
     }
 
     async fn verify(&self) -> anyhow::Result<()> {
         let progress = progress("checking", self.manifest.size_bytes());
         Ok(gridlog_backup::verify(&self.place, &self.manifest, &progress).await?)
     }
-
-    async fn make_checkpoints(
-        &self,
-        config: &Config,
-        to: &[Target],
-        work: &Path,
-    ) -> anyhow::Result<()> {
-        use gridlog_backup::restore;
-        let (Backup { place, manifest }, bar) =
-            (self, progress("restoring", self.manifest.size_bytes()));
-        Ok(match config.machine {
-            Machine::Metadata => {
-                restore::<gridlog_metadata::Namespace>(place, manifest, config, to, work, &bar)
-                    .await
-            }
-            Machine::Kv => {
-                restore::<gridlog_kv::Store>(place, manifest, config, to, work, &bar).await
-            }
-        }?)
-    }
-}
-
-/// What an interrupted restore left does not count.
-fn check_vacant(folder: &Path) -> anyhow::Result<()> {
-    let Ok(entries) = fs::read_dir(folder) else { return Ok(()) };
-    let is_debris = |entry: &fs::DirEntry| {
-        [WORK_FOLDER, "lost+found"].iter().any(|it| entry.file_name() == *it)
-    };
-    if entries.flatten().any(|entry| !is_debris(&entry)) {
-        bail!(
-            "{} is not empty, and a restore overwrites nothing; choose another",
-            folder.display()
-        );
-    }
-    Ok(())
-}
-
-fn discard(folder: &Path) -> anyhow::Result<()> {
-    if !folder.exists() {
-        return Ok(());
-    }
-    fs::remove_dir_all(folder).with_context(|| format!("cannot remove {}", folder.display()))
 }

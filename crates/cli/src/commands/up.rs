@@ -8,6 +8,7 @@ use gridlog_client::{Cluster, admin};
 use gridlog_cluster::{Layout, LocalCluster};
 use tokio::time::{Instant, sleep};
 
+use crate::built_in::BuiltIn;
 use crate::common::{DEFAULT_DIR, announce_page, block_on, interrupted};
 
 const POLL: Duration = Duration::from_millis(250);
@@ -36,10 +37,12 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    args.layout.machine.map(BuiltIn::find).transpose()?;
     block_on(async {
         let mut interrupted = pin!(interrupted()?);
         let mut local =
             LocalCluster::open(std::env::current_exe()?, &args.dir, &args.layout, args.base_port)?;
+        BuiltIn::find(local.config().machine)?;
         let cluster = Cluster::new(local.config())?;
         cluster.directory().learn(local.membership().clone());
         let (nodes, config) = (local.names().len(), local.config_path());

@@ -1,7 +1,7 @@
 use anstream::eprintln;
 use anyhow::{Context, ensure};
 use gridlog_client::Namespace;
-use gridlog_cluster::Machine;
+use gridlog_cluster::stock;
 use gridlog_metadata::api::partition_of;
 use gridlog_protocol::PartitionId;
 use indicatif::HumanBytes;
@@ -33,7 +33,7 @@ enum Order {
 }
 
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
-    config.cluster_of(Machine::Metadata)?;
+    config.cluster_of(stock::METADATA)?;
     let operator = Operator::new(config, args.patience)?;
     block_on(async {
         let volumes = volumes(&operator.cluster.client().into()).await?;

@@ -4,7 +4,7 @@ use std::pin::pin;
 use anstream::eprintln;
 use anyhow::{anyhow, bail};
 use gridlog_client::{Cluster, Error, Event, Failure, Namespace, Watch, WatchError};
-use gridlog_cluster::Machine;
+use gridlog_cluster::stock;
 use gridlog_protocol::Position;
 use serde_json::{Map, Value, json};
 
@@ -36,7 +36,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
-    let cluster = config.cluster_of(Machine::Metadata)?;
+    let cluster = config.cluster_of(stock::METADATA)?;
     block_on(async {
         let mut interrupted = pin!(interrupted()?);
         let files = Namespace::from(args.timeout.client(&cluster));

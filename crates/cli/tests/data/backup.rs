@@ -4,7 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use gridlog_client::{Cluster, Error, Failure, Namespace, WatchError, admin};
-use gridlog_cluster::{Config, Layout, Machine, Ports, Process};
+use gridlog_cluster::{Config, Layout, Ports, Process, stock};
 use gridlog_metadata::{ImportBatch, NewEntry, api};
 use gridlog_protocol::{Position, Role};
 
@@ -163,7 +163,7 @@ async fn a_restored_node_that_loses_its_disk_copies_a_peer_or_else_waits() {
 
 #[tokio::test]
 async fn hosts_restore_their_own_nodes_and_keep_the_kind_of_machine() {
-    let old = Site::new(&Layout { machine: Some(Machine::Kv), ..small() }).await;
+    let old = Site::new(&Layout { machine: Some(stock::KV), ..small() }).await;
     old.run("kv put greeting hello");
     old.run("backup --to copy");
     old.refuses("restore --from copy --data disks", "gridlog init --restore");

@@ -5,6 +5,7 @@ mod bucket;
 mod feed;
 mod full;
 mod ledger;
+mod machines;
 mod moves;
 mod refusals;
 mod site;

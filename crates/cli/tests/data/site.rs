@@ -138,9 +138,7 @@ impl Site {
 
     #[track_caller]
     pub fn refuses(&self, words: &str, saying: &str) {
-        let Output { status, stderr, .. } = self.command(words).output().unwrap();
-        let said = String::from_utf8_lossy(&stderr);
-        assert!(status.code() == Some(1) && said.contains(saying), "{words}: {status}: {said}");
+        refuses(&mut self.command(words), saying);
     }
 }
 
@@ -155,6 +153,13 @@ pub fn succeed(command: &mut Command) -> String {
     let Output { status, stdout, stderr } = command.output().unwrap();
     assert!(status.success(), "{command:?}: {}", String::from_utf8_lossy(&stderr));
     String::from_utf8(stdout).unwrap()
+}
+
+#[track_caller]
+pub fn refuses(command: &mut Command, saying: &str) {
+    let Output { status, stderr, .. } = command.output().unwrap();
+    let said = String::from_utf8_lossy(&stderr);
+    assert!(status.code() == Some(1) && said.contains(saying), "{command:?}: {status}: {said}");
 }
 
 pub async fn eventually(what: &str, mut is_so: impl FnMut() -> bool) {

@@ -47,7 +47,7 @@ async fn a_node_refuses_each_kind_of_file_of_an_unknown_version() {
 
     let (votes, replica) = (data.join("votes"), data.join("replica"));
     let kinds = [(&data, "identity"), (&data, "membership"), (&votes, "segment-")];
-    let checkpoint = ["base", "pack-", "journal-"].map(|prefix| (&replica, prefix));
+    let checkpoint = ["machine", "base", "pack-", "journal-"].map(|prefix| (&replica, prefix));
     for path in kinds.into_iter().chain(checkpoint).map(|(folder, prefix)| find(folder, prefix)) {
         let sound = fs::read(&path).unwrap();
         fs::write(&path, from_the_future(&sound)).unwrap();
@@ -56,7 +56,7 @@ async fn a_node_refuses_each_kind_of_file_of_an_unknown_version() {
         fs::write(&path, sound).unwrap();
     }
 
-    let later = config.to_toml().replace("version = 1\n", "version = 99\nnovelty = true\n");
+    let later = config.to_toml().replace("\nversion = 1\n", "\nversion = 99\nnovelty = true\n");
     fs::write(site.nodes.config_path(), later).unwrap();
     site.refuses("status", "format version 99");
 }

@@ -1,6 +1,6 @@
 use gridlog_client::tls::{Tls, TlsFiles};
 use gridlog_client::{Cluster, Error, Failure, Identity, admin};
-use gridlog_cluster::Layout;
+use gridlog_cluster::{Layout, stock};
 use gridlog_metadata::api::{Op, partition_of};
 use gridlog_protocol::{Route, Seq, codec};
 
@@ -26,7 +26,8 @@ async fn a_client_reaches_only_the_volumes_granted_to_it() {
     site.run("create /rival/secret");
 
     let files = TlsFiles::in_folder(&site.dir.path().join("certs"), "shop");
-    let seeded = Cluster::from_seeds([site.member(0).address]).secured(Tls::load(files).unwrap());
+    let seeded = Cluster::from_seeds(stock::METADATA, [site.member(0).address])
+        .secured(Tls::load(files).unwrap());
     namespace(&seeded).stat("/acme").await.unwrap();
 
     let shop = namespace(&cluster_as(&site, "shop"));

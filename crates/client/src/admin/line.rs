@@ -27,7 +27,7 @@ pub(super) struct Line {
 impl Line {
     pub async fn open(cluster: &Cluster, address: &str, node: Option<NodeId>) -> io::Result<Line> {
         let mut buffer = Vec::with_capacity(READ_BYTES);
-        Greeting::client(cluster.directory().cluster, node).append(&mut buffer);
+        Greeting { callee: node, ..cluster.directory().greeting() }.append(&mut buffer);
         Ok(Line {
             stream: cluster.connect(address).await?,
             reader: CallerReader::default(),

@@ -12,7 +12,7 @@ use futures_util::stream::{self, StreamExt};
 use gridlog_protocol::frontend::{Admin, Request, Response};
 use gridlog_protocol::status::Status;
 use gridlog_protocol::{Membership, NodeId, PartitionId, Route, Tag};
-use gridlog_transport::handshake::WireError;
+use gridlog_transport::handshake::{Rejection, WireError};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep_until};
 
@@ -44,6 +44,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether the node runs another state machine than the caller's configuration names.
+    pub fn is_other_machine(&self) -> bool {
+        matches!(self, Error::Wire(WireError::Rejected(Rejection::OtherMachine(_))))
+    }
+
     pub fn denied() -> Error {
         Error::Refused("denied: this takes an operator's certificate".into())
     }
@@ -68,12 +73,15 @@ pub async fn membership(cluster: &Cluster) -> Result<Arc<Membership>, Error> {
             membership_at(cluster, &address).await
         })
         .buffer_unordered(SEEDS_AT_ONCE);
+    let mut failure = Error::Unreachable;
     while let Some(answer) = answers.next().await {
-        if answer.is_ok() {
-            return directory.membership().ok_or(Error::Unexpected);
+        match answer {
+            Ok(()) => return directory.membership().ok_or(Error::Unexpected),
+            Err(error) if error.is_other_machine() => failure = error,
+            Err(_) => {}
         }
     }
-    Err(Error::Unreachable)
+    Err(failure)
 }
 
 /// Asks one node for its membership, and teaches it to the cluster's directory.

@@ -28,7 +28,8 @@ pub struct NodeReport {
     pub status: Result<Status, Error>,
 }
 
-/// Fails only if the caller may not ask, or if no node answers and no membership was known before.
+/// Fails only if the caller may not ask, if the nodes run another state machine, or if no node
+/// answers and no membership was known before.
 pub async fn status(cluster: &Cluster) -> Result<Survey, Error> {
     status_in_turns(cluster, NODES_AT_ONCE).await
 }
@@ -57,7 +58,10 @@ pub async fn status_in_turns(cluster: &Cluster, at_once: usize) -> Result<Survey
                     }
                 }
             }
-            None => drop(membership(cluster).await),
+            None => match membership(cluster).await {
+                Err(error) if error.is_other_machine() => return Err(error),
+                _ => {}
+            },
         }
         match cluster.directory().membership() {
             Some(later) if later.epoch > survey.membership.epoch => {

@@ -2,7 +2,8 @@
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use gridlog_protocol::{ClusterId, Membership, NodeId, Role, Settings, Time};
+use gridlog_protocol::{ClusterId, MachineId, Membership, NodeId, Role, Settings, Time};
+use gridlog_transport::handshake::Greeting;
 use rand::Rng;
 use rand::rngs::SmallRng;
 
@@ -16,6 +17,8 @@ const MOVES_AT_ONCE: usize = 32;
 pub struct Directory {
     /// `None` accepts whichever cluster the seeds belong to.
     pub cluster: Option<ClusterId>,
+    /// The state machine whose commands this process sends. Nodes that run another refuse it.
+    pub machine: Option<MachineId>,
     pub seeds: Vec<String>,
     /// A client's timeouts are multiples of the cluster's own.
     pub settings: Settings,
@@ -44,7 +47,17 @@ pub(super) struct View {
 
 impl Directory {
     pub fn new(cluster: Option<ClusterId>, seeds: Vec<String>, settings: Settings) -> Directory {
-        Directory { cluster, seeds, settings, state: Mutex::default(), moves: Permit::default() }
+        let (state, moves) = (Mutex::default(), Permit::default());
+        Directory { cluster, machine: None, seeds, settings, state, moves }
+    }
+
+    pub fn with_machine(self, machine: MachineId) -> Directory {
+        Directory { machine: Some(machine), ..self }
+    }
+
+    /// The first bytes to send on a connection.
+    pub(crate) fn greeting(&self) -> Greeting {
+        Greeting { machine: self.machine, ..Greeting::client(self.cluster, None) }
     }
 
     /// The latest that has been learned.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gridlog_protocol::frontend::{MAX_COMMAND_BYTES, MAX_REQUEST_FRAME_BYTES, Request, Welcome};
-use gridlog_protocol::{ClusterId, NodeId, Principal, Tag, Time, codec};
+use gridlog_protocol::{NodeId, Principal, Tag, Time, codec};
 use gridlog_transport::frame;
 use gridlog_transport::handshake::{CallerReader, Greeting};
 
@@ -44,7 +44,7 @@ pub struct Link {
 
 /// Makes links.
 pub(super) struct Dialler {
-    pub cluster: Option<ClusterId>,
+    pub greeting: Greeting,
     pub last: LinkId,
     pub acting_for: Option<Principal>,
 }
@@ -53,7 +53,7 @@ impl Dialler {
     pub fn dial(&mut self, address: String, node: Option<NodeId>, now: Time) -> Link {
         self.last.0 += 1;
         let mut output = Vec::new();
-        Greeting::client(self.cluster, node).append(&mut output);
+        Greeting { callee: node, ..self.greeting }.append(&mut output);
         let mut link = Link {
             id: self.last,
             address,

@@ -230,7 +230,8 @@ impl World {
             self.session.links().find(|it| it.id() == link).unwrap().advance(output.len());
             let mut bytes = &output[..];
             if is_new {
-                let identity = Identity { cluster: CLUSTER, node };
+                let machine = MachineId::constant("test", 1);
+                let identity = Identity { cluster: CLUSTER, machine, node };
                 let greeting = Greeting::take(&mut bytes).unwrap().unwrap();
                 let mut reply = Vec::new();
                 Reply(greeting.check(identity).map(|()| identity)).append(&mut reply);

@@ -20,6 +20,9 @@ pub struct Seen {
 }
 
 impl StateMachine for Probe {
+    const NAME: &'static str = "probe";
+    const VERSION: u32 = 1;
+
     fn new(_: PartitionId) -> Probe {
         Probe { runs: 0 }
     }

@@ -22,6 +22,9 @@ static GATE: Mutex<()> = Mutex::new(());
 struct Gated;
 
 impl StateMachine for Gated {
+    const NAME: &'static str = "gated";
+    const VERSION: u32 = 1;
+
     fn new(_: PartitionId) -> Self {
         Gated
     }

@@ -28,6 +28,9 @@ pub struct Namespace {
 }
 
 impl StateMachine for Namespace {
+    const NAME: &'static str = "metadata";
+    const VERSION: u32 = 1;
+
     fn new(partition: PartitionId) -> Self {
         Namespace { partition, store: Store::new() }
     }

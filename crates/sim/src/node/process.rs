@@ -8,7 +8,9 @@ use gridlog_protocol::access::{Credentials, Rights};
 use gridlog_protocol::disk::{DiskEvent, DiskJob};
 use gridlog_protocol::frontend::{Admin, MAX_REQUEST_FRAME_BYTES, Refusal, Request, Response};
 use gridlog_protocol::message::{Envelope, Message, ToReplica};
-use gridlog_protocol::{ConnId, Context, Effect, Host, NodeId, Role, Tag, Time, codec, replica};
+use gridlog_protocol::{
+    ConnId, Context, Effect, Host, MachineId, NodeId, Role, Tag, Time, codec, replica,
+};
 use gridlog_storage::VoteLogError;
 use gridlog_transport::frame;
 use gridlog_transport::handshake::{Greeting, Identity, Reply};
@@ -264,7 +266,8 @@ impl Process {
                 return env.send_to_client(conn, None);
             }
             let mut reply = Vec::new();
-            Reply(Ok(Identity { cluster: CLUSTER, node: self.me() })).append(&mut reply);
+            let machine = MachineId::of::<crate::machine::Chain>();
+            Reply(Ok(Identity { cluster: CLUSTER, machine, node: self.me() })).append(&mut reply);
             env.send_to_client(conn, Some(reply));
             self.clients.insert(conn);
             self.host.on_client_open(conn, Credentials::UNAUTHENTICATED);

@@ -12,7 +12,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::stream::{Draft, FileReader, FileWriter, Pace, Stride, shrink};
-use super::{fatal, is_damage, journal};
+use super::{fatal, is_damage, journal, label};
 use crate::frame::BadFrame;
 use crate::{File, Fs};
 
@@ -274,7 +274,7 @@ impl<F: Fs> Files<F> {
         self.install(DRAFT, expected)
     }
 
-    /// Removes everything, the journal too. The base goes first: without it, nothing is needed.
+    /// Removes all data, the journal too. The base goes first: without it, nothing is needed.
     pub fn wipe(&self) -> io::Result<()> {
         self.remove_all_but(|_| false)
     }
@@ -292,7 +292,7 @@ impl<F: Fs> Files<F> {
         self.fs
             .list()?
             .iter()
-            .filter(|name| !stays(name))
+            .filter(|&name| name != label::NAME && !stays(name))
             .try_for_each(|name| self.fs.remove(name))?;
         self.fs.sync_dir().map_err(fatal)
     }

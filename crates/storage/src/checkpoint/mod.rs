@@ -1,6 +1,7 @@
 //! A replica's checkpoint: images of its partitions, and a journal of the slots since.
 //!
 //! ```text
+//! machine              the name and version of the state machine
 //! base                 the common state at some slot B, and the names of the files below
 //! image-PARTITION      one large partition
 //! pack-RANGE           the small partitions of one range
@@ -21,12 +22,14 @@
 mod ahead;
 mod files;
 mod journal;
+mod label;
 mod stream;
 
 use std::io;
 
 pub use files::{Files, Incoming, pack_of};
 pub use journal::{Journal, Page};
+pub use label::claim_for;
 pub use stream::{FileReader, IMAGE_FORMAT, Pace, Stride};
 
 use crate::frame::BadFrame;

@@ -121,7 +121,12 @@ impl Endpoint {
         }
         let key = self.adopt(stream, Party::Callee(id))?;
         let speaker = Speaker::Node { id: self.me.node, class: id.class };
-        let greeting = Greeting { cluster: Some(self.me.cluster), speaker, callee: Some(id.node) };
+        let greeting = Greeting {
+            cluster: Some(self.me.cluster),
+            machine: Some(self.me.machine),
+            speaker,
+            callee: Some(id.node),
+        };
         greeting.append(self.connections[key].outbox.raw());
         self.links.entry(id).or_default().dialled = Some(key);
         self.send_waiting(id, key);

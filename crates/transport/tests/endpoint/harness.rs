@@ -5,13 +5,14 @@ use std::time::{Duration, Instant};
 use gridlog_protocol::codec::{self, Malformed};
 use gridlog_protocol::message::{Envelope, Message, Replies};
 use gridlog_protocol::{
-    ClusterId, ConnId, Epoch, Grid, Member, Membership, NodeId, Placement, ShardId, Slot,
+    ClusterId, ConnId, Epoch, Grid, MachineId, Member, Membership, NodeId, Placement, ShardId, Slot,
 };
 use gridlog_transport::handshake::{CallerReader, Greeting, Identity, WireError};
 use gridlog_transport::tls::{Holder, Tls};
 use gridlog_transport::{Endpoint, Handler, Limits, frame};
 
 pub const CLUSTER: ClusterId = ClusterId(1);
+pub const MACHINE: MachineId = MachineId::constant("test", 1);
 
 #[derive(Default)]
 pub struct Heard {
@@ -72,7 +73,7 @@ impl Node {
     }
 
     pub fn with(id: u32, limits: Limits, tls: Option<Tls>) -> Node {
-        let me = Identity { cluster: CLUSTER, node: NodeId(id) };
+        let me = Identity { cluster: CLUSTER, machine: MACHINE, node: NodeId(id) };
         let endpoint = Endpoint::bind("127.0.0.1:0".parse().unwrap(), me, limits, tls).unwrap();
         let address = endpoint.local_address().unwrap();
         Node { id: me.node, address, endpoint, heard: Heard::default() }

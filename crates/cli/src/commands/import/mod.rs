@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use anstream::eprintln;
 use anyhow::{Context, anyhow, ensure};
 use gridlog_client::Namespace;
-use gridlog_cluster::Machine;
+use gridlog_cluster::stock;
 use gridlog_metadata::api::{Kind, MAX_NAME_BYTES, MAX_PATH_BYTES, volume_of};
 use gridlog_metadata::{NewEntry, Path};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -70,7 +70,7 @@ Example:
     gridlog import acme.list --into /acme";
 
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
-    let cluster = config.cluster_of(Machine::Metadata)?;
+    let cluster = config.cluster_of(stock::METADATA)?;
     let mut bookmark = Bookmark::beside(&args.listing, config.load()?.cluster, &args.into);
     let resumed = bookmark.as_mut().map(|bookmark| bookmark.resume(|line| eprintln!("{line}")));
     let resumed = resumed.unwrap_or_default();

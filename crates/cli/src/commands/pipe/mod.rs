@@ -4,7 +4,7 @@ mod request;
 use std::io::{self, BufRead, Read};
 
 use gridlog_client::{Cluster, Namespace};
-use gridlog_cluster::Machine;
+use gridlog_cluster::stock;
 use serde_json::Value;
 
 use self::request::Line;
@@ -49,7 +49,7 @@ After the errors `unknown` and `session_expired` a write may have happened, once
 After any other it has not."#;
 
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
-    let cluster = config.cluster_of(Machine::Metadata)?;
+    let cluster = config.cluster_of(stock::METADATA)?;
     // The client has a thread of its own, to keep its session alive while this one waits for input.
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;

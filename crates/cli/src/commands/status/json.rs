@@ -15,7 +15,8 @@ pub fn of(survey: &Survey, config: &Config) -> Value {
     let nodes = survey.nodes.iter().map(|(&id, report)| node(id, report, leader == Some(id)));
     json!({
         "cluster": format!("{:016x}", config.cluster.0),
-        "machine": config.machine,
+        "machine": config.machine.name(),
+        "machine_version": config.machine.version(),
         "epoch": membership.epoch,
         "plain": membership.plain,
         "settings": membership.settings,

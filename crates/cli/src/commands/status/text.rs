@@ -36,7 +36,7 @@ fn headline(survey: &Survey, config: &Config) -> io::Result<()> {
     let (membership, grid) = (&survey.membership, &survey.membership.grid);
     say!(
         "{} cluster {:016x}, epoch {}: {} of {} nodes up",
-        config.machine,
+        config.machine.name(),
         config.cluster.0,
         membership.epoch,
         survey.up().count(),

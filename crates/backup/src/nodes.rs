@@ -1,0 +1,85 @@
+//! Makes the data folders of a new cluster's nodes from a backup.
+
+use std::path::Path;
+use std::{fs, io};
+
+use gridlog_cluster::Config;
+use gridlog_node::Options;
+use gridlog_protocol::{MachineId, MachineMismatch, Member, StateMachine};
+use indicatif::ProgressBar;
+
+use crate::restore::{Target, verify, write_checkpoints};
+use crate::{Error, Manifest, Place};
+
+/// Checkpoints are made in here, and move to their nodes' folders only once all are whole.
+const WORK_FOLDER: &str = ".restoring";
+
+/// Makes a folder `dir/NAME` for each of `members`, which are nodes in `config`. That must be the
+/// configuration of a new cluster that runs `S`, to which [`Manifest::bequeath`] has been applied.
+///
+/// Nothing is written unless the backup is whole and is one that `S` can restore.
+pub async fn restore<S: StateMachine>(
+    place: &Place,
+    manifest: &Manifest,
+    config: &Config,
+    members: &[&Member],
+    dir: &Path,
+    progress: &ProgressBar,
+) -> Result<(), Error> {
+    check_machine::<S>(manifest, config)?;
+    check_made_for(place, manifest, config)?;
+    members.iter().try_for_each(|member| check_vacant(&dir.join(&member.name)))?;
+
+    let work = dir.join(WORK_FOLDER);
+    let checkpoint_of = |member: &Member| work.join("nodes").join(&member.name);
+    let target = |it: &&Member| Some(Target { shard: it.shard?, folder: checkpoint_of(it) });
+    let targets: Vec<_> = members.iter().filter_map(target).collect();
+    if !targets.is_empty() {
+        // The backup is read twice: once to check it, and once to restore it.
+        progress.set_length(2 * manifest.size_bytes());
+        verify(place, manifest, progress).await?;
+        discard(&work)?;
+        let made = write_checkpoints::<S>(place, manifest, config, &targets, &work, progress).await;
+        made.inspect_err(|_| _ = discard(&work))?;
+    }
+    for member in members {
+        let options = Options::new(&member.name, dir.join(&member.name));
+        let checkpoint = member.shard.map(|_| checkpoint_of(member));
+        gridlog_node::format_with(config, &options, checkpoint.as_deref())?;
+    }
+    Ok(discard(&work)?)
+}
+
+/// Fails unless `config` is that of a cluster which begins from this backup.
+pub fn check_made_for(place: &Place, manifest: &Manifest, config: &Config) -> Result<(), Error> {
+    match &config.restored {
+        Some(restored) if restored.backup == manifest.id => Ok(()),
+        _ => Err(Error::OtherBackup(place.to_string())),
+    }
+}
+
+fn check_machine<S: StateMachine>(manifest: &Manifest, config: &Config) -> Result<(), Error> {
+    let (found, wanted) = (manifest.machine(), MachineId::of::<S>());
+    if found.name() != wanted.name() || !S::restores(found.version()) {
+        return Err(Error::OtherMachine(MachineMismatch { found, wanted }));
+    }
+    Ok(config.machine.must_be(wanted).map_err(gridlog_node::NodeError::from)?)
+}
+
+/// Fails if `folder` holds anything but what an interrupted restore leaves.
+pub fn check_vacant(folder: &Path) -> Result<(), Error> {
+    let Ok(entries) = fs::read_dir(folder) else { return Ok(()) };
+    let is_debris = |entry: fs::DirEntry| {
+        [WORK_FOLDER, "lost+found"].iter().any(|name| entry.file_name() == *name)
+    };
+    if entries.flatten().all(is_debris) { Ok(()) } else { Err(Error::NotVacant(folder.into())) }
+}
+
+fn discard(folder: &Path) -> io::Result<()> {
+    if !folder.exists() {
+        return Ok(());
+    }
+    fs::remove_dir_all(folder).map_err(|cause| {
+        io::Error::new(cause.kind(), format!("cannot remove {}: {cause}", folder.display()))
+    })
+}
