@@ -16,8 +16,11 @@ fn a_node_that_cannot_start_says_why() {
     let name = &member.name;
     let start = format!("node --name {name} --data {name}");
     for address in [&member.address, &member.http] {
-        let _squatter = TcpListener::bind(address).unwrap();
+        let squatter = TcpListener::bind(address).unwrap();
         site.refuses(&start, &format!("cannot listen on {address}"));
+        drop(squatter);
+        // A process that another test is starting holds a copy of the listener for a moment.
+        eventually(|| TcpStream::connect(address).is_err());
     }
     site.refuses(&format!("{start} --listen 0.0.0.0:0"), "--insecure");
     site.refuses(&format!("node --name {name} --data {other}"), "belongs to node");
