@@ -1,19 +1,21 @@
 //! Changes the membership of a serving cluster, one step at a time.
 //!
-//! Each step is an edit that does nothing to a membership that has it already. So when an order
-//! goes unanswered, it is safe to look again and repeat it.
+//! Each step is an edit, which [`Change`] derives from the latest membership and makes at most once.
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anstream::eprintln;
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use gridlog_client::Cluster;
 use gridlog_client::admin::{self, Survey};
-use gridlog_cluster::{LocalCluster, Ports, Tolerance, edit, is_local};
+use gridlog_cluster::change::{Change, Step};
+use gridlog_cluster::edit::{self, Purpose, Stale};
+use gridlog_cluster::{LocalCluster, Ports, Tolerance, is_local};
 use gridlog_protocol::{Member, Membership, NodeId, Role, ShardId};
 use tokio::time::{Instant, sleep};
 
@@ -78,31 +80,39 @@ impl Operator {
         Ok(self.survey().await?.0.membership)
     }
 
-    /// Returns once the membership is one that `edit` leaves as it is.
+    /// Makes the change that `edit` describes. Returns a membership from after it, in which other
+    /// operators may have made further changes.
     pub async fn change(
         &self,
         edit: impl Fn(&mut Membership) -> anyhow::Result<()>,
     ) -> anyhow::Result<Arc<Membership>> {
-        let (deadline, mut first_refused) = (self.deadline(), None);
+        let (deadline, mut change, mut first_refused) = (self.deadline(), Change::NotMade, None);
         loop {
             let (Survey { membership: present, .. }, leader) = self.survey().await?;
-            let mut next = Membership::clone(&present);
-            edit(&mut next)?;
-            if next == *present {
-                return Ok(present);
-            }
-            next.epoch.0 += 1;
-            next.check()?;
-            let left = deadline.saturating_duration_since(Instant::now());
+            let next = match change.step(&present, &edit)? {
+                Step::Done => return Ok(present),
+                Step::Wait => {
+                    ensure!(Instant::now() < deadline, "the change was made, but no node shows it");
+                    sleep(POLL).await;
+                    continue;
+                }
+                Step::Propose(next) => *next,
+            };
+            let (epoch, left) = (next.epoch, deadline.saturating_duration_since(Instant::now()));
             match admin::reconfigure(&self.cluster, &present, leader, next, left).await {
-                Err(admin::Error::Refused(why)) => {
+                Ok(()) => change = Change::Made(epoch),
+                Err(admin::Error::Refused(why)) if change == Change::NotMade => {
                     let since = first_refused.get_or_insert_with(Instant::now);
                     ensure!(since.elapsed() < SETTLING, "the leader refused: {why}");
                 }
-                Err(error) if Instant::now() >= deadline => {
-                    bail!("the change may or may not be made ({error}); see `gridlog status`")
+                Err(admin::Error::Refused(why)) => {
+                    let since = first_refused.get_or_insert_with(Instant::now);
+                    ensure!(since.elapsed() < SETTLING, in_doubt(why));
                 }
-                Ok(()) | Err(_) => {}
+                Err(error) => {
+                    ensure!(Instant::now() < deadline, in_doubt(error));
+                    change = Change::InDoubt(epoch);
+                }
             }
             sleep(POLL).await;
         }
@@ -126,24 +136,15 @@ impl Operator {
     }
 
     /// Adds `members` in one change, and says how to start them.
-    pub async fn add(&self, members: &[Member]) -> anyhow::Result<Vec<NodeId>> {
-        let add_one = |membership: &mut Membership, member: &Member| {
-            let namesake = membership.id_of(&member.name);
-            let id = namesake.unwrap_or_else(|| edit::add(membership, member.clone()));
-            let name = &member.name;
-            ensure!(
-                membership.nodes[&id] == *member,
-                "a node is named {name} already; choose another --name"
-            );
-            Ok(())
-        };
-        let membership =
-            self.change(|next| members.iter().try_for_each(|it| add_one(next, it))).await?;
+    pub async fn add(&self, members: &[Member], purpose: Purpose) -> anyhow::Result<Vec<NodeId>> {
+        let membership = self.change(|next| Ok(edit::add_members(next, members, purpose)?)).await?;
+        let id = |it: &Member| membership.id_of(&it.name).ok_or(Stale::NodeRemoved);
+        let ids = members.iter().map(id).collect::<Result<_, _>>()?;
         for member in members {
             eprintln!("added {} at {}", member.name, member.address);
             self.explain_start(member, "an empty folder");
         }
-        members.iter().map(|member| id_of(&membership, &member.name)).collect()
+        Ok(ids)
     }
 
     pub fn explain_start(&self, member: &Member, data: &str) {
@@ -162,11 +163,12 @@ impl Operator {
 
     /// Waits until a node answers, and if it is a replica, until it serves.
     pub async fn wait_for(&self, node: NodeId) -> anyhow::Result<()> {
-        let membership = self.membership().await?;
-        let name =
-            &membership.nodes.get(&node).context("the node has been removed meanwhile")?.name;
         let (deadline, mut last_said) = (self.deadline(), String::new());
         loop {
+            // Without an answer, the last membership known will do for this round.
+            _ = admin::membership(&self.cluster).await;
+            let membership = self.cluster.directory().membership().context("no node answers")?;
+            let name = &membership.nodes.get(&node).ok_or(Stale::NodeRemoved)?.name;
             let stage = match admin::node_status(&self.cluster, &membership, node).await {
                 Ok(status) if status.replica.as_ref().is_none_or(|replica| replica.serving) => {
                     return Ok(());
@@ -182,6 +184,10 @@ impl Operator {
             sleep(POLL).await;
         }
     }
+}
+
+fn in_doubt(cause: impl Display) -> String {
+    format!("the change may or may not be made ({cause}); see `gridlog status`")
 }
 
 pub fn id_of(membership: &Membership, name: &str) -> anyhow::Result<NodeId> {

@@ -1,10 +1,37 @@
 //! The memberships that an operator's orders ask for. Whether one is safe is for the leader to say.
+//!
+//! A command plans from one membership, and may apply its edits to a later one. So each edit checks
+//! again whatever the plan assumed. See [`change`](crate::change).
 
 use std::collections::BTreeSet;
 
 use gridlog_protocol::{Member, Membership, NodeId, Role, ShardId};
 
 use crate::Shape;
+
+/// Another change has made the plan out of date.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Stale {
+    #[error("a node that this command needs has been removed meanwhile")]
+    NodeRemoved,
+    #[error("shard {0} has been removed meanwhile")]
+    ShardRemoved(ShardId),
+    #[error("another shard {0} has been added meanwhile; retry")]
+    ShardTaken(ShardId),
+    #[error("a node is named {0} already; choose another --name")]
+    NameTaken(String),
+}
+
+/// Why nodes are being added.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// To have more of their roles. Replicas join shards that exist.
+    Grow,
+    /// To take the place of this node.
+    Replace(NodeId),
+    /// To be the first replicas of this shard.
+    NewShard(ShardId),
+}
 
 /// A name that no node of this cluster has had, so that no old folder is taken for the new node's.
 pub fn fresh_name(
@@ -30,10 +57,58 @@ pub fn add(membership: &mut Membership, member: Member) -> NodeId {
     id
 }
 
-/// Gives `heir` the seat that `holder` has, if it has one.
-pub fn pass_seat(membership: &mut Membership, holder: NodeId, heir: NodeId) {
+/// Adds all of `members`, unless they are there already.
+pub fn add_members(
+    membership: &mut Membership,
+    members: &[Member],
+    purpose: Purpose,
+) -> Result<(), Stale> {
+    if members.iter().all(|member| membership.nodes.values().any(|node| node == member)) {
+        return Ok(());
+    }
+    match purpose {
+        Purpose::Replace(old) => require_node(membership, old)?,
+        Purpose::Grow => {
+            let shards = membership.shards();
+            let gone = members.iter().filter_map(|it| it.shard).find(|it| !shards.contains(it));
+            gone.map_or(Ok(()), |shard| Err(Stale::ShardRemoved(shard)))?;
+        }
+        Purpose::NewShard(shard) if shard != membership.next_shard => {
+            return Err(Stale::ShardTaken(shard));
+        }
+        Purpose::NewShard(shard) => membership.next_shard.0 = shard.0.saturating_add(1),
+    }
+    for member in members {
+        if membership.id_of(&member.name).is_some() {
+            return Err(Stale::NameTaken(member.name.clone()));
+        }
+        add(membership, member.clone());
+    }
+    Ok(())
+}
+
+/// Gives `successor` the seat that `holder` has, if it has one.
+pub fn pass_seat(
+    membership: &mut Membership,
+    holder: NodeId,
+    successor: NodeId,
+) -> Result<(), Stale> {
+    require_node(membership, holder)?;
+    require_node(membership, successor)?;
     let seats = membership.grid.columns.iter_mut().flatten();
-    seats.filter(|seat| **seat == holder).for_each(|seat| *seat = heir);
+    seats.filter(|seat| **seat == holder).for_each(|seat| *seat = successor);
+    Ok(())
+}
+
+/// Removes `old`, provided that the node which replaces it is still a member.
+pub fn retire(membership: &mut Membership, old: NodeId, successor: NodeId) -> Result<(), Stale> {
+    require_node(membership, successor)?;
+    membership.nodes.remove(&old);
+    Ok(())
+}
+
+fn require_node(membership: &Membership, node: NodeId) -> Result<(), Stale> {
+    membership.nodes.contains_key(&node).then_some(()).ok_or(Stale::NodeRemoved)
 }
 
 /// The acceptors that have no seat.

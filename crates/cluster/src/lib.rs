@@ -6,6 +6,7 @@
 
 pub mod balance;
 pub mod certificates;
+pub mod change;
 mod config;
 pub mod edit;
 mod file;

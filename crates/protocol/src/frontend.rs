@@ -138,6 +138,10 @@ pub enum Response<'a> {
         tag: Tag,
         answer: Answer,
     },
+    /// The leader lost its ballot while it was carrying out an order, which may yet take effect.
+    InDoubt {
+        tag: Tag,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,13 +3,13 @@
 use std::io;
 
 use gridlog_cluster::Ports;
-use gridlog_protocol::{Epoch, Member, Membership, ShardId};
+use gridlog_protocol::{Epoch, Member, Membership};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::changes::add;
 
-const MAX_SHARDS: u16 = 4;
+const MAX_SHARDS: usize = 4;
 
 /// The next membership, and what it changes in words.
 pub fn next(
@@ -19,7 +19,7 @@ pub fn next(
 ) -> io::Result<(Membership, String)> {
     let mut next = Membership { epoch: Epoch(now.epoch.0 + 1), ..now.clone() };
     let (shards, placement) = (Vec::from_iter(now.shards()), &now.placement);
-    let unused = (0..MAX_SHARDS).map(ShardId).find(|shard| !shards.contains(shard));
+    let unused = (shards.len() < MAX_SHARDS).then_some(now.next_shard);
     let vacant = shards.iter().copied().filter(|&shard| placement.is_vacant(shard)).choose(rng);
     let mut target = placement.map.clone();
     let what = match (rng.random_range(0..10), unused, vacant) {
@@ -32,6 +32,7 @@ pub fn next(
             "finish the move".into()
         }
         (choice, Some(shard), None) if choice < 2 || shards.len() == 1 => {
+            next.next_shard.0 += 1;
             for like in now.replicas_of(shards[0]) {
                 add(&mut next, &Member { shard: Some(shard), ..now.nodes[&like].clone() }, ports)?;
             }

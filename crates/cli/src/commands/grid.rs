@@ -1,7 +1,7 @@
 use anstream::eprintln;
 use anyhow::{bail, ensure};
 use gridlog_cluster::Shape;
-use gridlog_cluster::edit::{self, Shortfall};
+use gridlog_cluster::edit::{self, Purpose, Shortfall};
 use gridlog_protocol::membership::Unsound;
 use gridlog_protocol::{Membership, NodeId, Role};
 
@@ -45,8 +45,10 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     );
     let mut operator = Operator::new(config, args.patience)?;
     block_on(async {
-        let columns = seat(&mut operator, shape).await?;
+        let Plan { from, columns } = seat(&mut operator, shape).await?;
         let reshape = |next: &mut Membership| {
+            let is_as_planned = [&from, &columns].contains(&&next.grid.columns);
+            ensure!(is_as_planned, "the grid has changed meanwhile; retry");
             (next.grid.columns, next.grid.write_quorum) = (columns.clone(), write_quorum.into());
             Ok(())
         };
@@ -54,14 +56,20 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     })
 }
 
-async fn seat(operator: &mut Operator, shape: Shape) -> anyhow::Result<Vec<Vec<NodeId>>> {
+/// The new columns, and those that they were derived from.
+struct Plan {
+    from: Vec<Vec<NodeId>>,
+    columns: Vec<Vec<NodeId>>,
+}
+
+async fn seat(operator: &mut Operator, shape: Shape) -> anyhow::Result<Plan> {
     let mut may_add = true;
     loop {
         let (survey, _) = operator.survey().await?;
         let membership = &survey.membership;
         let is_launched = membership.nodes.values().all(|it| operator.is_launched(it));
         match edit::reshape(membership, shape, |node| survey.nodes[&node].status.is_ok()) {
-            Ok(columns) => return Ok(columns),
+            Ok(columns) => return Ok(Plan { from: membership.grid.columns.clone(), columns }),
             Err(Shortfall(count)) if may_add && is_launched && count <= MAX_LOCAL_SPARES => {
                 add_spares(operator, Membership::clone(membership), count).await?;
                 may_add = false;
@@ -86,7 +94,7 @@ async fn add_spares(
         edit::add(&mut sketch, spare.clone());
         spares.push(spare);
     }
-    for node in operator.add(&spares).await? {
+    for node in operator.add(&spares, Purpose::Grow).await? {
         operator.wait_for(node).await?;
     }
     Ok(())

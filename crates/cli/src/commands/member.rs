@@ -1,8 +1,9 @@
 use std::collections::BTreeSet;
 
 use anstream::eprintln;
-use anyhow::{Context, ensure};
-use gridlog_cluster::{edit, hosts};
+use anyhow::{Context, bail, ensure};
+use gridlog_cluster::edit::{self, Purpose, Stale};
+use gridlog_cluster::hosts;
 use gridlog_protocol::{Member, Membership, NodeId, Role, ShardId};
 
 use crate::common::{ConfigPath, block_on, say};
@@ -119,7 +120,7 @@ async fn add(operator: &mut Operator, order: Add) -> anyhow::Result<()> {
         &membership,
         operator,
     )?;
-    let node = operator.add(std::slice::from_ref(&member)).await?[0];
+    let node = operator.add(std::slice::from_ref(&member), Purpose::Grow).await?[0];
     if !order.no_wait {
         operator.wait_for(node).await?;
     }
@@ -159,15 +160,17 @@ async fn replace(operator: &mut Operator, order: Replace) -> anyhow::Result<()> 
         None => {
             let draft = Member { zone, ..Operator::draft(&membership, roles, shard) };
             let member = order.newcomer.complete(draft, &membership, operator)?;
-            operator.add(&[member]).await?[0]
+            operator.add(&[member], Purpose::Replace(old)).await?[0]
         }
     };
     let name = operator.membership().await?.name_of(heir).to_owned();
     let advice =
         || format!("to carry on, run `gridlog member replace {} --with {name}`", order.old);
-    hand_over(operator, old, heir)
-        .await
-        .map_err(|error| anyhow::anyhow!("{error:#}; {}", advice()))?;
+    match hand_over(operator, old, heir).await {
+        Ok(()) => eprintln!("removed {}; its data folder is no longer needed", order.old),
+        Err(error) if error.is::<Stale>() => return Err(error),
+        Err(error) => bail!("{error:#}; {}", advice()),
+    }
     Ok(say!("{name}")?)
 }
 
@@ -186,21 +189,17 @@ fn check_heir(membership: &Membership, old: NodeId, heir: NodeId) -> anyhow::Res
 
 async fn hand_over(operator: &Operator, old: NodeId, heir: NodeId) -> anyhow::Result<()> {
     operator.wait_for(heir).await?;
-    let pass_seat = |next: &mut Membership| {
-        edit::pass_seat(next, old, heir);
-        Ok(())
-    };
-    operator.change(pass_seat).await?;
-    remove(operator, old).await
+    operator.change(|next| Ok(edit::pass_seat(next, old, heir)?)).await?;
+    operator.change(|next| Ok(edit::retire(next, old, heir)?)).await.map(drop)
 }
 
 async fn relocate(operator: &Operator, name: &str, place: Place) -> anyhow::Result<()> {
     ensure!(place.address.is_some() || place.zone.is_some(), "give a new --address or --zone");
     let node = id_of(&*operator.membership().await?, name)?;
-    let relocate = |next: &mut Membership| {
-        place.apply(next.nodes.get_mut(&node).context("the node has been removed meanwhile")?)
-    };
-    let member = &operator.change(relocate).await?.nodes[&node];
+    let relocate =
+        |next: &mut Membership| place.apply(next.nodes.get_mut(&node).context(Stale::NodeRemoved)?);
+    let membership = operator.change(relocate).await?;
+    let member = membership.nodes.get(&node).context(Stale::NodeRemoved)?;
     eprintln!("{name} is now at {}", member.address);
     if place.address.is_some() {
         operator.explain_start(member, "its own folder, or an empty one");

@@ -1,10 +1,11 @@
 use std::collections::BTreeSet;
 
 use anstream::eprintln;
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use gridlog_client::admin::Survey;
 use gridlog_cluster::balance::{self, Census};
-use gridlog_cluster::{edit, hosts};
+use gridlog_cluster::edit::{self, Purpose};
+use gridlog_cluster::hosts;
 use gridlog_protocol::status::Weight;
 use gridlog_protocol::{Member, Membership, Role, ShardId, ShardMap};
 use indicatif::HumanBytes;
@@ -135,8 +136,8 @@ async fn add(operator: &mut Operator, order: Add) -> anyhow::Result<()> {
     let mut draft = Membership::clone(&*operator.membership().await?);
     ensure!(!draft.plain, "the plain layout has one shard; make a cluster without --plain");
     let shards = draft.replicas_by_shard();
-    let last = shards.keys().last().copied().unwrap_or_default();
-    let shard = ShardId(last.0.checked_add(1).context("there are no more shard numbers")?);
+    let shard = draft.next_shard;
+    ensure!(shard.0 < u16::MAX, "there are no more shard numbers");
     let usual = shards.values().map(Vec::len).max().unwrap_or(1);
     let mut sites: Vec<_> = order.address.into_iter().map(Some).collect();
     if sites.is_empty() {
@@ -152,7 +153,7 @@ async fn add(operator: &mut Operator, order: Add) -> anyhow::Result<()> {
         edit::add(&mut draft, member.clone());
         members.push(member);
     }
-    for node in operator.add(&members).await? {
+    for node in operator.add(&members, Purpose::NewShard(shard)).await? {
         operator.wait_for(node).await?;
     }
     report(&*operator.membership().await?);

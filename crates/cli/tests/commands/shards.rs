@@ -1,8 +1,9 @@
 //! Adding, filling and draining shards while a client works across them.
 
+use std::process::Stdio;
 use std::thread;
 
-use rustix::process::{Signal, kill_process};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
 use crate::harness::{Shell, eventually, is_running, pid_of};
@@ -90,6 +91,23 @@ fn a_move_that_is_cut_short_can_be_cancelled_or_finished() {
     }
     assert_eq!(shell.run("ls /v"), "before-cancel\nbefore-finish\nkept");
     shell.run("verify");
+}
+
+/// `member replace` is frozen as soon as it has added its node, and a whole drain runs meanwhile.
+/// Any timing must pass. The tests of `gridlog_cluster::change` go through the orders one by one.
+#[test]
+fn a_replace_that_a_drain_overtakes_does_not_bring_the_shard_back() {
+    let shell = Shell::with_cluster("--shards 2 --replicas 2");
+    shell.run("shard drain 1 --keep");
+    let mut replace = shell.command("member replace replica-1-0 --name new --timeout 30");
+    let mut replace = replace.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    eventually("the node is added", || shell.run("status --json").contains("\"new\""));
+    kill_process(Pid::from_child(&replace), Signal::STOP).unwrap();
+    shell.run("shard drain 1");
+    kill_process(Pid::from_child(&replace), Signal::CONT).unwrap();
+    replace.wait().unwrap();
+    assert_eq!(shell.status()["shards"], 1, "{}", shell.run("shard list"));
+    assert_eq!(shell.run("shard add"), "2");
 }
 
 #[test]

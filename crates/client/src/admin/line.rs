@@ -94,6 +94,7 @@ fn owned(response: Response<'_>) -> Option<Result<Response<'static>, Error>> {
         Response::Status { tag, status } => Ok(Response::Status { tag, status }),
         Response::Lent { tag, answer } => Ok(Response::Lent { tag, answer }),
         Response::Done { tag, outcome } => Ok(Response::Done { tag, outcome }),
+        Response::InDoubt { .. } => Err(Error::LeaderChanged),
         Response::Refused { why: Refusal::Denied, .. } => Err(Error::denied()),
         Response::Refused { why, .. } => Err(Error::Refused(format!("refused: {why:?}"))),
         Response::Result { .. } | Response::SessionOpened { .. } => Err(Error::Unexpected),

@@ -34,6 +34,8 @@ pub enum Error {
     Wire(#[from] WireError),
     #[error("no answer in time")]
     TimedOut,
+    #[error("the leader changed before it could answer")]
+    LeaderChanged,
     /// The order had no effect.
     #[error("{0}")]
     Refused(String),

@@ -193,7 +193,10 @@ impl Session {
             Response::Membership { membership, .. } => {
                 self.steering.scout.on_membership(id, membership)
             }
-            Response::Status { .. } | Response::Done { .. } | Response::Lent { .. } => {}
+            Response::Status { .. }
+            | Response::Done { .. }
+            | Response::InDoubt { .. }
+            | Response::Lent { .. } => {}
         }
     }
 }

@@ -204,6 +204,13 @@ impl Change {
         asked == *membership
     }
 
+    /// The leader has lost its ballot. The next one may yet find the entry and have it chosen.
+    pub fn abandon(self, cx: &mut Context) {
+        let (conn, tag) = self.operator;
+        cx.answer(conn, &Response::InDoubt { tag });
+    }
+
+    /// An error promises that the change has not been made and never will be.
     pub fn finish(self, outcome: Result<(), String>, cx: &mut Context) {
         let (conn, tag) = self.operator;
         cx.answer(conn, &Response::Done { tag, outcome });

@@ -133,8 +133,7 @@ impl Leader {
         (self.term, self.election) = (None, None);
         self.watch.hold_off(pause, cx);
         if let Some(change) = self.change.take() {
-            let why = "the leader changed, so this may or may not take effect; look, and retry";
-            change.finish(Err(why.into()), cx);
+            change.abandon(cx);
         }
     }
 

@@ -21,6 +21,10 @@ pub(super) fn vet(now: &Membership, next: &Membership, health: &Health) -> Resul
     }
     next.check().map_err(|unsound| unsound.to_string())?;
     identities(now, next)?;
+    shard_numbers(now, next)?;
+    if next.plain != now.plain {
+        return Err("a cluster cannot change between the plain layout and another".into());
+    }
     seats(now, next)?;
     placement(now, next, health)?;
     for role in [Role::Leader, Role::Proxy] {
@@ -47,6 +51,17 @@ fn identities(now: &Membership, next: &Membership) -> Result<(), String> {
         }
     }
     (next.next_id >= now.next_id).then_some(()).ok_or_else(|| "IDs cannot be reused".into())
+}
+
+/// A new shard takes a number that was never used. So a replica that was meant for a shard which
+/// has since been removed cannot bring that shard back.
+fn shard_numbers(now: &Membership, next: &Membership) -> Result<(), String> {
+    let (present, fresh) = (now.shards(), now.next_shard..next.next_shard);
+    match next.shards().into_iter().find(|it| !present.contains(it) && !fresh.contains(it)) {
+        Some(shard) => Err(format!("there is no shard {shard}, and a new one needs a new number")),
+        None if next.next_shard < now.next_shard => Err("shard numbers cannot be reused".into()),
+        None => Ok(()),
+    }
 }
 
 /// An acceptor comes and goes as a spare. One that is new must be running to copy votes, and one

@@ -40,6 +40,34 @@ fn a_new_grid_takes_over_only_once_it_holds_the_old_ones_votes() {
 }
 
 #[test]
+fn a_shard_that_has_been_removed_cannot_come_back() {
+    let mut c = Cluster::new(MAJORITY);
+    let add_replica = |next: &mut Membership| {
+        next.nodes.insert(next.next_id, member(Role::Replica, 9, Some(ShardId(1))));
+        next.next_id.0 += 1;
+    };
+    assert_refused(&mut c, "there is no shard 1", add_replica);
+    assert_refused(&mut c, "cannot be reused", |next| next.next_shard = ShardId(0));
+    let add_shard = |next: &mut Membership| {
+        add_replica(next);
+        next.next_shard.0 += 1;
+    };
+    c.reconfigure(add_shard).unwrap();
+    c.commit("with the shard");
+    c.reconfigure(|next| next.nodes.retain(|_, it| it.shard != Some(ShardId(1)))).unwrap();
+    c.commit("without it");
+    assert!(c.reconfigure(add_replica).unwrap_err().contains("there is no shard 1"));
+    assert!(c.reconfigure(add_shard).unwrap_err().contains("there is no shard 1"));
+}
+
+#[test]
+fn a_setting_out_of_range_and_a_change_of_layout_are_refused() {
+    let mut c = Cluster::new(MAJORITY);
+    assert_refused(&mut c, "session-ttl must be", |next| next.settings.session_ttl_ms = 0);
+    assert_refused(&mut c, "plain layout", |next| next.plain = true);
+}
+
+#[test]
 fn a_change_that_was_chosen_takes_effect_though_its_leader_never_heard() {
     let mut c = Cluster::new(MAJORITY);
     let mut next = Membership { epoch: Epoch(1), ..Membership::clone(&c.host("l1").cx.membership) };

@@ -7,18 +7,19 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 
 use crate::scenario::{enrol, pick};
 
-const MAX_SHARDS: u16 = 5;
+const MAX_SHARDS: usize = 5;
 
 /// It never looks whether the replicas are ready. That is for the leader to do.
 pub fn draw_step(now: &Membership, used: &[PartitionId], rng: &mut SmallRng) -> Membership {
     let mut next = Membership { epoch: Epoch(now.epoch.0 + 1), ..now.clone() };
     let shards = Vec::from_iter(now.shards());
-    let unused = (0..MAX_SHARDS).map(ShardId).find(|shard| !shards.contains(shard));
+    let unused = (shards.len() < MAX_SHARDS).then_some(now.next_shard);
     let vacant = shards.iter().copied().filter(|&shard| now.placement.is_vacant(shard)).choose(rng);
     match (rng.random_range(0..16), unused, vacant) {
         (0, ..) if now.placement.target.is_some() => next.placement.target = None,
         _ if now.placement.target.is_some() => next.placement = now.placement.finished(),
         (choice, Some(shard), _) if choice < 2 || shards.len() == 1 => {
+            next.next_shard.0 += 1;
             for _ in 0..pick(rng, [1, 2, 3, 3]) {
                 enrol(&mut next, &[Role::Replica], Some(shard));
             }
