@@ -4,6 +4,7 @@ mod release_0_1;
 
 use std::collections::BTreeMap;
 
+use gridlog_protocol::memory::{MemoryReport, ShardMemory};
 use gridlog_protocol::value::{Body, Value};
 use gridlog_protocol::{
     ClusterSettings, Epoch, Membership, Moment, PartitionId, PartitionSet, Placement, Position,
@@ -34,8 +35,8 @@ pub struct CommonState {
     placed_at: Slot,
     gained_at: Slot,
     lost_at: Slot,
-    /// Every shard that exists, and whether it has room to grow.
-    may_grow: BTreeMap<ShardId, bool>,
+    /// Every shard that exists, and what its replicas have reported of their memory.
+    memory: BTreeMap<ShardId, ShardMemory>,
     next_position: Position,
     clock: LogClock,
     wall_ms: u64,
@@ -62,7 +63,7 @@ impl CommonState {
             placed_at: Slot::default(),
             gained_at: Slot::default(),
             lost_at: Slot::default(),
-            may_grow: first.shards().into_iter().map(|shard| (shard, true)).collect(),
+            memory: memory_under(first, BTreeMap::new()),
             next_position: Position(1),
             clock: LogClock::default(),
             wall_ms: 0,
@@ -141,9 +142,10 @@ impl CommonState {
         self.log_digest
     }
 
-    /// What the log last said of the shard's memory.
-    pub fn may_grow(&self, shard: ShardId) -> bool {
-        self.may_grow.get(&shard).is_none_or(|&may_grow| may_grow)
+    /// What the log has said of the shard's memory, if the shard exists.
+    #[inline]
+    pub fn memory(&self, shard: ShardId) -> Option<&ShardMemory> {
+        self.memory.get(&shard)
     }
 
     /// How many sessions are open, or have expired and are yet to be removed.
@@ -164,7 +166,7 @@ impl CommonState {
             (self.epoch, self.settings) = (next.epoch, next.settings);
             reshuffle =
                 (next.placement != self.placement).then(|| self.place(&next.placement, shard));
-            self.may_grow = next.shards().into_iter().map(|s| (s, self.may_grow(s))).collect();
+            self.memory = memory_under(next, std::mem::take(&mut self.memory));
         }
         if self.placement.is_vacant(shard) {
             self.log_digest = 0;
@@ -187,8 +189,17 @@ impl CommonState {
         std::mem::replace(&mut self.next_position, next)
     }
 
-    pub(crate) fn set_room(&mut self, shard: ShardId, may_grow: bool) {
-        self.may_grow.entry(shard).and_modify(|room| *room = may_grow);
+    pub(crate) fn apply_memory_report(&mut self, encoded: &[u8]) {
+        let now_ms = self.log_ms();
+        if let Ok(report) = codec::decode::<MemoryReport>(encoded)
+            && let Some(memory) = self.memory.get_mut(&report.shard)
+        {
+            memory.apply(report, now_ms);
+        }
+    }
+
+    pub(crate) fn apply_memory_of_release_0_1(&mut self, shard: ShardId, may_grow: bool) {
+        self.memory.entry(shard).and_modify(|memory| memory.set_as_in_release_0_1(may_grow));
     }
 
     #[inline]
@@ -197,10 +208,30 @@ impl CommonState {
     }
 
     #[inline]
-    pub(crate) fn moment(&self, shard: ShardId, position: Position, width: u32) -> Moment {
+    pub(crate) fn moment(
+        &self,
+        shard: ShardId,
+        partition: PartitionId,
+        position: Position,
+        width: u32,
+    ) -> Moment {
         let (log_ms, wall_ms) = (self.log_ms(), self.wall_ms);
-        Moment { position, width, log_ms, wall_ms, may_grow: self.may_grow(shard) }
+        let may_grow = self.memory(shard).is_none_or(|it| !it.in_force().stops(partition));
+        Moment { position, width, log_ms, wall_ms, may_grow }
     }
+}
+
+/// Carries the reports in `before` over to the shards and replicas of a membership.
+fn memory_under(
+    membership: &Membership,
+    mut before: BTreeMap<ShardId, ShardMemory>,
+) -> BTreeMap<ShardId, ShardMemory> {
+    let carry_over = |shard| {
+        let mut memory = before.remove(&shard).unwrap_or_default();
+        memory.set_replicas(membership.replicas_of(shard));
+        (shard, memory)
+    };
+    membership.shards().into_iter().map(carry_over).collect()
 }
 
 /// Leaves out other shards' slices, which a replica may or may not have been sent.

@@ -1,33 +1,38 @@
 //! When a lane's size is measured. That visits every partition, so it is not done every round.
+//!
+//! It depends only on the log, so all of a replica's lanes measure in the same rounds.
 
 use gridlog_protocol::Slot;
 use gridlog_protocol::value::Value;
 
-/// An import could fill a small replica between two marks. So the size is also measured each time
-/// that this fraction of the limit has been applied.
-const READINGS_TO_THE_LIMIT: u64 = 256;
-const LEAST_STEP_BYTES: u64 = 1 << 20;
+/// The longest log time between two measurements.
+const INTERVAL_MS: u64 = 500;
+/// An import could fill a small replica within the interval. So the size is also measured each
+/// time that commands of this fraction of the limit have been applied.
+const MEASUREMENTS_TO_THE_LIMIT: u64 = 256;
+const LEAST_STEP_BYTES: u64 = 64 << 10;
 
 pub(crate) struct Gauge {
-    reading: Option<u64>,
+    /// The log time of the last measurement.
+    measured_ms: Option<u64>,
     applied_bytes: u64,
     step_bytes: u64,
 }
 
 impl Gauge {
     pub fn new(state_limit_bytes: u64) -> Gauge {
-        let step_bytes = (state_limit_bytes / READINGS_TO_THE_LIMIT).max(LEAST_STEP_BYTES);
-        Gauge { reading: None, applied_bytes: 0, step_bytes }
+        let step_bytes = (state_limit_bytes / MEASUREMENTS_TO_THE_LIMIT).max(LEAST_STEP_BYTES);
+        Gauge { measured_ms: None, applied_bytes: 0, step_bytes }
     }
 
-    pub fn on_applied(&mut self, slots: &[(Slot, Value)], has_marked: bool) {
+    /// Says whether to measure, now that `slots` have brought the log time to `log_ms`.
+    pub fn is_due_after(&mut self, slots: &[(Slot, Value)], log_ms: u64) -> bool {
         self.applied_bytes += slots.iter().map(|(_, value)| value.size_bytes() as u64).sum::<u64>();
-        if has_marked || self.applied_bytes >= self.step_bytes {
-            (self.reading, self.applied_bytes) = (None, 0);
+        let is_due = self.applied_bytes >= self.step_bytes
+            || self.measured_ms.is_none_or(|last| last / INTERVAL_MS != log_ms / INTERVAL_MS);
+        if is_due {
+            (self.measured_ms, self.applied_bytes) = (Some(log_ms), 0);
         }
-    }
-
-    pub fn read(&mut self, measure: impl FnOnce() -> u64) -> u64 {
-        *self.reading.get_or_insert_with(measure)
+        is_due
     }
 }

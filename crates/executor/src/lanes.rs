@@ -153,14 +153,13 @@ impl<S: StateMachine> Lanes<S> {
         done.leftovers.into_iter().for_each(|leftovers| lane.settle(leftovers, output));
         done.replies.extend(output.take_replies());
         let (fresh, marks) = (output.take_halves(), output.take_marks());
-        gauge.on_applied(&round.slots, !marks.is_empty());
+        let is_measured = gauge.is_due_after(&round.slots, lane.common().log_ms());
         Outcome {
             replies: done.replies,
             halves: if round.repeat_halves { lane.unconfirmed_halves() } else { fresh },
             longest_line: output.take_longest_line(),
             marks,
-            state_bytes: gauge.read(|| lane.size_bytes()),
-            cramped: !lane.common().may_grow(self.setup.shard),
+            measurement: is_measured.then(|| lane.measure()),
             intake: intake(lane),
         }
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use gridlog_protocol::NodeId;
 use gridlog_protocol::message::Replies;
-use gridlog_protocol::replica::Outcome;
+use gridlog_protocol::replica::{Measurement, Outcome};
 use gridlog_protocol::status::Mark;
 
 /// Replies are merged into messages of up to about this size. Beyond it, copying costs more than
@@ -16,14 +16,13 @@ pub(crate) fn merge(parts: Vec<Outcome>) -> Outcome {
     let lanes = parts.len();
     let mut whole = Outcome::default();
     let mut replies = BTreeMap::<NodeId, Vec<Replies>>::new();
-    let mut marks = Vec::new();
+    let (mut marks, mut measurements) = (Vec::new(), Vec::new());
     for part in parts {
         part.replies.into_iter().for_each(|(to, some)| replies.entry(to).or_default().push(some));
         marks.extend(part.marks);
         whole.halves.extend(part.halves);
         whole.longest_line = whole.longest_line.max(part.longest_line);
-        whole.state_bytes += part.state_bytes;
-        whole.cramped = part.cramped;
+        measurements.extend(part.measurement);
         whole.intake.began = part.intake.began;
         whole.intake.is_awaiting |= part.intake.is_awaiting;
         whole.intake.is_lacking |= part.intake.is_lacking;
@@ -31,12 +30,20 @@ pub(crate) fn merge(parts: Vec<Outcome>) -> Outcome {
     for (unbatcher, replies) in replies {
         whole.replies.extend(join(replies).into_iter().map(|message| (unbatcher, message)));
     }
+    assert!([0, lanes].contains(&measurements.len()), "all lanes measure in the same rounds");
+    whole.measurement = measurements.into_iter().reduce(add_measurements);
     marks.sort_by_key(|mark| mark.slot);
     // A lane that holds an image from the future takes no marks.
     let complete = marks.chunk_by(|a, b| a.slot == b.slot).filter(|parts| parts.len() == lanes);
     let sum = |parts: &[Mark]| parts.iter().fold(0, |sum, part| part.state.wrapping_add(sum));
     whole.marks = complete.map(|parts| Mark { state: sum(parts), ..parts[0] }).collect();
     whole
+}
+
+fn add_measurements(mut sum: Measurement, part: Measurement) -> Measurement {
+    sum.usage.state_bytes += part.usage.state_bytes;
+    sum.usage.partitions.extend(part.usage.partitions);
+    sum
 }
 
 fn join(parts: Vec<Replies>) -> Vec<Replies> {

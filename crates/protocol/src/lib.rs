@@ -36,6 +36,7 @@ pub mod latency;
 pub mod machine;
 pub mod machine_id;
 pub mod membership;
+pub mod memory;
 pub mod message;
 pub mod note;
 pub mod placement;

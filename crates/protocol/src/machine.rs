@@ -39,7 +39,7 @@ pub struct Moment {
     pub log_ms: u64,
     /// The leader's wall clock since 1970. For showing to people; it may jump.
     pub wall_ms: u64,
-    /// False when the shard is short of memory, and commands that add state should be refused.
+    /// False when this partition is out of memory, and commands that add state should be refused.
     pub may_grow: bool,
 }
 

@@ -119,8 +119,9 @@ pub enum Common<'a> {
         #[serde(borrow, with = "serde_bytes")]
         statement: &'a [u8],
     },
-    /// A shard has run short of memory, or has room again.
-    Room {
+    /// How release 0.1 said that a shard was out of memory, or no longer was. Nothing writes it
+    /// now, but the journals in that release's backups are replayed.
+    MemoryInRelease01 {
         shard: ShardId,
         may_grow: bool,
     },
@@ -133,6 +134,8 @@ pub enum Common<'a> {
     },
     /// Somebody is watching: record these partitions' changes for a while.
     Watch(Scope),
+    /// An encoded [`MemoryReport`](crate::memory::MemoryReport).
+    Memory(#[serde(borrow, with = "serde_bytes")] &'a [u8]),
 }
 
 impl Common<'_> {
@@ -141,9 +144,11 @@ impl Common<'_> {
         match self {
             Common::OpenSession { .. } => 1,
             Common::Spanning { command, .. } | Common::Moving { command, .. } => command.width,
-            Common::Renew { .. } | Common::Half { .. } | Common::Room { .. } | Common::Watch(_) => {
-                0
-            }
+            Common::Renew { .. }
+            | Common::Half { .. }
+            | Common::MemoryInRelease01 { .. }
+            | Common::Memory(_)
+            | Common::Watch(_) => 0,
         }
     }
 }

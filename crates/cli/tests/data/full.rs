@@ -5,6 +5,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use futures_util::{StreamExt, future, stream};
 use gridlog_client::Error::Rejected;
+use gridlog_cluster::Layout;
 use gridlog_metadata::api::Answer;
 use gridlog_metadata::api::Error::NoSpace;
 use gridlog_metadata::{ImportBatch, NewEntry};
@@ -62,6 +63,66 @@ async fn a_full_shard_refuses_to_grow_stays_within_its_memory_and_grows_again_af
     check_memory(&site).await;
 }
 
+/// Its writers all import at once, so that the volume overshoots as far as it can.
+async fn fill_one_volume(site: &Site) {
+    future::join_all((0..WRITERS).map(|writer| fill(site, writer * VOLUMES))).await;
+}
+
+async fn one_volume_fills_its_shard_and_another_still_grows(limit_mib: u64) {
+    let mut site = Site::with_memory_limit(&sharded(1), limit_mib).await;
+    site.run("mkdir /v0");
+    site.run("mkdir /quiet");
+    site.nodes.kill(&site.replicas(0)[0]);
+    fill_one_volume(&site).await;
+    site.recover().await;
+    assert_eq!(site.files.create("/v0/more", 0).await, Err(Rejected(NoSpace)));
+
+    let create = async |file| _ = site.files.create(&format!("/quiet/{file}"), 0).await.unwrap();
+    stream::iter(0..1000).for_each_concurrent(64, create).await;
+    site.run("mkdir /new");
+    site.check_replicas_agree().await;
+    let most_resident_mib = site.nodes.config().settings().most_resident_bytes() >> 20;
+    for name in site.replicas(0) {
+        wait_for_a_full_state(&site, &name, limit_mib).await;
+        let peak_mib = peak_resident_mib(site.nodes.pid(&name).unwrap());
+        assert!(peak_mib <= most_resident_mib, "{name} was resident in {peak_mib} MiB");
+    }
+}
+
+#[tokio::test]
+async fn one_volume_cannot_take_all_of_16_mib() {
+    one_volume_fills_its_shard_and_another_still_grows(16).await;
+}
+
+#[tokio::test]
+async fn one_volume_cannot_take_all_of_64_mib() {
+    one_volume_fills_its_shard_and_another_still_grows(64).await;
+}
+
+#[tokio::test]
+async fn one_volume_cannot_take_all_of_256_mib() {
+    one_volume_fills_its_shard_and_another_still_grows(256).await;
+}
+
+#[tokio::test]
+async fn reports_that_a_frozen_proxy_leader_logs_late_do_not_stop_an_empty_shard() {
+    let mut site = Site::with_memory_limit(&Layout { proxies: Some(2), ..sharded(1) }, 16).await;
+    site.run("mkdir /v0");
+    // Neighbouring replicas report through different proxies, so this one is sent a report.
+    site.nodes.pause("proxy-1");
+    let count = fill(&site, 0).await;
+    let delete = async |file| site.files.delete(&path(0, file)).await.unwrap();
+    stream::iter(0..count).for_each_concurrent(512, delete).await;
+    let create = || site.command("create /v0/more").output().unwrap().status.success();
+    eventually("the shard grows again", create).await;
+
+    site.nodes.resume("proxy-1");
+    site.recover().await;
+    for file in 0..200 {
+        site.files.create(&path(0, file), 0).await.unwrap();
+    }
+}
+
 /// Imports files into a directory of the writer's own until one is refused, and says how many fit.
 async fn fill(site: &Site, writer: usize) -> u64 {
     let (directory, mut count) = (directory(writer), 0);
@@ -90,17 +151,20 @@ async fn fill(site: &Site, writer: usize) -> u64 {
 /// Each replica's state is at the limit, and the process has never needed much more.
 async fn check_memory(site: &Site) {
     for name in site.replicas(0) {
-        let state_mib = site
-            .wait_for("the state to be at its limit", |survey| {
-                let (.., status) = survey.up().find(|(_, member, _)| member.name == name)?;
-                Some(status.replica.as_ref()?.state_bytes >> 20)
-                    .filter(|&mib| mib >= LIMIT_MIB * 9 / 10)
-            })
-            .await;
+        let state_mib = wait_for_a_full_state(site, &name, LIMIT_MIB).await;
         let peak_mib = peak_resident_mib(site.nodes.pid(&name).unwrap());
         assert!(state_mib <= LIMIT_MIB * 11 / 10, "{name} has a state of {state_mib} MiB");
         assert!(peak_mib <= LIMIT_MIB + OVERHEAD_MIB, "{name} was resident in {peak_mib} MiB");
     }
+}
+
+/// Returns the size of the replica's state in MiB, once that is at least nine tenths of the limit.
+async fn wait_for_a_full_state(site: &Site, name: &str, limit_mib: u64) -> u64 {
+    site.wait_for("the state to be at its limit", |survey| {
+        let (.., status) = survey.up().find(|(_, member, _)| member.name == name)?;
+        Some(status.replica.as_ref()?.state_bytes >> 20).filter(|&mib| mib >= limit_mib * 9 / 10)
+    })
+    .await
 }
 
 fn peak_resident_mib(pid: u32) -> u64 {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use gridlog_protocol::memory::ShardMemory;
 use gridlog_protocol::{
     ClientId, ClusterSettings, Epoch, Placement, Position, Principal, Seq, ShardId, Slot,
 };
@@ -49,6 +50,11 @@ impl CommonStateOfRelease01 {
             sessions.open(client, principal, renewed_ms, ttl_ms);
             sessions.renew(client, principal, floor, renewed_ms, ttl_ms);
         }
+        let memory = |may_grow| {
+            let mut memory = ShardMemory::default();
+            memory.set_as_in_release_0_1(may_grow);
+            memory
+        };
         CommonState {
             slot: self.slot,
             epoch: self.epoch,
@@ -57,7 +63,7 @@ impl CommonStateOfRelease01 {
             placed_at: self.placed_at,
             gained_at: self.gained_at,
             lost_at: self.lost_at,
-            may_grow: self.may_grow,
+            memory: self.may_grow.into_iter().map(|(shard, it)| (shard, memory(it))).collect(),
             next_position: self.next_position,
             clock: self.clock,
             wall_ms: self.wall_ms,

@@ -8,7 +8,9 @@ mod upcoming;
 mod write;
 
 use gridlog_protocol::cache::fetch_span;
+use gridlog_protocol::memory::Usage;
 use gridlog_protocol::record::{Record, Records};
+use gridlog_protocol::replica::Measurement;
 use gridlog_protocol::status::Mark;
 use gridlog_protocol::value::{Batch, Value};
 use gridlog_protocol::{Epoch, NodeId, PartitionId, PartitionSet, ShardId, Slot, StateMachine};
@@ -112,6 +114,18 @@ impl<S: StateMachine> Lane<S> {
     pub fn size_bytes(&self) -> u64 {
         let backlogs = self.awaited.iter().map(Awaited::size_bytes);
         self.partitions.values().map(Partition::size_bytes).chain(backlogs).sum()
+    }
+
+    /// This lane's part of a measurement of the state. It visits each partition.
+    pub fn measure(&self) -> Measurement {
+        let shard = self.config.shard;
+        let held = self.partitions.iter().filter(|&(&id, _)| self.common.holds(shard, id));
+        let partitions = held.map(|(&id, partition)| (id, partition.size_bytes())).collect();
+        Measurement {
+            log_ms: self.common.log_ms(),
+            usage: Usage { state_bytes: self.size_bytes(), partitions },
+            logged: self.common.memory(shard).cloned().unwrap_or_default(),
+        }
     }
 
     /// The digest of each partition that the shard holds, and that is not empty.

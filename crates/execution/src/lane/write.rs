@@ -70,7 +70,10 @@ impl<S: StateMachine> Lane<S> {
                 }
             }
             Common::Moving { .. } => {}
-            Common::Room { shard, may_grow } => self.common.set_room(shard, may_grow),
+            Common::Memory(report) => self.common.apply_memory_report(report),
+            Common::MemoryInRelease01 { shard, may_grow } => {
+                self.common.apply_memory_of_release_0_1(shard, may_grow);
+            }
             Common::Watch(scope) => {
                 let now_ms = self.common.log_ms();
                 self.common.watches.renew(scope, Position(position.0 - 1), now_ms);
@@ -210,7 +213,7 @@ impl<S: StateMachine> Lane<S> {
         }
     }
 
-    /// `holder` is the shard whose room counts.
+    /// `holder` is the shard whose memory counts.
     #[inline]
     fn judge(
         &self,
@@ -224,7 +227,7 @@ impl<S: StateMachine> Lane<S> {
         if width == 0 {
             return Err(Refusal::Invalid);
         }
-        let at = self.common.moment(holder, position, width);
+        let at = self.common.moment(holder, partition, position, width);
         let floor = self.common.sessions.judge(command, at.log_ms)?;
         let (slot, watched) = (self.common.slot(), self.common.watches.covers(partition));
         Ok(Arrival { slot, at, client, seq, floor, responder, reply_to, watched })

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use gridlog_execution::{CommonState, Lane, Output, lane_of};
 use gridlog_kv::Store;
 use gridlog_protocol::frontend::Refusal;
+use gridlog_protocol::memory::{MemoryReport, Restriction};
 use gridlog_protocol::value::{Body, Common, Value};
-use gridlog_protocol::{Epoch, Membership, NodeId, PartitionId, ShardId, Slot};
+use gridlog_protocol::{Epoch, Membership, NodeId, PartitionId, ShardId, Slot, codec};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::harness::{Cluster, Write, lanes, membership, one, stamp, two};
+use crate::harness::{Cluster, Write, lanes, membership, one, replica_of, stamp, two};
 use crate::probe::Probe;
 use crate::workload::play;
 
@@ -67,7 +68,10 @@ fn only_the_named_replica_answers() {
 fn a_shard_that_is_short_of_memory_tells_only_its_own_commands() {
     let mut cluster = Cluster::<Probe>::new(2, 1);
     let client = cluster.open();
-    cluster.add_common(Common::Room { shard: ShardId(1), may_grow: false });
+    let (shard, restriction) = (ShardId(1), Restriction::All);
+    let replica = replica_of(shard);
+    let report = MemoryReport { shard, replica, measured_ms: 0, limit_bytes: 0, restriction };
+    cluster.add_common(Common::Memory(&codec::encode(&report)));
     let tags = [1, 2].map(|seq| cluster.write(&Write::new(client, seq, one(seq as u16))));
     assert_eq!(tags.map(|tag| cluster.seen(tag).at.unwrap().may_grow), [false, true]);
 }

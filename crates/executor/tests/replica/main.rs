@@ -4,6 +4,7 @@ mod checkpoints;
 mod deadlines;
 mod divergence;
 mod log;
+mod memory;
 mod rebuilding;
 mod serving;
 mod shard;

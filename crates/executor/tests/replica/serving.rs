@@ -1,4 +1,4 @@
-//! Reads, pings, halves and room.
+//! Reads, pings and the votes of cross-partition transactions.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 use gridlog_kv::{Answer, Op};
 use gridlog_protocol::frontend::{Refusal, Response};
 use gridlog_protocol::message::*;
-use gridlog_protocol::value::{Batch, Body, Common};
+use gridlog_protocol::value::{Batch, Body};
 use gridlog_protocol::*;
 
 use crate::log::{PROXIES, get};
@@ -46,7 +46,7 @@ impl Shard {
         })
     }
 
-    fn take_submitted(&mut self) -> Vec<(NodeId, Batch)> {
+    pub fn take_submitted(&mut self) -> Vec<(NodeId, Batch)> {
         let submitted = |(proxy, message)| match message {
             Message::Proxy(ToProxy::Submit { batch, .. }) => Some((proxy, batch)),
             _ => None,
@@ -54,7 +54,7 @@ impl Shard {
         self.outbox.drain(..).filter_map(submitted).collect()
     }
 
-    fn log_submitted(&mut self) {
+    pub fn log_submitted(&mut self) {
         let batches = self.take_submitted().into_iter().map(|(_, batch)| batch).collect();
         self.log.push(Body::Batches(batches));
     }
@@ -155,25 +155,4 @@ fn held_commands_are_a_backlog_only_while_their_line_moves() {
     assert_eq!(shard.ping(), Some(PATIENCE * 2));
     shard.run_for(PATIENCE);
     assert_eq!(shard.ping(), Some(Duration::ZERO));
-}
-
-#[test]
-fn growth_stops_at_the_limit_and_resumes_only_well_below_it() {
-    let mut shard = Shard::new(1);
-    shard.settings.state_limit_bytes = 100_000;
-    shard.restart(0);
-    let mut after = |op| {
-        shard.log.write(op);
-        (0..6).for_each(|_| shard.log.push(Body::Batches(Vec::new())));
-        shard.run_for(PATIENCE * 2);
-        let (_, batch) = shard.take_submitted().pop()?;
-        let record = codec::decode(&batch.common).unwrap();
-        shard.log.common(&record);
-        let Common::Room { may_grow, .. } = record else { panic!("{record:?} is not about room") };
-        Some(may_grow)
-    };
-    assert_eq!(after(Op::Put { key: b"large", value: &[0; 94_000] }), None);
-    assert_eq!(after(Op::Put { key: b"small", value: &[0; 7000] }), Some(false));
-    assert_eq!(after(Op::Delete { key: b"small" }), None);
-    assert_eq!(after(Op::Delete { key: b"large" }), Some(true));
 }

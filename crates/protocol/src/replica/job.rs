@@ -7,6 +7,7 @@ use bytes::Bytes;
 
 use super::freight::{Intake, Report, Task};
 use super::peer::{Answer, FileInfo, Question};
+use crate::memory::{ShardMemory, Usage};
 use crate::message::Replies;
 use crate::status::Mark;
 use crate::value::{Batch, Value};
@@ -121,10 +122,18 @@ pub struct Outcome {
     /// Of the lines of held commands that moved, the most log time between first and last.
     pub longest_line: Duration,
     pub marks: Vec<Mark>,
-    pub state_bytes: u64,
-    /// Whether the log last said that this shard has run short of memory.
-    pub cramped: bool,
+    /// The state is measured only in some rounds.
+    pub measurement: Option<Measurement>,
     pub intake: Intake,
+}
+
+/// The size of the state at the end of a round.
+#[derive(Clone, Debug)]
+pub struct Measurement {
+    pub log_ms: u64,
+    pub usage: Usage,
+    /// What the log had said of this shard's memory by then.
+    pub logged: ShardMemory,
 }
 
 /// How the checkpoint stands.

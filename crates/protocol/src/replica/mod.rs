@@ -9,6 +9,7 @@ mod holds;
 mod job;
 mod lend;
 mod marks;
+mod memory;
 mod order;
 mod peer;
 mod progress;
@@ -22,13 +23,14 @@ mod submit;
 use std::collections::VecDeque;
 
 pub use freight::{Freight, Intake, Label, Parcel, Report, Task, Wanted};
-pub use job::{Event, Hold, Job, Loaded, Outcome, Round, Saved, Unstored};
+pub use job::{Event, Hold, Job, Loaded, Measurement, Outcome, Round, Saved, Unstored};
 pub use peer::{Answer, FileId, FileInfo, Question};
 
 use self::freight::{Exporter, Importer};
 use self::holds::Holds;
 use self::lend::Lender;
 use self::marks::Marks;
+use self::memory::MemoryReporter;
 use self::order::Order;
 use self::progress::Progress;
 use self::reads::{Read, Reads};
@@ -53,6 +55,7 @@ pub struct Replica {
     whole_at: Slot,
     saved: Saved,
     state_bytes: u64,
+    memory: MemoryReporter,
     reads: Reads,
     holds: Holds,
     marks: Marks,
@@ -99,6 +102,7 @@ impl Replica {
             whole_at: Slot::default(),
             saved: Saved::default(),
             state_bytes: 0,
+            memory: MemoryReporter::default(),
             reads: Reads::default(),
             holds: Holds::default(),
             marks: Marks::default(),

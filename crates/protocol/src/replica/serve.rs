@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::reads::Read;
-use super::{Job, Outcome, Replica, Round};
+use super::{Job, Measurement, Outcome, Replica, Round};
 use crate::frontend::Refusal;
 use crate::message::{Message, Replies, ToBatcher};
 use crate::value::Value;
@@ -95,7 +95,6 @@ impl Replica {
         let before = self.progress.applied;
         let round = self.progress.finish_round();
         cx.note_many(Note::SlotsApplied, self.progress.applied.since(before));
-        self.state_bytes = outcome.state_bytes;
         self.intake = outcome.intake;
         self.holds.on_line_moved(outcome.longest_line, cx);
         for mark in outcome.marks.into_iter().filter(|mark| mark.slot >= self.whole_at) {
@@ -106,8 +105,17 @@ impl Replica {
         let serving = self.is_serving(cx);
         let send = serving || round.repeats_halves && self.marks.is_sound();
         self.submitter.on_halves(outcome.halves, round.repeats_halves, send, cx);
-        if serving {
-            self.submitter.on_size(self.shard, outcome.state_bytes, outcome.cramped, cx);
+        if let Some(measurement) = outcome.measurement {
+            self.on_measured(&measurement, cx);
+        }
+    }
+
+    /// A replica that lags under load still reports, since that is when its shard grows fastest.
+    fn on_measured(&mut self, measurement: &Measurement, cx: &mut Context) {
+        self.state_bytes = measurement.usage.state_bytes;
+        let is_whole = self.is_sound() && self.has_caught_up() && !self.intake.is_lacking;
+        if is_whole && let Some(report) = self.memory.on_measured(self.shard, measurement, cx) {
+            self.submitter.report_memory(&report, cx);
         }
     }
 

@@ -1,9 +1,11 @@
-//! The records that a replica itself puts in the log: halves, and how much room it has.
+//! Sends the records that a replica itself puts in the log: its votes on cross-partition
+//! transactions ("halves"), and reports of its memory. Either may be logged late, or twice.
 
 use super::progress::MAX_ROUNDS;
+use crate::memory::MemoryReport;
 use crate::message::{Message, ToProxy};
 use crate::value::{Batch, Common};
-use crate::{Context, NodeId, Note, Role, ShardId, Time, codec};
+use crate::{Context, NodeId, Note, Role, Time, codec};
 
 #[derive(Default)]
 pub(super) struct Submitter {
@@ -18,13 +20,6 @@ pub(super) struct Submitter {
     /// How many more rounds that repeat halves may have begun before the latest were added.
     stale_repeats: usize,
     next_repeat: Time,
-    next_room: Time,
-    /// The size at which this replica last saw the shard free to grow. A peer with less memory may
-    /// be what stopped it, so there is room again only below that.
-    stopped_at: Option<u64>,
-    /// This replica has asked for a stop that is yet to be chosen. Its own limit is then the
-    /// measure, however far the shard shrinks meanwhile.
-    is_stopping: bool,
 }
 
 /// A place in the ring of proxies. Replicas start from different ones.
@@ -62,23 +57,11 @@ impl Submitter {
         }
     }
 
-    /// Asks for growth to stop at the limit, and to resume only well below it, so that replicas
-    /// whose sizes differ a little do not contradict each other.
-    pub fn on_size(&mut self, shard: ShardId, state_bytes: u64, cramped: bool, cx: &mut Context) {
-        let limit = cx.settings.state_limit_bytes;
-        self.is_stopping = !cramped && (self.is_stopping || state_bytes >= limit);
-        if !cramped {
-            self.stopped_at = Some(if self.is_stopping { limit } else { state_bytes });
-        }
-        let ceiling = limit.min(self.stopped_at.unwrap_or(limit));
-        let wrong =
-            if cramped { state_bytes < ceiling - ceiling / 10 } else { state_bytes >= limit };
-        if wrong && cx.now >= self.next_room {
-            self.next_room = cx.now + cx.patience();
-            cx.note(Note::RoomReported);
-            let common = codec::encode(&Common::Room { shard, may_grow: cramped }).into();
-            self.reports.advance().submit(Batch { common, ..Batch::default() }, cx);
-        }
+    /// Each report goes through the next proxy, so that retries get past any that are dead.
+    pub fn report_memory(&mut self, report: &MemoryReport, cx: &mut Context) {
+        cx.note(Note::RoomReported);
+        let common = codec::encode(&Common::Memory(&codec::encode(report))).into();
+        self.reports.advance().submit(Batch { common, ..Batch::default() }, cx);
     }
 
     pub fn on_link_down(&mut self, peer: NodeId, cx: &Context) {

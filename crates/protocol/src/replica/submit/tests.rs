@@ -1,6 +1,7 @@
 use std::collections::BTreeSet;
 
 use super::Submitter;
+use crate::memory::{MemoryReport, Restriction};
 use crate::testing::{proxies, two_proxies};
 use crate::value::Batch;
 use crate::{Context, Effect, NodeId, ShardId};
@@ -35,11 +36,10 @@ fn a_repeated_half_reaches_the_live_proxy_though_fresh_ones_go_there_between_the
 #[test]
 fn a_repeat_does_not_stay_with_a_dead_proxy_that_a_report_of_room_has_turned_to() {
     let (mut submitter, mut cx) = (Submitter::default(), two_proxies());
-    cx.settings.state_limit_bytes = 1000;
     let dead = submitter.fresh.proxy(&cx);
     submitter.on_link_down(dead, &cx);
     submitter.on_halves(vec![Batch::default()], false, true, &mut cx);
-    submitter.on_size(ShardId(0), 1000, false, &mut cx);
+    REPORT(&mut submitter, &mut cx);
     submitter.on_halves(vec![Batch::default()], true, true, &mut cx);
     assert!(matches!(cx.effects.pop(), Some(Effect::Send(to, _)) if to != dead));
 }
@@ -49,8 +49,9 @@ type Event = fn(&mut Submitter, &mut Context);
 const FRESH: Event = |it, cx| it.on_halves(vec![Batch::default()], false, true, cx);
 const REPEAT: Event = |it, cx| it.on_halves(vec![Batch::default()], true, true, cx);
 const REPORT: Event = |it, cx| {
-    cx.now = cx.now + cx.patience();
-    it.on_size(ShardId(0), u64::MAX, false, cx);
+    let (shard, replica, restriction) = (ShardId(0), cx.me, Restriction::All);
+    let report = MemoryReport { shard, replica, measured_ms: 0, limit_bytes: 0, restriction };
+    it.report_memory(&report, cx);
 };
 const LINKS_FAIL: Event = |it, cx| (2..=5).for_each(|dead| it.on_link_down(NodeId(dead), cx));
 
@@ -71,22 +72,4 @@ fn repeats_and_reports_each_come_to_every_proxy_whatever_happens_between_them() 
             assert_eq!(reached.collect::<BTreeSet<_>>().len(), count as usize);
         }
     }
-}
-
-#[test]
-fn a_shard_that_shrinks_before_its_own_stop_is_chosen_is_let_grow_again() {
-    let (mut submitter, mut cx) = (Submitter::default(), two_proxies());
-    cx.settings.state_limit_bytes = 1000;
-    let mut asks = |state_bytes, cramped| {
-        cx.now = cx.now + cx.patience();
-        submitter.on_size(ShardId(0), state_bytes, cramped, &mut cx);
-        cx.effects.pop().is_some()
-    };
-    assert!(asks(1000, false));
-    assert!(!asks(100, false));
-    assert!(asks(100, true));
-
-    // This stop is a smaller peer's, and is not to be contradicted.
-    assert!(!asks(500, false));
-    assert!(!asks(500, true));
 }

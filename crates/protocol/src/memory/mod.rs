@@ -1,0 +1,52 @@
+//! How a shard stays within its replicas' memory.
+//!
+//! Whether a command may add state decides its result, so every replica must decide it alike. But
+//! replicas measure slightly different sizes, and may have different limits. So each one works out
+//! a [`Restriction`] from its own measurements (`policy`), and puts it in the log as a
+//! [`MemoryReport`]. Commands obey what the logged reports add up to (`reports`).
+
+mod policy;
+mod reports;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::policy::{Usage, grace_bytes};
+pub use self::reports::{MemoryReport, REPORT_LIFETIME_MS, ShardMemory};
+use crate::{PartitionId, PartitionSet};
+
+/// Which of a shard's partitions are out of memory, and must refuse commands that add state.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Restriction {
+    #[default]
+    None,
+    /// The set is never empty.
+    Largest(PartitionSet),
+    /// Every partition, including those that have yet to be used.
+    All,
+}
+
+impl Restriction {
+    #[inline]
+    pub fn stops(&self, partition: PartitionId) -> bool {
+        match self {
+            Restriction::None => false,
+            Restriction::Largest(stopped) => stopped.contains(partition),
+            Restriction::All => true,
+        }
+    }
+
+    /// Stops whatever either of the two stops.
+    fn union(self, other: &Restriction) -> Restriction {
+        match (self, other) {
+            (Restriction::All, _) | (_, Restriction::All) => Restriction::All,
+            (Restriction::None, other) => other.clone(),
+            (this, Restriction::None) => this,
+            (Restriction::Largest(ours), Restriction::Largest(theirs)) => {
+                Restriction::Largest(ours.union(theirs))
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,61 @@
+//! Which partitions should stop growing: the largest first, so that one tenant cannot take the
+//! memory that all the others need.
+//!
+//! A partition may grow while it is smaller than a fixed multiple of the memory that is still free.
+//! This is the dynamic threshold by which switches share a packet buffer between queues (Choudhury
+//! and Hahne, 1998). It needs no count of tenants, and any that stop leave some memory to the rest.
+
+use super::Restriction;
+use crate::{PartitionId, PartitionSet};
+
+/// One partition can take 16/17 of the limit, and `n` equal ones `16n / (16n + 1)`.
+const SIZE_PER_FREE_BYTE: u64 = 16;
+/// The same for what is free of the limit and its [grace](grace_bytes) together.
+const GRACE_PER_SIZE: u64 = 4;
+const MOST_GRACE_BYTES: u64 = 16 << 20;
+/// A stopped partition grows again when it could under a limit that is a tenth lower, or when it
+/// has become smaller than the free memory. With no margin, each delete would let a burst through.
+const RESUME_MARGIN_DIVISOR: u64 = 10;
+
+/// How far past the limit the smallest partitions may take the state.
+///
+/// Writes that are under way when a partition is stopped still run. Under a small limit they can
+/// take all the memory that was left for the others, who then use this instead.
+pub fn grace_bytes(limit_bytes: u64) -> u64 {
+    MOST_GRACE_BYTES.min(limit_bytes / 2)
+}
+
+/// One replica's measurement of its state.
+#[derive(Clone, Debug, Default)]
+pub struct Usage {
+    /// All of the state, including what belongs to no partition of this shard's.
+    pub state_bytes: u64,
+    pub partitions: Vec<(PartitionId, u64)>,
+}
+
+impl Usage {
+    /// What should be stopped under this limit, given what is stopped at present.
+    pub fn restriction(&self, limit_bytes: u64, in_force: &Restriction) -> Restriction {
+        let stop_at = self.size_allowed(limit_bytes);
+        if stop_at == 0 {
+            return Restriction::All;
+        }
+        let lowered = self.size_allowed(limit_bytes - limit_bytes / RESUME_MARGIN_DIVISOR);
+        let resume_at = lowered.max(stop_at.div_ceil(SIZE_PER_FREE_BYTE));
+        let mut stopped: Option<PartitionSet> = None;
+        for &(partition, bytes) in &self.partitions {
+            if bytes >= if in_force.stops(partition) { resume_at } else { stop_at } {
+                stopped.get_or_insert_default().set(partition, true);
+            }
+        }
+        stopped.map_or(Restriction::None, Restriction::Largest)
+    }
+
+    /// The size at which a partition stops growing.
+    fn size_allowed(&self, limit_bytes: u64) -> u64 {
+        let free = limit_bytes.saturating_sub(self.state_bytes);
+        let with_grace = limit_bytes.saturating_add(grace_bytes(limit_bytes));
+        let free_with_grace = with_grace.saturating_sub(self.state_bytes);
+        free.saturating_mul(SIZE_PER_FREE_BYTE).max(free_with_grace / GRACE_PER_SIZE)
+    }
+}
