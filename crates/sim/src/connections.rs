@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use gridlog_client::core::LinkId;
+use gridlog_protocol::access::Credentials;
 use gridlog_protocol::{ClusterId, ConnId, NodeId, Time};
 use rand::Rng;
 
@@ -28,10 +29,17 @@ pub fn endpoint(client: usize) -> NodeId {
 }
 
 impl Env {
-    pub fn connect(&mut self, client: usize, link: LinkId, node: NodeId) -> ConnId {
+    pub fn connect(
+        &mut self,
+        client: usize,
+        credentials: Credentials,
+        link: LinkId,
+        node: NodeId,
+    ) -> ConnId {
         let (conn, now) = (ConnId(self.rng.random()), self.now);
         let connection = Connection { client, link, node, reaches_node: now, reaches_client: now };
         self.connections.insert(conn, connection);
+        self.credentials.insert(conn, credentials);
         conn
     }
 

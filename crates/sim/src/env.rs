@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
+use gridlog_protocol::access::Credentials;
 use gridlog_protocol::message::{Envelope, Message, ToAcceptor, ToLeader};
-use gridlog_protocol::{NodeId, Time, codec};
+use gridlog_protocol::{ClientId, ConnId, NodeId, Time, codec};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -16,6 +17,7 @@ use crate::connections::Connections;
 use crate::network::{Network, Topic};
 use crate::oracle::Oracle;
 use crate::scenario::Scenario;
+use crate::scripts::Backup;
 
 /// The production default. Simulated time is free, so there is no need to scale it.
 pub const PATIENCE: Duration = Duration::from_millis(100);
@@ -28,6 +30,12 @@ pub struct Env {
     pub agenda: Agenda,
     pub network: Network,
     pub connections: Connections,
+    /// What each connection presents, until a node has accepted it.
+    pub credentials: BTreeMap<ConnId, Credentials>,
+    /// The latest session of each ordinary client, for tenants to try to use.
+    pub sessions: BTreeMap<usize, ClientId>,
+    /// They are restored when the run has ended.
+    pub backups: Vec<Backup>,
     pub oracle: Oracle,
     pub counts: BTreeMap<&'static str, u64>,
     /// Of every byte sent, and when.
@@ -45,13 +53,24 @@ impl Env {
             agenda: Agenda::default(),
             network: Network::new(scenario.weather),
             connections: Connections::default(),
-            oracle: Oracle::new(scenario.first.clone()),
+            credentials: BTreeMap::new(),
+            sessions: BTreeMap::new(),
+            backups: Vec::new(),
+            oracle: Oracle::new(scenario.first.clone(), scenario.restored_at),
             counts: BTreeMap::new(),
             fingerprint: 0,
             traffic: None,
             is_tracing,
             scenario,
         }
+    }
+
+    /// The world of a cluster that is restored from this one. It takes the history along, so that
+    /// what its replicas run is held against what ran here.
+    pub fn successor(&mut self, scenario: Scenario, rng: SmallRng) -> Env {
+        let mut next = Env::new(scenario, rng, self.is_tracing);
+        next.oracle.history = std::mem::take(&mut self.oracle.history);
+        next
     }
 
     pub fn is_calm(&self) -> bool {

@@ -4,17 +4,20 @@
 //! history behind it. It also holds a real namespace, whose answers go into the chain.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::io;
 
-use gridlog_metadata::Namespace;
-use gridlog_protocol::{Moment, PartitionId, Side, StateMachine, codec};
+use gridlog_metadata::{Namespace, stays_within};
+use gridlog_protocol::{Moment, PartitionId, Route, Side, StateMachine, codec, feed};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 thread_local! {
     /// A state machine has no way to reach the oracle, and a world has its thread to itself.
     static WITNESSED: RefCell<Vec<Execution>> = const { RefCell::new(Vec::new()) };
 }
+
+const CHANGE_PADDING_BYTES: usize = 1400;
 
 /// Unique among the requests of a run.
 pub type RequestId = u64;
@@ -62,6 +65,22 @@ pub struct Chain {
 /// All that has run on this thread since the last call.
 pub fn take_witnessed() -> Vec<Execution> {
     WITNESSED.take()
+}
+
+/// The production check of volumes, applied to the operation that a command carries.
+pub fn gate(volumes: &BTreeSet<String>, route: Route, request: &[u8]) -> bool {
+    let is_watch = request.starts_with(feed::PREFIX);
+    stays_within(volumes, route, if is_watch { request } else { decode::<Command>(request).op })
+}
+
+/// Whether the change feed tells of this command. Some change nothing, as failed writes do.
+pub fn is_change(id: RequestId) -> bool {
+    !id.is_multiple_of(7)
+}
+
+/// The filter `/` matches every change, and any other matches half of them.
+pub fn matches(filter: &[u8], id: RequestId) -> bool {
+    filter == b"/" || xxh3_64_with_seed(filter, id).is_multiple_of(2)
 }
 
 fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> T {
@@ -116,6 +135,23 @@ impl StateMachine for Chain {
 
     fn read(&self, log_ms: u64, _query: &[u8], result: &mut Vec<u8>) {
         codec::append(&Reading { tip: self.tip, log_ms }, result);
+    }
+
+    /// A change is its command's ID. Some are padded, so that a few fill a block of the feed.
+    fn describe_change(command: &[u8], _result: &[u8], change: &mut Vec<u8>) {
+        let Command { id, .. } = decode(command);
+        if is_change(id) {
+            let padding = [0; CHANGE_PADDING_BYTES];
+            let padding = if id.is_multiple_of(5) { &padding[..] } else { &[] };
+            codec::append(&(id, padding), change);
+        }
+    }
+
+    fn show_change(filter: &[u8], change: &[u8], shown: &mut Vec<u8>) {
+        let (id, _padding) = decode::<(RequestId, &[u8])>(change);
+        if matches(filter, id) {
+            codec::append(&id, shown);
+        }
     }
 
     fn digest(&self) -> u64 {

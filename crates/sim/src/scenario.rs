@@ -18,9 +18,12 @@ use strum::VariantArray;
 use crate::env::PATIENCE;
 use crate::faults::Fault;
 use crate::network::Weather;
+use crate::scripts::ScriptKind;
 
 const STATELESS: [Role; 4] = [Role::Batcher, Role::Leader, Role::Proxy, Role::Unbatcher];
 const TINY_SHARE: f64 = 0.8;
+/// The share of the seeds in which each script runs.
+const SCRIPT_SHARE: f64 = 0.25;
 
 #[derive(Debug)]
 pub struct Scenario {
@@ -46,6 +49,12 @@ pub struct Scenario {
     pub partitions: u16,
     /// Whether the commands also carry operations on the namespace.
     pub uses_namespace: bool,
+    /// The actors besides the ordinary clients.
+    pub scripts: Vec<ScriptKind>,
+    /// The most memory that a replica gives to the change feed. `None` is enough for every change.
+    pub feed_bytes: Option<u64>,
+    /// The slot of the backup that the cluster begins from, or else zero.
+    pub restored_at: Slot,
 }
 
 impl Scenario {
@@ -80,6 +89,9 @@ impl Scenario {
             pair_share: pick(rng, [0.0, 0.1, 0.5]),
             partitions: rng.random_range(2..=6),
             uses_namespace: rng.random_bool(0.15),
+            scripts: draw_scripts(rng),
+            feed_bytes: pick(rng, [None, None, Some(600), Some(12_000)]),
+            restored_at: Slot::default(),
         }
     }
 
@@ -112,8 +124,32 @@ impl Scenario {
             pair_share: 0.0,
             partitions: 4 * shards,
             uses_namespace: false,
+            scripts: Vec::new(),
+            feed_bytes: None,
+            restored_at: Slot::default(),
         }
     }
+
+    /// No faults and no clients, on another number of shards than the `old` cluster had.
+    pub fn restored(at: Slot, old: &Membership, rng: &mut SmallRng) -> Scenario {
+        let differs = |new: &Membership| new.shards().len() != old.placement.shards().len();
+        let first = std::iter::repeat_with(|| layout(rng)).find(differs).expect("layouts vary");
+        let quiet = Scenario::large(1, false);
+        Scenario { first: Arc::new(first), calm_at: Time::default(), restored_at: at, ..quiet }
+    }
+
+    /// How many clients and scripts there are.
+    pub fn actors(&self) -> usize {
+        self.clients + self.scripts.len()
+    }
+}
+
+fn draw_scripts(rng: &mut SmallRng) -> Vec<ScriptKind> {
+    use ScriptKind::*;
+    [Watcher, Watcher, Tenant, Backup]
+        .into_iter()
+        .filter(|_| rng.random_bool(SCRIPT_SHARE))
+        .collect()
 }
 
 pub fn pick<T: Copy, const N: usize>(rng: &mut SmallRng, choices: [T; N]) -> T {

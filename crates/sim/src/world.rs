@@ -11,6 +11,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::agenda::Event;
 use crate::client::Client;
+use crate::driver::Actor;
 use crate::env::{Env, PATIENCE};
 use crate::faults::{Nemesis, Nodes};
 use crate::machine;
@@ -18,6 +19,7 @@ use crate::network::Weather;
 use crate::node::Node;
 use crate::oracle::{Verdict, Violation, require};
 use crate::scenario::Scenario;
+use crate::scripts::{Script, check_restore};
 
 /// How long the cluster has to come right.
 const CALM_PATIENCES: u32 = 300;
@@ -61,7 +63,7 @@ pub fn run_until(env: Env, end: Time) -> Result<Env, Violation> {
 pub struct World {
     pub env: Env,
     pub nodes: Nodes,
-    clients: Vec<Client>,
+    pub actors: Vec<Box<dyn Actor>>,
     nemesis: Nemesis,
     /// The end of the log when the last client finished. Every replica must get there.
     final_slot: Option<Slot>,
@@ -73,9 +75,15 @@ impl World {
         env.trace(format_args!("{:?}", env.scenario));
         env.agenda.add(env.now, Event::Inspect);
         env.agenda.add(env.now + PATIENCE * env.rng.random_range(0..6), Event::Fault);
-        let clients = (0..env.scenario.clients).map(|index| Client::new(index, &mut env)).collect();
+        let mut actors = Vec::<Box<dyn Actor>>::new();
+        for index in 0..env.scenario.actors() {
+            actors.push(match index.checked_sub(env.scenario.clients) {
+                None => Box::new(Client::new(index, &mut env)),
+                Some(nth) => Box::new(Script::of(env.scenario.scripts[nth], index, &mut env)),
+            });
+        }
         let (nodes, nemesis) = Default::default();
-        World { env, nodes, clients, nemesis, final_slot: None, is_over: false }
+        World { env, nodes, actors, nemesis, final_slot: None, is_over: false }
     }
 
     pub fn run_until(&mut self, end: Time) -> Verdict {
@@ -88,7 +96,7 @@ impl World {
     }
 
     /// Runs through the calm, until everything has come right.
-    pub fn run_to_end(mut self) -> Result<Run, Violation> {
+    pub fn settle(mut self) -> Result<Env, Violation> {
         let mut events = 0;
         while !self.is_over {
             let (at, event) = self.env.agenda.pop().expect("there is always an inspection to come");
@@ -97,8 +105,17 @@ impl World {
             require!(Progress, events < MAX_EVENTS, "something is spinning, at {at:?}: {event:?}");
             self.step(event)?;
         }
-        let mut env = self.finish();
+        Ok(self.finish())
+    }
+
+    /// Settles, and then makes the checks that need the whole run.
+    pub fn run_to_end(self) -> Result<Run, Violation> {
+        let mut env = self.settle()?;
         env.oracle.history.check_pairs()?;
+        env.oracle.check_watches()?;
+        for backup in std::mem::take(&mut env.backups) {
+            check_restore(&backup, &mut env)?;
+        }
         let finished = env.oracle.log.memberships().windows(2);
         let finished = finished.filter(|pair| pair[0].placement.map != pair[1].placement.map);
         env.count("moves_finished", finished.count() as u64);
@@ -112,7 +129,7 @@ impl World {
     }
 
     fn step(&mut self, event: Event) -> Verdict {
-        let World { env, nodes, clients, .. } = self;
+        let World { env, nodes, actors, .. } = self;
         match event {
             Event::Arrival(id, packet) => {
                 return nodes.get_mut(&id).map_or(Ok(()), |node| node.on_packet(packet, env));
@@ -126,10 +143,10 @@ impl World {
             Event::FreeSpace(id) => nodes[&id].disk.fs.set_capacity(None),
             Event::ToClient(conn, bytes) => {
                 let Some(it) = env.connections.get(&conn) else { return Ok(()) };
-                return clients[it.client].on_bytes(it.link, bytes, env);
+                return actors[it.client].on_bytes(it.link, bytes, env);
             }
-            Event::WakeClient(index) => return clients[index].on_wake(env),
-            Event::Submit(index) => return clients[index].submit_burst(env),
+            Event::WakeClient(index) => return actors[index].on_wake(env),
+            Event::Submit(index) => return actors[index].on_submit(env),
             Event::Fault if env.is_calm() => self.calm_down(),
             Event::Fault => {
                 self.nemesis.strike(None, nodes, env);
@@ -162,7 +179,7 @@ impl World {
         if !self.env.is_calm() {
             return Ok(());
         }
-        if self.clients.iter().all(Client::is_finished) {
+        if self.actors.iter().all(|actor| actor.is_finished()) {
             let slot = *self.final_slot.get_or_insert(self.env.oracle.log.end());
             let mut members = self.env.oracle.log.membership().nodes.keys();
             self.is_over = members.all(|&node| self.is_mended(node, slot));
@@ -173,7 +190,7 @@ impl World {
     }
 
     /// Gives each new member a machine.
-    fn provision(&mut self) {
+    pub fn provision(&mut self) {
         let membership = self.env.oracle.log.membership().clone();
         for &id in membership.nodes.keys() {
             self.nodes
@@ -193,8 +210,13 @@ impl World {
 
     fn describe(&self) -> String {
         let log = &self.env.oracle.log;
-        let stuck =
-            if self.final_slot.is_some() { "a node has not mended" } else { "clients wait" };
+        let stuck = match self.actors.iter().position(|actor| !actor.is_finished()) {
+            Some(index) => match index.checked_sub(self.env.scenario.clients) {
+                Some(nth) => format!("{:?} waits", self.env.scenario.scripts.get(nth)),
+                None => "clients wait".into(),
+            },
+            None => "a node has not mended".into(),
+        };
         let mut text =
             format!("{stuck}; the log ends at {}; {:?}", log.end(), log.membership().grid);
         for (id, member) in &log.membership().nodes {

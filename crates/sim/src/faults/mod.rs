@@ -197,7 +197,7 @@ fn censor(topic: Topic, nodes: &Nodes, env: &mut Env) -> bool {
 }
 
 fn cut(fault: Fault, victim: NodeId, nodes: &Nodes, env: &mut Env) -> bool {
-    let everyone = nodes.keys().copied().chain((0..env.scenario.clients).map(endpoint));
+    let everyone = nodes.keys().copied().chain((0..env.scenario.actors()).map(endpoint));
     let is_inside =
         |&it: &NodeId| if fault == Fault::Isolate { it == victim } else { env.rng.random() };
     let (inside, outside): (Vec<_>, Vec<_>) = everyone.partition(is_inside);

@@ -51,7 +51,7 @@ impl Votes {
 
 impl Executor {
     pub fn new(me: NodeId, shard: ShardId, fs: &MemFs, env: &mut Env) -> Result<Executor, Exit> {
-        let setup = Setup {
+        let mut setup = Setup {
             me,
             shard,
             first: env.scenario.first.clone(),
@@ -62,6 +62,9 @@ impl Executor {
                 Tuning::default()
             },
         };
+        if let Some(most) = env.scenario.feed_bytes {
+            setup.tuning.feed_bytes = env.rng.random_range(most / 2..=most);
+        }
         let inline = Inline::new(fs.folder("replica")?, setup);
         Ok(Executor { shard, inline, jobs: VecDeque::new(), whole_at: Slot::default() })
     }
@@ -75,6 +78,7 @@ impl Executor {
         }
         let events = self.inline.run(job);
         for execution in machine::take_witnessed() {
+            env.count("executions", 1);
             env.oracle.history.on_execution(execution, env.now)?;
         }
         let events = events?;

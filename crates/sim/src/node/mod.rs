@@ -65,7 +65,8 @@ impl Node {
     pub fn new(id: NodeId, configured: Arc<Membership>, env: &mut Env) -> Node {
         let fs = MemFs::new();
         if env.scenario.first.has_role(id, Role::Acceptor) {
-            VoteLog::format(&fs, VOTE_LOG).expect("a new disk takes a format");
+            VoteLog::format_after(env.scenario.restored_at, &fs, VOTE_LOG)
+                .expect("a new disk takes a format");
         }
         let start = env.soon(PATIENCE * 2);
         env.agenda.add(start, Event::Start(id));

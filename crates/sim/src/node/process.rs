@@ -4,9 +4,9 @@ use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::time::Duration;
 
-use gridlog_protocol::access::{Credentials, Rights};
+use gridlog_protocol::access::Credentials;
 use gridlog_protocol::disk::{DiskEvent, DiskJob};
-use gridlog_protocol::frontend::{Admin, MAX_REQUEST_FRAME_BYTES, Refusal, Request, Response};
+use gridlog_protocol::frontend::{MAX_REQUEST_FRAME_BYTES, Request, Response};
 use gridlog_protocol::message::{Envelope, Message, ToReplica};
 use gridlog_protocol::{
     ConnId, Context, Effect, Host, MachineId, NodeId, Role, Tag, Time, codec, replica,
@@ -21,6 +21,7 @@ use super::{Disk, Ending, Task};
 use crate::agenda::{Event, Packet, RunNumber};
 use crate::connections::CLUSTER;
 use crate::env::{Env, PATIENCE};
+use crate::machine;
 use crate::oracle::Violation;
 
 /// The operator's orders skip the network.
@@ -84,7 +85,7 @@ impl Process {
         let mut cx = Context::new(me, disk.membership.clone(), settings, env.rng.random());
         cx.now = env.now + clock_offset;
         let mut process = Process {
-            host: Host::new(cx, recovered),
+            host: Host::new(cx, recovered).with_gate(machine::gate),
             paused_until: env.now,
             wall_offset_ms: 1 << 40,
             run,
@@ -233,14 +234,9 @@ impl Process {
                 }
             }
             Input::Packet(Packet::Order(order)) => {
-                let client =
-                    Credentials { rights: Rights::AllVolumes, ..Credentials::UNAUTHENTICATED };
-                self.give_order(client, order.clone());
-                let denied =
-                    codec::encode(&Response::Refused { tag: Tag(0), why: Refusal::Denied });
-                let answer = self.host.cx.effects.pop();
-                assert!(matches!(answer, Some(Effect::Answer(_, it)) if it == denied));
-                self.give_order(Credentials::UNAUTHENTICATED, order);
+                self.host.on_client_open(OPERATOR, Credentials::UNAUTHENTICATED);
+                self.host.on_request(OPERATOR, Request::Admin { tag: Tag(0), order });
+                self.host.on_client_close(OPERATOR);
             }
             Input::Disk(event) => {
                 env.trace(format_args!("{me} disk {event:?}"));
@@ -251,12 +247,6 @@ impl Process {
                 self.host.on_replica(event);
             }
         }
-    }
-
-    fn give_order(&mut self, credentials: Credentials, order: Admin) {
-        self.host.on_client_open(OPERATOR, credentials);
-        self.host.on_request(OPERATOR, Request::Admin { tag: Tag(0), order });
-        self.host.on_client_close(OPERATOR);
     }
 
     fn serve(&mut self, conn: ConnId, mut bytes: &[u8], env: &mut Env) {
@@ -270,13 +260,15 @@ impl Process {
             Reply(Ok(Identity { cluster: CLUSTER, machine, node: self.me() })).append(&mut reply);
             env.send_to_client(conn, Some(reply));
             self.clients.insert(conn);
-            self.host.on_client_open(conn, Credentials::UNAUTHENTICATED);
+            let credentials = env.credentials.remove(&conn).expect("a client greets once");
+            self.host.on_client_open(conn, credentials);
         }
         while let Some(payload) = frame::take(&mut bytes, MAX_REQUEST_FRAME_BYTES).expect("sound") {
             for request in codec::decode_each::<Request>(payload) {
                 env.trace(format_args!("{} from client {conn}: {request:?}", self.me()));
-                self.host.on_request(conn, request.expect("what was encoded can be decoded"));
             }
+            let served = self.host.on_client_frame(conn, payload, |_| {});
+            served.expect("what was encoded can be decoded");
         }
     }
 

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use gridlog_client::Failure;
+use gridlog_protocol::feed::Scope;
 use gridlog_protocol::{PartitionId, Position, Route, Time, codec};
 
 use super::{Verdict, require};
@@ -39,6 +40,8 @@ struct Attempt {
     made: Time,
     after: Horizon,
     is_refused: bool,
+    /// Its sender has no right to make it.
+    is_forbidden: bool,
     /// On the first partition of its route, and on the second.
     runs: [Option<Execution>; 2],
 }
@@ -50,23 +53,65 @@ struct Partition {
     complete_through: Position,
 }
 
+impl Partition {
+    fn count_through(&self, position: Position) -> usize {
+        self.executions.partition_point(|run| run.at.position <= position)
+    }
+}
+
 impl History {
     pub fn on_request(&mut self, request: Request, now: Time) -> RequestId {
         let (after, runs) = (self.seen, [None; 2]);
-        self.attempts.push(Attempt { request, made: now, after, is_refused: false, runs });
+        let (is_refused, is_forbidden) = (false, false);
+        self.attempts.push(Attempt { request, made: now, after, is_refused, is_forbidden, runs });
         self.attempts.len() as RequestId - 1
+    }
+
+    pub fn on_forbidden_request(&mut self, request: Request, now: Time) -> RequestId {
+        let id = self.on_request(request, now);
+        self.attempts[id as usize].is_forbidden = true;
+        id
+    }
+
+    /// The furthest position that any client has been told of.
+    pub fn seen(&self) -> Position {
+        self.seen.position
+    }
+
+    /// What has run so far at the positions above `after`, up to `through`.
+    pub fn executions_between(
+        &self,
+        scope: Scope,
+        after: Position,
+        through: Position,
+    ) -> impl Iterator<Item = &Execution> {
+        let is_within = move |id| scope == Scope::All || scope == Scope::One(id);
+        self.partitions.iter().filter(move |(id, _)| is_within(**id)).flat_map(move |(_, it)| {
+            &it.executions[it.count_through(after)..it.count_through(through)]
+        })
+    }
+
+    /// The state of each partition once all the commands up to `position` have run.
+    pub fn tips_at(&self, position: Position) -> BTreeMap<PartitionId, Tip> {
+        let tip = |it: &Partition| {
+            it.executions[..it.count_through(position)].last().map(|last| last.after)
+        };
+        self.partitions.iter().map(|(&id, it)| (id, tip(it).unwrap_or_default())).collect()
     }
 
     pub fn request(&self, id: RequestId) -> Request {
         self.attempts[id as usize].request
     }
 
-    /// The partitions that any write was meant for.
+    /// The partitions that any allowed write was meant for.
     pub fn written(&self) -> impl Iterator<Item = PartitionId> {
-        let routes = self.attempts.iter().map(|attempt| match attempt.request {
-            Request::Read(_) => [None, None],
-            Request::Write(route) => sides(route),
-        });
+        let routes =
+            self.attempts.iter().filter(|it| !it.is_forbidden).map(|attempt| {
+                match attempt.request {
+                    Request::Read(_) => [None, None],
+                    Request::Write(route) => sides(route),
+                }
+            });
         routes.flatten().flatten()
     }
 
@@ -89,8 +134,9 @@ impl History {
     }
 
     fn on_first_execution(&mut self, run: Execution, now: Time) -> Verdict {
-        let Attempt { request, made, after, is_refused, runs } =
+        let Attempt { request, made, after, is_refused, is_forbidden, runs } =
             &mut self.attempts[run.id as usize];
+        require!(Authorization, !*is_forbidden, "{run:?} was forbidden");
         let Request::Write(route) = *request else { unreachable!("a read carries no command") };
         let side = sides(route).iter().position(|&it| it == Some(run.partition));
         require!(Agreement, side.is_some(), "{run:?} was meant for {route:?}");
@@ -123,12 +169,17 @@ impl History {
     ) -> Verdict {
         let attempt = &mut self.attempts[id as usize];
         let runs = attempt.runs;
+        let is_authorized_rightly = match attempt.is_forbidden {
+            true => outcome.is_err(),
+            false => outcome != Err(Failure::Denied),
+        };
+        require!(Authorization, is_authorized_rightly, "request {id} got {outcome:?}");
         match (outcome, attempt.request) {
             (Err(failure), _) => {
                 attempt.is_refused = failure.is_definite();
                 let is_true = !attempt.is_refused || runs == [None; 2];
                 require!(DefiniteRefusal, is_true, "{failure:?} was said of {runs:?}");
-                let is_fair = !matches!(failure, Failure::Invalid | Failure::Denied);
+                let is_fair = failure != Failure::Invalid;
                 require!(Progress, is_fair, "request {id} was sound, but got {failure:?}");
                 Ok(())
             }
@@ -165,7 +216,8 @@ impl History {
         self.check_log_time(got.log_ms, now)
     }
 
-    fn see(&mut self, position: Position, log_ms: u64) {
+    /// A client has learned that the log reaches this far.
+    pub(super) fn see(&mut self, position: Position, log_ms: u64) {
         self.seen.position = self.seen.position.max(position);
         self.seen.log_ms = self.seen.log_ms.max(log_ms);
     }

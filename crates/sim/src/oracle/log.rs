@@ -6,8 +6,8 @@ use std::sync::Arc;
 use gridlog_protocol::disk::Vote;
 use gridlog_protocol::message::Progress;
 use gridlog_protocol::status::Mark;
-use gridlog_protocol::value::Value;
-use gridlog_protocol::{Ballot, Epoch, Membership, NodeId, ShardId, Slot};
+use gridlog_protocol::value::{Stamp, Value};
+use gridlog_protocol::{Ballot, Epoch, Membership, NodeId, Position, ShardId, Slot};
 
 use super::{Verdict, require};
 
@@ -32,12 +32,14 @@ struct Proposal {
 }
 
 impl Log {
-    pub fn new(first: Arc<Membership>) -> Log {
+    /// In a restored cluster, no-ops stand for the slots that the backup had.
+    pub fn new(first: Arc<Membership>, restored_at: Slot) -> Log {
+        let inherited = (first.epoch, Value::no_op(Stamp::default()));
         Log {
             memberships: vec![first],
             proposals: BTreeMap::new(),
             chosen: BTreeMap::new(),
-            decided: Vec::new(),
+            decided: vec![inherited; restored_at.0 as usize],
             backed: BTreeMap::new(),
             marks: BTreeMap::new(),
             ballot: Ballot::default(),
@@ -55,6 +57,18 @@ impl Log {
 
     pub fn membership(&self) -> &Arc<Membership> {
         self.memberships.last().expect("there is a first")
+    }
+
+    /// The membership that is in force once `slot` has been applied.
+    pub fn membership_at(&self, slot: Slot) -> &Arc<Membership> {
+        let mut values = self.decided[..slot.0 as usize].iter().rev();
+        values.find_map(|(_, value)| value.membership()).unwrap_or(&self.memberships[0])
+    }
+
+    /// The last position that the slots up to `slot` take.
+    pub fn last_position_at(&self, slot: Slot) -> Position {
+        let batches = self.decided[..slot.0 as usize].iter().flat_map(|(_, it)| it.batches());
+        Position(batches.map(|batch| u64::from(batch.width)).sum())
     }
 
     pub fn backed_by(

@@ -4,14 +4,17 @@
 //! reach each disk, and holds every message, applied slot and answer against that.
 
 mod acceptor;
+mod feed;
 mod history;
 mod log;
 
 use std::sync::Arc;
 
-use gridlog_protocol::Membership;
+use gridlog_protocol::{Membership, Slot};
 
 pub use self::acceptor::AcceptorAudit;
+pub use self::feed::Subject;
+use self::feed::Watched;
 pub use self::history::{History, Request};
 pub use self::log::Log;
 
@@ -32,6 +35,12 @@ pub enum Promise {
     LogTime,
     /// A node catches up before it votes or answers.
     CatchUp,
+    /// A request that is not allowed has no effect and learns nothing. No other is denied.
+    Authorization,
+    /// A watcher sees exactly the changes that match, in order, or is told that they are gone.
+    ChangeFeed,
+    /// A backup restores to the state at its slot, and has all that was acknowledged before it.
+    Backup,
     /// No process stops or panics unless its disk has failed.
     Survival,
     /// The cluster serves and mends itself once the faults end.
@@ -50,11 +59,16 @@ pub type Verdict = Result<(), Violation>;
 pub struct Oracle {
     pub log: Log,
     pub history: History,
+    watches: Vec<Watched>,
 }
 
 impl Oracle {
-    pub fn new(first: Arc<Membership>) -> Oracle {
-        Oracle { log: Log::new(first), history: History::default() }
+    pub fn new(first: Arc<Membership>, restored_at: Slot) -> Oracle {
+        Oracle {
+            log: Log::new(first, restored_at),
+            history: History::default(),
+            watches: Vec::new(),
+        }
     }
 }
 

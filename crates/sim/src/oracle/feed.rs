@@ -1,0 +1,84 @@
+//! Holds what watchers see against what the replicas ran.
+
+use std::collections::BTreeMap;
+
+use gridlog_protocol::Position;
+use gridlog_protocol::feed::Scope;
+
+use super::{History, Oracle, Verdict, Violation, require};
+use crate::machine::{self, RequestId};
+
+/// What a watcher asks about.
+#[derive(Clone, Copy, Debug)]
+pub struct Subject {
+    pub scope: Scope,
+    pub filter: &'static str,
+}
+
+/// A stretch of the log, and every change that one watcher was shown in it.
+pub struct Watched {
+    subject: Subject,
+    after: Position,
+    through: Position,
+    changes: Vec<(Position, RequestId)>,
+}
+
+/// An index into the oracle's watches.
+#[derive(Clone, Copy)]
+pub struct WatchId(usize);
+
+impl Watched {
+    /// The watcher must have seen exactly the changes that match, once each and in order.
+    fn check(&self, history: &History) -> Verdict {
+        let Watched { subject, after, through, changes } = self;
+        let runs = history.executions_between(subject.scope, *after, *through);
+        let is_shown =
+            |id| machine::is_change(id) && machine::matches(subject.filter.as_bytes(), id);
+        // Both sides of a cross-partition command have the same position.
+        let expected: BTreeMap<_, _> =
+            runs.filter(|run| is_shown(run.id)).map(|run| (run.at.position, run.id)).collect();
+        let expected = Vec::from_iter(expected);
+        require!(
+            ChangeFeed,
+            *changes == expected,
+            "{subject:?} from {after} to {through} showed {changes:?}, not {expected:?}"
+        );
+        Ok(())
+    }
+}
+
+impl Oracle {
+    pub fn on_watch_opened(
+        &mut self,
+        subject: Subject,
+        asked_after: Option<Position>,
+        after: Position,
+    ) -> Result<WatchId, Violation> {
+        let is_as_asked = asked_after.is_none_or(|asked| asked == after);
+        require!(ChangeFeed, is_as_asked, "a watch after {asked_after:?} begins after {after}");
+        // So every write that is made from now on must come later, where the watcher will see it.
+        self.history.see(after, 0);
+        self.watches.push(Watched { subject, after, through: after, changes: Vec::new() });
+        Ok(WatchId(self.watches.len() - 1))
+    }
+
+    pub fn on_watch_advanced(
+        &mut self,
+        id: WatchId,
+        changes: Vec<(Position, RequestId)>,
+        through: Position,
+    ) -> Verdict {
+        let watch = &mut self.watches[id.0];
+        let after = std::mem::replace(&mut watch.through, through);
+        require!(ChangeFeed, after <= through, "a watch went back from {after} to {through}");
+        watch.changes.extend(&changes);
+        self.history.see(through, 0);
+        Watched { subject: watch.subject, after, through, changes }.check(&self.history)
+    }
+
+    /// For the end of a run: a command that was waiting for its other partition when a watcher went
+    /// past its position has run by now.
+    pub fn check_watches(&self) -> Verdict {
+        self.watches.iter().try_for_each(|watch| watch.check(&self.history))
+    }
+}

@@ -1,0 +1,155 @@
+//! Takes backups with the production code, during the faults and once more after them.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use gridlog_backup::{Error, Manifest, Place, Plan, Source, take_from};
+use gridlog_client::{Reader, admin};
+use gridlog_cluster::Config;
+use gridlog_protocol::frontend::{Admin, Request, Response};
+use gridlog_protocol::replica::{Answer, Question};
+use gridlog_protocol::status::Status;
+use gridlog_protocol::{MachineId, Membership, NodeId, Position, Tag};
+use indicatif::ProgressBar;
+use rand::Rng;
+
+use super::Io;
+use super::line::{self, Line};
+use crate::connections::CLUSTER;
+use crate::env::{Env, PATIENCE};
+use crate::machine::Chain;
+use crate::oracle::{Verdict, require};
+
+/// How long a node may take over a question.
+const ANSWER_TIMEOUT: Duration = PATIENCE.saturating_mul(5);
+/// How long a backup waits for a shard from which nothing comes.
+const STALL_TIMEOUT: Duration = PATIENCE.saturating_mul(20);
+/// How many nodes are asked for the membership before the cluster counts as unreachable.
+const NODES_TO_TRY: usize = 8;
+/// Now and then the backup's storage is so slow that replicas stop keeping their files for it.
+const SLOW_UPLOAD: Duration = PATIENCE.saturating_mul(80);
+const SLOW_UPLOAD_CHANCE: f64 = 0.05;
+/// Each is restored at the end of the run, which takes time.
+const MOST_BACKUPS_IN_STORM: usize = 2;
+
+/// A backup that was reported as complete.
+pub struct Backup {
+    pub place: Place,
+    pub manifest: Manifest,
+    pub config: Config,
+    /// The furthest position that any client had been told of when the backup began.
+    pub acknowledged: Position,
+}
+
+pub async fn run(io: Io) -> Verdict {
+    let mut taken = 0;
+    while !io.is_calm().await {
+        io.idle(PATIENCE * 20).await;
+        if taken < MOST_BACKUPS_IN_STORM {
+            taken += usize::from(take(&io).await?);
+        }
+    }
+    // Without faults a backup must succeed, unless the operator has left a move unfinished.
+    let is_moving = |env: &mut Env| env.oracle.log.membership().placement.target.is_some();
+    while !io.env(is_moving).await && !take(&io).await? {
+        io.sleep(PATIENCE).await;
+    }
+    Ok(())
+}
+
+/// Says whether it succeeded.
+async fn take(io: &Io) -> Result<bool, crate::Violation> {
+    let begin = |env: &mut Env| (env.rng.random(), config(env), env.oracle.history.seen());
+    let (id, config, acknowledged) = io.env(begin).await;
+    let (place, progress) = (Place::in_memory(), &ProgressBar::hidden());
+    let (began, patience) = (SystemTime::UNIX_EPOCH, STALL_TIMEOUT);
+    let plan = Plan { id, began, config: &config, place: &place, patience, progress };
+    let outcome = take_from(io, plan).await;
+    let summary = format!("{:?}", outcome.as_ref().map(|manifest| manifest.slot));
+    let is_expected = match outcome {
+        Ok(manifest) => {
+            let backup = Backup { place, manifest, config, acknowledged };
+            io.post(move |_, env| {
+                env.trace(format_args!("BACKUP {summary}"));
+                env.count(if env.is_calm() { "backups_in_calm" } else { "backups_in_storm" }, 1);
+                env.backups.push(backup);
+            });
+            return Ok(true);
+        }
+        Err(Error::Moving) => Some("backups_met_a_move"),
+        Err(Error::Stalled { .. }) => Some("backups_stalled"),
+        Err(Error::Cluster(_) | Error::Admin(admin::Error::Unreachable)) => Some("backups_cut_off"),
+        Err(_) => None,
+    };
+    require!(Backup, is_expected.is_some(), "a backup ended with {summary}");
+    io.post(move |_, env| env.trace(format_args!("BACKUP {summary}")));
+    is_expected.into_iter().for_each(|what| io.count(what, 1));
+    Ok(false)
+}
+
+fn config(env: &Env) -> Config {
+    let mut config = Config::new(Membership::clone(&env.scenario.first), MachineId::of::<Chain>());
+    config.cluster = CLUSTER;
+    config
+}
+
+async fn exchange(line: &mut Line, request: Request<'_>) -> Result<Vec<u8>, admin::Error> {
+    line.send(&request);
+    line.receive(ANSWER_TIMEOUT).await.ok_or(admin::Error::TimedOut)
+}
+
+fn order(order: Admin) -> Request<'static> {
+    Request::Admin { tag: Tag(0), order }
+}
+
+impl Source for Io {
+    type Connection = Line;
+
+    fn reader(&self) -> &impl Reader {
+        self
+    }
+
+    async fn membership(&self) -> Result<Arc<Membership>, admin::Error> {
+        for _ in 0..NODES_TO_TRY {
+            let node = self.driver(|driver, env| driver.any_node(env)).await;
+            let mut line = Line::open(self, node).await;
+            let answer = exchange(&mut line, Request::Membership { tag: Tag(0) }).await;
+            if let Ok(Response::Membership { membership, .. }) = answer.as_deref().map(line::decode)
+            {
+                let latest = self.driver(|driver, _| {
+                    driver.directory.learn(membership);
+                    driver.directory.membership()
+                });
+                return latest.await.ok_or(admin::Error::Unexpected);
+            }
+        }
+        Err(admin::Error::Unreachable)
+    }
+
+    async fn status(&self, _: &Membership, node: NodeId) -> Result<Status, admin::Error> {
+        let mut line = Line::open(self, node).await;
+        match line::decode(&exchange(&mut line, order(Admin::Status)).await?) {
+            Response::Status { status, .. } => Ok(*status),
+            other => Err(admin::Error::Refused(format!("{other:?}"))),
+        }
+    }
+
+    async fn connect(&self, _: &Membership, replica: NodeId) -> Result<Line, admin::Error> {
+        Ok(Line::open(self, replica).await)
+    }
+
+    async fn ask(&self, replica: &mut Line, question: Question) -> Result<Answer, admin::Error> {
+        if self.env(|env| env.rng.random_bool(SLOW_UPLOAD_CHANCE)).await {
+            self.idle(SLOW_UPLOAD).await;
+        }
+        match line::decode(&exchange(replica, order(Admin::Lend(question))).await?) {
+            Response::Lent { answer, .. } => {
+                self.count("backup_chunks", matches!(answer, Answer::Chunk(_)).into());
+                self.count("backup_files_replaced", matches!(answer, Answer::Replaced).into());
+                Ok(answer)
+            }
+            Response::Done { .. } => Err(admin::Error::Unexpected),
+            other => Err(admin::Error::Refused(format!("{other:?}"))),
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! Restores a backup with the production code, starts a cluster of another shape on the disks, and
+//! reads every partition from it.
+
+use std::collections::BTreeMap;
+
+use futures_util::FutureExt;
+use gridlog_backup::Replay;
+use gridlog_client::Reader;
+use gridlog_executor::Recipients;
+use gridlog_protocol::access::Credentials;
+use gridlog_protocol::{PartitionId, codec};
+use gridlog_storage::{Fs, MemFs};
+use indicatif::ProgressBar;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use super::{Backup, Io, Script};
+use crate::driver::Caller;
+use crate::env::Env;
+use crate::machine::{self, Chain, Reading, Tip};
+use crate::oracle::{Verdict, Violation, require};
+use crate::scenario::Scenario;
+use crate::world::World;
+
+/// `old` is the world that the backup was taken in, after its end. The restored cluster must hold
+/// exactly the commands of the slots up to the backup's. That includes cross-partition commands that
+/// were under way at that slot, which it has to finish as the old cluster did.
+pub fn check_restore(backup: &Backup, old: &mut Env) -> Verdict {
+    let (slot, log) = (backup.manifest.slot, &old.oracle.log);
+    require!(Backup, slot <= log.end(), "a backup is of slot {slot}, which was never chosen");
+    let (last, acknowledged) = (log.last_position_at(slot), backup.acknowledged);
+    require!(Backup, acknowledged <= last, "a backup ends at {last}, before {acknowledged}");
+    let expected = old.oracle.history.tips_at(last);
+
+    let mut rng = SmallRng::seed_from_u64(old.rng.random());
+    let scenario = Scenario::restored(slot, log.membership_at(slot), &mut rng);
+    let mut env = old.successor(scenario, rng);
+    let caller = Caller::Direct(Credentials::UNAUTHENTICATED);
+    let reader = Script::new(0, caller, move |io| read_back(io, expected), &mut env);
+    let mut world = World::new(env);
+    world.actors.push(Box::new(reader));
+    world.provision();
+    fill_disks(backup, &mut world)?;
+    let mut env = world.settle().map_err(|Violation { promise, detail }| Violation {
+        promise,
+        detail: format!("after a restore at slot {slot}: {detail}"),
+    })?;
+    old.oracle.history = std::mem::take(&mut env.oracle.history);
+    old.absorb(&env.fingerprint.to_le_bytes());
+    old.count("backups_restored", 1);
+    old.count("restores_with_open_commands", (env.counts.get("executions") > Some(&0)).into());
+    Ok(())
+}
+
+fn fill_disks(Backup { place, manifest, config, .. }: &Backup, world: &mut World) -> Verdict {
+    let first = world.env.scenario.first.clone();
+    let folders = first.nodes.iter().filter_map(|(id, member)| {
+        Some((member.shard?, world.nodes[id].disk.fs.folder("replica").expect("a new disk works")))
+    });
+    let recipients = Recipients::new(first.clone(), folders.collect(), MemFs::new());
+    let (lanes, progress) = (world.env.rng.random_range(1..=2), &ProgressBar::hidden());
+    let restored = async {
+        gridlog_backup::verify(place, manifest, progress).await?;
+        let replay = Replay { place, manifest, old: config, lanes, progress };
+        replay.onto::<Chain, _>(recipients, &MemFs::new()).await
+    };
+    let outcome = restored.now_or_never().expect("memory never makes it wait");
+    // The replay has threads of its own, so this one has seen only some of what ran.
+    machine::take_witnessed();
+    require!(Backup, outcome.is_ok(), "the backup of slot {}: {outcome:?}", manifest.slot);
+    Ok(())
+}
+
+async fn read_back(io: Io, expected: BTreeMap<PartitionId, Tip>) -> Verdict {
+    for (partition, tip) in expected {
+        let answer = loop {
+            if let Ok(answer) = io.read(partition, &[]).await {
+                break answer;
+            }
+        };
+        let found = codec::decode::<Reading>(&answer).ok().map(|reading| reading.tip);
+        require!(Backup, found == Some(tip), "partition {partition} is at {found:?}, not {tip:?}");
+    }
+    Ok(())
+}

@@ -1,0 +1,91 @@
+//! Follows the change feed with the production cursor, and reports all that it sees to the oracle.
+
+use gridlog_client::{Feed, Reader, WatchError};
+use gridlog_protocol::feed::Scope;
+use gridlog_protocol::{PartitionId, Position, codec};
+use rand::Rng;
+use rand::seq::IteratorRandom;
+
+use super::Io;
+use crate::env::{Env, PATIENCE};
+use crate::machine::RequestId;
+use crate::oracle::{Subject, Verdict, Violation, require};
+use crate::scenario::pick;
+
+/// It ends once, after the faults, it has caught up with all that any client had seen by then.
+pub async fn run(io: Io) -> Verdict {
+    io.idle(PATIENCE * 10).await;
+    let (mut subject, mut resume_after) = (io.env(draw_subject).await, None);
+    loop {
+        let opened = Feed::open(io.clone(), subject.scope, subject.filter.into(), resume_after);
+        let ending = match opened.await {
+            Ok(feed) => follow(&io, feed, subject, resume_after).await?,
+            Err(error) => Ending::Failed(error),
+        };
+        match ending {
+            Ending::CaughtUp => return Ok(()),
+            Ending::Dropped(position) => resume_after = Some(position),
+            Ending::Failed(WatchError::Failed(_)) => io.sleep(PATIENCE / 10).await,
+            Ending::Failed(error) => {
+                io.env(move |env| check_loss(error, env)).await?;
+                (subject, resume_after) = (io.env(draw_subject).await, None);
+            }
+        }
+    }
+}
+
+enum Ending {
+    CaughtUp,
+    /// The watcher has let go of its cursor, and remembers only this position.
+    Dropped(Position),
+    Failed(WatchError),
+}
+
+async fn follow(
+    io: &Io,
+    mut feed: Feed<Io>,
+    subject: Subject,
+    resumed_after: Option<Position>,
+) -> Result<Ending, Violation> {
+    let start = feed.position();
+    let watch =
+        io.env(move |env| env.oracle.on_watch_opened(subject, resumed_after, start)).await?;
+    io.count(if resumed_after.is_some() { "feed_resumed" } else { "feed_opened" }, 1);
+    let mut goal = None;
+    while goal.is_none_or(|goal| feed.position() < goal) {
+        match feed.advance(|change| codec::decode::<RequestId>(change).ok()).await {
+            Ok(changes) => {
+                let through = feed.position();
+                io.count("feed_changes_seen", changes.len() as u64);
+                io.env(move |env| env.oracle.on_watch_advanced(watch, changes, through)).await?;
+            }
+            Err(WatchError::Failed(_)) => io.count("feed_rounds_failed", 1),
+            Err(error) => return Ok(Ending::Failed(error)),
+        }
+        if io.is_calm().await {
+            goal = goal.or(Some(io.env(|env| env.oracle.history.seen()).await));
+            continue;
+        }
+        match io.env(|env| env.rng.random_range(0..20)).await {
+            0 => return Ok(Ending::Dropped(feed.position())),
+            1 | 2 => io.idle(PATIENCE * 15).await,
+            _ => {}
+        }
+    }
+    Ok(Ending::CaughtUp)
+}
+
+fn draw_subject(env: &mut Env) -> Subject {
+    let partition = env.oracle.history.written().choose(&mut env.rng).unwrap_or(PartitionId(1));
+    let scope = pick(&mut env.rng, [Scope::All, Scope::One(partition)]);
+    Subject { scope, filter: pick(&mut env.rng, ["/", "/", "/half"]) }
+}
+
+/// Changes may be gone only if the replicas have too little memory for all of them.
+fn check_loss(error: WatchError, env: &mut Env) -> Verdict {
+    let is_excused =
+        matches!(error, WatchError::Trimmed { .. }) && env.scenario.feed_bytes.is_some();
+    require!(ChangeFeed, is_excused, "a watcher was told: {error}");
+    env.count("feed_trimmed", 1);
+    Ok(())
+}
