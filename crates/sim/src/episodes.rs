@@ -4,13 +4,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use gridlog_protocol::{Role, Time};
+use gridlog_protocol::{Epoch, Role, Time};
 use gridlog_storage::Fs;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use crate::connections::endpoint;
 use crate::env::{Env, PATIENCE};
+use crate::faults::Fault;
 use crate::network::{Cut, CutEffect};
 use crate::node::{Ending, Node};
 use crate::oracle::{Violation, require};
@@ -22,7 +23,7 @@ const WARM_UP: Duration = Duration::from_secs(4);
 const LENGTH: Duration = Duration::from_secs(14);
 /// Longer than a session lives here, and than a replica keeps its files for a silent borrower.
 const ABSENCE: Duration = Duration::from_secs(6);
-const FEW_CLIENTS: usize = 4;
+pub const FEW_CLIENTS: usize = 4;
 /// Their sessions and results make a checkpoint too large to be asked for all at once.
 const MANY_CLIENTS: usize = 64;
 
@@ -46,6 +47,20 @@ pub fn simulate_overtaken_half_copy(seed: u64) -> Result<Run, Violation> {
     freeze_a_copy(warmed_up(seed, MANY_CLIENTS)?, has_part_of_a_checkpoint)
 }
 
+/// Every change of membership that a node learns of sets off another, up to `last_epoch`.
+pub fn simulate_runaway_changes(last_epoch: Epoch, seed: u64) -> Result<Run, Violation> {
+    let scenario = Scenario {
+        faults: vec![(Fault::Reshard, 1)],
+        ambush_chance: 0.15,
+        last_epoch,
+        calm_at: Time::default() + WARM_UP,
+        clients: 1,
+        think: PATIENCE * 8,
+        ..Scenario::large(14, true)
+    };
+    World::new(Env::new(scenario, SmallRng::seed_from_u64(seed), false)).run_to_end()
+}
+
 fn freeze_a_copy(mut world: World, is_time: fn(&Node) -> bool) -> Result<Run, Violation> {
     let id = world.env.scenario.first.with_role(Role::Replica).next().expect("there are replicas");
     let node = world.nodes.get_mut(&id).expect("a member has a machine");
@@ -60,7 +75,7 @@ fn freeze_a_copy(mut world: World, is_time: fn(&Node) -> bool) -> Result<Run, Vi
     world.run_to_end()
 }
 
-fn warmed_up(seed: u64, clients: usize) -> Result<World, Violation> {
+pub fn warmed_up(seed: u64, clients: usize) -> Result<World, Violation> {
     let mut scenario = Scenario {
         calm_at: Time::default() + LENGTH,
         tiny_share: 1.0,

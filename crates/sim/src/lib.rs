@@ -32,6 +32,7 @@ pub use campaign::{Campaign, Failed, Reach, current_seed, run_seeds};
 pub use census::{Busiest, Census, census};
 pub use episodes::{
     simulate_lapsed_sessions, simulate_overtaken_copy, simulate_overtaken_half_copy,
+    simulate_runaway_changes,
 };
 pub use oracle::{Promise, Violation};
 pub use stutter::{Stutter, simulate_stutter};

@@ -22,6 +22,7 @@ use crate::scripts::ScriptKind;
 
 const STATELESS: [Role; 4] = [Role::Batcher, Role::Leader, Role::Proxy, Role::Unbatcher];
 const TINY_SHARE: f64 = 0.8;
+const LAST_EPOCH: Epoch = Epoch(500);
 /// The share of the seeds in which each script runs.
 const SCRIPT_SHARE: f64 = 0.25;
 
@@ -39,6 +40,9 @@ pub struct Scenario {
     pub fault_gap: Duration,
     /// How often a fault follows hard on a step of an election or of a change of membership.
     pub ambush_chance: f64,
+    /// The operator asks for no later epoch. Each new epoch draws ambushes, which may change the
+    /// membership again, so without a limit some runs would never finish.
+    pub last_epoch: Epoch,
     /// When the faults end.
     pub calm_at: Time,
     pub clients: usize,
@@ -82,6 +86,7 @@ impl Scenario {
             tiny_share: TINY_SHARE,
             fault_gap: PATIENCE * pick(rng, [1, 3, 3, 8]),
             ambush_chance: pick(rng, [0.0, 0.03, 0.15]),
+            last_epoch: LAST_EPOCH,
             calm_at: Time::default() + PATIENCE * pick(rng, [15, 30, 30, 50, 100]),
             clients: rng.random_range(1..=4),
             think: PATIENCE * pick(rng, [1, 2, 2, 8]),
@@ -117,6 +122,7 @@ impl Scenario {
             faults: Vec::new(),
             fault_gap: PATIENCE * 1000,
             ambush_chance: 0.0,
+            last_epoch: LAST_EPOCH,
             calm_at: Time::NEVER,
             clients: if loaded { 4 * batchers } else { 0 },
             think: PATIENCE / 10,

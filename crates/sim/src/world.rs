@@ -118,7 +118,9 @@ impl World {
         }
         let finished = env.oracle.log.memberships().windows(2);
         let finished = finished.filter(|pair| pair[0].placement.map != pair[1].placement.map);
-        env.count("moves_finished", finished.count() as u64);
+        let moves = finished.count() as u64;
+        env.count("epochs", env.oracle.log.membership().epoch.0.into());
+        env.count("moves_finished", moves);
         Ok(Run { counts: env.counts, fingerprint: env.fingerprint })
     }
 

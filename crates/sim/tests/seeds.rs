@@ -2,9 +2,10 @@
 
 use std::thread;
 
+use gridlog_protocol::Epoch;
 use gridlog_sim::{
     Run, Violation, run_seeds, simulate, simulate_lapsed_sessions, simulate_overtaken_copy,
-    simulate_overtaken_half_copy,
+    simulate_overtaken_half_copy, simulate_runaway_changes,
 };
 
 /// Replicas that disagree fail a seed before they could note it.
@@ -50,11 +51,8 @@ fn a_seed_replays_exactly() {
 
 #[test]
 fn changes_of_membership_that_set_off_ever_more_come_to_an_end() {
-    let counts = simulate(3157230, false).expect("no promise is broken").counts;
-    assert!(counts["fault_reshard"] > 0, "the seed now stands for something else: {counts:?}");
-}
-
-#[test]
-fn a_disk_whose_damage_went_unnoticed_is_bad_until_it_has_all_that_it_reported() {
-    simulate(10759805, false).expect("no promise is broken");
+    for limit in [20, 40] {
+        let run = simulate_runaway_changes(Epoch(limit), 0).expect("no promise is broken");
+        assert_eq!(run.counts["epochs"], u64::from(limit), "the limit is not what stopped them");
+    }
 }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use gridlog_protocol::frontend::Admin;
-use gridlog_protocol::{Epoch, Membership, NodeId, Role};
+use gridlog_protocol::{Membership, NodeId, Role};
 use gridlog_storage::fs::Snapshot;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -59,10 +59,6 @@ impl Fault {
         matches!(self, Partition | Censor | Wipe | RollBack | Reconfigure | Reshard)
     }
 }
-
-/// Each new epoch draws ambushes, which may change the membership again. Without an end to that, a
-/// run in which each change sets off more than one other would never finish.
-const LAST_EPOCH: Epoch = Epoch(500);
 
 pub type Nodes = BTreeMap<NodeId, Node>;
 
@@ -153,7 +149,7 @@ impl Nemesis {
 
     fn reconfigure(&mut self, next: Membership, env: &mut Env) -> bool {
         let (log, next) = (&env.oracle.log, Arc::new(next));
-        let allowed = next.epoch <= LAST_EPOCH
+        let allowed = next.epoch <= env.scenario.last_epoch
             && next.check().is_ok()
             && self.budget.allows_change(&next, log);
         if allowed {

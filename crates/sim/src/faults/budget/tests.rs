@@ -1,0 +1,56 @@
+use std::time::Duration;
+
+use gridlog_protocol::{NodeId, Role, Slot};
+use gridlog_storage::Fs;
+
+use super::{Budget, Remains};
+use crate::episodes::{FEW_CLIENTS, warmed_up};
+use crate::node::Ending;
+use crate::world::World;
+
+const STEP: Duration = Duration::from_micros(200);
+const UNNOTICED_FOR: Duration = Duration::from_secs(3);
+
+fn durable(world: &World, replica: NodeId) -> Option<Slot> {
+    world.nodes[&replica].status().and_then(|it| it.replica).map(|it| it.durable)
+}
+
+/// The log is trimmed on the word of a replica whose damage has not been noticed. Until it has all
+/// that again, a second bad disk in its shard could lose the only copy.
+#[test]
+fn a_disk_whose_damage_went_unnoticed_is_bad_until_it_has_all_that_it_reported() {
+    let was_reached = (0..8).map(damage_a_replica_and_restart_it_later).collect::<Vec<_>>();
+    assert!(was_reached.contains(&true), "no replica came back with less than it had reported");
+}
+
+/// Says whether the replica came to hold all from before the damage, but less than it had reported.
+fn damage_a_replica_and_restart_it_later(seed: u64) -> bool {
+    let mut world = warmed_up(seed, FEW_CLIENTS).unwrap();
+    let replicas: Vec<_> = world.env.scenario.first.with_role(Role::Replica).collect();
+    let (damaged, peer, mut budget) = (replicas[0], replicas[1], Budget::default());
+    let remains = Remains { epoch: Default::default(), is_empty: false };
+    assert!(budget.allows_harm(peer, remains, &world.env.oracle.log));
+
+    budget.on_harm(&world.nodes[&damaged], remains, &world.env.oracle.log);
+    let end_at_damage = world.env.oracle.log.end();
+    world.run_until(world.env.now + UNNOTICED_FOR).unwrap();
+    let reported = durable(&world, damaged).unwrap();
+    // The byte is inverted only now, since a checkpoint in between would have written over it.
+    let node = world.nodes.get_mut(&damaged).unwrap();
+    node.disk.fs.folder("replica").unwrap().damage("base", 20).unwrap();
+    node.disk.is_harmed = true;
+    node.stop(Ending::Killed, &mut world.env);
+
+    let mut was_between = false;
+    loop {
+        assert!(!world.env.is_calm(), "seed {seed}: the disk never counted as good again");
+        world.run_until(world.env.now + STEP).unwrap();
+        budget.review(&world.nodes[&damaged]);
+        let holds = durable(&world, damaged).unwrap_or_default();
+        was_between |= (end_at_damage..reported).contains(&holds);
+        if budget.allows_harm(peer, remains, &world.env.oracle.log) {
+            assert!(holds >= reported, "seed {seed}: good at {holds}, but it reported {reported}");
+            return was_between;
+        }
+    }
+}
