@@ -1,21 +1,21 @@
 //! A replica's lanes, and the locks by which threads take turns at them.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Barrier};
+use std::sync::Arc;
 
 use gridlog_execution::{Allowance, CommonState, Image, Lane, LaneConfig, Output, lane_of};
 use gridlog_protocol::replica::{Intake, Outcome, Round};
 use gridlog_protocol::value::Value;
 use gridlog_protocol::{PartitionId, Slot, StateMachine};
-use parking_lot::{
-    MappedRwLockWriteGuard, Mutex, RwLock, RwLockUpgradableReadGuard, RwLockWriteGuard,
-};
 
 use crate::Setup;
 use crate::balance::{self, Move};
 use crate::gauge::Gauge;
 use crate::merge::merge;
 use crate::shared_reads::{Done, Helpers, Nobody, SharedReads, take_piece};
+use crate::sync::{
+    Barrier, MappedRwLockWriteGuard, Mutex, RwLock, RwLockUpgradableReadGuard, RwLockWriteGuard,
+};
 
 /// Each lane is locked by its own thread for a round at a time, and by a compaction for as long as
 /// it takes to clone one partition. The locks are fair, so a busy lane cannot starve that.

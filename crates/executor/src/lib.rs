@@ -9,6 +9,10 @@
 //! Each of the three is plain synchronous code that advances one step per call. [`Threaded`] gives
 //! them threads, for a node; [`Inline`] leaves the calls to a simulator.
 
+// The unit tests share a file with the integration tests, which know the crate by its name.
+#[cfg(test)]
+extern crate self as gridlog_executor;
+
 mod balance;
 mod compaction;
 mod freight;
@@ -20,9 +24,12 @@ mod load;
 mod memory;
 mod merge;
 mod outgrown;
+#[cfg(test)]
+mod schedules;
 mod scribe;
 mod setup;
 mod shared_reads;
+mod sync;
 mod threaded;
 mod transplant;
 

@@ -5,9 +5,9 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Barrier, mpsc};
-use std::{io, thread};
 
 use gridlog_execution::{CommonState, Image};
 use gridlog_protocol::replica::{FileId, Loaded};
@@ -15,11 +15,11 @@ use gridlog_protocol::value::Value;
 use gridlog_protocol::{PartitionId, Slot, StateMachine};
 use gridlog_storage::Fs;
 use gridlog_storage::checkpoint::{Files, Journal};
-use parking_lot::Mutex;
 
 use crate::lanes::{Lanes, intake};
 use crate::outgrown::check_outgrown;
 use crate::scribe::Scribe;
+use crate::sync::{Barrier, Mutex, mpsc, thread};
 
 /// The lanes meet after this many pages, to even out their work.
 const PAGES_PER_BALANCE: usize = 32;

@@ -3,7 +3,9 @@
 //! The allocator does that only in the course of further work, of which a replica that has just
 //! lost its volumes may have none.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
+
+use crate::sync::Instant;
 
 /// Some of what a move used is freed later and by other threads, so once is not enough.
 const RELEASES_PER_MOVE: u32 = 5;

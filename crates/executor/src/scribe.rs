@@ -5,16 +5,16 @@
 
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use gridlog_protocol::Slot;
 use gridlog_protocol::replica::{Answer, Hold, Question, Saved};
 use gridlog_protocol::value::Value;
 use gridlog_storage::Fs;
 use gridlog_storage::checkpoint::{Files, Journal, Pace, Page, is_damage};
-use parking_lot::Mutex;
 
 use crate::Tuning;
+use crate::sync::Mutex;
+use crate::sync::atomic::{AtomicBool, AtomicU64};
 
 /// One thread replays a byte of commands in about the time that four load this many bytes of images.
 const IMAGE_BYTES_PER_REPLAY_BYTE: u64 = 6;

@@ -11,7 +11,8 @@ use gridlog_execution::{Lane, Leftovers, Output};
 use gridlog_protocol::message::Replies;
 use gridlog_protocol::record::Record;
 use gridlog_protocol::{NodeId, Slot, StateMachine};
-use parking_lot::Mutex;
+
+use crate::sync::Mutex;
 
 /// Fewer reads than this take less time than waking a helper does.
 const LEAST_SHARED_BYTES: usize = 32 << 10;

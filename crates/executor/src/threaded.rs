@@ -4,17 +4,13 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 use std::io;
 use std::sync::atomic::Ordering::{AcqRel, Relaxed};
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
-use std::sync::{Arc, Barrier, Weak};
-use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use gridlog_execution::Output;
 use gridlog_protocol::replica::{Event, Job, Outcome, Question, Round, Task as Freight};
 use gridlog_protocol::{NodeId, StateMachine, Ticket};
 use gridlog_storage::Fs;
-use parking_lot::Mutex;
 
 use crate::Setup;
 use crate::compaction::Haste;
@@ -23,6 +19,10 @@ use crate::lanes::Lanes;
 use crate::merge::merge;
 use crate::scribe::Scribe;
 use crate::shared_reads::{Helpers, SharedReads};
+use crate::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use crate::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use crate::sync::thread::{self, JoinHandle};
+use crate::sync::{Barrier, Instant, Mutex};
 
 /// The journal is saved about whenever this much has been applied, within these intervals. Votes
 /// that share the disk wait behind it, so it goes in small pieces.
