@@ -89,7 +89,7 @@ pub async fn take_from(source: &impl Source, plan: Plan<'_>) -> Result<Manifest,
 async fn check_machine(config: &Config, cluster: &Cluster) -> Result<(), Error> {
     assert_eq!(cluster.directory().machine, Some(config.machine), "`cluster` is not of `config`");
     match admin::membership(cluster).await {
-        Err(error) if error.is_other_machine() => Err(error.into()),
+        Err(error) if error.is_mismatch() => Err(error.into()),
         _ => Ok(()),
     }
 }

@@ -36,7 +36,8 @@ impl Cluster {
     /// With a certificate of the caller's choosing.
     pub fn with_tls(config: &Config, tls: Option<Tls>) -> Cluster {
         let directory = Directory::new(Some(config.cluster), config.seeds(), config.settings())
-            .with_machine(config.machine);
+            .with_machine(config.machine)
+            .with_genesis(config.genesis());
         directory.learn(config.membership());
         Cluster { directory: Arc::new(directory), tls, acting_for: None }
     }

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
-use gridlog_protocol::{ClusterId, ClusterSettings, MachineId, Membership, Role, Settings, Slot};
+use gridlog_protocol::{
+    ClusterId, ClusterSettings, GenesisHash, MachineId, Membership, Role, Settings, Slot,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::file::File;
@@ -140,6 +142,15 @@ impl Config {
 
     pub fn membership(&self) -> Arc<Membership> {
         self.first.clone()
+    }
+
+    /// The slot of the backup that the log continues from, or else zero.
+    pub fn restored_at(&self) -> Slot {
+        self.restored.as_ref().map(|restored| restored.slot).unwrap_or_default()
+    }
+
+    pub fn genesis(&self) -> GenesisHash {
+        GenesisHash::of(&self.first, self.restored_at())
     }
 
     pub fn settings(&self) -> Settings {

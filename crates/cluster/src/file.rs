@@ -17,8 +17,9 @@ const VERSION: u32 = 1;
 const PREAMBLE: &str = "\
 # A gridlog cluster. Give every node and client the same file.
 #
-# `seeds`, [settings] and [tls] may be edited. The rest is the membership that the log begins with:
-# once the cluster has run, leave it as it is, and use `gridlog member` and `gridlog grid`.
+# `seeds`, [settings] and [tls] may be edited. The rest is the state that the log begins with: once
+# the cluster is formatted, nodes refuse a file in which more of it than addresses and zones differs.
+# Use `gridlog member`, `gridlog grid`, `gridlog shard` and `gridlog settings` instead.
 ";
 
 #[derive(Serialize, Deserialize)]

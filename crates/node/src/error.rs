@@ -25,6 +25,8 @@ pub enum NodeError {
          A node that joins later needs no format"
     )]
     NotFirst(String),
+    #[error("this node's configuration does not match its peers': {0}")]
+    Mismatch(gridlog_client::admin::Error),
     #[error("no node is named {0:?}; check the name, or add it with `gridlog member add`")]
     NotAMember(String),
     #[error(

@@ -33,6 +33,8 @@ pub fn join(
             found
         }
     };
+    // Only now, so that a file which the peers refuse leaves no trace in an empty folder.
+    dir.pin_genesis(config.genesis())?;
     let me = membership.id_of(name).ok_or_else(|| NodeError::Removed(name.into()))?;
     Ok((me, membership))
 }
@@ -49,7 +51,11 @@ async fn ask_around(
     let wait = if is_first { patience * 3 } else { JOIN_WAIT };
     loop {
         let answer = tokio::time::timeout(wait, admin::membership(&cluster)).await;
-        let failure = match answer.ok().and_then(Result::ok) {
+        let answer = match answer {
+            Ok(Err(error)) if error.is_mismatch() => return Err(NodeError::Mismatch(error)),
+            answer => answer.ok().and_then(Result::ok),
+        };
+        let failure = match answer {
             Some(found) if found.id_of(name).is_some() => return Ok(found),
             Some(_) if is_first => NodeError::Removed,
             Some(_) => NodeError::NotAMember,

@@ -83,13 +83,13 @@ pub fn format_with(
     let first = config.membership();
     let me = first.id_of(&options.name).ok_or_else(|| NodeError::NotFirst(options.name.clone()))?;
     let dir = DataDir::format(&options.data, &options.identity(config))?;
+    dir.pin_genesis(config.genesis())?;
     if let Some(checkpoint) = checkpoint {
         std::fs::rename(checkpoint, options.data.join(REPLICA_FOLDER))?;
         dir.fs().sync_dir()?;
     }
     if first.has_role(me, Role::Acceptor) {
-        let after = config.restored.as_ref().map(|restored| restored.slot).unwrap_or_default();
-        VoteLog::format_after(after, dir.fs(), VoteLogOptions::default())?;
+        VoteLog::format_after(config.restored_at(), dir.fs(), VoteLogOptions::default())?;
     }
     dir.cache_membership(&first).map_err(NodeError::Cache)
 }

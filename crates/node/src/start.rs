@@ -110,7 +110,12 @@ fn listen(
         return Err(NodeError::Insecure(address));
     }
     let limits = Limits::new(socket_budget(member), config.settings().patience);
-    let identity = Identity { cluster: config.cluster, machine: config.machine, node: me };
+    let identity = Identity {
+        cluster: config.cluster,
+        machine: config.machine,
+        genesis: config.genesis(),
+        node: me,
+    };
     Endpoint::bind(address, identity, limits, tls).map_err(cannot_listen(text))
 }
 

@@ -30,6 +30,7 @@ pub mod context;
 pub mod disk;
 pub mod feed;
 pub mod frontend;
+pub mod genesis;
 pub mod grid;
 pub mod ids;
 pub mod latency;
@@ -51,6 +52,7 @@ pub mod value;
 
 pub use cluster_settings::{ClusterSettings, Setting};
 pub use context::{Context, Effect};
+pub use genesis::GenesisHash;
 pub use grid::Grid;
 pub use host::Host;
 pub use ids::*;

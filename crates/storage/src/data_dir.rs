@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use gridlog_protocol::{ClusterId, MachineId, MachineMismatch, Membership};
+use gridlog_protocol::{ClusterId, GenesisHash, MachineId, MachineMismatch, Membership};
 use serde::{Deserialize, Serialize};
 
 use crate::frame::{BadFrame, Format};
@@ -12,6 +12,8 @@ use crate::{Fs, RealFs};
 
 const IDENTITY_FILE: &str = "identity";
 const IDENTITY: Format = Format { kind: *b"identity", version: 2 };
+const GENESIS_FILE: &str = "genesis";
+const GENESIS: Format = Format { kind: *b"genesis ", version: 1 };
 const MEMBERSHIP_FILE: &str = "membership";
 const MEMBERSHIP: Format = Format { kind: *b"members ", version: 2 };
 /// What a new file system holds, and what a crash while claiming a folder leaves.
@@ -49,6 +51,8 @@ pub enum Refusal {
     OtherMachine(#[from] MachineMismatch),
     #[error("it belongs to node {found:?}, not {wanted:?}; check the name and the path")]
     OtherNode { found: String, wanted: String },
+    #[error("its log begins from another state: {}", GenesisHash::ADVICE)]
+    OtherGenesis,
     #[error("it holds {0:?} but is not a gridlog data folder; choose an empty one")]
     NotEmpty(String),
     #[error("it is already in use, and a node is formatted only once; just start the node")]
@@ -84,6 +88,22 @@ impl DataDir {
     /// Each user of the disk takes a [`folder`](Fs::folder) of this.
     pub fn fs(&self) -> &RealFs {
         &self.fs
+    }
+
+    /// Ties the folder to the state that its log begins from, or refuses another state than before.
+    /// Call it before any vote or slot is stored. A record that is damaged is written again, and
+    /// then only the peers' handshake guards this start.
+    pub fn pin_genesis(&self, genesis: GenesisHash) -> Result<(), DataDirError> {
+        let pin = || match self.fs.read_file(GENESIS_FILE)?.map(|file| GENESIS.decode(&file)) {
+            Some(Ok(pinned)) => (genesis == pinned).then_some(()).ok_or(Refusal::OtherGenesis),
+            Some(Err(later @ BadFrame::UnknownVersion { .. })) => {
+                Err(io::Error::from(later).into())
+            }
+            Some(Err(_)) | None => {
+                Ok(self.fs.replace_file(GENESIS_FILE, &GENESIS.encode(&genesis))?)
+            }
+        };
+        pin().map_err(|reason| DataDirError { path: self.fs.path().into(), reason })
     }
 
     /// The last membership that was cached, unless it has been damaged: peers will tell it again.

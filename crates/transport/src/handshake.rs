@@ -6,7 +6,7 @@
 
 use gridlog_protocol::codec::{self, Malformed};
 use gridlog_protocol::message::MAX_MESSAGE_BYTES;
-use gridlog_protocol::{ClusterId, MachineId, MachineMismatch, NodeId};
+use gridlog_protocol::{ClusterId, GenesisHash, MachineId, MachineMismatch, NodeId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +42,8 @@ pub struct Greeting {
     /// The state machine whose commands the caller speaks. A node must say, and so does every
     /// client made from a `Cluster`.
     pub machine: Option<MachineId>,
+    /// What the caller's configuration says that the log begins from. A node must say.
+    pub genesis: Option<GenesisHash>,
     pub speaker: Speaker,
     /// Whom the caller means to reach, if it cares. Addresses are reused and node IDs never are.
     pub callee: Option<NodeId>,
@@ -52,6 +54,7 @@ pub struct Greeting {
 pub struct Identity {
     pub cluster: ClusterId,
     pub machine: MachineId,
+    pub genesis: GenesisHash,
     pub node: NodeId,
 }
 
@@ -76,6 +79,8 @@ pub enum Rejection {
     WrongCertificate,
     #[error("the node {0}; check the program, and `machine` in the configuration")]
     OtherMachine(MachineMismatch),
+    #[error("the node's log begins from another state: {}", GenesisHash::ADVICE)]
+    OtherGenesis,
 }
 
 /// Why a connection's bytes cannot be used.
@@ -100,7 +105,7 @@ pub enum WireError {
 
 impl Greeting {
     pub fn client(cluster: Option<ClusterId>, callee: Option<NodeId>) -> Greeting {
-        Greeting { cluster, machine: None, speaker: Speaker::Client, callee }
+        Greeting { cluster, machine: None, genesis: None, speaker: Speaker::Client, callee }
     }
 
     pub fn append(&self, out: &mut Vec<u8>) {
@@ -122,6 +127,9 @@ impl Greeting {
             Some(wanted) => listener.machine.must_be(wanted).map_err(Rejection::OtherMachine)?,
             None if may_be_unsure => {}
             None => return Err(Rejection::Unreadable),
+        }
+        if self.genesis.map_or(!may_be_unsure, |genesis| genesis != listener.genesis) {
+            return Err(Rejection::OtherGenesis);
         }
         if self.callee.map_or(!may_be_unsure, |callee| callee != listener.node) {
             return Err(Rejection::OtherNode(listener.node));

@@ -1,13 +1,14 @@
 //! The handshake and the framing, without sockets.
 
-use gridlog_protocol::{ClusterId, MachineId, MachineMismatch, NodeId};
+use gridlog_protocol::{ClusterId, GenesisHash, MachineId, MachineMismatch, NodeId};
 use gridlog_transport::frame::{self, Deframer, FrameError};
 use gridlog_transport::handshake::*;
 use proptest::collection::vec;
 use proptest::prelude::*;
 
 const MACHINE: MachineId = MachineId::constant("ledger", 2);
-const LISTENER: Identity = Identity { cluster: ClusterId(7), machine: MACHINE, node: NodeId(3) };
+const LISTENER: Identity =
+    Identity { cluster: ClusterId(7), machine: MACHINE, genesis: GenesisHash(9), node: NodeId(3) };
 
 fn read(stream: &[u8], piece: usize) -> Result<Vec<Vec<u8>>, WireError> {
     let (mut reader, mut frames) = (CallerReader::default(), Vec::new());
@@ -91,6 +92,7 @@ fn only_a_client_may_be_unsure_whom_it_is_calling() {
 fn a_caller_of_another_state_machine_or_version_is_told_both() {
     let longest = MachineId::constant("abcdefghijklmnopqrstuvwxyz01", u32::MAX);
     let client = Greeting::client(Some(LISTENER.cluster), Some(LISTENER.node));
+    let client = Greeting { genesis: Some(LISTENER.genesis), ..client };
     let node =
         Greeting { speaker: Speaker::Node { id: NodeId(1), class: Class::Urgent }, ..client };
     assert_eq!(node.check(LISTENER), Err(Rejection::Unreadable), "a node must name its machine");
@@ -105,5 +107,19 @@ fn a_caller_of_another_state_machine_or_version_is_told_both() {
             );
             assert_eq!(read(&stream(Reply(Err(rejection)), &[]), 1), Err(rejection.into()));
         }
+    }
+}
+
+#[test]
+fn a_caller_whose_log_begins_from_another_state_is_refused() {
+    let client = Greeting::client(Some(LISTENER.cluster), Some(LISTENER.node));
+    let speaker = Speaker::Node { id: NodeId(1), class: Class::Urgent };
+    let node = Greeting { speaker, machine: Some(MACHINE), ..client };
+    assert_eq!(client.check(LISTENER), Ok(()));
+    assert_eq!(node.check(LISTENER), Err(Rejection::OtherGenesis), "a node must give its hash");
+    for caller in [client, node] {
+        let check = |genesis| Greeting { genesis: Some(genesis), ..caller }.check(LISTENER);
+        assert_eq!(check(LISTENER.genesis), Ok(()));
+        assert_eq!(check(GenesisHash(1)), Err(Rejection::OtherGenesis));
     }
 }

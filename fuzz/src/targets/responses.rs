@@ -37,7 +37,13 @@ pub fn fuzz(input: &[u8]) {
             if !greeted.contains(&link) {
                 greeted.push(link);
                 let machine = MachineId::constant("kv", 1);
-                Reply(Ok(Identity { cluster: ClusterId(1), machine, node: ME })).append(&mut bytes);
+                Reply(Ok(Identity {
+                    cluster: ClusterId(1),
+                    machine,
+                    genesis: Default::default(),
+                    node: ME,
+                }))
+                .append(&mut bytes);
             }
             frame::append(&codec::encode(&response), &mut bytes);
             session.on_bytes(now, link, &bytes, on_done);

@@ -2,10 +2,10 @@
 
 use std::fs;
 
-use rustix::process::Signal;
+use rustix::process::{Signal, kill_process};
 use serde_json::{Value, json};
 
-use crate::harness::{Pipe, Shell, eventually};
+use crate::harness::{Pipe, Shell, eventually, is_running};
 
 const CONFIG: &str = "gridlog-data/cluster.toml";
 const REPLICAS: [&str; 2] = ["replica-0-0", "replica-0-1"];
@@ -104,4 +104,38 @@ fn lowering_the_session_ttl_spares_open_sessions_and_a_restore_keeps_it() {
     let restored = open_session(&mut pipe);
     let_log_time_pass(&shell, 1500);
     pipe.refused(create_as(&restored, 1, "/v/c"), "session_expired");
+}
+
+#[test]
+fn a_file_whose_starting_state_was_edited_is_refused_by_disks_and_by_peers() {
+    let shell = Shell::with_cluster("--shards 2 --replicas 2");
+    shell.run("mkdir /v");
+    let (name, sound) = (REPLICAS[0], shell.read(CONFIG));
+    let pid = shell.pid(name);
+    kill_process(pid, Signal::TERM).unwrap();
+    eventually("the replica has stopped", || !is_running(pid));
+    let start = format!("--config edited.toml node --name {name} --data gridlog-data/{name}");
+    let edits = [
+        sound.replace("shards = 2", "shards = 1"),
+        sound.replace("write_quorum = 2", "write_quorum = 1"),
+        format!("{sound}\n[[pin]]\nshard = 1\npartitions = [0]\n"),
+        format!("{sound}\n[first_settings]\nsession_ttl_ms = 1000\n"),
+        format!("{sound}\n[restored]\nbackup = \"0\"\nslot = 1\n"),
+    ];
+    for edited in &edits {
+        shell.write("edited.toml", edited);
+        shell.fail(&start, "its log begins from another state");
+        shell.fail("--config edited.toml status", "begins from another state");
+    }
+
+    // With an empty disk there is only the peers' word. It needs time to arrive on a busy machine.
+    fs::remove_dir_all(shell.path(&format!("gridlog-data/{name}"))).unwrap();
+    shell.write("edited.toml", edits[0].replace("patience_ms = 100", "patience_ms = 5000"));
+    shell.fail(&start, "does not match its peers");
+
+    let harmless = sound.replace("patience_ms = 100", "patience_ms = 150\nlanes = 2");
+    shell.write(CONFIG, harmless.replace("127.0.0.1", "localhost"));
+    let _node = shell.start_node(name);
+    eventually("the replica serves", || shell.node(name)["replica"]["serving"] == true);
+    shell.run("verify");
 }

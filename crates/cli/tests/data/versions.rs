@@ -46,7 +46,8 @@ async fn a_node_refuses_each_kind_of_file_of_an_unknown_version() {
     site.nodes.stop_all();
 
     let (votes, replica) = (data.join("votes"), data.join("replica"));
-    let kinds = [(&data, "identity"), (&data, "membership"), (&votes, "segment-")];
+    let kinds =
+        [(&data, "identity"), (&data, "genesis"), (&data, "membership"), (&votes, "segment-")];
     let checkpoint = ["machine", "base", "pack-", "journal-"].map(|prefix| (&replica, prefix));
     for path in kinds.into_iter().chain(checkpoint).map(|(folder, prefix)| find(folder, prefix)) {
         let sound = fs::read(&path).unwrap();

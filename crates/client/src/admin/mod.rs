@@ -46,9 +46,13 @@ pub enum Error {
 }
 
 impl Error {
-    /// Whether the node runs another state machine than the caller's configuration names.
-    pub fn is_other_machine(&self) -> bool {
-        matches!(self, Error::Wire(WireError::Rejected(Rejection::OtherMachine(_))))
+    /// Whether the node is of the caller's cluster, but has another state machine or starting state
+    /// than the caller's configuration. Asking again will not help.
+    pub fn is_mismatch(&self) -> bool {
+        matches!(
+            self,
+            Error::Wire(WireError::Rejected(Rejection::OtherMachine(_) | Rejection::OtherGenesis))
+        )
     }
 
     pub fn denied() -> Error {
@@ -79,7 +83,7 @@ pub async fn membership(cluster: &Cluster) -> Result<Arc<Membership>, Error> {
     while let Some(answer) = answers.next().await {
         match answer {
             Ok(()) => return directory.membership().ok_or(Error::Unexpected),
-            Err(error) if error.is_other_machine() => failure = error,
+            Err(error) if error.is_mismatch() => failure = error,
             Err(_) => {}
         }
     }

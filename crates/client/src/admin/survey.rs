@@ -28,8 +28,8 @@ pub struct NodeReport {
     pub status: Result<Status, Error>,
 }
 
-/// Fails only if the caller may not ask, if the nodes run another state machine, or if no node
-/// answers and no membership was known before.
+/// Fails only if the caller may not ask, if its configuration does not match the nodes', or if
+/// no node answers and no membership was known before.
 pub async fn status(cluster: &Cluster) -> Result<Survey, Error> {
     status_in_turns(cluster, NODES_AT_ONCE).await
 }
@@ -59,7 +59,7 @@ pub async fn status_in_turns(cluster: &Cluster, at_once: usize) -> Result<Survey
                 }
             }
             None => match membership(cluster).await {
-                Err(error) if error.is_other_machine() => return Err(error),
+                Err(error) if error.is_mismatch() => return Err(error),
                 _ => {}
             },
         }

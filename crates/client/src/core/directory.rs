@@ -2,7 +2,9 @@
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use gridlog_protocol::{ClusterId, MachineId, Membership, NodeId, Role, Settings, Time};
+use gridlog_protocol::{
+    ClusterId, GenesisHash, MachineId, Membership, NodeId, Role, Settings, Time,
+};
 use gridlog_transport::handshake::Greeting;
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -19,6 +21,8 @@ pub struct Directory {
     pub cluster: Option<ClusterId>,
     /// The state machine whose commands this process sends. Nodes that run another refuse it.
     pub machine: Option<MachineId>,
+    /// Set if the first membership was learned from a file. Nodes refuse a file that has been edited.
+    pub genesis: Option<GenesisHash>,
     pub seeds: Vec<String>,
     /// A client's timeouts are multiples of the cluster's own.
     pub settings: Settings,
@@ -48,16 +52,24 @@ pub(super) struct View {
 impl Directory {
     pub fn new(cluster: Option<ClusterId>, seeds: Vec<String>, settings: Settings) -> Directory {
         let (state, moves) = (Mutex::default(), Permit::default());
-        Directory { cluster, machine: None, seeds, settings, state, moves }
+        Directory { cluster, machine: None, genesis: None, seeds, settings, state, moves }
     }
 
     pub fn with_machine(self, machine: MachineId) -> Directory {
         Directory { machine: Some(machine), ..self }
     }
 
+    pub fn with_genesis(self, genesis: GenesisHash) -> Directory {
+        Directory { genesis: Some(genesis), ..self }
+    }
+
     /// The first bytes to send on a connection.
     pub(crate) fn greeting(&self) -> Greeting {
-        Greeting { machine: self.machine, ..Greeting::client(self.cluster, None) }
+        Greeting {
+            machine: self.machine,
+            genesis: self.genesis,
+            ..Greeting::client(self.cluster, None)
+        }
     }
 
     /// The latest that has been learned.

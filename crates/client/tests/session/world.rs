@@ -231,7 +231,8 @@ impl World {
             let mut bytes = &output[..];
             if is_new {
                 let machine = MachineId::constant("test", 1);
-                let identity = Identity { cluster: CLUSTER, machine, node };
+                let identity =
+                    Identity { cluster: CLUSTER, machine, genesis: Default::default(), node };
                 let greeting = Greeting::take(&mut bytes).unwrap().unwrap();
                 let mut reply = Vec::new();
                 Reply(greeting.check(identity).map(|()| identity)).append(&mut reply);

@@ -257,7 +257,13 @@ impl Process {
             }
             let mut reply = Vec::new();
             let machine = MachineId::of::<crate::machine::Chain>();
-            Reply(Ok(Identity { cluster: CLUSTER, machine, node: self.me() })).append(&mut reply);
+            Reply(Ok(Identity {
+                cluster: CLUSTER,
+                machine,
+                genesis: Default::default(),
+                node: self.me(),
+            }))
+            .append(&mut reply);
             env.send_to_client(conn, Some(reply));
             self.clients.insert(conn);
             let credentials = env.credentials.remove(&conn).expect("a client greets once");

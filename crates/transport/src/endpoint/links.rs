@@ -124,6 +124,7 @@ impl Endpoint {
         let greeting = Greeting {
             cluster: Some(self.me.cluster),
             machine: Some(self.me.machine),
+            genesis: Some(self.me.genesis),
             speaker,
             callee: Some(id.node),
         };

@@ -73,7 +73,12 @@ impl Node {
     }
 
     pub fn with(id: u32, limits: Limits, tls: Option<Tls>) -> Node {
-        let me = Identity { cluster: CLUSTER, machine: MACHINE, node: NodeId(id) };
+        let me = Identity {
+            cluster: CLUSTER,
+            machine: MACHINE,
+            genesis: Default::default(),
+            node: NodeId(id),
+        };
         let endpoint = Endpoint::bind("127.0.0.1:0".parse().unwrap(), me, limits, tls).unwrap();
         let address = endpoint.local_address().unwrap();
         Node { id: me.node, address, endpoint, heard: Heard::default() }

@@ -150,7 +150,13 @@ fn a_link_whose_packets_vanish_is_dialled_afresh_until_they_get_through() {
     a.knows(NodeId(2), listener.local_addr().unwrap());
     let mut first = pick_up(&listener, &mut a);
     let mut reply = Vec::new();
-    Reply(Ok(Identity { cluster: CLUSTER, machine: MACHINE, node: NodeId(2) })).append(&mut reply);
+    Reply(Ok(Identity {
+        cluster: CLUSTER,
+        machine: MACHINE,
+        genesis: Default::default(),
+        node: NodeId(2),
+    }))
+    .append(&mut reply);
     first.write_all(&reply).unwrap();
 
     deafen(SockRef::from(&first));
