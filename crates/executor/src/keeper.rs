@@ -69,7 +69,7 @@ impl<S: StateMachine, F: Fs> Keeper<S, F> {
             Job::Load => self.load()?,
             Job::Run(round) => {
                 let outcome = self.lanes.run_all(&round);
-                self.scribe.offer(&round.slots);
+                self.scribe.offer(&round.slots, &outcome.marks);
                 Event::Ran(outcome)
             }
             Job::Wipe => return self.wipe().map(|()| None),

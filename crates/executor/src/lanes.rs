@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use gridlog_execution::{Allowance, CommonState, Image, Lane, LaneConfig, Output, lane_of};
 use gridlog_protocol::replica::{Intake, Outcome, Round};
+use gridlog_protocol::status::Mark;
 use gridlog_protocol::value::Value;
 use gridlog_protocol::{PartitionId, Slot, StateMachine};
 
@@ -131,8 +132,11 @@ impl<S: StateMachine> Lanes<S> {
         meeting.wait();
     }
 
-    pub fn replay(&self, index: usize, slots: &[(Slot, Value)]) {
-        self.lock(index).replay(slots, &mut Output::default());
+    /// Returns the lane's part of the state hashes that fell due in those slots.
+    pub fn replay(&self, index: usize, slots: &[(Slot, Value)]) -> Vec<Mark> {
+        let mut output = Output::default();
+        self.lock(index).replay(slots, &mut output);
+        output.take_marks()
     }
 
     /// Does one lane's part of a round.

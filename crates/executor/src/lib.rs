@@ -24,6 +24,7 @@ mod load;
 mod memory;
 mod merge;
 mod outgrown;
+mod replay_check;
 #[cfg(test)]
 mod schedules;
 mod scribe;

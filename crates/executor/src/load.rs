@@ -18,6 +18,7 @@ use gridlog_storage::checkpoint::{Files, Journal};
 
 use crate::lanes::{Lanes, intake};
 use crate::outgrown::check_outgrown;
+use crate::replay_check::ReplayCheck;
 use crate::scribe::Scribe;
 use crate::sync::{Barrier, Mutex, mpsc, thread};
 
@@ -66,7 +67,10 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
         }
 
         tracing::info!(base = %base.slot(), "read the images; replaying the journal");
-        self.scribe.open(self.replay(base.slot())?);
+        let check = ReplayCheck::new(&self.scribe.fs, whole_at)?;
+        let journal = self.replay(base.slot(), &check)?;
+        check.finish(self.lanes.count())?;
+        self.scribe.open(journal);
         let common = self.lanes.common();
         let (epoch, intake) = (common.epoch(), intake(&self.lanes.lock(0)));
         Ok((Loaded { slot: common.slot(), epoch, whole_at, base: base.slot(), intake }, outdated))
@@ -95,11 +99,11 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
         Ok(images)
     }
 
-    fn replay(&self, base: Slot) -> io::Result<Journal<F>> {
+    fn replay(&self, base: Slot, check: &ReplayCheck) -> io::Result<Journal<F>> {
         let lanes = 0..self.lanes.count();
         if !self.parallel {
             return self.read_journal(base, |page| {
-                lanes.clone().for_each(|lane| self.lanes.replay(lane, &page));
+                lanes.clone().for_each(|lane| check.on_replayed(self.lanes.replay(lane, &page)));
                 self.lanes.balance();
             });
         }
@@ -110,7 +114,7 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
         thread::scope(|scope| {
             let start = |lane| {
                 let (queue, pages) = mpsc::sync_channel::<Page>(pages_ahead);
-                scope.spawn(move || self.replay_lane(lane, pages.iter(), meeting));
+                scope.spawn(move || self.replay_lane(lane, pages.iter(), meeting, check));
                 queue
             };
             let queues: Vec<_> = lanes.map(start).collect();
@@ -118,9 +122,15 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
         })
     }
 
-    fn replay_lane(&self, lane: usize, pages: impl Iterator<Item = Page>, meeting: &Barrier) {
+    fn replay_lane(
+        &self,
+        lane: usize,
+        pages: impl Iterator<Item = Page>,
+        meeting: &Barrier,
+        check: &ReplayCheck,
+    ) {
         for (index, page) in pages.enumerate() {
-            self.lanes.replay(lane, &page);
+            check.on_replayed(self.lanes.replay(lane, &page));
             if index % PAGES_PER_BALANCE == 0 {
                 self.lanes.meet_to_balance(meeting);
             }

@@ -8,9 +8,10 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use gridlog_protocol::Slot;
 use gridlog_protocol::replica::{Answer, Hold, Question, Saved};
+use gridlog_protocol::status::Mark;
 use gridlog_protocol::value::Value;
 use gridlog_storage::Fs;
-use gridlog_storage::checkpoint::{Files, Journal, Pace, Page, is_damage};
+use gridlog_storage::checkpoint::{Files, Journal, Pace, Page, is_damage, state_hash};
 
 use crate::Tuning;
 use crate::sync::Mutex;
@@ -44,6 +45,8 @@ struct Backlog {
     bytes: usize,
     /// The last slot applied, whether or not there was room for it here.
     through: Slot,
+    /// The latest state hash that was taken in those slots.
+    hash: Option<Mark>,
 }
 
 struct Open<F: Fs> {
@@ -86,11 +89,13 @@ impl<F: Fs> Scribe<F> {
         *self.backlog.lock() = Backlog::default();
     }
 
-    /// Takes slots that have been applied. It does not touch the disk.
-    pub fn offer(&self, slots: &[(Slot, Value)]) {
+    /// Takes slots that have been applied, and the state hashes that were taken in them. It does
+    /// not touch the disk.
+    pub fn offer(&self, slots: &[(Slot, Value)], hashes: &[Mark]) {
         let Some(&(last, _)) = slots.last() else { return };
         let mut backlog = self.backlog.lock();
         backlog.through = last;
+        backlog.hash = hashes.last().copied().or(backlog.hash);
         if backlog.bytes < self.tuning.backlog_bytes {
             backlog.bytes += slots.iter().map(|(_, value)| value.size_bytes()).sum::<usize>();
             backlog.slots.extend_from_slice(slots);
@@ -111,6 +116,9 @@ impl<F: Fs> Scribe<F> {
         }
         open.through = open.through.max(backlog.through);
         let (durable, compactions) = (open.journal.durable(), self.compactions.load(Relaxed));
+        if let Some(hash) = backlog.hash.filter(|hash| hash.slot <= durable) {
+            state_hash::record(&self.fs, hash)?;
+        }
         let lapsed = durable < open.through;
         self.lapsed.store(lapsed, Relaxed);
         Ok(Some(Saved { durable, base: open.journal.base(), lapsed, compactions }))

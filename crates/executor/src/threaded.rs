@@ -209,7 +209,7 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
 
     /// Rounds get here in order, because whoever finishes one has its part of the next still to do.
     fn finish(&self, round: &Round, outcome: Outcome) {
-        self.scribe.offer(&round.slots);
+        self.scribe.offer(&round.slots, &outcome.marks);
         self.emit(Event::Ran(outcome));
         self.board.unfinished_rounds.fetch_sub(1, AcqRel);
     }

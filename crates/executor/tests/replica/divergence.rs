@@ -1,12 +1,17 @@
 //! Replicas that differ.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use gridlog_kv::Op;
+use gridlog_executor::{Inline, Tuning};
+use gridlog_kv::{Op, Store};
 use gridlog_protocol::message::ToReplica;
-use gridlog_protocol::{Epoch, Note, Slot};
+use gridlog_protocol::replica::Job;
+use gridlog_protocol::{Epoch, Membership, NodeId, Note, Slot};
+use gridlog_storage::Fs;
+use gridlog_storage::checkpoint::state_hash;
 
-use crate::log::Log;
+use crate::log::{Log, setup};
 use crate::shard::Shard;
 
 /// Gives the first replica another value for the next slot than the others get.
@@ -65,4 +70,25 @@ fn nobody_is_rebuilt_from_a_replica_that_has_diverged() {
     assert_eq!(shard.count(2, Note::ChunksCopied) + shard.count(2, Note::SlotsRecited), 0);
     shard.start(1);
     shard.assert_catches_up(2);
+}
+
+/// The session TTL stands in for anything outside the log that changes a result.
+#[test]
+fn a_replica_whose_replay_gives_another_state_than_it_had_refuses_to_start() {
+    let mut shard = Shard::new(1);
+    shard.nodes[0].compacts = false;
+    shard.churn(50);
+    shard.run_for(Duration::from_secs(1));
+    let (fs, mut edited) = (shard.nodes[0].fs.clone(), Membership::clone(&shard.first));
+    let load = |first: &Membership| {
+        let setup = setup(NodeId(0), &Arc::new(first.clone()), Tuning::tiny());
+        Inline::<Store, _>::new(fs.clone(), setup).run(Job::Load).map(drop)
+    };
+    load(&edited).unwrap();
+    edited.settings.session_ttl_ms = 1;
+    let complaint = load(&edited).unwrap_err().to_string();
+    assert!(complaint.contains("gave another state"), "{complaint}");
+
+    fs.remove(state_hash::NAME).unwrap();
+    load(&edited).unwrap();
 }

@@ -6,6 +6,7 @@
 //! image-PARTITION      one large partition
 //! pack-RANGE           the small partitions of one range
 //! journal-FIRST_SLOT   the slots after B
+//! state-hash           a hash of the state at a recent slot, to check a replay against
 //! spare-NAME           nothing of use: the room in which NAME's next version will be written
 //! ```
 //!
@@ -23,6 +24,7 @@ mod ahead;
 mod files;
 mod journal;
 mod label;
+pub mod state_hash;
 mod stream;
 
 use std::io;

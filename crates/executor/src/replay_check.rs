@@ -1,0 +1,51 @@
+//! Checks that replaying the journal gives the state that the replica had before it stopped.
+//!
+//! A difference means that something outside the log has changed a result, most likely a state
+//! machine whose behaviour changed without a new version. Serving that state would silently undo
+//! acknowledged writes, so the replica refuses to start.
+
+use std::io;
+
+use gridlog_protocol::Slot;
+use gridlog_protocol::status::Mark;
+use gridlog_storage::Fs;
+use gridlog_storage::checkpoint::state_hash;
+
+use crate::sync::Mutex;
+
+pub(crate) struct ReplayCheck {
+    recorded: Option<Mark>,
+    /// Each lane's part of the hash at the recorded slot.
+    parts: Mutex<Vec<Mark>>,
+}
+
+impl ReplayCheck {
+    /// Before `whole_at`, some partitions are ahead of the others and no hash can be compared.
+    pub fn new(folder: &impl Fs, whole_at: Slot) -> io::Result<ReplayCheck> {
+        let recorded = state_hash::recorded(folder)?.filter(|hash| hash.slot >= whole_at);
+        Ok(ReplayCheck { recorded, parts: Mutex::default() })
+    }
+
+    /// Takes the hashes that one lane computed while it replayed some slots.
+    pub fn on_replayed(&self, hashes: Vec<Mark>) {
+        let is_recorded = |hash: &Mark| self.recorded.is_some_and(|it| it.slot == hash.slot);
+        self.parts.lock().extend(hashes.into_iter().filter(is_recorded));
+    }
+
+    /// Passes if the replay did not reach the recorded slot with every partition present.
+    pub fn finish(self, lanes: usize) -> io::Result<()> {
+        let parts = self.parts.into_inner();
+        let Some(recorded) = self.recorded.filter(|_| parts.len() == lanes) else { return Ok(()) };
+        let state = parts.iter().fold(0, |sum, part| part.state.wrapping_add(sum));
+        if (Mark { state, ..parts[0] }) == recorded {
+            return Ok(());
+        }
+        Err(io::Error::other(format!(
+            "replaying the journal gave another state at slot {} than this replica had before. \
+             If the program has changed, go back to the one that wrote the journal, and empty no \
+             folder. To accept the new state, delete the file {}",
+            recorded.slot,
+            state_hash::NAME
+        )))
+    }
+}
