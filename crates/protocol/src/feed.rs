@@ -11,6 +11,8 @@ use crate::{NodeId, PartitionId, Position, Slot, codec};
 
 /// No state machine's query may begin with this.
 pub const PREFIX: &[u8] = b"\xff\0feed";
+/// The limit on a question with its filter. Several nodes decode each, so it bounds their work.
+pub const MAX_QUESTION_BYTES: usize = 5 << 10;
 /// Changes are recorded for this long, in log time, after the last question about them.
 pub const LINGER: Duration = Duration::from_secs(15 * 60);
 
@@ -82,10 +84,10 @@ impl<'a> Question<'a> {
         query
     }
 
-    /// `None` for any other query.
+    /// `None` for any other query, and for one that is longer than [`MAX_QUESTION_BYTES`].
     #[inline]
     pub fn decode(query: &'a [u8]) -> Option<Question<'a>> {
-        codec::decode(query.strip_prefix(PREFIX)?).ok()
+        codec::decode(query.strip_prefix(PREFIX).filter(|it| it.len() <= MAX_QUESTION_BYTES)?).ok()
     }
 }
 
