@@ -163,6 +163,7 @@ impl Config {
             messages_per_second: self.tuning.messages_per_second,
             trim_slack: Duration::from_secs(self.tuning.trim_slack_s),
             trust_disks: self.tuning.trust_disks,
+            ..Settings::default()
         }
     }
 

@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use gridlog_protocol::value::{Common, ReplyTo};
-use gridlog_protocol::{ClientId, Moment, NodeId, PartitionId, Position, Seq, Side, Slot, codec};
+use gridlog_protocol::{
+    ClientId, Moment, NodeId, PartitionId, Position, Principal, Seq, Side, Slot, codec,
+};
 use serde::{Deserialize, Serialize};
 
 /// No more commands than this wait for one partition. The bounds are per partition because a
@@ -25,6 +27,9 @@ pub(crate) struct Arrival {
     pub reply_to: ReplyTo,
     /// Whether the change feed wants to hear of it.
     pub watched: bool,
+    /// The tenant that is charged for a long result. Charges are not state, so no image keeps it.
+    #[serde(skip)]
+    pub principal: Principal,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

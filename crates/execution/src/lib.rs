@@ -12,21 +12,23 @@
 //! the log alone: not of the shard or lane that it is on, nor of when it was last restored from an
 //! [`Image`].
 
+mod accounts;
 mod allowance;
 mod awaited;
 mod clock;
 mod common;
+mod deferred;
 mod feed;
 mod held;
 mod image;
 mod lane;
 mod output;
 mod partition;
-mod ration;
-mod reads;
 mod results;
 mod sessions;
+mod shares;
 mod unsettled;
+mod waiting;
 
 pub use allowance::Allowance;
 pub use awaited::Backlog;
@@ -34,12 +36,12 @@ pub use common::{CommonState, CommonStateOfRelease01};
 pub use feed::DEFAULT_FEED_BYTES;
 pub use held::MAX_HELD_COMMANDS;
 pub use image::Image;
-pub use lane::{Lane, LaneConfig, Leftovers, lane_of};
+pub use lane::{Lane, LaneConfig, Leftovers, ReadLimits, lane_of};
 pub use output::Output;
-pub use reads::MAX_WAITING_READS;
 pub use results::MAX_KEPT_RESULTS;
 pub use sessions::MAX_SESSIONS;
 pub use unsettled::MAX_UNSETTLED;
+pub use waiting::MAX_WAITING_READS;
 
 /// Seeded the same in every process, so that a simulated run replays exactly.
 type Hasher = foldhash::fast::FixedState;

@@ -3,30 +3,39 @@
 use std::mem::take;
 use std::time::Duration;
 
+use foldhash::fast::RandomState;
 use gridlog_protocol::frontend::{Refusal, Response};
 use gridlog_protocol::message::Replies;
+use gridlog_protocol::replica::{Channel, Charges, Cost};
 use gridlog_protocol::status::Mark;
 use gridlog_protocol::value::{Batch, Query, ReplyTo};
 use gridlog_protocol::{ConnId, NodeId, codec};
 use indexmap::IndexMap;
 
-use crate::Hasher;
+use crate::accounts::{AccountId, Accounts};
 use crate::held::Arrival;
-use crate::ration::Ration;
 
 /// A message is closed once it is this large.
 const MESSAGE_BYTES: usize = 512 << 10;
 /// Drafts get room in advance only up to this in all, since clients say who their unbatchers are.
 const MOST_RESERVED_BYTES: usize = 8 << 20;
+/// About what a response takes beyond its result.
+const RESPONSE_OVERHEAD_BYTES: usize = 8;
+/// A write's result is charged to the read budget from this size up. A shorter one is about as
+/// large as the command, for which the batcher has charged.
+const LONG_RESULT_BYTES: usize = 256;
 
 /// Collects over any number of calls, so that replies share messages. Keep one and reuse it.
 #[derive(Debug, Default)]
 pub struct Output {
-    open: IndexMap<NodeId, Draft, Hasher>,
+    /// Clients choose these keys, so the hasher is random. The order does not depend on it.
+    open: IndexMap<NodeId, Draft, RandomState>,
     closed: Vec<(NodeId, Replies)>,
     /// A draft starts with this much room, so that it is seldom copied as it grows.
     usual_bytes: usize,
-    pub(crate) ration: Ration,
+    pub(crate) accounts: Accounts,
+    /// The size of the changes that have been recorded for the feed during the current slot.
+    pub(crate) recorded_bytes: u64,
     pub(crate) halves: Halves,
     pub(crate) longest_line: Duration,
     pub(crate) marks: Vec<Mark>,
@@ -58,8 +67,12 @@ impl Output {
         self.closed.extend(open.map(|(unbatcher, draft)| (unbatcher, draft.close())));
         let largest = self.closed.iter().map(|(_, replies)| replies.bytes.len()).max();
         self.usual_bytes = largest.unwrap_or(0).max(self.usual_bytes - self.usual_bytes / 8);
-        self.ration.renew();
         take(&mut self.closed)
+    }
+
+    /// What a thread that helped with another lane's reads has charged in this round.
+    pub fn charges(&self) -> Charges {
+        self.accounts.charges()
     }
 
     /// Batches of halves, to submit to a proxy at once: partitions are held until they are logged.
@@ -86,12 +99,24 @@ impl Output {
     }
 
     #[inline]
-    pub(crate) fn answer_query(&mut self, query: &Query<'_>, answer: &[u8]) {
-        if self.ration.is_spent(query.partition) {
-            return self.answer(query.reply_to, Err(Refusal::Overloaded));
-        }
-        self.ration.charge(query.partition, answer.len());
+    pub(crate) fn answer_query(
+        &mut self,
+        query: &Query<'_>,
+        account: AccountId,
+        work: Cost,
+        answer: &[u8],
+    ) {
+        self.accounts.charge(account, work, RESPONSE_OVERHEAD_BYTES + answer.len());
         self.answer(query.reply_to, Ok(answer));
+    }
+
+    /// A refusal takes room on the link like any answer. It is not held back when its tenant is
+    /// over budget, since it is smaller than the query that it frees.
+    pub(crate) fn refuse_query(&mut self, query: &Query<'_>, why: Refusal) {
+        let account = self.accounts.open(query.channel());
+        self.accounts.charge(account, 0, RESPONSE_OVERHEAD_BYTES);
+        self.accounts.reads_refused += 1;
+        self.answer(query.reply_to, Err(why));
     }
 
     pub(crate) fn respond(&mut self, to: ReplyTo, response: &Response<'_>) {
@@ -141,8 +166,35 @@ impl Sink<'_> {
     #[inline]
     pub fn answer(&mut self, arrival: &Arrival, outcome: Result<&[u8], Refusal>) {
         if self.speaks_for(arrival.responder) {
+            if let Some((account, bytes)) = self.long_result(arrival, outcome) {
+                self.out.accounts.charge(account, 0, bytes);
+            }
             self.out.answer(arrival.reply_to, outcome);
         }
+    }
+
+    /// Answers a write that has run before. A few bytes can fetch a long stored result any number
+    /// of times, so a tenant that is over budget is told to ask again. The result stays stored.
+    pub fn repeat(&mut self, arrival: &Arrival, outcome: Result<&[u8], Refusal>) {
+        match self.long_result(arrival, outcome) {
+            Some((account, _)) if !self.out.accounts.has_budget(account) => {
+                self.answer(arrival, Err(Refusal::Again));
+            }
+            _ => self.answer(arrival, outcome),
+        }
+    }
+
+    /// The account to charge and the result's size, if the result is long.
+    #[inline]
+    fn long_result(
+        &mut self,
+        arrival: &Arrival,
+        outcome: Result<&[u8], Refusal>,
+    ) -> Option<(AccountId, usize)> {
+        let bytes = outcome.map(<[u8]>::len).ok().filter(|&bytes| bytes >= LONG_RESULT_BYTES)?;
+        let channel =
+            Channel { principal: arrival.principal, unbatcher: arrival.reply_to.unbatcher };
+        Some((self.out.accounts.open(channel), bytes))
     }
 
     pub fn refuse(&mut self, responder: NodeId, to: ReplyTo, why: Refusal) {

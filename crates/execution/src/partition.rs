@@ -195,7 +195,7 @@ impl<S: StateMachine> Partition<S> {
         self.run_bytes += command.len() as u64;
         let window = self.ledger.results.of(arrival.client);
         match window.admit(arrival.seq, arrival.floor) {
-            Verdict::Repeat(result) => sink.answer(arrival, Ok(result)),
+            Verdict::Repeat(result) => sink.repeat(arrival, Ok(result)),
             Verdict::Refuse(why) => sink.answer(arrival, Err(why)),
             Verdict::Run => {
                 sink.scratch.clear();
@@ -208,7 +208,7 @@ impl<S: StateMachine> Partition<S> {
 
     /// Tells the change feed of a command that has just run, and whose result is in the scratch.
     #[inline]
-    fn record(&mut self, arrival: &Arrival, command: &[u8], sink: &Sink<'_>) {
+    fn record(&mut self, arrival: &Arrival, command: &[u8], sink: &mut Sink<'_>) {
         if !arrival.watched {
             return;
         }
@@ -217,6 +217,7 @@ impl<S: StateMachine> Partition<S> {
         if !change.is_empty() {
             let entry = Entry { position: arrival.at.position, change: &change };
             self.ledger.changes.get_or_insert_default().push(entry);
+            sink.out.recorded_bytes += change.len() as u64;
         }
     }
 
@@ -276,7 +277,7 @@ impl<S: StateMachine> Partition<S> {
             Side::Second => None,
         };
         if let Some(outcome) = settled {
-            sink.answer(arrival, outcome);
+            sink.repeat(arrival, outcome);
             self.state(arrival, span, &Statement::Pass, sink);
             return false;
         }

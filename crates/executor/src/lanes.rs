@@ -143,19 +143,23 @@ impl<S: StateMachine> Lanes<S> {
     pub fn run(&self, index: usize, round: &Round, helpers: &impl Helpers) -> Outcome {
         let mut cell = self.cells[index].write();
         let Cell { lane, output, .. } = &mut *cell;
+        lane.begin_round(&round.budget, output);
         lane.apply(&round.slots, output);
+        lane.read_deferred(output);
         let mut reads = &round.reads[..];
         while !(reads.is_empty() || helpers.are_free() && SharedReads::are_worthwhile(reads)) {
             lane.read(take_piece(&mut reads), output);
         }
         let mut done = Done::default();
         if !reads.is_empty() {
-            (cell, done) = share(cell, Arc::new(SharedReads::new(index, reads)), helpers);
+            (cell, done) =
+                share(cell, Arc::new(SharedReads::new(index, reads, &round.budget)), helpers);
         }
 
         let Cell { lane, output, gauge } = &mut *cell;
         done.leftovers.into_iter().for_each(|leftovers| lane.settle(leftovers, output));
         done.replies.extend(output.take_replies());
+        done.charges.add(lane.charges(output));
         let (fresh, marks) = (output.take_halves(), output.take_marks());
         let is_measured = gauge.is_due_after(&round.slots, lane.common().log_ms());
         Outcome {
@@ -165,6 +169,7 @@ impl<S: StateMachine> Lanes<S> {
             marks,
             measurement: is_measured.then(|| lane.measure()),
             intake: intake(lane),
+            charges: done.charges,
         }
     }
 
@@ -173,7 +178,7 @@ impl<S: StateMachine> Lanes<S> {
         if reads.pieces_left() > 0
             && let Some(cell) = self.cells[reads.lane].try_read()
         {
-            reads.work(&cell.lane, output);
+            reads.help(&cell.lane, output);
         }
     }
 
@@ -217,7 +222,8 @@ impl<S: StateMachine> Cell<S> {
         let &Setup { me, shard, lanes: count, .. } = setup;
         let lane = Lane::new(LaneConfig { me, shard, index, count }, common.clone());
         let lane = lane.with_backlog_limit(backlogs.share());
-        let lane = lane.with_feed_limit(setup.tuning.feed_bytes);
+        let lane =
+            lane.with_feed_limit(setup.tuning.feed_bytes).with_read_limits(setup.tuning.reads);
         Cell { lane, output: Output::default(), gauge: Gauge::new(setup.tuning.state_limit_bytes) }
     }
 }

@@ -34,6 +34,7 @@ mod sync;
 mod threaded;
 mod transplant;
 
+pub use gridlog_execution::ReadLimits;
 pub use inline::Inline;
 pub use setup::{Setup, Tuning};
 pub use threaded::Threaded;

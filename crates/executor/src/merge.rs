@@ -23,6 +23,7 @@ pub(crate) fn merge(parts: Vec<Outcome>) -> Outcome {
         whole.halves.extend(part.halves);
         whole.longest_line = whole.longest_line.max(part.longest_line);
         measurements.extend(part.measurement);
+        whole.charges.add(part.charges);
         whole.intake.began = part.intake.began;
         whole.intake.is_awaiting |= part.intake.is_awaiting;
         whole.intake.is_lacking |= part.intake.is_lacking;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use gridlog_execution::ReadLimits;
 use gridlog_protocol::{Membership, NodeId, ShardId};
 
 #[derive(Clone, Debug)]
@@ -43,6 +44,8 @@ pub struct Tuning {
     pub state_limit_bytes: u64,
     /// How much memory the change feed may take.
     pub feed_bytes: u64,
+    /// How much memory answers and waiting reads may take.
+    pub reads: ReadLimits,
     /// How long one lane's replies wait for the other lanes', with which they could share packets.
     pub reply_wait: Duration,
 }
@@ -63,6 +66,7 @@ impl Default for Tuning {
             compaction_bytes_per_second: 48 << 20,
             state_limit_bytes: u64::MAX,
             feed_bytes: gridlog_execution::DEFAULT_FEED_BYTES,
+            reads: ReadLimits::default(),
             reply_wait: Duration::from_millis(1),
         }
     }

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use gridlog_execution::{Lane, Leftovers, Output};
 use gridlog_protocol::message::Replies;
 use gridlog_protocol::record::Record;
+use gridlog_protocol::replica::{Budget, Charges};
 use gridlog_protocol::{NodeId, Slot, StateMachine};
 
 use crate::sync::Mutex;
@@ -38,6 +39,8 @@ impl Helpers for Nobody {
 /// The reads that one lane has left of a round.
 pub(crate) struct SharedReads {
     pub lane: usize,
+    /// Each thread that helps gets this afresh.
+    budget: Budget,
     waiting: Mutex<vec::IntoIter<Vec<(Slot, Bytes)>>>,
     done: Mutex<Done>,
 }
@@ -46,6 +49,8 @@ pub(crate) struct SharedReads {
 pub(crate) struct Done {
     pub replies: Vec<(NodeId, Replies)>,
     pub leftovers: Vec<Leftovers>,
+    /// That of the helpers only.
+    pub charges: Charges,
 }
 
 impl SharedReads {
@@ -53,7 +58,7 @@ impl SharedReads {
         reads.iter().map(|(_, queries)| queries.len()).sum::<usize>() >= LEAST_SHARED_BYTES
     }
 
-    pub fn new(lane: usize, reads: &[(Slot, Bytes)]) -> SharedReads {
+    pub fn new(lane: usize, reads: &[(Slot, Bytes)], budget: &Budget) -> SharedReads {
         let mut parts = Vec::new();
         for (watermark, mut rest) in reads.iter().cloned() {
             while !rest.is_empty() {
@@ -65,7 +70,7 @@ impl SharedReads {
             pieces.push(take_piece(&mut parts).to_vec());
         }
         let waiting = Mutex::new(pieces.into_iter());
-        SharedReads { lane, waiting, done: Mutex::default() }
+        SharedReads { lane, budget: budget.clone(), waiting, done: Mutex::default() }
     }
 
     pub fn pieces_left(&self) -> usize {
@@ -80,6 +85,13 @@ impl SharedReads {
         let mut done = self.done.lock();
         done.leftovers.extend(leftovers);
         done.replies.extend(output.take_replies());
+    }
+
+    /// The same as [`work`](Self::work), for a thread that is not the lane's own.
+    pub fn help<S: StateMachine>(&self, lane: &Lane<S>, output: &mut Output) {
+        lane.begin_round(&self.budget, output);
+        self.work(lane, output);
+        self.done.lock().charges.add(output.charges());
     }
 
     pub fn take_done(&self) -> Done {

@@ -194,7 +194,8 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
 
     fn start(&self, round: Arc<Round>, lanes: &Queues, next_balance: &Cell<Instant>) {
         let alone = self.board.unfinished_rounds.fetch_add(1, AcqRel) == 0;
-        if alone && !round.repeat_halves && round.size_bytes() <= SMALL_ROUND_BYTES {
+        let has_hidden_work = round.repeat_halves || round.has_deferred_reads;
+        if alone && !has_hidden_work && round.size_bytes() <= SMALL_ROUND_BYTES {
             return self.finish(&round, self.lanes.run_all(&round));
         }
         let parts = Mutex::new(Vec::with_capacity(lanes.len()));

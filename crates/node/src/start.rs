@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use gridlog_client::Cluster;
 use gridlog_cluster::{Config, raise_file_limit};
-use gridlog_executor::{Setup, Threaded, Tuning};
+use gridlog_executor::{ReadLimits, Setup, Threaded, Tuning};
 use gridlog_protocol::{
     Context, Host, MachineId, Member, Membership, NodeId, Role, Settings, StateMachine,
 };
@@ -162,6 +162,7 @@ fn tuning(config: &Config, settings: &Settings) -> Tuning {
     let usual = config.tuning.journal_floor_kib.map_or_else(Tuning::default, with_journal_floor);
     let asked = config.tuning.feed_mib.map(|mib| mib.saturating_mul(1 << 20));
     let modest = usual.feed_bytes.min(config.settings().state_limit_bytes / 16);
+    let buffer_bytes = settings.buffer_limit_bytes();
     // The larger a volume, the longer it is on its way.
     let backlog = usize::try_from(state_limit_bytes / 8).unwrap_or(usize::MAX);
     let awaited_backlog_bytes = usual.awaited_backlog_bytes.max(backlog);
@@ -169,6 +170,7 @@ fn tuning(config: &Config, settings: &Settings) -> Tuning {
         state_limit_bytes,
         backlog_bytes: settings.buffer_limit_bytes(),
         awaited_backlog_bytes,
+        reads: ReadLimits { answer_bytes: buffer_bytes / 2, queue_bytes: buffer_bytes / 2 },
         feed_bytes: asked.unwrap_or(modest),
         ..usual
     }

@@ -1,6 +1,7 @@
 //! What the log asks of the service that it replicates.
 
 use std::io;
+use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
 
@@ -103,15 +104,26 @@ pub trait StateMachine: Clone + Send + Sync + 'static {
     /// with [`feed::PREFIX`](crate::feed::PREFIX) are the change feed's.
     fn read(&self, log_ms: u64, query: &[u8], result: &mut Vec<u8>);
 
-    /// Gives `answer` each index in turn, with exactly what [`read`](Self::read) would answer.
-    /// Worth replacing where [`prefetch`](Self::prefetch) does most of the work of a read.
-    fn read_all(readings: &[Reading<'_, Self>], mut answer: impl FnMut(usize, &[u8])) {
+    /// At most how many lookups in memory it takes to answer a query. The sender is charged for
+    /// those, and for the bytes of the query and of its answer. Called for every query.
+    fn lookups(_query: &[u8]) -> usize {
+        1
+    }
+
+    /// Gives `answer` each index in turn, with exactly what [`read`](Self::read) would answer, until
+    /// it breaks. Worth replacing where [`prefetch`](Self::prefetch) does most of the work of a read.
+    fn read_all(
+        readings: &[Reading<'_, Self>],
+        mut answer: impl FnMut(usize, &[u8]) -> ControlFlow<()>,
+    ) {
         Self::prefetch(&readings.iter().map(|it| (it.machine, it.query)).collect::<Vec<_>>());
         let mut result = Vec::new();
         for (index, Reading { machine, log_ms, query }) in readings.iter().enumerate() {
             result.clear();
             machine.read(*log_ms, query, &mut result);
-            answer(index, &result);
+            if answer(index, &result).is_break() {
+                return;
+            }
         }
     }
 

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::disk::{Vote, VoteHeader};
 use crate::grid::Standing;
-use crate::replica::{Answer, Freight, Question};
+use crate::replica::{Answer, Freight, Question, Receipt};
 use crate::status::Mark;
 use crate::value::{Batch, Stamp, Value};
 use crate::{
@@ -39,6 +39,8 @@ pub enum Message {
     Membership(Arc<Membership>),
     /// Says nothing but the sender's epoch.
     Hello,
+    /// From a replica to an unbatcher, behind the replies that it covers: send this back.
+    AskReceipt(Receipt),
 }
 
 impl Message {
@@ -63,7 +65,7 @@ impl Message {
             Message::Acceptor(message) => matches!(message, ToAcceptor::Accept { .. }),
             Message::Found(_, found) => matches!(found, Found::Votes { .. }),
             Message::Batcher(message) => matches!(message, ToBatcher::Returned { .. }),
-            Message::Replica(_) | Message::Unbatcher(_) => true,
+            Message::Replica(_) | Message::Unbatcher(_) | Message::AskReceipt(_) => true,
             Message::Leader(_) | Message::Membership(_) | Message::Hello => false,
         }
     }
@@ -224,6 +226,8 @@ pub enum ToReplica {
     StillCopying,
     /// From a replica of any shard.
     Freight(Freight),
+    /// From an unbatcher that was sent [`Message::AskReceipt`].
+    Receipt(Receipt),
 }
 
 /// Encoded [`Response`](crate::frontend::Response)s for the clients of one unbatcher.

@@ -42,6 +42,8 @@ pub enum Note {
     SlotsFetched,
     SlotsRecited,
     ReadsRefused,
+    RoundsOverBudget,
+    AnswerWindowsFilled,
     HalvesRepeated,
     RoomReported,
     Compactions,

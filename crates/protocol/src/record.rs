@@ -93,7 +93,8 @@ impl<'a> Record<'a> {
     #[inline]
     pub fn query(self) -> Option<Query<'a>> {
         let Record { partition, head, bytes, .. } = self;
-        Some(Query { partition, reply_to: codec::decode(head).ok()?, bytes })
+        let (principal, reply_to) = codec::decode(head).ok()?;
+        Some(Query { partition, principal, reply_to, bytes })
     }
 }
 
@@ -154,8 +155,10 @@ impl Serialize for Placed<'_> {
 impl Serialize for Query<'_> {
     #[inline]
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        let (Query { partition, reply_to, bytes }, buffer) = (*self, &mut [0; MAX_PART_BYTES]);
-        Record { partition, sender: &[], head: encode(&reply_to, buffer), bytes }.serialize(to)
+        let Query { partition, principal, reply_to, bytes } = *self;
+        let buffer = &mut [0; MAX_PART_BYTES];
+        let head = encode(&(principal, reply_to), buffer);
+        Record { partition, sender: &[], head, bytes }.serialize(to)
     }
 }
 

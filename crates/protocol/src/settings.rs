@@ -18,6 +18,9 @@ pub struct Settings {
     pub trust_disks: bool,
     /// A shard refuses to grow once a replica's state takes this much memory.
     pub state_limit_bytes: u64,
+    /// How much of one tenant's answers may be on the way from a replica to an unbatcher, while
+    /// there are other tenants. Their answers wait for that much to cross the link.
+    pub answer_window_bytes: u64,
 }
 
 impl Settings {
@@ -43,6 +46,7 @@ impl Default for Settings {
             trim_slack: Duration::from_secs(20),
             trust_disks: false,
             state_limit_bytes: u64::MAX,
+            answer_window_bytes: 512 << 10,
         }
     }
 }

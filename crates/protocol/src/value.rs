@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::feed::Scope;
+use crate::replica::Channel;
 use crate::{
     Ballot, ClientId, ConnId, Membership, NodeId, PartitionId, Position, Principal, Seq, ShardId,
     Side, Tag, Time,
@@ -158,8 +159,17 @@ impl Common<'_> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Query<'a> {
     pub partition: PartitionId,
+    /// The tenant that is charged for it.
+    pub principal: Principal,
     pub reply_to: ReplyTo,
     pub bytes: &'a [u8],
+}
+
+impl Query<'_> {
+    #[inline]
+    pub fn channel(&self) -> Channel {
+        Channel { principal: self.principal, unbatcher: self.reply_to.unbatcher }
+    }
 }
 
 impl Value {

@@ -22,7 +22,10 @@ fn run<S: StateMachine>(partitions: [PartitionId; 2], input: &[u8], spans: fn(&[
             let mut answer = Vec::new();
             machine.read(log_ms, command, &mut answer);
             let readings = [Reading { machine: &*machine, log_ms, query: command }];
-            S::read_all(&readings, |_, again| assert_eq!(again, answer));
+            S::read_all(&readings, |_, again| {
+                assert_eq!(again, answer);
+                std::ops::ControlFlow::Continue(())
+            });
             machine.apply(at, command, &mut Vec::new());
         }
     }

@@ -4,14 +4,25 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use gridlog_protocol::feed::{Entry, Miss, PARTITION_MAP_BYTES, Page, Question, Scope};
+use gridlog_protocol::replica::Cost;
 use gridlog_protocol::{PartitionId, Position, StateMachine, codec};
 
 use super::Lane;
 use crate::feed::Changes;
 use crate::partition::Partition;
 
-/// A page ends once this much has been looked at, so that no watcher holds up a lane for long.
-const PAGE_BYTES: usize = 128 << 10;
+/// A page ends once it has cost this much, whether or not the filter has let anything through.
+const PAGE_COST: Cost = 200_000;
+/// Merging and filtering one change, apart from its bytes and the filter's.
+const CHANGE_COST: Cost = 60;
+/// Looking at a partition to see whether it has anything new.
+const PARTITION_COST: Cost = 20;
+/// Finding the first new change in a partition, which may take decoding a whole block.
+const SOURCE_COST: Cost = 1_000;
+/// The feed is trimmed each time that this fraction of its limit has been recorded. Trimming visits
+/// every partition, so there is a least step too.
+const TRIMS_PER_LIMIT: u64 = 4;
+const LEAST_TRIM_STEP_BYTES: u64 = 256 << 10;
 
 impl<S: StateMachine> Lane<S> {
     /// Sets how much memory the whole replica gives to recorded changes.
@@ -19,23 +30,29 @@ impl<S: StateMachine> Lane<S> {
         Lane { feed_bytes, ..self }
     }
 
-    /// Appends the answer to `scratch`. The question was sent to a partition that this lane owns.
+    /// Appends the answer to `scratch`, and returns the cost of the search. The question was sent
+    /// to a partition that this lane owns.
     #[cold]
-    pub(super) fn answer_feed(&mut self, asked: PartitionId, question: Question<'_>) {
+    pub(super) fn answer_feed(&mut self, asked: PartitionId, question: Question<'_>) -> Cost {
         let Question::Changes { scope, filter, after, until, .. } = question else {
-            return codec::append(&self.common.slot(), &mut self.scratch);
+            codec::append(&self.common.slot(), &mut self.scratch);
+            return 0;
         };
         // Whatever a client claims, it was allowed to ask only about the partition that it named.
         let scope = if scope == Scope::All { scope } else { Scope::One(asked) };
+        let mut cost = 0;
         if scope == Scope::All {
             self.map_partitions();
+            cost += PARTITION_COST * self.partitions.len() as Cost;
         }
         let partitions = if scope == Scope::All { &self.partition_map.1[..] } else { &[] };
         let mut entries = Vec::new();
         let page = self.sources(scope, after).map(|(sources, ready)| match after {
             None => (self.common.last_position(), false),
             Some(after) => {
-                match merge::<S>(&sources, after, ready.min(until), filter, &mut entries) {
+                let scan = merge::<S>(&sources, after, ready.min(until), filter, &mut entries);
+                cost += SOURCE_COST * sources.len() as Cost + scan.cost;
+                match scan.cut_after {
                     Some(cut) => (cut, true),
                     None => (ready.min(until).max(after), until < ready),
                 }
@@ -44,6 +61,7 @@ impl<S: StateMachine> Lane<S> {
         let page =
             page.map(|(through, more)| Page { through, more, entries: &entries, partitions });
         codec::append(&page, &mut self.scratch);
+        cost
     }
 
     /// The records with something new in them, and the position up to which they are complete.
@@ -85,8 +103,21 @@ impl<S: StateMachine> Lane<S> {
         }
     }
 
+    /// Trims early after a burst of changes, which could otherwise pass the limit many times over.
+    pub(super) fn bound_feed(&mut self, recorded_bytes: u64) {
+        self.untrimmed_bytes += recorded_bytes;
+        let step = || self.feed_bytes / self.config.count as u64 / TRIMS_PER_LIMIT;
+        if self.untrimmed_bytes >= LEAST_TRIM_STEP_BYTES && self.untrimmed_bytes >= step() {
+            self.trim_feed();
+        }
+    }
+
     /// Drops the changes that nobody watches any more, and then the oldest until the rest fit.
+    ///
+    /// Half of the limit is reserved, in equal parts, for the partitions that have changes. One
+    /// that is within its part loses nothing, so a busy volume cannot evict a quiet one's changes.
     pub(super) fn trim_feed(&mut self) {
+        self.untrimmed_bytes = 0;
         let (mut oldest, mut bytes) = (BinaryHeap::new(), 0);
         for (index, (&id, partition)) in self.partitions.iter_mut().enumerate() {
             let Some(changes) = partition.changes() else { continue };
@@ -98,10 +129,15 @@ impl<S: StateMachine> Lane<S> {
                 partition.ledger.changes = None;
             }
         }
-        while bytes > self.feed_bytes / self.config.count as u64
+        let limit = self.feed_bytes / self.config.count as u64;
+        let reserved = limit / 2 / oldest.len().max(1) as u64;
+        while bytes > limit
             && let Some(Reverse((_, index))) = oldest.pop()
             && let Some(changes) = &mut self.partitions[index].ledger.changes
         {
+            if changes.size_bytes() <= reserved {
+                continue;
+            }
             bytes -= changes.size_bytes();
             changes.drop_oldest();
             bytes += changes.size_bytes();
@@ -110,36 +146,43 @@ impl<S: StateMachine> Lane<S> {
     }
 }
 
-/// Appends in log order what `filter` lets through. If it stops early, it says after what.
+struct Scan {
+    /// The last change that was looked at, if the page ends early.
+    cut_after: Option<Position>,
+    cost: Cost,
+}
+
+/// Appends in log order what `filter` lets through, until that has cost a page's worth.
 fn merge<S: StateMachine>(
     sources: &[&Changes],
     after: Position,
     through: Position,
     filter: &[u8],
     entries: &mut Vec<u8>,
-) -> Option<Position> {
+) -> Scan {
     let mut streams: Vec<_> = sources.iter().map(|changes| changes.after(after)).collect();
     let mut next_of = |index: usize| {
         let Entry { position, change } = streams[index].next()?;
         (position <= through).then_some(Reverse((position, index, change)))
     };
     let mut heads: BinaryHeap<_> = (0..sources.len()).filter_map(&mut next_of).collect();
-    let (mut seen_bytes, mut last, mut shown) = (0, after, Vec::new());
+    let (mut cost, mut last, mut shown) = (0, after, Vec::new());
     while let Some(Reverse((position, index, change))) = heads.pop() {
         heads.extend(next_of(index));
         // Both sides of a spanning command record it.
         if position == last {
             continue;
         }
-        if seen_bytes >= PAGE_BYTES {
-            return Some(last);
+        if cost >= PAGE_COST {
+            return Scan { cut_after: Some(last), cost };
         }
-        (seen_bytes, last) = (seen_bytes + change.len(), position);
+        cost += CHANGE_COST + (change.len() + filter.len()) as Cost;
+        last = position;
         shown.clear();
         S::show_change(filter, change, &mut shown);
         if !shown.is_empty() {
             codec::append(&Entry { position, change: &shown }, entries);
         }
     }
-    None
+    Scan { cut_after: None, cost }
 }

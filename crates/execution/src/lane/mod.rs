@@ -1,5 +1,6 @@
 //! One thread's share of a replica.
 
+mod defer;
 mod feed;
 mod moves;
 mod read;
@@ -16,13 +17,15 @@ use gridlog_protocol::value::{Batch, Value};
 use gridlog_protocol::{Epoch, NodeId, PartitionId, PartitionSet, ShardId, Slot, StateMachine};
 use indexmap::IndexMap;
 
+pub use self::defer::ReadLimits;
 pub use self::read::Leftovers;
 pub use self::share::lane_of;
 use self::upcoming::Upcoming;
 use crate::awaited::Awaited;
+use crate::deferred::DeferredReads;
 use crate::output::{Halves, Sink};
 use crate::partition::{Partition, Point};
-use crate::reads::WaitingReads;
+use crate::waiting::WaitingReads;
 use crate::{Allowance, CommonState, DEFAULT_FEED_BYTES, Hasher, Image, Output};
 
 /// A mark is taken at each slot in which log time crosses a multiple of this.
@@ -51,7 +54,9 @@ pub struct Lane<S> {
     partitions: IndexMap<PartitionId, Partition<S>, Hasher>,
     /// The partitions about which [`lane_of`] misleads this lane.
     exceptions: PartitionSet,
+    read_limits: ReadLimits,
     waiting: WaitingReads,
+    deferred: DeferredReads,
     awaited: Option<Awaited>,
     backlog_allowance: Allowance,
     departed: Vec<S>,
@@ -60,6 +65,8 @@ pub struct Lane<S> {
     /// How far sweeping has come, in partitions times milliseconds.
     swept: u64,
     feed_bytes: u64,
+    /// How much has been recorded for the change feed since it was last trimmed.
+    untrimmed_bytes: u64,
     /// A bit for each partition that this lane owns in that epoch. Made when a watcher needs it,
     /// and forgotten at a hand-over.
     partition_map: (Option<Epoch>, Vec<u8>),
@@ -69,18 +76,23 @@ pub struct Lane<S> {
 impl<S: StateMachine> Lane<S> {
     pub fn new(config: LaneConfig, common: CommonState) -> Self {
         assert!(config.index < config.count, "there is no lane {config:?}");
+        let read_limits = ReadLimits::default();
+        let queue_bytes = read_limits.bytes_per_queue(config.count);
         Lane {
             config,
             whole_from: common.slot(),
             common,
             partitions: IndexMap::default(),
             exceptions: PartitionSet::default(),
-            waiting: WaitingReads::default(),
+            read_limits,
+            waiting: WaitingReads::new(queue_bytes),
+            deferred: DeferredReads::new(queue_bytes),
             awaited: None,
             backlog_allowance: Allowance::new(usize::MAX),
             departed: Vec::new(),
             swept: 0,
             feed_bytes: DEFAULT_FEED_BYTES,
+            untrimmed_bytes: 0,
             partition_map: Default::default(),
             scratch: Vec::new(),
         }
@@ -179,6 +191,7 @@ impl<S: StateMachine> Lane<S> {
             self.scratch = scratch;
             self.answer_waiting_reads(out);
             self.bound_backlogs();
+            self.bound_feed(std::mem::take(&mut out.recorded_bytes));
             self.keep_time(before_ms, out);
         }
     }

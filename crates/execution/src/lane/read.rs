@@ -1,4 +1,6 @@
-//! Answering queries.
+//! Answering queries, within each tenant's budget.
+
+use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use gridlog_protocol::feed::Question;
@@ -9,13 +11,14 @@ use gridlog_protocol::{PartitionId, Reading, Slot, StateMachine, codec};
 
 use super::{Lane, records_of};
 use crate::Output;
+use crate::accounts::{AccountId, cost_of};
 use crate::partition::{PREFETCH_GROUP, Partition};
 
 /// The part of some reads that changes the lane, for [`Lane::settle`].
 #[derive(Default)]
 #[must_use = "it may hold queries that have not been answered"]
 pub struct Leftovers {
-    /// Encoded.
+    /// The queries that are over budget or need more than a plain read, encoded.
     queries: Vec<u8>,
     /// One for each of those.
     watermarks: Vec<Slot>,
@@ -23,10 +26,26 @@ pub struct Leftovers {
     answered: Vec<usize>,
 }
 
+/// Queries that are answered together, so that their cache misses overlap. The two vectors are
+/// parallel, and every member's tenant has budget left.
+struct Group<'a, S> {
+    members: Vec<Member<'a>>,
+    readings: Vec<Reading<'a, S>>,
+}
+
+struct Member<'a> {
+    query: Query<'a>,
+    watermark: Slot,
+    account: AccountId,
+    /// Where its partition is among the lane's.
+    partition: usize,
+}
+
 impl<S: StateMachine> Lane<S> {
     /// Takes batches of encoded [`Query`] records, each with a watermark that the lane must have
-    /// applied, and answers those that are for this lane. Any for a held partition may be answered
-    /// during a later slot instead.
+    /// applied, and answers those that are for this lane. A query for a locked partition may be
+    /// answered during a later slot instead, and one that is over budget by
+    /// [`read_deferred`](Self::read_deferred).
     pub fn read(&mut self, batches: &[(Slot, Bytes)], out: &mut Output) {
         let leftovers = self.read_shared(batches, out);
         self.settle(leftovers, out);
@@ -34,42 +53,51 @@ impl<S: StateMachine> Lane<S> {
 
     /// Nearly all of [`read`](Self::read), in a form that many threads can do at once.
     pub fn read_shared(&self, batches: &[(Slot, Bytes)], out: &mut Output) -> Leftovers {
-        let mut left = Leftovers::default();
-        let mut group = Vec::with_capacity(PREFETCH_GROUP);
-        let mut readings = Vec::with_capacity(PREFETCH_GROUP);
-        for (watermark, queries) in batches {
-            assert!(*watermark <= self.common.slot(), "a read waits for its watermark");
+        let (mut left, mut group) = (Leftovers::default(), Group::new());
+        for &(watermark, ref queries) in batches {
+            assert!(watermark <= self.common.slot(), "a read waits for its watermark");
             let ours = records_of(queries).filter(|record| self.runs(record.partition));
             for query in ours.filter_map(Record::query) {
-                match self.plain_reading(&query, *watermark) {
-                    _ if out.ration.is_spent(query.partition) => {
-                        out.answer(query.reply_to, Err(Refusal::Overloaded));
-                    }
-                    Some((index, reading)) => {
-                        left.answered.push(index);
-                        readings.push(reading);
-                        group.push(query);
-                    }
-                    None => {
-                        codec::append(&query, &mut left.queries);
-                        left.watermarks.push(*watermark);
-                    }
+                let account = out.accounts.open(query.channel());
+                if out.accounts.can_read(account)
+                    && let Some((partition, reading)) = self.plain_reading(&query, watermark)
+                {
+                    group.members.push(Member { query, watermark, account, partition });
+                    group.readings.push(reading);
+                } else {
+                    left.push(&query, watermark);
                 }
-                if group.len() == PREFETCH_GROUP {
-                    answer_group(&mut group, &mut readings, out);
+                if group.members.len() == PREFETCH_GROUP {
+                    group.answer(&mut left, out);
                 }
             }
         }
-        answer_group(&mut group, &mut readings, out);
+        group.answer(&mut left, out);
         left
     }
 
     /// Does the rest of [`read`](Self::read). The lane must not have been given anything since.
     pub fn settle(&mut self, leftovers: Leftovers, out: &mut Output) {
-        let Leftovers { queries, watermarks, answered } = leftovers;
+        self.answer_leftovers(leftovers, out, |lane, query, watermark, out| {
+            if !lane.deferred.push(query, watermark, out.accounts.budget.now) {
+                out.refuse_query(query, Refusal::Overloaded);
+            }
+        });
+    }
+
+    pub(super) fn answer_leftovers(
+        &mut self,
+        Leftovers { queries, watermarks, answered }: Leftovers,
+        out: &mut Output,
+        mut on_over_budget: impl FnMut(&mut Self, &Query<'_>, Slot, &mut Output),
+    ) {
         answered.into_iter().for_each(|index| self.partitions[index].count_read());
         for (query, watermark) in Record::each(&queries).filter_map(Record::query).zip(watermarks) {
-            self.answer(&query, watermark, out);
+            let account = out.accounts.open(query.channel());
+            match out.accounts.can_read(account) {
+                true => self.answer(&query, watermark, account, out),
+                false => on_over_budget(self, &query, watermark, out),
+            }
         }
     }
 
@@ -85,30 +113,27 @@ impl<S: StateMachine> Lane<S> {
         }
     }
 
-    fn answer(&mut self, query: &Query<'_>, watermark: Slot, out: &mut Output) {
+    fn answer(&mut self, query: &Query<'_>, watermark: Slot, account: AccountId, out: &mut Output) {
         if !self.can_answer_for(query.partition) {
-            return out.answer(query.reply_to, Err(Refusal::Again));
-        }
-        if out.ration.is_spent(query.partition) {
-            return out.answer(query.reply_to, Err(Refusal::Overloaded));
+            return out.refuse_query(query, Refusal::Again);
         }
         if let Some(question) = Question::decode(query.bytes) {
             // It may be about every partition of the lane.
             if self.is_lacking() {
-                return out.answer(query.reply_to, Err(Refusal::Again));
+                return out.refuse_query(query, Refusal::Again);
             }
             self.scratch.clear();
-            self.answer_feed(query.partition, question);
-            return out.answer_query(query, &self.scratch);
+            let work = cost_of::<S>(query.bytes) + self.answer_feed(query.partition, question);
+            return out.answer_query(query, account, work, &self.scratch);
         }
         let mut answer = std::mem::take(&mut self.scratch);
         match self.consult(query, watermark, &mut answer) {
             Ok(()) => {
                 self.partitions.entry(query.partition).and_modify(Partition::count_read);
-                out.answer_query(query, &answer);
+                out.answer_query(query, account, cost_of::<S>(query.bytes), &answer);
             }
             Err(held_at) if self.waiting.push(query, watermark, held_at) => {}
-            Err(_) => out.answer(query.reply_to, Err(Refusal::Overloaded)),
+            Err(_) => out.refuse_query(query, Refusal::Overloaded),
         }
         self.scratch = answer;
     }
@@ -152,13 +177,46 @@ impl<S: StateMachine> Lane<S> {
     }
 }
 
-/// Leaves both empty.
-fn answer_group<S: StateMachine>(
-    group: &mut Vec<Query<'_>>,
-    readings: &mut Vec<Reading<'_, S>>,
-    out: &mut Output,
-) {
-    S::read_all(readings, |index, answer| out.answer_query(&group[index], answer));
-    readings.clear();
-    group.clear();
+impl Leftovers {
+    fn push(&mut self, query: &Query<'_>, watermark: Slot) {
+        codec::append(query, &mut self.queries);
+        self.watermarks.push(watermark);
+    }
+}
+
+impl<S: StateMachine> Group<'_, S> {
+    fn new() -> Self {
+        let members = Vec::with_capacity(PREFETCH_GROUP);
+        Group { members, readings: Vec::with_capacity(PREFETCH_GROUP) }
+    }
+
+    /// Empties the group. Members whose tenant runs out of budget on the way go to `left`.
+    fn answer(&mut self, left: &mut Leftovers, out: &mut Output) {
+        while !self.members.is_empty() {
+            let mut answered = 0;
+            S::read_all(&self.readings, |index, answer| {
+                let Member { query, account, partition, .. } = &self.members[index];
+                out.answer_query(query, *account, cost_of::<S>(query.bytes), answer);
+                left.answered.push(*partition);
+                answered = index + 1;
+                match out.accounts.can_read(*account) {
+                    true => ControlFlow::Continue(()),
+                    false => ControlFlow::Break(()),
+                }
+            });
+            assert!(answered > 0, "`read_all` answers until it is told to stop");
+            self.members.drain(..answered);
+            self.readings.drain(..answered);
+            self.remove_over_budget(left, out);
+        }
+    }
+
+    fn remove_over_budget(&mut self, left: &mut Leftovers, out: &Output) {
+        let is_over = |member: &Member<'_>| !out.accounts.can_read(member.account);
+        let mut are_over = self.members.iter().map(is_over);
+        self.readings.retain(|_| are_over.next() == Some(false));
+        for member in self.members.extract_if(.., |member| is_over(member)) {
+            left.push(&member.query, member.watermark);
+        }
+    }
 }

@@ -51,11 +51,12 @@ impl<S: StateMachine> Lane<S> {
     }
 
     /// Gives a partition to another lane of the same replica, which must have been given the same
-    /// slots and reads so far. Returns false if it is held, since reads may be waiting for it here,
-    /// or if partitions are on their way from another shard.
+    /// slots and reads so far. Returns false if reads may be waiting for it here, because it is locked
+    /// or they were over budget, or if partitions are on their way from another shard.
     pub fn hand_over(&mut self, id: PartitionId, to: &mut Lane<S>) -> bool {
         assert_eq!(self.common.slot(), to.common.slot(), "lanes meet at one slot");
         let is_free = self.partitions.get(&id).is_some_and(|it| it.held_by().is_none())
+            && !self.deferred.has_any_for(id)
             && !self.is_awaiting()
             && !to.is_awaiting();
         if is_free {

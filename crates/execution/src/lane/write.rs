@@ -1,6 +1,7 @@
 //! A batch's records, taken to the sessions and the partitions.
 
 use gridlog_protocol::frontend::{Refusal, Response};
+use gridlog_protocol::replica::Tenants;
 use gridlog_protocol::value::{Batch, Command, Common, Placed, ReplyTo};
 use gridlog_protocol::{
     ClientId, NodeId, PartitionId, Position, Principal, ShardId, Side, StateMachine, codec,
@@ -110,6 +111,7 @@ impl<S: StateMachine> Lane<S> {
         sink: &mut Sink<'_>,
     ) {
         let Placed { partition, command, .. } = placed;
+        sink.out.accounts.tenants.add(Tenants::One(command.principal));
         // A shard that follows the partition has not been sent this slice.
         let shard = self.config.shard;
         if !self.common.holds(shard, *partition) || self.common.placement().is_moving(*partition) {
@@ -178,6 +180,7 @@ impl<S: StateMachine> Lane<S> {
         sink: &mut Sink<'_>,
     ) -> Option<Arrival> {
         let (placement, reply_to) = (self.common.placement(), command.reply_to);
+        sink.out.accounts.tenants.add(Tenants::One(command.principal));
         let judged = match placement.sees(self.config.shard, partition) {
             true => {
                 self.judge(placement.shard_of(partition), partition, command, position, responder)
@@ -223,14 +226,14 @@ impl<S: StateMachine> Lane<S> {
         position: Position,
         responder: NodeId,
     ) -> Result<Arrival, Refusal> {
-        let Command { reply_to, client, seq, width, .. } = *command;
+        let Command { reply_to, principal, client, seq, width, .. } = *command;
         if width == 0 {
             return Err(Refusal::Invalid);
         }
         let at = self.common.moment(holder, partition, position, width);
         let floor = self.common.sessions.judge(command, at.log_ms)?;
         let (slot, watched) = (self.common.slot(), self.common.watches.covers(partition));
-        Ok(Arrival { slot, at, client, seq, floor, responder, reply_to, watched })
+        Ok(Arrival { slot, at, client, seq, floor, responder, reply_to, watched, principal })
     }
 
     /// The partition, made if need be, unless its image already had this slot.

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use gridlog_execution::{Image, lane_of};
 use gridlog_protocol::feed::{self, Entry, LINGER, Miss, Question, Scope};
 use gridlog_protocol::value::Common;
-use gridlog_protocol::{ClientId, PartitionId, Position, Route, ShardId, codec};
+use gridlog_protocol::{ClientId, NodeId, PartitionId, Position, Route, ShardId, codec};
 
 use crate::harness::{Cluster, Reply, Write, lanes, one, two};
 use crate::probe::Probe;
@@ -151,4 +151,34 @@ fn recording_ends_when_nobody_has_asked_for_long_enough() {
     cluster.add_common(Common::Watch(FIRST));
     cluster.tick(0);
     assert!(matches!(ask(&mut cluster, 1, FIRST, 1), Err(Miss::KeptAfter(Position(2), _))));
+}
+
+#[test]
+fn a_busy_partition_does_not_evict_the_few_changes_of_a_quiet_one() {
+    let (mut cluster, client) = watched(1, 1, Scope::All);
+    cluster.lanes = cluster.lanes.into_iter().map(|lane| lane.with_feed_limit(32 << 10)).collect();
+    write(&mut cluster, client, 1, one(1));
+    (2..=8000).for_each(|seq| write(&mut cluster, client, seq, one(2)));
+    cluster.tick(500);
+    assert!(cluster.lanes[0].size_bytes() < 33 << 10);
+    assert_eq!(ask(&mut cluster, 1, FIRST, 1).unwrap().changes, [2]);
+}
+
+#[test]
+fn a_burst_of_changes_is_trimmed_without_waiting_for_log_time() {
+    let (mut cluster, client) = watched(1, 1, Scope::All);
+    cluster.lanes = cluster.lanes.into_iter().map(|lane| lane.with_feed_limit(32 << 10)).collect();
+    (1..=80_000).for_each(|seq| write(&mut cluster, client, seq, one(1)));
+    assert!(cluster.lanes[0].size_bytes() < 512 << 10, "{}", cluster.lanes[0].size_bytes());
+}
+
+#[test]
+fn a_question_with_a_huge_filter_or_list_of_replicas_is_not_decoded() {
+    let is_decoded = |filter: &[u8], replicas: usize| {
+        let (after, until, lacking) = (None, Position(0), vec![NodeId(1); replicas]);
+        let question = Question::Changes { scope: FIRST, filter, after, until, lacking };
+        Question::decode(&question.encode()).is_some()
+    };
+    assert!(is_decoded(&[0; 4096], 100));
+    assert!(!is_decoded(&[0; 100_000], 0) && !is_decoded(&[], 100_000));
 }

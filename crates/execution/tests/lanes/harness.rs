@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use gridlog_execution::{CommonState, Lane, LaneConfig, Output};
 use gridlog_protocol::frontend::{Refusal, Response};
+use gridlog_protocol::replica::{Budget, Deferred};
 use gridlog_protocol::value::*;
 use gridlog_protocol::*;
 
@@ -213,6 +214,12 @@ impl<S: StateMachine> Cluster<S> {
         let (slot, mut out) = (self.slot().next(), Output::default());
         self.lanes.iter_mut().for_each(|lane| lane.apply(&[(slot, value.clone())], &mut out));
         self.log.push(value);
+        for lane in &mut self.lanes {
+            while lane.charges(&out).deferred == Deferred::ForRound {
+                lane.begin_round(&Budget::default(), &mut out);
+                lane.read_deferred(&mut out);
+            }
+        }
         self.collect(out);
     }
 
@@ -226,7 +233,7 @@ impl<S: StateMachine> Cluster<S> {
 
     pub fn read_at(&mut self, watermark: Slot, partition: PartitionId, bytes: &[u8]) -> Tag {
         let (reply_to, mut out) = (self.reply_to(), Output::default());
-        let query = codec::encode(&Query { partition, reply_to, bytes });
+        let query = codec::encode(&Query { partition, principal: OWNER, reply_to, bytes });
         let each = self.lanes.len() / self.membership.nodes.len();
         let shard = usize::from(self.membership.placement.shard_of(partition).0);
         for lane in &mut self.lanes[shard * each..][..each] {

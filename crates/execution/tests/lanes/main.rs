@@ -1,6 +1,6 @@
 //! Lanes, fed a log by hand.
 
-mod answers;
+mod budget;
 mod equivalence;
 mod feed;
 mod harness;

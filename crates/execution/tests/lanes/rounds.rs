@@ -5,7 +5,7 @@ use gridlog_metadata::Namespace;
 use gridlog_protocol::value::{Query, ReplyTo};
 use gridlog_protocol::{ConnId, NodeId, PartitionId, ShardId, Slot, StateMachine, Tag, codec};
 
-use crate::harness::{Cluster, Write, lanes, one, replies, two};
+use crate::harness::{Cluster, OWNER, Write, lanes, one, replies, two};
 use crate::probe::Probe;
 use crate::workload::play;
 
@@ -57,7 +57,8 @@ fn each_batch_of_reads_in_a_round_keeps_its_own_watermark() {
 
     let read = |tag, watermark, partition| {
         let reply_to = ReplyTo { unbatcher: NodeId(100), conn: ConnId(0), tag: Tag(tag) };
-        let query = Query { partition: PartitionId(partition), reply_to, bytes: &[] };
+        let query =
+            Query { partition: PartitionId(partition), principal: OWNER, reply_to, bytes: &[] };
         (watermark, codec::encode(&query).into())
     };
     // Partition 3 has never been used, so its reads are put aside with those that must wait.

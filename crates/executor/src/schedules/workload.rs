@@ -104,7 +104,8 @@ impl Workload {
     fn random_read(&mut self, hot: u8) -> Vec<u8> {
         let key = &key(if self.rng.random() { hot } else { self.rng.random_range(0..KEYS) });
         let bytes = &codec::encode(&Op::Get { key });
-        codec::encode(&Query { partition: partition_of(key), reply_to: self.reply_to(), bytes })
+        let (partition, principal) = (partition_of(key), Principal(0));
+        codec::encode(&Query { partition, principal, reply_to: self.reply_to(), bytes })
     }
 
     fn write(&mut self, op: Op<'_>) {

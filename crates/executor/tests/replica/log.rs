@@ -55,7 +55,8 @@ pub fn reply_to(tag: u64) -> ReplyTo {
 
 pub fn get(tag: u64, key: &[u8]) -> Bytes {
     let bytes = &codec::encode(&Op::Get { key });
-    codec::encode(&Query { partition: partition_of(key), reply_to: reply_to(tag), bytes }).into()
+    let (partition, principal) = (partition_of(key), Principal::default());
+    codec::encode(&Query { partition, principal, reply_to: reply_to(tag), bytes }).into()
 }
 
 pub struct Log {

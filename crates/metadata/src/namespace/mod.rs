@@ -11,6 +11,7 @@ mod rename;
 mod spanning;
 
 use std::io;
+use std::ops::ControlFlow;
 
 use gridlog_protocol::{Moment, PartitionId, Reading, Route, Side, StateMachine, codec};
 
@@ -63,7 +64,16 @@ impl StateMachine for Namespace {
         }
     }
 
-    fn read_all(readings: &[Reading<'_, Self>], answer: impl FnMut(usize, &[u8])) {
+    /// One for each name in the path. Counting slashes needs no decoding, and misses none.
+    #[inline]
+    fn lookups(query: &[u8]) -> usize {
+        memchr::memchr_iter(b'/', query).count()
+    }
+
+    fn read_all(
+        readings: &[Reading<'_, Self>],
+        answer: impl FnMut(usize, &[u8]) -> ControlFlow<()>,
+    ) {
         read::read_all(readings, answer);
     }
 

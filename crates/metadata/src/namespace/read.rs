@@ -35,7 +35,10 @@ const ROOT: Attributes = Attributes {
 /// Most `stat`s are answered by the errand that fetches for them, and never parsed. A path that
 /// leads to an entry is made of names that were checked when they were stored, and is in a volume
 /// of this partition, unless this is the catalogue. So only its length can be wrong.
-pub(super) fn read_all(readings: &[Reading<'_, Namespace>], mut answer: impl FnMut(usize, &[u8])) {
+pub(super) fn read_all(
+    readings: &[Reading<'_, Namespace>],
+    mut answer: impl FnMut(usize, &[u8]) -> ControlFlow<()>,
+) {
     let mut errands = Vec::with_capacity(readings.len());
     let mut start = |&Reading { machine, query, .. }| {
         let (Namespace { store, partition }, before): (&Namespace, _) = (machine, errands.len());
@@ -55,7 +58,9 @@ pub(super) fn read_all(readings: &[Reading<'_, Namespace>], mut answer: impl FnM
             Some(found) => append_stat(found, reading.log_ms, &mut result),
             None => reading.machine.read(reading.log_ms, reading.query, &mut result),
         }
-        answer(index, &result);
+        if answer(index, &result).is_break() {
+            return;
+        }
     }
 }
 

@@ -16,7 +16,10 @@ pub struct Service {
 fn read(machine: &Namespace, log_ms: u64, query: &[u8]) -> Vec<u8> {
     let (readings, mut answers) = ([Reading { machine, log_ms, query }], Vec::new());
     for _ in 0..2 {
-        Namespace::read_all(&readings, |_, answer| answers.push(answer.to_vec()));
+        Namespace::read_all(&readings, |_, answer| {
+            answers.push(answer.to_vec());
+            std::ops::ControlFlow::Continue(())
+        });
     }
     let mut result = Vec::new();
     machine.read(log_ms, query, &mut result);

@@ -118,7 +118,8 @@ impl Batcher {
                 admission.reads.admit(&mut sender.usage.reads, partition, query.len(), pressure)?;
                 cx.note(Note::ReadsAdmitted);
                 watches.on_query(query, writes, cx);
-                let query = Query { partition, reply_to: sender.reply_to(tag), bytes: query };
+                let query =
+                    Query { partition, principal, reply_to: sender.reply_to(tag), bytes: query };
                 reads.push(shard, &query, shards, cx);
             }
             Request::Write { tag, client, seq, floor, route, width, command: bytes } => {

@@ -10,7 +10,7 @@ use crate::access::{Credentials, Gate};
 use crate::batcher::Batcher;
 use crate::disk::{DiskEvent, Recovered};
 use crate::leader::Leader;
-use crate::message::{Envelope, Found, Message};
+use crate::message::{Envelope, Found, Message, ToReplica};
 use crate::proxy::Proxy;
 use crate::replica::{self, Replica};
 use crate::status::Status;
@@ -104,6 +104,9 @@ impl Host {
             Message::Acceptor(message) => self.acceptor.as_mut()?.on_message(from, message, cx),
             Message::Replica(message) => self.replica.as_mut()?.on_message(from, message, cx),
             Message::Unbatcher(replies) => unbatcher::on_replies(replies, cx),
+            Message::AskReceipt(receipt) => {
+                cx.send(from, Message::Replica(ToReplica::Receipt(receipt)));
+            }
             Message::Found(asker, found) => self.on_found(from, asker, found)?,
             Message::Membership(_) | Message::Hello => {}
         }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::budget::{Budget, Charges};
 use super::freight::{Intake, Report, Task};
 use super::peer::{Answer, FileInfo, Question};
 use crate::memory::{ShardMemory, Usage};
@@ -65,6 +66,9 @@ pub struct Round {
     pub reads: Vec<(Slot, Bytes)>,
     /// Also give again every half that has not yet come back through the log.
     pub repeat_halves: bool,
+    pub budget: Budget,
+    /// The lanes have deferred reads to go on with, so the round is more work than its size says.
+    pub has_deferred_reads: bool,
 }
 
 impl Round {
@@ -125,6 +129,7 @@ pub struct Outcome {
     /// The state is measured only in some rounds.
     pub measurement: Option<Measurement>,
     pub intake: Intake,
+    pub charges: Charges,
 }
 
 /// The size of the state at the end of a round.

@@ -3,6 +3,7 @@
 //! This role decides what is applied and answered, and when. The state and the disk belong to its
 //! driver, which does the [`Job`]s and reports [`Event`]s.
 
+mod budget;
 mod download;
 mod freight;
 mod holds;
@@ -19,13 +20,18 @@ mod rescue;
 mod scales;
 mod serve;
 mod submit;
+mod windows;
 
 use std::collections::VecDeque;
 
+pub use budget::{Budget, Charges, Cost, Deferred, Tenants};
 pub use freight::{Freight, Intake, Label, Parcel, Report, Task, Wanted};
 pub use job::{Event, Hold, Job, Loaded, Measurement, Outcome, Round, Saved, Unstored};
 pub use peer::{Answer, FileId, FileInfo, Question};
+pub use progress::MAX_ROUNDS;
+pub use windows::{Channel, Congestion, Receipt};
 
+use self::budget::Budgets;
 use self::freight::{Exporter, Importer};
 use self::holds::Holds;
 use self::lend::Lender;
@@ -57,6 +63,7 @@ pub struct Replica {
     state_bytes: u64,
     memory: MemoryReporter,
     reads: Reads,
+    budgets: Budgets,
     holds: Holds,
     marks: Marks,
     submitter: Submitter,
@@ -104,6 +111,7 @@ impl Replica {
             state_bytes: 0,
             memory: MemoryReporter::default(),
             reads: Reads::default(),
+            budgets: Budgets::default(),
             holds: Holds::default(),
             marks: Marks::default(),
             submitter: Submitter::default(),
@@ -153,6 +161,7 @@ impl Replica {
             ToReplica::StillCopying if may_lend => self.lender.hold(Hold::Journal, cx),
             ToReplica::Answer { ticket, answer } => self.on_answer(ticket, answer, cx),
             ToReplica::Freight(freight) => self.on_freight(from, freight, cx),
+            ToReplica::Receipt(receipt) => self.budgets.windows.on_receipt(from, receipt),
             ToReplica::Marks(_) | ToReplica::StillCopying => {}
         }
     }
@@ -230,6 +239,7 @@ impl Replica {
             self.scales.poll(cx);
         }
         self.sweep_reads(cx);
+        self.budgets.windows.poll(cx);
         self.marks.poll(self.shard, cx);
         self.lender.poll(cx);
         self.exporter.poll(cx);

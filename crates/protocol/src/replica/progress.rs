@@ -7,7 +7,7 @@ use crate::{Slot, Time};
 
 /// Enough that a lane which finishes early has something to go on with. Keeping it low is what
 /// makes rounds grow with the load.
-pub(super) const MAX_ROUNDS: usize = 3;
+pub const MAX_ROUNDS: usize = 3;
 const MAX_SAMPLES: usize = 1024;
 const SAMPLE_GAP: Duration = Duration::from_millis(2);
 

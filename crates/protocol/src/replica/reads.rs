@@ -7,10 +7,12 @@ use bytes::Bytes;
 
 use crate::frontend::{Refusal, Response};
 use crate::message::{Message, Replies, ToBatcher};
+use crate::record::Record;
 use crate::value::Query;
-use crate::{Context, Epoch, NodeId, Note, Slot, Time, codec};
+use crate::{Context, Epoch, NodeId, Note, Principal, Slot, Time, codec};
 
-const MAX_WAITING_BYTES: usize = 32 << 20;
+/// The waiting reads may take this fraction of the replica's buffer limit.
+const QUEUES_PER_BUFFER: usize = 2;
 /// What a waiting batch takes beyond its queries.
 const OVERHEAD_BYTES: usize = 128;
 
@@ -28,16 +30,43 @@ pub(super) struct Reads {
     waiting: BTreeMap<(Slot, u64), Read>,
     arrivals: u64,
     bytes: usize,
+    /// What each tenant has added since the queue was last less than half full.
+    added_bytes: BTreeMap<Principal, usize>,
 }
 
 impl Reads {
-    pub fn admit(&mut self, read: Read, cx: &mut Context) {
-        if self.bytes >= MAX_WAITING_BYTES {
-            return read.refuse(Refusal::Overloaded, cx);
+    pub fn admit(&mut self, mut read: Read, cx: &mut Context) {
+        let limit = cx.settings.buffer_limit_bytes() / QUEUES_PER_BUFFER;
+        if self.bytes + read.size_bytes() <= limit / 2 {
+            self.added_bytes.clear();
+        } else {
+            let (kept, refused) = self.split_fairly(&read.queries, limit);
+            refuse(&refused, Refusal::Overloaded, cx);
+            read.queries = Bytes::copy_from_slice(&kept);
         }
-        self.bytes += read.size_bytes();
-        self.arrivals += 1;
-        self.waiting.insert((read.watermark, self.arrivals), read);
+        if !read.queries.is_empty() {
+            self.bytes += read.size_bytes();
+            self.arrivals += 1;
+            self.waiting.insert((read.watermark, self.arrivals), read);
+        }
+    }
+
+    /// Shares out the second half of the queue: a tenant may add to it only while it has added less
+    /// than is still free. Returns the queries to keep, and those to refuse.
+    #[cold]
+    fn split_fairly(&mut self, queries: &[u8], limit: usize) -> (Vec<u8>, Vec<u8>) {
+        let (mut kept, mut refused) = (Vec::new(), Vec::new());
+        for query in Record::each(queries).filter_map(Record::query) {
+            let (added, before) =
+                (self.added_bytes.entry(query.principal).or_default(), kept.len());
+            if *added + self.bytes + before < limit {
+                codec::append(&query, &mut kept);
+                *added += kept.len() - before + if before == 0 { OVERHEAD_BYTES } else { 0 };
+            } else {
+                codec::append(&query, &mut refused);
+            }
+        }
+        (kept, refused)
     }
 
     /// The next read whose watermark is no later than `slot`.
@@ -77,16 +106,20 @@ impl Read {
     }
 
     pub fn refuse(self, why: Refusal, cx: &mut Context) {
-        let mut refusals = BTreeMap::<NodeId, (Vec<_>, Vec<u8>)>::new();
-        for Query { reply_to, .. } in codec::decode_each(&self.queries).flatten() {
-            let (runs, bytes) = refusals.entry(reply_to.unbatcher).or_default();
-            let start = bytes.len();
-            codec::append(&Response::Refused { tag: reply_to.tag, why }, bytes);
-            runs.push((reply_to.conn, (bytes.len() - start) as u32));
-            cx.note(Note::ReadsRefused);
-        }
-        for (unbatcher, (runs, bytes)) in refusals {
-            cx.send(unbatcher, Message::Unbatcher(Replies { runs, bytes: bytes.into() }));
-        }
+        refuse(&self.queries, why, cx);
+    }
+}
+
+fn refuse(queries: &[u8], why: Refusal, cx: &mut Context) {
+    let mut refusals = BTreeMap::<NodeId, (Vec<_>, Vec<u8>)>::new();
+    for Query { reply_to, .. } in Record::each(queries).filter_map(Record::query) {
+        let (runs, bytes) = refusals.entry(reply_to.unbatcher).or_default();
+        let start = bytes.len();
+        codec::append(&Response::Refused { tag: reply_to.tag, why }, bytes);
+        runs.push((reply_to.conn, (bytes.len() - start) as u32));
+        cx.note(Note::ReadsRefused);
+    }
+    for (unbatcher, (runs, bytes)) in refusals {
+        cx.send(unbatcher, Message::Unbatcher(Replies { runs, bytes: bytes.into() }));
     }
 }

@@ -10,7 +10,7 @@ use crate::message::{Message, Replies, ToBatcher};
 use crate::value::Value;
 use crate::{Context, NodeId, Note, Role, Slot, Time};
 
-/// A round closes once it has this much of slots, or this much of reads. Each has an allowance of
+/// A round closes once it has this much of slots, or this much of reads. Each has a limit of
 /// its own, so that neither starves the other.
 const ROUND_SLOT_BYTES: usize = 512 << 10;
 const ROUND_READ_BYTES: usize = 256 << 10;
@@ -80,15 +80,23 @@ impl Replica {
         self.progress.observe(self.order.committed(), cx.now);
         while self.progress.has_room() {
             let mut round = Round::default();
-            self.take_slots(&mut round, cx);
+            let slot_bytes = self.take_slots(&mut round, cx);
             self.take_reads(&mut round, cx);
             round.repeat_halves = self.submitter.should_repeat(cx);
-            if round.slots.is_empty() && round.reads.is_empty() && !round.repeat_halves {
+            let is_empty = round.slots.is_empty() && round.reads.is_empty() && !round.repeat_halves;
+            if is_empty && !self.should_resume_reads(cx) {
                 return;
             }
+            round.budget = self.budgets.for_round(slot_bytes, cx);
+            round.has_deferred_reads = self.budgets.has_deferred_reads();
             self.progress.start_round(cx.now, round.repeat_halves);
             super::assign(Job::Run(Arc::new(round)), cx);
         }
+    }
+
+    /// Only idle lanes get a round for deferred reads alone, so new work waits behind at most one.
+    fn should_resume_reads(&mut self, cx: &mut Context) -> bool {
+        self.progress.is_idle() && self.budgets.needs_round(cx) && self.is_serving(cx)
     }
 
     pub(super) fn on_ran(&mut self, outcome: Outcome, cx: &mut Context) {
@@ -101,6 +109,7 @@ impl Replica {
             self.marks.on_own(mark, self.shard, cx);
         }
         self.send_replies(outcome.replies, cx);
+        self.budgets.on_charges(outcome.charges, cx);
         // Far behind, most halves have long been in the log. Any that are not get repeated.
         let serving = self.is_serving(cx);
         let send = serving || round.repeats_halves && self.marks.is_sound();
@@ -127,7 +136,8 @@ impl Replica {
         }
     }
 
-    fn take_slots(&mut self, round: &mut Round, cx: &mut Context) {
+    /// Returns their size.
+    fn take_slots(&mut self, round: &mut Round, cx: &mut Context) -> usize {
         let mut bytes = 0;
         while bytes < ROUND_SLOT_BYTES
             && let Some((slot, value)) = self.next_slot(cx)
@@ -141,6 +151,7 @@ impl Replica {
             bytes += value.size_bytes();
             round.slots.push((slot, value));
         }
+        bytes
     }
 
     fn next_slot(&mut self, cx: &mut Context) -> Option<(Slot, Value)> {

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use gridlog_executor::{Inline, Setup, Tuning};
+use gridlog_executor::{Inline, ReadLimits, Setup, Tuning};
 use gridlog_protocol::disk::{DiskEvent, DiskJob, Recovered};
 use gridlog_protocol::replica::{Event, Job};
 use gridlog_protocol::{NodeId, ShardId, Slot};
@@ -12,6 +12,9 @@ use rand::Rng;
 use super::process::Exit;
 use crate::env::Env;
 use crate::machine::{self, Chain};
+
+/// A lane answers one read a round, defers a few more and refuses the rest.
+const TINY_READ_LIMITS: ReadLimits = ReadLimits { answer_bytes: 1, queue_bytes: 64 << 10 };
 
 /// Small, so that every run goes through many segments.
 pub const VOTE_LOG: VoteLogOptions = VoteLogOptions {
@@ -57,7 +60,7 @@ impl Executor {
             first: env.scenario.first.clone(),
             lanes: env.rng.random_range(1..=3),
             tuning: if env.rng.random_bool(env.scenario.tiny_share) {
-                Tuning::tiny()
+                Tuning { reads: TINY_READ_LIMITS, ..Tuning::tiny() }
             } else {
                 Tuning::default()
             },

@@ -47,7 +47,7 @@ impl From<io::Error> for Exit {
 enum Input {
     Packet(Packet),
     Disk(DiskEvent),
-    Replica(replica::Event),
+    Replica(Box<replica::Event>),
 }
 
 pub struct Process {
@@ -153,7 +153,9 @@ impl Process {
             Task::Chores => {
                 self.use_votes(Votes::tend)?;
                 if let Some(executor) = &mut self.executor {
-                    self.inbox.extend(executor.checkpoint(env)?.into_iter().map(Input::Replica));
+                    self.inbox.extend(
+                        executor.checkpoint(env)?.into_iter().map(Box::new).map(Input::Replica),
+                    );
                 }
                 let next = env.now + PATIENCE.mul_f64(env.rng.random_range(0.5..1.5));
                 self.schedule(next, Task::Chores, env);
@@ -173,7 +175,7 @@ impl Process {
 
     fn execute(&mut self, env: &mut Env) -> Result<(), Exit> {
         let executor = self.executor.as_mut().expect("only a replica has such jobs");
-        self.inbox.extend(executor.run_one(env)?.into_iter().map(Input::Replica));
+        self.inbox.extend(executor.run_one(env)?.into_iter().map(Box::new).map(Input::Replica));
         if !executor.jobs.is_empty() {
             self.schedule_work(Task::Execute, env);
         }
@@ -244,7 +246,7 @@ impl Process {
             }
             Input::Replica(event) => {
                 env.trace(format_args!("{me} executor {event:?}"));
-                self.host.on_replica(event);
+                self.host.on_replica(*event);
             }
         }
     }

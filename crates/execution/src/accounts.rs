@@ -1,0 +1,139 @@
+//! What each tenant has spent of its read budget, on one thread and in one round.
+//!
+//! A read's cost is known only once it has been answered. So a tenant is served while it has any
+//! budget left, and overshoots by at most one read.
+
+use foldhash::fast::RandomState;
+use gridlog_protocol::replica::{Budget, Channel, Charges, Congestion, Cost, Tenants};
+use gridlog_protocol::{Principal, StateMachine};
+use indexmap::IndexMap;
+
+/// Decoding a query, finding its partition and addressing its answer.
+const QUERY_COST: Cost = 200;
+/// One of the lookups that [`StateMachine::lookups`] counts.
+const LOOKUP_COST: Cost = 30;
+
+/// What it costs to answer `query` from a state machine, apart from the bytes of the answer.
+#[inline]
+pub(crate) fn cost_of<S: StateMachine>(query: &[u8]) -> Cost {
+    QUERY_COST + LOOKUP_COST * S::lookups(query) as Cost + query.len() as Cost / 2
+}
+
+/// The account of one [`Channel`]. It is valid until the next round begins.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct AccountId(usize);
+
+/// Which reads are being answered.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Phase {
+    #[default]
+    New,
+    /// These go first and may take half of each limit, so that neither kind starves the other.
+    Deferred,
+}
+
+#[derive(Debug)]
+pub(crate) struct Accounts {
+    pub budget: Budget,
+    pub phase: Phase,
+    /// Everybody whose reads or writes this thread has seen.
+    pub tenants: Tenants,
+    pub reads_refused: u64,
+    /// What all tenants together may spend. A byte of answer costs one, so this bounds memory.
+    total_limit: Cost,
+    total: Cost,
+    // Clients choose part of these keys, so the hashers are random. No order depends on them.
+    spent: IndexMap<Principal, Cost, RandomState>,
+    channels: IndexMap<Channel, Account, RandomState>,
+    /// The channel that was opened last, which is often the next too.
+    last: usize,
+}
+
+#[derive(Debug)]
+struct Account {
+    /// The index of its tenant in `spent`.
+    tenant: usize,
+    congestion: Option<Congestion>,
+    answer_bytes: u64,
+}
+
+impl Default for Accounts {
+    fn default() -> Accounts {
+        let (budget, phase, tenants, spent, channels) = Default::default();
+        Accounts {
+            budget,
+            phase,
+            tenants,
+            reads_refused: 0,
+            total_limit: Cost::MAX,
+            total: 0,
+            spent,
+            channels,
+            last: 0,
+        }
+    }
+}
+
+impl Accounts {
+    /// One tenant gets at most half of `total_limit`, whatever the budget says.
+    pub fn begin_round(&mut self, budget: &Budget, total_limit: Cost) {
+        let per_tenant = budget.per_tenant.min(total_limit / 2);
+        self.budget = Budget { per_tenant, ..budget.clone() };
+        (self.tenants, self.total_limit, self.total) = (Tenants::None, total_limit, 0);
+        self.reads_refused = 0;
+        self.spent.clear();
+        self.channels.clear();
+    }
+
+    #[inline]
+    pub fn open(&mut self, channel: Channel) -> AccountId {
+        if self.channels.get_index(self.last).is_none_or(|(last, _)| *last != channel) {
+            self.last = self.channels.get_index_of(&channel).unwrap_or_else(|| self.add(channel));
+        }
+        AccountId(self.last)
+    }
+
+    /// Whether another read may be answered now.
+    #[inline]
+    pub fn can_read(&self, id: AccountId) -> bool {
+        let is_next_in_line = self.channels[id.0].congestion != Some(Congestion::Recent)
+            || self.phase == Phase::Deferred;
+        is_next_in_line && self.has_budget(id)
+    }
+
+    /// Whether there is budget left, and room in the channel's window.
+    #[inline]
+    pub fn has_budget(&self, id: AccountId) -> bool {
+        let account = &self.channels[id.0];
+        let scale = if self.phase == Phase::Deferred { 2 } else { 1 };
+        account.congestion != Some(Congestion::Full)
+            && self.spent[account.tenant] * scale <= self.budget.per_tenant
+            && self.total * scale <= self.total_limit
+    }
+
+    #[inline]
+    pub fn charge(&mut self, id: AccountId, work: Cost, answer_bytes: usize) {
+        let (account, answer_bytes) = (&mut self.channels[id.0], answer_bytes as u64);
+        account.answer_bytes += answer_bytes;
+        self.spent[account.tenant] += work + answer_bytes;
+        self.total += work + answer_bytes;
+    }
+
+    /// Says nothing of deferred reads, which are the lane's to report.
+    pub fn charges(&self) -> Charges {
+        let all = self.channels.iter().map(|(&channel, account)| (channel, account.answer_bytes));
+        let least = self.budget.least_reported_bytes.max(1);
+        let answer_bytes = all.filter(|&(_, bytes)| bytes >= least).collect();
+        let Accounts { tenants, reads_refused, .. } = *self;
+        Charges { tenants, answer_bytes, reads_refused, ..Charges::default() }
+    }
+
+    fn add(&mut self, channel: Channel) -> usize {
+        self.tenants.add(Tenants::One(channel.principal));
+        let entry = self.spent.entry(channel.principal);
+        let tenant = entry.index();
+        entry.or_default();
+        let congestion = self.budget.congestion_of(channel);
+        self.channels.insert_full(channel, Account { tenant, congestion, answer_bytes: 0 }).0
+    }
+}

@@ -1,0 +1,87 @@
+//! Reads that wait for a partition which a cross-partition transaction has locked.
+
+use std::collections::BTreeMap;
+
+use gridlog_protocol::value::{Query, ReplyTo};
+use gridlog_protocol::{PartitionId, Principal, Slot};
+
+use crate::shares::Shares;
+
+/// No more than this many of one tenant's reads wait for one partition.
+pub const MAX_WAITING_READS: usize = 1 << 13;
+
+pub(crate) struct WaitingReads {
+    /// None is empty.
+    queues: BTreeMap<(PartitionId, Principal), Queue>,
+    shares: Shares,
+}
+
+struct Queue {
+    /// The slot of the command that held the lock when the queue was last looked at.
+    held_at: Slot,
+    reads: Vec<WaitingRead>,
+    bytes: usize,
+}
+
+pub(crate) struct WaitingRead {
+    watermark: Slot,
+    partition: PartitionId,
+    principal: Principal,
+    reply_to: ReplyTo,
+    bytes: Vec<u8>,
+}
+
+impl WaitingReads {
+    pub fn new(limit_bytes: usize) -> WaitingReads {
+        WaitingReads { queues: BTreeMap::new(), shares: Shares::new(limit_bytes) }
+    }
+
+    /// Returns false if the query's tenant has used up its share of the room.
+    pub fn push(&mut self, query: &Query<'_>, watermark: Slot, held_at: Slot) -> bool {
+        let Query { partition, principal, reply_to, bytes } = *query;
+        let queue = self.queues.get(&(partition, principal));
+        let (count, queue_bytes) = queue.map_or((0, 0), |it| (it.reads.len(), it.bytes));
+        if count >= MAX_WAITING_READS || !self.shares.has_room(principal, queue_bytes) {
+            return false;
+        }
+        let empty = Queue { held_at, reads: Vec::new(), bytes: 0 };
+        let queue = self.queues.entry((partition, principal)).or_insert(empty);
+        let read = WaitingRead { watermark, partition, principal, reply_to, bytes: bytes.to_vec() };
+        queue.bytes += read.size_bytes();
+        self.shares.add(principal, read.size_bytes());
+        queue.reads.push(read);
+        true
+    }
+
+    /// Removes the reads whose partitions have now run everything up to their watermarks.
+    pub fn take_ready(
+        &mut self,
+        held_at: impl Fn(PartitionId) -> Option<Slot>,
+    ) -> Vec<WaitingRead> {
+        let mut ready = Vec::new();
+        self.queues.retain(|&(partition, principal), queue| {
+            let held_at = held_at(partition).unwrap_or(Slot::MAX);
+            if held_at != queue.held_at {
+                queue.held_at = held_at;
+                for read in queue.reads.extract_if(.., |read| read.watermark < held_at) {
+                    queue.bytes -= read.size_bytes();
+                    self.shares.remove(principal, read.size_bytes());
+                    ready.push(read);
+                }
+            }
+            !queue.reads.is_empty()
+        });
+        ready
+    }
+}
+
+impl WaitingRead {
+    pub fn query(&self) -> Query<'_> {
+        let WaitingRead { partition, principal, reply_to, .. } = *self;
+        Query { partition, principal, reply_to, bytes: &self.bytes }
+    }
+
+    fn size_bytes(&self) -> usize {
+        size_of::<WaitingRead>() + self.bytes.len()
+    }
+}
