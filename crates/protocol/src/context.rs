@@ -14,10 +14,14 @@ use crate::frontend::Response;
 use crate::latency::{Histogram, Stage};
 use crate::message::{Envelope, Message, ToLeader};
 use crate::status::ProcessStatus;
-use crate::{ConnId, Incarnation, Membership, NodeId, Note, Role, Settings, Ticket, Time, codec};
+use crate::{
+    ConnId, Epoch, Incarnation, Membership, NodeId, Note, Role, Settings, Ticket, Time, codec,
+};
 
 const PATIENCE_IN_ROUND_TRIPS: u32 = 3;
 const MOST_STRETCH: u32 = 20;
+/// How long a message from a later epoch keeps a node out of the elections of its own.
+const ABSTENTION_PATIENCES: u32 = 10;
 
 /// Something for the driver to do.
 #[derive(Debug)]
@@ -51,6 +55,8 @@ pub struct Context {
     pub(crate) to_self: VecDeque<Envelope>,
     /// A membership that a role has just seen chosen.
     pub(crate) announced: Option<Arc<Membership>>,
+    /// The highest epoch that a peer has shown to exist, and when one was last ahead of this node.
+    later_epoch: (Epoch, Time),
     /// A moving average.
     round_trip: Duration,
     wake: Time,
@@ -76,6 +82,7 @@ impl Context {
             rng,
             to_self: VecDeque::new(),
             announced: None,
+            later_epoch: Default::default(),
             round_trip: Duration::ZERO,
             wake: Time::NEVER,
             counts: [0; Note::COUNT],
@@ -105,6 +112,23 @@ impl Context {
             self.send(node, Message::Membership(next.clone()));
         }
         self.announced = Some(next);
+    }
+
+    /// A message has come from a node that is in this epoch.
+    pub(crate) fn hear_of(&mut self, epoch: Epoch) {
+        if epoch > self.membership.epoch {
+            self.later_epoch = (epoch.max(self.later_epoch.0), self.now);
+        }
+    }
+
+    /// Whether this node has lately had proof that its epoch has ended. If so it must neither ask
+    /// for promises nor give them: the acceptors that voted for the change may have forgotten it,
+    /// and an election would then revive the old grid. The proof lapses, because all who knew the
+    /// new membership may have died, and then only an election can find it.
+    pub(crate) fn has_heard_of_later_epoch(&self) -> bool {
+        let (epoch, heard) = self.later_epoch;
+        epoch > self.membership.epoch
+            && self.now.since(heard) < self.settings.patience * ABSTENTION_PATIENCES
     }
 
     /// Asks for another poll straight away.

@@ -48,8 +48,6 @@ pub(crate) struct Acceptor {
     /// The write that says that the disk is whole, if taking a seat has made it so.
     made_whole: Option<Ticket>,
     next_plea: Time,
-    /// The highest epoch that a peer has shown to exist, and when one was last ahead of this node.
-    rumour: (Epoch, Time),
 }
 
 /// A fetch that is waiting for the disk.
@@ -75,7 +73,6 @@ impl Acceptor {
             catch_up: None,
             inherited: Default::default(),
             next_plea: Time::default(),
-            rumour: Default::default(),
         }
     }
 
@@ -88,7 +85,8 @@ impl Acceptor {
             ToAcceptor::Watermark { ticket } => self.on_watermark(from, ticket, cx),
             ToAcceptor::Progress(progress) => self.ledger.advance(progress, cx),
             ToAcceptor::Ping { sent } => self.on_ping(from, sent, cx),
-            ToAcceptor::Probe { .. } | ToAcceptor::Prepare { .. } if self.is_outlived(cx) => {}
+            ToAcceptor::Probe { .. } | ToAcceptor::Prepare { .. }
+                if cx.has_heard_of_later_epoch() => {}
             ToAcceptor::Probe { ticket } => self.on_probe(from, ticket, cx),
             ToAcceptor::Prepare { ballot, incarnation, promised } => {
                 self.on_prepare(from, ballot, (incarnation, promised), cx);
@@ -107,21 +105,6 @@ impl Acceptor {
                 self.on_fetch(Load { from, asker, ticket, shard }, slots, cx);
             }
         }
-    }
-
-    pub fn hear_of(&mut self, epoch: Epoch, cx: &Context) {
-        if epoch > cx.membership.epoch {
-            self.rumour = (epoch.max(self.rumour.0), cx.now);
-        }
-    }
-
-    /// Whether its disk may be from an epoch that has ended, which an election would revive. The
-    /// doubt lapses, since those who knew may be gone, and then only an election finds the change.
-    fn is_outlived(&self, cx: &Context) -> bool {
-        let (epoch, heard) = self.rumour;
-        self.standing != Standing::Voter
-            && epoch > cx.membership.epoch
-            && cx.now.since(heard) < cx.settings.patience * 10
     }
 
     /// Votes unless a higher ballot has been promised. The reply leaves once the vote is on disk.

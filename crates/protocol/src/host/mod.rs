@@ -83,7 +83,7 @@ impl Host {
         if epoch != self.cx.membership.epoch {
             self.gossip(from, epoch < self.cx.membership.epoch);
             self.batcher.iter_mut().for_each(|batcher| batcher.hear_of(epoch));
-            self.acceptor.iter_mut().for_each(|acceptor| acceptor.hear_of(epoch, &self.cx));
+            self.cx.hear_of(epoch);
             // So whatever counts towards a quorum comes from the grid that it is counted in.
             if message.involves_acceptor() {
                 return;

@@ -79,6 +79,9 @@ impl Probe {
 
     /// Why there is no quorum, in words for an operator.
     pub fn obstacle(&self, cx: &Context) -> Option<String> {
+        if cx.has_heard_of_later_epoch() {
+            return Some("waiting to be told the membership of a later epoch".into());
+        }
         let grid = &cx.membership.grid;
         if grid.is_election_quorum(|node| self.standing(node)) {
             return None;

@@ -161,6 +161,7 @@ impl Leader {
 
     fn poll_probe(&mut self, motive: Motive, mut probe: Probe, cx: &mut Context) {
         let ready = probe.poll(cx)
+            && !cx.has_heard_of_later_epoch()
             && !matches!(motive, Motive::Rejoin(acceptor) if !probe.has_heard(acceptor));
         let usual_wait = cx.patience() * 3;
         if !ready {

@@ -124,6 +124,42 @@ fn bad_disks_do_not_revive_a_past_grid_while_they_hear_from_a_later_epoch() {
     assert_eq!(c.contents(), "x");
 }
 
+/// `a1` and `a2` choose a change that `a3` misses, and are then rolled back. All three and `l2` are
+/// cut off from the present, except that `hearer` gets greetings from it.
+fn tempt_a_past_grid(hearer: Option<&str>) -> Cluster {
+    let mut c = Cluster::new(Shape { spares: 3, ..MAJORITY });
+    c.commit("x");
+    let images = ["a1", "a2"].map(|node| (node, c.node(node).disk.clone()));
+    let successors = ["a4", "a5", "a6"].map(|node| c.id(node));
+    c.lose("* > a3 Accept");
+    c.lose("* > a3,l2 Membership");
+    c.reconfigure(|next| next.grid.columns[0] = successors.into()).unwrap();
+    c.commit("y");
+
+    c.lose("l1,p,b,r,u,a4,a5,a6 > a1,a2,a3,l2");
+    c.lose("a1,a2,a3,l2 > l1,p,b,r,u,a4,a5,a6");
+    c.run_ms(1500);
+    images.into_iter().for_each(|(node, image)| c.start_on(node, image));
+    for _ in 0..60 {
+        let hello = Envelope { epoch: Epoch(1), message: Message::Hello };
+        hearer.into_iter().for_each(|node| c.deliver(Sent::new("l1", node, hello.clone())));
+        c.run_ms(50);
+    }
+    c
+}
+
+/// The limit that `docs/guarantees.md` states. It shows that the next test could fail.
+#[test]
+fn a_past_grid_that_has_forgotten_the_change_and_hears_from_nobody_comes_back_to_life() {
+    assert!(tempt_a_past_grid(None).is_voter("a1"));
+}
+
+#[test]
+fn a_past_grid_stays_dead_if_its_leader_or_any_one_acceptor_hears_from_a_later_epoch() {
+    let is_revived = |hearer| (hearer, tempt_a_past_grid(Some(hearer)).is_voter("a1"));
+    assert_eq!(["a1", "a3", "l2"].map(is_revived), [("a1", false), ("a3", false), ("l2", false)]);
+}
+
 #[test]
 fn word_of_a_later_epoch_from_a_node_that_then_dies_only_delays_an_election() {
     let mut c = Cluster::new(MAJORITY);
