@@ -26,6 +26,8 @@ pub enum Event {
     Ambush(NodeId),
     /// The operator takes the next step with the shards.
     Reshard,
+    /// The next step towards reviving a past grid.
+    SteerTowardsRevival,
     /// Time to look at how the nodes are doing.
     Inspect,
 }

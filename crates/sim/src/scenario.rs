@@ -22,6 +22,10 @@ use crate::scripts::ScriptKind;
 
 const STATELESS: [Role; 4] = [Role::Batcher, Role::Leader, Role::Proxy, Role::Unbatcher];
 const TINY_SHARE: f64 = 0.8;
+/// The share of the seeds that try to bring a past grid back to life.
+const REVIVAL_SHARE: f64 = 0.15;
+/// That takes two changes of membership first, so their storms last at least this long.
+const REVIVAL_PATIENCES: u32 = 60;
 const LAST_EPOCH: Epoch = Epoch(500);
 /// The share of the seeds in which each script runs.
 const SCRIPT_SHARE: f64 = 0.25;
@@ -43,6 +47,7 @@ pub struct Scenario {
     /// The operator asks for no later epoch. Each new epoch draws ambushes, which may change the
     /// membership again, so without a limit some runs would never finish.
     pub last_epoch: Epoch,
+    pub steers_towards_revival: bool,
     /// When the faults end.
     pub calm_at: Time,
     pub clients: usize,
@@ -71,6 +76,8 @@ impl Scenario {
         let (faults, mut first) = (faults.collect(), layout(rng));
         let messages_per_second = pick(rng, [2_000, 20_000]);
         first.settings.session_ttl_ms = pick(rng, [3_000, 90_000, 90_000]);
+        let steers_towards_revival = rng.random_bool(REVIVAL_SHARE);
+        let least_storm = if steers_towards_revival { REVIVAL_PATIENCES } else { 0 };
         Scenario {
             faults,
             first: Arc::new(first),
@@ -89,7 +96,8 @@ impl Scenario {
             fault_gap: PATIENCE * pick(rng, [1, 3, 3, 8]),
             ambush_chance: pick(rng, [0.0, 0.03, 0.15]),
             last_epoch: LAST_EPOCH,
-            calm_at: Time::default() + PATIENCE * pick(rng, [15, 30, 30, 50, 100]),
+            steers_towards_revival,
+            calm_at: Time::default() + PATIENCE * pick(rng, [15, 30, 30, 50, 100]).max(least_storm),
             clients: rng.random_range(1..=4),
             think: PATIENCE * pick(rng, [1, 2, 2, 8]),
             read_share: pick(rng, [0.1, 0.5, 0.8]),
@@ -125,6 +133,7 @@ impl Scenario {
             fault_gap: PATIENCE * 1000,
             ambush_chance: 0.0,
             last_epoch: LAST_EPOCH,
+            steers_towards_revival: false,
             calm_at: Time::NEVER,
             clients: if loaded { 4 * batchers } else { 0 },
             think: PATIENCE / 10,

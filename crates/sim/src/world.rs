@@ -75,6 +75,9 @@ impl World {
         env.trace(format_args!("{:?}", env.scenario));
         env.agenda.add(env.now, Event::Inspect);
         env.agenda.add(env.now + PATIENCE * env.rng.random_range(0..6), Event::Fault);
+        if env.scenario.steers_towards_revival {
+            env.agenda.add(env.now + PATIENCE * 3, Event::SteerTowardsRevival);
+        }
         let mut actors = Vec::<Box<dyn Actor>>::new();
         for index in 0..env.scenario.actors() {
             actors.push(match index.checked_sub(env.scenario.clients) {
@@ -95,10 +98,10 @@ impl World {
         Ok(())
     }
 
-    /// Runs through the calm, until everything has come right.
+    /// Runs through the calm, until everything has come right or the guarantees have stopped.
     pub fn settle(mut self) -> Result<Env, Violation> {
         let mut events = 0;
-        while !self.is_over {
+        while !self.is_over && !self.env.oracle.revivals.is_beyond_the_guarantees {
             let (at, event) = self.env.agenda.pop().expect("there is always an inspection to come");
             self.env.now = at;
             events += 1;
@@ -111,6 +114,10 @@ impl World {
     /// Settles, and then makes the checks that need the whole run.
     pub fn run_to_end(self) -> Result<Run, Violation> {
         let mut env = self.settle()?;
+        if env.oracle.revivals.is_beyond_the_guarantees {
+            env.count("revivals_beyond_guarantees", 1);
+            return Ok(Run { counts: env.counts, fingerprint: env.fingerprint });
+        }
         env.oracle.history.check_pairs()?;
         env.oracle.check_watches()?;
         for backup in std::mem::take(&mut env.backups) {
@@ -158,9 +165,10 @@ impl World {
                 let next = if env.rng.random_bool(0.3) { env.soon(PATIENCE) } else { next };
                 env.agenda.add(next.min(env.scenario.calm_at), Event::Fault);
             }
-            Event::Ambush(_) | Event::Reshard if env.is_calm() => {}
+            Event::Ambush(_) | Event::Reshard | Event::SteerTowardsRevival if env.is_calm() => {}
             Event::Ambush(victim) => self.nemesis.strike(Some(victim), nodes, env),
             Event::Reshard => drop(self.nemesis.reshard(env)),
+            Event::SteerTowardsRevival => self.nemesis.steer_towards_revival(nodes, env),
             Event::Inspect => return self.inspect(),
         }
         Ok(())

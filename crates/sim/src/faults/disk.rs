@@ -1,53 +1,77 @@
 //! Faults that make a disk forget what it had synced.
 
+use std::sync::Arc;
+
+use gridlog_protocol::Membership;
+use gridlog_storage::fs::Snapshot;
 use gridlog_storage::{File, Fs, MemFs};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
-use super::budget::Remains;
 use super::{Fault, Nemesis, Nodes};
 use crate::agenda::Event;
 use crate::env::Env;
 use crate::node::{Ending, Node};
 
+/// A copy of all that a node keeps on disk.
+#[derive(Clone)]
+pub struct DiskImage {
+    files: Snapshot,
+    membership: Arc<Membership>,
+}
+
+impl DiskImage {
+    pub fn of(Node { disk, .. }: &Node) -> DiskImage {
+        DiskImage { files: disk.fs.snapshot(), membership: disk.membership.clone() }
+    }
+}
+
 impl Nemesis {
     /// Keeps a copy of each disk, and now and then takes a newer one.
-    pub(super) fn back_up(&mut self, nodes: &Nodes, env: &mut Env) {
-        for Node { id, disk, .. } in nodes.values() {
-            if !self.backups.contains_key(id) || env.rng.random_bool(0.15) {
-                self.backups.insert(*id, (disk.fs.snapshot(), disk.membership.clone()));
+    pub(super) fn take_images(&mut self, nodes: &Nodes, env: &mut Env) {
+        for node in nodes.values() {
+            if !self.images.contains_key(&node.id) || env.rng.random_bool(0.15) {
+                self.images.insert(node.id, DiskImage::of(node));
             }
         }
     }
 
+    /// Says whether the fault happened.
     pub(super) fn harm(&mut self, fault: Fault, node: &mut Node, env: &mut Env) -> bool {
-        let has_backup = self.backups.contains_key(&node.id) && !env.scenario.settings.trust_disks;
-        if fault == Fault::RollBack && !has_backup {
+        if !self.budget.allows_harm(node.id, &env.oracle.log) {
             return false;
         }
-        let backup = self.backups.get(&node.id).filter(|_| fault == Fault::RollBack);
-        let known = match fault {
-            Fault::Damage => &node.disk.membership,
-            _ => backup.map_or(&node.configured, |(_, membership)| membership),
-        };
-        let remains = Remains { epoch: known.epoch, is_empty: fault == Fault::Wipe };
-        if !self.budget.allows_harm(node.id, remains, &env.oracle.log) {
-            return false;
-        }
-        match fault {
-            Fault::Damage if !damage(node, env) => return false,
-            Fault::Damage => {}
-            _ => {
-                let blank = (Default::default(), node.configured.clone());
-                let (files, membership) = backup.cloned().unwrap_or(blank);
-                node.stop(Ending::PowerCut, env);
-                node.disk.fs.restore(files);
-                (node.disk.membership, node.disk.is_old) = (membership, backup.is_some());
+        match (fault, self.images.get(&node.id)) {
+            (Fault::Wipe, _) => self.replace_disk(node, None, env),
+            (Fault::RollBack, Some(image)) if !env.scenario.settings.trust_disks => {
+                self.replace_disk(node, Some(image.clone()), env);
             }
+            (Fault::Damage, _) if damage(node, env) => self.on_harmed(node, env),
+            _ => return false,
         }
-        node.disk.is_harmed = true;
-        self.budget.on_harm(node, remains, &env.oracle.log);
         true
+    }
+
+    /// Cuts the power, and puts the image on the disk or else empties it.
+    pub(super) fn replace_disk(
+        &mut self,
+        node: &mut Node,
+        image: Option<DiskImage>,
+        env: &mut Env,
+    ) {
+        node.stop(Ending::PowerCut, env);
+        node.disk.is_old = image.is_some();
+        let empty =
+            || DiskImage { files: Snapshot::default(), membership: node.configured.clone() };
+        let DiskImage { files, membership } = image.unwrap_or_else(empty);
+        node.disk.fs.restore(files);
+        node.disk.membership = membership;
+        self.on_harmed(node, env);
+    }
+
+    fn on_harmed(&mut self, node: &mut Node, env: &Env) {
+        node.disk.is_harmed = true;
+        self.budget.on_harm(node, &env.oracle.log);
     }
 }
 

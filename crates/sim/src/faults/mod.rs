@@ -3,6 +3,7 @@
 mod budget;
 mod disk;
 mod operator;
+mod revival;
 mod sharding;
 
 use std::collections::BTreeMap;
@@ -10,12 +11,13 @@ use std::sync::Arc;
 
 use gridlog_protocol::frontend::Admin;
 use gridlog_protocol::{Membership, NodeId, Role};
-use gridlog_storage::fs::Snapshot;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use strum::VariantArray;
 
 use self::budget::Budget;
+use self::disk::DiskImage;
+use self::revival::Past;
 use crate::agenda::{Event, Packet};
 use crate::connections::endpoint;
 use crate::env::{Env, PATIENCE};
@@ -65,7 +67,8 @@ pub type Nodes = BTreeMap<NodeId, Node>;
 #[derive(Default)]
 pub struct Nemesis {
     budget: Budget,
-    backups: BTreeMap<NodeId, (Snapshot, Arc<Membership>)>,
+    images: BTreeMap<NodeId, DiskImage>,
+    past: Option<Past>,
 }
 
 impl Nemesis {
@@ -74,7 +77,7 @@ impl Nemesis {
         let choice = env.scenario.faults.choose_weighted(&mut env.rng, |&(_, weight)| weight);
         let Ok(&(fault, _)) = choice else { return };
         let victim = target.unwrap_or_else(|| victim(fault, nodes, env));
-        self.back_up(nodes, env);
+        self.take_images(nodes, env);
         env.trace(format_args!("FAULT {fault:?} at {victim}"));
         let happened = match fault {
             Fault::Blackout => blackout(nodes, env),

@@ -1,6 +1,7 @@
 //! A machine: a disk, and at times a process.
 
 mod disks;
+mod hearing;
 mod process;
 
 use std::collections::BTreeMap;

@@ -17,6 +17,7 @@ use gridlog_transport::handshake::{Greeting, Identity, Reply};
 use rand::Rng;
 
 use super::disks::{Executor, Votes};
+use super::hearing::Hearing;
 use super::{Disk, Ending, Task};
 use crate::agenda::{Event, Packet, RunNumber};
 use crate::connections::CLUSTER;
@@ -60,6 +61,7 @@ pub struct Process {
     inbox: VecDeque<Input>,
     next_poll: Time,
     clients: BTreeSet<ConnId>,
+    hearing: Hearing,
     votes: Option<Votes>,
     executor: Option<Executor>,
 }
@@ -93,6 +95,7 @@ impl Process {
             inbox: VecDeque::new(),
             next_poll: Time::NEVER,
             clients: BTreeSet::new(),
+            hearing: Hearing::default(),
             votes,
             executor,
         };
@@ -208,6 +211,7 @@ impl Process {
         let wake = self.host.poll();
         self.poll_at(Time(env.now.0 + 1) + wake.since(self.host.cx.now), env);
         self.flush(disk, env)?;
+        self.hearing.end_round(env.now);
         if disk.membership.nodes.contains_key(&self.me()) { Ok(()) } else { Err(Exit::Removed) }
     }
 
@@ -226,6 +230,7 @@ impl Process {
             Input::Packet(Packet::Message(from, bytes)) => {
                 let envelope = codec::decode(&bytes).expect("what was encoded can be decoded");
                 env.trace(format_args!("{from} -> {me} {envelope:?}"));
+                self.hearing.on_message(&envelope, &self.host.cx);
                 self.host.on_message(from, envelope);
             }
             Input::Packet(Packet::LinkDown(peer)) => self.host.on_link_down(peer),
@@ -281,6 +286,7 @@ impl Process {
     }
 
     fn carry_out(&mut self, effect: Effect, disk: &mut Disk, env: &mut Env) -> Result<(), Exit> {
+        self.hearing.audit(&effect, &self.host.cx, &disk.audit, env)?;
         match effect {
             Effect::Send(to, envelope) => {
                 disk.audit.on_send(&envelope, &env.oracle.log)?;

@@ -6,7 +6,7 @@ use gridlog_protocol::disk::{Record, Recovered, Vote};
 use gridlog_protocol::message::{Envelope, Message, ToBatcher, ToLeader, ToProxy};
 use gridlog_protocol::{Ballot, Epoch, NodeId, Slot, Ticket};
 
-use super::{Log, Verdict, require};
+use super::{Log, Promiser, Verdict, require};
 
 pub struct AcceptorAudit {
     node: NodeId,
@@ -101,6 +101,17 @@ impl AcceptorAudit {
             }
         }
         Ok(())
+    }
+
+    /// How the acceptor stands towards the change in `slot`, counting what it has yet to sync.
+    pub fn as_promiser(&self, slot: Slot, had_heard: bool, log: &Log) -> Promiser {
+        let unsynced = self.unsynced.iter().filter_map(|(_, record)| match record {
+            Record::Vote(vote) if vote.slot == slot => Some(&vote.ballot),
+            _ => None,
+        });
+        let mut ballots = unsynced.chain(self.synced.votes.get(&slot));
+        let holds_the_change = ballots.any(|&ballot| log.is_for_chosen(slot, ballot));
+        Promiser { holds_the_change, is_whole: self.synced.whole, had_heard }
     }
 
     pub fn on_send(&mut self, Envelope { epoch, message }: &Envelope, log: &Log) -> Verdict {

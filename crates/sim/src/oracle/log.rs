@@ -65,6 +65,25 @@ impl Log {
         values.find_map(|(_, value)| value.membership()).unwrap_or(&self.memberships[0])
     }
 
+    /// The slot of the change that ended `epoch`, if it has ended.
+    pub fn end_of(&self, epoch: Epoch) -> Option<Slot> {
+        let slots = || self.decided.partition_point(|(governing, _)| *governing <= epoch);
+        (epoch < self.membership().epoch).then(|| Slot(slots() as u64))
+    }
+
+    /// A column that chose that change.
+    pub fn column_that_ended(&self, epoch: Epoch) -> Option<&[NodeId]> {
+        let (slot, grid) = (self.end_of(epoch)?, &self.memberships[epoch.0 as usize].grid);
+        let backed = |&node: &NodeId| self.backed_by(node, epoch).any(|it| it == slot);
+        grid.columns.iter().find(|column| column.iter().any(backed)).map(Vec::as_slice)
+    }
+
+    /// Whether a vote in this slot and ballot is for the value that was chosen.
+    pub fn is_for_chosen(&self, slot: Slot, ballot: Ballot) -> bool {
+        let decided = self.decided.get(slot.0 as usize - 1).map(|(_, value)| value);
+        self.proposals.get(&(slot, ballot)).is_some_and(|it| Some(&it.value) == decided)
+    }
+
     /// The last position that the slots up to `slot` take.
     pub fn last_position_at(&self, slot: Slot) -> Position {
         let batches = self.decided[..slot.0 as usize].iter().flat_map(|(_, it)| it.batches());

@@ -7,6 +7,7 @@ mod acceptor;
 mod feed;
 mod history;
 mod log;
+mod revival;
 
 use std::sync::Arc;
 
@@ -17,6 +18,7 @@ pub use self::feed::Subject;
 use self::feed::Watched;
 pub use self::history::{History, Request};
 pub use self::log::Log;
+pub use self::revival::{Promiser, Revivals};
 
 /// What a run can be found to have broken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -59,6 +61,7 @@ pub type Verdict = Result<(), Violation>;
 pub struct Oracle {
     pub log: Log,
     pub history: History,
+    pub revivals: Revivals,
     watches: Vec<Watched>,
 }
 
@@ -67,6 +70,7 @@ impl Oracle {
         Oracle {
             log: Log::new(first, restored_at),
             history: History::default(),
+            revivals: Revivals::default(),
             watches: Vec::new(),
         }
     }

@@ -3,7 +3,7 @@ use std::time::Duration;
 use gridlog_protocol::{NodeId, Role, Slot};
 use gridlog_storage::Fs;
 
-use super::{Budget, Remains};
+use super::Budget;
 use crate::episodes::{FEW_CLIENTS, warmed_up};
 use crate::node::Ending;
 use crate::world::World;
@@ -28,10 +28,9 @@ fn damage_a_replica_and_restart_it_later(seed: u64) -> bool {
     let mut world = warmed_up(seed, FEW_CLIENTS).unwrap();
     let replicas: Vec<_> = world.env.scenario.first.with_role(Role::Replica).collect();
     let (damaged, peer, mut budget) = (replicas[0], replicas[1], Budget::default());
-    let remains = Remains { epoch: Default::default(), is_empty: false };
-    assert!(budget.allows_harm(peer, remains, &world.env.oracle.log));
+    assert!(budget.allows_harm(peer, &world.env.oracle.log));
 
-    budget.on_harm(&world.nodes[&damaged], remains, &world.env.oracle.log);
+    budget.on_harm(&world.nodes[&damaged], &world.env.oracle.log);
     let end_at_damage = world.env.oracle.log.end();
     world.run_until(world.env.now + UNNOTICED_FOR).unwrap();
     let reported = durable(&world, damaged).unwrap();
@@ -48,7 +47,7 @@ fn damage_a_replica_and_restart_it_later(seed: u64) -> bool {
         budget.review(&world.nodes[&damaged]);
         let holds = durable(&world, damaged).unwrap_or_default();
         was_between |= (end_at_damage..reported).contains(&holds);
-        if budget.allows_harm(peer, remains, &world.env.oracle.log) {
+        if budget.allows_harm(peer, &world.env.oracle.log) {
             assert!(holds >= reported, "seed {seed}: good at {holds}, but it reported {reported}");
             return was_between;
         }

@@ -1,0 +1,78 @@
+//! Watches for elections in an epoch that has ended.
+//!
+//! Such an election is harmless if a promiser still holds its vote for the change that ended the
+//! epoch. If none does, it revives the past grid. `docs/guarantees.md` gives three conditions under
+//! which that cannot be prevented, and this checks those three and no others.
+
+use std::collections::BTreeMap;
+
+use gridlog_protocol::{Ballot, Grid, NodeId};
+
+use super::{Log, Verdict, require};
+
+#[derive(Default)]
+pub struct Revivals {
+    elections: BTreeMap<Ballot, Election>,
+    /// All three conditions have held at once, so nothing is promised of the rest of the run.
+    pub is_beyond_the_guarantees: bool,
+}
+
+struct Election {
+    leader_had_heard: bool,
+    promisers: BTreeMap<NodeId, Promiser>,
+}
+
+/// An acceptor at the moment when it promised.
+#[derive(Clone, Copy, Debug)]
+pub struct Promiser {
+    pub holds_the_change: bool,
+    /// Its disk is not plainly empty or damaged.
+    pub is_whole: bool,
+    /// It had lately had a message from a node of a later epoch.
+    pub had_heard: bool,
+}
+
+impl Revivals {
+    /// The leader of `ballot` has asked for promises. Only the first time counts.
+    pub fn on_prepare(&mut self, ballot: Ballot, leader_had_heard: bool) {
+        let promisers = BTreeMap::new();
+        self.elections.entry(ballot).or_insert(Election { leader_had_heard, promisers });
+    }
+
+    /// Only for a ballot whose epoch has ended.
+    pub fn on_promise(&mut self, ballot: Ballot, by: NodeId, it: Promiser, log: &Log) -> Verdict {
+        // A repeated vote is also written as a promise.
+        let Some(election) = self.elections.get_mut(&ballot) else { return Ok(()) };
+        election.promisers.entry(by).or_insert(it);
+        let grid = &log.memberships()[ballot.epoch.0 as usize].grid;
+        let Some(column) = log.column_that_ended(ballot.epoch) else { return Ok(()) };
+        if !election.misses_the_change(grid, column) {
+            return Ok(());
+        }
+        // The first two conditions hold. The third is that nobody had heard of a later epoch.
+        let informed = column.iter().find(|node| election.promisers[node].had_heard);
+        let informed = informed.or(election.leader_had_heard.then_some(&ballot.leader));
+        require!(
+            Agreement,
+            informed.is_none(),
+            "ballot {ballot} revives a past grid, though {informed:?} had heard of a later epoch"
+        );
+        self.is_beyond_the_guarantees = true;
+        Ok(())
+    }
+}
+
+impl Election {
+    /// Whether all of the column that chose the change have promised, and enough of every other,
+    /// with no sign among them that anything has been forgotten.
+    fn misses_the_change(&self, grid: &Grid, chooser: &[NodeId]) -> bool {
+        let promisers = |column: &[NodeId]| -> Vec<&Promiser> {
+            column.iter().filter_map(|node| self.promisers.get(node)).collect()
+        };
+        let of_chooser = promisers(chooser);
+        of_chooser.len() == chooser.len()
+            && of_chooser.iter().filter(|it| !it.is_whole).count() < grid.write_quorum
+            && self.promisers.values().all(|it| !it.holds_the_change)
+            && grid.columns.iter().all(|column| promisers(column).len() >= grid.read_quorum())
+    }
+}
