@@ -33,7 +33,7 @@ mod waiting;
 pub use allowance::Allowance;
 pub use awaited::Backlog;
 pub use common::{CommonState, CommonStateOfRelease01};
-pub use feed::DEFAULT_FEED_BYTES;
+pub use feed::{DEFAULT_FEED_BYTES, DEFAULT_FEED_PAGE_COST};
 pub use held::MAX_HELD_COMMANDS;
 pub use image::Image;
 pub use lane::{Lane, LaneConfig, Leftovers, ReadLimits, lane_of};

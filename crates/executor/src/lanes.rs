@@ -222,8 +222,10 @@ impl<S: StateMachine> Cell<S> {
         let &Setup { me, shard, lanes: count, .. } = setup;
         let lane = Lane::new(LaneConfig { me, shard, index, count }, common.clone());
         let lane = lane.with_backlog_limit(backlogs.share());
-        let lane =
-            lane.with_feed_limit(setup.tuning.feed_bytes).with_read_limits(setup.tuning.reads);
+        let lane = lane
+            .with_feed_limit(setup.tuning.feed_bytes)
+            .with_feed_page_cost(setup.tuning.feed_page_cost)
+            .with_read_limits(setup.tuning.reads);
         Cell { lane, output: Output::default(), gauge: Gauge::new(setup.tuning.state_limit_bytes) }
     }
 }

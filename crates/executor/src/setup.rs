@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gridlog_execution::ReadLimits;
+use gridlog_protocol::replica::Cost;
 use gridlog_protocol::{Membership, NodeId, ShardId};
 
 #[derive(Clone, Debug)]
@@ -44,6 +45,8 @@ pub struct Tuning {
     pub state_limit_bytes: u64,
     /// How much memory the change feed may take.
     pub feed_bytes: u64,
+    /// The work after which a page of the change feed ends.
+    pub feed_page_cost: Cost,
     /// How much memory answers and waiting reads may take.
     pub reads: ReadLimits,
     /// How long one lane's replies wait for the other lanes', with which they could share packets.
@@ -66,6 +69,7 @@ impl Default for Tuning {
             compaction_bytes_per_second: 48 << 20,
             state_limit_bytes: u64::MAX,
             feed_bytes: gridlog_execution::DEFAULT_FEED_BYTES,
+            feed_page_cost: gridlog_execution::DEFAULT_FEED_PAGE_COST,
             reads: ReadLimits::default(),
             reply_wait: Duration::from_millis(1),
         }
@@ -86,6 +90,7 @@ impl Tuning {
             chunk_bytes: 256,
             parcel_bytes: 1024,
             awaited_backlog_bytes: 1024,
+            feed_page_cost: 200,
             ..Tuning::default()
         }
     }

@@ -8,7 +8,10 @@ mod changes;
 mod watches;
 
 pub(crate) use changes::Changes;
+use gridlog_protocol::replica::Cost;
 pub(crate) use watches::Watches;
 
 /// How much memory a replica gives to recorded changes, unless it is told otherwise.
 pub const DEFAULT_FEED_BYTES: u64 = 256 << 20;
+/// The work after which a page of changes ends, so that no watcher holds up a lane for long.
+pub const DEFAULT_FEED_PAGE_COST: Cost = 200_000;

@@ -11,8 +11,6 @@ use super::Lane;
 use crate::feed::Changes;
 use crate::partition::Partition;
 
-/// A page ends once it has cost this much, whether or not the filter has let anything through.
-const PAGE_COST: Cost = 200_000;
 /// Merging and filtering one change, apart from its bytes and the filter's.
 const CHANGE_COST: Cost = 60;
 /// Looking at a partition to see whether it has anything new.
@@ -28,6 +26,12 @@ impl<S: StateMachine> Lane<S> {
     /// Sets how much memory the whole replica gives to recorded changes.
     pub fn with_feed_limit(self, feed_bytes: u64) -> Self {
         Lane { feed_bytes, ..self }
+    }
+
+    /// Sets the cost at which a page ends, whether or not the filter has let anything through.
+    pub fn with_feed_page_cost(self, feed_page_cost: Cost) -> Self {
+        assert!(feed_page_cost > 0, "a page must be able to hold one change");
+        Lane { feed_page_cost, ..self }
     }
 
     /// Appends the answer to `scratch`, and returns the cost of the search. The question was sent
@@ -50,11 +54,12 @@ impl<S: StateMachine> Lane<S> {
         let page = self.sources(scope, after).map(|(sources, ready)| match after {
             None => (self.common.last_position(), false),
             Some(after) => {
-                let scan = merge::<S>(&sources, after, ready.min(until), filter, &mut entries);
+                let (through, most) = (ready.min(until), self.feed_page_cost);
+                let scan = merge::<S>(&sources, after, through, filter, most, &mut entries);
                 cost += SOURCE_COST * sources.len() as Cost + scan.cost;
                 match scan.cut_after {
                     Some(cut) => (cut, true),
-                    None => (ready.min(until).max(after), until < ready),
+                    None => (through.max(after), until < ready),
                 }
             }
         });
@@ -158,6 +163,7 @@ fn merge<S: StateMachine>(
     after: Position,
     through: Position,
     filter: &[u8],
+    page_cost: Cost,
     entries: &mut Vec<u8>,
 ) -> Scan {
     let mut streams: Vec<_> = sources.iter().map(|changes| changes.after(after)).collect();
@@ -173,7 +179,7 @@ fn merge<S: StateMachine>(
         if position == last {
             continue;
         }
-        if cost >= PAGE_COST {
+        if cost >= page_cost {
             return Scan { cut_after: Some(last), cost };
         }
         cost += CHANGE_COST + (change.len() + filter.len()) as Cost;

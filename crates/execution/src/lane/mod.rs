@@ -11,6 +11,7 @@ mod write;
 use gridlog_protocol::cache::fetch_span;
 use gridlog_protocol::memory::Usage;
 use gridlog_protocol::record::{Record, Records};
+use gridlog_protocol::replica::Cost;
 use gridlog_protocol::replica::Measurement;
 use gridlog_protocol::status::Mark;
 use gridlog_protocol::value::{Batch, Value};
@@ -26,7 +27,9 @@ use crate::deferred::DeferredReads;
 use crate::output::{Halves, Sink};
 use crate::partition::{Partition, Point};
 use crate::waiting::WaitingReads;
-use crate::{Allowance, CommonState, DEFAULT_FEED_BYTES, Hasher, Image, Output};
+use crate::{
+    Allowance, CommonState, DEFAULT_FEED_BYTES, DEFAULT_FEED_PAGE_COST, Hasher, Image, Output,
+};
 
 /// A mark is taken at each slot in which log time crosses a multiple of this.
 const MARK_INTERVAL_MS: u64 = 500;
@@ -65,6 +68,7 @@ pub struct Lane<S> {
     /// How far sweeping has come, in partitions times milliseconds.
     swept: u64,
     feed_bytes: u64,
+    feed_page_cost: Cost,
     /// How much has been recorded for the change feed since it was last trimmed.
     untrimmed_bytes: u64,
     /// A bit for each partition that this lane owns in that epoch. Made when a watcher needs it,
@@ -92,6 +96,7 @@ impl<S: StateMachine> Lane<S> {
             departed: Vec::new(),
             swept: 0,
             feed_bytes: DEFAULT_FEED_BYTES,
+            feed_page_cost: DEFAULT_FEED_PAGE_COST,
             untrimmed_bytes: 0,
             partition_map: Default::default(),
             scratch: Vec::new(),

@@ -1,7 +1,9 @@
 //! Follows the change feed with the production cursor, and reports all that it sees to the oracle.
 
-use gridlog_client::{Feed, Reader, WatchError};
-use gridlog_protocol::feed::Scope;
+use std::time::{Duration, Instant};
+
+use gridlog_client::{Failure, Feed, Reader, WatchError};
+use gridlog_protocol::feed::{self, Miss, Scope};
 use gridlog_protocol::{PartitionId, Position, codec};
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -17,7 +19,8 @@ pub async fn run(io: Io) -> Verdict {
     io.idle(PATIENCE * 10).await;
     let (mut subject, mut resume_after) = (io.env(draw_subject).await, None);
     loop {
-        let opened = Feed::open(io.clone(), subject.scope, subject.filter.into(), resume_after);
+        let opened =
+            Feed::open(Counting(io.clone()), subject.scope, subject.filter.into(), resume_after);
         let ending = match opened.await {
             Ok(feed) => follow(&io, feed, subject, resume_after).await?,
             Err(error) => Ending::Failed(error),
@@ -43,7 +46,7 @@ enum Ending {
 
 async fn follow(
     io: &Io,
-    mut feed: Feed<Io>,
+    mut feed: Feed<Counting>,
     subject: Subject,
     resumed_after: Option<Position>,
 ) -> Result<Ending, Violation> {
@@ -73,6 +76,37 @@ async fn follow(
         }
     }
     Ok(Ending::CaughtUp)
+}
+
+/// Counts the kinds of answer that the cursor deals with out of sight.
+struct Counting(Io);
+
+impl Reader for Counting {
+    async fn read(&self, partition: PartitionId, query: &[u8]) -> Result<Vec<u8>, Failure> {
+        let answer = self.0.read(partition, query).await?;
+        match feed::decode_page(&answer) {
+            Ok(Ok(page)) if page.more && !page.entries.is_empty() => {
+                self.0.count("feed_pages_cut", 1)
+            }
+            Ok(Err(Miss::KeptAfter(..))) => self.0.count("feed_replica_lacked", 1),
+            _ => {}
+        }
+        let is_moving = |env: &mut Env| env.oracle.log.membership().placement.target.is_some();
+        self.0.count("feed_pages_during_moves", self.0.env(is_moving).await.into());
+        Ok(answer)
+    }
+
+    fn timeout(&self) -> Duration {
+        self.0.timeout()
+    }
+
+    fn now(&self) -> Instant {
+        self.0.now()
+    }
+
+    async fn sleep_until(&self, deadline: Instant) {
+        self.0.sleep_until(deadline).await;
+    }
 }
 
 fn draw_subject(env: &mut Env) -> Subject {
