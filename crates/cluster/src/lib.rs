@@ -13,6 +13,7 @@ mod file;
 pub mod hosts;
 mod layout;
 mod local;
+pub mod memory;
 mod ports;
 mod process;
 mod sizing;

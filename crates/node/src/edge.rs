@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use gridlog_protocol::access::Credentials;
-use gridlog_protocol::codec::Malformed;
 use gridlog_protocol::message::Envelope;
-use gridlog_protocol::{ConnId, Host, NodeId};
+use gridlog_protocol::tenants::{Cost, Served, Turn};
+use gridlog_protocol::{ConnId, Host, NodeId, Principal};
 use gridlog_transport::Handler;
 use gridlog_transport::tls::Holder;
 
@@ -31,12 +31,20 @@ impl Handler for Edge {
         self.host.on_client_open(conn, credentials);
     }
 
+    fn next_turn(&mut self, tenant: Principal) -> Turn {
+        self.host.next_turn(tenant)
+    }
+
     fn on_client_backlog(&mut self, wait: Duration) {
         self.host.on_client_backlog(wait);
     }
 
-    fn on_client_frame(&mut self, conn: ConnId, frame: &[u8]) -> Result<(), Malformed> {
-        self.host.on_client_frame(conn, frame, |process| self.gauges.read(process))
+    fn on_client_requests(&mut self, conn: ConnId, requests: &mut &[u8], budget: Cost) -> Served {
+        self.host.on_client_requests(conn, requests, budget, |process| self.gauges.read(process))
+    }
+
+    fn charge(&mut self, tenant: Principal, cost: Cost) {
+        self.host.charge(tenant, cost);
     }
 
     fn on_client_close(&mut self, conn: ConnId) {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use gridlog_client::Cluster;
+use gridlog_cluster::memory::ClientLimits;
 use gridlog_cluster::{Config, raise_file_limit};
 use gridlog_executor::{ReadLimits, Setup, Threaded, Tuning};
 use gridlog_protocol::{
@@ -109,7 +110,13 @@ fn listen(
     if tls.is_none() && !address.ip().is_loopback() && !options.insecure {
         return Err(NodeError::Insecure(address));
     }
-    let limits = Limits::new(socket_budget(member), config.settings().patience);
+    let clients = ClientLimits::of(member);
+    let limits = Limits {
+        clients: clients.connections.filter(|_| tls.is_some()).unwrap_or(usize::MAX),
+        tenant_bytes: clients.tenant_bytes,
+        all_clients_bytes: clients.all_bytes,
+        ..Limits::new(socket_budget(member), config.settings().patience)
+    };
     let identity = Identity {
         cluster: config.cluster,
         machine: config.machine,

@@ -30,6 +30,14 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
     }
 }
 
+/// Decodes a value from the front of `bytes`, and leaves the rest there.
+#[inline]
+pub fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, Malformed> {
+    let value;
+    (value, *bytes) = postcard::take_from_bytes(bytes)?;
+    Ok(value)
+}
+
 /// Decodes values that were appended one after another. Ends after the first error.
 pub fn decode_each<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Each<'a, T> {
     Each { rest: bytes, item: PhantomData }

@@ -57,6 +57,8 @@ pub struct Context {
     pub(crate) announced: Option<Arc<Membership>>,
     /// The highest epoch that a peer has shown to exist, and when one was last ahead of this node.
     later_epoch: (Epoch, Time),
+    /// The size of all answers so far. Whoever asked for them is charged the increase.
+    pub(crate) answered_bytes: usize,
     /// A moving average.
     round_trip: Duration,
     wake: Time,
@@ -83,6 +85,7 @@ impl Context {
             to_self: VecDeque::new(),
             announced: None,
             later_epoch: Default::default(),
+            answered_bytes: 0,
             round_trip: Duration::ZERO,
             wake: Time::NEVER,
             counts: [0; Note::COUNT],
@@ -137,7 +140,9 @@ impl Context {
     }
 
     pub fn answer(&mut self, conn: ConnId, response: &Response) {
-        self.effects.push(Effect::Answer(conn, codec::encode(response).into()));
+        let encoded = codec::encode(response);
+        self.answered_bytes += encoded.len();
+        self.effects.push(Effect::Answer(conn, encoded.into()));
     }
 
     /// Each is higher than the one before.

@@ -6,7 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::replica::{Answer, Question};
 use crate::status::Status;
-use crate::{ClientId, ConnId, Epoch, Membership, NodeId, PartitionId, Principal, Route, Seq, Tag};
+use crate::{
+    ClientId, ConnId, Epoch, Membership, NodeId, PartitionId, Principal, Route, Seq, Tag, codec,
+};
 
 /// No command or query is larger.
 pub const MAX_COMMAND_BYTES: usize = 256 << 10;
@@ -52,7 +54,8 @@ pub enum Request<'a> {
         tag: Tag,
     },
     /// Tells a batcher where results should go: the `conn` that this unbatcher's welcome named.
-    /// It must come before any write, read or session, and may be repeated.
+    /// It must come before any write, read or session, and may be repeated. Knowing `conn` is the
+    /// only proof of owning it: it is random, and no client but its own is ever told it.
     Attach {
         unbatcher: NodeId,
         conn: ConnId,
@@ -73,6 +76,16 @@ pub enum Request<'a> {
 }
 
 impl Request<'_> {
+    /// The place of [`Request::Admin`] among the variants, which is how it is encoded.
+    const ADMIN_VARIANT: u32 = 7;
+
+    /// The tag of the request at the front of `bytes` if it is an order, without decoding the order.
+    #[inline]
+    pub(crate) fn tag_of_order(mut bytes: &[u8]) -> Option<Tag> {
+        let is_order = codec::take(&mut bytes) == Ok(Request::ADMIN_VARIANT);
+        is_order.then(|| codec::take(&mut bytes).ok())?
+    }
+
     /// `None` if the request has no response.
     pub fn tag(&self) -> Option<Tag> {
         match *self {

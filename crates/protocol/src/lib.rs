@@ -45,6 +45,7 @@ pub mod record;
 pub mod replica;
 pub mod settings;
 pub mod status;
+pub mod tenants;
 #[cfg(test)]
 mod testing;
 pub mod time;

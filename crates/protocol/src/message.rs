@@ -10,6 +10,7 @@ use crate::disk::{Vote, VoteHeader};
 use crate::grid::Standing;
 use crate::replica::{Answer, Freight, Question, Receipt};
 use crate::status::Mark;
+use crate::tenants::Census;
 use crate::value::{Batch, Stamp, Value};
 use crate::{
     Ballot, ConnId, Epoch, Incarnation, Membership, NodeId, Role, ShardId, Slot, Ticket, Time,
@@ -41,6 +42,8 @@ pub enum Message {
     Hello,
     /// From a replica to an unbatcher, behind the replies that it covers: send this back.
     AskReceipt(Receipt),
+    /// Between batchers and leader nodes: which tenants are active.
+    Tenants(Census),
 }
 
 impl Message {
@@ -67,6 +70,7 @@ impl Message {
             Message::Batcher(message) => matches!(message, ToBatcher::Returned { .. }),
             Message::Replica(_) | Message::Unbatcher(_) | Message::AskReceipt(_) => true,
             Message::Leader(_) | Message::Membership(_) | Message::Hello => false,
+            Message::Tenants(_) => false,
         }
     }
 }

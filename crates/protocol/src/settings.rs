@@ -12,6 +12,9 @@ pub struct Settings {
     pub patience: Duration,
     /// Batches grow so that a batcher or a proxy sends about this many messages a second at most.
     pub messages_per_second: u32,
+    /// While several tenants are active, those whose requests meet a longer queue than this are
+    /// slowed down. A longer one gives heavy tenants more throughput, and light ones more latency.
+    pub shared_queue_delay: Duration,
     /// How long trimming waits for a replica that is down or behind, while there is room.
     pub trim_slack: Duration,
     /// Take it that no acceptor's disk is ever rolled back, as classic Paxos does.
@@ -43,6 +46,7 @@ impl Default for Settings {
         Settings {
             patience: Duration::from_millis(100),
             messages_per_second: 20_000,
+            shared_queue_delay: Duration::from_micros(1000),
             trim_slack: Duration::from_secs(20),
             trust_disks: false,
             state_limit_bytes: u64::MAX,

@@ -89,6 +89,7 @@ impl Scenario {
                 state_limit_bytes: if rng.random_bool(0.1) { 2_000 } else { u64::MAX },
                 // The runs with large batches have windows that a few answers fill.
                 answer_window_bytes: if messages_per_second == 2_000 { 16 } else { 512 << 10 },
+                ..Settings::default()
             },
             weather: if rng.random_bool(0.3) { Weather::FAIR } else { Weather::draw(rng) },
             disk_delay: Duration::from_millis(pick(rng, [1, 10, 60])),

@@ -83,9 +83,9 @@ impl Deframer {
         Deframer { limit, partial: Vec::new() }
     }
 
-    /// The bytes of an unfinished frame that it holds.
+    /// The memory that it holds for an unfinished frame.
     pub fn held_bytes(&self) -> usize {
-        self.partial.len()
+        self.partial.capacity()
     }
 
     /// Calls `on_frame` with each payload that `bytes` completes, and stops at the first error.

@@ -1,4 +1,7 @@
-//! Who is refused when there is too much load: those who have had the most, first.
+//! Admission control: which requests are refused when there is too much load.
+//!
+//! The connections that have had the most are refused first. Those of a tenant that is staying
+//! within its [rate](crate::tenants) are refused last, since that tenant is not the cause.
 
 use super::pressure::Pressure;
 use super::throttle::Throttle;
@@ -80,13 +83,16 @@ impl Admission {
         partition: PartitionId,
         bytes: usize,
         pressure: Pressure,
+        is_light_tenant: bool,
     ) -> Result<(), Refusal> {
         if usage.window != self.window {
             *usage = Usage { window: self.window, requests: 0 };
             self.clients += 1;
         }
         let of_partition = &mut self.by_partition[usize::from(partition.0) % PARTITION_BUCKETS];
-        let busy = (usage.requests >= self.client_share, *of_partition >= self.partition_share);
+        // Another tenant may have so many connections that each looks quieter than this one.
+        let is_busy = usage.requests >= self.client_share && !is_light_tenant;
+        let busy = (is_busy, *of_partition >= self.partition_share);
         let limit = match busy {
             (true, _) if !self.throttle.has_room(pressure) => Pressure::None,
             (true, true) => Pressure::Rising,
@@ -103,8 +109,13 @@ impl Admission {
     }
 
     /// For opening or renewing a session, which is for no partition in particular.
-    pub fn admit_upkeep(&mut self, usage: &mut Usage, pressure: Pressure) -> Result<(), Refusal> {
-        self.admit(usage, PartitionId(0), 0, pressure)
+    pub fn admit_upkeep(
+        &mut self,
+        usage: &mut Usage,
+        pressure: Pressure,
+        is_light_tenant: bool,
+    ) -> Result<(), Refusal> {
+        self.admit(usage, PartitionId(0), 0, pressure, is_light_tenant)
     }
 
     /// A client's share is half the last window's mean, so lasting pressure halves it each time.

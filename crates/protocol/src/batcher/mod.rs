@@ -3,6 +3,7 @@
 mod admission;
 mod outbox;
 mod pressure;
+mod queueing;
 mod reads;
 mod shards;
 mod throttle;
@@ -22,6 +23,7 @@ use self::watches::Watches;
 use self::writes::Writes;
 use crate::frontend::{MAX_COMMAND_BYTES, Refusal, Request, Response};
 use crate::message::ToBatcher;
+use crate::tenants::{Admitted, Paths, Sender};
 use crate::value::{Command, Common, Query, ReplyTo};
 use crate::{
     ClientId, ConnId, Context, Epoch, NodeId, Note, Principal, Role, Route, Seq, Tag, Time,
@@ -44,6 +46,8 @@ pub(crate) struct Batcher {
 struct Client {
     principal: Principal,
     unbatcher: NodeId,
+    /// Whether the membership has such an unbatcher.
+    is_routable: bool,
     /// Its connection to the unbatcher.
     conn: ConnId,
     /// The session last renewed for it, and when that is next due.
@@ -58,11 +62,19 @@ impl Client {
     }
 
     /// Logs that the session is alive, unless that was done a moment ago.
-    fn renew(&mut self, client: ClientId, floor: Seq, writes: &mut Writes, cx: &Context) {
+    fn renew(
+        &mut self,
+        client: ClientId,
+        floor: Seq,
+        writes: &mut Writes,
+        admitted: &mut Admitted,
+        cx: &Context,
+    ) {
         if self.renewed.0 != client || self.renewed.1 <= cx.now {
             let period = cx.membership.settings.session_ttl() / RENEWALS_PER_TTL;
             self.renewed = (client, cx.now + period);
             writes.push_common(&Common::Renew { principal: self.principal, client, floor });
+            admitted.add_broadcast();
         }
     }
 }
@@ -80,11 +92,19 @@ impl Batcher {
         }
     }
 
-    pub fn attach(&mut self, from: ConnId, principal: Principal, unbatcher: NodeId, conn: ConnId) {
+    pub fn attach(
+        &mut self,
+        from: ConnId,
+        principal: Principal,
+        unbatcher: NodeId,
+        conn: ConnId,
+        cx: &Context,
+    ) {
         let before = self.clients.get(&from).map(|client| (client.usage, client.sessions));
         let (usage, sessions) = before.unwrap_or_default();
-        let renewed = Default::default();
-        self.clients.insert(from, Client { principal, unbatcher, conn, renewed, usage, sessions });
+        let (renewed, is_routable) = (Default::default(), serves_clients(unbatcher, cx));
+        let client = Client { principal, unbatcher, is_routable, conn, renewed, usage, sessions };
+        self.clients.insert(from, client);
     }
 
     pub fn detach(&mut self, conn: ConnId) {
@@ -96,26 +116,41 @@ impl Batcher {
     }
 
     #[inline]
-    pub fn on_request(&mut self, conn: ConnId, request: Request, cx: &mut Context) {
-        if let Err(why) = self.admit(conn, &request, cx)
+    pub fn on_request(&mut self, sender: &mut Sender, request: Request, cx: &mut Context) {
+        if let Err(why) = self.admit(sender, &request, cx)
             && let Some(tag) = request.tag()
         {
             cx.note(Note::RequestsRefused);
-            cx.answer(conn, &Response::Refused { tag, why });
+            cx.answer(sender.conn, &Response::Refused { tag, why });
         }
     }
 
+    /// Queues the request and adds its price to what the sender has had admitted, or refuses it.
     #[inline]
-    fn admit(&mut self, conn: ConnId, request: &Request, cx: &mut Context) -> Result<(), Refusal> {
+    fn admit(
+        &mut self,
+        from: &mut Sender,
+        request: &Request,
+        cx: &mut Context,
+    ) -> Result<(), Refusal> {
         let Batcher { clients, writes, reads, shards, admission, watches, intake } = self;
-        let sender = clients.get_mut(&conn).ok_or(Refusal::Unavailable)?;
-        let principal = sender.principal;
+        let Sender { conn, is_light, ref mut admitted, .. } = *from;
+        let sender =
+            clients.get_mut(&conn).filter(|it| it.is_routable).ok_or(Refusal::Unavailable)?;
+        let (principal, usage) = (sender.principal, &mut sender.usage);
         match *request {
             Request::Read { tag, partition, query } => {
                 check(query.len() <= MAX_COMMAND_BYTES)?;
                 let shard = shards.home_of(partition, cx);
                 let pressure = reads.pressure().max(shards.pressure(shard)).max(*intake);
-                admission.reads.admit(&mut sender.usage.reads, partition, query.len(), pressure)?;
+                admission.reads.admit(
+                    &mut usage.reads,
+                    partition,
+                    query.len(),
+                    pressure,
+                    is_light,
+                )?;
+                admitted.add_read(shard, query.len());
                 cx.note(Note::ReadsAdmitted);
                 watches.on_query(query, writes, cx);
                 let query =
@@ -133,24 +168,32 @@ impl Batcher {
                     let other = shards.home_of(second, cx);
                     pressure = pressure.max(shards.pressure(other));
                 }
-                admission.writes.admit(&mut sender.usage.writes, first, bytes.len(), pressure)?;
+                admission.writes.admit(
+                    &mut usage.writes,
+                    first,
+                    bytes.len(),
+                    pressure,
+                    is_light,
+                )?;
+                admitted.add_write(route, shard, width, bytes.len());
                 cx.note(Note::WritesAdmitted);
-                sender.renew(client, floor, writes, cx);
+                sender.renew(client, floor, writes, admitted, cx);
                 let reply_to = sender.reply_to(tag);
                 let command = Command { reply_to, principal, client, seq, floor, width, bytes };
                 writes.push(route, shard, command, shards, cx);
             }
             Request::OpenSession { tag } => {
-                admission.writes.admit_upkeep(&mut sender.usage.writes, writes.pressure())?;
+                admission.writes.admit_upkeep(&mut usage.writes, writes.pressure(), is_light)?;
                 let responder = shards.any_replica(cx).ok_or(Refusal::Unavailable)?;
                 sender.sessions.take(cx)?;
+                admitted.add_broadcast();
                 let reply_to = sender.reply_to(tag);
                 writes.push_common(&Common::OpenSession { reply_to, responder, principal });
                 writes.seal_if_full(shards, cx);
             }
             Request::Renew { client, floor } => {
-                admission.writes.admit_upkeep(&mut sender.usage.writes, writes.pressure())?;
-                sender.renew(client, floor, writes, cx);
+                admission.writes.admit_upkeep(&mut usage.writes, writes.pressure(), is_light)?;
+                sender.renew(client, floor, writes, admitted, cx);
                 writes.seal_if_full(shards, cx);
             }
             _ => return Err(Refusal::Invalid),
@@ -186,8 +229,11 @@ impl Batcher {
     }
 
     pub fn on_membership(&mut self, cx: &mut Context) {
-        // The session TTL may have been lowered, and with it the time between renewals.
-        self.clients.values_mut().for_each(|client| client.renewed = Default::default());
+        for client in self.clients.values_mut() {
+            // The session TTL may have been lowered, and with it the time between renewals.
+            client.renewed = Default::default();
+            client.is_routable = serves_clients(client.unbatcher, cx);
+        }
         self.shards = Shards::new(cx);
         self.writes.on_membership(cx);
         self.reads.on_membership(&mut self.shards, cx);
@@ -201,12 +247,33 @@ impl Batcher {
         self.reads.poll(&self.shards, cx);
     }
 
+    /// The paths that have had more of a queue, since the last call, than tenants who share the
+    /// cluster should have to wait in.
+    pub fn take_queued_paths(&mut self, cx: &Context) -> Paths {
+        let limit = cx.settings.shared_queue_delay;
+        let mut queued = self.shards.queued(limit, cx);
+        // A batch may wait at a proxy leader, and again at the acceptors' disks.
+        if self.writes.queueing.take_standing_delay() > limit * 2 {
+            queued |= Paths::LOG;
+        }
+        if self.reads.queueing.take_standing_delay() > limit {
+            queued |= Paths::READ_QUORUM;
+        }
+        queued
+    }
+
     /// Whether its clients would be better off at another batcher.
     pub fn is_cut_off(&self, cx: &Context) -> bool {
         self.writes.proxies.is_down(cx)
             || self.shards.are_all_down(cx)
             || self.reads.pressure() == Pressure::Stuck
     }
+}
+
+/// Whether answers may be sent to that node. Otherwise a client could have replicas flood an
+/// acceptor or the leader with its answers, or keep a queue for each node ID that it invents.
+fn serves_clients(node: NodeId, cx: &Context) -> bool {
+    cx.membership.has_role(node, Role::Unbatcher) || cx.membership.has_role(node, Role::Batcher)
 }
 
 fn check(valid: bool) -> Result<(), Refusal> {

@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::pressure::Pressure;
+use super::queueing::QueueDetector;
 use super::shards::Shards;
 use super::waiting::{Addressee, Waiting};
 use crate::message::{Message, ToAcceptor, ToReplica};
@@ -30,6 +31,8 @@ pub(super) struct Reads {
     /// The read quorum that finished the last round.
     quickest: Vec<NodeId>,
     last_round_took: Duration,
+    /// Watches how long rounds take.
+    pub queueing: QueueDetector,
     rounds_begun: u32,
     hedge_at: Time,
     stuck: bool,
@@ -100,6 +103,7 @@ impl Reads {
         self.quickest = std::mem::take(&mut round.answered);
         self.last_round_took = cx.now.since(round.began);
         cx.time(Stage::ReadRound, self.last_round_took);
+        self.queueing.observe(self.last_round_took, cx.now);
         let (epoch, watermark) = (cx.membership.epoch, round.watermark);
         // This round began after the earlier rounds' reads had arrived, so it serves them too.
         for (addressee, queries) in self.rounds.drain(..=index).flat_map(|round| round.queries) {

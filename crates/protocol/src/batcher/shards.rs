@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::pressure::Pressure;
 use crate::message::{Message, ToReplica};
 use crate::peers::Pool;
+use crate::tenants::Paths;
 use crate::{Context, NodeId, PartitionId, Role, ShardId, Time};
 
 pub(super) struct Shards {
@@ -65,6 +66,14 @@ impl Shards {
         let quickest = pools.min_by_key(|pool| pool.best(cx).1)?;
         let replica = quickest.pick(cx);
         (!quickest.is_down(cx)).then_some(replica)
+    }
+
+    /// The shards at which even the least busy replica keeps work waiting longer than `limit`.
+    pub fn queued(&self, limit: Duration, cx: &Context) -> Paths {
+        let shards = (0..).map(ShardId).zip(&self.shards);
+        let is_queued = |shard: &Shard| shard.replicas.backlog(cx) > limit;
+        let queued = shards.filter(|(_, shard)| shard.as_ref().is_some_and(is_queued));
+        queued.fold(Paths::NONE, |paths, (id, _)| paths | Paths::shard(id))
     }
 
     pub fn are_all_down(&self, cx: &Context) -> bool {

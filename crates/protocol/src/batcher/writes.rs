@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::outbox::Outbox;
 use super::pressure::Pressure;
+use super::queueing::QueueDetector;
 use super::shards::Shards;
 use crate::flow::Flow;
 use crate::message::{Message, ToProxy};
@@ -19,6 +20,8 @@ const PROXIES_PER_BATCHER: usize = 3;
 
 pub(super) struct Writes {
     pub proxies: Pool,
+    /// Watches the time from sealing a batch to hearing that it is logged.
+    pub queueing: QueueDetector,
     /// How often it has given up on its few proxies and taken the next few.
     moves: usize,
     last_move: Time,
@@ -50,6 +53,7 @@ impl Writes {
     pub fn new(cx: &Context) -> Writes {
         Writes {
             proxies: few_proxies(0, cx),
+            queueing: QueueDetector::default(),
             moves: 0,
             last_move: cx.now,
             common: Vec::new(),
@@ -149,6 +153,7 @@ impl Writes {
             self.last_logged = cx.now;
             self.last_logged_by.insert(logged.proxy, cx.now);
             cx.time(Stage::LogBatch, cx.now.since(logged.sealed));
+            self.queueing.observe(cx.now.since(logged.sealed), cx.now);
             let slow = cx.now.since(logged.sealed) > cx.patience() / 4;
             self.slow_since = slow.then(|| self.slow_since.unwrap_or(cx.now));
         }

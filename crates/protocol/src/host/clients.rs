@@ -1,4 +1,5 @@
-//! A node's client connections: each request is authorized, then handed to the role that serves it.
+//! A node's client connections: each request is authorized, handed to the role that serves it, and
+//! priced, so that its [tenant](crate::tenants) can be charged.
 
 use std::time::Duration;
 
@@ -7,7 +8,8 @@ use crate::access::{Credentials, Rights};
 use crate::codec::{self, Malformed};
 use crate::frontend::{Admin, Refusal, Request, Response, Welcome};
 use crate::status::ProcessStatus;
-use crate::{ConnId, Note, Tag};
+use crate::tenants::{Admitted, Cost, Sender, Served, Turn, price};
+use crate::{ConnId, Note, Principal, Tag};
 
 impl Host {
     pub fn on_client_open(&mut self, conn: ConnId, credentials: Credentials) {
@@ -24,35 +26,82 @@ impl Host {
         self.batcher.iter_mut().for_each(|batcher| batcher.on_backlog(wait, &self.cx));
     }
 
-    /// Serves the requests in a frame from an open connection. `measure` brings the figures about
-    /// the process up to date, and is called before an operator's order is carried out.
-    pub fn on_client_frame(
-        &mut self,
-        conn: ConnId,
-        frame: &[u8],
-        mut measure: impl FnMut(&mut ProcessStatus),
-    ) -> Result<(), Malformed> {
-        let rights = self.credentials(conn).rights.clone();
-        for request in codec::decode_each(frame) {
-            let request = request?;
-            if self.authorize(conn, &rights, &request) {
-                if let Request::Admin { .. } = request {
-                    measure(&mut self.cx.process);
-                }
-                self.serve(conn, request);
-            }
-        }
-        Ok(())
+    /// How much the tenant may spend now. The driver then hands over that much of the requests of
+    /// its connections, and [charges](Self::charge) it.
+    pub fn next_turn(&mut self, tenant: Principal) -> Turn {
+        self.tenants.next_turn(tenant, &mut self.cx)
     }
 
-    /// Serves one request from an open connection, as a frame of its own.
+    pub fn charge(&mut self, tenant: Principal, cost: Cost) {
+        self.tenants.charge(tenant, cost, self.cx.now);
+    }
+
+    /// Serves requests from the front of `requests`, which are a frame from an open connection or
+    /// the rest of one, until they have cost `budget`. `measure` brings the figures about the
+    /// process up to date, and is called before an operator's order is carried out.
+    pub fn on_client_requests(
+        &mut self,
+        conn: ConnId,
+        requests: &mut &[u8],
+        budget: Cost,
+        mut measure: impl FnMut(&mut ProcessStatus),
+    ) -> Served {
+        let Credentials { principal, rights } = self.credentials(conn).clone();
+        let is_light = self.tenants.is_light(principal, self.cx.now);
+        let mut sender = Sender { conn, principal, is_light, admitted: Admitted::default() };
+        let (mut cost, mut outcome) = (Cost::ZERO, Ok(()));
+        while !requests.is_empty() && cost + sender.admitted.cost < budget && outcome.is_ok() {
+            let answered_before = self.cx.answered_bytes;
+            cost += price::REQUEST;
+            outcome = self.take_request(conn, &rights, requests).map(|request| {
+                if let Some(Request::Admin { .. }) = request {
+                    cost += price::ORDER;
+                    measure(&mut self.cx.process);
+                }
+                request.into_iter().for_each(|request| self.serve(&mut sender, request));
+            });
+            cost += price::ANSWER_BYTE * (self.cx.answered_bytes - answered_before);
+        }
+        self.tenants.record(principal, &sender.admitted, self.cx.now);
+        Served { cost: cost + sender.admitted.cost, tenant: sender.principal, outcome }
+    }
+
+    /// Serves one request from an open connection, as a frame of its own, and charges nobody.
     pub fn on_request(&mut self, conn: ConnId, request: Request<'_>) {
-        let served = self.on_client_frame(conn, &codec::encode(&request), |_| {});
-        served.expect("what was encoded can be decoded");
+        let served =
+            self.on_client_requests(conn, &mut &codec::encode(&request)[..], Cost::MAX, |_| {});
+        served.outcome.expect("what was encoded can be decoded");
+    }
+
+    /// Who is charged for an open connection's requests.
+    pub fn tenant_of(&self, conn: ConnId) -> Principal {
+        self.clients[&conn].principal
     }
 
     fn credentials(&mut self, conn: ConnId) -> &mut Credentials {
         self.clients.get_mut(&conn).expect("requests come only from open connections")
+    }
+
+    /// Takes the next request off `requests`. `None` if it has been denied.
+    #[inline]
+    fn take_request<'a>(
+        &mut self,
+        conn: ConnId,
+        rights: &Rights,
+        requests: &mut &'a [u8],
+    ) -> Result<Option<Request<'a>>, Malformed> {
+        // An order may hold a membership, which decodes to many times its size. So one that will
+        // be denied is not decoded, and since its end is then unknown, the frame ends with it.
+        if *rights != Rights::Admin
+            && let Some(tag) = Request::tag_of_order(requests)
+        {
+            *requests = &[];
+            self.cx.note(Note::RequestsDenied);
+            self.cx.answer(conn, &Response::Refused { tag, why: Refusal::Denied });
+            return Ok(None);
+        }
+        let request = codec::take(requests)?;
+        Ok(self.authorize(conn, rights, &request).then_some(request))
     }
 
     /// Whether the request is permitted. If it is not, the client is told so.
@@ -67,7 +116,8 @@ impl Host {
     }
 
     #[inline]
-    fn serve(&mut self, conn: ConnId, request: Request<'_>) {
+    fn serve(&mut self, sender: &mut Sender, request: Request<'_>) {
+        let conn = sender.conn;
         match (request, &mut self.batcher) {
             (Request::Hello { tag }, _) => self.welcome(conn, tag),
             (Request::Admin { tag, order }, _) => self.on_admin(conn, tag, order),
@@ -75,11 +125,14 @@ impl Host {
                 let membership = self.cx.membership.clone();
                 self.cx.answer(conn, &Response::Membership { tag, membership });
             }
-            (Request::ActFor { principal }, _) => self.credentials(conn).principal = principal,
-            (Request::Attach { unbatcher, conn: there }, Some(batcher)) => {
-                batcher.attach(conn, self.clients[&conn].principal, unbatcher, there);
+            (Request::ActFor { principal }, _) => {
+                self.credentials(conn).principal = principal;
+                sender.principal = principal;
             }
-            (request, Some(batcher)) => batcher.on_request(conn, request, &mut self.cx),
+            (Request::Attach { unbatcher, conn: there }, Some(batcher)) => {
+                batcher.attach(conn, sender.principal, unbatcher, there, &self.cx);
+            }
+            (request, Some(batcher)) => batcher.on_request(sender, request, &mut self.cx),
             (request, None) => self.refuse(conn, &request, Refusal::Unavailable),
         }
     }

@@ -14,6 +14,7 @@ use crate::message::{Envelope, Found, Message, ToReplica};
 use crate::proxy::Proxy;
 use crate::replica::{self, Replica};
 use crate::status::Status;
+use crate::tenants::{Paths, Tenants};
 use crate::unbatcher::Unbatcher;
 use crate::{ConnId, Context, Effect, Membership, NodeId, Note, Role, Tag, Time, unbatcher};
 
@@ -29,6 +30,7 @@ pub struct Host {
     unbatcher: Option<Unbatcher>,
     clients: BTreeMap<ConnId, Credentials>,
     gate: Gate,
+    tenants: Tenants,
     /// When each node of another epoch may next be told of this one's.
     next_gossip: BTreeMap<NodeId, Time>,
     next_hello: Time,
@@ -62,6 +64,7 @@ impl Host {
             unbatcher: roles.contains(&Role::Unbatcher).then(Unbatcher::default),
             clients: BTreeMap::new(),
             gate: |_, _, _| false,
+            tenants: Tenants::new(&cx),
             next_gossip: BTreeMap::new(),
             next_hello: cx.now,
             draining_since: None,
@@ -108,6 +111,7 @@ impl Host {
                 cx.send(from, Message::Replica(ToReplica::Receipt(receipt)));
             }
             Message::Found(asker, found) => self.on_found(from, asker, found)?,
+            Message::Tenants(census) => self.tenants.on_message(from, census, cx),
             Message::Membership(_) | Message::Hello => {}
         }
         Some(())
@@ -186,6 +190,8 @@ impl Host {
             self.say_hello();
             let cx = &mut self.cx;
             self.batcher.iter_mut().for_each(|batcher| batcher.poll(cx));
+            let batcher = self.batcher.as_mut();
+            self.tenants.poll(|cx| batcher.map_or(Paths::NONE, |it| it.take_queued_paths(cx)), cx);
             self.leader.iter_mut().for_each(|leader| leader.poll(cx));
             self.proxy.iter_mut().for_each(|proxy| proxy.poll(cx));
             self.acceptor.iter_mut().for_each(|acceptor| acceptor.poll(cx));

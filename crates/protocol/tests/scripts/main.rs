@@ -9,6 +9,7 @@ mod membership;
 mod reads;
 mod slow_parts;
 mod stamps;
+mod tenants;
 mod thin_leader;
 mod transcripts;
 mod trimming;

@@ -8,6 +8,7 @@ use gridlog_protocol::access::Credentials;
 use gridlog_protocol::disk::{DiskEvent, DiskJob};
 use gridlog_protocol::frontend::{MAX_REQUEST_FRAME_BYTES, Request, Response};
 use gridlog_protocol::message::{Envelope, Message, ToReplica};
+use gridlog_protocol::tenants::price;
 use gridlog_protocol::{
     ConnId, Context, Effect, Host, MachineId, NodeId, Role, Tag, Time, codec, replica,
 };
@@ -27,6 +28,8 @@ use crate::oracle::Violation;
 
 /// The operator's orders skip the network.
 const OPERATOR: ConnId = ConnId(0);
+/// Simulated clients send few requests, so each is charged as this many, and tenants get into debt.
+const COST_SCALE: usize = 100;
 
 /// Why a process cannot go on.
 #[derive(Debug, thiserror::Error)]
@@ -280,8 +283,19 @@ impl Process {
             for request in codec::decode_each::<Request>(payload) {
                 env.trace(format_args!("{} from client {conn}: {request:?}", self.me()));
             }
-            let served = self.host.on_client_frame(conn, payload, |_| {});
-            served.expect("what was encoded can be decoded");
+            self.serve_frame(conn, payload);
+        }
+    }
+
+    /// Serves a frame in the shortest turns that a node could give. A tenant in debt is served too:
+    /// holding it back would only delay its frames, which the simulated network does already.
+    fn serve_frame(&mut self, conn: ConnId, mut requests: &[u8]) {
+        while !requests.is_empty() {
+            let tenant = self.host.tenant_of(conn);
+            self.host.next_turn(tenant);
+            let served = self.host.on_client_requests(conn, &mut requests, price::REQUEST, |_| {});
+            served.outcome.expect("what was encoded can be decoded");
+            self.host.charge(tenant, served.cost * COST_SCALE);
         }
     }
 

@@ -23,8 +23,8 @@ struct Standing {
 }
 
 impl Backlog {
-    /// Says how long the bytes of a read may have waited: no longer than since this socket, or the
-    /// whole endpoint, had `caught_up`, nor than it takes to read all that a socket can hold.
+    /// Says how long the bytes of a read may have waited: no longer than since this socket, or all
+    /// of its tenant's, had `caught_up`, nor than it takes to read all that a socket can hold.
     pub fn on_read(
         &mut self,
         bytes: usize,

@@ -1,13 +1,17 @@
-//! Clients' connections, and the bounds on what they may hold.
+//! Clients' connections, and the bounds on the file descriptors and memory that they may hold.
+//!
+//! When either runs out, it is taken from the tenant that has the most. A tenant that may use only
+//! some volumes also has a limit of its own on its memory.
 
-use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 
-use gridlog_protocol::ConnId;
+use gridlog_protocol::{ConnId, Principal};
 
 use super::connection::{Key, Party};
 use super::hangup::Hangup;
 use super::{Endpoint, Notice};
 use crate::handshake::Rejection;
+use crate::tls::{Grant, Holder, Kind};
 
 impl Endpoint {
     /// Queues encoded responses until the next [`flush`](Self::flush), if the client is still there.
@@ -23,15 +27,23 @@ impl Endpoint {
     }
 
     pub(super) fn accept_client(&mut self, key: Key) -> Result<(), Hangup> {
-        if self.is_full() {
-            return Err(Hangup::Refused(Rejection::Full));
-        }
         let holder = self.connections[key].stream.holder();
         if self.tls.is_some() && holder.is_none() {
             return Err(Hangup::Refused(Rejection::WrongCertificate));
         }
+        let tenant = holder.as_ref().map(Holder::principal).unwrap_or_default();
+        if self.is_full() || self.clients.len() >= self.limits.clients {
+            // Two more, or tenants with equal shares would take turns at evicting each other.
+            let evicted = self.connection_to_evict(self.tenants.connection_count(tenant) + 2);
+            self.close(evicted.ok_or(Hangup::Refused(Rejection::Full))?, Hangup::Crowded);
+        }
+        // Whoever knows this number can have answers sent here, so it must be unguessable.
         let conn = ConnId(rand::random());
         self.clients.insert(conn, key);
+        self.connections[key].client.tenant = tenant;
+        self.tenants.add(tenant, key);
+        let is_confined = matches!(holder, Some(Holder { kind: Kind::Client(Grant::Only(_)), .. }));
+        self.tenants.set_limit(tenant, is_confined.then_some(self.limits.tenant_bytes));
         self.welcome(key, Party::Client(conn));
         self.notices.push(Notice::ClientOpened(conn, holder));
         Ok(())
@@ -39,7 +51,7 @@ impl Endpoint {
 
     pub(super) fn make_room_for_link(&mut self) {
         if self.is_full()
-            && let Some(&key) = self.clients.values().next()
+            && let Some(key) = self.connection_to_evict(1)
         {
             self.close(key, Hangup::Crowded);
         }
@@ -49,28 +61,57 @@ impl Endpoint {
         self.connections.len() - self.strangers.len() >= self.limits.connections
     }
 
-    /// Brings a client's share of the memory up to date.
-    pub(super) fn count_bytes(&mut self, key: Key) {
-        let connection = &mut self.connections[key];
-        if let Party::Client(_) = connection.party {
-            let held = connection.outbox.len() + connection.frames.held_bytes();
-            self.client_bytes = self.client_bytes + held - connection.counted_bytes;
-            connection.counted_bytes = held;
+    /// A connection of the tenant that has the most, if that is `at_least` so many.
+    fn connection_to_evict(&self, at_least: usize) -> Option<Key> {
+        let most = self.tenants.holdings().map(|(.., keys)| keys).max_by_key(|keys| keys.len())?;
+        most.iter().next().copied().filter(|_| most.len() >= at_least)
+    }
+
+    /// A gateway's connection counts towards the tenant that it acts for.
+    pub(super) fn move_to_tenant(&mut self, key: Key, tenant: Principal) {
+        let client = &mut self.connections[key].client;
+        if client.tenant != tenant {
+            self.tenants.remove(client.tenant, key, std::mem::take(&mut client.counted_bytes));
+            self.tenants.add(tenant, key);
+            client.tenant = tenant;
         }
     }
 
-    /// Goes well below the bound, since finding the largest means looking at them all.
-    pub(super) fn cut_off_hoarders(&mut self) {
-        if self.client_bytes <= self.limits.all_clients_bytes {
-            return;
+    /// Brings a client's part of its tenant's memory up to date.
+    pub(super) fn count_bytes(&mut self, key: Key) {
+        let connection = &mut self.connections[key];
+        if let Party::Client(_) = connection.party {
+            let held = connection.held_bytes();
+            let before = std::mem::replace(&mut connection.client.counted_bytes, held);
+            self.tenants.recount(connection.client.tenant, before, held);
         }
-        let mut keys: Vec<Key> = self.clients.values().copied().collect();
-        keys.sort_unstable_by_key(|&key| Reverse(self.connections[key].counted_bytes));
-        for key in keys {
-            if self.client_bytes <= self.limits.all_clients_bytes / 4 * 3 {
-                break;
-            }
+    }
+
+    pub(super) fn cut_off_hoarders(&mut self) {
+        while let Some((tenant, limit_bytes)) = self.tenants.take_over_limit() {
+            self.shrink(|it| it == tenant, limit_bytes);
+        }
+        if self.tenants.held_bytes() > self.limits.all_clients_bytes {
+            self.shrink(|_| true, self.limits.all_clients_bytes);
+        }
+    }
+
+    /// While the `chosen` tenants hold too much, closes the largest connection of the one that holds
+    /// the most. It goes well below the limit, since finding the largest means looking at them all.
+    fn shrink(&mut self, chosen: impl Fn(Principal) -> bool, limit_bytes: usize) {
+        let sized = |&key: &Key| (self.connections[key].client.counted_bytes, key);
+        let (mut total_bytes, mut tenants, mut connections) = (0, BinaryHeap::new(), Vec::new());
+        for (_, held_bytes, keys) in self.tenants.holdings().filter(|&(it, ..)| chosen(it)) {
+            total_bytes += held_bytes;
+            tenants.push((held_bytes, connections.len()));
+            connections.push(keys.iter().map(sized).collect::<BinaryHeap<_>>());
+        }
+        while total_bytes > limit_bytes / 4 * 3 {
+            let (held_bytes, tenant) = tenants.pop().expect("some tenant holds those bytes");
+            let (freed_bytes, key) = connections[tenant].pop().expect("in some connection");
             self.close(key, Hangup::Hoarding);
+            total_bytes -= freed_bytes;
+            tenants.push((held_bytes - freed_bytes, tenant));
         }
     }
 }

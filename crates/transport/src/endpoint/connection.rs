@@ -1,13 +1,14 @@
 //! One socket, and who is at the other end of it.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use gridlog_protocol::frontend::MAX_REQUEST_FRAME_BYTES;
-use gridlog_protocol::{ConnId, NodeId};
+use gridlog_protocol::{ConnId, NodeId, Principal};
 
 use super::backlog::Backlog;
 use super::outbox::Outbox;
 use super::stream::Stream;
+use super::unserved::Unserved;
 use crate::frame::Deframer;
 use crate::handshake::{Class, MAX_NODE_FRAME_BYTES, WireError};
 
@@ -37,14 +38,13 @@ pub struct Connection {
     pub since: Instant,
     pub outbox: Outbox,
     pub frames: Deframer,
-    pub backlog: Backlog,
+    /// Unused unless the party is a client.
+    pub client: Client,
     /// The part of a greeting or a reply that has arrived.
     pub opening: Vec<u8>,
-    /// Its share of what all clients hold, as last counted.
-    pub counted_bytes: usize,
     /// Whether any byte has been written, which shows that the call was picked up.
     pub picked_up: bool,
-    /// It is in a queue to be read.
+    /// The socket may have bytes to read.
     pub readable: bool,
     /// The other side has closed, so a short read is no proof that there is no more to learn.
     pub ending: bool,
@@ -54,6 +54,31 @@ pub struct Connection {
     pub blocked: bool,
 }
 
+/// What is kept about a client's connection.
+#[derive(Default)]
+pub struct Client {
+    /// Who is charged for it.
+    pub tenant: Principal,
+    pub state: ClientState,
+    pub unserved: Unserved,
+    pub backlog: Backlog,
+    /// How long the requests of the last read had waited in the socket.
+    pub wait: Duration,
+    /// Its part of what its tenant holds, as last counted.
+    pub counted_bytes: usize,
+    /// How many bytes of answers the last write left behind.
+    pub overdue_bytes: usize,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ClientState {
+    /// It has no requests, or has too many answers unread.
+    #[default]
+    Idle,
+    /// It is in its tenant's queue, or is being served.
+    Queued,
+}
+
 impl Connection {
     pub fn new(stream: Stream, party: Party, now: Instant) -> Connection {
         Connection {
@@ -61,10 +86,9 @@ impl Connection {
             party,
             since: now,
             outbox: Outbox::default(),
-            backlog: Backlog::default(),
+            client: Client::default(),
             frames: Deframer::new(0),
             opening: Vec::new(),
-            counted_bytes: 0,
             picked_up: false,
             readable: false,
             ending: false,
@@ -77,6 +101,9 @@ impl Connection {
     pub fn establish(&mut self, party: Party, now: Instant) {
         let is_client = matches!(party, Party::Client(_));
         let limit = if is_client { MAX_REQUEST_FRAME_BYTES } else { MAX_NODE_FRAME_BYTES };
+        if is_client {
+            self.stream.use_small_buffer();
+        }
         (self.party, self.since, self.frames) = (party, now, Deframer::new(limit));
     }
 
@@ -92,6 +119,12 @@ impl Connection {
         let after = &bytes[bytes.len() - rest.len()..];
         self.opening = Vec::new();
         Ok(Some((opening, after)))
+    }
+
+    /// The memory of its buffers, which is zero while it is idle.
+    pub fn held_bytes(&self) -> usize {
+        let requests = self.frames.held_bytes() + self.client.unserved.held_bytes();
+        requests + self.outbox.held_bytes() + self.stream.held_bytes()
     }
 
     pub fn has_output(&self) -> bool {

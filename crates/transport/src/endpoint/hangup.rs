@@ -23,7 +23,7 @@ pub enum Hangup {
     Replaced,
     #[error("it held too much memory; a client must read its answers")]
     Hoarding,
-    #[error("its file descriptor is needed for a link between nodes")]
+    #[error("its file descriptor is needed for a link between nodes, or for another tenant")]
     Crowded,
 }
 

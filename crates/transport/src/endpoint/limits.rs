@@ -8,6 +8,8 @@ use crate::handshake::Class;
 pub struct Limits {
     /// Clients and links together. Clients give way to links.
     pub connections: usize,
+    /// Clients alone.
+    pub clients: usize,
     /// Connections that have not yet said who they are. These come on top of `connections`.
     pub strangers: usize,
     /// How long either side may take over a handshake.
@@ -25,7 +27,10 @@ pub struct Limits {
     pub bulky_queue_bytes: usize,
     /// A client with this many bytes of answers unread is cut off.
     pub client_queue_bytes: usize,
-    /// When the buffers of all clients come to this, those with the largest are cut off.
+    /// When the buffers of a tenant that may use only some volumes come to this, it loses its
+    /// largest connections.
+    pub tenant_bytes: usize,
+    /// When the buffers of all clients come to this, the tenant with the most loses its largest.
     pub all_clients_bytes: usize,
 }
 
@@ -36,6 +41,7 @@ impl Limits {
         let strangers = (sockets / 8).clamp(1, 512);
         Limits {
             connections: sockets.saturating_sub(strangers),
+            clients: usize::MAX,
             strangers,
             handshake: (30 * patience).max(Duration::from_secs(3)),
             connect: 3 * patience,
@@ -45,6 +51,7 @@ impl Limits {
             urgent_queue_bytes: 4 << 20,
             bulky_queue_bytes: 32 << 20,
             client_queue_bytes: 64 << 20,
+            tenant_bytes: 64 << 20,
             all_clients_bytes: 512 << 20,
         }
     }

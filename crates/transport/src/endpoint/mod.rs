@@ -11,9 +11,13 @@ mod outbox;
 mod poller;
 mod reading;
 mod resolver;
+mod serving;
 mod socket;
 mod strangers;
 mod stream;
+mod tenants;
+mod unserved;
+mod writing;
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
@@ -22,9 +26,9 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
-use gridlog_protocol::codec::Malformed;
 use gridlog_protocol::message::Envelope;
-use gridlog_protocol::{ConnId, Membership, NodeId};
+use gridlog_protocol::tenants::{Cost, Served, Turn};
+use gridlog_protocol::{ConnId, Membership, NodeId, Principal};
 use mio::Token;
 use mio::net::TcpListener;
 use slab::Slab;
@@ -35,15 +39,14 @@ use self::hangup::Hangup;
 pub use self::limits::Limits;
 use self::links::Link;
 pub use self::poller::Waker;
-use self::poller::{LISTENER, Poller};
+use self::poller::{LISTENER, Poller, Readiness};
 use self::reading::{Buffers, Readable};
 use self::resolver::Resolver;
 use self::stream::Stream;
+use self::tenants::Tenants;
 use crate::handshake::Identity;
 use crate::tls::{Holder, Tls};
 
-/// A busy link keeps a buffer of this size between rounds. A client keeps none.
-const LINK_BUFFER_BYTES: usize = 256 << 10;
 /// Callers cannot flood the log: one of their faults is reported in this time.
 const COMPLAINT_GAP: Duration = Duration::from_secs(1);
 
@@ -54,10 +57,15 @@ pub trait Handler {
     fn on_link_down(&mut self, peer: NodeId);
     /// There is a `holder` exactly when the endpoint uses TLS.
     fn on_client_open(&mut self, conn: ConnId, holder: Option<Holder>);
-    /// The frames that come next are from a socket whose requests wait about this long to be read.
+    /// How much the tenant may spend now on the requests that its connections have waiting.
+    fn next_turn(&mut self, tenant: Principal) -> Turn;
+    /// The requests that come next are from a socket whose requests wait about this long to be read.
     fn on_client_backlog(&mut self, _wait: Duration) {}
-    /// An error closes the connection.
-    fn on_client_frame(&mut self, conn: ConnId, frame: &[u8]) -> Result<(), Malformed>;
+    /// Serves requests from the front of `requests`, which are a frame or the rest of one, until
+    /// they have cost `budget`. Those that it leaves there come again in a later turn.
+    fn on_client_requests(&mut self, conn: ConnId, requests: &mut &[u8], budget: Cost) -> Served;
+    /// The tenant's turn is over. It cost this much, for its requests and for reading them.
+    fn charge(&mut self, tenant: Principal, cost: Cost);
     fn on_client_close(&mut self, conn: ConnId);
 }
 
@@ -98,15 +106,12 @@ pub struct Endpoint {
     book: AddressBook,
     /// When the round began.
     now: Instant,
-    /// Whether the last round left some client's bytes unread, and when one last did not.
-    has_unread_clients: bool,
-    caught_up: Instant,
 
     connections: Slab<Connection>,
     /// Oldest first.
     strangers: BTreeSet<(Instant, Key)>,
     clients: HashMap<ConnId, Key>,
-    client_bytes: usize,
+    tenants: Tenants,
     links: HashMap<LinkId, Link>,
     /// Links that wait to be dialled, or for a reply.
     unsettled: HashSet<LinkId>,
@@ -119,6 +124,8 @@ pub struct Endpoint {
     sweep_at: Option<Instant>,
     complain_at: Instant,
     buffers: Buffers,
+    /// Kept between rounds only for its allocation.
+    events: Vec<Readiness>,
     traffic: Traffic,
 }
 
@@ -142,12 +149,10 @@ impl Endpoint {
             listener,
             book,
             now,
-            has_unread_clients: false,
-            caught_up: now,
             connections: Slab::new(),
             strangers: BTreeSet::new(),
             clients: HashMap::default(),
-            client_bytes: 0,
+            tenants: Tenants::default(),
             links: HashMap::default(),
             unsettled: HashSet::default(),
             readable: Readable::default(),
@@ -157,6 +162,7 @@ impl Endpoint {
             sweep_at: None,
             complain_at: now,
             buffers: Buffers::default(),
+            events: Vec::new(),
             traffic: Traffic::default(),
         })
     }
@@ -185,29 +191,33 @@ impl Endpoint {
 
     /// Sleeps until there may be something to receive, a [`Waker`] is used, or `until` comes.
     pub fn wait(&mut self, until: Option<Instant>) -> io::Result<()> {
-        let has_work =
-            !(self.readable.is_empty() && self.notices.is_empty() && self.dirty.is_empty());
-        let deadlines = [until, self.accept_at, self.sweep_at, has_work.then_some(self.now)];
-        for event in self.poller.wait(deadlines.into_iter().flatten().min())? {
-            if event.token() == LISTENER {
-                self.accept_at.get_or_insert(self.now);
-            }
-            let Token(key) = event.token();
-            let Some(connection) = self.connections.get_mut(key) else { continue };
-            connection.ending |= event.is_read_closed() || event.is_error();
-            if (event.is_readable() || connection.ending) && !connection.readable {
-                connection.readable = true;
-                self.readable.push(key, connection.party);
-            }
-            if event.is_writable() && connection.blocked {
-                connection.blocked = false;
-                if !std::mem::replace(&mut connection.dirty, true) {
-                    self.dirty.push(key);
-                }
-            }
-        }
+        let is_idle = self.readable.is_empty() && self.notices.is_empty() && self.dirty.is_empty();
+        let has_work = !is_idle || self.tenants.ready_count() > 0;
+        let own = [self.accept_at, self.sweep_at, self.tenants.next_release()];
+        let deadline = own.into_iter().chain([until, has_work.then_some(self.now)]).flatten().min();
+        let mut events = std::mem::take(&mut self.events);
+        events.extend(self.poller.wait(deadline)?);
         self.now = Instant::now();
+        events.drain(..).for_each(|event| self.on_ready(event));
+        self.events = events;
         Ok(())
+    }
+
+    fn on_ready(&mut self, event: Readiness) {
+        if event.token == LISTENER {
+            self.accept_at.get_or_insert(self.now);
+        }
+        let Token(key) = event.token;
+        let Some(connection) = self.connections.get_mut(key) else { return };
+        connection.ending |= event.is_closed;
+        let has_news = (event.is_readable || connection.ending) && !connection.readable;
+        connection.readable |= has_news;
+        if event.is_writable && std::mem::take(&mut connection.blocked) {
+            self.mark_dirty(key);
+        }
+        if has_news {
+            self.mark_readable(key);
+        }
     }
 
     /// Hands over a bounded amount of what has arrived. If there is more, the next wait is short.
@@ -231,39 +241,6 @@ impl Endpoint {
             self.write_round();
         }
         self.cut_off_hoarders();
-    }
-
-    fn write_round(&mut self) {
-        let mut dirty = std::mem::take(&mut self.dirty);
-        for key in dirty.drain(..) {
-            if let Err(error) = self.write(key) {
-                self.close(key, error.into());
-            }
-        }
-        self.dirty = dirty;
-    }
-
-    fn write(&mut self, key: Key) -> io::Result<()> {
-        let Some(connection) = self.connections.get_mut(key) else { return Ok(()) };
-        connection.dirty = false;
-        if !connection.blocked && connection.has_output() {
-            let before = self.traffic.bytes_out;
-            connection.blocked =
-                connection.stream.write(&mut connection.outbox, &mut self.traffic.bytes_out)?;
-            connection.picked_up |= self.traffic.bytes_out > before;
-            self.traffic.writes += 1;
-            let is_link = matches!(connection.party, Party::Node(_));
-            connection.outbox.release(if is_link { LINK_BUFFER_BYTES } else { 0 });
-        }
-        self.count_bytes(key);
-        Ok(())
-    }
-
-    #[inline]
-    fn mark_dirty(&mut self, key: Key) {
-        if !std::mem::replace(&mut self.connections[key].dirty, true) {
-            self.dirty.push(key);
-        }
     }
 
     fn sweep_by(&mut self, deadline: Instant) {
@@ -291,7 +268,7 @@ impl Endpoint {
             Party::Callee(id) | Party::Node(id) => return self.link_closed(id, key, &why),
             Party::Client(conn) => {
                 self.clients.remove(&conn);
-                self.client_bytes -= connection.counted_bytes;
+                self.tenants.remove(connection.client.tenant, key, connection.client.counted_bytes);
                 self.notices.push(Notice::ClientClosed(conn));
             }
             Party::Stranger => {
@@ -300,7 +277,8 @@ impl Endpoint {
                     reply.append(connection.outbox.raw());
                 }
                 // One try at the reply, or at TLS's alert. A caller that cannot take it is gone.
-                _ = connection.stream.write(&mut connection.outbox, &mut self.traffic.bytes_out);
+                let sent = &mut self.traffic.bytes_out;
+                _ = connection.stream.write(&mut connection.outbox, usize::MAX, sent);
             }
         }
         if !why.is_departure() {

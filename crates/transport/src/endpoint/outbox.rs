@@ -19,6 +19,10 @@ impl Outbox {
         self.len() == 0
     }
 
+    pub fn held_bytes(&self) -> usize {
+        self.bytes.capacity()
+    }
+
     /// Adds whatever `write` appends to the open frame.
     #[inline]
     pub fn record(&mut self, write: impl FnOnce(&mut Vec<u8>)) {

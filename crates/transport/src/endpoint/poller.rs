@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use mio::event::{Event, Source};
+use mio::event::Source;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
 use rustix::time::{
@@ -37,6 +37,16 @@ impl Waker {
             self.0.waker.wake().expect("an open eventfd can be written");
         }
     }
+}
+
+/// What has changed about one socket.
+#[derive(Clone, Copy)]
+pub struct Readiness {
+    pub token: Token,
+    pub is_readable: bool,
+    pub is_writable: bool,
+    /// The other side has closed, or the connection has failed.
+    pub is_closed: bool,
 }
 
 pub struct Poller {
@@ -79,14 +89,19 @@ impl Poller {
     }
 
     /// It may return early.
-    pub fn wait(&mut self, until: Option<Instant>) -> io::Result<impl Iterator<Item = &Event>> {
+    pub fn wait(&mut self, until: Option<Instant>) -> io::Result<impl Iterator<Item = Readiness>> {
         let timeout = until.map(|until| self.timeout(until)).transpose()?;
         match self.poll.poll(&mut self.events, timeout) {
             Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
             outcome => outcome?,
         }
         self.waker.0.woken.swap(false, Ordering::AcqRel);
-        Ok(self.events.iter().filter(|event| event.token() != INTERNAL))
+        Ok(self.events.iter().filter(|event| event.token() != INTERNAL).map(|event| Readiness {
+            token: event.token(),
+            is_readable: event.is_readable(),
+            is_writable: event.is_writable(),
+            is_closed: event.is_read_closed() || event.is_error(),
+        }))
     }
 
     fn timeout(&mut self, until: Instant) -> io::Result<Duration> {

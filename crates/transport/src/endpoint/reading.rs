@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use gridlog_protocol::codec;
+use gridlog_protocol::tenants::{Cost, price};
 
 use super::connection::{Key, Party};
 use super::hangup::Hangup;
@@ -11,42 +12,29 @@ use crate::handshake::Class;
 
 const LARGEST_READ_BYTES: usize = 256 << 10;
 
-/// One kind of party's share of a round.
+/// One kind of party's share of a round. Clients have theirs in [`serving`](super::serving).
 struct Share {
     sockets: usize,
     bytes_each: usize,
     bytes: usize,
 }
 
-// In the order served.
 const URGENT_LINKS: usize = 0;
 const BULKY_LINKS: usize = 1;
-const CLIENTS: usize = 2;
-const STRANGERS: usize = 3;
+const STRANGERS: usize = 2;
 
-/// A stranger may cost a TLS signature, so few are served at a time.
-const SHARES: [Share; 4] = [
+const SHARES: [Share; 3] = [
     Share { sockets: 1024, bytes_each: 64 << 10, bytes: 1 << 20 },
     Share { sockets: 1024, bytes_each: LARGEST_READ_BYTES, bytes: 2 << 20 },
-    Share { sockets: 256, bytes_each: 64 << 10, bytes: 512 << 10 },
     Share { sockets: 8, bytes_each: 16 << 10, bytes: 128 << 10 },
 ];
 
-/// The sockets that have bytes to read. A key whose connection has gone is passed over.
+/// The links and pending handshakes that have bytes to read. A key whose connection has gone is
+/// passed over.
 #[derive(Default)]
 pub struct Readable([VecDeque<Key>; SHARES.len()]);
 
 impl Readable {
-    pub fn push(&mut self, key: Key, party: Party) {
-        let share = match party {
-            Party::Node(id) | Party::Callee(id) if id.class == Class::Urgent => URGENT_LINKS,
-            Party::Node(_) | Party::Callee(_) => BULKY_LINKS,
-            Party::Client(_) => CLIENTS,
-            Party::Stranger => STRANGERS,
-        };
-        self.0[share].push_back(key);
-    }
-
     pub fn is_empty(&self) -> bool {
         self.0.iter().all(VecDeque::is_empty)
     }
@@ -55,32 +43,63 @@ impl Readable {
 /// Shared by all connections, so that an idle one holds no buffer.
 #[derive(Default)]
 pub struct Buffers {
-    wire: Vec<u8>,
-    plain: Vec<u8>,
+    pub wire: Vec<u8>,
+    pub plain: Vec<u8>,
 }
 
 impl Endpoint {
+    /// Queues a connection whose socket has bytes to read.
+    pub(super) fn mark_readable(&mut self, key: Key) {
+        let share = match self.connections[key].party {
+            Party::Node(id) | Party::Callee(id) if id.class == Class::Urgent => URGENT_LINKS,
+            Party::Node(_) | Party::Callee(_) => BULKY_LINKS,
+            Party::Stranger => STRANGERS,
+            Party::Client(_) => return self.schedule(key),
+        };
+        self.readable.0[share].push_back(key);
+    }
+
     pub(super) fn read_round(&mut self, handler: &mut impl Handler) {
         let mut buffers = std::mem::take(&mut self.buffers);
         buffers.wire.resize(LARGEST_READ_BYTES, 0);
-        if !self.has_unread_clients {
-            self.caught_up = self.now;
+        let bytes_before = self.traffic.bytes_in;
+        self.read_share(URGENT_LINKS, usize::MAX, &mut buffers, handler);
+        self.read_share(BULKY_LINKS, usize::MAX, &mut buffers, handler);
+        let for_links = price::WIRE_BYTE * (self.traffic.bytes_in - bytes_before) as usize;
+        let for_clients = self.serve_clients(&mut buffers, handler);
+        let handshakes = self.handshakes_beside(for_links + for_clients);
+        self.read_share(STRANGERS, handshakes, &mut buffers, handler);
+        self.buffers = buffers;
+    }
+
+    /// Nobody can be charged for a TLS handshake, since it is what tells who is calling. So
+    /// handshakes get about as much of a round as all other `work`, and at least one step.
+    fn handshakes_beside(&self, work: Cost) -> usize {
+        match self.tls {
+            Some(_) => (work / price::HANDSHAKE_STEP).max(1),
+            None => usize::MAX,
         }
-        for (index, share) in SHARES.iter().enumerate() {
-            let enough = self.traffic.bytes_in + share.bytes as u64;
-            for _ in 0..share.sockets.min(self.readable.0[index].len()) {
-                if self.traffic.bytes_in >= enough {
-                    break;
-                }
-                let Some(key) = self.readable.0[index].pop_front() else { break };
-                let wire = &mut buffers.wire[..share.bytes_each];
-                if let Err(why) = self.read(key, wire, &mut buffers.plain, handler) {
-                    self.close(key, why);
-                }
+    }
+
+    fn read_share(
+        &mut self,
+        index: usize,
+        most_sockets: usize,
+        buffers: &mut Buffers,
+        handler: &mut impl Handler,
+    ) {
+        let share = &SHARES[index];
+        let enough = self.traffic.bytes_in + share.bytes as u64;
+        for _ in 0..share.sockets.min(most_sockets).min(self.readable.0[index].len()) {
+            if self.traffic.bytes_in >= enough {
+                break;
+            }
+            let Some(key) = self.readable.0[index].pop_front() else { break };
+            let wire = &mut buffers.wire[..share.bytes_each];
+            if let Err(why) = self.read(key, wire, &mut buffers.plain, handler) {
+                self.close(key, why);
             }
         }
-        self.has_unread_clients = !self.readable.0[CLIENTS].is_empty();
-        self.buffers = buffers;
     }
 
     fn read(
@@ -90,31 +109,49 @@ impl Endpoint {
         plain: &mut Vec<u8>,
         handler: &mut impl Handler,
     ) -> Result<(), Hangup> {
-        let Some(connection) = self.connections.get_mut(key).filter(|c| c.readable) else {
-            return Ok(());
-        };
-        let (room, count) = (wire.len(), connection.stream.read(wire)?);
-        self.traffic.reads += 1;
-        self.traffic.bytes_in += count as u64;
-        // A short read has emptied the socket, and the next bytes will raise a new event. That
-        // saves the read which would only say so.
-        connection.readable = count == room || (count > 0 && connection.ending);
-        if count == 0 {
+        // The key may have been reused for a client, which is read only in its tenant's turn.
+        let is_due = |party| !matches!(party, Party::Client(_));
+        if !self.connections.get(key).is_some_and(|it| it.readable && is_due(it.party)) {
             return Ok(());
         }
-        if let Party::Client(_) = connection.party {
-            let wait = connection.backlog.on_read(count, room, self.caught_up, self.now);
-            handler.on_client_backlog(wait);
+        let count = self.read_socket(key, wire)?;
+        if count == 0 {
+            return Ok(());
         }
         let bytes = self.peel(key, &wire[..count], plain)?;
         self.deliver_notices(handler);
         self.deliver(key, bytes, handler)?;
-        self.count_bytes(key);
         let connection = &self.connections[key];
-        if connection.readable {
-            self.readable.push(key, connection.party);
+        if connection.readable || !connection.client.unserved.is_empty() {
+            self.mark_readable(key);
         }
         Ok(())
+    }
+
+    /// Reads once, and notes whether the socket may have more.
+    pub(super) fn read_socket(&mut self, key: Key, wire: &mut [u8]) -> Result<usize, Hangup> {
+        let connection = &mut self.connections[key];
+        let count = connection.stream.read(wire)?;
+        self.traffic.reads += 1;
+        self.traffic.bytes_in += count as u64;
+        // A short read has emptied the socket, and the next bytes will raise a new event. That
+        // saves the read which would only say so.
+        connection.readable = count == wire.len() || (count > 0 && connection.ending);
+        Ok(count)
+    }
+
+    pub(super) fn decrypt<'a>(
+        &mut self,
+        key: Key,
+        wire: &'a [u8],
+        plain: &'a mut Vec<u8>,
+    ) -> Result<&'a [u8], Hangup> {
+        let stream = &mut self.connections[key].stream;
+        let bytes = stream.decrypt(wire, plain)?;
+        if stream.wants_write() {
+            self.mark_dirty(key);
+        }
+        Ok(bytes)
     }
 
     /// Takes off TLS and the handshake, and leaves frames.
@@ -128,11 +165,7 @@ impl Endpoint {
         if party == Party::Stranger {
             self.expect_tls(key, wire)?;
         }
-        let stream = &mut self.connections[key].stream;
-        let bytes = stream.decrypt(wire, plain)?;
-        if stream.wants_write() {
-            self.mark_dirty(key);
-        }
+        let bytes = self.decrypt(key, wire, plain)?;
         match party {
             Party::Stranger => self.read_greeting(key, bytes),
             Party::Callee(id) => self.read_reply(key, id, bytes),
@@ -149,8 +182,14 @@ impl Endpoint {
         let connection = &mut self.connections[key];
         match connection.party {
             Party::Stranger | Party::Callee(_) => Ok(()),
-            Party::Client(conn) => {
-                connection.frames.feed(bytes, |frame| Ok(handler.on_client_frame(conn, frame)?))
+            // Requests that came with the greeting wait for their tenant's turn like any others.
+            Party::Client(_) => {
+                connection.frames.feed(bytes, |requests| {
+                    connection.client.unserved.push(requests);
+                    Ok::<_, Hangup>(())
+                })?;
+                self.count_bytes(key);
+                Ok(())
             }
             Party::Node(id) => connection.frames.feed(bytes, |frame| {
                 for envelope in codec::decode_each(frame) {

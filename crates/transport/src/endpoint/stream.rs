@@ -9,22 +9,45 @@ use super::outbox::Outbox;
 use crate::tls::Holder;
 
 /// Enough that one write carries a good-sized batch.
-const TLS_BUFFER_BYTES: usize = 256 << 10;
+const LINK_TLS_BUFFER_BYTES: usize = 256 << 10;
+/// There are many more clients than links.
+const CLIENT_TLS_BUFFER_BYTES: usize = 64 << 10;
+/// TLS holds back the start of a record until it has all of it, and no record is larger.
+const MAX_TLS_RECORD_BYTES: usize = 17 << 10;
 
 pub struct Stream {
     pub socket: TcpStream,
     tls: Option<Box<rustls::Connection>>,
+    /// Bytes read that have not come out of TLS as plain text, and have not been charged for.
+    framing_bytes: usize,
 }
 
 impl Stream {
     pub fn new(socket: TcpStream) -> Stream {
-        Stream { socket, tls: None }
+        Stream { socket, tls: None, framing_bytes: 0 }
     }
 
     pub fn start_tls(&mut self, session: impl Into<rustls::Connection>) {
         let mut session = session.into();
-        session.set_buffer_limit(Some(TLS_BUFFER_BYTES));
+        session.set_buffer_limit(Some(LINK_TLS_BUFFER_BYTES));
         self.tls = Some(Box::new(session));
+    }
+
+    pub fn use_small_buffer(&mut self) {
+        self.tls.iter_mut().for_each(|tls| tls.set_buffer_limit(Some(CLIENT_TLS_BUFFER_BYTES)));
+    }
+
+    /// The most that TLS holds of a client's answers, which it does only while the socket is full.
+    pub fn held_bytes(&self) -> usize {
+        if self.wants_write() { CLIENT_TLS_BUFFER_BYTES } else { 0 }
+    }
+
+    /// How many bytes have been read, since the last call, that are certain to have been TLS's own.
+    /// A sender of tiny or empty records sends little else, and they are slow to decrypt.
+    pub fn take_framing_bytes(&mut self) -> usize {
+        let certain = self.framing_bytes.saturating_sub(MAX_TLS_RECORD_BYTES);
+        self.framing_bytes -= certain;
+        certain
     }
 
     pub fn is_tls(&self) -> bool {
@@ -57,28 +80,40 @@ impl Stream {
     ) -> Result<&'a [u8], Hangup> {
         let Some(tls) = &mut self.tls else { return Ok(wire) };
         plain.clear();
+        self.framing_bytes += wire.len();
         while !wire.is_empty() && tls.read_tls(&mut wire)? > 0 {
             let state = tls.process_new_packets()?;
             let start = plain.len();
             plain.resize(start + state.plaintext_bytes_to_read(), 0);
             tls.reader().read_exact(&mut plain[start..])?;
         }
+        self.framing_bytes = self.framing_bytes.saturating_sub(plain.len());
         Ok(plain)
     }
 
-    /// Writes as much as the socket takes, and counts it in `total`. Says whether it is now full.
-    pub fn write(&mut self, outbox: &mut Outbox, total: &mut u64) -> io::Result<bool> {
+    /// Writes up to `most_bytes` of the outbox, and counts what was sent in `total`. Says whether
+    /// the socket is now full.
+    pub fn write(
+        &mut self,
+        outbox: &mut Outbox,
+        most_bytes: usize,
+        total: &mut u64,
+    ) -> io::Result<bool> {
+        let mut left = most_bytes.min(outbox.len());
         let Some(tls) = &mut self.tls else {
-            if !outbox.is_empty() {
-                let count = unless_blocked(self.socket.write(outbox.unwritten()))?.unwrap_or(0);
-                outbox.advance(count);
-                *total += count as u64;
+            if left == 0 {
+                return Ok(false);
             }
-            return Ok(!outbox.is_empty());
+            let count =
+                unless_blocked(self.socket.write(&outbox.unwritten()[..left]))?.unwrap_or(0);
+            outbox.advance(count);
+            *total += count as u64;
+            return Ok(count < left);
         };
         loop {
-            let taken = tls.writer().write(outbox.unwritten())?;
+            let taken = tls.writer().write(&outbox.unwritten()[..left])?;
             outbox.advance(taken);
+            left -= taken;
             if !tls.wants_write() {
                 return Ok(false);
             }

@@ -1,11 +1,14 @@
+use std::collections::BTreeMap;
 use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
-use gridlog_protocol::codec::{self, Malformed};
+use gridlog_protocol::codec;
 use gridlog_protocol::message::{Envelope, Message, Replies};
+use gridlog_protocol::tenants::{Cost, Served, Turn};
 use gridlog_protocol::{
-    ClusterId, ConnId, Epoch, Grid, MachineId, Member, Membership, NodeId, Placement, ShardId, Slot,
+    ClusterId, ConnId, Epoch, Grid, MachineId, Member, Membership, NodeId, Placement, Principal,
+    ShardId, Slot,
 };
 use gridlog_transport::handshake::{CallerReader, Greeting, Identity, WireError};
 use gridlog_transport::tls::{Holder, Tls};
@@ -13,6 +16,9 @@ use gridlog_transport::{Endpoint, Handler, Limits, frame};
 
 pub const CLUSTER: ClusterId = ClusterId(1);
 pub const MACHINE: MachineId = MachineId::constant("test", 1);
+
+/// What it costs to say one thing.
+pub const SAYING: Cost = Cost::from_micros(1);
 
 #[derive(Default)]
 pub struct Heard {
@@ -25,6 +31,11 @@ pub struct Heard {
     /// For each thing said, the backlog of its socket.
     pub waits: Vec<Duration>,
     backlog: Duration,
+    /// What each tenant may spend in a turn. The others are not limited.
+    pub turns: BTreeMap<Principal, Turn>,
+    pub charged: BTreeMap<Principal, Cost>,
+    /// Whom each connection acts for.
+    pub tenants: BTreeMap<ConnId, Principal>,
 }
 
 impl Handler for Heard {
@@ -37,6 +48,7 @@ impl Handler for Heard {
     }
 
     fn on_client_open(&mut self, conn: ConnId, holder: Option<Holder>) {
+        self.tenants.insert(conn, holder.as_ref().map(Holder::principal).unwrap_or_default());
         self.opened.push((conn, holder));
     }
 
@@ -44,10 +56,24 @@ impl Handler for Heard {
         self.backlog = wait;
     }
 
-    fn on_client_frame(&mut self, conn: ConnId, frame: &[u8]) -> Result<(), Malformed> {
-        self.said.push((conn, codec::decode(frame)?));
-        self.waits.push(self.backlog);
-        Ok(())
+    fn next_turn(&mut self, tenant: Principal) -> Turn {
+        self.turns.get(&tenant).copied().unwrap_or(Turn::Unlimited)
+    }
+
+    fn on_client_requests(&mut self, conn: ConnId, requests: &mut &[u8], budget: Cost) -> Served {
+        let mut served = Served { cost: Cost::ZERO, tenant: self.tenants[&conn], outcome: Ok(()) };
+        while !requests.is_empty() && served.cost < budget && served.outcome.is_ok() {
+            served.cost += SAYING;
+            served.outcome = codec::take(requests).map(|words| {
+                self.said.push((conn, words));
+                self.waits.push(self.backlog);
+            });
+        }
+        served
+    }
+
+    fn charge(&mut self, tenant: Principal, cost: Cost) {
+        *self.charged.entry(tenant).or_default() += cost;
     }
 
     fn on_client_close(&mut self, conn: ConnId) {

@@ -3,4 +3,5 @@
 mod clients;
 mod harness;
 mod links;
+mod tenants;
 mod tls;

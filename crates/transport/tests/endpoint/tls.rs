@@ -18,7 +18,7 @@ fn issue(folder: &Path, name: &str, kind: Kind) -> TlsFiles {
     Authority::open_or_create(folder).unwrap().issue(&holder, DAY).unwrap()
 }
 
-fn certified(folder: &Path, name: &str, kind: Kind) -> Tls {
+pub fn certified(folder: &Path, name: &str, kind: Kind) -> Tls {
     Tls::load(issue(folder, name, kind)).unwrap()
 }
 

@@ -25,8 +25,17 @@ pub enum Reply {
 
 impl Cluster {
     pub fn connect(&mut self, batcher: &'static str, partition: u16) -> Client {
+        self.connect_with(Credentials::UNAUTHENTICATED, batcher, partition)
+    }
+
+    pub fn connect_with(
+        &mut self,
+        credentials: Credentials,
+        batcher: &'static str,
+        partition: u16,
+    ) -> Client {
         let (conn, unbatcher) = (ConnId(self.tag().0), self.id("u1"));
-        self.host(batcher).on_client_open(conn, Credentials::UNAUTHENTICATED);
+        self.host(batcher).on_client_open(conn, credentials);
         self.host(batcher).on_request(conn, Request::Attach { unbatcher, conn });
         Client { batcher, conn, partition: PartitionId(partition) }
     }

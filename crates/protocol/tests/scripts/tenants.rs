@@ -1,0 +1,260 @@
+//! Each tenant is charged for what it causes, and is held back before others have to wait for it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use gridlog_protocol::access::{Credentials, Rights};
+use gridlog_protocol::frontend::{Admin, MAX_REQUEST_FRAME_BYTES, Refusal, Request, Response};
+use gridlog_protocol::message::{Message, ToBatcher};
+use gridlog_protocol::tenants::{Cost, Turn};
+use gridlog_protocol::{
+    ClientId, ConnId, Effect, NodeId, Note, PartitionId, Principal, Role, Route, Seq, Tag, codec,
+};
+
+use crate::harness::{Client, Cluster, MAJORITY, Reply, Shape};
+
+const HOSTILE: Principal = Principal(1);
+const QUIET: Principal = Principal(2);
+/// What the driver in these scripts gives a tenant that is not limited, each millisecond.
+const UNLIMITED_TURN: Cost = Cost::from_micros(2000);
+const TAG: Tag = Tag(0);
+
+/// A connection of a tenant, to any node.
+#[derive(Clone, Copy)]
+struct Caller {
+    tenant: Principal,
+    client: Client,
+}
+
+impl Caller {
+    fn connect(c: &mut Cluster, node: &'static str, tenant: Principal, partition: u16) -> Caller {
+        let credentials = Credentials { principal: tenant, rights: Rights::AllVolumes };
+        Caller { tenant, client: c.connect_with(credentials, node, partition) }
+    }
+
+    /// Takes one turn, as a driver would give it, with as many of `requests` as it allows. Returns
+    /// how many bytes of them were served.
+    fn offer(self, c: &mut Cluster, mut requests: &[u8]) -> usize {
+        let (host, offered) = (c.host(self.client.batcher), requests.len());
+        let budget = match host.next_turn(self.tenant) {
+            Turn::Unlimited => UNLIMITED_TURN,
+            Turn::Limited(budget) => budget,
+            Turn::After(_) => return 0,
+        };
+        let served = host.on_client_requests(self.client.conn, &mut requests, budget, |_| {});
+        served.outcome.unwrap();
+        host.charge(self.tenant, served.cost);
+        offered - requests.len()
+    }
+
+    /// Offers `requests` over and over for that long. Returns how many times they were served.
+    fn flood(self, c: &mut Cluster, requests: &[Request], ms: u64) -> usize {
+        let one: Vec<u8> = requests.iter().flat_map(codec::encode).collect();
+        let frame = one.repeat(MAX_REQUEST_FRAME_BYTES / one.len());
+        let turn = |_| {
+            let served = self.offer(c, &frame);
+            c.run_ms(1);
+            served
+        };
+        (0..ms).map(turn).sum::<usize>() / one.len()
+    }
+
+    fn write(self) -> Request<'static> {
+        let (client, seq, floor) = (ClientId(1), Seq(1), Seq(0));
+        let route = Route::One(self.client.partition);
+        Request::Write { tag: TAG, client, seq, floor, route, width: 1, command: b"x" }
+    }
+
+    fn is_limited(self, c: &mut Cluster) -> bool {
+        c.host(self.client.batcher).next_turn(self.tenant) != Turn::Unlimited
+    }
+}
+
+/// One replica to a shard, whose backlog is whatever the script says.
+fn cluster(shards: u16) -> Cluster {
+    Cluster::new(Shape { replicas: 1, shards, ..MAJORITY })
+}
+
+/// Makes the quiet tenant active at `b2`, and waits until `b1` can have heard of it.
+fn quiet_tenant_writes(c: &mut Cluster, hostile: Caller) {
+    let quiet = Caller::connect(c, "b2", QUIET, 0);
+    quiet.offer(c, &codec::encode(&quiet.write()));
+    hostile.is_limited(c);
+    c.run_ms(600);
+}
+
+fn report_backlog(c: &mut Cluster, replica: &str, backlog_ms: u64) {
+    let (sent, backlog) = (c.host("b1").cx.now, Duration::from_millis(backlog_ms));
+    let pong = ToBatcher::Pong { role: Role::Replica, sent, backlog };
+    c.inject(replica, "b1", Message::Batcher(pong));
+}
+
+/// How many writes a tenant gets through in each of some spans of 50 ms, while `r1` has a backlog.
+fn writes_beside_backlog(
+    c: &mut Cluster,
+    from: Caller,
+    backlog_ms: u64,
+    spans: usize,
+) -> Vec<usize> {
+    c.lose("r1 > b1 Pong");
+    let span = |_| {
+        report_backlog(c, "r1", backlog_ms);
+        from.flood(c, &[from.write()], 50)
+    };
+    (0..spans).map(span).collect()
+}
+
+#[test]
+fn a_flood_of_membership_requests_gets_few_bytes_of_answers_from_an_acceptor() {
+    let mut c = cluster(1);
+    let hostile = Caller::connect(&mut c, "a1", HOSTILE, 0);
+    let ask = Request::Membership { tag: TAG };
+    let answered = hostile.flood(&mut c, &[ask], 1000);
+    let membership = c.host("a1").cx.membership.clone();
+    let answer_bytes = codec::encode(&Response::Membership { tag: TAG, membership }).len();
+    assert!((1 << 20..4 << 20).contains(&(answered * answer_bytes)), "{answered} answers");
+    hostile.offer(&mut c, &codec::encode(&Request::Membership { tag: TAG }).repeat(1000));
+    assert!(matches!(c.host("a1").next_turn(HOSTILE), Turn::After(_)));
+    assert!(matches!(c.host("a1").next_turn(QUIET), Turn::Limited(_)));
+}
+
+#[test]
+fn no_kind_of_request_is_free_and_none_that_goes_nowhere_earns_a_higher_rate() {
+    let renew = |client| Request::Renew { client: ClientId(client), floor: Seq(1) };
+    let floods = [
+        vec![Request::Hello { tag: TAG }],
+        vec![Request::Membership { tag: TAG }],
+        vec![Request::Attach { unbatcher: NodeId(0), conn: ConnId(0) }],
+        vec![Request::ActFor { principal: QUIET }],
+        vec![Request::OpenSession { tag: TAG }],
+        vec![renew(1)],
+    ];
+    for requests in floods {
+        let mut c = cluster(1);
+        let hostile = Caller::connect(&mut c, "b1", HOSTILE, 0);
+        quiet_tenant_writes(&mut c, hostile);
+        hostile.flood(&mut c, &requests, 300);
+        let served = hostile.flood(&mut c, &requests, 100);
+        assert!((1..150_000).contains(&served), "{served} of {requests:?}");
+    }
+}
+
+#[test]
+fn a_renewal_that_is_logged_costs_far_more_than_one_that_is_not() {
+    let mut c = cluster(1);
+    let hostile = Caller::connect(&mut c, "b1", HOSTILE, 0);
+    let renew = |client| Request::Renew { client: ClientId(client), floor: Seq(1) };
+    let repeated = hostile.flood(&mut c, &[renew(1), renew(1)], 10);
+    let alternating = hostile.flood(&mut c, &[renew(1), renew(2)], 10);
+    assert!(alternating * 20 < repeated, "{alternating} against {repeated}");
+}
+
+#[test]
+fn a_tenant_is_limited_only_while_another_is_active_at_some_batcher() {
+    let mut c = cluster(1);
+    let hostile = Caller::connect(&mut c, "b1", HOSTILE, 0);
+    let also_hostile = Caller::connect(&mut c, "b2", HOSTILE, 0);
+    for caller in [hostile, also_hostile] {
+        caller.flood(&mut c, &[caller.write()], 1);
+    }
+    c.run_ms(1000);
+    assert!(!hostile.is_limited(&mut c));
+
+    c.crash("l2");
+    quiet_tenant_writes(&mut c, hostile);
+    assert!(hostile.is_limited(&mut c));
+    c.run_ms(5000);
+    assert!(hostile.is_limited(&mut c));
+    c.run_until("it is alone again", |c| !hostile.is_limited(c));
+}
+
+#[test]
+fn a_short_queue_slows_a_tenant_that_shares_the_cluster_and_it_speeds_up_again_afterwards() {
+    let mut c = cluster(1);
+    let hostile = Caller::connect(&mut c, "b1", HOSTILE, 0);
+    let alone = writes_beside_backlog(&mut c, hostile, 5, 3);
+    assert!(alone[2] >= alone[0], "{alone:?}");
+
+    c.heal();
+    quiet_tenant_writes(&mut c, hostile);
+    let queued = writes_beside_backlog(&mut c, hostile, 5, 6);
+    assert!(queued[5] > 0 && queued[5] < alone[0] / 10, "{queued:?} against {alone:?}");
+    assert_eq!(c.count("b1", Note::RequestsRefused), 0);
+    let calm = writes_beside_backlog(&mut c, hostile, 0, 36);
+    assert!(calm[35] > alone[0] / 2, "{calm:?} against {alone:?}");
+}
+
+#[test]
+fn a_queue_at_one_shard_does_not_slow_a_tenant_of_another() {
+    let mut c = cluster(2);
+    let placement = c.host("b1").cx.membership.placement.clone();
+    let elsewhere = (1..).find(|&it| placement.shard_of(PartitionId(it)).0 == 1).unwrap();
+    let heavy = Caller::connect(&mut c, "b1", HOSTILE, elsewhere);
+    quiet_tenant_writes(&mut c, heavy);
+    let served = writes_beside_backlog(&mut c, heavy, 5, 10);
+    assert!(served[9] > served[0], "{served:?}");
+}
+
+#[test]
+fn a_log_that_has_become_slower_slows_a_tenant_that_shares_it() {
+    let mut c = cluster(1);
+    let hostile = Caller::connect(&mut c, "b1", HOSTILE, 0);
+    quiet_tenant_writes(&mut c, hostile);
+    let prompt = hostile.flood(&mut c, &[hostile.write()], 100);
+    let slowed = |c: &mut Cluster| {
+        c.hold("p > b1 Logged");
+        let served = hostile.flood(c, &[hostile.write()], 15);
+        c.run_ms(5);
+        c.release("p > b1 Logged");
+        served
+    };
+    let served: Vec<_> = (0..15).map(|_| slowed(&mut c)).collect();
+    assert!(served[10..].iter().sum::<usize>() < prompt / 3, "{served:?} against {prompt}");
+}
+
+#[test]
+fn under_pressure_a_light_tenant_is_not_refused_for_having_fewer_connections_than_a_heavy_one() {
+    let mut c = cluster(1);
+    c.lose("r1 > b1 Pong");
+    let crowd: Vec<_> = (0..1000).map(|_| Caller::connect(&mut c, "b1", HOSTILE, 1)).collect();
+    let quiet = Caller::connect(&mut c, "b1", QUIET, 1);
+    for _ in 0..4 {
+        report_backlog(&mut c, "r1", 150);
+        crowd.iter().for_each(|it| _ = it.offer(&mut c, &codec::encode(&it.write())));
+        quiet.is_limited(&mut c);
+        let writes: Vec<_> = (0..20).map(|_| c.write_as(quiet.client, "y")).collect();
+        c.run_ms(50);
+        writes.into_iter().for_each(|write| assert_eq!(c.result(write), "y"));
+    }
+}
+
+#[test]
+fn answers_cannot_be_directed_to_a_node_that_does_not_serve_clients() {
+    let mut c = cluster(1);
+    let client = c.connect("b1", 0);
+    for unbatcher in [c.id("a1"), c.id("l1"), NodeId(12345)] {
+        c.request(client, |_| Request::Attach { unbatcher, conn: client.conn });
+        let write = c.write_as(client, "x");
+        assert_eq!(c.wait_for(write), Reply::Refused(Refusal::Unavailable));
+    }
+}
+
+#[test]
+fn an_order_that_will_be_denied_is_not_decoded() {
+    let mut c = cluster(1);
+    let hostile = Caller::connect(&mut c, "l1", HOSTILE, 0);
+    let order = Admin::Reconfigure(Arc::clone(&c.host("l1").cx.membership));
+    let whole = codec::encode(&Request::Admin { tag: Tag(7), order });
+    // Decoding half of it would fail. A variant's number may also be padded to two bytes.
+    let (half, padded) =
+        (&whole[..whole.len() / 2], [&[whole[0] | 0x80, 0], &whole[1..9]].concat());
+    for bytes in [half, &padded] {
+        c.run_ms(1);
+        assert_eq!(hostile.offer(&mut c, bytes), bytes.len());
+        let Some(Effect::Answer(_, answer)) = c.host("l1").cx.effects.pop() else { panic!() };
+        assert_eq!(
+            codec::decode(&answer),
+            Ok(Response::Refused { tag: Tag(7), why: Refusal::Denied })
+        );
+    }
+}

@@ -1,0 +1,63 @@
+//! Writing what a round has queued.
+
+use std::io;
+
+use super::Endpoint;
+use super::connection::{Key, Party};
+
+/// A busy link keeps a buffer of this size between rounds. A client keeps none.
+const LINK_BUFFER_BYTES: usize = 256 << 10;
+/// A round writes all of its own answers, but only this much of those that earlier rounds could
+/// not. Otherwise a client could save up answers and then have a round encrypt them all at once.
+const OVERDUE_BYTES_PER_ROUND: usize = 256 << 10;
+
+impl Endpoint {
+    pub(super) fn write_round(&mut self) {
+        let mut overdue_budget = OVERDUE_BYTES_PER_ROUND;
+        // Those that get none of the budget go first in the next round.
+        let (mut passed_over, mut cut_short) = (Vec::new(), Vec::new());
+        let mut dirty = std::mem::take(&mut self.dirty);
+        for key in dirty.drain(..) {
+            let unfinished = if overdue_budget == 0 { &mut passed_over } else { &mut cut_short };
+            match self.write(key, &mut overdue_budget) {
+                Ok(has_more) => unfinished.extend(has_more.then_some(key)),
+                Err(error) => self.close(key, error.into()),
+            }
+        }
+        self.dirty = dirty;
+        passed_over.into_iter().chain(cut_short).for_each(|key| self.mark_dirty(key));
+    }
+
+    /// Says whether the connection has more that its socket might take.
+    fn write(&mut self, key: Key, overdue_budget: &mut usize) -> io::Result<bool> {
+        let Some(connection) = self.connections.get_mut(key).filter(|it| it.dirty) else {
+            return Ok(false);
+        };
+        connection.dirty = false;
+        if !connection.blocked && connection.has_output() {
+            let deferred = connection.client.overdue_bytes.saturating_sub(*overdue_budget);
+            *overdue_budget -= connection.client.overdue_bytes - deferred;
+            let (most, sent) = (connection.outbox.len() - deferred, &mut self.traffic.bytes_out);
+            let sent_before = *sent;
+            connection.blocked = connection.stream.write(&mut connection.outbox, most, sent)?;
+            connection.picked_up |= *sent > sent_before;
+            self.traffic.writes += 1;
+            let is_link = matches!(connection.party, Party::Node(_));
+            connection.outbox.release(if is_link { LINK_BUFFER_BYTES } else { 0 });
+        }
+        let has_more = !connection.blocked && connection.has_output();
+        if let Party::Client(_) = connection.party {
+            connection.client.overdue_bytes = connection.outbox.len();
+            self.count_bytes(key);
+            self.schedule(key);
+        }
+        Ok(has_more)
+    }
+
+    #[inline]
+    pub(super) fn mark_dirty(&mut self, key: Key) {
+        if !std::mem::replace(&mut self.connections[key].dirty, true) {
+            self.dirty.push(key);
+        }
+    }
+}

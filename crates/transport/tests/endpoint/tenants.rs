@@ -1,0 +1,213 @@
+//! An endpoint shares itself between tenants, and not between connections.
+
+use std::io::Write;
+use std::net::TcpStream;
+use std::thread;
+use std::time::Duration;
+
+use gridlog_protocol::frontend::MAX_REQUEST_FRAME_BYTES;
+use gridlog_protocol::tenants::{Cost, Turn};
+use gridlog_protocol::{ConnId, Principal, codec};
+use gridlog_transport::Limits;
+use gridlog_transport::handshake::Greeting;
+use gridlog_transport::tls::{Grant, Kind, Tls};
+use rustls::{ClientConnection, StreamOwned};
+use tempfile::tempdir;
+
+use crate::harness::*;
+use crate::tls::certified;
+
+const HOSTILE: Principal = Principal(1);
+const QUIET: Principal = Principal(2);
+const IN_DEBT: Turn = Turn::After(Duration::from_millis(1));
+
+type Secured = StreamOwned<ClientConnection, TcpStream>;
+
+/// Connects as a gateway does, which says whom it acts for in its first request.
+fn admit_for(node: &mut Node, tenant: Principal) -> (Caller, ConnId) {
+    let (mut caller, conn) = node.admit();
+    node.heard.tenants.insert(conn, tenant);
+    caller.say("acting for");
+    node.until(|node| node.heard.said.pop().is_some());
+    node.heard.waits.clear();
+    (caller, conn)
+}
+
+/// A node with TLS, and the certificates of two tenants that have one volume each.
+fn secured_node(limits: Limits) -> (Node, [Tls; 2]) {
+    let dir = tempdir().unwrap();
+    let node = Node::with(1, limits, Some(certified(dir.path(), "node-1", Kind::Node)));
+    let tenant = |name: &str| {
+        certified(dir.path(), name, Kind::Client(Grant::Only([name.to_owned()].into())))
+    };
+    (node, [tenant("hostile"), tenant("quiet")])
+}
+
+/// The connection's ID, unless the node turns it away.
+fn call(node: &mut Node, tls: &Tls) -> (Secured, Option<ConnId>) {
+    let session = ClientConnection::new(tls.client_config(), Tls::server_name()).unwrap();
+    let mut stream = StreamOwned::new(session, TcpStream::connect(node.address).unwrap());
+    stream.sock.set_nodelay(true).unwrap();
+    let mut greeting = Vec::new();
+    Greeting::client(None, None).append(&mut greeting);
+    let caller = thread::spawn(move || stream.write_all(&greeting).map(|()| stream));
+    let dropped = node.endpoint.traffic().callers_dropped;
+    node.heard.opened.clear();
+    node.until(|node| {
+        !node.heard.opened.is_empty() || node.endpoint.traffic().callers_dropped > dropped
+    });
+    (caller.join().unwrap().unwrap(), node.heard.opened.pop().map(|(conn, _)| conn))
+}
+
+/// Has the node read all of a frame but its end.
+fn leave_unfinished(node: &mut Node, stream: &mut Secured, bytes: usize) {
+    let before = node.endpoint.traffic().bytes_in;
+    stream.write_all(&framed(&vec![0; MAX_REQUEST_FRAME_BYTES])[..bytes]).unwrap();
+    node.until(|node| node.endpoint.traffic().bytes_in >= before + bytes as u64);
+    node.turn();
+}
+
+#[test]
+fn the_largest_frame_is_served_in_order_over_many_rounds() {
+    const COUNT: usize = 150_000;
+    let mut node = Node::new(1);
+    let (mut caller, _) = admit_for(&mut node, HOSTILE);
+    node.heard.turns.insert(HOSTILE, Turn::Limited(SAYING * 1000));
+    let frame: Vec<u8> = (0..COUNT).flat_map(|number| codec::encode(&number.to_string())).collect();
+    let sender = thread::spawn(move || {
+        caller.write(&framed(&frame));
+        caller.say(&COUNT.to_string());
+        caller
+    });
+    let mut served = 0;
+    node.until(|node| {
+        assert!(node.heard.said.len() - served <= 1000, "one round served too many");
+        served = node.heard.said.len();
+        served == COUNT + 1
+    });
+    assert!((0..).zip(&node.heard.said).all(|(number, (_, said))| *said == format!("{number}")));
+    sender.join().unwrap();
+}
+
+#[test]
+fn a_tenant_in_debt_is_not_read_until_it_has_paid_and_its_wait_counts_as_backlog() {
+    let mut node = Node::new(1);
+    let (mut hostile, hostile_conn) = admit_for(&mut node, HOSTILE);
+    let (mut quiet, quiet_conn) = admit_for(&mut node, QUIET);
+    node.heard.turns.insert(HOSTILE, IN_DEBT);
+    hostile.say("first");
+    quiet.say("second");
+    node.until(|node| !node.heard.said.is_empty());
+    let read_bytes = node.endpoint.traffic().bytes_in;
+    hostile.say("third");
+    let held = Duration::from_millis(20);
+    node.turn();
+    thread::sleep(held);
+    node.turn();
+    assert_eq!(node.endpoint.traffic().bytes_in, read_bytes);
+
+    node.heard.turns.insert(HOSTILE, Turn::Limited(SAYING * 100));
+    node.until(|node| node.heard.said.len() == 3);
+    let speakers: Vec<_> = node.heard.said.iter().map(|said| said.0).collect();
+    assert_eq!(speakers, [quiet_conn, hostile_conn, hostile_conn]);
+    assert!(node.heard.waits[0].is_zero() && node.heard.waits[1] >= held);
+}
+
+#[test]
+fn a_tenant_with_many_connections_gets_one_turn_a_round() {
+    let mut node = Node::new(1);
+    let mut hostile: Vec<_> = (0..100).map(|_| admit_for(&mut node, HOSTILE)).collect();
+    let (mut quiet, quiet_conn) = admit_for(&mut node, QUIET);
+    let flood = framed(&codec::encode("").repeat(1000));
+    node.heard.turns = [HOSTILE, QUIET].map(|tenant| (tenant, Turn::Limited(SAYING * 100))).into();
+    hostile.iter_mut().for_each(|(caller, _)| caller.write(&flood));
+    quiet.write(&flood);
+    let said_by = |node: &Node, conn| node.heard.said.iter().filter(|it| it.0 == conn).count();
+    node.until(|node| said_by(node, quiet_conn) == 1000);
+    assert!(node.heard.said.len() < 4000, "it waited for {} others", node.heard.said.len());
+
+    node.until(|node| node.heard.said.len() > 15_000);
+    let shares: Vec<_> = hostile.iter().map(|&(_, conn)| said_by(&node, conn)).collect();
+    assert!(shares.iter().all(|share| (1..400).contains(share)), "{shares:?}");
+}
+
+#[test]
+fn empty_frames_and_tiny_tls_records_are_charged_for() {
+    const FRAMES: usize = 1000;
+    let (mut node, [tls, _]) = secured_node(limits());
+    let (mut stream, _) = call(&mut node, &tls);
+    let bytes = [framed(&[]).repeat(FRAMES), framed(&codec::encode("end"))].concat();
+    let [whole, in_pieces] = [bytes.len(), 1].map(|record_bytes| {
+        (node.heard.said, node.heard.charged) = Default::default();
+        stream.conn.set_buffer_limit(None);
+        bytes.chunks(record_bytes).for_each(|it| stream.conn.writer().write_all(it).unwrap());
+        thread::scope(|scope| {
+            scope.spawn(|| stream.flush().unwrap());
+            node.until(|node| !node.heard.said.is_empty());
+        });
+        node.heard.charged[&tls.holder().principal()]
+    });
+    assert!(whole >= Cost::from_nanos(50) * FRAMES, "{whole:?}");
+    assert!(in_pieces >= Cost::from_nanos(500) * bytes.len(), "{in_pieces:?}");
+}
+
+#[test]
+fn a_client_with_many_answers_unread_is_not_served_until_it_reads_them() {
+    const ANSWER_BYTES: usize = 32 << 20;
+    let mut node = Node::new(1);
+    let (mut caller, conn) = node.admit();
+    (0..32).for_each(|_| node.endpoint.answer(conn, &vec![0; ANSWER_BYTES / 32]));
+    caller.say("more");
+    (0..50).for_each(|_| node.turn());
+    assert_eq!(node.heard.said, []);
+    node.until(|node| caller.listen().received.len() == ANSWER_BYTES && node.heard.said.len() == 1);
+}
+
+#[test]
+fn answers_that_a_client_has_saved_up_are_written_a_little_in_each_round() {
+    const ANSWER_BYTES: usize = 32 << 20;
+    let mut node = Node::new(1);
+    let (mut caller, conn) = node.admit();
+    (0..32).for_each(|_| node.endpoint.answer(conn, &vec![0; ANSWER_BYTES / 32]));
+    node.turn();
+    let mut sent = node.endpoint.traffic().bytes_out;
+    node.until(|node| {
+        let before = std::mem::replace(&mut sent, node.endpoint.traffic().bytes_out);
+        assert!(sent - before <= 512 << 10, "one round wrote {} bytes", sent - before);
+        caller.listen().received.len() == ANSWER_BYTES
+    });
+}
+
+#[test]
+fn when_buffers_run_out_the_largest_tenant_pays_and_not_the_largest_connection() {
+    let (mut node, [hostile, quiet]) =
+        secured_node(Limits { all_clients_bytes: 100_000, ..limits() });
+    let (mut stream, quiet_conn) = call(&mut node, &quiet);
+    leave_unfinished(&mut node, &mut stream, 15_000);
+    let mut held = Vec::new();
+    while node.heard.closed.is_empty() {
+        let (stream, _) = held.push_mut(call(&mut node, &hostile));
+        leave_unfinished(&mut node, stream, 5_000);
+    }
+    assert!(!node.heard.closed.contains(&quiet_conn.unwrap()));
+}
+
+#[test]
+fn a_tenant_with_some_volumes_has_one_limit_for_all_its_connections() {
+    let (mut node, [hostile, _]) = secured_node(Limits { tenant_bytes: 50_000, ..limits() });
+    let mut held = Vec::new();
+    for _ in 0..30 {
+        let (stream, _) = held.push_mut(call(&mut node, &hostile));
+        leave_unfinished(&mut node, stream, 10_000);
+    }
+    assert!((1..=5).contains(&node.endpoint.client_count()));
+}
+
+#[test]
+fn a_tenant_may_have_every_connection_until_another_needs_its_share() {
+    let (mut node, [hostile, quiet]) = secured_node(Limits { clients: 6, ..limits() });
+    let mut held = Vec::new();
+    let mut admitted =
+        |tls| (0..10).filter(|_| held.push_mut(call(&mut node, tls)).1.is_some()).count();
+    assert_eq!([admitted(&hostile), admitted(&quiet), admitted(&hostile)], [6, 3, 0]);
+}
