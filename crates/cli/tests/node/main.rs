@@ -5,3 +5,4 @@ mod lifecycle;
 mod monitoring;
 mod security;
 mod site;
+mod tenants;

@@ -97,6 +97,13 @@ pub fn get(member: &Member, path: &str) -> (u16, String) {
     exchange().unwrap_or_default()
 }
 
+/// The most memory that a process has had resident.
+pub fn peak_resident_bytes(pid: u32) -> u64 {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    line.trim_end_matches("kB").trim().parse::<u64>().unwrap() << 10
+}
+
 pub fn metric(member: &Member, name: &str) -> Option<f64> {
     let (_, page) = get(member, "/metrics");
     let line = page.lines().find(|line| line.split('{').next() == Some(name))?;
