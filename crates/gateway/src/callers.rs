@@ -16,6 +16,8 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
+use crate::memory::Budget;
+
 /// One name's unfinished calls. More are refused, not queued.
 const CALLS_AT_ONCE: usize = 8192;
 /// A tool that connects for each call should not open a session for each.
@@ -31,6 +33,7 @@ struct Upstream {
     client: Client,
     calls: Arc<Semaphore>,
     connections: Arc<Semaphore>,
+    memory: Budget,
 }
 
 /// The far end of one connection.
@@ -78,6 +81,7 @@ impl Callers {
             client: Client::new(&self.cluster.clone().acting_for(principal), options),
             calls: Arc::new(Semaphore::new(CALLS_AT_ONCE)),
             connections: Arc::new(Semaphore::new(self.connections_each)),
+            memory: Budget::default(),
         })
     }
 }
@@ -93,6 +97,11 @@ impl Caller {
     /// Leave to make one call, which lasts until it is dropped.
     pub fn turn(&self) -> Result<OwnedSemaphorePermit, Failure> {
         self.upstream.calls.clone().try_acquire_owned().map_err(|_| Failure::Overloaded)
+    }
+
+    /// The memory that all calls under this name share.
+    pub fn memory(&self) -> &Budget {
+        &self.upstream.memory
     }
 
     pub fn client(&self) -> &Client {

@@ -8,18 +8,24 @@ use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::time::Instant;
 use tonic::{Code, Status};
 
+use crate::memory::{Budget, Reservation};
 use crate::pb::change::Op;
 use crate::{pb, refusal};
 
 /// With the longest paths, this is half of the 4 MiB that gRPC libraries accept by default.
 const CHANGES_IN_A_MESSAGE: usize = 256;
 const HEARTBEAT: Duration = Duration::from_secs(1);
+/// The most that a page of the feed takes once it is decoded, which is when its changes are smallest.
+const DECODED_PAGE_BYTES: usize = 2 << 20;
 
 pub type Responses = BoxStream<'static, Result<pb::WatchResponse, Status>>;
 
 pub struct Feed {
     pub watch: Watch,
     pub is_stopping: watch::Receiver<bool>,
+    pub memory: Budget,
+    /// Pays for the rest of a page while it waits for the caller to read.
+    pub unread: Option<Reservation>,
     pub _turn: OwnedSemaphorePermit,
 }
 
@@ -32,9 +38,20 @@ impl Feed {
                 _ = feed.is_stopping.wait_for(|&it| it) => Err(Failure::Unavailable.into()),
                 response = next(&mut feed.watch) => response,
             };
-            Ok(Some((response.map_err(status)?, feed)))
+            let response = response.map_err(status)?;
+            feed.pay_for_unread().map_err(refusal::status)?;
+            Ok(Some((response, feed)))
         });
         stream::iter([Ok(start)]).chain(rest).boxed()
+    }
+
+    fn pay_for_unread(&mut self) -> Result<(), Failure> {
+        match (self.watch.has_unread(), &self.unread) {
+            (true, None) => self.unread = Some(self.memory.reserve(DECODED_PAGE_BYTES)?),
+            (true, Some(_)) => {}
+            (false, _) => self.unread = None,
+        }
+        Ok(())
     }
 }
 

@@ -7,6 +7,7 @@ mod callers;
 mod convert;
 mod door;
 mod feed;
+mod memory;
 mod refusal;
 mod server;
 mod service;

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::middleware::from_fn;
 use futures_util::{Stream, future, stream};
 use gridlog_client::{Cluster, admin};
 use gridlog_cluster::{Config, raise_file_limit, stock};
@@ -22,7 +23,7 @@ use crate::callers::Callers;
 use crate::door::{Connection, Door};
 use crate::pb::namespace_server::{NamespaceServer, SERVICE_NAME};
 use crate::service::{LONGEST_CALL, Service};
-use crate::{DEFAULT_HOLDER, pb};
+use crate::{DEFAULT_HOLDER, memory, pb};
 
 const STRANGERS: usize = 512;
 const CONNECTIONS: usize = 1 << 15;
@@ -106,6 +107,7 @@ impl Gateway {
         let routes = reflection()
             .add_service(health_service)
             .add_service(service.max_decoding_message_size(REQUEST_BYTES));
+        let routes = Routes::from(routes.into_axum_router().layer(from_fn(memory::charge_call)));
 
         let serving = Server::builder()
             .max_concurrent_streams(CALLS_ON_A_CONNECTION)

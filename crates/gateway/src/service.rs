@@ -157,7 +157,8 @@ impl pb::namespace_server::Namespace for Service {
         let turn = caller.turn().map_err(status)?;
         let namespace = Namespace::from(caller.client().with_timeout(patience(&request)));
         let watch = namespace.watch(path, after.map(Position)).await.map_err(feed::status)?;
-        let feed = Feed { watch, is_stopping: self.is_stopping.clone(), _turn: turn };
+        let (is_stopping, memory) = (self.is_stopping.clone(), caller.memory().clone());
+        let feed = Feed { watch, is_stopping, memory, unread: None, _turn: turn };
         Ok(Response::new(feed.into_stream()))
     }
 }

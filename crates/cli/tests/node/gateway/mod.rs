@@ -2,6 +2,7 @@
 
 mod garbage;
 mod history;
+mod memory;
 mod security;
 mod serving;
 mod translation;

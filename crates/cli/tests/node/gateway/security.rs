@@ -8,7 +8,7 @@ use gridlog_transport::tls::{Grant, Holder, Kind};
 
 use super::*;
 
-async fn secured() -> (Site, Gateway) {
+pub async fn secured() -> (Site, Gateway) {
     let site = Site::serving(&Layout { tls: true, ..small() }).await;
     site.run("certs gateway");
     site.run("certs client shop --volume acme");

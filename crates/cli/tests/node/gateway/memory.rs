@@ -1,0 +1,115 @@
+//! One name cannot make a gateway hold more than its budget, or use up another name's.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures_util::future::{select_all, try_join_all};
+use gridlog_transport::tls::{Tls, TlsFiles};
+use h2::client::{ResponseFuture, SendRequest};
+use hyper::{HeaderMap, Request};
+use prost::Message;
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+
+use super::security::secured;
+use super::*;
+
+/// What `docs/gateway.md` states for a gateway that one name is using.
+const MOST_RESIDENT_BYTES: u64 = (128 + 512) << 20;
+const CALLS: usize = 1000;
+
+/// A bare HTTP/2 connection as `shop`, which lets the gateway send `window` bytes of each response.
+async fn connect(site: &Site, gateway: &Gateway, window: u32) -> SendRequest<Bytes> {
+    let tls = Tls::load(TlsFiles::in_folder(&site.dir.path().join("certs"), "shop")).unwrap();
+    let mut config = Arc::unwrap_or_clone(tls.client_config());
+    config.alpn_protocols = vec![b"h2".to_vec()];
+    let socket = TcpStream::connect(&gateway.address).await.unwrap();
+    let name = GATEWAY_DNS_NAME.try_into().unwrap();
+    let stream = TlsConnector::from(Arc::new(config)).connect(name, socket).await.unwrap();
+    let mut builder = h2::client::Builder::new();
+    let (calls, connection) = builder.initial_window_size(window).handshake(stream).await.unwrap();
+    tokio::spawn(connection);
+    calls
+}
+
+/// Sends the bytes of a call, and with them its end if `is_whole`.
+async fn begin(
+    calls: &SendRequest<Bytes>,
+    method: &str,
+    body: Bytes,
+    is_whole: bool,
+) -> (ResponseFuture, h2::SendStream<Bytes>) {
+    let uri = format!("https://{GATEWAY_DNS_NAME}/gridlog.v1.Namespace/{method}");
+    let request = Request::post(uri).header("content-type", "application/grpc").body(()).unwrap();
+    let mut calls = calls.clone().ready().await.unwrap();
+    let (response, mut stream) = calls.send_request(request, false).unwrap();
+    stream.send_data(body, is_whole).unwrap();
+    (response, stream)
+}
+
+fn with_length(message: &[u8]) -> Bytes {
+    [&[0], &(message.len() as u32).to_be_bytes()[..], message].concat().into()
+}
+
+fn is_overloaded(headers: &HeaderMap) -> bool {
+    headers.get(ERROR_TRAILER).is_some_and(|name| name == "overloaded")
+}
+
+async fn assert_others_are_served(site: &Site, gateway: &Gateway) {
+    let mut admin = gateway.files_as(site, Some("certs/admin"));
+    admin.stat(request!(StatRequest, "/")).await.unwrap();
+    let peak_bytes = peak_resident_bytes(gateway.process.id());
+    assert!(peak_bytes < MOST_RESIDENT_BYTES, "the gateway took {} MiB", peak_bytes >> 20);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn requests_that_are_never_finished_are_refused_once_their_name_has_used_its_memory() {
+    let (site, gateway) = secured().await;
+    site.run("mkdir /acme");
+    let calls = connect(&site, &gateway, 1 << 16).await;
+    let unfinished = with_length(&vec![0; 1 << 20]).slice(..1 << 20);
+    let (mut responses, mut streams) = (Vec::new(), Vec::new());
+    for _ in 0..CALLS {
+        let (response, stream) = begin(&calls, "Stat", unfinished.clone(), false).await;
+        responses.push(response);
+        streams.push(stream);
+    }
+    // The budget holds far fewer than half of them.
+    while responses.len() > CALLS / 2 {
+        let response;
+        (response, _, responses) = tokio::time::timeout(LONG, select_all(responses)).await.unwrap();
+        assert!(is_overloaded(response.unwrap().headers()));
+    }
+    assert_others_are_served(&site, &gateway).await;
+
+    drop((responses, streams));
+    let mut shop = gateway.files_as(&site, Some("certs/shop"));
+    let freed = async { while shop.stat(request!(StatRequest, "/acme")).await.is_err() {} };
+    tokio::time::timeout(LONG, freed).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn responses_that_are_never_read_are_refused_once_their_name_has_used_its_memory() {
+    let (site, gateway) = secured().await;
+    site.run("mkdir /acme");
+    let files = namespace(&site.cluster());
+    let paths: Vec<_> = (0..1000).map(|number| format!("/acme/{number:0>255}")).collect();
+    try_join_all(paths.iter().map(|path| files.create(path, 0))).await.unwrap();
+
+    let calls = connect(&site, &gateway, 1).await;
+    let list = with_length(&request!(ListRequest, "/acme").encode_to_vec());
+    let mut unread = Vec::new();
+    loop {
+        assert!(unread.len() < CALLS, "the gateway holds every response");
+        let response = begin(&calls, "List", list.clone(), true).await.0.await.unwrap();
+        let (head, mut body) = response.into_parts();
+        let has_data = body.data().await.is_some();
+        if !has_data {
+            assert!(is_overloaded(&body.trailers().await.unwrap().unwrap_or(head.headers)));
+            break;
+        }
+        unread.push(body);
+    }
+    assert!(unread.len() > 100, "only {} were held", unread.len());
+    assert_others_are_served(&site, &gateway).await;
+}

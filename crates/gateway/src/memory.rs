@@ -1,0 +1,152 @@
+//! Charges each caller's name for the memory that its calls hold.
+//!
+//! The limits on connections, on calls and on messages multiply to far more than a machine has. So
+//! every call, to any service, reserves from one budget for its name: when it begins, as its request
+//! arrives, and for each large response until that has been written to the socket. A call that
+//! cannot reserve what it needs ends with `overloaded`.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use axum::body::Body;
+use axum::extract::Request;
+use axum::http::HeaderMap;
+use axum::middleware::Next;
+use axum::response::Response;
+use bytes::Bytes;
+use gridlog_client::Failure;
+use http_body::Frame;
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::callers::Caller;
+use crate::refusal::status;
+
+const BYTES_PER_NAME: usize = 512 << 20;
+/// A call's task, its headers, its two message buffers, and a small response.
+const CALL_BYTES: usize = 48 << 10;
+/// No write has a larger response. So `overloaded` never replaces the answer to one that happened.
+const SMALL_RESPONSE_BYTES: usize = 4 << 10;
+/// A byte of a message is in a buffer that grows by doubling, and is also held decoded.
+const COPIES: usize = 4;
+/// An import's entries may be two bytes each, and decode to over a hundred.
+const COPIES_OF_AN_IMPORT: usize = 64;
+
+/// Clones share it.
+#[derive(Clone)]
+pub struct Budget(Arc<Semaphore>);
+
+/// Gives its bytes back when it is dropped.
+pub type Reservation = OwnedSemaphorePermit;
+
+impl Default for Budget {
+    fn default() -> Budget {
+        Budget(Arc::new(Semaphore::new(BYTES_PER_NAME)))
+    }
+}
+
+impl Budget {
+    pub fn reserve(&self, bytes: usize) -> Result<Reservation, Failure> {
+        let bytes = u32::try_from(bytes).map_err(|_| Failure::Overloaded)?;
+        self.0.clone().try_acquire_many_owned(bytes).map_err(|_| Failure::Overloaded)
+    }
+}
+
+/// What one call has reserved. It lasts until the last of the response has been written.
+struct Call {
+    budget: Budget,
+    reserved: Mutex<Reservation>,
+}
+
+/// The middleware around every service.
+pub async fn charge_call(request: Request, next: Next) -> Response {
+    let caller = request.extensions().get::<Arc<Caller>>();
+    let budget = caller.expect("every connection was authenticated").memory().clone();
+    let call = match budget.reserve(CALL_BYTES) {
+        Ok(reserved) => Arc::new(Call { budget, reserved: Mutex::new(reserved) }),
+        Err(failure) => return status(failure).into_http(),
+    };
+    let is_import = request.uri().path().ends_with("/Import");
+    let copies = if is_import { COPIES_OF_AN_IMPORT } else { COPIES };
+    let request = request.map(|body| Body::new(RequestBody { body, call: call.clone(), copies }));
+    next.run(request).await.map(|body| Body::new(ResponseBody { body, call }))
+}
+
+/// Fails before the handler runs, so nothing has been done.
+struct RequestBody {
+    body: Body,
+    call: Arc<Call>,
+    copies: usize,
+}
+
+impl http_body::Body for RequestBody {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        let frame = ready!(Pin::new(&mut self.body).poll_frame(cx)?);
+        if let Some(data) = frame.as_ref().and_then(Frame::data_ref) {
+            let more = self.call.budget.reserve(data.len() * self.copies);
+            self.call.reserved.lock().merge(more.map_err(|it| axum::Error::new(status(it)))?);
+        }
+        Poll::Ready(frame.map(Ok))
+    }
+}
+
+struct ResponseBody {
+    body: Body,
+    call: Arc<Call>,
+}
+
+/// Response bytes that keep their reservations for as long as HTTP/2 keeps them.
+struct Unsent {
+    data: Bytes,
+    _call: Arc<Call>,
+    _reserved: Option<Reservation>,
+}
+
+impl AsRef<[u8]> for Unsent {
+    fn as_ref(&self) -> &[u8] {
+        &self.data
+    }
+}
+
+impl ResponseBody {
+    /// The data as a frame that is paid for, or else trailers that end the call.
+    fn charge(&mut self, data: Bytes) -> Frame<Bytes> {
+        let is_large = data.len() > SMALL_RESPONSE_BYTES;
+        match is_large.then(|| self.call.budget.reserve(data.len() * COPIES)).transpose() {
+            Ok(_reserved) => {
+                Frame::data(Bytes::from_owner(Unsent { data, _call: self.call.clone(), _reserved }))
+            }
+            Err(failure) => {
+                self.body = Body::empty();
+                let mut trailers = HeaderMap::new();
+                status(failure).add_header(&mut trailers).expect("its text is plain");
+                Frame::trailers(trailers)
+            }
+        }
+    }
+}
+
+impl http_body::Body for ResponseBody {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        let frame = ready!(Pin::new(&mut self.body).poll_frame(cx)?);
+        Poll::Ready(frame.map(|it| Ok(it.into_data().map_or_else(|it| it, |it| self.charge(it)))))
+    }
+
+    /// gRPC sends an error as headers that end the stream, and callers rely on that.
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+}
