@@ -24,6 +24,6 @@ mod volumes;
 pub use config::{Config, ConfigError, Restored, Tls, Tuning};
 pub use layout::{Layout, LayoutError, Shape};
 pub use local::{CONFIG_FILE, Changes, LocalCluster, LocalError, is_local};
-pub use ports::Ports;
+pub use ports::{FIRST_EPHEMERAL_PORT, Ports};
 pub use process::{Process, exit_with_launcher, raise_file_limit, terminate};
 pub use tolerance::{Loss, Tolerance};

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anstream::{eprintln, println};
 use gridlog_client::{Cluster, admin};
-use gridlog_cluster::{Layout, LocalCluster};
+use gridlog_cluster::{FIRST_EPHEMERAL_PORT, Layout, LocalCluster};
 use tokio::time::{Instant, sleep};
 
 use crate::built_in::BuiltIn;
@@ -38,6 +38,12 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     args.layout.machine.map(BuiltIn::find).transpose()?;
+    if args.base_port.is_some_and(|port| port >= FIRST_EPHEMERAL_PORT) {
+        eprintln!(
+            "warning: while this cluster is stopped, other programs' connections may take its \
+             ports; a --base-port below {FIRST_EPHEMERAL_PORT} avoids that"
+        );
+    }
     block_on(async {
         let mut interrupted = pin!(interrupted()?);
         let mut local =

@@ -7,6 +7,7 @@ mod import;
 mod membership;
 mod old_backups;
 mod pipe;
+mod ports;
 mod settings;
 mod shards;
 mod up;

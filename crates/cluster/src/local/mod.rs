@@ -94,6 +94,7 @@ impl LocalCluster {
         if resumed {
             cluster.check_resumable(layout, base_port)?;
         }
+        cluster.claim_ports();
         cluster.certify(cluster.names())?;
         Ok(cluster)
     }
@@ -115,22 +116,21 @@ impl LocalCluster {
         Ok(())
     }
 
-    fn check_resumable(
-        &mut self,
-        layout: &Layout,
-        base_port: Option<u16>,
-    ) -> Result<(), LocalError> {
+    fn check_resumable(&self, layout: &Layout, base_port: Option<u16>) -> Result<(), LocalError> {
         let first = self.config.first.nodes.values().next().map(|member| &member.address);
         let same_ports = base_port.is_none_or(|port| first == Some(&loopback(port)));
         if !(same_ports && layout.describes(&self.config)) {
             return Err(LocalError::OtherLayout(self.folder.path.clone()));
         }
-        self.local_members().try_for_each(check_ports_free)?;
-        let addresses = self.membership.nodes.values().flat_map(|node| [&node.address, &node.http]);
+        self.local_members().try_for_each(check_ports_free)
+    }
+
+    fn claim_ports(&mut self) {
+        let members = self.membership.nodes.values().filter(|member| is_local(member));
+        let addresses = members.flat_map(|member| [&member.address, &member.http]);
         for (_, port) in addresses.filter_map(|address| split_address(address)) {
-            self.ports.reclaim(port);
+            self.ports.claim(port);
         }
-        Ok(())
     }
 
     /// Whether some launcher has the cluster in `dir` open.
@@ -289,6 +289,7 @@ impl LocalCluster {
         self.folder.save_members(next)?;
         self.add_seeds(next)?;
         self.membership = next.clone();
+        self.claim_ports();
         terminate(changes.stopped.iter().filter_map(|name| self.running.remove(name)).collect());
         changes.started.iter().try_for_each(|name| self.start(name))?;
         Ok(changes)
