@@ -10,6 +10,7 @@ use gridlog_protocol::{ClientId, MachineId, PartitionId, Route};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
+use crate::pipeline::CLOSE_TIMEOUT;
 use crate::{Call, Cluster, Failure, Identity, OpenedSession, Options, Pipeline, Token};
 
 /// Callers beyond the window and this many more wait their turn, within their timeouts.
@@ -18,7 +19,8 @@ const FOREVER: Duration = Duration::from_secs(365 * 24 * 3600);
 
 /// Sends commands and queries to any state machine. Clones share one session and its connections.
 ///
-/// A write whose future is dropped may still happen, once.
+/// A write whose future is dropped may still happen, once. Dropping the last clone closes the
+/// session in the background; a program that is about to exit should [`close`](Self::close) it.
 #[derive(Clone, Debug)]
 pub struct Client {
     jobs: mpsc::Sender<Job>,
@@ -93,6 +95,18 @@ impl Client {
         Ok(OpenedSession::decode(&opened).expect("the session encoded it"))
     }
 
+    /// Ends a session from [`open_session`](Self::open_session), and frees its stored results.
+    pub async fn close_session(&self, client: ClientId) -> Result<(), Failure> {
+        self.call(Call::CloseSession(client)).await.map(drop)
+    }
+
+    /// Closes the session that this client and its clones write under, waiting at most a second.
+    /// Call it before the program exits, when no write is in flight. A later write opens another.
+    pub async fn close(&self) {
+        // A session that could not be closed expires by itself.
+        _ = self.with_timeout(CLOSE_TIMEOUT).call(Call::CloseOwnSession).await;
+    }
+
     pub async fn call(&self, call: Call<'_>) -> Result<Vec<u8>, Failure> {
         let deadline = Instant::now() + self.timeout();
         let turn =
@@ -161,6 +175,8 @@ impl<'a> Call<'a> {
                 (Call::WriteAs { identity, floor, route, width, command: new }, command)
             }
             Call::OpenSession => (Call::OpenSession, &[]),
+            Call::CloseSession(client) => (Call::CloseSession(client), &[]),
+            Call::CloseOwnSession => (Call::CloseOwnSession, &[]),
         }
     }
 }

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::BoxFuture;
 use gridlog_protocol::{PartitionId, Route, Time};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::runtime::Handle;
 use tokio::time::Sleep;
 
 use crate::cluster::Stream;
@@ -23,6 +24,9 @@ const READ_BYTES: usize = 256 << 10;
 /// Reading stops after this many buffers, so that a flood of answers does not hold up requests.
 const READS_PER_TURN: usize = 4;
 const LONGEST_SLEEP: Duration = Duration::from_secs(60);
+
+/// Closing a session is a courtesy, since it would expire anyway. So nobody waits longer for it.
+pub(crate) const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Sessions that share a directory must share a clock.
 static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
@@ -35,6 +39,9 @@ thread_local! {
 /// Many requests in flight from one task. Submit some, then [`drive`](Self::drive).
 ///
 /// Nothing happens while it is not being driven. It dereferences to its [`Session`].
+///
+/// Dropping it closes its session in the background, if the runtime lives long enough. A program
+/// that is about to exit should [`close`](Self::close) it instead.
 pub struct Pipeline {
     session: Session,
     cluster: Cluster,
@@ -100,6 +107,22 @@ impl Pipeline {
             self.session.client().map_or(Poll::Pending, |_| Poll::Ready(()))
         })
         .await;
+    }
+
+    /// Gives up the requests in flight and closes the session, waiting at most a second for that.
+    pub async fn close(mut self) {
+        self.begin_closing();
+        self.finish_closing().await;
+    }
+
+    fn begin_closing(&mut self) {
+        self.session.abandon_all_and_close(CLOSE_TIMEOUT);
+    }
+
+    async fn finish_closing(mut self) {
+        while self.session.in_flight() > 0 {
+            self.drive(|_, _| ()).await;
+        }
     }
 
     /// As [`drive`](Self::drive). Whatever it returns, the task is woken when there is more to do.
@@ -218,6 +241,20 @@ fn poll_send(
         }
     }
     Pin::new(stream).poll_flush(cx)
+}
+
+impl Drop for Pipeline {
+    fn drop(&mut self) {
+        if self.session.client().is_some()
+            && let Ok(runtime) = Handle::try_current()
+        {
+            let unused = Pipeline::new(&self.cluster, Options::default());
+            let mut closing = std::mem::replace(self, unused);
+            // Not in the task: a runtime that is stopping drops that unpolled, which leads back here.
+            closing.begin_closing();
+            runtime.spawn(closing.finish_closing());
+        }
+    }
 }
 
 impl Deref for Pipeline {

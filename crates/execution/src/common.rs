@@ -68,7 +68,7 @@ impl CommonState {
             clock: LogClock::default(),
             wall_ms: 0,
             log_digest: 0,
-            sessions: Sessions::default(),
+            sessions: Sessions::new(first),
             watches: Watches::default(),
             unsettled: Unsettled::default(),
         }
@@ -164,6 +164,7 @@ impl CommonState {
         let mut reshuffle = None;
         if let Body::Reconfigure(next) = &value.body {
             (self.epoch, self.settings) = (next.epoch, next.settings);
+            self.sessions.shares.on_membership(next);
             reshuffle =
                 (next.placement != self.placement).then(|| self.place(&next.placement, shard));
             self.memory = memory_under(next, std::mem::take(&mut self.memory));

@@ -20,6 +20,8 @@ pub(crate) struct Arrival {
     pub slot: Slot,
     pub at: Moment,
     pub client: ClientId,
+    /// The owner of the session, who is charged for the command's memory and for a long result.
+    pub tenant: Principal,
     pub seq: Seq,
     /// The higher of the session's floor and the command's. Never above `seq`.
     pub floor: Seq,
@@ -27,9 +29,6 @@ pub(crate) struct Arrival {
     pub reply_to: ReplyTo,
     /// Whether the change feed wants to hear of it.
     pub watched: bool,
-    /// The tenant that is charged for a long result. Charges are not state, so no image keeps it.
-    #[serde(skip)]
-    pub principal: Principal,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -74,9 +73,23 @@ impl Statement {
     }
 }
 
+impl Held {
+    fn size_bytes(&self) -> usize {
+        size_of::<Held>() + self.command.len() + self.span.as_ref().map_or(0, Span::facts_bytes)
+    }
+}
+
 impl Span {
     pub fn new(partitions: [PartitionId; 2], side: Side) -> Span {
         Span { partitions, side, ours: None, theirs: None }
+    }
+
+    fn facts_bytes(&self) -> usize {
+        let theirs = match &self.theirs {
+            Some(Statement::Facts(facts)) => facts.len(),
+            Some(Statement::Pass) | None => 0,
+        };
+        self.ours.as_ref().map_or(0, Vec::len) + theirs
     }
 
     /// The record that carries this side's `statement` through the log.
@@ -128,7 +141,7 @@ impl Queue {
     }
 
     pub fn shrink(&mut self) {
-        self.commands.shrink_to_fit();
+        self.commands.shrink_to(2 * self.commands.len());
     }
 
     /// The commands that can run without waiting for a half.
@@ -143,7 +156,13 @@ impl Queue {
         held.span.as_mut().filter(|_| held.arrival.at.position == position)
     }
 
+    /// The memory of each command, with the tenant that sent it.
+    pub fn holdings(&self) -> impl Iterator<Item = (Principal, u64)> {
+        self.commands.iter().map(|held| (held.arrival.tenant, held.size_bytes() as u64))
+    }
+
     pub fn size_bytes(&self) -> u64 {
-        (self.bytes + self.commands.len() * size_of::<Held>()) as u64
+        let spare = (self.commands.capacity() - self.commands.len()) * size_of::<Held>();
+        (spare + self.commands.iter().map(Held::size_bytes).sum::<usize>()) as u64
     }
 }

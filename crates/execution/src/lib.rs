@@ -38,8 +38,7 @@ pub use held::MAX_HELD_COMMANDS;
 pub use image::Image;
 pub use lane::{Lane, LaneConfig, Leftovers, ReadLimits, lane_of};
 pub use output::Output;
-pub use results::MAX_KEPT_RESULTS;
-pub use sessions::MAX_SESSIONS;
+pub use results::{MAX_KEPT_RESULT_BYTES, MAX_KEPT_RESULTS};
 pub use unsettled::MAX_UNSETTLED;
 pub use waiting::MAX_WAITING_READS;
 

@@ -192,8 +192,7 @@ impl Sink<'_> {
         outcome: Result<&[u8], Refusal>,
     ) -> Option<(AccountId, usize)> {
         let bytes = outcome.map(<[u8]>::len).ok().filter(|&bytes| bytes >= LONG_RESULT_BYTES)?;
-        let channel =
-            Channel { principal: arrival.principal, unbatcher: arrival.reply_to.unbatcher };
+        let channel = Channel { principal: arrival.tenant, unbatcher: arrival.reply_to.unbatcher };
         Some((self.out.accounts.open(channel), bytes))
     }
 

@@ -1,18 +1,20 @@
 //! One partition: a state machine, and what makes its commands run once and in order.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use gridlog_protocol::feed::Entry;
-use gridlog_protocol::frontend::Refusal;
-use gridlog_protocol::{ClientId, PartitionId, Position, Side, Slot, StateMachine, codec};
+use gridlog_protocol::frontend::{NO_FLOOR, Refusal};
+use gridlog_protocol::{
+    ClientId, PartitionId, Position, Principal, Side, Slot, StateMachine, codec,
+};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::CommonState;
 use crate::feed::Changes;
 use crate::held::{Arrival, Held, Queue, Span, Statement};
 use crate::output::Sink;
 use crate::results::{Results, Verdict};
+use crate::{CommonState, Hasher};
 
 /// How many commands or queries have their cache misses overlapped.
 pub(crate) const PREFETCH_GROUP: usize = 64;
@@ -166,13 +168,27 @@ impl<S: StateMachine> Partition<S> {
         self.held_by().map_or(common.log_ms().max(self.restored.log_ms), |held| held.at.log_ms)
     }
 
-    /// Held commands were judged by older sessions than the lane's, and a restored partition has
-    /// known newer ones. In either case the lane's sessions cannot say what is garbage.
+    /// Frees the results that the sessions show to be of no more use.
     pub fn sweep(&mut self, common: &CommonState) {
-        if self.held_by().is_none() && self.restored.slot <= common.slot() {
-            self.ledger.queue.shrink();
-            self.ledger.results.sweep(|client| common.sessions.floor(client, common.log_ms()));
+        // An image that is ahead of the lane has results of sessions that the lane has yet to open.
+        if self.restored.slot > common.slot() {
+            return;
         }
+        // A queued command runs with the floor that it had when it was logged, even if its session
+        // has ended since. So its client's results are left alone.
+        let Ledger { results, queue, .. } = &mut self.ledger;
+        let queued: HashSet<ClientId, Hasher> = queue.arrivals().map(|it| it.client).collect();
+        results.sweep(|client| match queued.contains(&client) {
+            true => Some(NO_FLOOR),
+            false => common.sessions.floor(client, common.log_ms()),
+        });
+        queue.shrink();
+    }
+
+    /// The memory that tenants hold here in stored results and queued commands, in any order and
+    /// with repeats.
+    pub fn holdings(&self) -> impl Iterator<Item = (Principal, u64)> {
+        self.ledger.results.holdings().chain(self.ledger.queue.holdings())
     }
 
     pub fn digest(&self, id: PartitionId) -> u64 {
@@ -186,6 +202,7 @@ impl<S: StateMachine> Partition<S> {
         self.machine.size_bytes()
             + self.ledger.results.size_bytes()
             + self.ledger.queue.size_bytes()
+            + self.unconfirmed_halves().map(|half| half.len() as u64).sum::<u64>()
             + self.changes().map_or(0, Changes::size_bytes)
     }
 
@@ -193,7 +210,7 @@ impl<S: StateMachine> Partition<S> {
     fn run(&mut self, arrival: &Arrival, command: &[u8], sink: &mut Sink<'_>) {
         self.work += WRITE_WORK;
         self.run_bytes += command.len() as u64;
-        let window = self.ledger.results.of(arrival.client);
+        let mut window = self.ledger.results.window(arrival.client, arrival.tenant);
         match window.admit(arrival.seq, arrival.floor) {
             Verdict::Repeat(result) => sink.repeat(arrival, Ok(result)),
             Verdict::Refuse(why) => sink.answer(arrival, Err(why)),
@@ -201,6 +218,7 @@ impl<S: StateMachine> Partition<S> {
                 sink.scratch.clear();
                 self.machine.apply(arrival.at, command, sink.scratch);
                 sink.answer(arrival, Ok(window.keep(arrival.seq, arrival.floor, sink.scratch)));
+                drop(window);
                 self.record(arrival, command, sink);
             }
         }
@@ -266,24 +284,25 @@ impl<S: StateMachine> Partition<S> {
         span: &mut Span,
         sink: &mut Sink<'_>,
     ) -> bool {
-        let settled = match span.side {
-            Side::First => {
-                match self.ledger.results.of(arrival.client).admit(arrival.seq, arrival.floor) {
-                    Verdict::Run => None,
-                    Verdict::Repeat(result) => Some(Ok(result)),
-                    Verdict::Refuse(why) => Some(Err(why)),
-                }
-            }
-            Side::Second => None,
-        };
-        if let Some(outcome) = settled {
-            sink.repeat(arrival, outcome);
+        if span.side == Side::First && self.answer_without_running(arrival, sink) {
             self.state(arrival, span, &Statement::Pass, sink);
             return false;
         }
         let facts = self.machine.facts(arrival.at, span.side, command);
         self.state(arrival, span, &Statement::Facts(facts.clone()), sink);
         span.ours = Some(facts);
+        true
+    }
+
+    /// Answers a command that is a repeat or must be refused. Returns false if it should run.
+    fn answer_without_running(&mut self, arrival: &Arrival, sink: &mut Sink<'_>) -> bool {
+        let mut window = self.ledger.results.window(arrival.client, arrival.tenant);
+        let outcome = match window.admit(arrival.seq, arrival.floor) {
+            Verdict::Run => return false,
+            Verdict::Repeat(result) => Ok(result),
+            Verdict::Refuse(why) => Err(why),
+        };
+        sink.repeat(arrival, outcome);
         true
     }
 
@@ -314,7 +333,7 @@ impl<S: StateMachine> Partition<S> {
         self.machine.conclude(arrival.at, span.side, command, facts, sink.scratch);
         self.record(arrival, command, sink);
         if span.side == Side::First {
-            let window = self.ledger.results.of(arrival.client);
+            let mut window = self.ledger.results.window(arrival.client, arrival.tenant);
             sink.answer(arrival, Ok(window.keep(arrival.seq, arrival.floor, sink.scratch)));
         }
     }

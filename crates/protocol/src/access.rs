@@ -51,7 +51,8 @@ impl Rights {
             Request::Admin { .. } => *self == Rights::Admin,
             Request::ActFor { .. } => *self == Rights::Gateway,
             // Only replicas know who owns a session, so they check that.
-            Request::OpenSession { .. } | Request::Renew { .. } => true,
+            Request::OpenSession { .. } | Request::OpenProvisionalSession { .. } => true,
+            Request::Renew { .. } | Request::CloseSession { .. } => true,
             Request::Hello { .. } | Request::Attach { .. } | Request::Membership { .. } => true,
         }
     }

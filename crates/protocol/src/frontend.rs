@@ -21,6 +21,10 @@ pub const NO_FLOOR: Seq = Seq(0);
 /// as many with the highest numbers.
 pub const REMEMBERED_WRITES: usize = 1024;
 
+/// A provisional session ends after this much log time, unless it has been renewed or written
+/// under. It decides results, so it is part of the log's format.
+pub const PROVISIONAL_TTL_MS: u64 = 15_000;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request<'a> {
     Write {
@@ -73,6 +77,17 @@ pub enum Request<'a> {
     ActFor {
         principal: Principal,
     },
+    /// Opens a session that is about to be used. If the answer is lost, or the request is logged
+    /// twice, the session that nobody knows of ends after [`PROVISIONAL_TTL_MS`].
+    OpenProvisionalSession {
+        tag: Tag,
+    },
+    /// Ends a session. Its writes that are not yet in the log will never run, and its results are
+    /// dropped. The response is an empty [`Response::Result`].
+    CloseSession {
+        tag: Tag,
+        client: ClientId,
+    },
 }
 
 impl Request<'_> {
@@ -92,6 +107,8 @@ impl Request<'_> {
             Request::Write { tag, .. }
             | Request::Read { tag, .. }
             | Request::OpenSession { tag }
+            | Request::OpenProvisionalSession { tag }
+            | Request::CloseSession { tag, .. }
             | Request::Hello { tag }
             | Request::Membership { tag }
             | Request::Admin { tag, .. } => Some(tag),
@@ -183,4 +200,9 @@ pub enum Refusal {
     Again,
     /// The session has ended, or the write is below its floor. It will never run again.
     SessionExpired,
+    /// The tenant's stored results take their whole share of a replica's memory, so each session may
+    /// send only its oldest write. This attempt went no further.
+    TooManyResults,
+    /// The tenant has its whole share of the session table. No session was opened.
+    TooManySessions,
 }

@@ -24,6 +24,7 @@ mod unbatcher;
 
 pub mod access;
 pub mod cache;
+pub mod client_memory;
 pub mod cluster_settings;
 pub mod codec;
 pub mod context;

@@ -13,7 +13,8 @@ use crate::status::Mark;
 use crate::tenants::Census;
 use crate::value::{Batch, Stamp, Value};
 use crate::{
-    Ballot, ConnId, Epoch, Incarnation, Membership, NodeId, Role, ShardId, Slot, Ticket, Time,
+    Ballot, ConnId, Epoch, Incarnation, Membership, NodeId, Principal, Role, ShardId, Slot, Ticket,
+    Time,
 };
 
 /// No encoded [`Envelope`] is larger.
@@ -100,7 +101,8 @@ pub enum ToBatcher {
     /// From a replica: these reads need a new watermark, from the new membership.
     Returned { queries: Bytes },
     /// From a proxy or a replica that is able to serve. `backlog` is how long work waits there.
-    Pong { role: Role, sent: Time, backlog: Duration },
+    /// A replica also names the tenants that hold more than their share of its memory.
+    Pong { role: Role, sent: Time, backlog: Duration, over_budget: Vec<Principal> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

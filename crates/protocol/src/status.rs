@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::grid::Standing;
 use crate::latency::Histogram;
 use crate::message::Progress;
-use crate::{Ballot, Epoch, PartitionId, Slot};
+use crate::{Ballot, Epoch, PartitionId, Principal, Slot};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
@@ -69,6 +69,20 @@ pub struct ReplicaStatus {
     /// The most recent marks, oldest first.
     pub marks: Vec<Mark>,
     pub weights: Weights,
+    pub tenants: TenantUsage,
+}
+
+/// What a replica holds on behalf of clients. See [`crate::client_memory`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TenantUsage {
+    pub sessions: u32,
+    pub session_capacity: u32,
+    /// Since the log began.
+    pub sessions_refused: u64,
+    /// The memory of stored results and queued commands.
+    pub result_bytes: u64,
+    /// The tenants that hold more than their share of that.
+    pub over_budget: Vec<Principal>,
 }
 
 /// What the partitions that a replica holds cost it.

@@ -137,15 +137,43 @@ pub enum Common<'a> {
     Watch(Scope),
     /// An encoded [`MemoryReport`](crate::memory::MemoryReport).
     Memory(#[serde(borrow, with = "serde_bytes")] &'a [u8]),
+    /// See [`Request::OpenProvisionalSession`](crate::frontend::Request::OpenProvisionalSession).
+    OpenProvisionalSession {
+        reply_to: ReplyTo,
+        responder: NodeId,
+        principal: Principal,
+    },
+    CloseSession {
+        reply_to: ReplyTo,
+        responder: NodeId,
+        principal: Principal,
+        client: ClientId,
+    },
+    /// Precedes the oldest write of a session whose tenant is over its budget for results. It raises
+    /// the session's floor to `seq`, and that write may then store a result only in `partition`.
+    Reserve {
+        principal: Principal,
+        client: ClientId,
+        seq: Seq,
+        partition: PartitionId,
+    },
+    /// A replica has memory for this many sessions.
+    SessionCapacity {
+        replica: NodeId,
+        sessions: u32,
+    },
 }
 
 impl Common<'_> {
     /// How many positions the record takes.
     pub fn width(&self) -> u32 {
         match self {
-            Common::OpenSession { .. } => 1,
+            Common::OpenSession { .. } | Common::OpenProvisionalSession { .. } => 1,
             Common::Spanning { command, .. } | Common::Moving { command, .. } => command.width,
             Common::Renew { .. }
+            | Common::CloseSession { .. }
+            | Common::Reserve { .. }
+            | Common::SessionCapacity { .. }
             | Common::Half { .. }
             | Common::MemoryInRelease01 { .. }
             | Common::Memory(_)

@@ -49,7 +49,7 @@ impl Backoff {
         let patience = Duration::from_micros(self.patience_us);
         // A failover ends by itself, and should be noticed soon. Overload ends only if we relent.
         let (first, most) = match why {
-            Refusal::Overloaded => (patience / 5, patience * 10),
+            Refusal::Overloaded | Refusal::TooManySessions => (patience / 5, patience * 10),
             _ => (patience / 20, patience * 2),
         };
         jittered(doubled(first, refusals).min(most), rng)

@@ -33,6 +33,12 @@ pub enum Call<'a> {
     },
     /// Opens a session for [`Call::WriteAs`]. The result is an encoded [`OpenedSession`].
     OpenSession,
+    /// Ends a session from [`Call::OpenSession`], and frees what the cluster keeps for it. None of
+    /// its writes runs afterwards, and a repeat of one fails with [`Failure::SessionExpired`].
+    CloseSession(ClientId),
+    /// The same for the session under which [`Call::Write`]s are numbered, if one is open. Writes
+    /// that are in flight may fail with [`Failure::SessionExpired`]. Later ones open a new session.
+    CloseOwnSession,
 }
 
 /// A session that the cluster has just opened.
@@ -78,6 +84,20 @@ impl Identity {
 pub enum Failure {
     #[error("the cluster is overloaded, and nothing was done: try again later")]
     Overloaded,
+    /// Scripts and gateways see it as `overloaded`.
+    #[error(
+        "clients with these credentials have too many uncollected results, and nothing was done: \
+         try again later, or close sessions that are no longer needed"
+    )]
+    #[strum(serialize = "overloaded")]
+    TooManyResults,
+    /// Scripts and gateways see it as `overloaded`.
+    #[error(
+        "clients with these credentials have too many open sessions, and nothing was done: \
+         close some, or wait for idle ones to expire"
+    )]
+    #[strum(serialize = "overloaded")]
+    TooManySessions,
     #[error("the cluster is unavailable, and nothing was done: see `gridlog status`")]
     Unavailable,
     #[error("the request is too large or malformed, and nothing was done")]

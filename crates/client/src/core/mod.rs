@@ -81,6 +81,13 @@ impl Session {
         self.requests.open_own_session();
     }
 
+    /// Forgets every unfinished request, which then has no outcome, and submits a
+    /// [`Call::CloseOwnSession`].
+    pub(crate) fn abandon_all_and_close(&mut self, timeout: Duration) {
+        self.requests.abandon_all();
+        self.requests.close_own_session(timeout, Token::default());
+    }
+
     pub fn has_room(&self) -> bool {
         self.requests.has_room()
     }

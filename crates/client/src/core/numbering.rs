@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use gridlog_protocol::frontend::Request;
+use gridlog_protocol::frontend::{PROVISIONAL_TTL_MS, Request};
 use gridlog_protocol::{ClientId, Seq, Time};
 
 use super::Identity;
@@ -11,6 +11,14 @@ use super::window::Number;
 
 /// Replicas keep every result from the floor up, so one stuck write must not let them pile up.
 const MAX_SPAN: usize = 1 << 16;
+
+/// A renewal has no answer, so there is time for a few to be lost.
+const RENEWALS_PER_TTL: u32 = 4;
+/// Replicas keep results until they hear of a floor above them, and a batcher passes on a floor only
+/// now and then. So a client that falls idle after this many writes renews early.
+const WRITES_WORTH_FREEING: u64 = 256;
+/// That is still after the batcher is willing to log another renewal.
+const EARLY_RENEWALS_PER_TTL: u32 = 64;
 
 pub struct Numbering {
     client: ClientId,
@@ -21,12 +29,24 @@ pub struct Numbering {
     /// When the cluster was last sent something that keeps the session alive.
     touched: Time,
     /// What the cluster promised when it opened the session.
+    promised_ttl: Duration,
+    /// The TTL to count on: that of a provisional session, until a write has been answered.
     ttl: Duration,
+    /// The floor in the last renewal.
+    renewed_floor: Seq,
 }
 
 impl Numbering {
-    pub fn new(client: ClientId, ttl: Duration, now: Time) -> Numbering {
-        Numbering { client, floor: Seq(1), finished: VecDeque::new(), touched: now, ttl }
+    pub fn new(client: ClientId, promised_ttl: Duration, now: Time) -> Numbering {
+        Numbering {
+            client,
+            floor: Seq(1),
+            finished: VecDeque::new(),
+            touched: now,
+            promised_ttl,
+            ttl: promised_ttl.min(Duration::from_millis(PROVISIONAL_TTL_MS)),
+            renewed_floor: Seq(1),
+        }
     }
 
     pub fn client(&self) -> ClientId {
@@ -37,7 +57,18 @@ impl Numbering {
         self.finished.len() < MAX_SPAN
     }
 
-    pub fn next(&mut self) -> Number {
+    /// Numbers a write that is about to be sent, or brings the floor of a retry up to date. The
+    /// cluster knows a session's oldest write, which it never holds back, by its floor.
+    #[inline]
+    pub fn prepare(&mut self, number: &mut Option<Number>) {
+        match number {
+            None => *number = Some(self.next()),
+            Some(it) if it.is_own && it.identity.client == self.client => it.floor = self.floor,
+            Some(_) => {}
+        }
+    }
+
+    fn next(&mut self) -> Number {
         let seq = Seq(self.floor.0 + self.finished.len() as u64);
         self.finished.push_back(false);
         Number { identity: Identity { client: self.client, seq }, floor: self.floor, is_own: true }
@@ -48,20 +79,23 @@ impl Numbering {
         if write.client != self.client {
             return;
         }
-        self.touched = answered_at.unwrap_or(self.touched);
+        if let Some(now) = answered_at {
+            (self.touched, self.ttl) = (now, self.promised_ttl);
+        }
         self.finished[(write.seq.0 - self.floor.0) as usize] = true;
         while self.finished.pop_front_if(|finished| *finished).is_some() {
             self.floor.0 += 1;
         }
     }
 
-    /// A renewal has no answer, so there is time for a few to be lost.
     pub fn renewal_due(&self) -> Time {
-        self.touched + self.ttl / 4
+        let has_much_to_free = self.floor.0 - self.renewed_floor.0 >= WRITES_WORTH_FREEING;
+        self.touched
+            + self.ttl / if has_much_to_free { EARLY_RENEWALS_PER_TTL } else { RENEWALS_PER_TTL }
     }
 
     pub fn renewal(&mut self, now: Time) -> Request<'static> {
-        self.touched = now;
+        (self.touched, self.renewed_floor) = (now, self.floor);
         Request::Renew { client: self.client, floor: self.floor }
     }
 

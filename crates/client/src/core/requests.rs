@@ -21,7 +21,7 @@ pub struct Requests {
     settings: Settings,
     window: Window,
     /// Submitted since the last poll, and so not yet given deadlines.
-    fresh: Vec<(Tag, Duration, Validity)>,
+    fresh: Vec<(Tag, Duration, Start)>,
     /// To be sent, in order.
     queue: VecDeque<Tag>,
     /// Writes that wait for a session.
@@ -38,10 +38,10 @@ pub struct Requests {
     fruitless_since: Option<Time>,
 }
 
-#[derive(PartialEq)]
-enum Validity {
-    Valid,
-    Invalid,
+/// What becomes of a request at the first poll after it was submitted.
+enum Start {
+    Send,
+    Finish(Result<(), Failure>),
 }
 
 impl Requests {
@@ -102,14 +102,19 @@ impl Requests {
                 (Kind::Write { route, width, number }, command)
             }
             Call::OpenSession => (Kind::OpenSession, &[][..]),
+            Call::CloseSession(client) => (Kind::CloseSession(client), &[][..]),
+            Call::CloseOwnSession => {
+                self.close_own_session(timeout, token);
+                return Ok(());
+            }
         };
         let is_unnumbered = matches!(call, Call::WriteAs { identity, .. } if identity.seq.0 == 0);
-        let (bytes, validity) = if bytes.len() > MAX_COMMAND_BYTES || is_unnumbered {
-            (&[][..], Validity::Invalid)
+        let (bytes, start) = if bytes.len() > MAX_COMMAND_BYTES || is_unnumbered {
+            (&[][..], Start::Finish(Err(Failure::Invalid)))
         } else {
-            (bytes, Validity::Valid)
+            (bytes, Start::Send)
         };
-        self.fresh.push((self.window.insert(kind, bytes, token), timeout, validity));
+        self.fresh.push((self.window.insert(kind, bytes, token), timeout, start));
         Ok(())
     }
 
@@ -120,12 +125,28 @@ impl Requests {
         }
     }
 
+    pub fn close_own_session(&mut self, timeout: Duration, token: Token) {
+        let (client, start) = match self.numbering.take() {
+            Some(numbering) => (numbering.client(), Start::Send),
+            None => (ClientId::default(), Start::Finish(Ok(()))),
+        };
+        let tag = self.window.insert(Kind::CloseSession(client), &[], token);
+        self.fresh.push((tag, timeout, start));
+    }
+
+    /// Forgets every unfinished request, without an outcome.
+    pub fn abandon_all(&mut self) {
+        let tags: Vec<_> = self.window.iter_mut().map(|pending| pending.first).collect();
+        tags.into_iter().for_each(|tag| self.window.remove(tag));
+        (self.fresh, self.queue, self.parked, self.is_opening) = Default::default();
+    }
+
     /// Starts the clocks of the requests that are new.
     pub fn admit(&mut self, now: Time, on_done: &mut impl OnDone) {
         let mut fresh = std::mem::take(&mut self.fresh);
-        for (tag, timeout, validity) in fresh.drain(..) {
-            if validity == Validity::Invalid {
-                self.finish(tag, Err(Failure::Invalid), now, on_done);
+        for (tag, timeout, start) in fresh.drain(..) {
+            if let Start::Finish(outcome) = start {
+                self.finish(tag, outcome.map(|()| &[][..]), now, on_done);
             } else if let Some(pending) = self.window.get(tag) {
                 pending.deadline = now + timeout;
                 self.next_sweep = self.next_sweep.min(pending.deadline);
@@ -144,8 +165,10 @@ impl Requests {
         while batcher.has_room() {
             let Some(tag) = self.queue.pop_front() else { break };
             let Some(pending) = self.window.get(tag) else { continue };
-            if let Kind::Write { number: number @ None, .. } = &mut pending.kind {
-                *number = self.numbering.as_mut().map(Numbering::next);
+            if let Kind::Write { number, .. } = &mut pending.kind {
+                if let Some(numbering) = &mut self.numbering {
+                    numbering.prepare(number);
+                }
                 if number.is_none() {
                     self.parked.push(tag);
                     self.open_own_session();
@@ -265,7 +288,7 @@ impl Requests {
         if tag == pending.first && pending.waiting_since != Time::NEVER {
             self.backoff.observe(now.0.saturating_sub(pending.waiting_since.0));
         }
-        if matches!(pending.kind, Kind::Read(_) | Kind::Write { .. }) {
+        if matches!(pending.kind, Kind::Read(_) | Kind::Write { .. } | Kind::CloseSession(_)) {
             self.finish(tag, Ok(result), now, on_done);
         }
     }
@@ -276,6 +299,8 @@ impl Requests {
         let (failure, is_final) = match why {
             Refusal::Overloaded => (Failure::Overloaded, !self.options.retry_refusals),
             Refusal::Unavailable => (Failure::Unavailable, !self.options.retry_refusals),
+            Refusal::TooManyResults => (Failure::TooManyResults, !self.options.retry_refusals),
+            Refusal::TooManySessions => (Failure::TooManySessions, !self.options.retry_refusals),
             Refusal::Again => (Failure::Unavailable, false),
             Refusal::Invalid => (Failure::Invalid, true),
             Refusal::Denied => (Failure::Denied, true),
@@ -285,14 +310,16 @@ impl Requests {
             pending.rule_out(tag);
         }
         // Where another attempt may have got through, a retry could still fetch its answer.
-        let is_passing = matches!(why, Refusal::Overloaded | Refusal::Unavailable);
+        let is_busy =
+            matches!(why, Refusal::Overloaded | Refusal::TooManyResults | Refusal::TooManySessions);
+        let is_passing = is_busy || why == Refusal::Unavailable;
         let persists =
             pending.kind == Kind::OpenOwnSession || (is_passing && pending.is_in_doubt());
         if is_final && !persists {
             return self.finish(tag, Err(failure), now, on_done);
         }
         pending.excuse = failure;
-        if why == Refusal::Overloaded {
+        if is_busy {
             (pending.waiting_since, self.fruitless_since) = (Time::NEVER, None);
         }
         if is_latest && matches!(pending.stage, Stage::Sent { .. }) {
@@ -300,6 +327,18 @@ impl Requests {
             let due = now + self.backoff.after_refusal(why, before, &mut self.rng);
             pending.stage = Stage::Resting { due };
             self.next_sweep = self.next_sweep.min(due);
+        }
+        if why == Refusal::TooManySessions && pending.kind == Kind::OpenOwnSession {
+            self.explain_to_parked(failure);
+        }
+    }
+
+    /// Gives the writes that wait for a session the reason to report if they time out.
+    fn explain_to_parked(&mut self, excuse: Failure) {
+        for &tag in &self.parked {
+            if let Some(pending) = self.window.get(tag) {
+                pending.excuse = excuse;
+            }
         }
     }
 

@@ -2,7 +2,7 @@
 
 use gridlog_protocol::cache::fetch;
 use gridlog_protocol::frontend::Request;
-use gridlog_protocol::{PartitionId, Route, Seq, Tag, Time};
+use gridlog_protocol::{ClientId, PartitionId, Route, Seq, Tag, Time};
 
 use super::backoff::Refusals;
 use super::shelf::{Shelf, Span};
@@ -30,6 +30,7 @@ pub enum Kind {
     OpenSession,
     /// Opens the session under which the writes are numbered. No caller waits for it.
     OpenOwnSession,
+    CloseSession(ClientId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -158,7 +159,9 @@ impl Window {
                     number.expect("a write is numbered before it is sent");
                 Request::Write { tag, client, seq, floor, route, width, command: bytes }
             }
-            Kind::OpenSession | Kind::OpenOwnSession => Request::OpenSession { tag },
+            Kind::OpenSession => Request::OpenSession { tag },
+            Kind::OpenOwnSession => Request::OpenProvisionalSession { tag },
+            Kind::CloseSession(client) => Request::CloseSession { tag, client },
         }
     }
 

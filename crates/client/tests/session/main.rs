@@ -1,5 +1,6 @@
 //! A session against scripted nodes, in simulated time.
 
+mod closing;
 mod failover;
 mod retries;
 mod world;

@@ -69,6 +69,8 @@ pub struct World {
     pub polls: usize,
     pub renewals: usize,
     pub sessions: u64,
+    pub closed: Vec<ClientId>,
+    pub is_out_of_sessions: bool,
     conns: BTreeMap<LinkId, Conn>,
     /// By when they arrive, and then in the order sent.
     deliveries: BTreeMap<(u64, usize), (LinkId, Vec<u8>)>,
@@ -116,6 +118,8 @@ impl World {
             polls: 0,
             renewals: 0,
             sessions: 0,
+            closed: Vec::new(),
+            is_out_of_sessions: false,
             conns: BTreeMap::new(),
             deliveries: BTreeMap::new(),
             sent: 0,
@@ -264,7 +268,14 @@ impl World {
             Request::Attach { conn, .. } => {
                 self.conns.get_mut(&link).unwrap().results_to = Some(LinkId(conn.0))
             }
-            Request::OpenSession { tag } => {
+            Request::CloseSession { tag, client } => {
+                self.closed.push(client);
+                self.result(link, &Response::Result { tag, result: &[] }, 1);
+            }
+            Request::OpenProvisionalSession { tag } if self.is_out_of_sessions => {
+                self.result(link, &Response::Refused { tag, why: Refusal::TooManySessions }, 1);
+            }
+            Request::OpenSession { tag } | Request::OpenProvisionalSession { tag } => {
                 self.sessions += 1;
                 self.result(
                     link,

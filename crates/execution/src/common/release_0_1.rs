@@ -11,7 +11,7 @@ use serde::Deserialize;
 use super::CommonState;
 use crate::clock::LogClock;
 use crate::feed::Watches;
-use crate::sessions::Sessions;
+use crate::sessions::{Sessions, Term};
 use crate::unsettled::Unsettled;
 
 /// The [`CommonState`] of release 0.1, which had no settings in the log.
@@ -46,9 +46,7 @@ impl CommonStateOfRelease01 {
     pub fn upgrade(self, settings: ClusterSettings) -> CommonState {
         let (mut sessions, ttl_ms) = (Sessions::default(), settings.session_ttl_ms);
         for (client, OldSession { principal, floor, until_ms }) in self.sessions {
-            let renewed_ms = until_ms.saturating_sub(ttl_ms);
-            sessions.open(client, principal, renewed_ms, ttl_ms);
-            sessions.renew(client, principal, floor, renewed_ms, ttl_ms);
+            sessions.adopt(client, principal, floor, Term { until_ms, ttl_ms });
         }
         let memory = |may_grow| {
             let mut memory = ShardMemory::default();

@@ -4,15 +4,16 @@ mod defer;
 mod feed;
 mod moves;
 mod read;
+mod sessions;
 mod share;
 mod upcoming;
 mod write;
 
 use gridlog_protocol::cache::fetch_span;
+use gridlog_protocol::client_memory::{self, Holdings};
 use gridlog_protocol::memory::Usage;
 use gridlog_protocol::record::{Record, Records};
-use gridlog_protocol::replica::Cost;
-use gridlog_protocol::replica::Measurement;
+use gridlog_protocol::replica::{ClientMemory, Cost, Measurement};
 use gridlog_protocol::status::Mark;
 use gridlog_protocol::value::{Batch, Value};
 use gridlog_protocol::{Epoch, NodeId, PartitionId, PartitionSet, ShardId, Slot, StateMachine};
@@ -127,10 +128,11 @@ impl<S: StateMachine> Lane<S> {
         &self.common
     }
 
-    /// Roughly how much memory the partitions take. It visits each of them.
+    /// Roughly how much memory the partitions and the sessions take. It visits each partition.
     pub fn size_bytes(&self) -> u64 {
         let backlogs = self.awaited.iter().map(Awaited::size_bytes);
-        self.partitions.values().map(Partition::size_bytes).chain(backlogs).sum()
+        let partitions = self.partitions.values().map(Partition::size_bytes);
+        self.common.sessions.size_bytes() + partitions.chain(backlogs).sum::<u64>()
     }
 
     /// This lane's part of a measurement of the state. It visits each partition.
@@ -141,8 +143,19 @@ impl<S: StateMachine> Lane<S> {
         Measurement {
             log_ms: self.common.log_ms(),
             usage: Usage { state_bytes: self.size_bytes(), partitions },
+            clients: Box::new(ClientMemory {
+                lanes: 1,
+                holdings: self.holdings(),
+                sessions: self.common.sessions.summary(self.config.me),
+            }),
             logged: self.common.memory(shard).cloned().unwrap_or_default(),
         }
+    }
+
+    /// The memory that each tenant holds in stored results and queued commands. It visits each
+    /// partition, and differs a little between replicas, which sweep at different times.
+    pub fn holdings(&self) -> Holdings {
+        client_memory::add_up(self.partitions.values().flat_map(Partition::holdings))
     }
 
     /// The digest of each partition that the shard holds, and that is not empty.

@@ -1,13 +1,14 @@
 //! A batch's records, taken to the sessions and the partitions.
 
-use gridlog_protocol::frontend::{Refusal, Response};
+use gridlog_protocol::frontend::Refusal;
 use gridlog_protocol::replica::Tenants;
-use gridlog_protocol::value::{Batch, Command, Common, Placed, ReplyTo};
+use gridlog_protocol::value::{Batch, Command, Common, Placed};
 use gridlog_protocol::{
-    ClientId, NodeId, PartitionId, Position, Principal, ShardId, Side, StateMachine, codec,
+    ClientId, NodeId, PartitionId, Position, ShardId, Side, StateMachine, codec,
 };
 
 use super::Lane;
+use super::sessions::{FirstTerm, Requester};
 use super::upcoming::Upcoming;
 use crate::awaited::Record;
 use crate::held::{Arrival, Span};
@@ -51,7 +52,21 @@ impl<S: StateMachine> Lane<S> {
     fn apply_common(&mut self, record: Common<'_>, position: Position, sink: &mut Sink<'_>) {
         match record {
             Common::OpenSession { reply_to, responder, principal } => {
-                self.open_session(ClientId(position.0), principal, responder, reply_to, sink);
+                let requester = Requester { principal, responder, reply_to };
+                self.open_session(ClientId(position.0), FirstTerm::Full, requester, sink);
+            }
+            Common::OpenProvisionalSession { reply_to, responder, principal } => {
+                let requester = Requester { principal, responder, reply_to };
+                self.open_session(ClientId(position.0), FirstTerm::Provisional, requester, sink);
+            }
+            Common::CloseSession { reply_to, responder, principal, client } => {
+                self.close_session(client, Requester { principal, responder, reply_to }, sink);
+            }
+            Common::Reserve { principal, client, seq, partition } => {
+                self.common.sessions.reserve(client, principal, seq, partition);
+            }
+            Common::SessionCapacity { replica, sessions } => {
+                self.common.sessions.shares.set_capacity(replica, sessions);
             }
             Common::Renew { principal, client, floor } => {
                 let (now_ms, ttl_ms) =
@@ -65,7 +80,8 @@ impl<S: StateMachine> Lane<S> {
                 self.apply_half(partitions, position, side, statement, sink);
             }
             Common::Moving { partition, responder, command } if self.runs(partition) => {
-                if let Some(arrival) = self.receive(partition, &command, position, responder, sink)
+                if let Some(arrival) =
+                    self.receive(partition, partition, &command, position, responder, sink)
                 {
                     self.deliver(partition, Record::Command(arrival, command.bytes), sink);
                 }
@@ -79,26 +95,6 @@ impl<S: StateMachine> Lane<S> {
                 let now_ms = self.common.log_ms();
                 self.common.watches.renew(scope, Position(position.0 - 1), now_ms);
             }
-        }
-    }
-
-    fn open_session(
-        &mut self,
-        client: ClientId,
-        principal: Principal,
-        responder: NodeId,
-        reply_to: ReplyTo,
-        sink: &mut Sink<'_>,
-    ) {
-        let (now_ms, ttl_ms) = (self.common.log_ms(), self.common.settings().session_ttl_ms);
-        let tag = reply_to.tag;
-        let response = if self.common.sessions.open(client, principal, now_ms, ttl_ms) {
-            Response::SessionOpened { tag, client, ttl_ms }
-        } else {
-            Response::Refused { tag, why: Refusal::Again }
-        };
-        if self.config.index == 0 && sink.speaks_for(responder) {
-            sink.out.respond(reply_to, &response);
         }
     }
 
@@ -117,7 +113,7 @@ impl<S: StateMachine> Lane<S> {
         if !self.common.holds(shard, *partition) || self.common.placement().is_moving(*partition) {
             return sink.refuse(responder, command.reply_to, Refusal::Again);
         }
-        match self.judge(shard, *partition, command, position, responder) {
+        match self.judge(shard, *partition, *partition, command, position, responder) {
             Err(why) => sink.refuse(responder, command.reply_to, why),
             Ok(arrival) if self.awaits(*partition) => {
                 sink.answer(&arrival, Err(Refusal::Again));
@@ -149,7 +145,9 @@ impl<S: StateMachine> Lane<S> {
                 continue;
             } else if let Err(why) = admitted {
                 voice.refuse(responder, command.reply_to, why);
-            } else if let Some(arrival) = self.receive(id, command, position, responder, voice) {
+            } else if let Some(arrival) =
+                self.receive(id, partitions[0], command, position, responder, voice)
+            {
                 let span = Span::new(partitions, side);
                 self.deliver(id, Record::Spanning(arrival, command.bytes, span), sink);
             }
@@ -166,7 +164,7 @@ impl<S: StateMachine> Lane<S> {
         if first == second || command.width == 0 {
             return Err(Refusal::Invalid);
         }
-        self.common.sessions.judge(command, self.common.log_ms())?;
+        self.common.sessions.judge(command, first, self.common.log_ms())?;
         self.common.unsettled.begin(position).then_some(()).ok_or(Refusal::Again)
     }
 
@@ -174,6 +172,7 @@ impl<S: StateMachine> Lane<S> {
     fn receive(
         &self,
         partition: PartitionId,
+        home: PartitionId,
         command: &Command<'_>,
         position: Position,
         responder: NodeId,
@@ -182,9 +181,14 @@ impl<S: StateMachine> Lane<S> {
         let (placement, reply_to) = (self.common.placement(), command.reply_to);
         sink.out.accounts.tenants.add(Tenants::One(command.principal));
         let judged = match placement.sees(self.config.shard, partition) {
-            true => {
-                self.judge(placement.shard_of(partition), partition, command, position, responder)
-            }
+            true => self.judge(
+                placement.shard_of(partition),
+                partition,
+                home,
+                command,
+                position,
+                responder,
+            ),
             false => Err(Refusal::Again),
         };
         match judged {
@@ -216,24 +220,25 @@ impl<S: StateMachine> Lane<S> {
         }
     }
 
-    /// `holder` is the shard whose memory counts.
+    /// `holder` is the shard whose memory counts, and `home` the partition that stores the result.
     #[inline]
     fn judge(
         &self,
         holder: ShardId,
         partition: PartitionId,
+        home: PartitionId,
         command: &Command<'_>,
         position: Position,
         responder: NodeId,
     ) -> Result<Arrival, Refusal> {
-        let Command { reply_to, principal, client, seq, width, .. } = *command;
+        let Command { reply_to, principal: tenant, client, seq, width, .. } = *command;
         if width == 0 {
             return Err(Refusal::Invalid);
         }
         let at = self.common.moment(holder, partition, position, width);
-        let floor = self.common.sessions.judge(command, at.log_ms)?;
+        let floor = self.common.sessions.judge(command, home, at.log_ms)?;
         let (slot, watched) = (self.common.slot(), self.common.watches.covers(partition));
-        Ok(Arrival { slot, at, client, seq, floor, responder, reply_to, watched, principal })
+        Ok(Arrival { slot, at, client, tenant, seq, floor, responder, reply_to, watched })
     }
 
     /// The partition, made if need be, unless its image already had this slot.

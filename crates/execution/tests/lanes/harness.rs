@@ -119,16 +119,43 @@ impl<S: StateMachine> Cluster<S> {
     pub fn open(&mut self) -> ClientId {
         let tag = self.add_open();
         self.tick(0);
+        self.opened(tag)
+    }
+
+    pub fn add_open(&mut self) -> Tag {
+        self.add_open_as(OWNER)
+    }
+
+    pub fn add_open_as(&mut self, principal: Principal) -> Tag {
+        self.add_request(|reply_to, responder| Common::OpenSession {
+            reply_to,
+            responder,
+            principal,
+        })
+    }
+
+    pub fn add_close(&mut self, principal: Principal, client: ClientId) -> Tag {
+        self.add_request(|reply_to, responder| Common::CloseSession {
+            reply_to,
+            responder,
+            principal,
+            client,
+        })
+    }
+
+    /// Adds a common record that is answered.
+    pub fn add_request(&mut self, make: impl FnOnce(ReplyTo, NodeId) -> Common<'static>) -> Tag {
+        let reply_to = self.reply_to();
+        self.add_common(make(reply_to, NodeId(0)));
+        reply_to.tag
+    }
+
+    #[track_caller]
+    pub fn opened(&self, tag: Tag) -> ClientId {
         match self.replies[&tag] {
             Reply::Opened(client) => client,
             ref other => panic!("no session: {other:?}"),
         }
-    }
-
-    pub fn add_open(&mut self) -> Tag {
-        let reply_to = self.reply_to();
-        self.add_common(Common::OpenSession { reply_to, responder: NodeId(0), principal: OWNER });
-        reply_to.tag
     }
 
     pub fn add_renew(&mut self, client: ClientId, floor: u64) {

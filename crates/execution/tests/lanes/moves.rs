@@ -135,11 +135,11 @@ fn the_backlogs_of_all_lanes_share_one_limit_and_any_one_may_take_most_of_it() {
     moving.iter().for_each(|&id| target.put(PartitionId(id), ShardId(0)));
     place(&mut cluster, placement);
 
-    let mut most = 0;
+    let (mut most, sessions_bytes) = (0, cluster.lanes[0].size_bytes());
     for seq in 1..300 {
         let lane = usize::from(seq > 100 && seq % 2 == 0);
         cluster.write(&Write::new(client, seq, one(moving[lane])));
-        let sizes = [0, 1].map(|lane| cluster.lanes[lane].size_bytes());
+        let sizes = [0, 1].map(|lane| cluster.lanes[lane].size_bytes() - sessions_bytes);
         assert!(sizes.iter().sum::<u64>() <= LIMIT_BYTES, "{sizes:?}");
         most = most.max(sizes[0]);
     }

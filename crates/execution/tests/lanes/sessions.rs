@@ -1,6 +1,6 @@
 //! A command runs at most once.
 
-use gridlog_execution::{MAX_HELD_COMMANDS, MAX_KEPT_RESULTS, MAX_SESSIONS};
+use gridlog_execution::{MAX_HELD_COMMANDS, MAX_KEPT_RESULTS};
 use gridlog_protocol::frontend::{REMEMBERED_WRITES, Refusal};
 use gridlog_protocol::value::Common;
 use gridlog_protocol::{ClientId, Principal, Seq};
@@ -49,12 +49,13 @@ fn a_commands_own_floor_does_not_block_it() {
 fn a_renewal_raises_the_floor_everywhere_and_frees_the_results() {
     let (mut cluster, client) = start();
     let size = |cluster: &Cluster<Probe>| cluster.lanes.iter().map(|l| l.size_bytes()).sum::<u64>();
+    let session_alone = size(&cluster);
     cluster.write(&Write::new(client, 1, one(1)));
     cluster.tick(1000);
-    assert!(size(&cluster) > 0);
+    assert!(size(&cluster) > session_alone);
     cluster.add_renew(client, 3);
     cluster.tick(1000);
-    assert_eq!(size(&cluster), 0);
+    assert_eq!(size(&cluster), session_alone);
 
     let tags = [1, 2].map(|seq| cluster.write(&Write::new(client, seq, one(seq as u16))));
     assert_eq!(tags.map(|tag| cluster.refusal(tag)), [Some(Refusal::SessionExpired); 2]);
@@ -178,18 +179,4 @@ fn without_a_floor_the_newest_and_the_highest_are_kept_however_they_are_numbered
         }
         assert_eq!(cluster.runs(1), ran.len() as u64);
     }
-}
-
-#[test]
-fn sessions_are_bounded_and_expired_ones_leave_a_few_at_a_time() {
-    let mut cluster = Cluster::<Probe>::new(1, 1);
-    let tags: Vec<_> = (0..=MAX_SESSIONS).map(|_| cluster.add_open()).collect();
-    cluster.tick(0);
-    assert_eq!(cluster.refusal(tags[MAX_SESSIONS - 1]), None);
-    assert_eq!(cluster.refusal(tags[MAX_SESSIONS]), Some(Refusal::Again));
-
-    cluster.tick(SESSION_TTL_MS + 1);
-    let left = cluster.lanes[0].common().session_count();
-    assert!((MAX_SESSIONS - 1000..MAX_SESSIONS).contains(&left));
-    cluster.open();
 }

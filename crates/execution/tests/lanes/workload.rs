@@ -5,7 +5,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::harness::{Cluster, Write};
+use crate::harness::{Cluster, OWNER, Write};
 
 pub const SLOTS: usize = 300;
 
@@ -102,8 +102,13 @@ pub fn play<S: Service>(
         cluster.tick(rng.random_range(0..100));
         after_slot(cluster);
         if rng.random_bool(0.03) {
-            clients[rng.random_range(0..4)] = (cluster.open(), 0);
+            let new = (cluster.open(), 0);
+            let (old, _) = std::mem::replace(&mut clients[rng.random_range(0..4)], new);
+            if rng.random() {
+                cluster.add_close(OWNER, old);
+            }
         }
     }
+    cluster.tick(0);
     cluster.settle();
 }

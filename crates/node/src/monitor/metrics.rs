@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use gridlog_protocol::grid::Standing;
 use gridlog_protocol::latency::Histogram;
-use gridlog_protocol::status::{AcceptorStatus, LeaderStatus, ProcessStatus, ReplicaStatus};
+use gridlog_protocol::status::{
+    AcceptorStatus, LeaderStatus, ProcessStatus, ReplicaStatus, TenantUsage,
+};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
@@ -149,7 +151,20 @@ impl Page<'_> {
         self.metric("gridlog_replica_backlog_seconds", "How far behind its work it is.", backlog)?;
         self.gauge("replica_applied_slot", "The last slot applied.", replica.applied.0)?;
         self.gauge("replica_durable_slot", "The last slot on its own disk.", replica.durable.0)?;
-        self.gauge("replica_state_bytes", "The memory that its state takes.", replica.state_bytes)
+        self.gauge("replica_state_bytes", "The memory that its state takes.", replica.state_bytes)?;
+        self.tenants(&replica.tenants)
+    }
+
+    fn tenants(&mut self, usage: &TenantUsage) -> fmt::Result {
+        self.gauge("replica_sessions", "Sessions in the table.", usage.sessions)?;
+        let help = "The size of the session table. A tenant may hold as many as are free.";
+        self.gauge("replica_session_capacity", help, usage.session_capacity)?;
+        let help = "Sessions refused because a tenant had its share, since the log began.";
+        self.counter("replica_sessions_refused", help, usage.sessions_refused)?;
+        let help = "The memory that stored results and queued commands take.";
+        self.gauge("replica_result_bytes", help, usage.result_bytes)?;
+        let help = "Tenants whose writes are refused until they hold fewer results.";
+        self.gauge("replica_tenants_over_budget", help, usage.over_budget.len() as u64)
     }
 
     fn gauge(&mut self, name: &str, help: &str, value: impl Into<u64>) -> fmt::Result {

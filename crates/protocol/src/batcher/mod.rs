@@ -2,6 +2,7 @@
 
 mod admission;
 mod outbox;
+mod over_budget;
 mod pressure;
 mod queueing;
 mod reads;
@@ -16,6 +17,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 
 use self::admission::{Admission, ByKind, SessionAllowance, Usage};
+use self::over_budget::OverBudget;
 use self::pressure::Pressure;
 use self::reads::Reads;
 use self::shards::Shards;
@@ -38,6 +40,7 @@ pub(crate) struct Batcher {
     reads: Reads,
     shards: Shards,
     admission: ByKind<Admission>,
+    over_budget: OverBudget,
     watches: Watches,
     /// That of the connection which is being read. It shows when the batcher itself is too busy.
     intake: Pressure,
@@ -59,6 +62,25 @@ struct Client {
 impl Client {
     fn reply_to(&self, tag: Tag) -> ReplyTo {
         ReplyTo { unbatcher: self.unbatcher, conn: self.conn, tag }
+    }
+
+    /// The record that opens or closes a session, as `request` asks.
+    fn session_record(
+        &mut self,
+        request: &Request,
+        responder: NodeId,
+        cx: &Context,
+    ) -> Result<Common<'static>, Refusal> {
+        let (principal, reply_to) =
+            (self.principal, self.reply_to(request.tag().ok_or(Refusal::Invalid)?));
+        if let Request::CloseSession { client, .. } = *request {
+            return Ok(Common::CloseSession { reply_to, responder, principal, client });
+        }
+        self.sessions.take(cx)?;
+        Ok(match request {
+            Request::OpenSession { .. } => Common::OpenSession { reply_to, responder, principal },
+            _ => Common::OpenProvisionalSession { reply_to, responder, principal },
+        })
     }
 
     /// Logs that the session is alive, unless that was done a moment ago.
@@ -87,6 +109,7 @@ impl Batcher {
             reads: Reads::default(),
             shards: Shards::new(cx),
             admission: ByKind::default(),
+            over_budget: OverBudget::default(),
             watches: Watches::default(),
             intake: Pressure::None,
         }
@@ -133,7 +156,8 @@ impl Batcher {
         request: &Request,
         cx: &mut Context,
     ) -> Result<(), Refusal> {
-        let Batcher { clients, writes, reads, shards, admission, watches, intake } = self;
+        let Batcher { clients, writes, reads, shards, admission, over_budget, watches, intake } =
+            self;
         let Sender { conn, is_light, ref mut admitted, .. } = *from;
         let sender =
             clients.get_mut(&conn).filter(|it| it.is_routable).ok_or(Refusal::Unavailable)?;
@@ -175,20 +199,23 @@ impl Batcher {
                     pressure,
                     is_light,
                 )?;
-                admitted.add_write(route, shard, width, bytes.len());
-                cx.note(Note::WritesAdmitted);
+                // Even if the write is then refused, since its floor frees results.
                 sender.renew(client, floor, writes, admitted, cx);
                 let reply_to = sender.reply_to(tag);
                 let command = Command { reply_to, principal, client, seq, floor, width, bytes };
+                let verdict = over_budget.admit(route, &command, writes, admitted, cx);
+                verdict.inspect_err(|_| writes.seal_if_full(shards, cx))?;
+                admitted.add_write(route, shard, width, bytes.len());
+                cx.note(Note::WritesAdmitted);
                 writes.push(route, shard, command, shards, cx);
             }
-            Request::OpenSession { tag } => {
+            Request::OpenSession { .. }
+            | Request::OpenProvisionalSession { .. }
+            | Request::CloseSession { .. } => {
                 admission.writes.admit_upkeep(&mut usage.writes, writes.pressure(), is_light)?;
                 let responder = shards.any_replica(cx).ok_or(Refusal::Unavailable)?;
-                sender.sessions.take(cx)?;
+                writes.push_common(&sender.session_record(request, responder, cx)?);
                 admitted.add_broadcast();
-                let reply_to = sender.reply_to(tag);
-                writes.push_common(&Common::OpenSession { reply_to, responder, principal });
                 writes.seal_if_full(shards, cx);
             }
             Request::Renew { client, floor } => {
@@ -211,10 +238,13 @@ impl Batcher {
                 cx.note(Note::ReadsReturned);
                 self.reads.start_over(&queries, &mut self.shards, cx);
             }
-            ToBatcher::Pong { role: Role::Proxy, sent, backlog } => {
+            ToBatcher::Pong { role: Role::Proxy, sent, backlog, .. } => {
                 self.writes.proxies.on_pong(from, sent, backlog, cx);
             }
-            ToBatcher::Pong { sent, backlog, .. } => self.shards.on_pong(from, sent, backlog, cx),
+            ToBatcher::Pong { sent, backlog, over_budget, .. } => {
+                self.shards.on_pong(from, sent, backlog, cx);
+                self.over_budget.on_report(from, over_budget, cx);
+            }
         }
     }
 
@@ -235,6 +265,7 @@ impl Batcher {
             client.is_routable = serves_clients(client.unbatcher, cx);
         }
         self.shards = Shards::new(cx);
+        self.over_budget.on_membership(&cx.membership);
         self.writes.on_membership(cx);
         self.reads.on_membership(&mut self.shards, cx);
     }

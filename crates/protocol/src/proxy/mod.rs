@@ -244,7 +244,8 @@ impl Proxy {
         }
         let queueing = self.queue.front().map_or(Duration::ZERO, |s| cx.now.since(s.arrived));
         let backlog = if self.draining { DOWN / 2 } else { voting + queueing };
-        cx.send(from, Message::Batcher(ToBatcher::Pong { role: Role::Proxy, sent, backlog }));
+        let pong = ToBatcher::Pong { role: Role::Proxy, sent, backlog, over_budget: Vec::new() };
+        cx.send(from, Message::Batcher(pong));
     }
 
     /// Only a voter answers. One that was down, or a witness, has dropped what it was sent, and the

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::ClientMemory;
 use super::budget::{Budget, Charges};
 use super::freight::{Intake, Report, Task};
 use super::peer::{Answer, FileInfo, Question};
@@ -137,6 +138,7 @@ pub struct Outcome {
 pub struct Measurement {
     pub log_ms: u64,
     pub usage: Usage,
+    pub clients: Box<ClientMemory>,
     /// What the log had said of this shard's memory by then.
     pub logged: ShardMemory,
 }

@@ -63,7 +63,7 @@ impl MemoryReporter {
 
 /// What this replica would report now. It goes by the smallest limit known in the shard.
 fn assess(shard: ShardId, measurement: &Measurement, cx: &Context) -> MemoryReport {
-    let Measurement { log_ms, usage, logged } = measurement;
+    let Measurement { log_ms, usage, logged, .. } = measurement;
     let limit_bytes = cx.settings.state_limit_bytes;
     let peers = logged.reports().filter(|report| report.replica != cx.me);
     let smallest = peers.map(|report| report.limit_bytes).fold(limit_bytes, u64::min);

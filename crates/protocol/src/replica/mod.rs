@@ -4,6 +4,7 @@
 //! driver, which does the [`Job`]s and reports [`Event`]s.
 
 mod budget;
+mod client_memory;
 mod download;
 mod freight;
 mod holds;
@@ -32,6 +33,8 @@ pub use progress::MAX_ROUNDS;
 pub use windows::{Channel, Congestion, Receipt};
 
 use self::budget::Budgets;
+use self::client_memory::TenantMemory;
+pub use self::client_memory::{ClientMemory, SessionTable};
 use self::freight::{Exporter, Importer};
 use self::holds::Holds;
 use self::lend::Lender;
@@ -67,6 +70,7 @@ pub struct Replica {
     holds: Holds,
     marks: Marks,
     submitter: Submitter,
+    tenants: TenantMemory,
     lender: Lender,
     intake: Intake,
     importer: Importer,
@@ -115,6 +119,7 @@ impl Replica {
             holds: Holds::default(),
             marks: Marks::default(),
             submitter: Submitter::default(),
+            tenants: TenantMemory::default(),
             lender: Lender::default(),
             intake: Intake::default(),
             importer: Importer::default(),
@@ -275,6 +280,7 @@ impl Replica {
             state_limit_bytes: cx.settings.state_limit_bytes,
             marks: self.marks.own.iter().copied().collect(),
             weights: self.scales.weights.clone(),
+            tenants: self.tenants.usage.clone(),
         });
     }
 

@@ -46,8 +46,8 @@ impl Replica {
 
     pub(super) fn on_ping(&mut self, batcher: NodeId, sent: Time, cx: &mut Context) {
         if self.is_serving(cx) {
-            let backlog = self.backlog(cx);
-            let pong = ToBatcher::Pong { role: Role::Replica, sent, backlog };
+            let (backlog, over_budget) = (self.backlog(cx), self.tenants.usage.over_budget.clone());
+            let pong = ToBatcher::Pong { role: Role::Replica, sent, backlog, over_budget };
             cx.send(batcher, Message::Batcher(pong));
         }
     }
@@ -123,6 +123,10 @@ impl Replica {
     fn on_measured(&mut self, measurement: &Measurement, cx: &mut Context) {
         self.state_bytes = measurement.usage.state_bytes;
         let is_whole = self.is_sound() && self.has_caught_up() && !self.intake.is_lacking;
+        self.tenants.on_measured(&measurement.clients, cx);
+        if is_whole {
+            self.tenants.report_capacity(&measurement.clients, cx);
+        }
         if is_whole && let Some(report) = self.memory.on_measured(self.shard, measurement, cx) {
             self.submitter.report_memory(&report, cx);
         }

@@ -24,7 +24,7 @@ pub(super) struct Submitter {
 
 /// A place in the ring of proxies. Replicas start from different ones.
 #[derive(Clone, Copy, Default)]
-struct Turn(usize);
+pub(super) struct Turn(usize);
 
 impl Submitter {
     /// A restored partition may be waiting for a half that was never sent.
@@ -72,7 +72,7 @@ impl Submitter {
 }
 
 impl Turn {
-    fn advance(&mut self) -> Turn {
+    pub fn advance(&mut self) -> Turn {
         self.0 += 1;
         *self
     }
@@ -83,7 +83,7 @@ impl Turn {
         proxies().nth(index).expect("it is below their count")
     }
 
-    fn submit(self, batch: Batch, cx: &mut Context) {
+    pub fn submit(self, batch: Batch, cx: &mut Context) {
         let ticket = cx.ticket();
         cx.send(self.proxy(cx), Message::Proxy(ToProxy::Submit { ticket, batch }));
     }

@@ -6,6 +6,7 @@ mod fencing;
 mod harness;
 mod holes;
 mod membership;
+mod over_budget;
 mod reads;
 mod slow_parts;
 mod stamps;

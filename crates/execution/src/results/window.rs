@@ -1,37 +1,36 @@
-//! The results that a partition keeps, so that a repeated command is answered and not run again.
+//! One session's stored results in one partition.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 
 use gridlog_protocol::cache::{fetch_line, fetch_span};
 use gridlog_protocol::frontend::{NO_FLOOR, REMEMBERED_WRITES, Refusal};
-use gridlog_protocol::{ClientId, Seq};
+use gridlog_protocol::{Principal, Seq};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::Hasher;
-
-/// A client with this many results waiting in one partition must collect some before it goes on.
+/// A client with this many results stored in one partition must collect some before it goes on.
+/// It decides results, so it is part of the log's format.
 pub const MAX_KEPT_RESULTS: usize = 1 << 14;
+/// The same limit for the bytes of results that are too long to be stored inline.
+pub const MAX_KEPT_RESULT_BYTES: usize = 4 << 20;
 
 /// A window never gives back room for this few results.
 const SPARE_RESULTS: usize = 8;
-
 /// With its sequence number, a result this short fills half a cache line and needs no allocation.
-type Kept = (Seq, SmallVec<[u8; 16]>);
+const INLINE_BYTES: usize = 16;
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Results {
-    clients: HashMap<ClientId, Window, Hasher>,
-}
+type Kept = (Seq, SmallVec<[u8; INLINE_BYTES]>);
 
-/// One client's results in one partition.
+/// Invariant: `kept` is sorted, and `long_bytes` is the sum of [`long_bytes`] over it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Window {
     /// Results below this may be gone, so commands below it must never run.
     floor: Seq,
-    /// Sorted.
     kept: VecDeque<Kept>,
+    #[serde(skip)]
+    long_bytes: usize,
     newest: Option<Box<Newest>>,
+    tenant: Principal,
 }
 
 /// The last commands that came with no floor, in the order in which they ran.
@@ -45,44 +44,45 @@ pub(crate) enum Verdict<'a> {
     Refuse(Refusal),
 }
 
-impl Results {
-    #[inline]
-    pub fn of(&mut self, client: ClientId) -> &mut Window {
-        let fresh = || Window { floor: Seq(0), kept: VecDeque::with_capacity(1), newest: None };
-        self.clients.entry(client).or_insert_with(fresh)
-    }
-
-    /// Asks for the results that the client's next command will drop, and the place for its own.
-    #[inline]
-    pub fn prefetch(&self, client: ClientId) {
-        if let Some(Window { kept, .. }) = self.clients.get(&client) {
-            let (front, back) = kept.as_slices();
-            let last = if back.is_empty() { front } else { back }.as_ptr_range().end;
-            fetch_line(front.as_ptr());
-            fetch_span(last.wrapping_sub(1), 2 * size_of::<Kept>());
-        }
-    }
-
-    /// Drops what no command can reach any more, because its session would refuse it first. So
-    /// replicas may sweep at different times and still answer alike.
-    pub fn sweep(&mut self, session_floor: impl Fn(ClientId) -> Option<Seq>) {
-        self.clients.retain(|&client, window| {
-            session_floor(client).is_some_and(|floor| {
-                window.raise(floor);
-                window.shrink();
-                window.floor > floor || !window.kept.is_empty()
-            })
-        });
-        self.clients.shrink_to(self.clients.len() * 4);
-    }
-
-    /// Counts one result a client, which is what most have.
-    pub fn size_bytes(&self) -> u64 {
-        (self.clients.len() * (size_of::<(ClientId, Window)>() + size_of::<Kept>())) as u64
-    }
-}
-
 impl Window {
+    pub(super) fn new(tenant: Principal) -> Window {
+        let kept = VecDeque::with_capacity(1);
+        Window { floor: Seq(0), kept, long_bytes: 0, newest: None, tenant }
+    }
+
+    /// Restores the invariant of a window that has just been decoded.
+    pub(super) fn recount(&mut self) {
+        self.long_bytes = self.kept.iter().map(|(_, result)| long_bytes(result)).sum();
+    }
+
+    pub(super) fn tenant(&self) -> Principal {
+        self.tenant
+    }
+
+    /// All that it has allocated, used or not.
+    #[inline]
+    pub(super) fn heap_bytes(&self) -> u64 {
+        let newest = |it: &Newest| size_of::<Newest>() + it.0.capacity() * size_of::<Seq>();
+        let kept = self.kept.capacity() * size_of::<Kept>() + self.long_bytes;
+        (kept + self.newest.as_deref().map_or(0, newest)) as u64
+    }
+
+    /// Asks for the results that the next command will drop, and the place for its own.
+    #[inline]
+    pub(super) fn prefetch(&self) {
+        let (front, back) = self.kept.as_slices();
+        let last = if back.is_empty() { front } else { back }.as_ptr_range().end;
+        fetch_line(front.as_ptr());
+        fetch_span(last.wrapping_sub(1), 2 * size_of::<Kept>());
+    }
+
+    /// Drops the results below `floor`. Returns false if a new window would now answer the same.
+    pub(super) fn sweep(&mut self, floor: Seq) -> bool {
+        self.raise(floor);
+        self.shrink();
+        self.floor > floor || !self.kept.is_empty()
+    }
+
     /// Looks up the command numbered `seq`, after raising the floor to `floor`.
     #[inline]
     pub fn admit(&mut self, seq: Seq, floor: Seq) -> Verdict<'_> {
@@ -91,7 +91,7 @@ impl Window {
             Ok(index) => Verdict::Repeat(&self.kept[index].1),
             Err(_) if seq < self.floor => Verdict::Refuse(Refusal::SessionExpired),
             // The oldest command always runs: until it has, the client cannot raise its floor.
-            Err(_) if self.kept.len() < MAX_KEPT_RESULTS || seq == self.floor => Verdict::Run,
+            Err(_) if self.has_room() || seq == self.floor => Verdict::Run,
             Err(_) => Verdict::Refuse(Refusal::Again),
         }
     }
@@ -101,11 +101,17 @@ impl Window {
     pub fn keep(&mut self, seq: Seq, floor: Seq, result: &[u8]) -> &[u8] {
         let mut index = self.find(seq).expect_err("a command runs once");
         self.kept.insert(index, (seq, SmallVec::from_slice(result)));
+        self.long_bytes += long_bytes(result);
         if floor == NO_FLOOR {
             self.count(seq);
             index = self.find(seq).expect("the newest is kept");
         }
         &self.kept[index].1
+    }
+
+    #[inline]
+    fn has_room(&self) -> bool {
+        self.kept.len() < MAX_KEPT_RESULTS && self.long_bytes < MAX_KEPT_RESULT_BYTES
     }
 
     /// Forgets each result once it is among neither the newest nor the highest. The newest are the
@@ -128,8 +134,8 @@ impl Window {
 
     /// Some higher result must be kept.
     fn forget(&mut self, seq: Seq) {
-        if let Ok(index) = self.find(seq) {
-            self.kept.remove(index);
+        if let Some((_, result)) = self.find(seq).ok().and_then(|index| self.kept.remove(index)) {
+            self.long_bytes -= long_bytes(&result);
             self.floor = self.floor.max(Seq(seq.0 + 1));
         }
     }
@@ -138,7 +144,9 @@ impl Window {
     fn raise(&mut self, floor: Seq) {
         if floor > self.floor {
             self.floor = floor;
-            while self.kept.pop_front_if(|(seq, _)| *seq < floor).is_some() {}
+            while let Some((_, result)) = self.kept.pop_front_if(|(seq, _)| *seq < floor) {
+                self.long_bytes -= long_bytes(&result);
+            }
         }
     }
 
@@ -156,4 +164,10 @@ impl Window {
             _ => Err(self.kept.len()),
         }
     }
+}
+
+/// What a result takes beyond its place in the window.
+#[inline]
+fn long_bytes(result: &[u8]) -> usize {
+    if result.len() > INLINE_BYTES { result.len() } else { 0 }
 }

@@ -1,11 +1,17 @@
 //! A partition at one slot, for a checkpoint or for another shard.
 
+mod release_0_1;
+
 use std::io::{self, BufRead, Read, Write};
 
 use gridlog_protocol::{PartitionId, Slot, StateMachine, codec};
 
 use crate::Backlog;
 use crate::partition::{Ledger, Partition, Point};
+
+/// An image begins with eight bytes: seven for the length of its header, and one for this version.
+const HEADER_VERSION: u8 = 1;
+const VERSION_SHIFT: u32 = 56;
 
 /// Everything about a partition: its state machine, kept results, held commands and unconfirmed
 /// halves. It names no shard or lane, so any lane that holds the partition may install it.
@@ -49,19 +55,34 @@ impl<S: StateMachine> Image<S> {
     /// Makes many small writes, and adds no checksum: both are for the caller to mend.
     pub fn write_to(self, to: &mut dyn Write) -> io::Result<()> {
         let head = codec::encode(&(self.id, self.partition.restored, &self.partition.ledger));
-        to.write_all(&(head.len() as u64).to_le_bytes())?;
+        let prefix = u64::from(HEADER_VERSION) << VERSION_SHIFT | head.len() as u64;
+        to.write_all(&prefix.to_le_bytes())?;
         to.write_all(&head)?;
         self.partition.machine.into_checkpoint(to)
     }
 
     /// Reads exactly the bytes that [`write_to`](Self::write_to) wrote.
     pub fn read_from(from: &mut dyn BufRead) -> io::Result<Self> {
-        let mut length = [0; 8];
-        from.read_exact(&mut length)?;
-        let mut head = Vec::new();
-        from.take(u64::from_le_bytes(length)).read_to_end(&mut head)?;
-        let (id, restored, ledger): (PartitionId, Point, Ledger) = codec::decode(&head)
-            .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
+        let (id, restored, ledger): (PartitionId, Point, Ledger) =
+            codec::decode(&read_header(from)?).map_err(invalid)?;
         Ok(Image { id, partition: Partition::restored(S::restore(id, from)?, ledger, restored) })
     }
+}
+
+/// Reads an image's header, and gives it in the present encoding.
+fn read_header(from: &mut dyn BufRead) -> io::Result<Vec<u8>> {
+    let mut prefix = [0; 8];
+    from.read_exact(&mut prefix)?;
+    let prefix = u64::from_le_bytes(prefix);
+    let mut header = Vec::new();
+    from.take(prefix & ((1 << VERSION_SHIFT) - 1)).read_to_end(&mut header)?;
+    match (prefix >> VERSION_SHIFT) as u8 {
+        HEADER_VERSION => Ok(header),
+        0 => release_0_1::upgrade(&header).map_err(invalid),
+        unknown => Err(invalid(format!("an image has a header of the unknown version {unknown}"))),
+    }
+}
+
+fn invalid(error: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, error)
 }

@@ -1,0 +1,52 @@
+//! The header of an image as release 0.1 wrote it, so that its backups can still be restored.
+//!
+//! It differs from the present one only in not naming the tenants of results and queued commands.
+//! A restore ends every session, so it does not matter whom those are charged to.
+
+use std::collections::BTreeMap;
+
+use gridlog_protocol::codec::{self, Malformed};
+use gridlog_protocol::value::ReplyTo;
+use gridlog_protocol::{ClientId, Moment, NodeId, PartitionId, Position, Principal, Seq, Slot};
+use serde::{Deserialize, Serialize};
+
+use crate::feed::Changes;
+use crate::held::Span;
+use crate::partition::Point;
+
+/// Gives the same header in the present encoding.
+pub(super) fn upgrade(header: &[u8]) -> Result<Vec<u8>, Malformed> {
+    codec::decode::<(PartitionId, Point, Ledger)>(header).map(|old| codec::encode(&old))
+}
+
+#[derive(Serialize, Deserialize)]
+struct Ledger {
+    results: BTreeMap<ClientId, Window>,
+    queue: Vec<(Arrival, Vec<u8>, Option<Span>)>,
+    queue_bytes: usize,
+    outbox: BTreeMap<Position, Vec<u8>>,
+    changes: Option<Changes>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Window {
+    floor: Seq,
+    kept: Vec<(Seq, Vec<u8>)>,
+    newest: Option<Vec<Seq>>,
+    #[serde(skip_deserializing)]
+    tenant: Principal,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Arrival {
+    slot: Slot,
+    at: Moment,
+    client: ClientId,
+    #[serde(skip_deserializing)]
+    tenant: Principal,
+    seq: Seq,
+    floor: Seq,
+    responder: NodeId,
+    reply_to: ReplyTo,
+    watched: bool,
+}

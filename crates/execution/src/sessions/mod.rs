@@ -1,0 +1,216 @@
+//! The session table, which says which clients may write.
+//!
+//! Only records that every shard sees change it, so all shards agree. A session's ID is the log
+//! position that opened it and is never used again. So once a session has ended, by expiring or by
+//! being closed, none of its commands can run, however late they arrive.
+
+mod shares;
+
+use std::collections::{BTreeSet, HashMap};
+
+use gridlog_protocol::frontend::Refusal;
+use gridlog_protocol::replica::SessionTable;
+use gridlog_protocol::value::Command;
+use gridlog_protocol::{ClientId, Membership, NodeId, PartitionId, Principal, Seq};
+use serde::{Deserialize, Serialize};
+
+use self::shares::Shares;
+use crate::Hasher;
+
+/// Spreads out the removal of sessions that expired together.
+const REVIEWS_PER_SLOT: usize = 256;
+/// What an entry of 16 bytes takes in a B-tree whose nodes are half full.
+const TREE_ENTRY_BYTES: usize = 40;
+
+/// Invariant: each session in `table` is once in `reviews`, and is counted in `shares`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Sessions {
+    table: HashMap<ClientId, Session, Hasher>,
+    /// Ordered by the log time at which to see whether the session has expired.
+    reviews: BTreeSet<(u64, ClientId)>,
+    pub shares: Shares,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Session {
+    principal: Principal,
+    floor: Seq,
+    /// The last millisecond of its life. It ends then, however much later it leaves the table.
+    until_ms: u64,
+    /// The TTL that its client was told of at the opening, and by which that client paces its
+    /// renewals. No renewal is for less, even if the setting has been lowered since.
+    promised_ttl_ms: u64,
+    /// Its key in `reviews`.
+    review_ms: u64,
+    /// If set, the command numbered `floor` may store its result only in this partition.
+    reserved: Option<PartitionId>,
+}
+
+/// How long a new session lasts.
+#[derive(Clone, Copy)]
+pub(crate) struct Term {
+    /// The last millisecond of its life, unless it is renewed.
+    pub until_ms: u64,
+    /// The least for which each renewal extends it.
+    pub ttl_ms: u64,
+}
+
+impl Sessions {
+    pub fn new(first: &Membership) -> Sessions {
+        let mut sessions = Sessions::default();
+        sessions.shares.on_membership(first);
+        sessions
+    }
+
+    /// Opens a session, unless its tenant already has its share of the table.
+    pub fn open(&mut self, client: ClientId, tenant: Principal, term: Term) -> Result<(), Refusal> {
+        if !self.shares.try_take(tenant) {
+            return Err(Refusal::TooManySessions);
+        }
+        self.insert(client, tenant, Seq(0), term);
+        Ok(())
+    }
+
+    /// Takes over a session from the state of an earlier release.
+    pub fn adopt(&mut self, client: ClientId, tenant: Principal, floor: Seq, term: Term) {
+        self.shares.take(tenant);
+        self.insert(client, tenant, floor, term);
+    }
+
+    /// Ends a session at once. Closing one that has already ended is no error.
+    pub fn close(&mut self, client: ClientId, tenant: Principal) -> Result<(), Refusal> {
+        match self.table.get(&client) {
+            Some(session) if session.principal != tenant => return Err(Refusal::Denied),
+            Some(_) => self.remove(client),
+            None => {}
+        }
+        Ok(())
+    }
+
+    /// Extends a session that is alive at `now_ms`, if `principal` owns it. `ttl_ms` is the present
+    /// setting. Batchers space their renewals by that, so a raised one applies to every session.
+    pub fn renew(
+        &mut self,
+        client: ClientId,
+        principal: Principal,
+        floor: Seq,
+        now_ms: u64,
+        ttl_ms: u64,
+    ) {
+        if let Some(session) = self.owned(client, principal).filter(|it| now_ms <= it.until_ms) {
+            session.raise_floor(floor);
+            session.until_ms = session.until_ms.max(now_ms + ttl_ms.max(session.promised_ttl_ms));
+        }
+    }
+
+    /// Frees all of a session's results below `seq`, and ties that command to one partition.
+    pub fn reserve(&mut self, client: ClientId, tenant: Principal, seq: Seq, at: PartitionId) {
+        if let Some(session) = self.owned(client, tenant).filter(|it| it.floor <= seq) {
+            session.raise_floor(seq);
+            session.reserved.get_or_insert(at);
+        }
+    }
+
+    /// Decides whether `command` may go on, to store its result in the partition `home`. If so, it
+    /// gives the floor below which the command frees results.
+    #[inline]
+    pub fn judge(
+        &self,
+        command: &Command<'_>,
+        home: PartitionId,
+        now_ms: u64,
+    ) -> Result<Seq, Refusal> {
+        match self.alive(command.client, now_ms) {
+            None => Err(Refusal::SessionExpired),
+            Some(session) if session.principal != command.principal => Err(Refusal::Denied),
+            Some(session) if command.seq < session.floor => Err(Refusal::SessionExpired),
+            Some(session) if session.is_reserved_elsewhere(command.seq, home) => {
+                Err(Refusal::Again)
+            }
+            Some(session) => Ok(session.floor.max(command.floor.min(command.seq))),
+        }
+    }
+
+    /// The session's floor, unless it has ended.
+    pub fn floor(&self, client: ClientId, now_ms: u64) -> Option<Seq> {
+        self.alive(client, now_ms).map(|session| session.floor)
+    }
+
+    pub fn remove_some_expired(&mut self, now_ms: u64) {
+        for _ in 0..REVIEWS_PER_SLOT {
+            let Some(&(_, client)) = self.reviews.first().filter(|(due_ms, _)| *due_ms < now_ms)
+            else {
+                return;
+            };
+            match self.table.get_mut(&client).filter(|session| now_ms <= session.until_ms) {
+                Some(session) => {
+                    self.reviews.pop_first();
+                    session.review_ms = session.until_ms;
+                    self.reviews.insert((session.review_ms, client));
+                }
+                None => self.remove(client),
+            }
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.table.len()
+    }
+
+    /// The table as `replica` reports it.
+    pub fn summary(&self, replica: NodeId) -> SessionTable {
+        SessionTable {
+            open: self.table.len() as u32,
+            capacity: self.shares.capacity(),
+            own_capacity: self.shares.capacity_of(replica),
+            refused: self.shares.refused(),
+        }
+    }
+
+    /// The memory of this copy of the table.
+    pub fn size_bytes(&self) -> u64 {
+        // The hash table has a power of two of buckets, each with a control byte.
+        let buckets = self.table.capacity().next_power_of_two() * usize::from(self.len() > 0);
+        let trees = (self.reviews.len() + self.shares.tenants()) * TREE_ENTRY_BYTES;
+        (buckets * (size_of::<(ClientId, Session)>() + 1) + trees) as u64
+    }
+
+    fn insert(&mut self, client: ClientId, principal: Principal, floor: Seq, term: Term) {
+        let Term { until_ms, ttl_ms: promised_ttl_ms } = term;
+        let (review_ms, reserved) = (until_ms, None);
+        let session = Session { principal, floor, until_ms, promised_ttl_ms, review_ms, reserved };
+        self.table.insert(client, session);
+        self.reviews.insert((review_ms, client));
+    }
+
+    fn remove(&mut self, client: ClientId) {
+        let session = self.table.remove(&client).expect("it is in the table");
+        assert!(self.reviews.remove(&(session.review_ms, client)), "every session has a review");
+        self.shares.give_back(session.principal);
+        if self.table.capacity() > 4 * self.table.len() {
+            self.table.shrink_to(2 * self.table.len());
+        }
+    }
+
+    fn owned(&mut self, client: ClientId, tenant: Principal) -> Option<&mut Session> {
+        self.table.get_mut(&client).filter(|session| session.principal == tenant)
+    }
+
+    #[inline]
+    fn alive(&self, client: ClientId, now_ms: u64) -> Option<&Session> {
+        self.table.get(&client).filter(|session| now_ms <= session.until_ms)
+    }
+}
+
+impl Session {
+    fn raise_floor(&mut self, floor: Seq) {
+        if floor > self.floor {
+            (self.floor, self.reserved) = (floor, None);
+        }
+    }
+
+    #[inline]
+    fn is_reserved_elsewhere(&self, seq: Seq, home: PartitionId) -> bool {
+        seq == self.floor && self.reserved.is_some_and(|reserved| reserved != home)
+    }
+}

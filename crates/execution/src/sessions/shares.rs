@@ -1,0 +1,84 @@
+//! Who may open another session: the size of the table, and each tenant's share of it.
+//!
+//! The size follows the replicas' memory, which is a setting of each node and so must not decide a
+//! result directly. Each replica therefore logs what it has room for, and the least is the limit.
+
+use std::collections::BTreeMap;
+
+use gridlog_protocol::client_memory::{MAX_SESSIONS, MIN_SESSIONS};
+use gridlog_protocol::{Membership, NodeId, Principal, Role};
+use serde::{Deserialize, Serialize};
+
+/// This fraction of the table is kept for tenants that hold fewer than [`FEW_SESSIONS`]. Without
+/// it, each greedy tenant would halve what is free, and a dozen could leave nothing.
+const NEWCOMERS_DIVISOR: u32 = 16;
+const FEW_SESSIONS: u32 = 8;
+
+/// Invariant: `open` is the sum of `by_tenant`, which has no zeros.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Shares {
+    by_tenant: BTreeMap<Principal, u32>,
+    open: u32,
+    /// Every replica, with how many sessions it has room for.
+    capacities: BTreeMap<NodeId, u32>,
+    /// The least of those, once there are any.
+    capacity: Option<u32>,
+    refused: u64,
+}
+
+impl Shares {
+    /// Counts one more session for `tenant`, if it holds fewer than are free.
+    pub fn try_take(&mut self, tenant: Principal) -> bool {
+        let (held, capacity) = (self.by_tenant.get(&tenant).copied().unwrap_or(0), self.capacity());
+        let set_aside = if held < FEW_SESSIONS { 0 } else { capacity / NEWCOMERS_DIVISOR };
+        let has_room = held < capacity.saturating_sub(self.open + set_aside);
+        match has_room {
+            true => self.take(tenant),
+            false => self.refused += 1,
+        }
+        has_room
+    }
+
+    pub fn take(&mut self, tenant: Principal) {
+        *self.by_tenant.entry(tenant).or_default() += 1;
+        self.open += 1;
+    }
+
+    pub fn give_back(&mut self, tenant: Principal) {
+        let held = self.by_tenant.get_mut(&tenant).expect("every session is counted");
+        (*held, self.open) = (*held - 1, self.open - 1);
+        if *held == 0 {
+            self.by_tenant.remove(&tenant);
+        }
+    }
+
+    /// A new replica is taken to have room for all, until it says otherwise.
+    pub fn on_membership(&mut self, membership: &Membership) {
+        let known = |replica| (replica, self.capacity_of(replica).unwrap_or(MAX_SESSIONS));
+        self.capacities = membership.with_role(Role::Replica).map(known).collect();
+        self.capacity = self.capacities.values().copied().min();
+    }
+
+    /// Sessions that are already open stay so, however low the capacity falls.
+    pub fn set_capacity(&mut self, replica: NodeId, sessions: u32) {
+        let sessions = sessions.clamp(MIN_SESSIONS, MAX_SESSIONS);
+        self.capacities.entry(replica).and_modify(|capacity| *capacity = sessions);
+        self.capacity = self.capacities.values().copied().min();
+    }
+
+    pub fn capacity(&self) -> u32 {
+        self.capacity.unwrap_or(MAX_SESSIONS)
+    }
+
+    pub fn capacity_of(&self, replica: NodeId) -> Option<u32> {
+        self.capacities.get(&replica).copied()
+    }
+
+    pub fn refused(&self) -> u64 {
+        self.refused
+    }
+
+    pub fn tenants(&self) -> usize {
+        self.by_tenant.len()
+    }
+}

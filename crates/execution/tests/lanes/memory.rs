@@ -1,0 +1,163 @@
+//! The memory that clients hold on a replica is counted, and freed once they have no use for it.
+
+use std::io;
+
+use gridlog_execution::{Image, Lane, MAX_KEPT_RESULT_BYTES};
+use gridlog_protocol::frontend::Refusal;
+use gridlog_protocol::value::Common;
+use gridlog_protocol::{Moment, PartitionId, Principal, Seq, ShardId, StateMachine, client_memory};
+
+use crate::harness::{Cluster, OWNER, SESSION_TTL_MS, Write, lanes, one, two};
+use crate::probe::Probe;
+
+/// The least that a stored result takes: its sequence number and room for a short answer.
+const RESULT_BYTES: u64 = 32;
+
+fn size<S: StateMachine>(cluster: &Cluster<S>) -> u64 {
+    cluster.lanes.iter().map(Lane::size_bytes).sum()
+}
+
+fn charge<S: StateMachine>(cluster: &Cluster<S>, tenant: Principal) -> u64 {
+    let all = client_memory::add_up(cluster.lanes.iter().flat_map(Lane::holdings));
+    all.iter().find(|it| it.0 == tenant).map_or(0, |it| it.1)
+}
+
+#[test]
+fn every_stored_result_counts_in_the_state_size_before_and_after_a_restart() {
+    let mut cluster = Cluster::<Probe>::new(1, 1);
+    let client = cluster.open();
+    for seq in 2..=10_001 {
+        cluster.add(&Write { floor: 1, ..Write::new(client, seq, one(1)) });
+    }
+    cluster.tick(0);
+    assert!(size(&cluster) >= 10_000 * RESULT_BYTES, "{}", size(&cluster));
+
+    let mut saved = Vec::new();
+    cluster.lanes[0].image(PartitionId(1)).unwrap().write_to(&mut saved).unwrap();
+    cluster.lanes = lanes(ShardId(0), 1, cluster.lanes[0].common());
+    cluster.lanes[0].install(Image::read_from(&mut &saved[..]).unwrap());
+    assert!(size(&cluster) >= 10_000 * RESULT_BYTES, "{}", size(&cluster));
+    assert!(charge(&cluster, OWNER) >= 10_000 * RESULT_BYTES);
+}
+
+#[test]
+fn a_dead_sessions_results_are_freed_while_the_partition_holds_anothers_command() {
+    let mut cluster = Cluster::<Probe>::new(1, 1);
+    let (dead, renamer) = (cluster.open(), cluster.open());
+    for seq in 2..=10_001 {
+        cluster.add(&Write { floor: 1, ..Write::new(dead, seq, one(1)) });
+    }
+    cluster.tick(0);
+    let first = cluster.write(&Write::new(renamer, 1, one(1)));
+    cluster.write(&Write::new(renamer, 2, two(1, 2)));
+    let repeat = cluster.write(&Write::new(renamer, 1, one(1)));
+    let before = size(&cluster);
+
+    cluster.tick(SESSION_TTL_MS + 1);
+    assert!(size(&cluster) < before / 10, "{} of {before} bytes are left", size(&cluster));
+    // The repeat was logged while its session was alive, so it must still find its result.
+    cluster.settle();
+    assert_eq!(cluster.seen(repeat), cluster.seen(first));
+}
+
+#[test]
+fn a_tenant_is_charged_for_its_results_and_queued_commands_in_every_partition_until_it_closes() {
+    let mut cluster = Cluster::<Probe>::new(2, 2);
+    let (other, quiet) = (Principal(8), cluster.add_open_as(Principal(8)));
+    let noisy = cluster.open();
+    cluster.add(&Write { principal: other, ..Write::new(cluster.opened(quiet), 1, one(1)) });
+    (1..=1000).for_each(|partition| _ = cluster.add(&Write::new(noisy, 1, one(partition))));
+    cluster.tick(0);
+    let scattered = charge(&cluster, OWNER);
+    assert!(scattered > 900 * charge(&cluster, other) && charge(&cluster, other) > RESULT_BYTES);
+
+    cluster.write(&Write::new(noisy, 2, two(1, 2)));
+    cluster.write(&Write { bytes: vec![0; 100_000], ..Write::new(noisy, 3, one(2)) });
+    assert!(charge(&cluster, OWNER) > scattered + 100_000);
+
+    cluster.settle();
+    cluster.add_close(OWNER, noisy);
+    cluster.tick(1000);
+    assert_eq!(charge(&cluster, OWNER), 0);
+    assert!(charge(&cluster, other) > RESULT_BYTES);
+}
+
+#[test]
+fn a_session_that_sends_only_reserved_writes_stores_one_result_at_a_time() {
+    let mut cluster = Cluster::<Probe>::new(2, 2);
+    let client = cluster.open();
+    let mut write_reserved = |seq, at| {
+        let partition = PartitionId(at);
+        cluster.add_common(Common::Reserve { principal: OWNER, client, seq: Seq(seq), partition });
+        let tag = cluster.write(&Write { floor: seq, ..Write::new(client, seq, one(at)) });
+        cluster.refusal(tag)
+    };
+    assert_eq!([write_reserved(5, 1), write_reserved(5, 1)], [None; 2]);
+    assert_eq!(write_reserved(5, 2), Some(Refusal::Again));
+    assert_eq!(write_reserved(4, 2), Some(Refusal::SessionExpired));
+    (6..1000).for_each(|seq| assert_eq!(write_reserved(seq, seq as u16), None));
+    cluster.tick(1000);
+    assert!(charge(&cluster, OWNER) < 300, "{}", charge(&cluster, OWNER));
+    assert_eq!([cluster.runs(1), cluster.runs(2)], [1, 0]);
+}
+
+#[test]
+fn a_reserved_write_for_two_partitions_runs_on_both() {
+    let mut cluster = Cluster::<Probe>::new(2, 2);
+    let (client, seq, partition) = (cluster.open(), Seq(1), PartitionId(1));
+    cluster.add_common(Common::Reserve { principal: OWNER, client, seq, partition });
+    cluster.write(&Write { floor: 1, ..Write::new(client, 1, two(1, 2)) });
+    cluster.settle();
+    assert_eq!([cluster.runs(1), cluster.runs(2)], [1, 1]);
+}
+
+#[test]
+fn long_results_are_counted_and_limited_by_their_bytes() {
+    let mut cluster = Cluster::<Echo>::new(1, 1);
+    let (client, length) = (cluster.open(), 64 << 10);
+    let write = |seq| Write { floor: 1, bytes: vec![0; length], ..Write::new(client, seq, one(1)) };
+    let tags: Vec<_> = (2..100).map(|seq| cluster.write(&write(seq))).collect();
+    let ran = tags.iter().filter(|&&tag| cluster.refusal(tag).is_none()).count();
+    assert_eq!(ran, MAX_KEPT_RESULT_BYTES / length);
+    assert!(charge(&cluster, OWNER) > MAX_KEPT_RESULT_BYTES as u64);
+
+    let oldest = cluster.write(&write(1));
+    let next = cluster.write(&Write { floor: 100, ..write(101) });
+    assert_eq!([oldest, next].map(|tag| cluster.refusal(tag)), [None; 2]);
+    assert!(charge(&cluster, OWNER) < 2 * length as u64);
+}
+
+/// Has no state, and answers each command with its own bytes.
+#[derive(Clone)]
+struct Echo;
+
+impl StateMachine for Echo {
+    const NAME: &str = "echo";
+    const VERSION: u32 = 1;
+
+    fn new(_: PartitionId) -> Echo {
+        Echo
+    }
+
+    fn apply(&mut self, _: Moment, command: &[u8], result: &mut Vec<u8>) {
+        result.extend_from_slice(command);
+    }
+
+    fn read(&self, _: u64, _: &[u8], _: &mut Vec<u8>) {}
+
+    fn digest(&self) -> u64 {
+        0
+    }
+
+    fn size_bytes(&self) -> u64 {
+        0
+    }
+
+    fn checkpoint(&self, _: &mut dyn io::Write) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn restore(_: PartitionId, _: &mut dyn io::BufRead) -> io::Result<Echo> {
+        Ok(Echo)
+    }
+}

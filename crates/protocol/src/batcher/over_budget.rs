@@ -1,0 +1,106 @@
+//! Refuses the writes of tenants that hold more than their share of a replica's memory.
+//!
+//! A replica cannot refuse them itself. What it measures depends on when it last swept and on its
+//! own memory limit, and replicas must agree. So it names the tenants in its pongs, and the batcher
+//! keeps their writes out of the log. That also makes the refusal definite, which no replica's is.
+//!
+//! A client frees its results by raising its floor, which it cannot do until its oldest write is
+//! done. So that write is let through, after a [`Common::Reserve`] record
+//! which limits each session to one such result.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::writes::Writes;
+use crate::frontend::Refusal;
+use crate::tenants::Admitted;
+use crate::value::{Command, Common};
+use crate::{Context, Membership, NodeId, Note, Principal, Route, ShardId, Time};
+
+/// A silent replica's report lapses once a peer has answered this much later. While the whole shard
+/// is silent its reports stand, so that an outage gives no tenant a fresh start.
+const REPORT_LIFETIME: Duration = Duration::from_secs(1);
+
+/// Every shard sees each reservation, and each leaves garbage until the next sweep. So oldest writes
+/// are paced: for each tenant and shard, 2,500 small ones a second, and fewer if they are large.
+const OLDEST_WRITE_INTERVAL: Duration = Duration::from_micros(400);
+const SMALL_WRITE_BYTES: usize = 256;
+const OLDEST_WRITE_BURST: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub(super) struct OverBudget {
+    /// Only those that name somebody.
+    reports: BTreeMap<NodeId, Report>,
+    /// Whoever some report names, with the time at which its oldest writes will have been paid for.
+    tenants: BTreeMap<(ShardId, Principal), Time>,
+}
+
+struct Report {
+    shard: ShardId,
+    tenants: Vec<Principal>,
+    heard: Time,
+}
+
+impl OverBudget {
+    /// Lets a write through or refuses it. One that is let through must go into `writes` next, so
+    /// that it is in the same batch as its reservation.
+    #[inline]
+    pub fn admit(
+        &mut self,
+        route: Route,
+        command: &Command<'_>,
+        writes: &mut Writes,
+        admitted: &mut Admitted,
+        cx: &mut Context,
+    ) -> Result<(), Refusal> {
+        if self.tenants.is_empty() {
+            return Ok(());
+        }
+        let Command { principal, client, seq, floor, bytes, .. } = *command;
+        let (Route::One(partition) | Route::Two(partition, _)) = route;
+        let (Route::One(last) | Route::Two(_, last)) = route;
+        let keys = [partition, last].map(|it| (cx.membership.placement.shard_of(it), principal));
+        let key = keys.into_iter().find(|key| self.tenants.contains_key(key));
+        let Some(paid_until) = key.and_then(|key| self.tenants.get_mut(&key)) else {
+            return Ok(());
+        };
+        if floor != seq || paid_until.since(cx.now) >= OLDEST_WRITE_BURST {
+            cx.note(Note::WritesRefusedForResults);
+            return Err(Refusal::TooManyResults);
+        }
+        let units = 1 + bytes.len() / SMALL_WRITE_BYTES;
+        *paid_until = cx.now.max(*paid_until) + OLDEST_WRITE_INTERVAL * units as u32;
+        cx.note(Note::OldestWritesReserved);
+        writes.push_common(&Common::Reserve { principal, client, seq, partition });
+        admitted.add_broadcast();
+        Ok(())
+    }
+
+    pub fn on_report(&mut self, from: NodeId, tenants: Vec<Principal>, cx: &Context) {
+        if tenants.is_empty() && self.reports.is_empty() {
+            return;
+        }
+        let Some(shard) = cx.membership.nodes.get(&from).and_then(|it| it.shard) else { return };
+        let now = cx.now;
+        self.reports.insert(from, Report { shard, tenants, heard: now });
+        self.keep_reports(|_, report| {
+            let has_lapsed = report.shard == shard && now.since(report.heard) > REPORT_LIFETIME;
+            !report.tenants.is_empty() && !has_lapsed
+        });
+    }
+
+    /// Forgets the reports of shards that are gone.
+    pub fn on_membership(&mut self, membership: &Membership) {
+        self.keep_reports(|_, report| !membership.placement.is_vacant(report.shard));
+    }
+
+    fn keep_reports(&mut self, keep: impl FnMut(&NodeId, &mut Report) -> bool) {
+        self.reports.retain(keep);
+        let named = self
+            .reports
+            .values()
+            .flat_map(|report| report.tenants.iter().map(|&tenant| (report.shard, tenant)));
+        let paid_until = |key| self.tenants.get(&key).copied().unwrap_or_default();
+        self.tenants = named.map(|key| (key, paid_until(key))).collect();
+    }
+}

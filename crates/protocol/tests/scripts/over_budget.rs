@@ -1,0 +1,66 @@
+//! A batcher holds back the tenants that replicas name as over their budget for stored results.
+
+use std::time::Duration;
+
+use gridlog_protocol::frontend::{Refusal, Request};
+use gridlog_protocol::message::{Message, ToBatcher};
+use gridlog_protocol::{ClientId, Principal, Role, Route, Seq, Tag};
+
+use crate::harness::{Client, Cluster, MAJORITY, Reply};
+
+/// The principal of every client in a script.
+const TENANT: Principal = Principal(0);
+const REFUSED: Reply = Reply::Refused(Refusal::TooManyResults);
+
+fn report(c: &mut Cluster, replica: &str, over_budget: &[Principal]) {
+    let (sent, backlog, over_budget) = (c.host("b1").cx.now, Duration::ZERO, over_budget.to_vec());
+    let pong = ToBatcher::Pong { role: Role::Replica, sent, backlog, over_budget };
+    c.inject(replica, "b1", Message::Batcher(pong));
+}
+
+fn write_oldest(c: &mut Cluster, client: Client) -> Tag {
+    c.request(client, |tag| Request::Write {
+        tag,
+        client: ClientId(client.conn.0),
+        seq: Seq(tag.0),
+        floor: Seq(tag.0),
+        route: Route::One(client.partition),
+        width: 1,
+        command: b"o",
+    })
+}
+
+#[test]
+fn a_tenant_that_is_over_budget_gets_only_its_oldest_write_into_the_log() {
+    let mut c = Cluster::new(MAJORITY);
+    let client = c.connect("b1", 0);
+    report(&mut c, "r1", &[TENANT]);
+    report(&mut c, "r2", &[]);
+    let (newer, oldest) = (c.write_as(client, "x"), write_oldest(&mut c, client));
+    assert_eq!(c.wait_for(newer), REFUSED);
+    assert_eq!([c.result(oldest), c.contents()], ["o"; 2]);
+
+    report(&mut c, "r1", &[Principal(1)]);
+    c.commit("y");
+}
+
+#[test]
+fn a_tenant_that_calls_every_write_its_oldest_is_paced() {
+    let mut c = Cluster::new(MAJORITY);
+    let client = c.connect("b1", 0);
+    report(&mut c, "r1", &[TENANT]);
+    let tags: Vec<_> = (0..1000).map(|_| write_oldest(&mut c, client)).collect();
+    assert_eq!(tags.into_iter().filter(|&tag| c.wait_for(tag) != REFUSED).count(), 250);
+}
+
+#[test]
+fn the_report_of_a_replica_that_has_died_lapses() {
+    let mut c = Cluster::new(MAJORITY);
+    c.crash("r1");
+    report(&mut c, "r1", &[TENANT]);
+    c.run_ms(500);
+    let early = c.write("x");
+    assert_eq!(c.wait_for(early), REFUSED);
+    c.run_ms(1000);
+    c.commit("y");
+}
