@@ -263,7 +263,10 @@ pub fn run(command: Command, config: &ConfigPath) -> anyhow::Result<()> {
                 }
             })
         };
-        let mut answer = execute(op).await?;
+        let outcome = execute(op).await;
+        // Only the first operation can be a write.
+        namespace.client().close().await;
+        let mut answer = outcome?;
         loop {
             show(&answer, format)?;
             let Answer::Page { entries, more: true } = &answer else {

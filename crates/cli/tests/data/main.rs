@@ -9,5 +9,6 @@ mod machines;
 mod moves;
 mod refusals;
 mod site;
+mod tenants;
 mod timeouts;
 mod versions;

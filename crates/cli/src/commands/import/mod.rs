@@ -84,10 +84,11 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let client = runtime.block_on(async { cluster.client() }).with_timeout(args.timeout);
-    let sender = Sender::new(Namespace::from(client), bookmark, bar, resumed);
+    let sender = Sender::new(Namespace::from(client.clone()), bookmark, bar, resumed);
     let mut import = Import::new(sender, &args.into, start);
     let began = Instant::now();
     let outcome = runtime.block_on(import.all(Listing::new(input, terminator, start)));
+    runtime.block_on(client.close());
     let Totals { created, dropped } = import.sender.finish(outcome.is_ok());
     outcome.map_err(|error| match import.read.records {
         0 => error,

@@ -6,6 +6,7 @@ use std::io::{self, BufRead, Read};
 use gridlog_client::{Cluster, Namespace};
 use gridlog_cluster::stock;
 use serde_json::Value;
+use tokio::runtime::Runtime;
 
 use self::request::Line;
 use crate::common::{ConfigPath, Timeout, say};
@@ -54,18 +55,25 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let namespace = Namespace::from(runtime.block_on(async { args.timeout.client(&cluster) }));
+    let outcome = serve_input(&runtime, &namespace, &cluster);
+    // Sessions from `open_session` stay open, since other processes may be using them.
+    runtime.block_on(namespace.client().close());
+    runtime.shutdown_background();
+    outcome
+}
+
+fn serve_input(runtime: &Runtime, namespace: &Namespace, cluster: &Cluster) -> anyhow::Result<()> {
     let (mut input, mut line) = (io::stdin().lock(), Vec::new());
     while read_line(&mut input, &mut line)? {
         let answer = match Line::parse(&line) {
             _ if line.len() > MAX_LINE_BYTES => {
                 answer::error("invalid", "the line is over 1 MiB long")
             }
-            Ok(line) => runtime.block_on(serve(&line, &namespace, &cluster)),
+            Ok(line) => runtime.block_on(serve(&line, namespace, cluster)),
             Err(fault) => answer::error("invalid", &fault),
         };
         say!("{answer}")?;
     }
-    runtime.shutdown_background();
     Ok(())
 }
 
