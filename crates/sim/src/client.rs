@@ -1,7 +1,7 @@
 //! An ordinary client: it reads and writes through the production session, and may use every volume.
 
 use gridlog_client::core::LinkId;
-use gridlog_client::{Call, Failure, Options};
+use gridlog_client::{Call, Failure, Options, Token};
 use gridlog_protocol::access::{Credentials, Rights};
 use gridlog_protocol::{Time, codec};
 use rand::Rng;
@@ -14,9 +14,18 @@ use crate::oracle::{Request, Verdict, require};
 use crate::scenario::pick;
 use crate::workload::Workload;
 
+/// The token of a request to close a session, which is not among the oracle's requests.
+const CLOSING: Token = Token::MAX;
+/// Before each burst.
+const EARLY_CLOSE_CHANCE: f64 = 0.03;
+
 pub struct Client {
     driver: Driver,
     workload: Workload,
+    last_request: Option<Token>,
+    /// The last request before the client last closed its session. Only it and earlier ones can
+    /// have been cut short by that.
+    closed_after: Option<Token>,
 }
 
 impl Client {
@@ -32,10 +41,18 @@ impl Client {
             pick(&mut env.rng, [Caller::Direct, Caller::Direct, Caller::AlsoByGateway])(own);
         env.agenda.add(env.now, Event::Submit(index));
         let driver = Driver::new(index, caller, options, env);
-        Client { driver, workload: Workload::new(env.rng.random()) }
+        Client {
+            driver,
+            workload: Workload::new(env.rng.random()),
+            last_request: None,
+            closed_after: None,
+        }
     }
 
     fn submit_burst(&mut self, env: &mut Env) -> Verdict {
+        if env.scenario.closes_early && !env.is_calm() && env.rng.random_bool(EARLY_CLOSE_CHANCE) {
+            self.close_session(env);
+        }
         let burst = if env.is_calm() { usize::MAX } else { pick(&mut env.rng, [1, 1, 2, 5]) };
         for _ in 0..burst {
             if !self.driver.session.has_room() {
@@ -50,20 +67,38 @@ impl Client {
                 Request::Write(route) => Call::Write { route, width: 1, command },
             };
             self.driver.session.submit(call, id).expect("it has room");
+            self.last_request = Some(id);
+        }
+        if self.is_finished() {
+            self.close_session(env);
         }
         let think = if env.is_calm() { PATIENCE / 4 } else { env.scenario.think };
         env.agenda.add(env.now + think.mul_f64(env.rng.random()), Event::Submit(self.driver.index));
         self.poll(env)
     }
 
+    fn close_session(&mut self, env: &mut Env) {
+        if let Some(session) = self.driver.session.client()
+            && self.driver.session.submit(Call::CloseOwnSession, CLOSING).is_ok()
+        {
+            env.trace(format_args!("client {} closes session {session}", self.driver.index));
+            self.closed_after = self.last_request;
+        }
+    }
+
     fn poll(&mut self, env: &mut Env) -> Verdict {
         let index = self.driver.index;
         for (id, outcome) in self.driver.poll(env) {
+            if id == CLOSING {
+                env.count("sessions_closed", outcome.is_ok().into());
+                continue;
+            }
             let outcome = outcome.as_deref().map_err(|&failure| failure);
             env.trace(format_args!("client {index} done {id}: {outcome:?}"));
             env.count(name_of(outcome), 1);
             env.oracle.history.on_done(id, outcome, env.now)?;
-            let is_cut_short = outcome == Err(Failure::SessionExpired) && !could_expire(env);
+            let could_end = could_expire(env) || Some(id) <= self.closed_after;
+            let is_cut_short = outcome == Err(Failure::SessionExpired) && !could_end;
             require!(Authorization, !is_cut_short, "another has ended the session of {id}");
             if outcome.is_err() {
                 self.workload.on_failed(env.oracle.history.request(id));
@@ -105,6 +140,7 @@ fn name_of(outcome: Result<&[u8], Failure>) -> &'static str {
         Ok(_) => "client_answered",
         Err(Failure::Unknown) => "client_unknown",
         Err(Failure::SessionExpired) => "client_session_expired",
+        Err(Failure::TooManySessions) => "client_without_session",
         Err(_) => "client_refused",
     }
 }

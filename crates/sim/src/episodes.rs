@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use gridlog_protocol::client_memory::MIN_SESSIONS;
 use gridlog_protocol::{Epoch, Role, Time};
 use gridlog_storage::Fs;
 use rand::SeedableRng;
@@ -35,6 +36,14 @@ pub fn simulate_lapsed_sessions(seed: u64) -> Result<Run, Violation> {
     let (to, until) = (env.scenario.first.nodes.keys().copied().collect(), env.now + ABSENCE);
     env.network.cut(Cut { from, to, topic: None, until, effect: CutEffect::Drop }, env.now);
     world.run_to_end()
+}
+
+/// There are more clients than sessions, so each must wait for another to close its own.
+pub fn simulate_full_session_table(seed: u64) -> Result<Run, Violation> {
+    let mut scenario = steady(MIN_SESSIONS as usize + FEW_CLIENTS);
+    (scenario.calm_at, scenario.closes_early) = (Time::default() + WARM_UP, true);
+    scenario.settings.state_limit_bytes = 64 << 10;
+    World::new(Env::new(scenario, SmallRng::seed_from_u64(seed), false)).run_to_end()
 }
 
 /// A replica loses its disk, and freezes until the files that a peer has offered it are replaced.
@@ -76,6 +85,13 @@ fn freeze_a_copy(mut world: World, is_time: fn(&Node) -> bool) -> Result<Run, Vi
 }
 
 pub fn warmed_up(seed: u64, clients: usize) -> Result<World, Violation> {
+    let mut world = World::new(Env::new(steady(clients), SmallRng::seed_from_u64(seed), false));
+    world.run_until(Time::default() + WARM_UP)?;
+    Ok(world)
+}
+
+/// Busy clients, and no faults.
+fn steady(clients: usize) -> Scenario {
     let mut scenario = Scenario {
         calm_at: Time::default() + LENGTH,
         tiny_share: 1.0,
@@ -86,9 +102,7 @@ pub fn warmed_up(seed: u64, clients: usize) -> Result<World, Violation> {
     };
     Arc::make_mut(&mut scenario.first).settings.session_ttl_ms = ABSENCE.as_millis() as u64 / 2;
     scenario.settings.trim_slack = Duration::ZERO;
-    let mut world = World::new(Env::new(scenario, SmallRng::seed_from_u64(seed), false));
-    world.run_until(Time::default() + WARM_UP)?;
-    Ok(world)
+    scenario
 }
 
 fn is_asking_a_peer(replica: &Node) -> bool {

@@ -31,8 +31,8 @@ mod world;
 pub use campaign::{Campaign, Failed, Reach, current_seed, run_seeds};
 pub use census::{Busiest, Census, census};
 pub use episodes::{
-    simulate_lapsed_sessions, simulate_overtaken_copy, simulate_overtaken_half_copy,
-    simulate_runaway_changes,
+    simulate_full_session_table, simulate_lapsed_sessions, simulate_overtaken_copy,
+    simulate_overtaken_half_copy, simulate_runaway_changes,
 };
 pub use oracle::{Promise, Violation};
 pub use stutter::{Stutter, simulate_stutter};

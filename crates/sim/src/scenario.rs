@@ -53,6 +53,9 @@ pub struct Scenario {
     pub clients: usize,
     /// The longest that a client waits between bursts.
     pub think: Duration,
+    /// Whether clients now and then close their sessions with requests in flight. They always close
+    /// them when they are done.
+    pub closes_early: bool,
     pub read_share: f64,
     pub pair_share: f64,
     pub partitions: u16,
@@ -101,6 +104,7 @@ impl Scenario {
             calm_at: Time::default() + PATIENCE * pick(rng, [15, 30, 30, 50, 100]).max(least_storm),
             clients: rng.random_range(1..=4),
             think: PATIENCE * pick(rng, [1, 2, 2, 8]),
+            closes_early: true,
             read_share: pick(rng, [0.1, 0.5, 0.8]),
             pair_share: pick(rng, [0.0, 0.1, 0.5]),
             partitions: rng.random_range(2..=6),
@@ -138,6 +142,7 @@ impl Scenario {
             calm_at: Time::NEVER,
             clients: if loaded { 4 * batchers } else { 0 },
             think: PATIENCE / 10,
+            closes_early: false,
             read_share: 0.77,
             pair_share: 0.0,
             partitions: 4 * shards,

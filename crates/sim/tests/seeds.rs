@@ -4,14 +4,15 @@ use std::thread;
 
 use gridlog_protocol::Epoch;
 use gridlog_sim::{
-    Run, Violation, run_seeds, simulate, simulate_lapsed_sessions, simulate_overtaken_copy,
-    simulate_overtaken_half_copy, simulate_runaway_changes,
+    Run, Violation, run_seeds, simulate, simulate_full_session_table, simulate_lapsed_sessions,
+    simulate_overtaken_copy, simulate_overtaken_half_copy, simulate_runaway_changes,
 };
 
 /// Replicas that disagree fail a seed before they could note it.
 const UNREACHABLE: [&str; 1] = ["divergences"];
 /// Paths that 2,000 seeds often miss by chance, each with a script that leads there.
-const RARE: [(&str, Script); 3] = [
+const RARE: [(&str, Script); 4] = [
+    ("client_without_session", simulate_full_session_table),
     ("client_session_expired", simulate_lapsed_sessions),
     ("copies_restarted", simulate_overtaken_copy),
     ("copies_restarted", simulate_overtaken_half_copy),

@@ -104,6 +104,10 @@ impl Tenant {
     /// In a volume that is granted, so that only the check of the session stands in the way.
     async fn use_the_victims_session(&mut self) -> Verdict {
         let Some(client) = self.victims_session().await else { return Ok(()) };
+        if self.rng.random() {
+            // If this were to work, the victim would find that its session had been cut short.
+            _ = self.io.call(Vec::new(), move |_| Call::CloseSession(client)).await;
+        }
         let op = Op::Mkdir { path: self.granted[0], mode: None, owner: None };
         let identity = Identity { client, seq: HIGH_SEQ };
         self.io.count("tenant_borrowed_session", 1);
