@@ -14,6 +14,7 @@ use crate::agenda::Event;
 use crate::connections::CLUSTER;
 use crate::env::Env;
 use crate::oracle::Verdict;
+use crate::settings::draw_settings;
 
 /// Leads to a present member, but only once a client has outlasted every node that it knew. Until
 /// then the client must find its way by what it has learned.
@@ -88,8 +89,7 @@ impl Driver {
     pub fn new(index: usize, caller: Caller, options: Options, env: &mut Env) -> Driver {
         let first = env.scenario.first.nodes.values().map(|node| node.address.clone());
         let seeds = first.chain([SERVICE_NAME.into()]).collect();
-        let directory =
-            Arc::new(Directory::new(Some(CLUSTER), seeds, env.scenario.settings.clone()));
+        let directory = Arc::new(Directory::new(Some(CLUSTER), seeds, draw_settings(env)));
         let session = Session::new(directory.clone(), options, env.rng.random());
         let session = session.acting_for(caller.acting_for());
         let (conns, done) = Default::default();

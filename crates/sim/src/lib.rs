@@ -24,6 +24,7 @@ mod node;
 mod oracle;
 mod scenario;
 mod scripts;
+mod settings;
 mod stutter;
 mod workload;
 mod world;

@@ -19,6 +19,7 @@ use crate::env::PATIENCE;
 use crate::faults::Fault;
 use crate::network::Weather;
 use crate::scripts::ScriptKind;
+use crate::settings::TINY_STATE_LIMIT_BYTES;
 
 const STATELESS: [Role; 4] = [Role::Batcher, Role::Leader, Role::Proxy, Role::Unbatcher];
 const TINY_SHARE: f64 = 0.8;
@@ -34,6 +35,8 @@ const SCRIPT_SHARE: f64 = 0.25;
 pub struct Scenario {
     pub first: Arc<Membership>,
     pub settings: Settings,
+    /// Whether each start of a node or a client departs from those settings in its own way.
+    pub mixes_settings: bool,
     pub weather: Weather,
     /// The longest that a disk or a round of execution takes.
     pub disk_delay: Duration,
@@ -89,11 +92,16 @@ impl Scenario {
                 messages_per_second,
                 trim_slack: PATIENCE * pick(rng, [0, 0, 5, 200]),
                 trust_disks: rng.random_bool(0.25),
-                state_limit_bytes: if rng.random_bool(0.1) { 2_000 } else { u64::MAX },
+                state_limit_bytes: if rng.random_bool(0.1) {
+                    TINY_STATE_LIMIT_BYTES
+                } else {
+                    u64::MAX
+                },
                 // The runs with large batches have windows that a few answers fill.
                 answer_window_bytes: if messages_per_second == 2_000 { 16 } else { 512 << 10 },
                 ..Settings::default()
             },
+            mixes_settings: rng.random_bool(0.6),
             weather: if rng.random_bool(0.3) { Weather::FAIR } else { Weather::draw(rng) },
             disk_delay: Duration::from_millis(pick(rng, [1, 10, 60])),
             tiny_share: TINY_SHARE,
@@ -131,6 +139,7 @@ impl Scenario {
         Scenario {
             first: Arc::new(first),
             settings: Settings::default(),
+            mixes_settings: false,
             weather: Weather::FAIR,
             disk_delay: Duration::from_millis(1),
             tiny_share: TINY_SHARE,

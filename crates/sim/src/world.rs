@@ -127,6 +127,9 @@ impl World {
         let finished = finished.filter(|pair| pair[0].placement.map != pair[1].placement.map);
         let moves = finished.count() as u64;
         env.count("epochs", env.oracle.log.membership().epoch.0.into());
+        let changed = env.oracle.log.memberships().windows(2);
+        let changed = changed.filter(|pair| pair[0].settings != pair[1].settings).count();
+        env.count("settings_changed", changed as u64);
         env.count("moves_finished", moves);
         Ok(Run { counts: env.counts, fingerprint: env.fingerprint })
     }

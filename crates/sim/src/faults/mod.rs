@@ -24,6 +24,7 @@ use crate::env::{Env, PATIENCE};
 use crate::network::{Cut, CutEffect, Topic, Weather};
 use crate::node::{Ending, Node};
 use crate::scenario::pick;
+use crate::settings;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr, strum::VariantArray)]
 #[strum(serialize_all = "snake_case", prefix = "fault_")]
@@ -51,6 +52,8 @@ pub enum Fault {
     Reconfigure,
     /// A step in adding a shard, moving partitions or draining a shard.
     Reshard,
+    /// The operator changes one of the settings in the log.
+    ChangeSetting,
     Vouch,
 }
 
@@ -94,6 +97,7 @@ impl Nemesis {
                 self.reconfigure(next, env)
             }
             Fault::Reshard => self.reshard(env),
+            Fault::ChangeSetting => self.change_setting(env),
             _ => nodes.get_mut(&victim).is_some_and(|node| self.strike_node(fault, node, env)),
         };
         env.count(fault.into(), happened.into());
@@ -147,6 +151,13 @@ impl Nemesis {
             let at = env.soon(PATIENCE * 4);
             env.agenda.add(at, Event::Reshard);
         }
+        self.reconfigure(next, env)
+    }
+
+    fn change_setting(&mut self, env: &mut Env) -> bool {
+        let mut next = Membership::clone(env.oracle.log.membership());
+        next.epoch.0 += 1;
+        settings::change_logged(&mut next.settings, &mut env.rng);
         self.reconfigure(next, env)
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use gridlog_executor::{Inline, ReadLimits, Setup, Tuning};
+use gridlog_executor::{Inline, Setup};
 use gridlog_protocol::disk::{DiskEvent, DiskJob, Recovered};
 use gridlog_protocol::replica::{Event, Job};
 use gridlog_protocol::{NodeId, ShardId, Slot};
@@ -12,9 +12,7 @@ use rand::Rng;
 use super::process::Exit;
 use crate::env::Env;
 use crate::machine::{self, Chain};
-
-/// A lane answers one read a round, defers a few more and refuses the rest.
-const TINY_READ_LIMITS: ReadLimits = ReadLimits { answer_bytes: 1, queue_bytes: 64 << 10 };
+use crate::settings::draw_tuning;
 
 /// Small, so that every run goes through many segments.
 pub const VOTE_LOG: VoteLogOptions = VoteLogOptions {
@@ -54,20 +52,13 @@ impl Votes {
 
 impl Executor {
     pub fn new(me: NodeId, shard: ShardId, fs: &MemFs, env: &mut Env) -> Result<Executor, Exit> {
-        let mut setup = Setup {
+        let setup = Setup {
             me,
             shard,
             first: env.scenario.first.clone(),
             lanes: env.rng.random_range(1..=3),
-            tuning: if env.rng.random_bool(env.scenario.tiny_share) {
-                Tuning { reads: TINY_READ_LIMITS, ..Tuning::tiny() }
-            } else {
-                Tuning::default()
-            },
+            tuning: draw_tuning(env),
         };
-        if let Some(most) = env.scenario.feed_bytes {
-            setup.tuning.feed_bytes = env.rng.random_range(most / 2..=most);
-        }
         let inline = Inline::new(fs.folder("replica")?, setup);
         Ok(Executor { shard, inline, jobs: VecDeque::new(), whole_at: Slot::default() })
     }

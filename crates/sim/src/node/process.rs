@@ -25,6 +25,7 @@ use crate::connections::CLUSTER;
 use crate::env::{Env, PATIENCE};
 use crate::machine;
 use crate::oracle::Violation;
+use crate::settings::draw_settings;
 
 /// The operator's orders skip the network.
 const OPERATOR: ConnId = ConnId(0);
@@ -86,7 +87,7 @@ impl Process {
         let executor = member.shard.map(|it| Executor::new(me, it, &disk.fs, env)).transpose()?;
         (disk.is_harmed, disk.is_old) = (false, false);
         let clock_offset = Duration::from_micros(env.rng.random_range(0..1 << 26));
-        let settings = env.scenario.settings.clone();
+        let settings = draw_settings(env);
         let mut cx = Context::new(me, disk.membership.clone(), settings, env.rng.random());
         cx.now = env.now + clock_offset;
         let mut process = Process {
