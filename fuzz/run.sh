@@ -17,7 +17,7 @@ RUSTFLAGS="-Cpasses=sancov-module -Cllvm-args=-sanitizer-coverage-level=4 \
     cargo build --locked -p gridlog-fuzz --features libfuzzer --target "$host" --target-dir $out
 
 status=0
-for target in ${targets:-$(basename -s .rs fuzz/src/targets/*.rs | grep -vx mod)}; do
+for target in ${targets:-$(basename -s .rs fuzz/src/targets/* | grep -vx mod)}; do
     corpus=$out/corpus/$target log=$out/$target.log
     mkdir -p "$corpus"
     if FUZZ_TARGET=$target FUZZ_CORPUS=$corpus "$out/$host/debug/libfuzzer" "$corpus" \

@@ -3,6 +3,7 @@
 //! A target is an ordinary function of bytes that panics if it finds a fault. `cargo test` runs
 //! each over its seeds and a few mutations of them. `fuzz/run.sh` gives them to libFuzzer.
 
+mod backend;
 mod damage;
 mod node;
 mod samples;

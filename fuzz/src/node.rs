@@ -20,8 +20,8 @@ pub struct Node {
     pub host: Host,
     pub vote_disk: MemFs,
     pub replica_disk: MemFs,
-    /// Every frame that a client has been sent.
-    pub answers: Vec<Vec<u8>>,
+    /// Every frame that a client has been sent, with its connection.
+    pub answers: Vec<(ConnId, Vec<u8>)>,
     votes: VoteLog<MemFs>,
     executor: Inline<Namespace, MemFs>,
 }
@@ -88,7 +88,7 @@ impl Node {
         node.host.on_request(CONN, Request::Attach { unbatcher: ME, conn: CONN });
         node.host.on_request(CONN, Request::OpenSession { tag: Tag(0) });
         node.run(2, Duration::from_millis(10));
-        match codec::decode(&node.answers[0]) {
+        match codec::decode(&node.answers[0].1) {
             Ok(Response::SessionOpened { client, .. }) => (node, client),
             other => panic!("no session was opened: {other:?}"),
         }
@@ -117,7 +117,7 @@ impl Node {
 
     fn carry_out(&mut self, effect: Effect) {
         match effect {
-            Effect::Answer(_, frame) => self.answers.push(frame.to_vec()),
+            Effect::Answer(conn, frame) => self.answers.push((conn, frame.to_vec())),
             Effect::Disk(job) => {
                 let events = self.votes.run([job]).unwrap();
                 events.into_iter().for_each(|event| self.host.on_disk(event));

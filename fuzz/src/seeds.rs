@@ -33,7 +33,12 @@ pub fn requests() -> Vec<Vec<u8>> {
 
 pub fn responses() -> Vec<Vec<u8>> {
     let membership = Response::Membership { tag: Tag(0), membership: next_membership() };
-    samples::used_node().answers.into_iter().chain([codec::encode(&membership)]).collect()
+    samples::used_node()
+        .answers
+        .into_iter()
+        .map(|(_, frame)| frame)
+        .chain([codec::encode(&membership)])
+        .collect()
 }
 
 pub fn commands() -> Vec<Vec<u8>> {

@@ -50,6 +50,20 @@ impl Client {
         client
     }
 
+    /// A client whose calls go to `answer` instead of a cluster, for testing the code above it.
+    /// The future serves the calls, and ends when the client's last clone is dropped.
+    pub fn served_by(
+        mut answer: impl FnMut(Call<'_>) -> Result<Vec<u8>, Failure>,
+    ) -> (Client, impl Future<Output = ()>) {
+        let (jobs, mut inbox) = mpsc::channel(QUEUED_JOBS);
+        let serving = async move {
+            while let Some(Job { call, bytes, reply, .. }) = inbox.recv().await {
+                let _ = reply.send(answer(call.with_bytes(&bytes).0));
+            }
+        };
+        (Client { jobs, machine: None, timeout: Options::default().timeout }, serving)
+    }
+
     /// The same client, with another limit on how long each request is retried.
     pub fn with_timeout(&self, timeout: Duration) -> Client {
         Client { timeout, ..self.clone() }

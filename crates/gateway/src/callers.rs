@@ -87,6 +87,14 @@ impl Callers {
 }
 
 impl Caller {
+    /// A caller that has `client` to itself, and no connection.
+    pub fn alone(client: Client, only: Option<BTreeSet<String>>) -> Caller {
+        let [calls, connections] = [CALLS_AT_ONCE, 1].map(|limit| Arc::new(Semaphore::new(limit)));
+        let connection = connections.clone().try_acquire_owned().expect("it is the first");
+        let upstream = Arc::new(Upstream { client, calls, connections, memory: Budget::default() });
+        Caller { only, upstream, _connection: connection }
+    }
+
     /// The same test that a node puts to a client that comes directly.
     pub fn check(&self, op: Op<'_>) -> Result<(), Failure> {
         let covers =

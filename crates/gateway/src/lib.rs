@@ -7,11 +7,13 @@ mod callers;
 mod convert;
 mod door;
 mod feed;
+mod in_process;
 mod memory;
 mod refusal;
 mod server;
 mod service;
 
+pub use self::in_process::{Handlers, handlers};
 pub use self::refusal::ERROR_TRAILER;
 pub use self::server::{Gateway, GatewayError, Options};
 

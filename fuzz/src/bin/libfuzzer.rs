@@ -10,7 +10,7 @@ use gridlog_fuzz::Target;
 
 static TARGET: LazyLock<&Target> = LazyLock::new(|| {
     let name = env::var("FUZZ_TARGET").expect("set FUZZ_TARGET, or use fuzz/run.sh");
-    Target::named(&name).expect("FUZZ_TARGET must name a file in fuzz/src/targets")
+    Target::named(&name).expect("FUZZ_TARGET must name a module in fuzz/src/targets")
 });
 
 fn write_seeds() {

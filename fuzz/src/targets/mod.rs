@@ -3,6 +3,7 @@
 mod checkpoint;
 mod commands;
 mod config;
+mod gateway;
 mod handshake;
 mod images;
 mod manifest;
@@ -61,6 +62,7 @@ targets! {
     checkpoint: seeds::any_bytes,
     commands: seeds::commands,
     config: seeds::configs,
+    gateway: gateway::seeds,
     handshake: seeds::any_bytes,
     images: seeds::images,
     manifest: seeds::manifests,

@@ -14,6 +14,7 @@ pub fn fuzz(input: &[u8]) {
         node.run(1, Duration::from_millis(1));
     }
     node.run(2, Duration::from_millis(30));
-    let mut answers = node.answers.iter().flat_map(|frame| codec::decode_each::<Response>(frame));
+    let mut answers =
+        node.answers.iter().flat_map(|(_, frame)| codec::decode_each::<Response>(frame));
     assert!(answers.all(|answer| answer.is_ok()));
 }

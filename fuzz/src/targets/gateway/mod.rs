@@ -1,0 +1,98 @@
+//! Protobuf requests, through the gateway's handlers, the client and the log into the namespace.
+//!
+//! Every outcome must be the reference model's. Beyond that: every failure is definite and named,
+//! a tenant is refused outside its volumes, a repeated write gets its first answer, and in the end
+//! the whole tree is the model's, so a call that failed has changed nothing.
+
+mod calls;
+mod oracle;
+mod seeds;
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+
+use gridlog_client::Client;
+use gridlog_gateway::{ERROR_TRAILER, handlers, pb};
+use gridlog_metadata::api::{Answer, Kind, MAX_PATH_BYTES, volume_of};
+use prost::Message;
+
+use self::calls::{Call, Files, Response, Script};
+use self::oracle::{Oracle, Outcome};
+pub use self::seeds::seeds;
+use crate::backend::Backend;
+
+const TENANT_VOLUMES: [&str; 2] = ["a", "b"];
+/// Shorter leases are lengthened by this, so that none ends during a script.
+const SHORTEST_LEASE_MS: u64 = 3_600_000;
+
+pub fn fuzz(input: &[u8]) {
+    let Ok(script) = Script::decode(input) else { return };
+    let backend = RefCell::new(Backend::start());
+    let (client, serving) = Client::served_by(|call| backend.borrow_mut().call(call));
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    runtime.block_on(async { tokio::join!(serving, run(script, client, &backend)) });
+}
+
+async fn run(script: Script, client: Client, backend: &RefCell<Backend>) {
+    let volumes = script.is_tenant.then(|| TENANT_VOLUMES.map(String::from).into());
+    let mut files = Files::new(handlers(client.clone(), volumes));
+    let (mut oracle, mut writes) = (Oracle::default(), HashMap::new());
+    for call in script.steps.into_iter().filter_map(|step| step.call).map(with_long_lease) {
+        let identity = call.identity().map(|it| (it.client, it.seq));
+        let first: Option<&(Call, Outcome)> = identity.and_then(|it| writes.get(&it));
+        // One identity is for one command, so nothing is promised to a caller who reuses one.
+        let own_session = backend.borrow().own_session().map(|it| it.0);
+        if first.is_some_and(|(first, _)| *first != call)
+            || identity.is_some_and(|(client, _)| Some(client) == own_session)
+        {
+            continue;
+        }
+        let outcome = send(call.clone(), &mut files).await;
+        let is_outside = |path: &&str| !TENANT_VOLUMES.contains(&volume_of(path));
+        let error = outcome.as_ref().err().map(String::as_str);
+        if script.is_tenant && call.paths().iter().any(is_outside) {
+            assert!(matches!(error, Some("denied" | "invalid")), "{call:?} got {outcome:?}");
+        } else if identity.is_some_and(|(_, seq)| seq == 0) {
+            assert_eq!(error, Some("invalid"));
+        } else if identity.is_some() && error == Some("session_expired") {
+            // It has not run. The comparison of the trees would show if it had.
+        } else if let Some((_, first)) = first {
+            assert_eq!(outcome, *first, "a repeat of {call:?} got another answer");
+        } else {
+            oracle.check(&call, &outcome);
+            writes.extend(identity.map(|identity| (identity, (call, outcome))));
+        }
+    }
+    compare_trees(&mut oracle, &mut Files::new(handlers(client, None))).await;
+}
+
+fn with_long_lease(mut call: Call) -> Call {
+    if let Call::LeaseAcquire(pb::LeaseAcquireRequest { ttl_ms, .. })
+    | Call::LeaseRenew(pb::LeaseRenewRequest { ttl_ms: Some(ttl_ms), .. }) = &mut call
+        && (1..SHORTEST_LEASE_MS).contains(ttl_ms)
+    {
+        *ttl_ms += SHORTEST_LEASE_MS;
+    }
+    call
+}
+
+async fn send(call: Call, files: &mut Files) -> Outcome {
+    call.send(files).await.map_err(|status| match status.metadata().get(ERROR_TRAILER) {
+        Some(name) => name.to_str().unwrap().to_owned(),
+        None => panic!("the gateway did not name this failure: {status:?}"),
+    })
+}
+
+async fn compare_trees(oracle: &mut Oracle, files: &mut Files) {
+    let mut directories = vec!["/".to_owned()];
+    while let Some(path) = directories.pop() {
+        let call = Call::List(pb::ListRequest { path: path.clone(), ..Default::default() });
+        let outcome = send(call.clone(), files).await;
+        oracle.check(&call, &outcome);
+        if let Ok(Response::Answer(Answer::Page { entries, .. })) = outcome {
+            let below = entries.iter().filter(|entry| entry.attributes.kind == Kind::Directory);
+            let paths = below.map(|entry| format!("{}/{}", path.trim_end_matches('/'), entry.name));
+            directories.extend(paths.filter(|path| path.len() <= MAX_PATH_BYTES));
+        }
+    }
+}
