@@ -6,6 +6,7 @@
 mod backend;
 mod damage;
 mod node;
+pub mod protobuf;
 mod samples;
 mod seeds;
 mod targets;
