@@ -47,6 +47,8 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Judging histories](judging-histories.md), and [bugs found with real processes](bugs-found-with-real-processes.md)
 - [Bugs found by review](bugs-found-by-review.md)
 - [Periodic work has its own deadline](timers.md)
+- [Checking the executor's threads](thread-schedules.md)
+- [Importing hostile names](importing-hostile-names.md), and [requests that never left the client](unsent-requests.md)
 - [Fuzzing](fuzzing.md) and [planted bugs](planted-bugs.md)
 - [An independent check, from outside](outside-check.md)
 - [Final checks](final-checks.md)

@@ -2,8 +2,12 @@
 
 `fuzz/` has a libFuzzer target for each decoder of network or disk bytes, and `fuzz/run.sh` runs them
 on stable Rust, with overflow checks and no sanitizer. TLS, HTTP and gRPC are decoded by their
-libraries and have no target, nor does the command line's own input. The gateway's handlers need a
-cluster behind them, so they get [random requests in a test](gateway.md#random-requests-and-a-judged-history) instead.
+libraries and have no target, nor does the command line's own input.
+
+The targets began as a separate workspace that no check built. They are now plain functions in the main
+one, and `cargo test` runs each over its seeds and 200 mutations, in under a second for all. A separate
+build would have compiled the dependencies twice, and told nobody of a break until CI ran. Only the
+libFuzzer binary needs a C++ compiler, and it is behind a feature.
 
 Decoding alone would find little, since one library does nearly all of it. So where it can, a target
 goes on to *use* what it decoded: requests and messages go into a running node with a real vote log
@@ -41,3 +45,16 @@ network were checked, but the copy in the common state was not. Such a placement
 and the target used 2 KiB segments. Each segment's head lists all the older ones, so heads outgrew
 their segments and every vote began another. Real segments are 1 to 32 MiB. The target now uses 64 KiB,
 and the same input takes 0.4 s.
+
+## The gateway's handlers
+
+The `gateway` target joins the real handlers, a client session and a node in one thread, with no sockets.
+An input is a list of protobuf requests. Every outcome must be the reference model's, a tenant must be
+refused outside its volumes, a repeated write must get its first answer, and the final trees must be
+equal. Damaged frames and headers are left to [a test with real processes](gateway.md#random-requests-and-a-judged-history).
+
+With libFuzzer's own mutations it ran 4,200 inputs a second, which looked good and was not: a changed
+length makes the whole message undecodable. A mutator that edits one field and rewrites the lengths runs
+270 a second, and took coverage from 16,901 edges to 17,795. In 100 s of the first and four processes of
+150 s of the second, it found no fault. Its seeds alone catch three planted ones: swapped fields, a missing
+authorization check and an ignored identity.

@@ -3,8 +3,9 @@
 A check that has never failed proves little. `mutants/run.py` plants each bug of
 `mutants/mutants.toml` in a scratch copy, and runs the changed crate's tests and the simulator's first
 2,000 seeds. The bugs are search-and-replace pairs that ignore white space: flags would have put them
-in the program, and patches would break whenever a nearby line changed. No test insists that they
-still apply, since that would tax every edit. `--dry-run` says so in a second.
+in the program, and patches would break whenever a nearby line changed. `.ci/run` checks with `--dry-run`
+that each can still be planted, which takes a second. Five more, races between threads, are in
+[thread-schedules.md](thread-schedules.md).
 
 A named test catches all 36. The simulator misses 10. Both were still so at `8f93987`; the table is older.
 
