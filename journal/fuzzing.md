@@ -41,6 +41,9 @@ got nowhere.
 **A placement with no shards divided by zero** (`checkpoint`, after 5,200). Memberships from the
 network were checked, but the copy in the common state was not. Such a placement no longer decodes.
 
+**Stored results that were out of order made a replay panic** (`checkpoint`, in a later run of 60 s).
+It takes damage that keeps its checksum. Such an image is now refused when it is decoded.
+
 **One timeout was the target's own doing.** A forged message had the leader fill the log without end,
 and the target used 2 KiB segments. Each segment's head lists all the older ones, so heads outgrew
 their segments and every vote began another. Real segments are 1 to 32 MiB. The target now uses 64 KiB,

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use gridlog_protocol::cache::{fetch_line, fetch_span};
 use gridlog_protocol::frontend::{NO_FLOOR, REMEMBERED_WRITES, Refusal};
 use gridlog_protocol::{Principal, Seq};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 use smallvec::SmallVec;
 
 /// A client with this many results stored in one partition must collect some before it goes on.
@@ -26,11 +26,19 @@ type Kept = (Seq, SmallVec<[u8; INLINE_BYTES]>);
 pub(crate) struct Window {
     /// Results below this may be gone, so commands below it must never run.
     floor: Seq,
+    #[serde(deserialize_with = "in_order")]
     kept: VecDeque<Kept>,
     #[serde(skip)]
     long_bytes: usize,
     newest: Option<Box<Newest>>,
     tenant: Principal,
+}
+
+/// Lookups are binary searches, which would miss a result and let its command run again.
+fn in_order<'de, D: Deserializer<'de>>(from: D) -> Result<VecDeque<Kept>, D::Error> {
+    let kept = VecDeque::<Kept>::deserialize(from)?;
+    let is_sorted = kept.iter().is_sorted_by(|(before, _), (after, _)| before < after);
+    is_sorted.then_some(kept).ok_or_else(|| de::Error::custom("stored results are out of order"))
 }
 
 /// The last commands that came with no floor, in the order in which they ran.
@@ -170,4 +178,20 @@ impl Window {
 #[inline]
 fn long_bytes(result: &[u8]) -> usize {
     if result.len() > INLINE_BYTES { result.len() } else { 0 }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridlog_protocol::codec;
+
+    use super::*;
+
+    #[test]
+    fn results_that_are_out_of_order_do_not_decode() {
+        for (numbers, is_valid) in [([1, 2], true), ([2, 1], false), ([1, 1], false)] {
+            let kept = numbers.map(|seq| (Seq(seq), SmallVec::new())).into();
+            let encoded = codec::encode(&Window { kept, ..Window::new(Principal(0)) });
+            assert_eq!(codec::decode::<Window>(&encoded).is_ok(), is_valid, "{numbers:?}");
+        }
+    }
 }
