@@ -89,7 +89,8 @@ pub fn format_with(
         dir.fs().sync_dir()?;
     }
     if first.has_role(me, Role::Acceptor) {
-        VoteLog::format_after(config.restored_at(), dir.fs(), VoteLogOptions::default())?;
+        let id = gridlog_protocol::FormatId(rand::random());
+        VoteLog::format_after(config.restored_at(), id, dir.fs(), VoteLogOptions::default())?;
     }
     dir.cache_membership(&first).map_err(NodeError::Cache)
 }

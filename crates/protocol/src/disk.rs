@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::disk_history::DiskHistory;
 use crate::message::Progress;
 use crate::value::Value;
-use crate::{Ballot, Incarnation, Membership, Slot, Ticket};
+use crate::{Ballot, FormatId, Incarnation, Membership, Slot, Ticket};
 
 /// What a disk that has reported itself full should still be able to take.
 pub const RESERVE_BYTES: usize = 4 << 20;
@@ -42,10 +43,14 @@ pub enum Record {
     /// Votes up to `trimmed` may now be deleted.
     Progress(Progress),
     Membership(Arc<Membership>),
-    /// The disk lacks nothing: it was just formatted, or has caught up since it was lost.
+    /// The acceptor has caught up with its column, so the disk lacks nothing.
     Whole,
     /// This run has copied votes for a seat. That makes the disk whole if the entry names the run.
     Inherited(Incarnation),
+    /// The operator's word that this acceptor has never voted, so that the disk lacks nothing.
+    Formatted(FormatId),
+    /// Replaces the earlier history.
+    History(DiskHistory),
 }
 
 /// Jobs take effect in the order given. One that fails is fatal to the process.
@@ -72,8 +77,12 @@ pub enum DiskEvent {
 /// What an acceptor's disk held when its process started.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Recovered {
-    /// There is a [`Record::Whole`], and no synced record has been found damaged since.
+    /// There is a [`Record::Whole`] or a [`Record::Formatted`], and no synced record has been found
+    /// damaged since.
     pub whole: bool,
+    /// Set if the disk is whole only because it was formatted.
+    pub format: Option<FormatId>,
+    pub history: DiskHistory,
     /// The last [`Record::Inherited`], if no synced record has been found damaged since.
     pub heir: Option<Incarnation>,
     pub promised: Ballot,

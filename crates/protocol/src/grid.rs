@@ -35,6 +35,13 @@ pub enum Standing {
     Lost,
 }
 
+impl Standing {
+    /// Whether the acceptor is believed only for what its disk says, not having caught up.
+    pub fn relies_on_disk(self) -> bool {
+        matches!(self, Standing::Vouched | Standing::Restarted)
+    }
+}
+
 impl Grid {
     pub fn new(columns: Vec<Vec<NodeId>>, write_quorum: usize) -> Grid {
         Grid { columns, write_quorum, seated: BTreeMap::new(), known_runs: BTreeMap::new() }

@@ -33,6 +33,10 @@ id! {
     Incarnation(#[serde(with = "postcard::fixint::le")] u64)
 }
 id! {
+    /// One formatting of an acceptor's disk, drawn at random.
+    FormatId(#[serde(with = "postcard::fixint::le")] u64)
+}
+id! {
     /// Counts changes of membership.
     Epoch(u32)
 }

@@ -29,6 +29,7 @@ pub mod cluster_settings;
 pub mod codec;
 pub mod context;
 pub mod disk;
+pub mod disk_history;
 pub mod feed;
 pub mod frontend;
 pub mod genesis;

@@ -7,14 +7,15 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::disk::{Vote, VoteHeader};
+use crate::disk_history::DiskHistory;
 use crate::grid::Standing;
 use crate::replica::{Answer, Freight, Question, Receipt};
 use crate::status::Mark;
 use crate::tenants::Census;
 use crate::value::{Batch, Stamp, Value};
 use crate::{
-    Ballot, ConnId, Epoch, Incarnation, Membership, NodeId, Principal, Role, ShardId, Slot, Ticket,
-    Time,
+    Ballot, ConnId, Epoch, FormatId, Incarnation, Membership, NodeId, Principal, Role, ShardId,
+    Slot, Ticket, Time,
 };
 
 /// No encoded [`Envelope`] is larger.
@@ -114,7 +115,7 @@ pub enum ToLeader {
     /// From a proxy or an acceptor: a higher ballot has been promised.
     Fenced { promised: Ballot },
     /// From an acceptor.
-    Report { ticket: Ticket, report: Report },
+    Report { ticket: Ticket, report: Report, history: DiskHistory },
     /// From an acceptor, once the promise is on disk.
     Promise { ballot: Ballot, incarnation: Incarnation },
     /// From an acceptor that is not a voter, and would like to be.
@@ -143,6 +144,8 @@ pub enum ToLeader {
 pub struct Report {
     pub incarnation: Incarnation,
     pub standing: Standing,
+    /// Set if its disk was formatted, and it has not caught up since.
+    pub format: Option<FormatId>,
     pub promised: Ballot,
     pub progress: Progress,
     /// How long ago it last made or voted in the promised ballot, if it has in this run.
@@ -174,7 +177,9 @@ pub enum ToAcceptor {
     /// From a would-be leader. It changes nothing.
     Probe { ticket: Ticket },
     /// From a would-be leader: promise, if you are still as you reported.
-    Prepare { ballot: Ballot, incarnation: Incarnation, promised: Ballot },
+    Prepare { ballot: Ballot, incarnation: Incarnation, promised: Ballot, history: DiskHistory },
+    /// From a would-be leader: this history shows that you ran before your disk was formatted.
+    Reformatted(DiskHistory),
     /// From the winner of `ballot`: vote again once you have copied from all of `sources`.
     Admit { ballot: Ballot, incarnation: Incarnation, sources: Vec<(NodeId, Incarnation)> },
     /// From the leader: copy these columns' votes, which are all chosen, for a seat in a new grid.

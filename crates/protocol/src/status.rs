@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::grid::Standing;
 use crate::latency::Histogram;
 use crate::message::Progress;
-use crate::{Ballot, Epoch, PartitionId, Principal, Slot};
+use crate::{Ballot, Epoch, NodeId, PartitionId, Principal, Slot};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
@@ -51,6 +51,8 @@ pub struct AcceptorStatus {
     pub watermark: Slot,
     pub trimmed: Slot,
     pub votes: u64,
+    /// The acceptors that it knows to have taken part in an election. None of them may be formatted.
+    pub acceptors_seen: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use gridlog_protocol::disk::{DiskEvent, DiskJob, LOAD_LIMIT_BYTES, Record, Recovered, Vote};
+use gridlog_protocol::disk_history::DiskHistory;
 use gridlog_protocol::message::Progress;
 use gridlog_protocol::value::{Batch, Body, Stamp, Value};
-use gridlog_protocol::{Ballot, Grid, Membership, Placement, ShardId, Slot, Ticket};
+use gridlog_protocol::{Ballot, FormatId, Grid, Membership, Placement, ShardId, Slot, Ticket};
 use gridlog_storage::frame::{Format, Salt};
 use gridlog_storage::{File, Fs, MemFs, RealFs, VoteLog, VoteLogError, VoteLogOptions};
 use proptest::prelude::{any, proptest};
@@ -50,7 +51,8 @@ fn membership(since: u64) -> Record {
 
 /// What a formatted log should hold after these records.
 fn model(records: &[Record]) -> (Recovered, Vec<Vote>) {
-    let mut state = Recovered { whole: true, ..Recovered::default() };
+    let mut state =
+        Recovered { whole: true, format: Some(FormatId::default()), ..Recovered::default() };
     let mut votes = BTreeMap::new();
     for record in records.iter().cloned() {
         match record {
@@ -62,7 +64,9 @@ fn model(records: &[Record]) -> (Recovered, Vec<Vote>) {
             Record::Progress(progress) => state.progress.advance(progress),
             Record::Membership(membership) => state.membership = Some(membership),
             Record::Inherited(run) => state.heir = Some(run),
-            Record::Whole => {}
+            Record::Whole => state.format = None,
+            Record::Formatted(id) => state.format = Some(id),
+            Record::History(history) => state.history = history,
         }
     }
     votes.retain(|&slot, _| slot > state.progress.trimmed);
@@ -262,7 +266,10 @@ fn damage_is_remembered_until_it_is_made_good_and_new_damage_is_noticed_again() 
         assert_eq!(votes, model(&[vote(1, 1, 40), vote(3, 1, 40)]).1);
     }
     write(&mut open(&fs).0, &[vote(2, 1, 40), Record::Whole]);
-    assert_eq!(contents(&fs), model(&[vote(1, 1, 40), vote(2, 1, 40), vote(3, 1, 40)]));
+    assert_eq!(
+        contents(&fs),
+        model(&[vote(1, 1, 40), vote(2, 1, 40), vote(3, 1, 40), Record::Whole])
+    );
     damage_vote(&fs, 3);
     assert!(!open(&fs).1.whole);
 }
@@ -427,4 +434,23 @@ proptest! {
             assert!(records.contains(&Record::Vote(vote)));
         }
     }
+}
+
+#[test]
+fn the_format_and_the_history_of_disks_outlive_the_segment_that_they_were_written_in() {
+    let (fs, mut history) = (formatted(), DiskHistory::default());
+    history.observe(Default::default(), Some(FormatId(7)));
+    let (mut log, _) = open(&fs);
+    write(&mut log, &[Record::History(history.clone())]);
+    for slot in (1..=200).map(Slot) {
+        let trim = Record::Progress(Progress { committed: slot, trimmed: slot });
+        write(&mut log, &[vote(slot.0, 1, 100), trim]);
+        log.tend().unwrap();
+    }
+    assert!(!fs.folder("votes").unwrap().list().unwrap().contains(&"segment-0000000001".into()));
+    let (mut log, found) = open(&fs);
+    assert_eq!((found.format, found.history), (Some(FormatId::default()), history));
+
+    write(&mut log, &[Record::Whole]);
+    assert_eq!(open(&fs).1.format, None);
 }

@@ -5,6 +5,7 @@
 //! when an election has admitted it and it has caught up.
 
 mod catch_up;
+mod formatting;
 mod ledger;
 
 use std::collections::BTreeMap;
@@ -13,6 +14,7 @@ use std::time::Duration;
 use self::catch_up::{CatchUp, Goal, Outcome};
 use self::ledger::Ledger;
 use crate::disk::{DiskEvent, DiskJob, RESERVE_BYTES, Record, Recovered, Vote};
+use crate::disk_history::DiskHistory;
 use crate::grid::Standing;
 use crate::message::{
     Found, Listing, Message, Progress, Report, ToAcceptor, ToBatcher, ToLeader, ToProxy,
@@ -20,7 +22,8 @@ use crate::message::{
 use crate::peers::DOWN;
 use crate::status::{AcceptorStatus, Status};
 use crate::{
-    Ballot, Context, Effect, Epoch, Incarnation, NodeId, Note, Role, ShardId, Slot, Ticket, Time,
+    Ballot, Context, Effect, Epoch, FormatId, Incarnation, NodeId, Note, Role, ShardId, Slot,
+    Ticket, Time,
 };
 
 const HEADERS_PER_PAGE: usize = 4096;
@@ -34,6 +37,9 @@ const FINISHING_BYTES: usize = RESERVE_BYTES / 4 * 3;
 pub(crate) struct Acceptor {
     standing: Standing,
     ledger: Ledger,
+    /// Set from when the disk is formatted until it has durably caught up.
+    format: Option<FormatId>,
+    history: DiskHistory,
     /// When the promised ballot last showed a sign of life.
     last_heard: Option<Time>,
     disk_full: bool,
@@ -61,8 +67,10 @@ struct Load {
 
 impl Acceptor {
     pub fn new(disk: Recovered, cx: &Context) -> Acceptor {
-        Acceptor {
+        let mut acceptor = Acceptor {
             standing: if disk.whole { standing_of_whole_disk(cx) } else { Standing::Lost },
+            format: disk.format,
+            history: disk.history.clone(),
             heir: disk.heir,
             made_whole: None,
             ledger: Ledger::new(disk),
@@ -73,7 +81,9 @@ impl Acceptor {
             catch_up: None,
             inherited: Default::default(),
             next_plea: Time::default(),
-        }
+        };
+        acceptor.distrust_second_format(cx);
+        acceptor
     }
 
     pub fn on_message(&mut self, from: NodeId, message: ToAcceptor, cx: &mut Context) {
@@ -88,9 +98,11 @@ impl Acceptor {
             ToAcceptor::Probe { .. } | ToAcceptor::Prepare { .. }
                 if cx.has_heard_of_later_epoch() => {}
             ToAcceptor::Probe { ticket } => self.on_probe(from, ticket, cx),
-            ToAcceptor::Prepare { ballot, incarnation, promised } => {
+            ToAcceptor::Prepare { ballot, incarnation, promised, history } => {
+                self.learn_history(&history, cx);
                 self.on_prepare(from, ballot, (incarnation, promised), cx);
             }
+            ToAcceptor::Reformatted(history) => self.learn_history(&history, cx),
             ToAcceptor::Admit { ballot, incarnation, sources } => {
                 self.on_admit(ballot, incarnation, sources, cx);
             }
@@ -160,11 +172,13 @@ impl Acceptor {
         let report = Report {
             incarnation: cx.incarnation,
             standing: self.standing,
+            format: self.format,
             promised: self.ledger.promised(),
             progress: self.ledger.progress(),
             last_heard: self.last_heard.map(|at| cx.now.since(at)),
         };
-        cx.send(from, Message::Leader(ToLeader::Report { ticket, report }));
+        let history = self.history.clone();
+        cx.send(from, Message::Leader(ToLeader::Report { ticket, report, history }));
     }
 
     /// Promises only if nothing has changed since the probe. That makes a leader's quorum a
@@ -295,6 +309,7 @@ impl Acceptor {
             self.standing = Standing::Restarted;
         }
         if was_lost && self.standing != Standing::Lost {
+            self.format = None;
             self.ledger.record(Record::Whole);
             self.made_whole = self.ledger.flush(cx);
         }
@@ -329,6 +344,7 @@ impl Acceptor {
             Outcome::Rejoined => {
                 cx.note(Note::Rejoins);
                 tracing::info!(was = %self.standing, "caught up, and voting again");
+                self.format = None;
                 self.standing = Standing::Voter;
             }
             Outcome::Inherited { leader, through } => {
@@ -350,6 +366,7 @@ impl Acceptor {
             watermark: self.ledger.watermark(),
             trimmed,
             votes: self.ledger.vote_count() as u64,
+            acceptors_seen: self.history.acceptors().collect(),
         });
         if self.disk_full {
             status.waiting.push("its disk is full, so it is not voting until there is room".into());

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use crate::disk_history::DiskHistory;
 use crate::grid::Standing;
 use crate::message::{Listing, Message, Progress, Report, ToAcceptor};
 use crate::survey::{Expect, Survey};
@@ -38,6 +39,24 @@ impl Probe {
         } else {
             self.has_heard_late = true;
         }
+    }
+
+    /// Counts as lost each formatted disk whose acceptor is known to have run before, and tells
+    /// the acceptor, which then says so itself to candidates that do not know.
+    pub fn distrust_second_formats(&mut self, history: &DiskHistory, cx: &mut Context) {
+        for (&acceptor, report) in &mut self.reports {
+            if report.standing.relies_on_disk() && history.contradicts(acceptor, report.format) {
+                report.standing = Standing::Lost;
+                cx.send(acceptor, Message::Acceptor(ToAcceptor::Reformatted(history.clone())));
+            }
+        }
+    }
+
+    /// Adds the acceptors that have answered to `history`.
+    pub fn record_disks(&self, history: &mut DiskHistory) {
+        self.reports
+            .iter()
+            .for_each(|(&acceptor, report)| history.observe(acceptor, report.format));
     }
 
     /// Says whether enough have answered for an election.
@@ -206,13 +225,14 @@ impl Campaign {
         self.survey.on_listing(from, page, cx);
     }
 
-    /// Says whether Phase 1 is complete.
-    pub fn poll(&mut self, cx: &mut Context) -> bool {
+    /// Says whether Phase 1 is complete. Acceptors store `history` with their promises.
+    pub fn poll(&mut self, history: &DiskHistory, cx: &mut Context) -> bool {
         if cx.every(&mut self.resend, cx.patience() / 2) {
             let Roll { ballot, reports, promised } = &self.roll;
             for (&node, report) in reports.iter().filter(|(node, _)| !promised.contains_key(node)) {
                 let Report { incarnation, promised, .. } = *report;
-                let prepare = ToAcceptor::Prepare { ballot: *ballot, incarnation, promised };
+                let (ballot, history) = (*ballot, history.clone());
+                let prepare = ToAcceptor::Prepare { ballot, incarnation, promised, history };
                 cx.send(node, Message::Acceptor(prepare));
             }
         }

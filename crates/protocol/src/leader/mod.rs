@@ -21,6 +21,7 @@ use self::term::{Given, Term};
 use self::trim::Checkpoints;
 use self::watch::Watch;
 use crate::acceptor::FULL_DISK_DELAY;
+use crate::disk_history::DiskHistory;
 use crate::frontend::Response;
 use crate::message::{Message, Progress, ToLeader, ToProxy, ToReplica};
 use crate::peers::{DOWN, Pool};
@@ -41,6 +42,8 @@ pub(crate) struct Leader {
     active_at: Time,
     /// Why the last probe found no quorum.
     obstacle: Option<String>,
+    /// All that acceptors have reported to this process, and all that it has sent them.
+    disk_history: DiskHistory,
     progress: Progress,
     /// Slots above the committed one that are known to be chosen.
     chosen: BTreeSet<Slot>,
@@ -66,6 +69,7 @@ impl Leader {
             probe_doublings: 0,
             active_at: cx.now,
             obstacle: None,
+            disk_history: DiskHistory::default(),
             progress: Progress::default(),
             chosen: BTreeSet::new(),
             asks: BTreeMap::new(),
@@ -97,9 +101,9 @@ impl Leader {
                     change.on_inherited(from, ticket, (incarnation, through), cx);
                 }
             }
-            ToLeader::Report { ticket, report } => {
-                self.change.iter_mut().for_each(|c| c.probe.on_report(from, ticket, report));
-                self.on_report(from, ticket, report);
+            ToLeader::Report { ticket, report, history } => {
+                self.disk_history.merge(&history);
+                self.on_report(from, ticket, report, cx);
             }
             ToLeader::Promise { ballot, incarnation } => {
                 self.on_promise(from, ballot, incarnation, cx)

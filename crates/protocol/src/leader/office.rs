@@ -50,9 +50,22 @@ impl Leader {
         }
     }
 
-    pub(super) fn on_report(&mut self, from: NodeId, ticket: Ticket, report: Report) {
-        if let Some(Election::Probing(_, probe)) = &mut self.election {
+    /// Both an election and a change of membership begin by probing the acceptors.
+    pub(super) fn on_report(
+        &mut self,
+        from: NodeId,
+        ticket: Ticket,
+        report: Report,
+        cx: &mut Context,
+    ) {
+        let for_election = match &mut self.election {
+            Some(Election::Probing(_, probe)) => Some(probe),
+            Some(Election::Campaigning(_)) | None => None,
+        };
+        let for_change = self.change.as_mut().map(|change| &mut change.probe);
+        for probe in for_election.into_iter().chain(for_change) {
             probe.on_report(from, ticket, report);
+            probe.distrust_second_formats(&self.disk_history, cx);
         }
     }
 
@@ -151,7 +164,7 @@ impl Leader {
         }
         let limit = self.timeout(cx) * 2;
         if let Some(Election::Campaigning(campaign)) = &mut self.election {
-            if campaign.poll(cx) {
+            if campaign.poll(&self.disk_history, cx) {
                 self.take_office(cx);
             } else if cx.due(campaign.survey.heard + limit) {
                 self.step_down(cx.patience() / 4, cx);
@@ -193,6 +206,7 @@ impl Leader {
     }
 
     fn campaign(&mut self, probe: Probe, cx: &mut Context) {
+        probe.record_disks(&mut self.disk_history);
         let campaign = Campaign::new(probe, self.ballot, &mut self.progress, cx);
         (self.ballot, self.active_at) = (campaign.roll.ballot, cx.now);
         self.strikes += 1;

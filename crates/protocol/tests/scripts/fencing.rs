@@ -95,7 +95,8 @@ fn an_acceptor_that_has_changed_since_the_probe_makes_no_promise() {
     let run = c.host("a1").cx.incarnation;
     let promises = |c: &mut Cluster, rounds_on| {
         let ballot = Ballot { round: reported.round + rounds_on, ..reported };
-        let prepare = ToAcceptor::Prepare { ballot, incarnation: run, promised: reported };
+        let history = Default::default();
+        let prepare = ToAcceptor::Prepare { ballot, incarnation: run, promised: reported, history };
         c.inject("l2", "a1", Message::Acceptor(prepare));
         c.acceptor("a1").promised == ballot
     };

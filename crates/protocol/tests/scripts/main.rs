@@ -3,6 +3,7 @@
 mod admission;
 mod disks;
 mod fencing;
+mod formatting;
 mod harness;
 mod holes;
 mod membership;

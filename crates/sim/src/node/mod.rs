@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use gridlog_protocol::status::Status;
-use gridlog_protocol::{Membership, NodeId, Role, Slot, Time};
+use gridlog_protocol::{FormatId, Membership, NodeId, Role, Slot, Time};
 use gridlog_storage::{MemFs, VoteLog};
 use rand::Rng;
 
@@ -66,7 +66,7 @@ impl Node {
     pub fn new(id: NodeId, configured: Arc<Membership>, env: &mut Env) -> Node {
         let fs = MemFs::new();
         if env.scenario.first.has_role(id, Role::Acceptor) {
-            VoteLog::format_after(env.scenario.restored_at, &fs, VOTE_LOG)
+            VoteLog::format_after(env.scenario.restored_at, FormatId::default(), &fs, VOTE_LOG)
                 .expect("a new disk takes a format");
         }
         let start = env.soon(PATIENCE * 2);

@@ -96,8 +96,8 @@ impl AcceptorAudit {
                     }
                 }
                 Record::Progress(progress) => disk.trimmed = disk.trimmed.max(progress.trimmed),
-                Record::Whole => disk.whole = true,
-                Record::Membership(_) | Record::Inherited(_) => {}
+                Record::Whole | Record::Formatted(_) => disk.whole = true,
+                Record::Membership(_) | Record::Inherited(_) | Record::History(_) => {}
             }
         }
         Ok(())

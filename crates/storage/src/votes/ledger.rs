@@ -4,14 +4,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use gridlog_protocol::disk::Record;
+use gridlog_protocol::disk_history::DiskHistory;
 use gridlog_protocol::message::Progress;
-use gridlog_protocol::{Ballot, Incarnation, Membership, Slot};
+use gridlog_protocol::{Ballot, FormatId, Incarnation, Membership, Slot};
 use serde::{Deserialize, Serialize};
 
 /// All that must outlive the segment that it was written in.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Summary {
     pub whole: bool,
+    pub format: Option<FormatId>,
+    pub history: DiskHistory,
     pub heir: Option<Incarnation>,
     pub promised: Ballot,
     pub progress: Progress,
@@ -44,7 +47,9 @@ impl Ledger {
             }
             Record::Progress(progress) => self.advance(*progress),
             Record::Membership(membership) => self.summary.membership = Some(membership.clone()),
-            Record::Whole => self.summary.whole = true,
+            Record::Whole => (self.summary.whole, self.summary.format) = (true, None),
+            Record::Formatted(id) => (self.summary.whole, self.summary.format) = (true, Some(*id)),
+            Record::History(history) => self.summary.history.clone_from(history),
             Record::Inherited(run) => self.summary.heir = Some(*run),
         }
     }
@@ -52,6 +57,8 @@ impl Ledger {
     /// Takes in what a segment's head says of the time before it.
     pub fn resume(&mut self, summary: &Summary) {
         (self.summary.whole, self.summary.heir) = (summary.whole, summary.heir);
+        self.summary.format = summary.format;
+        self.summary.history.clone_from(&summary.history);
         self.summary.membership.clone_from(&summary.membership);
         self.promise(summary.promised);
         self.advance(summary.progress);

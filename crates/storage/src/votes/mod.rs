@@ -21,7 +21,7 @@ use std::io;
 
 use gridlog_protocol::disk::{DiskEvent, DiskJob, LOAD_LIMIT_BYTES, Record, Recovered, Vote};
 use gridlog_protocol::message::Progress;
-use gridlog_protocol::{Slot, Ticket};
+use gridlog_protocol::{FormatId, Slot, Ticket};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -90,19 +90,25 @@ pub struct VoteLog<F: Fs> {
 }
 
 impl<F: Fs> VoteLog<F> {
-    /// Makes the log of an acceptor that has never voted, in its data folder.
+    /// As [`format_after`](Self::format_after), for a new log and with a fixed ID. For tests.
     pub fn format(data: &F, options: VoteLogOptions) -> Result<(), VoteLogError> {
-        VoteLog::format_after(Slot::default(), data, options)
+        VoteLog::format_after(Slot::default(), FormatId::default(), data, options)
     }
 
-    /// As [`format`](Self::format), for a log in which all up to `slot` counts as trimmed.
-    pub fn format_after(slot: Slot, data: &F, options: VoteLogOptions) -> Result<(), VoteLogError> {
+    /// Makes the log of an acceptor that has never voted, in its data folder. All up to `slot`
+    /// counts as trimmed. `id` must be fresh, so that peers can tell this disk from any other.
+    pub fn format_after(
+        slot: Slot,
+        id: FormatId,
+        data: &F,
+        options: VoteLogOptions,
+    ) -> Result<(), VoteLogError> {
         if !data.folder(FOLDER)?.list()?.is_empty() {
             return Err(VoteLogError::AlreadyFormatted);
         }
         let (mut log, _) = VoteLog::open(data, options, 0)?;
         let progress = Record::Progress(Progress { committed: slot, trimmed: slot });
-        log.run([DiskJob::Write(Ticket::default(), vec![progress, Record::Whole])])?;
+        log.run([DiskJob::Write(Ticket::default(), vec![progress, Record::Formatted(id)])])?;
         if !log.backlog.is_empty() {
             return Err(VoteLogError::NoRoom);
         }

@@ -172,12 +172,15 @@ impl<F: File> Replay<F> {
         if !can_continue && newest > 0 {
             tracing::error!("the vote log is damaged; this acceptor will catch up before it votes");
             (self.ledger.summary.whole, self.ledger.summary.heir) = (false, None);
+            self.ledger.summary.format = None;
             // A later `Whole` must follow a head that allows for the damage.
             self.segments.values_mut().for_each(Segment::close);
         }
-        let Summary { whole, heir, promised, progress, membership } = self.ledger.summary.clone();
+        let Summary { whole, format, history, heir, promised, progress, membership } =
+            self.ledger.summary.clone();
         let votes = self.votes.into_values().filter(|vote| vote.slot > progress.trimmed).collect();
-        let recovered = Recovered { whole, heir, promised, progress, membership, votes };
+        let recovered =
+            Recovered { whole, format, history, heir, promised, progress, membership, votes };
         let Replay { ledger, segments, .. } = self;
         Found { recovered, ledger, segments, newest, can_continue, unreadable }
     }

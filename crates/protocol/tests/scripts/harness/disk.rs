@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use gridlog_protocol::Slot;
 use gridlog_protocol::disk::{DiskEvent, DiskJob, Record, Recovered, Vote};
+use gridlog_protocol::{FormatId, Slot};
 
 /// The default is an empty one, such as replaces a disk that has died.
 #[derive(Clone, Default)]
@@ -14,7 +14,13 @@ pub struct Disk {
 
 impl Disk {
     pub fn formatted() -> Disk {
-        Disk { rest: Recovered { whole: true, ..Recovered::default() }, ..Disk::default() }
+        Disk::formatted_as(FormatId(1))
+    }
+
+    pub fn formatted_as(format: FormatId) -> Disk {
+        let mut disk = Disk::default();
+        disk.write(Record::Formatted(format));
+        disk
     }
 
     pub fn recover(&self) -> Recovered {
@@ -47,7 +53,9 @@ impl Disk {
             }
             Record::Membership(membership) => self.rest.membership = Some(membership),
             Record::Inherited(run) => self.rest.heir = Some(run),
-            Record::Whole => self.rest.whole = true,
+            Record::Whole => (self.rest.whole, self.rest.format) = (true, None),
+            Record::Formatted(id) => (self.rest.whole, self.rest.format) = (true, Some(id)),
+            Record::History(history) => self.rest.history = history,
         }
     }
 }

@@ -64,6 +64,17 @@ pub struct Node {
 impl Cluster {
     /// A cluster in which `l1` leads, every acceptor votes and every replica serves.
     pub fn new(shape: Shape) -> Cluster {
+        let mut cluster = Cluster::formatted(shape);
+        cluster.first.clone().nodes.values().for_each(|member| cluster.start(&member.name));
+        cluster.run_ms(1500);
+        assert_eq!(cluster.leader(), "l1");
+        cluster.after_tick();
+        cluster.history.clear();
+        cluster
+    }
+
+    /// A cluster in which no node has started yet.
+    pub fn formatted(shape: Shape) -> Cluster {
         let mut cluster = Cluster {
             first: Arc::new(shape.membership()),
             nodes: BTreeMap::new(),
@@ -80,12 +91,7 @@ impl Cluster {
         };
         for member in cluster.first.clone().nodes.values() {
             cluster.nodes.entry(member.name.clone()).or_default().disk = Disk::formatted();
-            cluster.start(&member.name);
         }
-        cluster.run_ms(1500);
-        assert_eq!(cluster.leader(), "l1");
-        cluster.after_tick();
-        cluster.history.clear();
         cluster
     }
 
