@@ -5,7 +5,7 @@ use std::{fs, io};
 
 use gridlog_cluster::Config;
 use gridlog_node::Options;
-use gridlog_protocol::{MachineId, MachineMismatch, Member, StateMachine};
+use gridlog_protocol::{MachineId, MachineMismatch, Member, Role, StateMachine};
 use indicatif::ProgressBar;
 
 use crate::restore::{Target, verify, write_checkpoints};
@@ -17,7 +17,8 @@ const WORK_FOLDER: &str = ".restoring";
 /// Makes a folder `dir/NAME` for each of `members`, which are nodes in `config`. That must be the
 /// configuration of a new cluster that runs `S`, to which [`Manifest::bequeath`] has been applied.
 ///
-/// Nothing is written unless the backup is whole and is one that `S` can restore.
+/// Nothing is written unless the backup is whole, `S` can restore it, and none of the
+/// acceptors is known to have run before.
 pub async fn restore<S: StateMachine>(
     place: &Place,
     manifest: &Manifest,
@@ -29,6 +30,10 @@ pub async fn restore<S: StateMachine>(
     check_machine::<S>(manifest, config)?;
     check_made_for(place, manifest, config)?;
     members.iter().try_for_each(|member| check_vacant(&dir.join(&member.name)))?;
+    let options_of = |member: &Member| Options::new(&member.name, dir.join(&member.name));
+    for acceptor in members.iter().filter(|member| member.roles.contains(&Role::Acceptor)) {
+        gridlog_node::check_first_start(config, &options_of(acceptor))?;
+    }
 
     let work = dir.join(WORK_FOLDER);
     let checkpoint_of = |member: &Member| work.join("nodes").join(&member.name);
@@ -43,9 +48,8 @@ pub async fn restore<S: StateMachine>(
         made.inspect_err(|_| _ = discard(&work))?;
     }
     for member in members {
-        let options = Options::new(&member.name, dir.join(&member.name));
         let checkpoint = member.shard.map(|_| checkpoint_of(member));
-        gridlog_node::format_with(config, &options, checkpoint.as_deref())?;
+        gridlog_node::format_with(config, &options_of(member), checkpoint.as_deref())?;
     }
     Ok(discard(&work)?)
 }

@@ -8,6 +8,8 @@ use gridlog_protocol::MachineMismatch;
 use gridlog_storage::{DataDirError, VoteLogError};
 use gridlog_transport::tls::TlsError;
 
+use crate::first_start::Evidence;
+
 #[derive(Debug, thiserror::Error)]
 pub enum NodeError {
     #[error(transparent)]
@@ -27,6 +29,13 @@ pub enum NodeError {
     NotFirst(String),
     #[error("this node's configuration does not match its peers': {0}")]
     Mismatch(gridlog_client::admin::Error),
+    #[error(
+        "will not format {name}: {evidence}. Formatting it could lose acknowledged writes. \
+         Start it without formatting, and it will copy what it needs from its peers"
+    )]
+    HasRun { name: String, evidence: Evidence },
+    #[error("will not format {name} without asking whether it has run before: {cause}")]
+    CannotAsk { name: String, cause: String },
     #[error("no node is named {0:?}; check the name, or add it with `gridlog member add`")]
     NotAMember(String),
     #[error(

@@ -13,6 +13,7 @@ mod cache;
 mod edge;
 mod error;
 mod event_loop;
+mod first_start;
 mod gauges;
 mod inbox;
 mod joining;
@@ -25,10 +26,11 @@ mod votes;
 use std::path::{Path, PathBuf};
 
 use gridlog_cluster::Config;
-use gridlog_protocol::{Role, StateMachine};
+use gridlog_protocol::{FormatId, Role, StateMachine};
 use gridlog_storage::{DataDir, Fs, Identity, VoteLog, VoteLogOptions};
 
 pub use crate::error::NodeError;
+pub use crate::first_start::{Evidence, FirstStart, check_first_start};
 pub use gridlog_protocol::access::Gate;
 
 const REPLICA_FOLDER: &str = "replica";
@@ -68,9 +70,9 @@ impl Options {
     }
 }
 
-/// Prepares the folder of a node of a cluster that has never run. Only this makes a voter out of
-/// an empty disk, so it must never be used to replace a lost one.
-pub fn format(config: &Config, options: &Options) -> Result<(), NodeError> {
+/// Prepares the folder of a node that has never run. Only this makes a voter out of an empty disk,
+/// so it must never be used to replace a lost one: an acceptor must pass [`check_first_start`].
+pub fn format(config: &Config, options: &Options) -> Result<FirstStart, NodeError> {
     format_with(config, options, None)
 }
 
@@ -79,20 +81,42 @@ pub fn format_with(
     config: &Config,
     options: &Options,
     checkpoint: Option<&Path>,
-) -> Result<(), NodeError> {
+) -> Result<FirstStart, NodeError> {
     let first = config.membership();
     let me = first.id_of(&options.name).ok_or_else(|| NodeError::NotFirst(options.name.clone()))?;
+    let is_acceptor = first.has_role(me, Role::Acceptor);
+    let first_start = if is_acceptor && !is_claimed(&options.data) {
+        check_and_remember_refusal(config, options)?
+    } else {
+        FirstStart::Assumed
+    };
     let dir = DataDir::format(&options.data, &options.identity(config))?;
     dir.pin_genesis(config.genesis())?;
     if let Some(checkpoint) = checkpoint {
         std::fs::rename(checkpoint, options.data.join(REPLICA_FOLDER))?;
         dir.fs().sync_dir()?;
     }
-    if first.has_role(me, Role::Acceptor) {
-        let id = gridlog_protocol::FormatId(rand::random());
+    if is_acceptor {
+        let id = FormatId(rand::random());
         VoteLog::format_after(config.restored_at(), id, dir.fs(), VoteLogOptions::default())?;
     }
-    dir.cache_membership(&first).map_err(NodeError::Cache)
+    dir.cache_membership(&first).map_err(NodeError::Cache)?;
+    Ok(first_start)
+}
+
+/// A supervisor repeats a command that fails, and one day no peer would be up to object. So the
+/// folder of an acceptor that has run is claimed as an empty disk, which is never formatted.
+fn check_and_remember_refusal(config: &Config, options: &Options) -> Result<FirstStart, NodeError> {
+    let checked = check_first_start(config, options);
+    if let Err(NodeError::HasRun { .. }) = checked {
+        DataDir::open(&options.data, &options.identity(config))?;
+    }
+    checked
+}
+
+/// Whether some node has been formatted or started in this folder.
+pub fn is_claimed(data: &Path) -> bool {
+    DataDir::owner(data).is_some()
 }
 
 /// Runs a node until SIGTERM or SIGINT, or until it is removed from the cluster.

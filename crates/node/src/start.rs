@@ -89,7 +89,7 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
     })
 }
 
-fn load_certificate(config: &Config, name: &str) -> Result<Option<Tls>, NodeError> {
+pub fn load_certificate(config: &Config, name: &str) -> Result<Option<Tls>, NodeError> {
     let Some(folder) = config.tls.as_ref().map(|tls| &tls.dir) else { return Ok(None) };
     let tls = Tls::load(TlsFiles::in_folder(folder, name))?;
     if tls.holder() != (Holder { name: name.into(), kind: Kind::Node }) {

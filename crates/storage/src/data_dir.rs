@@ -85,6 +85,11 @@ impl DataDir {
         DataDir::enter(path, identity, Ok(()))
     }
 
+    /// Whose folder this is, if it has a readable identity. Takes no lock and writes nothing.
+    pub fn owner(path: &Path) -> Option<Identity> {
+        IDENTITY.decode(&fs::read(path.join(IDENTITY_FILE)).ok()?).ok()
+    }
+
     /// Each user of the disk takes a [`folder`](Fs::folder) of this.
     pub fn fs(&self) -> &RealFs {
         &self.fs

@@ -1,13 +1,14 @@
 use std::fs::{self, File};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::process::Command;
 use std::time::Duration;
 
 use anstream::{eprintln, println};
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use gridlog_cluster::hosts::split_address;
 use gridlog_cluster::{Config, Process, terminate};
+use gridlog_node::Options;
 use gridlog_protocol::{Member, Role};
 
 use crate::built_in::BuiltIn;
@@ -27,9 +28,12 @@ pub struct Args {
     /// The folder for its nodes' folders
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
-    /// Format its acceptors' folders. Only for the cluster's very first start
+    /// Format its acceptors' folders. Only for this machine's first start in the cluster's life
     #[arg(long)]
     format: bool,
+    /// Refuse --format. A service passes this, because it runs again after a disk is replaced
+    #[arg(long, conflicts_with = "format")]
+    never_format: bool,
     /// More arguments for each `gridlog node`, such as --insecure
     #[arg(last = true)]
     node_args: Vec<String>,
@@ -42,12 +46,31 @@ pub fn run(args: Args, path: &ConfigPath) -> anyhow::Result<()> {
     fs::create_dir_all(&args.data)
         .with_context(|| format!("cannot make {}", args.data.display()))?;
 
-    let launcher = Launcher { program: std::env::current_exe()?, config: path.path(), args: &args };
-    for member in members.iter().filter(|it| args.format && it.roles.contains(&Role::Acceptor)) {
-        let formatted = launcher.command("format", &member.name).status()?.success();
-        ensure!(formatted, "could not format {}; to resume, leave out --format", member.name);
+    if args.format {
+        format_acceptors(&config, &members, &args.data)?;
     }
+    let launcher = Launcher { program: std::env::current_exe()?, config: path.path(), args: &args };
     block_on(launcher.keep_running(members.iter().map(|member| member.name.as_str())))
+}
+
+fn format_acceptors(config: &Config, members: &[&Member], data: &Path) -> anyhow::Result<()> {
+    let options_of = |member: &&Member| Options::new(&member.name, data.join(&member.name));
+    let acceptors = members.iter().filter(|member| member.roles.contains(&Role::Acceptor));
+    let acceptors: Vec<_> = acceptors.map(options_of).collect();
+    if acceptors.is_empty() {
+        eprintln!("this machine has no acceptor, so --format does nothing; leave it out");
+        return Ok(());
+    }
+    // A machine's nodes start together, so one that has started shows that all have.
+    if let Some(node) = members.iter().map(options_of).find(|it| gridlog_node::is_claimed(&it.data))
+    {
+        bail!(
+            "will not format: {} shows that this machine has been in a cluster before. \
+             Leave out --format, and a node whose folder is empty will copy what it needs",
+            node.data.display()
+        );
+    }
+    acceptors.iter().try_for_each(|acceptor| super::node::format_node(config, acceptor))
 }
 
 /// The first members that are on `host`, or else on this machine.
@@ -96,17 +119,12 @@ impl Launcher<'_> {
     fn start(&self, name: &str) -> anyhow::Result<Process> {
         let log = self.args.data.join(format!("{name}.log"));
         let log = File::options().create(true).append(true).open(log)?;
-        let mut command = self.command("node", name);
+        let mut command = Command::new(&self.program);
+        command.args(["node", "--name", name, "--config"]).arg(&self.config);
+        command.arg("--data").arg(self.args.data.join(name));
         command.args(&self.args.node_args);
         let process = Process::spawn(command, log)?;
         println!("started {name} as process {}", process.pid());
         Ok(process)
-    }
-
-    fn command(&self, verb: &str, name: &str) -> Command {
-        let mut command = Command::new(&self.program);
-        command.args([verb, "--name", name, "--config"]).arg(&self.config);
-        command.arg("--data").arg(self.args.data.join(name));
-        command
     }
 }

@@ -2,7 +2,9 @@
 
 use std::path::PathBuf;
 
-use gridlog_node::Options;
+use anstream::eprintln;
+use gridlog_cluster::Config;
+use gridlog_node::{FirstStart, Options};
 
 use crate::built_in::BuiltIn;
 use crate::common::ConfigPath;
@@ -37,8 +39,9 @@ pub struct Args {
 
 /// Prepare an acceptor's folder for a cluster that has never run
 ///
-/// Do this once, before the cluster's first start. Never do it to replace a lost disk: start the
-/// node with an empty folder, and it catches up.
+/// Do this once, before the acceptor's first start. Never do it to replace a lost disk: start the
+/// node with an empty folder, and it catches up. This refuses if a running node or a neighbouring
+/// folder shows that the acceptor has run before.
 #[derive(clap::Args)]
 pub struct FormatArgs {
     #[command(flatten)]
@@ -77,7 +80,16 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
 }
 
 pub fn format(FormatArgs { node }: FormatArgs, config: &ConfigPath) -> anyhow::Result<()> {
-    Ok(gridlog_node::format(&config.load()?, &Options::new(node.name, node.data))?)
+    format_node(&config.load()?, &Options::new(node.name, node.data))
+}
+
+pub fn format_node(config: &Config, options: &Options) -> anyhow::Result<()> {
+    let grounds = match gridlog_node::format(config, options)? {
+        FirstStart::Late => "its peers confirm that it has never run",
+        FirstStart::Assumed => "no running node could confirm that it has never run",
+    };
+    eprintln!("formatted {}; {grounds}", options.name);
+    Ok(())
 }
 
 /// A node must not limp on without one of its threads, whichever profile it was built with.

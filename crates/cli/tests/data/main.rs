@@ -3,6 +3,7 @@
 mod backup;
 mod bucket;
 mod feed;
+mod formatting;
 mod full;
 mod ledger;
 mod machines;

@@ -44,6 +44,12 @@ pub fn is_damage(error: &io::Error) -> bool {
         && !matches!(frame, Some(BadFrame::UnknownVersion { .. }))
 }
 
+/// Whether the replica whose checkpoint is in `folder` has applied any slot. Writes nothing.
+pub fn has_journal(folder: &std::path::Path) -> bool {
+    let mut entries = std::fs::read_dir(folder).into_iter().flatten().flatten();
+    entries.any(|entry| entry.file_name().to_string_lossy().starts_with(journal::PREFIX))
+}
+
 /// Makes sure that a failed sync is never taken for a disk that is merely full.
 fn fatal(error: io::Error) -> io::Error {
     io::Error::other(format!("syncing the checkpoint failed: {error}"))
