@@ -6,6 +6,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 **The protocol**
 
 - [A restarted acceptor rejoins through an election](rejoining-by-election.md)
+- [Telling a second format from a late first start](formatting-twice.md)
 - [Log time](log-time.md), and three ways in which a lease could have been shortened
 - [Where the payload, the slot and the watermark go](trade-offs.md): each built both ways
 - [A slow slot is not a hole](slow-is-not-lost.md): two storms of elections
@@ -30,6 +31,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 
 - [The event loop](event-loop.md), [the client](client.md) and [TLS](tls.md)
 - [The change feed](change-feed.md), [backups](backups.md) and [the gateway](gateway.md)
+- [Naming the state machine](naming-the-state-machine.md), and [claiming ports](claiming-ports.md)
 - [The status page](status-page.md)
 
 **Speed**

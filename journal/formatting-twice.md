@@ -1,0 +1,55 @@
+# Telling a second format from a late first start
+
+## The problem
+
+An independent review wiped one host of a serving cluster and ran `gridlog host --format` on it. It
+was accepted without a word. A formatted disk claims that its acceptor has never voted, so this is a
+disk rolled back to the beginning. One such disk in a column is survivable by default. Two of three
+are not: where two empty disks stop the log, two formatted ones elect a leader that has forgotten
+their votes. With `trust_disks`, one is enough.
+
+It was missed because the rule was given to the operator, in bold, and every check obeyed it. The
+simulator wipes disks and rolls them back, but only within what the design tolerates.
+
+The difficulty is that a host may be started for the first time while the others already serve, and
+from inside that looks exactly like a wiped host.
+
+## Options
+
+These were compared on paper. Only the last was built.
+
+**Refuse once the log has moved.** It needs no memory, and a late acceptor can catch up from an empty
+folder anyway. But the instruction "run `host --format` on every host" would then fail on whichever
+host is slowest, and a late acceptor would count as a lost disk until it had caught up.
+
+**Remember who has promised, as a set of nodes.** The candidate knows who answered its probe, and
+sends that with its Phase 1a messages. If the power fails when only one acceptor has promised, the
+other two are remembered and still have blank disks. They look reformatted, and a new cluster never
+starts. `a_power_cut_during_the_first_election_costs_no_acceptor_its_format` is that case.
+
+**Let an acceptor remember those who copy from it.** This is exact, but it stays within a column, so
+it misses a whole column that was formatted again.
+
+**Give each format a random ID, and remember the first ID of each acceptor.** The power cut is now
+harmless, because the blank disks have the IDs that are remembered. The memory travels in Phase 1, so
+it is on a whole election quorum before the acceptor's first vote. It costs about 10 bytes an
+acceptor in two messages of each election, and nothing on the path of a request.
+
+## Details that mattered
+
+- An acceptor keeps reporting its format ID until catching up is *durable*. If it stopped sooner and
+  then crashed, it would come back with an ID that its peers had seen it give up.
+- A candidate records disks when it sends Phase 1a, and not when it probes. Otherwise an operator who
+  first started a new cluster without `--format`, and then corrected that host by host, would be
+  refused by a leader's memory of an election that never began.
+- The acceptor stores the history that contradicts it. So it still counts as empty when the peer that
+  knew has gone.
+- A refusal is not enough against a supervisor, which retries every second until no peer is up to
+  object. So a refused folder is claimed as an empty disk, and the service file cannot format at all.
+
+## What remains
+
+If every acceptor is formatted again while all else is down, nobody remembers. Replicas would still
+hold the old log's state, and could notice if each log had an ID of its own that every slot carried.
+That is a change to the path of every request for a case in which a backup is needed anyway, and it
+was not made. docs/operating.md lists the cases that cannot be known.
