@@ -20,14 +20,22 @@ const MEMBERS_FILE: &str = "members.json";
 #[derive(Debug)]
 pub struct Folder {
     pub path: PathBuf,
-    _lock: File,
+    lock: File,
+}
+
+impl Drop for Folder {
+    /// Closing the file is not enough: a process that another thread is starting holds a copy of
+    /// it for a moment, and the lock would last as long as that copy.
+    fn drop(&mut self) {
+        _ = self.lock.unlock();
+    }
 }
 
 impl Folder {
     pub fn lock(path: &Path) -> Result<Folder, LocalError> {
         let lock = fs::create_dir_all(path).and_then(|()| File::open(path)).map_err(at(path))?;
         match lock.try_lock() {
-            Ok(()) => Ok(Folder { path: path.into(), _lock: lock }),
+            Ok(()) => Ok(Folder { path: path.into(), lock }),
             Err(TryLockError::WouldBlock) => Err(LocalError::Locked(path.into())),
             Err(TryLockError::Error(cause)) => Err(at(path)(cause)),
         }
