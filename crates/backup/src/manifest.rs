@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use gridlog_cluster::{Config, Restored};
 use gridlog_protocol::replica::FileInfo;
-use gridlog_protocol::{ClusterSettings, MachineId, MachineMismatch, ShardId, Slot, codec};
+use gridlog_protocol::{
+    ClusterSettings, MachineId, MachineMismatch, ShardId, Slot, codec, log_format,
+};
 use gridlog_storage::frame::Format;
 use serde::{Deserialize, Serialize};
 
@@ -16,7 +18,7 @@ const VERSION: u32 = 2;
 /// That of release 0.1.
 const OLDEST_VERSION: u32 = 1;
 /// A part of a journal: one list of values.
-pub(crate) const JOURNAL: Format = Format { kind: *b"glbackup", version: 2 };
+pub(crate) const JOURNAL: Format = Format { kind: *b"glbackup", version: log_format::VERSION };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Manifest {

@@ -4,6 +4,7 @@ mod release_0_1;
 
 use std::collections::BTreeMap;
 
+use gridlog_protocol::log_format::POSITIONS_SKIPPED_AT_RESTORE;
 use gridlog_protocol::memory::{MemoryReport, ShardMemory};
 use gridlog_protocol::value::{Body, Value};
 use gridlog_protocol::{
@@ -18,10 +19,6 @@ use crate::clock::LogClock;
 use crate::feed::Watches;
 use crate::sessions::Sessions;
 use crate::unsettled::Unsettled;
-
-/// The old cluster went on giving out IDs and fencing tokens after its backup, and none may be given
-/// again. This is 50 days' worth at a million a second, and 2,000 such leaps stay below 2^53.
-const POSITIONS_SKIPPED_AT_RESTORE: u64 = 1 << 42;
 
 /// At one slot, this is the same on every lane of every replica of a shard. Between shards, only
 /// the digest of the log and the slots of their own moves differ.

@@ -3,16 +3,12 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use gridlog_protocol::log_format::{MAX_HELD_BYTES, MAX_HELD_COMMANDS};
 use gridlog_protocol::value::{Common, ReplyTo};
 use gridlog_protocol::{
     ClientId, Moment, NodeId, PartitionId, Position, Principal, Seq, Side, Slot, codec,
 };
 use serde::{Deserialize, Serialize};
-
-/// No more commands than this wait for one partition. The bounds are per partition because a
-/// bound per lane or shard would let placement show in the answers.
-pub const MAX_HELD_COMMANDS: usize = 1 << 13;
-const MAX_HELD_BYTES: usize = 2 << 20;
 
 /// All that was settled about a command at its own slot, however much later it runs.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

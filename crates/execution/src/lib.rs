@@ -34,12 +34,12 @@ pub use allowance::Allowance;
 pub use awaited::Backlog;
 pub use common::{CommonState, CommonStateOfRelease01};
 pub use feed::{DEFAULT_FEED_BYTES, DEFAULT_FEED_PAGE_COST};
-pub use held::MAX_HELD_COMMANDS;
+pub use gridlog_protocol::log_format::{
+    MAX_HELD_COMMANDS, MAX_KEPT_RESULT_BYTES, MAX_KEPT_RESULTS, MAX_UNSETTLED,
+};
 pub use image::Image;
 pub use lane::{Lane, LaneConfig, Leftovers, ReadLimits, lane_of};
 pub use output::Output;
-pub use results::{MAX_KEPT_RESULT_BYTES, MAX_KEPT_RESULTS};
-pub use unsettled::MAX_UNSETTLED;
 pub use waiting::MAX_WAITING_READS;
 
 /// Seeded the same in every process, so that a simulated run replays exactly.

@@ -6,15 +6,12 @@
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 
+use gridlog_protocol::log_format::MAX_UNSETTLED;
 use gridlog_protocol::{Position, Side};
 use serde::{Deserialize, Serialize};
 
 use crate::Hasher;
 use crate::held::Statement;
-
-/// In the whole cluster. It is the full queues of 32 partitions, so a few that wait for a dead
-/// shard stop no others.
-pub const MAX_UNSETTLED: usize = 1 << 18;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Unsettled {

@@ -113,3 +113,12 @@ fn a_checkpoint_of_a_clone_misses_later_writes() {
     stores.expect(Op::Get { key }, Answer::Value(Some(&[7; 100])));
     assert_eq!(stores.at(id).digest(), clone.digest());
 }
+
+#[test]
+fn no_limit_changes_without_a_new_version() {
+    assert_eq!(
+        (Store::VERSION, PARTITIONS, gridlog_kv::MAX_ENTRY_BYTES),
+        (1, 64, 128 << 10),
+        "a replay of an existing log would give other results, so raise Store::VERSION"
+    );
+}

@@ -7,12 +7,7 @@
 //! left for a newcomer.
 
 use crate::Principal;
-
-/// The session table never has room for more than this, of which one tenant may open 307,200. It
-/// decides results, so it is part of the log's format.
-pub const MAX_SESSIONS: u32 = 640 << 10;
-/// The table has room for this many however little memory the replicas have.
-pub const MIN_SESSIONS: u32 = 64;
+use crate::log_format::{MAX_SESSIONS, MIN_SESSIONS};
 
 /// Stored results and queued commands may take this fraction of a replica's memory limit.
 const RESULTS_POOL_DIVISOR: u64 = 4;

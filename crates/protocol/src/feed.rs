@@ -3,18 +3,15 @@
 //! A question travels as a read, so it has a read's failover, admission and watermark. It begins
 //! with [`PREFIX`], and a lane answers it in place of the state machine.
 
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
 
+pub use crate::log_format::LINGER;
 use crate::{NodeId, PartitionId, Position, Slot, codec};
 
 /// No state machine's query may begin with this.
 pub const PREFIX: &[u8] = b"\xff\0feed";
 /// The limit on a question with its filter. Several nodes decode each, so it bounds their work.
 pub const MAX_QUESTION_BYTES: usize = 5 << 10;
-/// Changes are recorded for this long, in log time, after the last question about them.
-pub const LINGER: Duration = Duration::from_secs(15 * 60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Scope {

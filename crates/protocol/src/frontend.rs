@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::log_format::{PROVISIONAL_TTL_MS, REMEMBERED_WRITES};
 use crate::replica::{Answer, Question};
 use crate::status::Status;
 use crate::{
@@ -17,13 +18,6 @@ pub const MAX_REQUEST_FRAME_BYTES: usize = 1 << 20;
 
 /// The floor of a client that does not say which results it has collected.
 pub const NO_FLOOR: Seq = Seq(0);
-/// Of such a client's writes, each partition keeps the results of this many of the newest, and of
-/// as many with the highest numbers.
-pub const REMEMBERED_WRITES: usize = 1024;
-
-/// A provisional session ends after this much log time, unless it has been renewed or written
-/// under. It decides results, so it is part of the log's format.
-pub const PROVISIONAL_TTL_MS: u64 = 15_000;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request<'a> {

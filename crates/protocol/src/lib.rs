@@ -36,6 +36,7 @@ pub mod genesis;
 pub mod grid;
 pub mod ids;
 pub mod latency;
+pub mod log_format;
 pub mod machine;
 pub mod machine_id;
 pub mod membership;

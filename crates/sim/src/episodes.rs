@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use gridlog_protocol::client_memory::MIN_SESSIONS;
+use gridlog_protocol::log_format::MIN_SESSIONS;
 use gridlog_protocol::{Epoch, Role, Time};
 use gridlog_storage::Fs;
 use rand::SeedableRng;

@@ -123,3 +123,9 @@ fn a_caller_whose_log_begins_from_another_state_is_refused() {
         assert_eq!(check(GenesisHash(1)), Err(Rejection::OtherGenesis));
     }
 }
+
+#[test]
+fn nodes_whose_logs_mean_different_things_speak_different_wire_versions() {
+    let versions = (gridlog_protocol::log_format::VERSION, WIRE_VERSION);
+    assert_eq!(versions, (2, 3), "a new log format needs a new wire version; record both here");
+}

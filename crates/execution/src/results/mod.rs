@@ -13,7 +13,6 @@ use gridlog_protocol::{ClientId, Principal, Seq};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
-pub use self::window::{MAX_KEPT_RESULT_BYTES, MAX_KEPT_RESULTS};
 pub(crate) use self::window::{Verdict, Window};
 use crate::Hasher;
 

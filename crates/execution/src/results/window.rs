@@ -4,22 +4,15 @@ use std::collections::VecDeque;
 
 use gridlog_protocol::cache::{fetch_line, fetch_span};
 use gridlog_protocol::frontend::{NO_FLOOR, REMEMBERED_WRITES, Refusal};
+use gridlog_protocol::log_format::{INLINE_RESULT_BYTES, MAX_KEPT_RESULT_BYTES, MAX_KEPT_RESULTS};
 use gridlog_protocol::{Principal, Seq};
 use serde::{Deserialize, Deserializer, Serialize, de};
 use smallvec::SmallVec;
 
-/// A client with this many results stored in one partition must collect some before it goes on.
-/// It decides results, so it is part of the log's format.
-pub const MAX_KEPT_RESULTS: usize = 1 << 14;
-/// The same limit for the bytes of results that are too long to be stored inline.
-pub const MAX_KEPT_RESULT_BYTES: usize = 4 << 20;
-
 /// A window never gives back room for this few results.
 const SPARE_RESULTS: usize = 8;
-/// With its sequence number, a result this short fills half a cache line and needs no allocation.
-const INLINE_BYTES: usize = 16;
 
-type Kept = (Seq, SmallVec<[u8; INLINE_BYTES]>);
+type Kept = (Seq, SmallVec<[u8; INLINE_RESULT_BYTES]>);
 
 /// Invariant: `kept` is sorted, and `long_bytes` is the sum of [`long_bytes`] over it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -177,7 +170,7 @@ impl Window {
 /// What a result takes beyond its place in the window.
 #[inline]
 fn long_bytes(result: &[u8]) -> usize {
-    if result.len() > INLINE_BYTES { result.len() } else { 0 }
+    if result.len() > INLINE_RESULT_BYTES { result.len() } else { 0 }
 }
 
 #[cfg(test)]

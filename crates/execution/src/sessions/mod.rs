@@ -9,6 +9,7 @@ mod shares;
 use std::collections::{BTreeSet, HashMap};
 
 use gridlog_protocol::frontend::Refusal;
+use gridlog_protocol::log_format::REVIEWS_PER_SLOT;
 use gridlog_protocol::replica::SessionTable;
 use gridlog_protocol::value::Command;
 use gridlog_protocol::{ClientId, Membership, NodeId, PartitionId, Principal, Seq};
@@ -17,8 +18,6 @@ use serde::{Deserialize, Serialize};
 use self::shares::Shares;
 use crate::Hasher;
 
-/// Spreads out the removal of sessions that expired together.
-const REVIEWS_PER_SLOT: usize = 256;
 /// What an entry of 16 bytes takes in a B-tree whose nodes are half full.
 const TREE_ENTRY_BYTES: usize = 40;
 

@@ -5,14 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use gridlog_protocol::client_memory::{MAX_SESSIONS, MIN_SESSIONS};
+use gridlog_protocol::log_format::{FEW_SESSIONS, MAX_SESSIONS, MIN_SESSIONS, NEWCOMERS_DIVISOR};
 use gridlog_protocol::{Membership, NodeId, Principal, Role};
 use serde::{Deserialize, Serialize};
-
-/// This fraction of the table is kept for tenants that hold fewer than [`FEW_SESSIONS`]. Without
-/// it, each greedy tenant would halve what is free, and a dozen could leave nothing.
-const NEWCOMERS_DIVISOR: u32 = 16;
-const FEW_SESSIONS: u32 = 8;
 
 /// Invariant: `open` is the sum of `by_tenant`, which has no zeros.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

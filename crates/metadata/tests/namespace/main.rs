@@ -10,3 +10,4 @@ mod quotas;
 mod random;
 mod service;
 mod shapes;
+mod version;

@@ -8,11 +8,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::Restriction;
+pub use crate::log_format::REPORT_LIFETIME_MS;
 use crate::{NodeId, ShardId};
-
-/// A report is ignored if it reaches the log this much log time after it was measured. It also
-/// stops counting once a peer has reported a measurement that is this much newer.
-pub const REPORT_LIFETIME_MS: u64 = 10_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MemoryReport {

@@ -10,14 +10,14 @@ use std::collections::VecDeque;
 use std::io::{self, BufReader};
 
 use gridlog_protocol::value::Value;
-use gridlog_protocol::{Slot, codec};
+use gridlog_protocol::{Slot, codec, log_format};
 
 use super::{Pace, fatal, is_damage};
 use crate::frame::{self, BadFrame, Format, HEADER_BYTES, PREAMBLE_BYTES, Salt};
 use crate::fs::{Reader, is_out_of_space};
 use crate::{File, Fs};
 
-const FORMAT: Format = Format { kind: *b"gljournl", version: 2 };
+const FORMAT: Format = Format { kind: *b"gljournl", version: log_format::VERSION };
 pub(super) const PREFIX: &str = "journal-";
 /// A segment is indexed at about this many places.
 const LANDMARKS: u64 = 256;

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::io;
 
 use gridlog_protocol::disk::{Record, Vote};
-use gridlog_protocol::{Slot, codec};
+use gridlog_protocol::{Slot, codec, log_format};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -12,7 +12,7 @@ use super::ledger::{Place, Summary};
 use crate::frame::{self, Format, HEADER_BYTES, PREAMBLE_BYTES, Salt};
 use crate::{File, Fs};
 
-pub const FORMAT: Format = Format { kind: *b"votes   ", version: 2 };
+pub const FORMAT: Format = Format { kind: *b"votes   ", version: log_format::VERSION };
 pub const SEAL_BYTES: u64 = HEADER_BYTES as u64 + 1;
 
 /// The kinds of file in the log's folder.

@@ -1,0 +1,90 @@
+//! The constants that decide what a logged command does.
+//!
+//! Every replica must use the same values, and so must every later replay of the same log. That
+//! makes them part of the log's format, as much as the encoding of a value is: to change one, raise
+//! [`VERSION`]. A limit that operators need to change belongs in
+//! [`ClusterSettings`](crate::ClusterSettings) instead. A state machine's own limits are covered by
+//! its [`VERSION`](crate::StateMachine::VERSION).
+
+use std::time::Duration;
+
+/// The version of every file that holds log entries: votes, journals and backups' journals.
+pub const VERSION: u32 = 2;
+
+// Sessions.
+
+/// The session table never has room for more than this, of which one tenant may open 307,200.
+pub const MAX_SESSIONS: u32 = 640 << 10;
+/// The table has room for this many however little memory the replicas have.
+pub const MIN_SESSIONS: u32 = 64;
+/// This fraction of the table is kept for tenants that hold fewer than [`FEW_SESSIONS`]. Without
+/// it, each greedy tenant would halve what is free, and a dozen could leave nothing.
+pub const NEWCOMERS_DIVISOR: u32 = 16;
+pub const FEW_SESSIONS: u32 = 8;
+/// At most this many sessions are checked for expiry in one slot, which spreads out the removal of
+/// those that expired together. It decides when a full table has room again.
+pub const REVIEWS_PER_SLOT: usize = 256;
+/// A provisional session ends after this much log time, unless it has been renewed or written under.
+pub const PROVISIONAL_TTL_MS: u64 = 15_000;
+
+// Stored results.
+
+/// A client with this many results stored in one partition must collect some before it goes on.
+pub const MAX_KEPT_RESULTS: usize = 1 << 14;
+/// The same limit for the bytes of results that are longer than [`INLINE_RESULT_BYTES`].
+pub const MAX_KEPT_RESULT_BYTES: usize = 4 << 20;
+/// With its sequence number, a result this short fills half a cache line and needs no allocation.
+pub const INLINE_RESULT_BYTES: usize = 16;
+/// For a client that does not say which results it has collected, each partition keeps the results
+/// of this many of the newest writes, and of as many with the highest numbers.
+pub const REMEMBERED_WRITES: usize = 1024;
+
+// Cross-partition transactions.
+
+/// No more commands than this wait in one partition's lock queue. The bound is per partition
+/// because a bound per lane or shard would let placement show in the answers.
+pub const MAX_HELD_COMMANDS: usize = 1 << 13;
+/// The same limit for the bytes of those commands.
+pub const MAX_HELD_BYTES: usize = 2 << 20;
+/// No more transactions than this wait for a participant's vote in the whole cluster. It is the
+/// full lock queues of 32 partitions, so a few that wait for a dead shard stop no others.
+pub const MAX_UNSETTLED: usize = 1 << 18;
+
+// The rest.
+
+/// A replica's report of its memory is ignored if it reaches the log this much log time after it
+/// was measured. It also stops counting once a peer has reported one that is this much newer.
+pub const REPORT_LIFETIME_MS: u64 = 10_000;
+/// Changes are recorded for this long, in log time, after the last question about them.
+pub const LINGER: Duration = Duration::from_secs(15 * 60);
+/// A restored cluster skips this many positions. The old one went on giving out IDs and fencing
+/// tokens after its backup, and none may be given again. This is 50 days' worth at a million a
+/// second, and 2,000 such leaps stay below 2^53.
+pub const POSITIONS_SKIPPED_AT_RESTORE: u64 = 1 << 42;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{ClusterSettings, PartitionId};
+
+    const ADVICE: &str = "this changes what existing logs mean, so it needs a new format version: \
+        raise log_format::VERSION and the wire version, and keep the old value for old backups";
+
+    #[test]
+    fn no_constant_changes_without_a_new_format_version() {
+        assert_eq!(VERSION, 2, "record here the values that the new version has");
+        let sessions = (MAX_SESSIONS, MIN_SESSIONS, NEWCOMERS_DIVISOR, FEW_SESSIONS);
+        assert_eq!(sessions, (655_360, 64, 16, 8), "{ADVICE}");
+        let first_ttl_ms = ClusterSettings::INITIAL.session_ttl_ms;
+        let expiry = (REVIEWS_PER_SLOT, PROVISIONAL_TTL_MS, first_ttl_ms);
+        assert_eq!(expiry, (256, 15_000, 90_000), "{ADVICE}");
+        let results =
+            (MAX_KEPT_RESULTS, MAX_KEPT_RESULT_BYTES, INLINE_RESULT_BYTES, REMEMBERED_WRITES);
+        assert_eq!(results, (16_384, 4_194_304, 16, 1024), "{ADVICE}");
+        let transactions = (MAX_HELD_COMMANDS, MAX_HELD_BYTES, MAX_UNSETTLED);
+        assert_eq!(transactions, (8192, 2_097_152, 262_144), "{ADVICE}");
+        let rest = (REPORT_LIFETIME_MS, LINGER.as_secs(), POSITIONS_SKIPPED_AT_RESTORE);
+        assert_eq!(rest, (10_000, 900, 1 << 42), "{ADVICE}");
+        assert_eq!(PartitionId::of(b"acme"), PartitionId(37757), "{ADVICE}");
+    }
+}
