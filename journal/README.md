@@ -11,6 +11,8 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Where the payload, the slot and the watermark go](trade-offs.md): each built both ways
 - [A slow slot is not a hole](slow-is-not-lost.md): two storms of elections
 - [Batches size themselves by who must receive them](fan-in.md)
+- [Nothing outside the log may change a result](settings-in-the-log.md): the audit of every setting and constant
+- [An operator's change is made at most once](changes-at-most-once.md)
 - [Failover, overload and full disks](failover-and-overload.md)
 
 **Execution and storage**
