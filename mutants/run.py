@@ -31,12 +31,26 @@ def planted(tree, edits):
     texts = {}
     for name, old, new in edits:
         path = tree / "crates" / name
+        if not path.exists():
+            raise Broken(f"{name} no longer exists")
         text = texts.get(path) or path.read_text()
         pattern = r"\s*".join(map(re.escape, old.split()))
         texts[path], count = re.subn(pattern, lambda _: new, text)
         if count != 1:
             raise Broken(f"{name} has {count} places like `{old}`")
     return texts
+
+
+def check_plantable(mutants):
+    """Names every bug whose edits no longer match the code."""
+    faults = []
+    for name, mutant in mutants.items():
+        try:
+            planted(ROOT, mutant["edits"])
+        except Broken as why:
+            faults.append(f"{name}: {why}")
+    if faults:
+        raise Broken("\n".join(["update these in mutants/mutants.toml:", *faults]))
 
 
 def cargo(tree, *args):
@@ -110,8 +124,7 @@ def main():
 
     mutants = tomllib.loads((ROOT / "mutants" / "mutants.toml").read_text())
     mutants = {name: mutants[name] for name in options.names or mutants}
-    for mutant in mutants.values():
-        planted(ROOT, mutant["edits"])
+    check_plantable(mutants)
     if options.dry_run:
         return 0
 
