@@ -49,3 +49,15 @@ With the load generator, which does not retry, 40 of 701,000 requests were refus
 load average of 100, and the longest gap was 200 ms. An earlier run that stopped a node every 2.7 s
 without waiting, at a load average of 140, had a gap of 11 s and refused half of all requests. A
 later review [traced it](bugs-found-by-review.md#the-gap-of-11-seconds).
+
+## Backups of release 0.1.0
+
+Several formats changed after 0.1.0: the membership, the common state, and the header of a snapshot.
+A sample backup and its test were checked in before any of them, so that each change had to bring its
+own conversion. The sample has a write that was refused because its session had expired. With the
+default session term in place of the backup's own, the replay creates that file and the test fails.
+
+A quiet sample has no queued commands in its checkpoints, so a second was taken amid renames between
+shards. A shard that is out of memory does not fit in a small sample. That was checked once by hand:
+four backups of 0.1.0 under load, two of them with full shards and about 100,000 entries, were restored
+by both releases. Every entry had the same ID, version, size and time in both.

@@ -1,10 +1,10 @@
 //! Backups made by earlier releases restore with the same IDs, versions, leases and quotas.
 //!
 //! If this fails after you changed how a checkpoint, a log value, the manifest or `cluster.toml`
-//! is encoded, leave the sample as it is. Keep a copy of the old types in
-//! `crates/backup/src/release_0_1.rs` (create it if you are the first), and convert from them where
-//! `crates/backup/src/restore.rs` reads a part whose format has the old version. If you changed
-//! what a logged command does, the old journal must still be replayed with the old meaning.
+//! is encoded, leave the sample as it is. Copy the old type into the module `release_0_1`, and
+//! convert from it there: in `crates/backup` for the log, and in `crates/execution` for a
+//! checkpoint. If you changed what a logged command does, the old journal must still be replayed
+//! with the old meaning.
 
 use std::fs;
 use std::path::Path;
@@ -13,9 +13,9 @@ use serde_json::{Value, json};
 
 use crate::harness::Shell;
 
-#[test]
-fn a_backup_of_release_0_1_0_restores_with_the_same_ids_and_versions() {
-    let sample = Path::new(env!("CARGO_MANIFEST_DIR")).join("../backup/samples/0.1.0");
+/// Restores and starts a sample, and checks that it answers as it did in its own release.
+fn restore_and_compare(sample: &str) -> Shell {
+    let sample = Path::new(env!("CARGO_MANIFEST_DIR")).join("../backup/samples").join(sample);
     let mut shell = Shell::new();
     std::os::unix::fs::symlink(sample.join("backup"), shell.path("backup")).unwrap();
     shell.run("restore --from backup --check");
@@ -32,6 +32,18 @@ fn a_backup_of_release_0_1_0_restores_with_the_same_ids_and_versions() {
             "{request} was answered with\n{then}\nand now with\n{now}"
         );
     }
+    shell
+}
+
+#[test]
+fn a_backup_of_release_0_1_0_that_was_taken_amid_renames_has_each_file_once() {
+    restore_and_compare("0.1.0-busy").run("verify");
+}
+
+#[test]
+fn a_backup_of_release_0_1_0_restores_with_the_same_ids_and_versions() {
+    let shell = restore_and_compare("0.1.0");
+    let mut pipe = shell.pipe("--timeout 60");
 
     // The restored state also takes writes, under the old leases.
     let leased = "/east/checkpointed/leased";
