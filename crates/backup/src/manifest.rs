@@ -114,7 +114,8 @@ impl Manifest {
     /// `config.machine` to the caller, since a later version of the machine may take over.
     pub fn bequeath(&self, config: &mut Config) {
         let old = self.config();
-        let settings = self.settings.unwrap_or_else(|| release_0_1::settings(&old).clamped());
+        let settings =
+            self.settings.unwrap_or_else(|| release_0_1::Upgrade::new(&old).settings.clamped());
         config.tuning = gridlog_cluster::Tuning {
             // These go with the machines, and the new ones may differ.
             lanes: config.tuning.lanes,

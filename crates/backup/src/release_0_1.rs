@@ -1,23 +1,64 @@
-//! The log's values as release 0.1 wrote them, so that its backups can still be restored.
+//! Reads the backups of release 0.1.
 //!
-//! That release kept the session TTL in `cluster.toml`. Its journal is replayed with the value in
-//! the copy of that file which the backup holds.
+//! The log's values are decoded here. A replica's state is private to `gridlog_execution`, so that
+//! is decoded in [`gridlog_execution::release_0_1`]. Records inside a batch are not converted: the
+//! present `gridlog_protocol::value::Common` begins with all of that release's, unchanged.
+//!
+//! The types here reuse present types whose encoding has not changed since. Whoever changes one of
+//! those must first copy it here.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
 
 use gridlog_cluster::Config;
+use gridlog_execution::release_0_1::CommonState;
+use gridlog_executor::Donor;
 use gridlog_protocol::value::{self, Batch, Stamp};
-use gridlog_protocol::{ClusterSettings, Epoch, Grid, Member, NodeId, Placement, ShardId, Slot};
-use gridlog_storage::frame::Format;
+use gridlog_protocol::{
+    ClusterSettings, Epoch, Grid, Member, NodeId, Placement, ShardId, Slot, StateMachine,
+};
+use gridlog_storage::Fs;
+use gridlog_storage::frame::{BadFrame, Format};
 use serde::Deserialize;
 
 use crate::manifest;
 
 pub const JOURNAL: Format = Format { version: 1, ..manifest::JOURNAL };
 
+/// Converts the parts of one backup to the present formats.
+#[derive(Clone, Copy)]
+pub struct Upgrade {
+    /// What the old cluster's replicas ran with. That release kept the session TTL in
+    /// `cluster.toml` and not in the log, and a replay with another would give other results.
+    pub settings: ClusterSettings,
+}
+
+impl Upgrade {
+    /// `config` is the copy of `cluster.toml` that the backup holds.
+    pub fn new(config: &Config) -> Upgrade {
+        let mut settings = ClusterSettings::INITIAL;
+        if let Some(seconds) = config.tuning.session_ttl_s {
+            // No log is this old, so a longer TTL would give the same results.
+            settings.session_ttl_ms = seconds.min(u32::MAX.into()) * 1000;
+        }
+        Upgrade { settings }
+    }
+
+    /// Converts the files that `shard` has received, before it loads them. Partitions' snapshots
+    /// carry their own version, and are converted as they are read.
+    pub fn checkpoint<S: StateMachine, F: Fs>(self, shard: &mut Donor<S, F>) -> io::Result<()> {
+        shard.upgrade_base(|old: CommonState| old.upgrade(self.settings))
+    }
+
+    pub fn journal(self, part: &[u8]) -> Result<Vec<value::Value>, BadFrame> {
+        let old: Vec<Value> = JOURNAL.decode(part)?;
+        Ok(old.into_iter().map(|value| value.upgrade(self.settings)).collect())
+    }
+}
+
 #[derive(Deserialize)]
-pub struct Value {
+struct Value {
     stamp: Stamp,
     body: Body,
 }
@@ -39,18 +80,8 @@ struct Membership {
     plain: bool,
 }
 
-/// The settings that the replicas of a cluster with this configuration ran with.
-pub fn settings(config: &Config) -> ClusterSettings {
-    let mut settings = ClusterSettings::INITIAL;
-    if let Some(seconds) = config.tuning.session_ttl_s {
-        // No log is this old, so a longer TTL would give the same results.
-        settings.session_ttl_ms = seconds.min(u32::MAX.into()) * 1000;
-    }
-    settings
-}
-
 impl Value {
-    pub fn upgrade(self, settings: ClusterSettings) -> value::Value {
+    fn upgrade(self, settings: ClusterSettings) -> value::Value {
         let body = match self.body {
             Body::Batches(batches) => value::Body::Batches(batches),
             Body::Reconfigure(old) => value::Body::Reconfigure(Arc::new(old.upgrade(settings))),

@@ -6,10 +6,9 @@ use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use gridlog_cluster::Config;
-use gridlog_execution::{CommonState, CommonStateOfRelease01};
+use gridlog_execution::CommonState;
 use gridlog_executor::{Donor, Recipients, Setup, Tuning};
-use gridlog_protocol::value::Value;
-use gridlog_protocol::{ClusterSettings, Membership, NodeId, ShardId, StateMachine};
+use gridlog_protocol::{Membership, NodeId, ShardId, StateMachine};
 use gridlog_storage::checkpoint::{IMAGE_FORMAT, claim_for};
 use gridlog_storage::frame::{BadFrame, Format};
 use gridlog_storage::{Fs, RealFs};
@@ -106,8 +105,8 @@ async fn load<S: StateMachine, F: Fs>(
     copy: &ShardCopy,
     scratch: F,
 ) -> Result<Donor<S, F>, Error> {
-    let unlogged = manifest.is_of_release_0_1().then(|| release_0_1::settings(old));
-    let settings = unlogged.unwrap_or(old.first.settings);
+    let upgrade = manifest.is_of_release_0_1().then(|| release_0_1::Upgrade::new(old));
+    let settings = upgrade.map_or(old.first.settings, |upgrade| upgrade.settings);
     let setup = Setup {
         me: NodeId::default(),
         shard: copy.shard,
@@ -120,23 +119,20 @@ async fn load<S: StateMachine, F: Fs>(
         donor.receive(&place.get_part(part).await?)?;
         progress.inc(part.bytes);
     }
-    if let Some(settings) = unlogged {
-        donor.upgrade_base(|old: CommonStateOfRelease01| old.upgrade(settings))?;
+    if let Some(upgrade) = upgrade {
+        upgrade.checkpoint(&mut donor)?;
     }
     donor.load()?;
     for part in &copy.journal {
-        let values = decode_journal(&place.get_part(part).await?, unlogged);
+        let bytes = place.get_part(part).await?;
+        let values = match upgrade {
+            Some(upgrade) => upgrade.journal(&bytes),
+            None => JOURNAL.decode(&bytes),
+        };
         donor.replay(values.map_err(|bad| fault(place, part, bad))?);
         progress.inc(part.bytes);
     }
     Ok(donor)
-}
-
-/// `unlogged` are the settings of a backup of release 0.1, whose log did not have them.
-fn decode_journal(part: &[u8], unlogged: Option<ClusterSettings>) -> Result<Vec<Value>, BadFrame> {
-    let Some(settings) = unlogged else { return JOURNAL.decode(part) };
-    let old: Vec<release_0_1::Value> = release_0_1::JOURNAL.decode(part)?;
-    Ok(old.into_iter().map(|value| value.upgrade(settings)).collect())
 }
 
 /// Makes sure that a shard has reached the backup's slot, and knows of no shard that is absent.

@@ -1,7 +1,5 @@
 //! The state of which every lane keeps its own copy.
 
-mod release_0_1;
-
 use std::collections::BTreeMap;
 
 use gridlog_protocol::log_format::POSITIONS_SKIPPED_AT_RESTORE;
@@ -14,7 +12,6 @@ use gridlog_protocol::{
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-pub use self::release_0_1::CommonStateOfRelease01;
 use crate::clock::LogClock;
 use crate::feed::Watches;
 use crate::sessions::Sessions;
@@ -24,20 +21,20 @@ use crate::unsettled::Unsettled;
 /// the digest of the log and the slots of their own moves differ.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CommonState {
-    slot: Slot,
-    epoch: Epoch,
-    settings: ClusterSettings,
-    placement: Placement,
+    pub(crate) slot: Slot,
+    pub(crate) epoch: Epoch,
+    pub(crate) settings: ClusterSettings,
+    pub(crate) placement: Placement,
     /// The last slots at which the placement changed, and the shard gained and lost partitions.
-    placed_at: Slot,
-    gained_at: Slot,
-    lost_at: Slot,
+    pub(crate) placed_at: Slot,
+    pub(crate) gained_at: Slot,
+    pub(crate) lost_at: Slot,
     /// Every shard that exists, and what its replicas have reported of their memory.
-    memory: BTreeMap<ShardId, ShardMemory>,
-    next_position: Position,
-    clock: LogClock,
-    wall_ms: u64,
-    log_digest: u64,
+    pub(crate) memory: BTreeMap<ShardId, ShardMemory>,
+    pub(crate) next_position: Position,
+    pub(crate) clock: LogClock,
+    pub(crate) wall_ms: u64,
+    pub(crate) log_digest: u64,
     pub(crate) sessions: Sessions,
     pub(crate) watches: Watches,
     pub(crate) unsettled: Unsettled,

@@ -24,6 +24,7 @@ mod image;
 mod lane;
 mod output;
 mod partition;
+pub mod release_0_1;
 mod results;
 mod sessions;
 mod shares;
@@ -32,7 +33,7 @@ mod waiting;
 
 pub use allowance::Allowance;
 pub use awaited::Backlog;
-pub use common::{CommonState, CommonStateOfRelease01};
+pub use common::CommonState;
 pub use feed::{DEFAULT_FEED_BYTES, DEFAULT_FEED_PAGE_COST};
 pub use gridlog_protocol::log_format::{
     MAX_HELD_COMMANDS, MAX_KEPT_RESULT_BYTES, MAX_KEPT_RESULTS, MAX_UNSETTLED,

@@ -1,4 +1,4 @@
-//! The header of an image as release 0.1 wrote it, so that its backups can still be restored.
+//! The header of a partition's snapshot.
 //!
 //! It differs from the present one only in not naming the tenants of results and queued commands.
 //! A restore ends every session, so it does not matter whom those are charged to.
@@ -15,7 +15,7 @@ use crate::held::Span;
 use crate::partition::Point;
 
 /// Gives the same header in the present encoding.
-pub(super) fn upgrade(header: &[u8]) -> Result<Vec<u8>, Malformed> {
+pub(crate) fn upgrade_header(header: &[u8]) -> Result<Vec<u8>, Malformed> {
     codec::decode::<(PartitionId, Point, Ledger)>(header).map(|old| codec::encode(&old))
 }
 

@@ -1,13 +1,11 @@
 //! A partition at one slot, for a checkpoint or for another shard.
 
-mod release_0_1;
-
 use std::io::{self, BufRead, Read, Write};
 
 use gridlog_protocol::{PartitionId, Slot, StateMachine, codec};
 
-use crate::Backlog;
 use crate::partition::{Ledger, Partition, Point};
+use crate::{Backlog, release_0_1};
 
 /// An image begins with eight bytes: seven for the length of its header, and one for this version.
 const HEADER_VERSION: u8 = 1;
@@ -78,7 +76,7 @@ fn read_header(from: &mut dyn BufRead) -> io::Result<Vec<u8>> {
     from.take(prefix & ((1 << VERSION_SHIFT) - 1)).read_to_end(&mut header)?;
     match (prefix >> VERSION_SHIFT) as u8 {
         HEADER_VERSION => Ok(header),
-        0 => release_0_1::upgrade(&header).map_err(invalid),
+        0 => release_0_1::upgrade_header(&header).map_err(invalid),
         unknown => Err(invalid(format!("an image has a header of the unknown version {unknown}"))),
     }
 }

@@ -1,4 +1,4 @@
-//! The common state as release 0.1 wrote it, so that its backups can still be restored.
+//! The state that is common to all partitions.
 
 use std::collections::BTreeMap;
 
@@ -8,15 +8,14 @@ use gridlog_protocol::{
 };
 use serde::Deserialize;
 
-use super::CommonState;
 use crate::clock::LogClock;
 use crate::feed::Watches;
 use crate::sessions::{Sessions, Term};
 use crate::unsettled::Unsettled;
 
-/// The [`CommonState`] of release 0.1, which had no settings in the log.
+/// The [`crate::CommonState`] of release 0.1, which had no settings in the log.
 #[derive(Deserialize)]
-pub struct CommonStateOfRelease01 {
+pub struct CommonState {
     slot: Slot,
     epoch: Epoch,
     placement: Placement,
@@ -41,9 +40,9 @@ struct OldSession {
     until_ms: u64,
 }
 
-impl CommonStateOfRelease01 {
+impl CommonState {
     /// `settings` are those that the old cluster's configuration gave to its replicas.
-    pub fn upgrade(self, settings: ClusterSettings) -> CommonState {
+    pub fn upgrade(self, settings: ClusterSettings) -> crate::CommonState {
         let (mut sessions, ttl_ms) = (Sessions::default(), settings.session_ttl_ms);
         for (client, OldSession { principal, floor, until_ms }) in self.sessions {
             sessions.adopt(client, principal, floor, Term { until_ms, ttl_ms });
@@ -53,7 +52,7 @@ impl CommonStateOfRelease01 {
             memory.set_as_in_release_0_1(may_grow);
             memory
         };
-        CommonState {
+        crate::CommonState {
             slot: self.slot,
             epoch: self.epoch,
             settings,
