@@ -79,6 +79,9 @@ struct Skimmer {
     parent: DirectoryId,
     start: usize,
     entries: usize,
+    /// How many entries that leaf is to have, and how many leaves have been filled before it.
+    fill: usize,
+    full_leaves: usize,
     first_child: DirectoryId,
 }
 
@@ -106,7 +109,8 @@ struct Built {
 impl Skimmer {
     fn new() -> Skimmer {
         let (store, sheaf, parent) = (Store::new(), Sheaf::default(), DirectoryId::ROOT);
-        Skimmer { store, sheaf, parent, start: 0, entries: 0, first_child: DirectoryId(1) }
+        let (fill, first_child) = (LeafBuilder::fill(0), DirectoryId(1));
+        Skimmer { store, sheaf, parent, start: 0, entries: 0, fill, full_leaves: 0, first_child }
     }
 
     fn is_done(&self) -> bool {
@@ -167,8 +171,10 @@ impl Skimmer {
             self.start = items.len() - rest.len();
             return Ok(self.start);
         }
-        if self.entries == LeafBuilder::FILL {
+        if self.entries == self.fill {
             self.end_run(at);
+            self.full_leaves += 1;
+            self.fill = LeafBuilder::fill(self.full_leaves);
         }
         self.entries += 1;
         match Packed::skip_file(rest) {

@@ -281,8 +281,15 @@ pub struct LeafBuilder {
 pub struct OutOfOrder;
 
 impl LeafBuilder {
-    /// How many entries to give a leaf, so that the first inserts do not split every one.
-    pub const FILL: usize = MAX_FANOUT * 3 / 4;
+    /// How many entries to give the `nth` leaf that is built: three quarters of the most, on average.
+    ///
+    /// The numbers are spread as in a tree that has grown by splitting. If all leaves were equally
+    /// large, they would all outgrow their allocations together, and leave holes of a size that
+    /// nothing asks for.
+    pub fn fill(nth: usize) -> usize {
+        const SIZES: usize = MAX_FANOUT / 2 - 1;
+        MAX_FANOUT / 2 + 1 + (nth + SIZES / 2) % SIZES
+    }
 
     pub fn push(&mut self, name: &[u8], value: &[u8]) -> Result<(), OutOfOrder> {
         if name <= &self.last_name[..] {

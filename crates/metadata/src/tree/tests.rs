@@ -93,7 +93,7 @@ fn a_built_tree_of_any_size_can_be_read_and_emptied_from_its_thin_end() {
     for count in [0u32, 1, 48, 49, 96, 97, 48 * 64 + 1, 48 * 65 + 1, 200_000] {
         let map: Map = (0..count).map(|n| (n.to_be_bytes().to_vec(), vec![n as u8])).collect();
         let mut tree = Tree::default();
-        for run in map.iter().collect::<Vec<_>>().chunks(LeafBuilder::FILL) {
+        for run in map.iter().collect::<Vec<_>>().chunks(LeafBuilder::fill(0)) {
             run.iter().for_each(|(name, value)| builder.push(name, value).unwrap());
             tree.append(builder.finish()).unwrap();
         }
