@@ -2,12 +2,15 @@
 //!
 //! The allocator would give it back every second. A busy process then takes it again at once, a
 //! huge page at a time, and in a virtual machine each of those can stop a thread for 10 ms. So it
-//! is given back when the process is quiet or has grown, and otherwise only now and then.
+//! is given back when the process is quiet or has grown, and otherwise only now and then. A replica
+//! with a small memory limit cannot afford that, and is given [tighter rules](fit_within).
 
 use std::ffi::c_long;
 use std::time::Duration;
-use std::{fs, io, thread};
+use std::{io, thread};
 
+use gridlog_node::resident_bytes;
+use gridlog_protocol::memory::Budget;
 use libmimalloc_sys::{mi_collect, mi_option_set_default, mi_option_t};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -28,6 +31,39 @@ const GROWTH_DIVISOR: u64 = 32;
 /// Growth is often a backlog, whose memory is free only later. So it is given back again after this.
 const SURGE_TICKS: u32 = 10;
 
+/// How often a replica with a small limit looks at its size, and how much it may grow between two
+/// returns of free memory.
+const SMALL_GLANCE: Duration = Duration::from_millis(10);
+const SMALL_GROWTH_BYTES: u64 = 4 << 20;
+
+/// Makes a replica with a small limit hold on to little more than it uses.
+pub fn fit_within(budget: Budget) -> io::Result<()> {
+    if !budget.is_small() {
+        return Ok(());
+    }
+    // One live byte keeps a whole huge page resident. Where this is refused, they stay in use.
+    _ = rustix::thread::disable_transparent_huge_pages(true);
+    let tend = move || {
+        let mut settled_bytes = 0;
+        loop {
+            thread::sleep(SMALL_GLANCE);
+            let now_bytes = resident_bytes();
+            settled_bytes = now_bytes.min(settled_bytes);
+            if now_bytes > budget.state_bytes.max(settled_bytes + SMALL_GROWTH_BYTES) {
+                give_back();
+                settled_bytes = resident_bytes();
+            }
+        }
+    };
+    thread::Builder::new().name("small-heap".into()).spawn(tend).map(drop)
+}
+
+#[allow(unsafe_code)]
+fn give_back() {
+    // SAFETY: any thread may call it at any time, and it touches only free memory.
+    unsafe { mi_collect(true) };
+}
+
 /// For a process whose latency matters. Call it before starting any thread.
 #[allow(unsafe_code)]
 pub fn keep_while_busy() -> io::Result<()> {
@@ -44,8 +80,7 @@ pub fn keep_while_busy() -> io::Result<()> {
                 }
             }
             if schedule.is_due(cpu_time() - before, resident_bytes()) {
-                // SAFETY: any thread may call it at any time, and it touches only free memory.
-                unsafe { mi_collect(true) };
+                give_back();
                 schedule.settled_bytes = resident_bytes();
             }
         }
@@ -80,12 +115,6 @@ impl Schedule {
 
 fn cpu_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
-}
-
-fn resident_bytes() -> u64 {
-    let sizes = fs::read_to_string("/proc/self/statm").unwrap_or_default();
-    let pages = sizes.split(' ').nth(1).and_then(|pages| pages.parse().ok());
-    pages.unwrap_or(0) * rustix::param::page_size() as u64
 }
 
 #[cfg(test)]

@@ -104,9 +104,10 @@ impl Compaction {
         // takes to write, the nearer it comes to taking its memory twice.
         let next = self.files.front().map_or(0, |&(_, bytes)| bytes);
         let is_bulky = next > self.state_bytes / 8;
-        let is_cramped = is_bulky && self.state_bytes + next > scribe.tuning.state_limit_bytes;
+        let could_pass_limit =
+            is_bulky && self.state_bytes + next > scribe.tuning.state_limit_bytes;
         // The acceptors keep the whole log until what has been moved here is saved.
-        if is_cramped || scribe.base() < self.common.gained_at() {
+        if could_pass_limit || scribe.base() < self.common.gained_at() {
             return Ok(Haste::Utmost);
         }
         // It should be over when the next is about half due, and before the journal is out of room.
@@ -134,8 +135,9 @@ impl Compaction {
         scribe: &Scribe<F>,
         pace: Pace,
     ) -> io::Result<()> {
-        let Some(&(id, _)) = self.files.front() else { return Ok(()) };
+        let Some(&(id, bytes)) = self.files.front() else { return Ok(()) };
         let files = &scribe.files;
+        let _armed = scribe.copy_guard.arm(bytes, self.state_bytes);
         match id {
             FileId::Image(only) => files.write(id, pace, |to| write_images(lanes, [only], to))?,
             FileId::Pack(_) => {

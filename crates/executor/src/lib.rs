@@ -15,6 +15,7 @@ extern crate self as gridlog_executor;
 
 mod balance;
 mod compaction;
+mod copy_guard;
 mod freight;
 mod gauge;
 mod inline;

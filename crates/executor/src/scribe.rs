@@ -14,6 +14,7 @@ use gridlog_storage::Fs;
 use gridlog_storage::checkpoint::{Files, Journal, Pace, Page, is_damage, state_hash};
 
 use crate::Tuning;
+use crate::copy_guard::CopyGuard;
 use crate::sync::Mutex;
 use crate::sync::atomic::{AtomicBool, AtomicU64};
 
@@ -26,6 +27,7 @@ pub(crate) struct Scribe<F: Fs> {
     pub fs: F,
     pub files: Files<F>,
     pub tuning: Tuning,
+    pub copy_guard: CopyGuard,
     pub hold: Mutex<Hold>,
     /// Something on the disk has been found damaged, so the next compaction rewrites it all.
     pub spoiled: AtomicBool,
@@ -70,6 +72,7 @@ impl<F: Fs> Scribe<F> {
             files: Files::new(fs.clone()),
             fs,
             tuning,
+            copy_guard: CopyGuard::new(&tuning),
             hold: Mutex::new(Hold::Nothing),
             spoiled: AtomicBool::new(false),
             placed_at: AtomicU64::new(0),

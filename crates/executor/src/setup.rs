@@ -43,6 +43,8 @@ pub struct Tuning {
     pub compaction_bytes_per_second: u64,
     /// How much memory the state may take. A compaction hurries if its copies could pass that.
     pub state_limit_bytes: u64,
+    /// Measures the process, so that copies made during a checkpoint can be bounded.
+    pub resident_bytes: fn() -> u64,
     /// How much memory the change feed may take.
     pub feed_bytes: u64,
     /// The work after which a page of the change feed ends.
@@ -68,6 +70,7 @@ impl Default for Tuning {
             awaited_backlog_bytes: 512 << 20,
             compaction_bytes_per_second: 48 << 20,
             state_limit_bytes: u64::MAX,
+            resident_bytes: || 0,
             feed_bytes: gridlog_execution::DEFAULT_FEED_BYTES,
             feed_page_cost: gridlog_execution::DEFAULT_FEED_PAGE_COST,
             reads: ReadLimits::default(),

@@ -37,6 +37,8 @@ const KEEPER_INTERVAL: Duration = Duration::from_millis(250);
 const FULL_DISK_RETRY: Duration = Duration::from_secs(2);
 /// The most jobs that are done before a checkpoint step that is due.
 const JOBS_BETWEEN_STEPS: usize = 64;
+/// How often a lane that is waiting for a checkpoint looks whether it may go on.
+const MEMORY_POLL: Duration = Duration::from_millis(2);
 const BALANCE_INTERVAL: Duration = Duration::from_millis(500);
 /// Doing a round this small takes less time than waking the lanes for it.
 const SMALL_ROUND_BYTES: usize = 2 << 10;
@@ -195,7 +197,9 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
     fn start(&self, round: Arc<Round>, lanes: &Queues, next_balance: &Cell<Instant>) {
         let alone = self.board.unfinished_rounds.fetch_add(1, AcqRel) == 0;
         let has_hidden_work = round.repeat_halves || round.has_deferred_reads;
-        if alone && !has_hidden_work && round.size_bytes() <= SMALL_ROUND_BYTES {
+        let is_small = !has_hidden_work && round.size_bytes() <= SMALL_ROUND_BYTES;
+        // The calling thread must never be the one to wait for a checkpoint.
+        if alone && is_small && !self.scribe.copy_guard.is_armed() {
             return self.finish(&round, self.lanes.run_all(&round));
         }
         let parts = Mutex::new(Vec::with_capacity(lanes.len()));
@@ -218,6 +222,9 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
     fn run_lane(&self, index: usize, tasks: Receiver<Task>) -> io::Result<()> {
         let (mut output, mut ahead) = (Output::default(), Ahead::new());
         while let Some(task) = self.next_task(&tasks, &mut ahead) {
+            if matches!(&task, Task::Run(running) if !running.round.slots.is_empty()) {
+                self.wait_for_memory(&mut ahead);
+            }
             if let Task::Run(running) = &task
                 && let Some(meeting) = &running.meeting
             {
@@ -235,6 +242,14 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
             self.board.busy_nanos[index].fetch_add(start.elapsed().as_nanos() as u64, Relaxed);
         }
         Ok(())
+    }
+
+    /// See [`crate::copy_guard`]. The lane holds no lock meanwhile, so the checkpoint can go on.
+    fn wait_for_memory(&self, ahead: &mut Ahead) {
+        while self.scribe.copy_guard.is_tripped() {
+            self.reply_early(ahead);
+            thread::sleep(MEMORY_POLL);
+        }
     }
 
     /// Lanes that finish a round at about the same time share packets. But while this lane waits
@@ -344,6 +359,7 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
         }
         if let Haste::Leading(lead) = haste
             && !self.board.is_move_waiting.load(Relaxed)
+            && !self.scribe.copy_guard.is_tripped()
         {
             let leading = self.board.journal_bytes_per_second.load(Relaxed) * lead;
             let rate = self.scribe.tuning.compaction_bytes_per_second.max(leading) as f64;

@@ -18,6 +18,7 @@ mod gauges;
 mod inbox;
 mod joining;
 mod monitor;
+mod resident;
 mod share;
 mod snapshot;
 mod start;
@@ -26,11 +27,13 @@ mod votes;
 use std::path::{Path, PathBuf};
 
 use gridlog_cluster::Config;
+use gridlog_protocol::memory::Budget;
 use gridlog_protocol::{FormatId, Role, StateMachine};
 use gridlog_storage::{DataDir, Fs, Identity, VoteLog, VoteLogOptions};
 
 pub use crate::error::NodeError;
 pub use crate::first_start::{Evidence, FirstStart, check_first_start};
+pub use crate::resident::resident_bytes;
 pub use gridlog_protocol::access::Gate;
 
 const REPLICA_FOLDER: &str = "replica";
@@ -49,6 +52,8 @@ pub struct Options {
     /// Allows listening beyond loopback without TLS.
     pub insecure: bool,
     pub gate: Gate,
+    /// Tells the program's allocator how much memory a replica may take, before it loads.
+    pub fit_allocator: fn(Budget) -> std::io::Result<()>,
 }
 
 impl Options {
@@ -61,6 +66,7 @@ impl Options {
             http_listen: None,
             trust_disk: false,
             insecure: false,
+            fit_allocator: |_| Ok(()),
             gate: |_, _, _| false,
         }
     }

@@ -68,6 +68,9 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
         settings.state_limit_bytes = Share::of(me, &membership).state_bytes;
     }
     settings.trust_disks |= options.trust_disk;
+    if member.shard.is_some() {
+        (options.fit_allocator)(settings.memory_budget())?;
+    }
     let tuning = tuning(config, &settings);
     let executor = executor::<S>(config, tuning, &membership, me, &dir, post.clone());
     let host = Host::new(Context::new(me, membership.clone(), settings, rand::random()), recovered);
@@ -169,14 +172,13 @@ fn tuning(config: &Config, settings: &Settings) -> Tuning {
     let usual = config.tuning.journal_floor_kib.map_or_else(Tuning::default, with_journal_floor);
     let asked = config.tuning.feed_mib.map(|mib| mib.saturating_mul(1 << 20));
     let modest = usual.feed_bytes.min(config.settings().state_limit_bytes / 16);
-    let buffer_bytes = settings.buffer_limit_bytes();
-    // The larger a volume, the longer it is on its way.
-    let backlog = usize::try_from(state_limit_bytes / 8).unwrap_or(usize::MAX);
-    let awaited_backlog_bytes = usual.awaited_backlog_bytes.max(backlog);
+    let (budget, buffer_bytes) = (settings.memory_budget(), settings.buffer_limit_bytes());
     Tuning {
         state_limit_bytes,
-        backlog_bytes: settings.buffer_limit_bytes(),
-        awaited_backlog_bytes,
+        resident_bytes: crate::resident_bytes,
+        backlog_bytes: budget.slot_buffer_bytes() as usize,
+        awaited_backlog_bytes: budget.migration_backlog_bytes() as usize,
+        parcel_bytes: budget.migration_chunk_bytes(),
         reads: ReadLimits { answer_bytes: buffer_bytes / 2, queue_bytes: buffer_bytes / 2 },
         feed_bytes: asked.unwrap_or(modest),
         ..usual

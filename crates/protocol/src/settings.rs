@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use crate::memory::Budget;
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct Settings {
     /// How long a silent peer is given before its work goes to another. Every other timeout
@@ -27,17 +29,20 @@ pub struct Settings {
 }
 
 impl Settings {
-    /// The most memory in which a replica's process is ever resident: a quarter more than the limit
-    /// on its state, and 128 MiB. Other roles in the same process come on top.
-    pub fn most_resident_bytes(&self) -> u64 {
-        let limit = self.state_limit_bytes;
-        limit.saturating_add(limit / 4).saturating_add(128 << 20)
+    /// The sizes that follow from the limit on a replica's state.
+    pub fn memory_budget(&self) -> Budget {
+        Budget { state_bytes: self.state_limit_bytes }
     }
 
-    /// The bound on each of a replica's large buffers. Together they must fit in what a small
-    /// machine has beside the state, and each must hold a few of the largest slots.
+    /// The most memory in which a replica's process is resident: its limit, and three sevenths as
+    /// much again or 128 MiB, whichever is more. Other roles in the same process come on top.
+    pub fn most_resident_bytes(&self) -> u64 {
+        self.memory_budget().most_resident_bytes()
+    }
+
+    /// See [`Budget::buffer_bytes`].
     pub fn buffer_limit_bytes(&self) -> usize {
-        (self.state_limit_bytes / 16).clamp(16 << 20, 128 << 20) as usize
+        self.memory_budget().buffer_bytes() as usize
     }
 }
 

@@ -65,6 +65,7 @@ pub fn draw_tuning(env: &mut Env) -> Tuning {
         awaited_backlog_bytes: any().awaited_backlog_bytes,
         feed_page_cost: any().feed_page_cost,
         reads: any().reads,
+        resident_bytes: || 0,
         feed_bytes: usual.feed_bytes,
         state_limit_bytes: pick(rng, [TINY_STATE_LIMIT_BYTES, u64::MAX]),
         // Only the threaded executor has a clock, and so a use for these two.

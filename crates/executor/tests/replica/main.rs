@@ -9,5 +9,6 @@ mod memory;
 mod rebuilding;
 mod serving;
 mod shard;
+mod slow_checkpoint;
 mod slow_lane;
 mod threads;

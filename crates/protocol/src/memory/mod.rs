@@ -4,12 +4,16 @@
 //! replicas measure slightly different sizes, and may have different limits. So each one works out
 //! a [`Restriction`] from its own measurements (`policy`), and puts it in the log as a
 //! [`MemoryReport`]. Commands obey what the logged reports add up to (`reports`).
+//!
+//! What the process may take beside the state is its [`Budget`].
 
+mod budget;
 mod policy;
 mod reports;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::budget::Budget;
 pub use self::policy::{Usage, grace_bytes};
 pub use self::reports::{MemoryReport, REPORT_LIFETIME_MS, ShardMemory};
 use crate::{PartitionId, PartitionSet};

@@ -11,8 +11,8 @@ use crate::{PartitionId, PartitionSet};
 /// One partition can take 16/17 of the limit, and `n` equal ones `16n / (16n + 1)`.
 const SIZE_PER_FREE_BYTE: u64 = 16;
 /// The same for what is free of the limit and its [grace](grace_bytes) together.
-const GRACE_PER_SIZE: u64 = 4;
-const MOST_GRACE_BYTES: u64 = 16 << 20;
+const GRACE_PER_SIZE: u64 = 8;
+const MOST_GRACE_BYTES: u64 = 32 << 20;
 /// A stopped partition grows again when it could under a limit that is a tenth lower, or when it
 /// has become smaller than the free memory. With no margin, each delete would let a burst through.
 const RESUME_MARGIN_DIVISOR: u64 = 10;
@@ -22,7 +22,7 @@ const RESUME_MARGIN_DIVISOR: u64 = 10;
 /// Writes that are under way when a partition is stopped still run. Under a small limit they can
 /// take all the memory that was left for the others, who then use this instead.
 pub fn grace_bytes(limit_bytes: u64) -> u64 {
-    MOST_GRACE_BYTES.min(limit_bytes / 2)
+    MOST_GRACE_BYTES.min(limit_bytes.saturating_mul(2))
 }
 
 /// One replica's measurement of its state.

@@ -156,7 +156,9 @@ impl Order {
         if let Some((_, void)) = self.buffer.insert(slot, (epoch, value)) {
             self.buffered_bytes -= void.size_bytes();
         }
-        while self.buffered_bytes > cx.settings.buffer_limit_bytes()
+        // The earliest slot stays however large it is, or it could never be applied.
+        while self.buffered_bytes > limit_bytes(cx)
+            && self.buffer.len() > 1
             && let Some((_, (_, furthest))) = self.buffer.pop_last()
         {
             self.buffered_bytes -= furthest.size_bytes();
@@ -204,8 +206,7 @@ impl Order {
             let download = Download::new(Role::Replica, Some(self.shard), missing);
             self.repair = Some(Repair::Downloading(download));
         }
-        let has_room =
-            !self.has_next() || self.buffered_bytes < cx.settings.buffer_limit_bytes() / 2;
+        let has_room = !self.has_next() || self.buffered_bytes < limit_bytes(cx) / 2;
         if let Some(Repair::Downloading(download)) = &mut self.repair {
             download.skip_through(self.delivered);
             if has_room {
@@ -216,4 +217,8 @@ impl Order {
             }
         }
     }
+}
+
+fn limit_bytes(cx: &Context) -> usize {
+    cx.settings.memory_budget().slot_buffer_bytes() as usize
 }
