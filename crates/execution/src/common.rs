@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use gridlog_protocol::log_format::POSITIONS_SKIPPED_AT_RESTORE;
 use gridlog_protocol::memory::{MemoryReport, ShardMemory};
-use gridlog_protocol::value::{Body, Value};
+use gridlog_protocol::value::{Batch, Body, Value};
 use gridlog_protocol::{
     ClusterSettings, Epoch, Membership, Moment, PartitionId, PartitionSet, Placement, Position,
     ShardId, Slot, codec,
@@ -12,13 +12,14 @@ use gridlog_protocol::{
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::bulk::BulkLimiter;
 use crate::clock::LogClock;
 use crate::feed::Watches;
 use crate::sessions::Sessions;
 use crate::unsettled::Unsettled;
 
 /// At one slot, this is the same on every lane of every replica of a shard. Between shards, only
-/// the digest of the log and the slots of their own moves differ.
+/// the digest of the log, the count of bulk commands and the slots of their own moves differ.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CommonState {
     pub(crate) slot: Slot,
@@ -31,6 +32,7 @@ pub struct CommonState {
     pub(crate) lost_at: Slot,
     /// Every shard that exists, and what its replicas have reported of their memory.
     pub(crate) memory: BTreeMap<ShardId, ShardMemory>,
+    pub(crate) bulk: BulkLimiter,
     pub(crate) next_position: Position,
     pub(crate) clock: LogClock,
     pub(crate) wall_ms: u64,
@@ -58,6 +60,7 @@ impl CommonState {
             gained_at: Slot::default(),
             lost_at: Slot::default(),
             memory: memory_under(first, BTreeMap::new()),
+            bulk: BulkLimiter::default(),
             next_position: Position(1),
             clock: LogClock::default(),
             wall_ms: 0,
@@ -83,9 +86,9 @@ impl CommonState {
 
     /// The same for another shard, if that is vacant and so has no state but this.
     pub fn for_vacant(self, shard: ShardId) -> Option<CommonState> {
-        let (gained_at, lost_at, log_digest) = Default::default();
+        let (gained_at, lost_at, log_digest, bulk) = Default::default();
         let is_vacant = self.placement.is_vacant(shard);
-        is_vacant.then_some(CommonState { gained_at, lost_at, log_digest, ..self })
+        is_vacant.then_some(CommonState { gained_at, lost_at, log_digest, bulk, ..self })
     }
 
     /// The last slot applied.
@@ -164,7 +167,7 @@ impl CommonState {
             self.memory = memory_under(next, std::mem::take(&mut self.memory));
         }
         if self.placement.is_vacant(shard) {
-            self.log_digest = 0;
+            (self.log_digest, self.bulk) = Default::default();
         }
         reshuffle
     }
@@ -182,6 +185,17 @@ impl CommonState {
     pub(crate) fn take_positions(&mut self, width: u32) -> Position {
         let next = Position(self.next_position.0 + u64::from(width));
         std::mem::replace(&mut self.next_position, next)
+    }
+
+    #[inline]
+    pub(crate) fn may_grow(&self, shard: ShardId, partition: PartitionId) -> bool {
+        self.memory(shard).is_none_or(|memory| !memory.in_force().stops(partition))
+    }
+
+    /// Whether the shard's bulk commands in this batch may run. See [`crate::bulk`].
+    pub(crate) fn admit_bulk(&mut self, batch: &Batch, shard: ShardId) -> bool {
+        let limit_bytes = self.memory(shard).and_then(ShardMemory::smallest_limit_bytes);
+        limit_bytes.is_none_or(|limit| self.bulk.admit(batch, shard, self.clock.now_ms(), limit))
     }
 
     pub(crate) fn apply_memory_report(&mut self, encoded: &[u8]) {
@@ -211,8 +225,7 @@ impl CommonState {
         width: u32,
     ) -> Moment {
         let (log_ms, wall_ms) = (self.log_ms(), self.wall_ms);
-        let may_grow = self.memory(shard).is_none_or(|it| !it.in_force().stops(partition));
-        Moment { position, width, log_ms, wall_ms, may_grow }
+        Moment { position, width, log_ms, wall_ms, may_grow: self.may_grow(shard, partition) }
     }
 }
 

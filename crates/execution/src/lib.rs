@@ -15,6 +15,7 @@
 mod accounts;
 mod allowance;
 mod awaited;
+mod bulk;
 mod clock;
 mod common;
 mod deferred;

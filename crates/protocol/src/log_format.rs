@@ -50,6 +50,22 @@ pub const MAX_HELD_BYTES: usize = 2 << 20;
 /// full lock queues of 32 partitions, so a few that wait for a dead shard stop no others.
 pub const MAX_UNSETTLED: usize = 1 << 18;
 
+// Bulk commands, on a shard whose memory limit is in the log.
+
+/// A command is taken to add its own size to the state, and this much for each position it takes.
+pub const GROWTH_PER_POSITION_BYTES: u64 = 64;
+/// A batch's positions are those of all shards. One shard's are bounded by the size of its commands.
+pub const LEAST_BYTES_PER_POSITION: u64 = 8;
+/// A command that may add more than this is a bulk command.
+pub const BULK_BYTES: u64 = 4 << 10;
+/// Growth is counted in intervals of this much log time.
+pub const BULK_INTERVAL_MS: u64 = 100;
+/// An interval admits this fraction of the memory limit, which is about what a partition that is
+/// alone leaves free when it stops.
+pub const BULK_INTERVALS_TO_THE_LIMIT: u64 = 16;
+/// An interval admits this much however small the limit is.
+pub const LEAST_BULK_INTERVAL_BYTES: u64 = 4 << 20;
+
 // The rest.
 
 /// A replica's report of its memory is ignored if it reaches the log this much log time after it
@@ -83,6 +99,10 @@ mod tests {
         assert_eq!(results, (16_384, 4_194_304, 16, 1024), "{ADVICE}");
         let transactions = (MAX_HELD_COMMANDS, MAX_HELD_BYTES, MAX_UNSETTLED);
         assert_eq!(transactions, (8192, 2_097_152, 262_144), "{ADVICE}");
+        let bulk = (GROWTH_PER_POSITION_BYTES, LEAST_BYTES_PER_POSITION, BULK_BYTES);
+        assert_eq!(bulk, (64, 8, 4096), "{ADVICE}");
+        let rate = (BULK_INTERVAL_MS, BULK_INTERVALS_TO_THE_LIMIT, LEAST_BULK_INTERVAL_BYTES);
+        assert_eq!(rate, (100, 16, 4_194_304), "{ADVICE}");
         let rest = (REPORT_LIFETIME_MS, LINGER.as_secs(), POSITIONS_SKIPPED_AT_RESTORE);
         assert_eq!(rest, (10_000, 900, 1 << 42), "{ADVICE}");
         assert_eq!(PartitionId::of(b"acme"), PartitionId(37757), "{ADVICE}");

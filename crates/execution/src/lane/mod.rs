@@ -130,19 +130,29 @@ impl<S: StateMachine> Lane<S> {
 
     /// Roughly how much memory the partitions and the sessions take. It visits each partition.
     pub fn size_bytes(&self) -> u64 {
-        let backlogs = self.awaited.iter().map(Awaited::size_bytes);
-        let partitions = self.partitions.values().map(Partition::size_bytes);
-        self.common.sessions.size_bytes() + partitions.chain(backlogs).sum::<u64>()
+        self.usage().state_bytes
+    }
+
+    fn usage(&self) -> Usage {
+        let backlog_bytes = self.awaited.as_ref().map_or(0, Awaited::size_bytes);
+        let state_bytes = self.common.sessions.size_bytes() + backlog_bytes;
+        let mut usage = Usage { state_bytes, partitions: Vec::new() };
+        for (&id, partition) in &self.partitions {
+            let bytes = partition.size_bytes();
+            usage.state_bytes += bytes;
+            if self.common.holds(self.config.shard, id) {
+                usage.partitions.push((id, bytes));
+            }
+        }
+        usage
     }
 
     /// This lane's part of a measurement of the state. It visits each partition.
     pub fn measure(&self) -> Measurement {
         let shard = self.config.shard;
-        let held = self.partitions.iter().filter(|&(&id, _)| self.common.holds(shard, id));
-        let partitions = held.map(|(&id, partition)| (id, partition.size_bytes())).collect();
         Measurement {
             log_ms: self.common.log_ms(),
-            usage: Usage { state_bytes: self.size_bytes(), partitions },
+            usage: self.usage(),
             clients: Box::new(ClientMemory {
                 lanes: 1,
                 holdings: self.holdings(),

@@ -11,6 +11,7 @@ use super::Lane;
 use super::sessions::{FirstTerm, Requester};
 use super::upcoming::Upcoming;
 use crate::awaited::Record;
+use crate::bulk::is_bulk;
 use crate::held::{Arrival, Span};
 use crate::output::Sink;
 use crate::partition::Partition;
@@ -39,14 +40,25 @@ impl<S: StateMachine> Lane<S> {
             }
         }
 
+        let admits_bulk = self.common.admit_bulk(batch, self.config.shard);
         for slice in batch.slices_for(self.config.shard) {
             while let Some(placed) = upcoming.next_in_slice(self) {
                 let position = common_end + u64::from(placed.offset);
-                if position + u64::from(placed.command.width) <= end {
+                if position + u64::from(placed.command.width) > end {
+                    continue;
+                }
+                if admits_bulk || !self.may_grow_in_bulk(&placed) {
                     self.apply_placed(&placed, Position(position), slice.responder, sink);
+                } else {
+                    sink.refuse(slice.responder, placed.command.reply_to, Refusal::Again);
                 }
             }
         }
+    }
+
+    /// A partition that has been stopped answers at once, since it can no longer grow.
+    fn may_grow_in_bulk(&self, placed: &Placed<'_>) -> bool {
+        is_bulk(&placed.command) && self.common.may_grow(self.config.shard, placed.partition)
     }
 
     fn apply_common(&mut self, record: Common<'_>, position: Position, sink: &mut Sink<'_>) {

@@ -61,6 +61,7 @@ impl CommonState {
             gained_at: self.gained_at,
             lost_at: self.lost_at,
             memory: self.may_grow.into_iter().map(|(shard, it)| (shard, memory(it))).collect(),
+            bulk: Default::default(),
             next_position: self.next_position,
             clock: self.clock,
             wall_ms: self.wall_ms,

@@ -65,6 +65,8 @@ pub struct Log {
     pub marks: Vec<Mark>,
     reference: Lane<Store>,
     seq: u64,
+    /// The slot whose time all later ones share, if time is being held.
+    held_at: Option<Slot>,
 }
 
 impl Log {
@@ -72,7 +74,8 @@ impl Log {
         let Setup { me, shard, .. } = setup(HUB, first, Tuning::tiny());
         let config = LaneConfig { me, shard, index: 0, count: 1 };
         let reference = Lane::new(config, CommonState::genesis(first));
-        let mut log = Log { values: Vec::new(), marks: Vec::new(), reference, seq: 0 };
+        let mut log =
+            Log { values: Vec::new(), marks: Vec::new(), reference, seq: 0, held_at: None };
         let (reply_to, principal) = (reply_to(0), Principal(0));
         log.common(&Common::OpenSession { reply_to, responder: HUB, principal });
         log
@@ -86,10 +89,14 @@ impl Log {
         self.values[slot.0 as usize - 1].clone()
     }
 
-    /// Each slot takes 100 ms of log time.
+    pub fn hold_time(&mut self, is_held: bool) {
+        self.held_at = is_held.then(|| self.end());
+    }
+
+    /// Each slot takes 100 ms of log time, unless time is held.
     pub fn push(&mut self, body: Body) {
         let slot = self.end().next();
-        let clock = (slot > Slot(1)).then_some(Time(slot.0 * 100_000));
+        let clock = (slot > Slot(1)).then_some(Time(self.held_at.unwrap_or(slot).0 * 100_000));
         let value = Value { stamp: Stamp { clock, ..Stamp::default() }, body };
         let mut output = Output::default();
         self.reference.apply(&[(slot, value.clone())], &mut output);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use gridlog_kv::{Answer, Op};
 use gridlog_protocol::codec;
-use gridlog_protocol::frontend::Response;
+use gridlog_protocol::frontend::{Refusal, Response};
 use gridlog_protocol::value::{Batch, Body};
 
 use crate::shard::Shard;
@@ -180,6 +180,27 @@ fn raising_the_limit_lifts_the_stop() {
     }
     shard.run_slots(2 * SETTLE_SLOTS);
     assert!(shard.put("large", 1));
+}
+
+#[test]
+fn a_burst_of_bulk_writes_cannot_outrun_the_reports_and_holds_back_no_small_write() {
+    const BURST: usize = 200;
+    let mut shard = with_limits(&[16 << 20, 16 << 20]);
+    // All of them are chosen at the same log time, before any replica has applied the first.
+    shard.log.hold_time(true);
+    for key in 0..BURST {
+        shard.log.write(Op::Put { key: &key.to_le_bytes(), value: &[0; 120 << 10] });
+    }
+    assert!(shard.put("small", 1));
+    shard.log.hold_time(false);
+    let is_told_again =
+        |it: &&Response| matches!(it, Response::Refused { why: Refusal::Again, .. });
+    assert!(shard.replies().iter().filter(is_told_again).count() > BURST / 2);
+
+    shard.settle();
+    assert!(shard.replica(0).state_bytes < 5 << 20);
+    assert!(shard.put("bulk", 120 << 10));
+    (0..2).for_each(|index| shard.assert_catches_up(index));
 }
 
 #[test]

@@ -49,6 +49,11 @@ impl ShardMemory {
         self.replicas.values().flatten()
     }
 
+    /// The smallest limit that any replica has reported.
+    pub fn smallest_limit_bytes(&self) -> Option<u64> {
+        self.reports().map(|report| report.limit_bytes).min()
+    }
+
     /// Applies a report that was logged at the log time `now_ms`.
     pub fn apply(&mut self, report: MemoryReport, now_ms: u64) {
         let Some(newest) = self.replicas.get_mut(&report.replica) else { return };

@@ -1,7 +1,7 @@
 //! Decides when this replica tells the log about its memory. See [`crate::memory`].
 
 use super::job::Measurement;
-use crate::memory::{MemoryReport, REPORT_LIFETIME_MS, Restriction, ShardMemory};
+use crate::memory::{Budget, MemoryReport, REPORT_LIFETIME_MS, Restriction, ShardMemory};
 use crate::{Context, ShardId, Time};
 
 /// While anything is stopped, each replica repeats its report this often, in log time. That keeps
@@ -75,7 +75,10 @@ fn assess(shard: ShardId, measurement: &Measurement, cx: &Context) -> MemoryRepo
 fn is_news(current: &MemoryReport, logged: &ShardMemory) -> bool {
     let is_anything_stopped =
         current.restriction != Restriction::None || *logged.in_force() != Restriction::None;
-    let Some(own) = logged.report_of(current.replica) else { return is_anything_stopped };
+    let Some(own) = logged.report_of(current.replica) else {
+        // A small limit must be known beforehand, since one burst of imports could pass it.
+        return is_anything_stopped || Budget { state_bytes: current.limit_bytes }.is_small();
+    };
     own.restriction != current.restriction
         || own.limit_bytes != current.limit_bytes
         || is_anything_stopped && current.measured_ms >= own.measured_ms + RENEWAL_MS
