@@ -60,3 +60,32 @@ Eight turns on the quiet machine, at `8f93987`, ended at 82.2. It rose most in t
 The test first allowed 365 MiB, the machine on which 256 was the default limit. That could not be met, since code,
 threads and spare memory do not shrink with the machine. So the default now leaves at least 256 MiB beside the
 state, and the test allows 192 of those. The limit is on the state, and the process is larger.
+
+That was the wrong answer: it changed a test to fit the system. The next section puts the 365 back.
+
+## Holding the process to its limit
+
+A temporary allocator counted live bytes, small and large apart, beside the resident size, every 5 ms. The machine's load
+average was 20 to 70. In the worst replica of one run of `full.rs`, 397 MiB were 14 of code, 225 of small objects,
+35 of buffers, and **123 that nothing was using**. So our earlier guess, that fixed costs made 365 impossible, was wrong.
+
+| Cause | How we knew | What we did |
+| --- | --- | --- |
+| Huge pages, and free memory kept until the process had grown by 64 MiB | Without huge pages alone, the peak was 354 | Under a limit of 1 GiB: no huge pages, and free memory goes back after each 4 MiB of growth past the limit. Peaks of 320 and 345 |
+| Copy-on-write during a checkpoint | With one volume, small objects went from 208 to 287 MiB, and the process to 379 | Writes wait for the image once the process is at a ceiling. Peaks of 308 and 310 |
+| Buffers of slots | Large objects reached 65 MiB | Halved under a limit of 1 GiB. They reached 41 |
+| Holes after a load | A restarted replica gained 90 MiB while its live bytes gained 35, and reached 348 | Loading made every leaf the same size, so all outgrew their size class together and nothing reused the holes. Leaves are now loaded with 33 to 63 entries. Peaks of 314 to 334 |
+| Writes that run before a stop is logged | 900 importers of short names took a state from its stop at 241 MiB to 287. At a limit of 64 they took the other tenants' grace as well | A limit on bulk commands in each 100 ms of log time. The state reached 242, and 62 |
+
+For copy-on-write we also weighed abandoning the checkpoint, which under steady load would never finish, and counting copied
+pages exactly, which each state machine would have to do on its hot path. The resident size is the thing to be bounded, and it is
+read only while a large file is being written on a nearly full replica.
+
+For bursts, a size cap for each partition in the log would be exact. But it needs sizes that are the same on every replica,
+and a stale cap would refuse writes with memory to spare. The rate limit needs only the log, and only delays. Its cost is that
+refused commands are logged again: those 900 importers took 28 to 47 s to fill a shard, in a run made before stopped
+partitions were exempted from it. `gridlog import` keeps 8 commands in flight, and 3 million files took it 2.2 s at a limit
+of 256 MiB both with the rate limit and without.
+
+With a large limit, the buffers, huge pages and the allocator are as they were. The same import took 2.2 to 3.1 s before and
+2.3 to 2.6 s after, in three pairs of runs of the development build.

@@ -48,8 +48,9 @@ is ignored once that is settled. A session's renewal can only raise its floor. A
 | **A volume may grow while it is under 16 times the free memory** | Chosen. It is how switches share a packet buffer. One volume gets 94%, the next 5.5%, and each leaves some |
 
 The stop comes some milliseconds after the measurement, and the writes in between still run. With 32 importers and
-a limit of 16 MiB, a volume that should stop at 15 reached 18 or 19. That takes the whole reserve, so the smallest
-volumes may go on into a grace of up to 16 MiB past the limit.
+a limit of 16 MiB, a volume that should stop at 15 reached 17 to 19. That takes the whole reserve, so the smallest
+volumes may go on into a grace of up to 32 MiB past the limit. A larger burst went through that too, so bulk commands
+are also [limited in rate](memory.md#holding-the-process-to-its-limit).
 
 Our first rule for resuming was the old one alone: when the volume could grow under a limit a tenth lower. Beside a
 volume that stays at 94%, a small one would then have stayed stopped even after deleting everything.

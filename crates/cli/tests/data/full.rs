@@ -13,8 +13,8 @@ use gridlog_metadata::{ImportBatch, NewEntry};
 use crate::site::{Site, eventually, sharded};
 
 const LIMIT_MIB: u64 = 256;
-/// By default a replica keeps at least 256 MiB beside its state. A quarter of that is to be slack.
-const OVERHEAD_MIB: u64 = 192;
+/// A machine of this size, of which the limit is 70%, must be enough.
+const MOST_RESIDENT_MIB: u64 = 365;
 const VOLUMES: usize = 8;
 const WRITERS: usize = 32;
 
@@ -106,7 +106,7 @@ async fn one_volume_cannot_take_all_of_256_mib() {
 
 #[tokio::test]
 async fn reports_that_a_frozen_proxy_leader_logs_late_do_not_stop_an_empty_shard() {
-    let mut site = Site::with_memory_limit(&Layout { proxies: Some(2), ..sharded(1) }, 16).await;
+    let mut site = Site::with_memory_limit(&Layout { proxies: Some(3), ..sharded(1) }, 16).await;
     site.run("mkdir /v0");
     // Neighbouring replicas report through different proxies, so this one is sent a report.
     site.nodes.pause("proxy-1");
@@ -154,7 +154,7 @@ async fn check_memory(site: &Site) {
         let state_mib = wait_for_a_full_state(site, &name, LIMIT_MIB).await;
         let peak_mib = peak_resident_mib(site.nodes.pid(&name).unwrap());
         assert!(state_mib <= LIMIT_MIB * 11 / 10, "{name} has a state of {state_mib} MiB");
-        assert!(peak_mib <= LIMIT_MIB + OVERHEAD_MIB, "{name} was resident in {peak_mib} MiB");
+        assert!(peak_mib <= MOST_RESIDENT_MIB, "{name} was resident in {peak_mib} MiB");
     }
 }
 
