@@ -6,6 +6,7 @@ mod over_budget;
 mod pressure;
 mod queueing;
 mod reads;
+mod requests;
 mod shards;
 mod throttle;
 mod waiting;
@@ -23,13 +24,11 @@ use self::reads::Reads;
 use self::shards::Shards;
 use self::watches::Watches;
 use self::writes::Writes;
-use crate::frontend::{MAX_COMMAND_BYTES, Refusal, Request, Response};
+use crate::frontend::{Refusal, Request};
 use crate::message::ToBatcher;
-use crate::tenants::{Admitted, Paths, Sender};
-use crate::value::{Command, Common, Query, ReplyTo};
-use crate::{
-    ClientId, ConnId, Context, Epoch, NodeId, Note, Principal, Role, Route, Seq, Tag, Time,
-};
+use crate::tenants::{Admitted, Paths};
+use crate::value::{Common, ReplyTo};
+use crate::{ClientId, ConnId, Context, Epoch, NodeId, Note, Principal, Role, Seq, Tag, Time};
 
 /// A busy session is renewed in the log this many times within the session TTL.
 const RENEWALS_PER_TTL: u32 = 100;
@@ -138,96 +137,6 @@ impl Batcher {
         self.intake = Pressure::of_backlog(wait, cx);
     }
 
-    #[inline]
-    pub fn on_request(&mut self, sender: &mut Sender, request: Request, cx: &mut Context) {
-        if let Err(why) = self.admit(sender, &request, cx)
-            && let Some(tag) = request.tag()
-        {
-            cx.note(Note::RequestsRefused);
-            cx.answer(sender.conn, &Response::Refused { tag, why });
-        }
-    }
-
-    /// Queues the request and adds its price to what the sender has had admitted, or refuses it.
-    #[inline]
-    fn admit(
-        &mut self,
-        from: &mut Sender,
-        request: &Request,
-        cx: &mut Context,
-    ) -> Result<(), Refusal> {
-        let Batcher { clients, writes, reads, shards, admission, over_budget, watches, intake } =
-            self;
-        let Sender { conn, is_light, ref mut admitted, .. } = *from;
-        let sender =
-            clients.get_mut(&conn).filter(|it| it.is_routable).ok_or(Refusal::Unavailable)?;
-        let (principal, usage) = (sender.principal, &mut sender.usage);
-        match *request {
-            Request::Read { tag, partition, query } => {
-                check(query.len() <= MAX_COMMAND_BYTES)?;
-                let shard = shards.home_of(partition, cx);
-                let pressure = reads.pressure().max(shards.pressure(shard)).max(*intake);
-                admission.reads.admit(
-                    &mut usage.reads,
-                    partition,
-                    query.len(),
-                    pressure,
-                    is_light,
-                )?;
-                admitted.add_read(shard, query.len());
-                cx.note(Note::ReadsAdmitted);
-                watches.on_query(query, writes, cx);
-                let query =
-                    Query { partition, principal, reply_to: sender.reply_to(tag), bytes: query };
-                reads.push(shard, &query, shards, cx);
-            }
-            Request::Write { tag, client, seq, floor, route, width, command: bytes } => {
-                let (Route::One(first) | Route::Two(first, _)) = route;
-                check(bytes.len() <= MAX_COMMAND_BYTES && route != Route::Two(first, first))?;
-                check((1..=bytes.len().max(1)).contains(&(width as usize)) && floor <= seq)?;
-                let shard = shards.home_of(first, cx);
-                let mut pressure = writes.pressure().max(shards.pressure(shard)).max(*intake);
-                if let Route::Two(_, second) = route {
-                    // Otherwise the first partition would be held until the other shard is back.
-                    let other = shards.home_of(second, cx);
-                    pressure = pressure.max(shards.pressure(other));
-                }
-                admission.writes.admit(
-                    &mut usage.writes,
-                    first,
-                    bytes.len(),
-                    pressure,
-                    is_light,
-                )?;
-                // Even if the write is then refused, since its floor frees results.
-                sender.renew(client, floor, writes, admitted, cx);
-                let reply_to = sender.reply_to(tag);
-                let command = Command { reply_to, principal, client, seq, floor, width, bytes };
-                let verdict = over_budget.admit(route, &command, writes, admitted, cx);
-                verdict.inspect_err(|_| writes.seal_if_full(shards, cx))?;
-                admitted.add_write(route, shard, width, bytes.len());
-                cx.note(Note::WritesAdmitted);
-                writes.push(route, shard, command, shards, cx);
-            }
-            Request::OpenSession { .. }
-            | Request::OpenProvisionalSession { .. }
-            | Request::CloseSession { .. } => {
-                admission.writes.admit_upkeep(&mut usage.writes, writes.pressure(), is_light)?;
-                let responder = shards.any_replica(cx).ok_or(Refusal::Unavailable)?;
-                writes.push_common(&sender.session_record(request, responder, cx)?);
-                admitted.add_broadcast();
-                writes.seal_if_full(shards, cx);
-            }
-            Request::Renew { client, floor } => {
-                admission.writes.admit_upkeep(&mut usage.writes, writes.pressure(), is_light)?;
-                sender.renew(client, floor, writes, admitted, cx);
-                writes.seal_if_full(shards, cx);
-            }
-            _ => return Err(Refusal::Invalid),
-        }
-        Ok(())
-    }
-
     pub fn on_message(&mut self, from: NodeId, message: ToBatcher, cx: &mut Context) {
         match message {
             ToBatcher::Logged { ticket } => self.writes.on_logged(ticket, cx),
@@ -305,8 +214,4 @@ impl Batcher {
 /// acceptor or the leader with its answers, or keep a queue for each node ID that it invents.
 fn serves_clients(node: NodeId, cx: &Context) -> bool {
     cx.membership.has_role(node, Role::Unbatcher) || cx.membership.has_role(node, Role::Batcher)
-}
-
-fn check(valid: bool) -> Result<(), Refusal> {
-    valid.then_some(()).ok_or(Refusal::Invalid)
 }

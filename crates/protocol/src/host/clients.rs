@@ -23,6 +23,7 @@ impl Host {
 
     /// The requests that come next are from a connection on which they wait this long to be read.
     pub fn on_client_backlog(&mut self, wait: Duration) {
+        self.tenants.waited = wait;
         self.batcher.iter_mut().for_each(|batcher| batcher.on_backlog(wait, &self.cx));
     }
 
@@ -47,8 +48,8 @@ impl Host {
         mut measure: impl FnMut(&mut ProcessStatus),
     ) -> Served {
         let Credentials { principal, rights } = self.credentials(conn).clone();
-        let is_light = self.tenants.is_light(principal, self.cx.now);
-        let mut sender = Sender { conn, principal, is_light, admitted: Admitted::default() };
+        let credit = self.tenants.credit(principal, self.cx.now);
+        let mut sender = Sender { conn, principal, credit, admitted: Admitted::default() };
         let (mut cost, mut outcome) = (Cost::ZERO, Ok(()));
         while !requests.is_empty() && cost + sender.admitted.cost < budget && outcome.is_ok() {
             let answered_before = self.cx.answered_bytes;

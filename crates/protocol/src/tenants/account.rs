@@ -1,130 +1,150 @@
-//! One tenant's token bucket at one node, and the control loop that sets its rate at a batcher.
+//! One tenant's account at one node, and the control loop that sets its rate at a batcher.
 //!
-//! Rates are in cores: a rate of 0.25 pays for a quarter of a second of [`Cost`] each second.
+//! There are two buckets: one for what the tenant costs this node, and one for the work that a
+//! batcher sends on. With a single bucket, a tenant that offered far more than its rate would spend
+//! all of it on being refused, and would get nothing done.
 
 use std::time::Duration;
 
-use super::{Admitted, Cost, Paths, Turn};
+use super::bucket::Bucket;
+use super::{Admitted, Cost, Credit, Paths, Turn};
 use crate::Time;
 
-/// What a batcher allows a tenant that has not shown that it needs more.
-pub(super) const BASE_RATE: f64 = 0.25;
-/// The factor by which the rate falls in a window in which the tenant's requests met a queue.
+/// The rate of onward work for a tenant that has not shown that it needs more.
+const BASE_RATE: f64 = 0.25;
+/// The factor by which that rate falls in a window in which the tenant's requests met a queue.
 const CUT: f64 = 0.5;
 /// The factor by which it otherwise moves towards what the tenant's use justifies.
 const STEP: f64 = 1.0625;
-/// The rate stays within this multiple of the tenant's use, so that it cannot be saved up.
+/// It stays within this multiple of the tenant's use, so that it cannot be saved up.
 const HEADROOM: f64 = 2.0;
-/// Only admitted requests earn a rate above the base, and each earns this multiple of its own
-/// cost. That pays for reading it, even alone. Pings, refusals and garbage earn nothing.
-const EARNINGS: f64 = 8.0;
+/// Each admitted request raises the local rate by this multiple of its own cost, which pays for
+/// reading it even if it comes alone. Pings, refusals and garbage earn nothing.
+const EARNINGS: f64 = 4.0;
 
-/// A tenant may be ahead of its rate by what it earns in this time, and by at least `LEAST_BURST`.
-const BURST_TIME: Duration = Duration::from_millis(1);
-const LEAST_BURST: Cost = Cost::from_micros(1000);
+/// Opening and renewing sessions may overdraw by this much, so that sessions outlive an overload.
+const SESSION_OVERDRAFT: Cost = Cost::from_micros(1000);
 /// A tenant in debt waits this much longer than it must, so that its next turn is worth taking.
 const LEAST_WAIT: Duration = Duration::from_micros(250);
-/// Debt beyond this is forgiven. All of a tenant's connections wait for it, and their requests
-/// would time out.
-const LONGEST_DEBT: Duration = Duration::from_secs(1);
+/// A tenant counts as heavy for this long after it last ran out of credit.
+const HEAVY_FOR: Duration = Duration::from_millis(100);
 
 pub(super) struct Account {
-    pub rate: f64,
-    /// What it has spent and the rate has not yet paid for, as of `settled`.
-    unpaid: Cost,
-    settled: Time,
-    pub last_charged: Time,
-    /// When a turn last took all that it could spend.
-    pub last_held_back: Option<Time>,
-    /// Since the last window ended.
-    spent: Cost,
-    admitted: Admitted,
-    /// Where the requests went that it is paying for.
+    /// Pays for reading, decoding, refusing and answering at this node.
+    local: Bucket,
+    /// The local rate before any earnings.
+    local_base_rate: f64,
+    /// Pays for the requests that are admitted.
+    onward: Bucket,
+    /// The part of the current turn's cost that `onward` has paid.
+    admitted_in_turn: Cost,
+    admitted_in_window: Admitted,
+    /// Where the requests went that `onward` is paying for.
     paths: Paths,
+    /// How long the requests that were last served had waited to be read.
+    waited: Duration,
+    last_charged: Time,
+    last_out_of_credit: Option<Time>,
 }
 
 impl Account {
-    pub fn new(rate: f64, now: Time) -> Account {
+    pub fn new(local_base_rate: f64, now: Time) -> Account {
         Account {
-            rate,
-            unpaid: Cost::ZERO,
-            settled: now,
-            last_charged: now,
-            last_held_back: None,
-            spent: Cost::ZERO,
-            admitted: Admitted::default(),
+            local: Bucket::full(local_base_rate, now),
+            local_base_rate,
+            onward: Bucket::full(BASE_RATE, now),
+            admitted_in_turn: Cost::ZERO,
+            admitted_in_window: Admitted::default(),
             paths: Paths::NONE,
+            waited: Duration::ZERO,
+            last_charged: now,
+            last_out_of_credit: None,
         }
     }
 
-    pub fn next_turn(&mut self, now: Time) -> Turn {
-        self.settle(now);
-        let burst = self.burst();
-        if self.unpaid < burst {
-            return Turn::Limited(burst.saturating_sub(self.unpaid));
+    /// Requests wait for onward credit if they will have it within `longest_wait` of being sent.
+    /// Otherwise they are read anyway, and those that there is no credit for are refused.
+    pub fn next_turn(&mut self, longest_wait: Duration, now: Time) -> Turn {
+        self.refill(now);
+        let is_worth_waiting = self.waited + self.onward.time_in_debt() < longest_wait;
+        let (credit, wait) = (self.local.credit(), self.local.time_in_debt());
+        let (credit, wait) = match is_worth_waiting {
+            true => (credit.min(self.onward.credit()), wait.max(self.onward.time_in_debt())),
+            false => (credit, wait),
+        };
+        if credit > Cost::ZERO { Turn::Limited(credit) } else { Turn::After(wait + LEAST_WAIT) }
+    }
+
+    pub fn credit(&self, now: Time) -> Credit {
+        Credit::Limited {
+            for_work: self.onward.credit(),
+            for_sessions: self.onward.credit_with(SESSION_OVERDRAFT),
+            is_light: self.last_out_of_credit.is_none_or(|at| now.since(at) > HEAVY_FOR),
         }
-        Turn::After(self.unpaid.saturating_sub(burst).time_at(self.rate) + LEAST_WAIT)
     }
 
     /// What a tenant used while nobody else wanted it is not held against it later.
     pub fn forgive(&mut self) {
-        self.unpaid = Cost::ZERO;
+        self.local.forgive();
+        self.onward.forgive();
+        self.last_out_of_credit = None;
     }
 
+    /// Some requests, which had `waited` to be read, have been served.
+    pub fn record(&mut self, admitted: &Admitted, waited: Duration) {
+        self.onward.spend(admitted.cost);
+        self.admitted_in_turn += admitted.cost;
+        self.admitted_in_window.absorb(admitted);
+        self.waited = waited;
+    }
+
+    /// Ends a turn. Its `cost` includes what has been [recorded](Self::record) during it.
     pub fn charge(&mut self, cost: Cost, now: Time) {
-        self.unpaid += cost;
-        self.spent += cost;
+        self.local.spend(cost.saturating_sub(std::mem::take(&mut self.admitted_in_turn)));
         self.last_charged = now;
-        if self.unpaid >= self.burst() {
-            self.last_held_back = Some(now);
+        if self.local.credit().min(self.onward.credit()) == Cost::ZERO {
+            self.last_out_of_credit = Some(now);
         }
-    }
-
-    pub fn record(&mut self, admitted: &Admitted) {
-        self.admitted.absorb(admitted);
     }
 
     /// Ends a window in which the tenant had the cluster to itself. The rate follows its use, so
     /// that it starts from there when another tenant arrives.
     pub fn end_unshared_window(&mut self, length: Duration) {
-        self.rate = self.justified_rate(length);
+        self.onward.rate = self.close_window(length);
         self.forgive();
-        (self.spent, self.admitted, self.paths) = Default::default();
     }
 
     /// Ends a window in which these paths had queues: multiplicative decrease if the tenant has
     /// been using any of them, and otherwise a small step.
     pub fn end_shared_window(&mut self, length: Duration, queued: Paths, floor: f64, now: Time) {
-        self.settle(now);
-        // A large command is answerable for queues until it has been paid for.
-        if self.admitted.cost > Cost::ZERO || self.unpaid == Cost::ZERO {
-            self.paths = self.admitted.paths();
-        }
-        let justified = self.justified_rate(length);
-        self.rate = match self.paths.meets(queued) {
-            true => (self.rate.min(justified) * CUT).max(floor),
-            false => justified.clamp(self.rate / STEP, self.rate * STEP),
+        self.refill(now);
+        let (justified, rate) = (self.close_window(length), self.onward.rate);
+        self.onward.rate = match self.paths.meets(queued) {
+            true => (rate.min(justified) * CUT).max(floor),
+            false => justified.clamp(rate / STEP, rate * STEP),
         };
-        (self.spent, self.admitted) = Default::default();
     }
 
-    pub fn is_paid_up(&mut self, now: Time) -> bool {
-        self.settle(now);
-        self.unpaid == Cost::ZERO
+    /// Whether it has been unused for that long, and owes nothing.
+    pub fn is_dormant(&mut self, span: Duration, now: Time) -> bool {
+        self.refill(now);
+        now.since(self.last_charged) >= span && self.local.is_full() && self.onward.is_full()
     }
 
-    fn justified_rate(&self, window: Duration) -> f64 {
-        let earned = BASE_RATE + self.admitted.cost.cores_over(window) * EARNINGS;
-        (self.spent.cores_over(window) * HEADROOM).clamp(BASE_RATE, earned)
+    /// Returns the onward rate that the window's use justifies.
+    fn close_window(&mut self, length: Duration) -> f64 {
+        let admitted = std::mem::take(&mut self.admitted_in_window);
+        // A large command is answerable for queues until it has been paid for.
+        if admitted.cost > Cost::ZERO || self.onward.is_full() {
+            self.paths = admitted.paths();
+        }
+        let used = admitted.cost.cores_over(length);
+        self.local.rate = self.local_base_rate + used * EARNINGS;
+        (used * HEADROOM).max(BASE_RATE)
     }
 
-    fn burst(&self) -> Cost {
-        Cost::of(self.rate, BURST_TIME).max(LEAST_BURST)
-    }
-
-    fn settle(&mut self, now: Time) {
-        let owed = self.unpaid.min(Cost::of(self.rate, LONGEST_DEBT));
-        self.unpaid = owed.saturating_sub(Cost::of(self.rate, now.since(self.settled)));
-        self.settled = now;
+    fn refill(&mut self, now: Time) {
+        self.local.refill(now);
+        self.onward.refill(now);
     }
 }

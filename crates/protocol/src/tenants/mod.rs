@@ -1,9 +1,10 @@
 //! Charges each tenant for what it causes, and says when it must wait.
 //!
 //! A tenant is the principal of a certificate, however many connections it has. At each node it has
-//! one account, a token bucket, which is charged for everything: reads of its sockets, its bytes,
+//! one account, which is charged for everything: reads of its sockets, its bytes,
 //! its requests, the answers that the node gives it, and the work that it sends on to other nodes.
-//! While it is in debt the driver does not read its connections.
+//! While it is in debt the driver does not read its connections. Requests that would wait too long
+//! for that are refused.
 //!
 //! | Node | The tenant's rate |
 //! | --- | --- |
@@ -16,31 +17,33 @@
 
 mod account;
 mod admitted;
+mod bucket;
 mod census;
 mod cost;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use self::account::{Account, BASE_RATE};
+use self::account::Account;
 pub(crate) use self::admitted::{Admitted, Paths};
 use self::census::ActiveTenants;
 pub use self::census::Census;
 pub use self::cost::{Cost, price};
 use crate::access::Credentials;
 use crate::codec::Malformed;
+use crate::frontend::Request;
 use crate::{ConnId, Context, NodeId, Note, Principal, Role, Time};
 
-/// In cores, as are all rates.
+/// What a tenant may cost a node itself, in cores, as are all rates. At a batcher it earns more with
+/// each request that is admitted.
+const BATCHER_RATE: f64 = 0.25;
 const UNBATCHER_RATE: f64 = 0.5;
 const INTERIOR_RATE: f64 = 0.05;
-/// No queue takes a tenant's rate below this, over all batchers together,
-const CLUSTER_FLOOR_RATE: f64 = 0.04;
+/// No queue takes the rate of a tenant's admitted requests below this, over all batchers together,
+const CLUSTER_FLOOR_RATE: f64 = 0.1;
 /// nor below this at any one.
 const BATCHER_FLOOR_RATE: f64 = 0.005;
 
-/// A tenant counts as heavy for this long after it was last held back.
-const HEAVY_FOR: Duration = Duration::from_millis(100);
 /// An account that is paid up is closed after this long without a charge.
 const ACCOUNT_LINGER: Duration = Duration::from_secs(10);
 
@@ -69,9 +72,35 @@ pub struct Served {
 pub(crate) struct Sender {
     pub conn: ConnId,
     pub principal: Principal,
-    /// See [`Tenants::is_light`].
-    pub is_light: bool,
+    /// As it was before any of `admitted`.
+    pub credit: Credit,
     pub admitted: Admitted,
+}
+
+/// How much more a batcher may admit for a tenant.
+#[derive(Clone, Copy)]
+pub(crate) enum Credit {
+    Unlimited,
+    Limited {
+        for_work: Cost,
+        for_sessions: Cost,
+        /// The tenant has been staying within its rate, so it is not the cause of any overload.
+        is_light: bool,
+    },
+}
+
+impl Sender {
+    #[inline]
+    pub fn is_light(&self) -> bool {
+        matches!(self.credit, Credit::Limited { is_light: true, .. })
+    }
+
+    #[inline]
+    pub fn can_pay_for(&self, request: &Request<'_>) -> bool {
+        let Credit::Limited { for_work, for_sessions, .. } = self.credit else { return true };
+        let is_work = matches!(request, Request::Read { .. } | Request::Write { .. });
+        self.admitted.cost < if is_work { for_work } else { for_sessions }
+    }
 }
 
 /// How a node sets its tenants' rates, which follows from its roles.
@@ -86,6 +115,8 @@ pub(crate) struct Tenants {
     accounts: BTreeMap<Principal, Account>,
     active: ActiveTenants,
     window_began: Time,
+    /// How long the requests that are being served have waited to be read.
+    pub waited: Duration,
 }
 
 impl Tenants {
@@ -96,7 +127,7 @@ impl Tenants {
             _ => Policy::Fixed(INTERIOR_RATE),
         };
         let (accounts, active) = Default::default();
-        Tenants { policy, accounts, active, window_began: cx.now }
+        Tenants { policy, accounts, active, window_began: cx.now, waited: Duration::ZERO }
     }
 
     pub fn next_turn(&mut self, tenant: Principal, cx: &mut Context) -> Turn {
@@ -104,7 +135,7 @@ impl Tenants {
             return Turn::Unlimited;
         }
         let (rate, is_limited) = match self.policy {
-            Policy::Adaptive => (BASE_RATE, self.active.has_any_but(tenant, cx.now)),
+            Policy::Adaptive => (BATCHER_RATE, self.active.has_any_but(tenant, cx.now)),
             Policy::Fixed(rate) => (rate, true),
         };
         let account = self.accounts.entry(tenant).or_insert_with(|| Account::new(rate, cx.now));
@@ -112,7 +143,7 @@ impl Tenants {
             account.forgive();
             return Turn::Unlimited;
         }
-        let turn = account.next_turn(cx.now);
+        let turn = account.next_turn(longest_wait(cx), cx.now);
         if let Turn::After(_) = turn {
             cx.note(Note::TenantsHeldBack);
         }
@@ -124,20 +155,16 @@ impl Tenants {
     }
 
     pub fn record(&mut self, tenant: Principal, admitted: &Admitted, now: Time) {
-        if let Some(account) = self.accounts.get_mut(&tenant).filter(|_| admitted.cost > Cost::ZERO)
-        {
-            account.record(admitted);
+        let Some(account) = self.accounts.get_mut(&tenant) else { return };
+        account.record(admitted, self.waited);
+        if admitted.cost > Cost::ZERO {
             self.active.on_admitted(tenant, now);
         }
     }
 
-    /// Whether the tenant shares the cluster and has been staying within its rate. Then it is not
-    /// the cause of any overload.
-    pub fn is_light(&self, tenant: Principal, now: Time) -> bool {
-        self.accounts.get(&tenant).is_some_and(|account| {
-            account.last_held_back.is_none_or(|at| now.since(at) > HEAVY_FOR)
-                && self.active.has_any_but(tenant, now)
-        })
+    pub fn credit(&self, tenant: Principal, now: Time) -> Credit {
+        let account = self.accounts.get(&tenant).filter(|_| self.active.has_any_but(tenant, now));
+        account.map_or(Credit::Unlimited, |account| account.credit(now))
     }
 
     pub fn on_message(&mut self, from: NodeId, message: Census, cx: &mut Context) {
@@ -163,8 +190,7 @@ impl Tenants {
                 self.adapt_rates(queued(cx), cx);
             }
             let now = cx.now;
-            self.accounts
-                .retain(|_, it| now.since(it.last_charged) < ACCOUNT_LINGER || !it.is_paid_up(now));
+            self.accounts.retain(|_, account| !account.is_dormant(ACCOUNT_LINGER, now));
             self.window_began = now;
             cx.due(now + length);
         }
@@ -181,4 +207,10 @@ impl Tenants {
             }
         }
     }
+}
+
+/// How long a request may wait for its tenant's credit. It is well short of the time after which
+/// the client would send it again.
+fn longest_wait(cx: &Context) -> Duration {
+    cx.patience() / 2
 }

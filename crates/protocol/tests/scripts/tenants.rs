@@ -185,6 +185,28 @@ fn a_short_queue_slows_a_tenant_that_shares_the_cluster_and_it_speeds_up_again_a
 }
 
 #[test]
+fn a_tenant_that_offers_far_more_than_its_rate_still_gets_its_rate_and_keeps_its_sessions() {
+    let mut c = cluster(1);
+    let heavy = Caller::connect(&mut c, "b1", HOSTILE, 0);
+    quiet_tenant_writes(&mut c, heavy);
+    let held_back = writes_beside_backlog(&mut c, heavy, 5, 6)[5] as u64;
+
+    c.host("b1").on_client_backlog(Duration::from_secs(1));
+    let before = c.count("b1", Note::WritesAdmitted);
+    let offered = writes_beside_backlog(&mut c, heavy, 5, 1)[0] as u64;
+    let admitted = c.count("b1", Note::WritesAdmitted) - before;
+    assert!(offered > 10 * admitted, "its socket does not drain: {offered}");
+    assert!((held_back / 2..held_back * 2).contains(&admitted), "{admitted} against {held_back}");
+
+    heavy.offer(&mut c, &codec::encode(&heavy.write()).repeat(100));
+    let write = c.write_as(heavy.client, "x");
+    let open = c.request(heavy.client, |tag| Request::OpenSession { tag });
+    c.run_ms(1);
+    let overloaded = Some(Reply::Refused(Refusal::Overloaded));
+    assert!(c.reply(write) == overloaded && c.reply(open) != overloaded);
+}
+
+#[test]
 fn a_queue_at_one_shard_does_not_slow_a_tenant_of_another() {
     let mut c = cluster(2);
     let placement = c.host("b1").cx.membership.placement.clone();

@@ -1,0 +1,139 @@
+//! A client's request at the batcher: it is checked, then queued and priced, or else refused.
+
+use foldhash::HashMap;
+
+use super::pressure::Pressure;
+use super::{Batcher, Client};
+use crate::frontend::{MAX_COMMAND_BYTES, Refusal, Request, Response};
+use crate::tenants::{Credit, Sender};
+use crate::value::{Command, Query};
+use crate::{ConnId, Context, Note, PartitionId, Route, Tag};
+
+impl Batcher {
+    #[inline]
+    pub fn on_request(&mut self, from: &mut Sender, request: Request, cx: &mut Context) {
+        let verdict = match request {
+            _ if !from.can_pay_for(&request) => Err(Refusal::Overloaded),
+            Request::Read { tag, partition, query } => {
+                self.admit_read(from, tag, partition, query, cx)
+            }
+            Request::Write { .. } => self.admit_write(from, &request, cx),
+            Request::OpenSession { .. }
+            | Request::OpenProvisionalSession { .. }
+            | Request::CloseSession { .. }
+            | Request::Renew { .. } => self.admit_upkeep(from, &request, cx),
+            _ => Err(Refusal::Invalid),
+        };
+        if let Err(why) = verdict
+            && let Some(tag) = request.tag()
+        {
+            cx.note(Note::RequestsRefused);
+            cx.answer(from.conn, &Response::Refused { tag, why });
+        }
+    }
+
+    /// The pressure from the sender's own socket. A tenant that has a rate is refused by that
+    /// instead: its wait is of its own making, and it must still get what the rate allows.
+    #[inline]
+    fn socket_pressure(&self, from: &Sender) -> Pressure {
+        match from.credit {
+            Credit::Unlimited => self.intake,
+            Credit::Limited { .. } => Pressure::None,
+        }
+    }
+
+    #[inline]
+    fn admit_read(
+        &mut self,
+        from: &mut Sender,
+        tag: Tag,
+        partition: PartitionId,
+        bytes: &[u8],
+        cx: &mut Context,
+    ) -> Result<(), Refusal> {
+        let pressure = self.socket_pressure(from);
+        let Batcher { clients, writes, reads, shards, admission, watches, .. } = self;
+        let client = attached(clients, from.conn)?;
+        check(bytes.len() <= MAX_COMMAND_BYTES)?;
+        let shard = shards.home_of(partition, cx);
+        let pressure = pressure.max(reads.pressure()).max(shards.pressure(shard));
+        let usage = &mut client.usage.reads;
+        admission.reads.admit(usage, partition, bytes.len(), pressure, from.is_light())?;
+        from.admitted.add_read(shard, bytes.len());
+        cx.note(Note::ReadsAdmitted);
+        watches.on_query(bytes, writes, cx);
+        let (principal, reply_to) = (client.principal, client.reply_to(tag));
+        reads.push(shard, &Query { partition, principal, reply_to, bytes }, shards, cx);
+        Ok(())
+    }
+
+    #[inline]
+    fn admit_write(
+        &mut self,
+        from: &mut Sender,
+        request: &Request,
+        cx: &mut Context,
+    ) -> Result<(), Refusal> {
+        let Request::Write { tag, client, seq, floor, route, width, command: bytes } = *request
+        else {
+            unreachable!("only writes come here")
+        };
+        let mut pressure = self.socket_pressure(from);
+        let Batcher { clients, writes, shards, admission, over_budget, .. } = self;
+        let sender = attached(clients, from.conn)?;
+        let (Route::One(first) | Route::Two(first, _)) = route;
+        check(bytes.len() <= MAX_COMMAND_BYTES && route != Route::Two(first, first))?;
+        check((1..=bytes.len().max(1)).contains(&(width as usize)) && floor <= seq)?;
+        let shard = shards.home_of(first, cx);
+        pressure = pressure.max(writes.pressure()).max(shards.pressure(shard));
+        if let Route::Two(_, second) = route {
+            // Otherwise the first partition would be held until the other shard is back.
+            let other = shards.home_of(second, cx);
+            pressure = pressure.max(shards.pressure(other));
+        }
+        let usage = &mut sender.usage.writes;
+        admission.writes.admit(usage, first, bytes.len(), pressure, from.is_light())?;
+        // Even if the write is then refused, since its floor frees results.
+        sender.renew(client, floor, writes, &mut from.admitted, cx);
+        let (principal, reply_to) = (sender.principal, sender.reply_to(tag));
+        let command = Command { reply_to, principal, client, seq, floor, width, bytes };
+        let verdict = over_budget.admit(route, &command, writes, &mut from.admitted, cx);
+        verdict.inspect_err(|_| writes.seal_if_full(shards, cx))?;
+        from.admitted.add_write(route, shard, width, bytes.len());
+        cx.note(Note::WritesAdmitted);
+        writes.push(route, shard, command, shards, cx);
+        Ok(())
+    }
+
+    /// For a request that opens, renews or closes a session.
+    fn admit_upkeep(
+        &mut self,
+        from: &mut Sender,
+        request: &Request,
+        cx: &mut Context,
+    ) -> Result<(), Refusal> {
+        let Batcher { clients, writes, shards, admission, .. } = self;
+        let sender = attached(clients, from.conn)?;
+        let usage = &mut sender.usage.writes;
+        admission.writes.admit_upkeep(usage, writes.pressure(), from.is_light())?;
+        if let Request::Renew { client, floor } = *request {
+            sender.renew(client, floor, writes, &mut from.admitted, cx);
+        } else {
+            let responder = shards.any_replica(cx).ok_or(Refusal::Unavailable)?;
+            writes.push_common(&sender.session_record(request, responder, cx)?);
+            from.admitted.add_broadcast();
+        }
+        writes.seal_if_full(shards, cx);
+        Ok(())
+    }
+}
+
+/// The client, if it has said where its answers go and they can go there.
+#[inline]
+fn attached(clients: &mut HashMap<ConnId, Client>, conn: ConnId) -> Result<&mut Client, Refusal> {
+    clients.get_mut(&conn).filter(|client| client.is_routable).ok_or(Refusal::Unavailable)
+}
+
+fn check(valid: bool) -> Result<(), Refusal> {
+    valid.then_some(()).ok_or(Refusal::Invalid)
+}

@@ -1,0 +1,62 @@
+//! A token bucket that may be overdrawn, since a request's cost is known only once it is served.
+
+use std::time::Duration;
+
+use super::Cost;
+use crate::Time;
+
+/// The bucket holds what its rate earns in this time, and at least `LEAST_BURST`.
+const BURST_TIME: Duration = Duration::from_millis(1);
+const LEAST_BURST: Cost = Cost::from_micros(1000);
+/// Debt beyond this is forgiven, or a tenant's other requests would time out behind one.
+const LONGEST_DEBT: Duration = Duration::from_secs(1);
+
+pub(super) struct Bucket {
+    /// In cores: a rate of 0.25 pays for a quarter of a second of [`Cost`] each second.
+    pub rate: f64,
+    /// What has been spent and the rate has not yet paid for, as of `settled`.
+    unpaid: Cost,
+    settled: Time,
+}
+
+impl Bucket {
+    pub fn full(rate: f64, now: Time) -> Bucket {
+        Bucket { rate, unpaid: Cost::ZERO, settled: now }
+    }
+
+    pub fn refill(&mut self, now: Time) {
+        let owed = self.unpaid.min(Cost::of(self.rate, LONGEST_DEBT));
+        self.unpaid = owed.saturating_sub(Cost::of(self.rate, now.since(self.settled)));
+        self.settled = now;
+    }
+
+    pub fn forgive(&mut self) {
+        self.unpaid = Cost::ZERO;
+    }
+
+    pub fn spend(&mut self, cost: Cost) {
+        self.unpaid += cost;
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.unpaid == Cost::ZERO
+    }
+
+    /// What may be spent now.
+    pub fn credit(&self) -> Cost {
+        self.credit_with(Cost::ZERO)
+    }
+
+    pub fn credit_with(&self, overdraft: Cost) -> Cost {
+        (self.burst() + overdraft).saturating_sub(self.unpaid)
+    }
+
+    /// How long it is until there is credit again.
+    pub fn time_in_debt(&self) -> Duration {
+        self.unpaid.saturating_sub(self.burst()).time_at(self.rate)
+    }
+
+    fn burst(&self) -> Cost {
+        Cost::of(self.rate, BURST_TIME).max(LEAST_BURST)
+    }
+}
