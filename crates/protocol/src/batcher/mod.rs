@@ -190,7 +190,7 @@ impl Batcher {
     /// The paths that have had more of a queue, since the last call, than tenants who share the
     /// cluster should have to wait in.
     pub fn take_queued_paths(&mut self, cx: &Context) -> Paths {
-        let limit = cx.settings.shared_queue_delay;
+        let limit = cx.shared_queue_delay();
         let mut queued = self.shards.queued(limit, cx);
         // A batch may wait at a proxy leader, and again at the acceptors' disks.
         if self.writes.queueing.take_standing_delay() > limit * 2 {
