@@ -299,7 +299,10 @@ impl Requests {
         let (failure, is_final) = match why {
             Refusal::Overloaded => (Failure::Overloaded, !self.options.retry_refusals),
             Refusal::Unavailable => (Failure::Unavailable, !self.options.retry_refusals),
-            Refusal::TooManyResults => (Failure::TooManyResults, !self.options.retry_refusals),
+            Refusal::TooManyResults => {
+                let is_final = !self.options.retry_refusals || pending.kind.has_callers_floor();
+                (Failure::TooManyResults, is_final)
+            }
             Refusal::TooManySessions => (Failure::TooManySessions, !self.options.retry_refusals),
             Refusal::Again => (Failure::Unavailable, false),
             Refusal::Invalid => (Failure::Invalid, true),

@@ -1,7 +1,7 @@
 //! The unfinished requests, found by tag without hashing.
 
 use gridlog_protocol::cache::fetch;
-use gridlog_protocol::frontend::Request;
+use gridlog_protocol::frontend::{NO_FLOOR, Request};
 use gridlog_protocol::{ClientId, PartitionId, Route, Seq, Tag, Time};
 
 use super::backoff::Refusals;
@@ -85,6 +85,15 @@ const _: () = assert!(size_of::<Pending>() == 128);
 /// Stands for all the attempts that are older than the other bits. Nothing clears it, so a refusal
 /// that comes so late leaves the write in doubt, which is never wrong.
 const LONG_AGO: u32 = 1 << 31;
+
+impl Kind {
+    /// Whether it is a write whose caller gave a floor below it. Only that caller can tell when the
+    /// write has become its oldest, and send it with the floor that says so.
+    pub fn has_callers_floor(self) -> bool {
+        let Kind::Write { number: Some(number), .. } = self else { return false };
+        !number.is_own && number.floor != NO_FLOOR && number.floor < number.identity.seq
+    }
+}
 
 impl Window {
     pub fn new(capacity: usize) -> Window {

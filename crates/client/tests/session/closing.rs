@@ -1,8 +1,8 @@
 //! A client gives back what the cluster holds for it, and says so when its tenant holds too much.
 
-use gridlog_client::{Call, Failure};
-use gridlog_protocol::ClientId;
+use gridlog_client::{Call, Failure, Identity};
 use gridlog_protocol::frontend::Refusal;
+use gridlog_protocol::{ClientId, PartitionId, Route, Seq};
 
 use crate::world::{Fate, WRITE, World};
 
@@ -37,6 +37,16 @@ fn a_write_that_is_refused_for_too_many_results_certainly_had_no_effect() {
     let failure = world.call(WRITE).0.unwrap_err();
     assert_eq!((failure, failure.into()), (Failure::TooManyResults, "overloaded"));
     assert!(failure.is_definite() && world.attempts.len() > 10);
+}
+
+#[test]
+fn a_caller_that_gives_its_own_floor_hears_of_the_refusal_at_once_and_can_raise_it() {
+    let mut world = World::new();
+    world.otherwise = Fate::Refused(Refusal::TooManyResults, 1);
+    let (identity, route) =
+        (Identity { client: ClientId(1), seq: Seq(2) }, Route::One(PartitionId(1)));
+    let write = Call::WriteAs { identity, floor: Seq(1), route, width: 1, command: b"command" };
+    assert_eq!((world.call(write).0, world.attempts.len()), (Err(Failure::TooManyResults), 1));
 }
 
 #[test]
