@@ -75,8 +75,10 @@ func New(config Config) (*Client, error) {
 	return c, nil
 }
 
-// Close ends its connections. Leases that have not been released run out.
+// Close ends its session, waiting at most a second for that, and then its connections. Leases that
+// have not been released run out.
 func (c *Client) Close() (err error) {
+	c.closeSession()
 	for _, g := range c.gateways {
 		err = errors.Join(err, g.conn.Close())
 	}

@@ -152,6 +152,29 @@ func TestAWriteWhoseAnswersAreLostRunsOnceHoweverManyOthersPassIt(t *testing.T) 
 	equal(t, must(files.Stat(ctx, file))(t).Version, 2)
 }
 
+func TestWritesGiveTheirFloorAndCloseEndsTheSession(t *testing.T) {
+	c, ctx := start(t), t.Context()
+	var last *pb.Identity
+	var closed uint64
+	record := func(ctx context.Context, method string, request, answer any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		err := invoke(ctx, method, request, answer, conn, options...)
+		switch request := request.(type) {
+		case *pb.SetAttrRequest:
+			last = request.Identity
+		case *pb.CloseSessionRequest:
+			closed = request.Client
+		}
+		return err
+	}
+	files := c.client(grpc.WithUnaryInterceptor(record))
+	for range 3 {
+		must(files.SetAttr(ctx, "/acme", none, always))(t)
+	}
+	equal(t, last.Floor, 3)
+	check(t, files.Close())
+	equal(t, closed, last.Client)
+}
+
 func TestUnknownIsToldFromDidNotHappen(t *testing.T) {
 	c := start(t)
 	first, giveUp := context.WithCancel(t.Context())

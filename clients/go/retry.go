@@ -172,8 +172,11 @@ func write[Q proto.Message, A any](ctx context.Context, c *Client, method rpc[Q,
 		return answer, err
 	}
 	began := time.Now()
-	*field = &pb.Identity{Client: s.id, Seq: seq}
-	answer, err = retry(ctx, c, method, request, true)
+	numbered := func(stub pb.NamespaceClient, ctx context.Context, request Q, options ...grpc.CallOption) (A, error) {
+		*field = c.sessions.identity(s, seq)
+		return method(stub, ctx, request, options...)
+	}
+	answer, err = retry(ctx, c, numbered, request, true)
 	c.sessions.finish(s, seq, began, err)
 	return answer, err
 }

@@ -9,11 +9,16 @@ import (
 	"gridlog/pb"
 )
 
+// Closing a session is a courtesy, since it would expire anyway. So nobody waits longer for it.
+const closeTimeout = time.Second
+
 // A session numbers writes, so that the replicas can tell a repeat.
 type session struct {
 	id, last, remembered uint64
 	unfinished           map[uint64]bool
-	idle                 time.Duration
+	// floor is the lowest unfinished write, or the next one if there is none.
+	floor uint64
+	idle  time.Duration
 	// touched is no later than when the cluster last heard of the session.
 	touched time.Time
 }
@@ -47,6 +52,7 @@ func (c *Client) number(ctx context.Context) (*session, uint64, error) {
 	s := &session{
 		id:         opened.Client,
 		last:       1,
+		floor:      1,
 		remembered: opened.Remembered,
 		unfinished: map[uint64]bool{1: true},
 		idle:       time.Duration(opened.IdleMs) * time.Millisecond,
@@ -75,10 +81,34 @@ func (all *sessions) next() (*session, uint64) {
 	return s, s.last
 }
 
+// identity names an unfinished write, and says which answers the cluster may forget by now.
+func (all *sessions) identity(s *session, seq uint64) *pb.Identity {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return &pb.Identity{Client: s.id, Seq: seq, Floor: s.floor}
+}
+
+// closeSession frees the present session, if there is one. It makes a single attempt.
+func (c *Client) closeSession() {
+	c.sessions.mu.Lock()
+	s := c.sessions.current
+	c.sessions.mu.Unlock()
+	if s == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
+	defer cancel()
+	request := &pb.CloseSessionRequest{Client: s.id}
+	_, _, _ = attempt(ctx, c.gateway(c.turn.Load()), pb.NamespaceClient.CloseSession, request)
+}
+
 func (all *sessions) finish(s *session, seq uint64, began time.Time, err error) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	delete(s.unfinished, seq)
+	for s.floor <= s.last && !s.unfinished[s.floor] {
+		s.floor++
+	}
 	if err == nil && began.After(s.touched) {
 		s.touched = began
 	}

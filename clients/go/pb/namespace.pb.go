@@ -144,7 +144,7 @@ func (x Change_Op) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Op.Descriptor instead.
 func (Change_Op) EnumDescriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{35, 0}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{37, 0}
 }
 
 // Names one write for good: it runs at most once, and a repeat gets the first answer. Never give
@@ -154,7 +154,11 @@ type Identity struct {
 	// From OpenSession.
 	Client uint64 `protobuf:"varint,1,opt,name=client,proto3" json:"client,omitempty"`
 	// From 1.
-	Seq           uint64 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	Seq uint64 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	// The lowest seq for which the caller still wants an answer, so at most `seq`. Lower ones are
+	// forgotten, and never run from now on. It is no part of the write's name, and should be brought
+	// up to date for each attempt. Without it, the cluster keeps the newest `remembered` answers.
+	Floor         uint64 `protobuf:"varint,3,opt,name=floor,proto3" json:"floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -199,6 +203,13 @@ func (x *Identity) GetClient() uint64 {
 func (x *Identity) GetSeq() uint64 {
 	if x != nil {
 		return x.Seq
+	}
+	return 0
+}
+
+func (x *Identity) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
 	}
 	return 0
 }
@@ -301,6 +312,86 @@ func (x *OpenSessionResponse) GetRemembered() uint64 {
 	return 0
 }
 
+type CloseSessionRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Client        uint64                 `protobuf:"varint,1,opt,name=client,proto3" json:"client,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CloseSessionRequest) Reset() {
+	*x = CloseSessionRequest{}
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CloseSessionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CloseSessionRequest) ProtoMessage() {}
+
+func (x *CloseSessionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CloseSessionRequest.ProtoReflect.Descriptor instead.
+func (*CloseSessionRequest) Descriptor() ([]byte, []int) {
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CloseSessionRequest) GetClient() uint64 {
+	if x != nil {
+		return x.Client
+	}
+	return 0
+}
+
+type CloseSessionResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CloseSessionResponse) Reset() {
+	*x = CloseSessionResponse{}
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CloseSessionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CloseSessionResponse) ProtoMessage() {}
+
+func (x *CloseSessionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CloseSessionResponse.ProtoReflect.Descriptor instead.
+func (*CloseSessionResponse) Descriptor() ([]byte, []int) {
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{4}
+}
+
 type Attributes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  Kind                   `protobuf:"varint,1,opt,name=kind,proto3,enum=gridlog.v1.Kind" json:"kind,omitempty"`
@@ -319,7 +410,7 @@ type Attributes struct {
 
 func (x *Attributes) Reset() {
 	*x = Attributes{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[3]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -331,7 +422,7 @@ func (x *Attributes) String() string {
 func (*Attributes) ProtoMessage() {}
 
 func (x *Attributes) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[3]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -344,7 +435,7 @@ func (x *Attributes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attributes.ProtoReflect.Descriptor instead.
 func (*Attributes) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{3}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Attributes) GetKind() Kind {
@@ -413,7 +504,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[4]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -425,7 +516,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[4]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -438,7 +529,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{4}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Lease) GetToken() uint64 {
@@ -467,7 +558,7 @@ type MkdirRequest struct {
 
 func (x *MkdirRequest) Reset() {
 	*x = MkdirRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[5]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +570,7 @@ func (x *MkdirRequest) String() string {
 func (*MkdirRequest) ProtoMessage() {}
 
 func (x *MkdirRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[5]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +583,7 @@ func (x *MkdirRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MkdirRequest.ProtoReflect.Descriptor instead.
 func (*MkdirRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{5}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MkdirRequest) GetIdentity() *Identity {
@@ -532,7 +623,7 @@ type MkdirResponse struct {
 
 func (x *MkdirResponse) Reset() {
 	*x = MkdirResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[6]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +635,7 @@ func (x *MkdirResponse) String() string {
 func (*MkdirResponse) ProtoMessage() {}
 
 func (x *MkdirResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[6]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +648,7 @@ func (x *MkdirResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MkdirResponse.ProtoReflect.Descriptor instead.
 func (*MkdirResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{6}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MkdirResponse) GetId() uint64 {
@@ -580,7 +671,7 @@ type CreateRequest struct {
 
 func (x *CreateRequest) Reset() {
 	*x = CreateRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[7]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +683,7 @@ func (x *CreateRequest) String() string {
 func (*CreateRequest) ProtoMessage() {}
 
 func (x *CreateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[7]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +696,7 @@ func (x *CreateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateRequest.ProtoReflect.Descriptor instead.
 func (*CreateRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{7}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CreateRequest) GetIdentity() *Identity {
@@ -652,7 +743,7 @@ type CreateResponse struct {
 
 func (x *CreateResponse) Reset() {
 	*x = CreateResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[8]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +755,7 @@ func (x *CreateResponse) String() string {
 func (*CreateResponse) ProtoMessage() {}
 
 func (x *CreateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[8]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +768,7 @@ func (x *CreateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateResponse.ProtoReflect.Descriptor instead.
 func (*CreateResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{8}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CreateResponse) GetId() uint64 {
@@ -703,7 +794,7 @@ type SetAttrRequest struct {
 
 func (x *SetAttrRequest) Reset() {
 	*x = SetAttrRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[9]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +806,7 @@ func (x *SetAttrRequest) String() string {
 func (*SetAttrRequest) ProtoMessage() {}
 
 func (x *SetAttrRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[9]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +819,7 @@ func (x *SetAttrRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttrRequest.ProtoReflect.Descriptor instead.
 func (*SetAttrRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{9}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetAttrRequest) GetIdentity() *Identity {
@@ -789,7 +880,7 @@ type SetAttrResponse struct {
 
 func (x *SetAttrResponse) Reset() {
 	*x = SetAttrResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[10]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +892,7 @@ func (x *SetAttrResponse) String() string {
 func (*SetAttrResponse) ProtoMessage() {}
 
 func (x *SetAttrResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[10]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +905,7 @@ func (x *SetAttrResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttrResponse.ProtoReflect.Descriptor instead.
 func (*SetAttrResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{10}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetAttrResponse) GetVersion() uint64 {
@@ -836,7 +927,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[11]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +939,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[11]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +952,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{11}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DeleteRequest) GetIdentity() *Identity {
@@ -900,7 +991,7 @@ type DeleteResponse struct {
 
 func (x *DeleteResponse) Reset() {
 	*x = DeleteResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[12]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +1003,7 @@ func (x *DeleteResponse) String() string {
 func (*DeleteResponse) ProtoMessage() {}
 
 func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[12]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +1016,7 @@ func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteResponse.ProtoReflect.Descriptor instead.
 func (*DeleteResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{12}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{14}
 }
 
 type RenameRequest struct {
@@ -944,7 +1035,7 @@ type RenameRequest struct {
 
 func (x *RenameRequest) Reset() {
 	*x = RenameRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[13]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1047,7 @@ func (x *RenameRequest) String() string {
 func (*RenameRequest) ProtoMessage() {}
 
 func (x *RenameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[13]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1060,7 @@ func (x *RenameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenameRequest.ProtoReflect.Descriptor instead.
 func (*RenameRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{13}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RenameRequest) GetIdentity() *Identity {
@@ -1022,7 +1113,7 @@ type RenameResponse struct {
 
 func (x *RenameResponse) Reset() {
 	*x = RenameResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[14]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1125,7 @@ func (x *RenameResponse) String() string {
 func (*RenameResponse) ProtoMessage() {}
 
 func (x *RenameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[14]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1138,7 @@ func (x *RenameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenameResponse.ProtoReflect.Descriptor instead.
 func (*RenameResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{14}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{16}
 }
 
 type ImportRequest struct {
@@ -1063,7 +1154,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[15]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1166,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[15]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1179,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{15}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ImportRequest) GetIdentity() *Identity {
@@ -1128,7 +1219,7 @@ type NewEntry struct {
 
 func (x *NewEntry) Reset() {
 	*x = NewEntry{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[16]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1231,7 @@ func (x *NewEntry) String() string {
 func (*NewEntry) ProtoMessage() {}
 
 func (x *NewEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[16]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1244,7 @@ func (x *NewEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewEntry.ProtoReflect.Descriptor instead.
 func (*NewEntry) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{16}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NewEntry) GetDirectory() string {
@@ -1217,7 +1308,7 @@ type ImportResponse struct {
 
 func (x *ImportResponse) Reset() {
 	*x = ImportResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[17]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1320,7 @@ func (x *ImportResponse) String() string {
 func (*ImportResponse) ProtoMessage() {}
 
 func (x *ImportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[17]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1333,7 @@ func (x *ImportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportResponse.ProtoReflect.Descriptor instead.
 func (*ImportResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{17}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ImportResponse) GetCreated() uint32 {
@@ -1275,7 +1366,7 @@ type StatRequest struct {
 
 func (x *StatRequest) Reset() {
 	*x = StatRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[18]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1378,7 @@ func (x *StatRequest) String() string {
 func (*StatRequest) ProtoMessage() {}
 
 func (x *StatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[18]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1391,7 @@ func (x *StatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatRequest.ProtoReflect.Descriptor instead.
 func (*StatRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{18}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StatRequest) GetPath() string {
@@ -1319,7 +1410,7 @@ type StatResponse struct {
 
 func (x *StatResponse) Reset() {
 	*x = StatResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[19]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1422,7 @@ func (x *StatResponse) String() string {
 func (*StatResponse) ProtoMessage() {}
 
 func (x *StatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[19]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1435,7 @@ func (x *StatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatResponse.ProtoReflect.Descriptor instead.
 func (*StatResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{19}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StatResponse) GetAttributes() *Attributes {
@@ -1367,7 +1458,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[20]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1470,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[20]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1483,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{20}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListRequest) GetPath() string {
@@ -1426,7 +1517,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[21]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1529,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[21]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1542,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{21}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListResponse) GetEntries() []*Entry {
@@ -1478,7 +1569,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[22]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1581,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[22]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1594,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{22}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Entry) GetName() string {
@@ -1531,7 +1622,7 @@ type LeaseAcquireRequest struct {
 
 func (x *LeaseAcquireRequest) Reset() {
 	*x = LeaseAcquireRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[23]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1634,7 @@ func (x *LeaseAcquireRequest) String() string {
 func (*LeaseAcquireRequest) ProtoMessage() {}
 
 func (x *LeaseAcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[23]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1647,7 @@ func (x *LeaseAcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseAcquireRequest.ProtoReflect.Descriptor instead.
 func (*LeaseAcquireRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{23}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LeaseAcquireRequest) GetIdentity() *Identity {
@@ -1590,7 +1681,7 @@ type LeaseAcquireResponse struct {
 
 func (x *LeaseAcquireResponse) Reset() {
 	*x = LeaseAcquireResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[24]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1693,7 @@ func (x *LeaseAcquireResponse) String() string {
 func (*LeaseAcquireResponse) ProtoMessage() {}
 
 func (x *LeaseAcquireResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[24]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1706,7 @@ func (x *LeaseAcquireResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseAcquireResponse.ProtoReflect.Descriptor instead.
 func (*LeaseAcquireResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{24}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LeaseAcquireResponse) GetToken() uint64 {
@@ -1638,7 +1729,7 @@ type LeaseRenewRequest struct {
 
 func (x *LeaseRenewRequest) Reset() {
 	*x = LeaseRenewRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[25]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1741,7 @@ func (x *LeaseRenewRequest) String() string {
 func (*LeaseRenewRequest) ProtoMessage() {}
 
 func (x *LeaseRenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[25]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1754,7 @@ func (x *LeaseRenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRenewRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRenewRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{25}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LeaseRenewRequest) GetIdentity() *Identity {
@@ -1702,7 +1793,7 @@ type LeaseRenewResponse struct {
 
 func (x *LeaseRenewResponse) Reset() {
 	*x = LeaseRenewResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[26]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +1805,7 @@ func (x *LeaseRenewResponse) String() string {
 func (*LeaseRenewResponse) ProtoMessage() {}
 
 func (x *LeaseRenewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[26]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,7 +1818,7 @@ func (x *LeaseRenewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRenewResponse.ProtoReflect.Descriptor instead.
 func (*LeaseRenewResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{26}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{28}
 }
 
 type LeaseReleaseRequest struct {
@@ -1741,7 +1832,7 @@ type LeaseReleaseRequest struct {
 
 func (x *LeaseReleaseRequest) Reset() {
 	*x = LeaseReleaseRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[27]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +1844,7 @@ func (x *LeaseReleaseRequest) String() string {
 func (*LeaseReleaseRequest) ProtoMessage() {}
 
 func (x *LeaseReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[27]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +1857,7 @@ func (x *LeaseReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseReleaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{27}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LeaseReleaseRequest) GetIdentity() *Identity {
@@ -1798,7 +1889,7 @@ type LeaseReleaseResponse struct {
 
 func (x *LeaseReleaseResponse) Reset() {
 	*x = LeaseReleaseResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[28]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +1901,7 @@ func (x *LeaseReleaseResponse) String() string {
 func (*LeaseReleaseResponse) ProtoMessage() {}
 
 func (x *LeaseReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[28]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +1914,7 @@ func (x *LeaseReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseReleaseResponse.ProtoReflect.Descriptor instead.
 func (*LeaseReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{28}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{30}
 }
 
 type QuotaSetRequest struct {
@@ -1838,7 +1929,7 @@ type QuotaSetRequest struct {
 
 func (x *QuotaSetRequest) Reset() {
 	*x = QuotaSetRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[29]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +1941,7 @@ func (x *QuotaSetRequest) String() string {
 func (*QuotaSetRequest) ProtoMessage() {}
 
 func (x *QuotaSetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[29]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +1954,7 @@ func (x *QuotaSetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaSetRequest.ProtoReflect.Descriptor instead.
 func (*QuotaSetRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{29}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *QuotaSetRequest) GetIdentity() *Identity {
@@ -1902,7 +1993,7 @@ type QuotaSetResponse struct {
 
 func (x *QuotaSetResponse) Reset() {
 	*x = QuotaSetResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[30]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +2005,7 @@ func (x *QuotaSetResponse) String() string {
 func (*QuotaSetResponse) ProtoMessage() {}
 
 func (x *QuotaSetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[30]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +2018,7 @@ func (x *QuotaSetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaSetResponse.ProtoReflect.Descriptor instead.
 func (*QuotaSetResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{30}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{32}
 }
 
 type QuotaGetRequest struct {
@@ -1939,7 +2030,7 @@ type QuotaGetRequest struct {
 
 func (x *QuotaGetRequest) Reset() {
 	*x = QuotaGetRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[31]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1951,7 +2042,7 @@ func (x *QuotaGetRequest) String() string {
 func (*QuotaGetRequest) ProtoMessage() {}
 
 func (x *QuotaGetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[31]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2055,7 @@ func (x *QuotaGetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaGetRequest.ProtoReflect.Descriptor instead.
 func (*QuotaGetRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{31}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *QuotaGetRequest) GetPath() string {
@@ -1986,7 +2077,7 @@ type QuotaGetResponse struct {
 
 func (x *QuotaGetResponse) Reset() {
 	*x = QuotaGetResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[32]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +2089,7 @@ func (x *QuotaGetResponse) String() string {
 func (*QuotaGetResponse) ProtoMessage() {}
 
 func (x *QuotaGetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[32]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +2102,7 @@ func (x *QuotaGetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaGetResponse.ProtoReflect.Descriptor instead.
 func (*QuotaGetResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{32}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *QuotaGetResponse) GetNames() uint64 {
@@ -2054,7 +2145,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[33]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2157,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[33]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2170,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{33}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WatchRequest) GetPath() string {
@@ -2108,7 +2199,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[34]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2120,7 +2211,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[34]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2133,7 +2224,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{34}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *WatchResponse) GetChanges() []*Change {
@@ -2174,7 +2265,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[35]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2277,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[35]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2290,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{35}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Change) GetPosition() uint64 {
@@ -2298,17 +2389,21 @@ var File_gridlog_v1_namespace_proto protoreflect.FileDescriptor
 const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"\n" +
 	"\x1agridlog/v1/namespace.proto\x12\n" +
-	"gridlog.v1\"4\n" +
+	"gridlog.v1\"J\n" +
 	"\bIdentity\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x04R\x06client\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\x14\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x14\n" +
+	"\x05floor\x18\x03 \x01(\x04R\x05floor\"\x14\n" +
 	"\x12OpenSessionRequest\"f\n" +
 	"\x13OpenSessionResponse\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x04R\x06client\x12\x17\n" +
 	"\aidle_ms\x18\x02 \x01(\x04R\x06idleMs\x12\x1e\n" +
 	"\n" +
 	"remembered\x18\x03 \x01(\x04R\n" +
-	"remembered\"\xde\x01\n" +
+	"remembered\"-\n" +
+	"\x13CloseSessionRequest\x12\x16\n" +
+	"\x06client\x18\x01 \x01(\x04R\x06client\"\x16\n" +
+	"\x14CloseSessionResponse\"\xde\x01\n" +
 	"\n" +
 	"Attributes\x12$\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x10.gridlog.v1.KindR\x04kind\x12\x0e\n" +
@@ -2496,9 +2591,10 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tKIND_FILE\x10\x01\x12\x12\n" +
-	"\x0eKIND_DIRECTORY\x10\x022\x98\b\n" +
+	"\x0eKIND_DIRECTORY\x10\x022\xeb\b\n" +
 	"\tNamespace\x12N\n" +
-	"\vOpenSession\x12\x1e.gridlog.v1.OpenSessionRequest\x1a\x1f.gridlog.v1.OpenSessionResponse\x12<\n" +
+	"\vOpenSession\x12\x1e.gridlog.v1.OpenSessionRequest\x1a\x1f.gridlog.v1.OpenSessionResponse\x12Q\n" +
+	"\fCloseSession\x12\x1f.gridlog.v1.CloseSessionRequest\x1a .gridlog.v1.CloseSessionResponse\x12<\n" +
 	"\x05Mkdir\x12\x18.gridlog.v1.MkdirRequest\x1a\x19.gridlog.v1.MkdirResponse\x12?\n" +
 	"\x06Create\x12\x19.gridlog.v1.CreateRequest\x1a\x1a.gridlog.v1.CreateResponse\x12B\n" +
 	"\aSetAttr\x12\x1a.gridlog.v1.SetAttrRequest\x1a\x1b.gridlog.v1.SetAttrResponse\x12?\n" +
@@ -2529,99 +2625,103 @@ func file_gridlog_v1_namespace_proto_rawDescGZIP() []byte {
 }
 
 var file_gridlog_v1_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_gridlog_v1_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_gridlog_v1_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_gridlog_v1_namespace_proto_goTypes = []any{
 	(Kind)(0),                    // 0: gridlog.v1.Kind
 	(Change_Op)(0),               // 1: gridlog.v1.Change.Op
 	(*Identity)(nil),             // 2: gridlog.v1.Identity
 	(*OpenSessionRequest)(nil),   // 3: gridlog.v1.OpenSessionRequest
 	(*OpenSessionResponse)(nil),  // 4: gridlog.v1.OpenSessionResponse
-	(*Attributes)(nil),           // 5: gridlog.v1.Attributes
-	(*Lease)(nil),                // 6: gridlog.v1.Lease
-	(*MkdirRequest)(nil),         // 7: gridlog.v1.MkdirRequest
-	(*MkdirResponse)(nil),        // 8: gridlog.v1.MkdirResponse
-	(*CreateRequest)(nil),        // 9: gridlog.v1.CreateRequest
-	(*CreateResponse)(nil),       // 10: gridlog.v1.CreateResponse
-	(*SetAttrRequest)(nil),       // 11: gridlog.v1.SetAttrRequest
-	(*SetAttrResponse)(nil),      // 12: gridlog.v1.SetAttrResponse
-	(*DeleteRequest)(nil),        // 13: gridlog.v1.DeleteRequest
-	(*DeleteResponse)(nil),       // 14: gridlog.v1.DeleteResponse
-	(*RenameRequest)(nil),        // 15: gridlog.v1.RenameRequest
-	(*RenameResponse)(nil),       // 16: gridlog.v1.RenameResponse
-	(*ImportRequest)(nil),        // 17: gridlog.v1.ImportRequest
-	(*NewEntry)(nil),             // 18: gridlog.v1.NewEntry
-	(*ImportResponse)(nil),       // 19: gridlog.v1.ImportResponse
-	(*StatRequest)(nil),          // 20: gridlog.v1.StatRequest
-	(*StatResponse)(nil),         // 21: gridlog.v1.StatResponse
-	(*ListRequest)(nil),          // 22: gridlog.v1.ListRequest
-	(*ListResponse)(nil),         // 23: gridlog.v1.ListResponse
-	(*Entry)(nil),                // 24: gridlog.v1.Entry
-	(*LeaseAcquireRequest)(nil),  // 25: gridlog.v1.LeaseAcquireRequest
-	(*LeaseAcquireResponse)(nil), // 26: gridlog.v1.LeaseAcquireResponse
-	(*LeaseRenewRequest)(nil),    // 27: gridlog.v1.LeaseRenewRequest
-	(*LeaseRenewResponse)(nil),   // 28: gridlog.v1.LeaseRenewResponse
-	(*LeaseReleaseRequest)(nil),  // 29: gridlog.v1.LeaseReleaseRequest
-	(*LeaseReleaseResponse)(nil), // 30: gridlog.v1.LeaseReleaseResponse
-	(*QuotaSetRequest)(nil),      // 31: gridlog.v1.QuotaSetRequest
-	(*QuotaSetResponse)(nil),     // 32: gridlog.v1.QuotaSetResponse
-	(*QuotaGetRequest)(nil),      // 33: gridlog.v1.QuotaGetRequest
-	(*QuotaGetResponse)(nil),     // 34: gridlog.v1.QuotaGetResponse
-	(*WatchRequest)(nil),         // 35: gridlog.v1.WatchRequest
-	(*WatchResponse)(nil),        // 36: gridlog.v1.WatchResponse
-	(*Change)(nil),               // 37: gridlog.v1.Change
+	(*CloseSessionRequest)(nil),  // 5: gridlog.v1.CloseSessionRequest
+	(*CloseSessionResponse)(nil), // 6: gridlog.v1.CloseSessionResponse
+	(*Attributes)(nil),           // 7: gridlog.v1.Attributes
+	(*Lease)(nil),                // 8: gridlog.v1.Lease
+	(*MkdirRequest)(nil),         // 9: gridlog.v1.MkdirRequest
+	(*MkdirResponse)(nil),        // 10: gridlog.v1.MkdirResponse
+	(*CreateRequest)(nil),        // 11: gridlog.v1.CreateRequest
+	(*CreateResponse)(nil),       // 12: gridlog.v1.CreateResponse
+	(*SetAttrRequest)(nil),       // 13: gridlog.v1.SetAttrRequest
+	(*SetAttrResponse)(nil),      // 14: gridlog.v1.SetAttrResponse
+	(*DeleteRequest)(nil),        // 15: gridlog.v1.DeleteRequest
+	(*DeleteResponse)(nil),       // 16: gridlog.v1.DeleteResponse
+	(*RenameRequest)(nil),        // 17: gridlog.v1.RenameRequest
+	(*RenameResponse)(nil),       // 18: gridlog.v1.RenameResponse
+	(*ImportRequest)(nil),        // 19: gridlog.v1.ImportRequest
+	(*NewEntry)(nil),             // 20: gridlog.v1.NewEntry
+	(*ImportResponse)(nil),       // 21: gridlog.v1.ImportResponse
+	(*StatRequest)(nil),          // 22: gridlog.v1.StatRequest
+	(*StatResponse)(nil),         // 23: gridlog.v1.StatResponse
+	(*ListRequest)(nil),          // 24: gridlog.v1.ListRequest
+	(*ListResponse)(nil),         // 25: gridlog.v1.ListResponse
+	(*Entry)(nil),                // 26: gridlog.v1.Entry
+	(*LeaseAcquireRequest)(nil),  // 27: gridlog.v1.LeaseAcquireRequest
+	(*LeaseAcquireResponse)(nil), // 28: gridlog.v1.LeaseAcquireResponse
+	(*LeaseRenewRequest)(nil),    // 29: gridlog.v1.LeaseRenewRequest
+	(*LeaseRenewResponse)(nil),   // 30: gridlog.v1.LeaseRenewResponse
+	(*LeaseReleaseRequest)(nil),  // 31: gridlog.v1.LeaseReleaseRequest
+	(*LeaseReleaseResponse)(nil), // 32: gridlog.v1.LeaseReleaseResponse
+	(*QuotaSetRequest)(nil),      // 33: gridlog.v1.QuotaSetRequest
+	(*QuotaSetResponse)(nil),     // 34: gridlog.v1.QuotaSetResponse
+	(*QuotaGetRequest)(nil),      // 35: gridlog.v1.QuotaGetRequest
+	(*QuotaGetResponse)(nil),     // 36: gridlog.v1.QuotaGetResponse
+	(*WatchRequest)(nil),         // 37: gridlog.v1.WatchRequest
+	(*WatchResponse)(nil),        // 38: gridlog.v1.WatchResponse
+	(*Change)(nil),               // 39: gridlog.v1.Change
 }
 var file_gridlog_v1_namespace_proto_depIdxs = []int32{
 	0,  // 0: gridlog.v1.Attributes.kind:type_name -> gridlog.v1.Kind
-	6,  // 1: gridlog.v1.Attributes.lease:type_name -> gridlog.v1.Lease
+	8,  // 1: gridlog.v1.Attributes.lease:type_name -> gridlog.v1.Lease
 	2,  // 2: gridlog.v1.MkdirRequest.identity:type_name -> gridlog.v1.Identity
 	2,  // 3: gridlog.v1.CreateRequest.identity:type_name -> gridlog.v1.Identity
 	2,  // 4: gridlog.v1.SetAttrRequest.identity:type_name -> gridlog.v1.Identity
 	2,  // 5: gridlog.v1.DeleteRequest.identity:type_name -> gridlog.v1.Identity
 	2,  // 6: gridlog.v1.RenameRequest.identity:type_name -> gridlog.v1.Identity
 	2,  // 7: gridlog.v1.ImportRequest.identity:type_name -> gridlog.v1.Identity
-	18, // 8: gridlog.v1.ImportRequest.entries:type_name -> gridlog.v1.NewEntry
+	20, // 8: gridlog.v1.ImportRequest.entries:type_name -> gridlog.v1.NewEntry
 	0,  // 9: gridlog.v1.NewEntry.kind:type_name -> gridlog.v1.Kind
-	5,  // 10: gridlog.v1.StatResponse.attributes:type_name -> gridlog.v1.Attributes
-	24, // 11: gridlog.v1.ListResponse.entries:type_name -> gridlog.v1.Entry
-	5,  // 12: gridlog.v1.Entry.attributes:type_name -> gridlog.v1.Attributes
+	7,  // 10: gridlog.v1.StatResponse.attributes:type_name -> gridlog.v1.Attributes
+	26, // 11: gridlog.v1.ListResponse.entries:type_name -> gridlog.v1.Entry
+	7,  // 12: gridlog.v1.Entry.attributes:type_name -> gridlog.v1.Attributes
 	2,  // 13: gridlog.v1.LeaseAcquireRequest.identity:type_name -> gridlog.v1.Identity
 	2,  // 14: gridlog.v1.LeaseRenewRequest.identity:type_name -> gridlog.v1.Identity
 	2,  // 15: gridlog.v1.LeaseReleaseRequest.identity:type_name -> gridlog.v1.Identity
 	2,  // 16: gridlog.v1.QuotaSetRequest.identity:type_name -> gridlog.v1.Identity
-	37, // 17: gridlog.v1.WatchResponse.changes:type_name -> gridlog.v1.Change
+	39, // 17: gridlog.v1.WatchResponse.changes:type_name -> gridlog.v1.Change
 	1,  // 18: gridlog.v1.Change.op:type_name -> gridlog.v1.Change.Op
 	3,  // 19: gridlog.v1.Namespace.OpenSession:input_type -> gridlog.v1.OpenSessionRequest
-	7,  // 20: gridlog.v1.Namespace.Mkdir:input_type -> gridlog.v1.MkdirRequest
-	9,  // 21: gridlog.v1.Namespace.Create:input_type -> gridlog.v1.CreateRequest
-	11, // 22: gridlog.v1.Namespace.SetAttr:input_type -> gridlog.v1.SetAttrRequest
-	13, // 23: gridlog.v1.Namespace.Delete:input_type -> gridlog.v1.DeleteRequest
-	15, // 24: gridlog.v1.Namespace.Rename:input_type -> gridlog.v1.RenameRequest
-	17, // 25: gridlog.v1.Namespace.Import:input_type -> gridlog.v1.ImportRequest
-	20, // 26: gridlog.v1.Namespace.Stat:input_type -> gridlog.v1.StatRequest
-	22, // 27: gridlog.v1.Namespace.List:input_type -> gridlog.v1.ListRequest
-	25, // 28: gridlog.v1.Namespace.LeaseAcquire:input_type -> gridlog.v1.LeaseAcquireRequest
-	27, // 29: gridlog.v1.Namespace.LeaseRenew:input_type -> gridlog.v1.LeaseRenewRequest
-	29, // 30: gridlog.v1.Namespace.LeaseRelease:input_type -> gridlog.v1.LeaseReleaseRequest
-	31, // 31: gridlog.v1.Namespace.QuotaSet:input_type -> gridlog.v1.QuotaSetRequest
-	33, // 32: gridlog.v1.Namespace.QuotaGet:input_type -> gridlog.v1.QuotaGetRequest
-	35, // 33: gridlog.v1.Namespace.Watch:input_type -> gridlog.v1.WatchRequest
-	4,  // 34: gridlog.v1.Namespace.OpenSession:output_type -> gridlog.v1.OpenSessionResponse
-	8,  // 35: gridlog.v1.Namespace.Mkdir:output_type -> gridlog.v1.MkdirResponse
-	10, // 36: gridlog.v1.Namespace.Create:output_type -> gridlog.v1.CreateResponse
-	12, // 37: gridlog.v1.Namespace.SetAttr:output_type -> gridlog.v1.SetAttrResponse
-	14, // 38: gridlog.v1.Namespace.Delete:output_type -> gridlog.v1.DeleteResponse
-	16, // 39: gridlog.v1.Namespace.Rename:output_type -> gridlog.v1.RenameResponse
-	19, // 40: gridlog.v1.Namespace.Import:output_type -> gridlog.v1.ImportResponse
-	21, // 41: gridlog.v1.Namespace.Stat:output_type -> gridlog.v1.StatResponse
-	23, // 42: gridlog.v1.Namespace.List:output_type -> gridlog.v1.ListResponse
-	26, // 43: gridlog.v1.Namespace.LeaseAcquire:output_type -> gridlog.v1.LeaseAcquireResponse
-	28, // 44: gridlog.v1.Namespace.LeaseRenew:output_type -> gridlog.v1.LeaseRenewResponse
-	30, // 45: gridlog.v1.Namespace.LeaseRelease:output_type -> gridlog.v1.LeaseReleaseResponse
-	32, // 46: gridlog.v1.Namespace.QuotaSet:output_type -> gridlog.v1.QuotaSetResponse
-	34, // 47: gridlog.v1.Namespace.QuotaGet:output_type -> gridlog.v1.QuotaGetResponse
-	36, // 48: gridlog.v1.Namespace.Watch:output_type -> gridlog.v1.WatchResponse
-	34, // [34:49] is the sub-list for method output_type
-	19, // [19:34] is the sub-list for method input_type
+	5,  // 20: gridlog.v1.Namespace.CloseSession:input_type -> gridlog.v1.CloseSessionRequest
+	9,  // 21: gridlog.v1.Namespace.Mkdir:input_type -> gridlog.v1.MkdirRequest
+	11, // 22: gridlog.v1.Namespace.Create:input_type -> gridlog.v1.CreateRequest
+	13, // 23: gridlog.v1.Namespace.SetAttr:input_type -> gridlog.v1.SetAttrRequest
+	15, // 24: gridlog.v1.Namespace.Delete:input_type -> gridlog.v1.DeleteRequest
+	17, // 25: gridlog.v1.Namespace.Rename:input_type -> gridlog.v1.RenameRequest
+	19, // 26: gridlog.v1.Namespace.Import:input_type -> gridlog.v1.ImportRequest
+	22, // 27: gridlog.v1.Namespace.Stat:input_type -> gridlog.v1.StatRequest
+	24, // 28: gridlog.v1.Namespace.List:input_type -> gridlog.v1.ListRequest
+	27, // 29: gridlog.v1.Namespace.LeaseAcquire:input_type -> gridlog.v1.LeaseAcquireRequest
+	29, // 30: gridlog.v1.Namespace.LeaseRenew:input_type -> gridlog.v1.LeaseRenewRequest
+	31, // 31: gridlog.v1.Namespace.LeaseRelease:input_type -> gridlog.v1.LeaseReleaseRequest
+	33, // 32: gridlog.v1.Namespace.QuotaSet:input_type -> gridlog.v1.QuotaSetRequest
+	35, // 33: gridlog.v1.Namespace.QuotaGet:input_type -> gridlog.v1.QuotaGetRequest
+	37, // 34: gridlog.v1.Namespace.Watch:input_type -> gridlog.v1.WatchRequest
+	4,  // 35: gridlog.v1.Namespace.OpenSession:output_type -> gridlog.v1.OpenSessionResponse
+	6,  // 36: gridlog.v1.Namespace.CloseSession:output_type -> gridlog.v1.CloseSessionResponse
+	10, // 37: gridlog.v1.Namespace.Mkdir:output_type -> gridlog.v1.MkdirResponse
+	12, // 38: gridlog.v1.Namespace.Create:output_type -> gridlog.v1.CreateResponse
+	14, // 39: gridlog.v1.Namespace.SetAttr:output_type -> gridlog.v1.SetAttrResponse
+	16, // 40: gridlog.v1.Namespace.Delete:output_type -> gridlog.v1.DeleteResponse
+	18, // 41: gridlog.v1.Namespace.Rename:output_type -> gridlog.v1.RenameResponse
+	21, // 42: gridlog.v1.Namespace.Import:output_type -> gridlog.v1.ImportResponse
+	23, // 43: gridlog.v1.Namespace.Stat:output_type -> gridlog.v1.StatResponse
+	25, // 44: gridlog.v1.Namespace.List:output_type -> gridlog.v1.ListResponse
+	28, // 45: gridlog.v1.Namespace.LeaseAcquire:output_type -> gridlog.v1.LeaseAcquireResponse
+	30, // 46: gridlog.v1.Namespace.LeaseRenew:output_type -> gridlog.v1.LeaseRenewResponse
+	32, // 47: gridlog.v1.Namespace.LeaseRelease:output_type -> gridlog.v1.LeaseReleaseResponse
+	34, // 48: gridlog.v1.Namespace.QuotaSet:output_type -> gridlog.v1.QuotaSetResponse
+	36, // 49: gridlog.v1.Namespace.QuotaGet:output_type -> gridlog.v1.QuotaGetResponse
+	38, // 50: gridlog.v1.Namespace.Watch:output_type -> gridlog.v1.WatchResponse
+	35, // [35:51] is the sub-list for method output_type
+	19, // [19:35] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name
 	19, // [19:19] is the sub-list for extension extendee
 	0,  // [0:19] is the sub-list for field type_name
@@ -2632,25 +2732,25 @@ func file_gridlog_v1_namespace_proto_init() {
 	if File_gridlog_v1_namespace_proto != nil {
 		return
 	}
-	file_gridlog_v1_namespace_proto_msgTypes[5].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[7].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[9].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[11].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[13].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[16].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[20].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[25].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[29].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[32].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[33].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[15].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[18].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[22].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[27].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[31].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[34].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[35].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gridlog_v1_namespace_proto_rawDesc), len(file_gridlog_v1_namespace_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   36,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Namespace_OpenSession_FullMethodName  = "/gridlog.v1.Namespace/OpenSession"
+	Namespace_CloseSession_FullMethodName = "/gridlog.v1.Namespace/CloseSession"
 	Namespace_Mkdir_FullMethodName        = "/gridlog.v1.Namespace/Mkdir"
 	Namespace_Create_FullMethodName       = "/gridlog.v1.Namespace/Create"
 	Namespace_SetAttr_FullMethodName      = "/gridlog.v1.Namespace/SetAttr"
@@ -57,6 +58,9 @@ const (
 type NamespaceClient interface {
 	// Opens a session, under which a write can be repeated through any gateway.
 	OpenSession(ctx context.Context, in *OpenSessionRequest, opts ...grpc.CallOption) (*OpenSessionResponse, error)
+	// Ends a session, and frees what the cluster keeps for it. None of its writes runs afterwards.
+	// Closing a session that has already ended succeeds.
+	CloseSession(ctx context.Context, in *CloseSessionRequest, opts ...grpc.CallOption) (*CloseSessionResponse, error)
 	// At the top level this makes a volume.
 	Mkdir(ctx context.Context, in *MkdirRequest, opts ...grpc.CallOption) (*MkdirResponse, error)
 	Create(ctx context.Context, in *CreateRequest, opts ...grpc.CallOption) (*CreateResponse, error)
@@ -95,6 +99,16 @@ func (c *namespaceClient) OpenSession(ctx context.Context, in *OpenSessionReques
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(OpenSessionResponse)
 	err := c.cc.Invoke(ctx, Namespace_OpenSession_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *namespaceClient) CloseSession(ctx context.Context, in *CloseSessionRequest, opts ...grpc.CallOption) (*CloseSessionResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CloseSessionResponse)
+	err := c.cc.Invoke(ctx, Namespace_CloseSession_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -268,6 +282,9 @@ type Namespace_WatchClient = grpc.ServerStreamingClient[WatchResponse]
 type NamespaceServer interface {
 	// Opens a session, under which a write can be repeated through any gateway.
 	OpenSession(context.Context, *OpenSessionRequest) (*OpenSessionResponse, error)
+	// Ends a session, and frees what the cluster keeps for it. None of its writes runs afterwards.
+	// Closing a session that has already ended succeeds.
+	CloseSession(context.Context, *CloseSessionRequest) (*CloseSessionResponse, error)
 	// At the top level this makes a volume.
 	Mkdir(context.Context, *MkdirRequest) (*MkdirResponse, error)
 	Create(context.Context, *CreateRequest) (*CreateResponse, error)
@@ -304,6 +321,9 @@ type UnimplementedNamespaceServer struct{}
 
 func (UnimplementedNamespaceServer) OpenSession(context.Context, *OpenSessionRequest) (*OpenSessionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method OpenSession not implemented")
+}
+func (UnimplementedNamespaceServer) CloseSession(context.Context, *CloseSessionRequest) (*CloseSessionResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CloseSession not implemented")
 }
 func (UnimplementedNamespaceServer) Mkdir(context.Context, *MkdirRequest) (*MkdirResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Mkdir not implemented")
@@ -382,6 +402,24 @@ func _Namespace_OpenSession_Handler(srv interface{}, ctx context.Context, dec fu
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(NamespaceServer).OpenSession(ctx, req.(*OpenSessionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Namespace_CloseSession_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CloseSessionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(NamespaceServer).CloseSession(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Namespace_CloseSession_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(NamespaceServer).CloseSession(ctx, req.(*CloseSessionRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -641,6 +679,10 @@ var Namespace_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "OpenSession",
 			Handler:    _Namespace_OpenSession_Handler,
+		},
+		{
+			MethodName: "CloseSession",
+			Handler:    _Namespace_CloseSession_Handler,
 		},
 		{
 			MethodName: "Mkdir",

@@ -2,7 +2,7 @@
 
 import random
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -131,11 +131,20 @@ class Gateways:
         if gateway is self.current():
             self._current = (self._all.index(gateway) + 1) % len(self._all)
 
-    def call(self, method: str, request, deadline: float, *, is_write: bool = False):
-        """Sends the same request until it has an answer or the deadline passes."""
+    def call(
+        self,
+        method: str,
+        request,
+        deadline: float,
+        *,
+        is_write: bool = False,
+        prepare: Callable[[], None] = lambda: None,
+    ):
+        """Calls `prepare` and sends the request, until it has an answer or the deadline passes."""
         patience, pause, in_doubt = FIRST_PATIENCE, SHORTEST_PAUSE, False
         while True:
             gateway, began = self.current(), time.monotonic()
+            prepare()
             try:
                 return gateway.attempt(method, request, min(deadline, began + patience))
             except (errors.Denied, Closed) as error:

@@ -1,5 +1,6 @@
 """Numbering writes, so that the replicas can tell a repeat."""
 
+import contextlib
 import threading
 import time
 from dataclasses import dataclass, field
@@ -7,6 +8,9 @@ from dataclasses import dataclass, field
 from . import errors
 from ._gateways import Gateways
 from .v1 import namespace_pb2 as pb
+
+# Closing a session is a courtesy, since it would expire anyway. So nobody waits longer for it.
+CLOSE_TIMEOUT = 1.0
 
 
 @dataclass
@@ -18,6 +22,10 @@ class Session:
     touched: float
     last: int = 0
     unfinished: set[int] = field(default_factory=set)
+
+    def floor(self) -> int:
+        """The lowest unfinished write, of which there must be one. Lower answers may be forgotten."""
+        return min(self.unfinished.copy())
 
     def takes_more(self) -> bool:
         """Not if it may soon expire, or if one more write would push out an unfinished one."""
@@ -35,10 +43,16 @@ class Sessions:
         """Gives the request an identity, and keeps that for every attempt."""
         session, seq = self._number(deadline)
         request.identity.client, request.identity.seq = session.client, seq
+
+        def update_floor():
+            request.identity.floor = session.floor()
+
         began = time.monotonic()
         # These updates race without the lock, but at worst a session is replaced early.
         try:
-            answer = self._gateways.call(method, request, deadline, is_write=True)
+            answer = self._gateways.call(
+                method, request, deadline, is_write=True, prepare=update_floor
+            )
         except errors.SessionExpired:
             session.idle = 0
             raise
@@ -47,15 +61,24 @@ class Sessions:
         session.touched = max(session.touched, began)
         return answer
 
+    def close(self) -> None:
+        """Frees the present session, if there is one. It makes a single attempt."""
+        if session := self._current:
+            request = pb.CloseSessionRequest(client=session.client)
+            deadline = time.monotonic() + CLOSE_TIMEOUT
+            with contextlib.suppress(errors.Error):
+                self._gateways.current().attempt("CloseSession", request, deadline)
+
     def _number(self, deadline: float) -> tuple[Session, int]:
         if not self._lock.acquire(timeout=max(0, deadline - time.monotonic())):
             raise errors.Unavailable("no session was opened in time")
         try:
-            if not (self._current and self._current.takes_more()):
+            session = self._current
+            if not (session and session.takes_more()):
                 began = time.monotonic()
                 new = self._gateways.call("OpenSession", pb.OpenSessionRequest(), deadline)
-                self._current = Session(new.client, new.remembered, new.idle_ms / 1000, began)
-            session = self._current
+                session = Session(new.client, new.remembered, new.idle_ms / 1000, began)
+                self._current = session
             session.last += 1
             session.unfinished.add(session.last)
             return session, session.last

@@ -24,7 +24,8 @@ class Client:
         self._sessions = Sessions(self._gateways)
 
     def close(self) -> None:
-        """Ends its connections. Leases that have not been released run out."""
+        """Ends its session and its connections. Leases that have not been released run out."""
+        self._sessions.close()
         self._gateways.close()
 
     def __enter__(self) -> Self:

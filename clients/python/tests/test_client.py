@@ -94,6 +94,21 @@ def test_a_write_whose_answers_are_lost_runs_once_however_many_others_pass_it(fi
     assert stuck.result() == files.stat(FILE).version == 2
 
 
+def test_writes_give_their_floor_and_close_ends_the_session(files, monkeypatch):
+    sent, attempt = {}, Gateway.attempt
+
+    def recorded(gateway, method, request, deadline):
+        sent[method] = request
+        return attempt(gateway, method, request, deadline)
+
+    monkeypatch.setattr(Gateway, "attempt", recorded)
+    for _ in range(3):
+        files.set_attr("/acme")
+    files.close()
+    assert sent["SetAttr"].identity.floor == 3
+    assert sent["CloseSession"].client == sent["SetAttr"].identity.client
+
+
 def test_unknown_is_told_from_did_not_happen(cluster, files, monkeypatch):
     def kill_gateways(_):
         for gateway in cluster.gateways:

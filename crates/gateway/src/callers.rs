@@ -8,6 +8,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use gridlog_client::{Client, Cluster, Failure, Options};
 use gridlog_metadata::api::Op;
 use gridlog_protocol::{Principal, codec};
@@ -73,6 +74,12 @@ impl Callers {
             }
             in_use_at.elapsed() < LINGER
         });
+    }
+
+    /// Closes the sessions of the writes that came without an identity. Callers' own stay open.
+    pub async fn close_sessions(&self) {
+        let all: Vec<_> = self.upstreams.lock().values().map(|(it, _)| it.client.clone()).collect();
+        join_all(all.iter().map(Client::close)).await;
     }
 
     fn connect(&self, principal: Principal) -> Arc<Upstream> {

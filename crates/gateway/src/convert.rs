@@ -7,7 +7,7 @@ use gridlog_protocol::{ClientId, Seq};
 use crate::pb;
 
 impl From<pb::Identity> for Identity {
-    fn from(pb::Identity { client, seq }: pb::Identity) -> Identity {
+    fn from(pb::Identity { client, seq, .. }: pb::Identity) -> Identity {
         Identity { client: ClientId(client), seq: Seq(seq) }
     }
 }

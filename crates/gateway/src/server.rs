@@ -126,10 +126,12 @@ impl Gateway {
             // A stream that its caller never closes must not keep the gateway from stopping.
             sleep(LONGEST_CALL + TENDING).await;
         };
-        tokio::select! {
-            served = serving => Ok(served?),
+        let served = tokio::select! {
+            served = serving => served,
             () = running => Ok(()),
-        }
+        };
+        callers.close_sessions().await;
+        Ok(served?)
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use gridlog_client::{Error, Identity, Namespace};
 use gridlog_metadata::ImportBatch;
 use gridlog_metadata::api::{Answer, Op};
-use gridlog_protocol::Position;
+use gridlog_protocol::{ClientId, Position, Seq};
 use tokio::sync::watch;
 use tonic::{Request, Response, Status};
 
@@ -49,6 +49,17 @@ impl pb::namespace_server::Namespace for Service {
             idle_ms: opened.ttl.as_millis() as u64,
             remembered: Identity::REMEMBERED,
         }))
+    }
+
+    async fn close_session(
+        &self,
+        request: Request<pb::CloseSessionRequest>,
+    ) -> Reply<pb::CloseSessionResponse> {
+        let caller = caller(&request);
+        let _turn = caller.turn().map_err(status)?;
+        let client = caller.client().with_timeout(patience(&request));
+        client.close_session(ClientId(request.get_ref().client)).await.map_err(status)?;
+        Ok(Response::new(pb::CloseSessionResponse {}))
     }
 
     async fn mkdir(&self, request: Request<pb::MkdirRequest>) -> Reply<pb::MkdirResponse> {
@@ -172,11 +183,11 @@ async fn execute<T>(
     caller.check(op)?;
     let _turn = caller.turn()?;
     let namespace = Namespace::from(caller.client().with_timeout(patience(request)));
-    // Callers count their writes 1, 2, 3, and their sessions may last for months.
-    match identity.map(Identity::from) {
-        Some(it) => namespace.execute_above(it.floor_if_consecutive(), Some(it), op).await,
-        None => namespace.execute(op).await,
-    }
+    let Some(given) = identity else { return namespace.execute(op).await };
+    // Sessions may last for months, so one that gives no floor is taken to count 1, 2, 3.
+    let identity = Identity::from(given);
+    let floor = identity.floor_if_consecutive().max(Seq(given.floor));
+    namespace.execute_above(floor, Some(identity), op).await
 }
 
 fn caller<T>(request: &Request<T>) -> &Arc<Caller> {

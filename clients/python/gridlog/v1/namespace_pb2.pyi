@@ -17,12 +17,14 @@ KIND_FILE: Kind
 KIND_DIRECTORY: Kind
 
 class Identity(_message.Message):
-    __slots__ = ("client", "seq")
+    __slots__ = ("client", "seq", "floor")
     CLIENT_FIELD_NUMBER: _ClassVar[int]
     SEQ_FIELD_NUMBER: _ClassVar[int]
+    FLOOR_FIELD_NUMBER: _ClassVar[int]
     client: int
     seq: int
-    def __init__(self, client: _Optional[int] = ..., seq: _Optional[int] = ...) -> None: ...
+    floor: int
+    def __init__(self, client: _Optional[int] = ..., seq: _Optional[int] = ..., floor: _Optional[int] = ...) -> None: ...
 
 class OpenSessionRequest(_message.Message):
     __slots__ = ()
@@ -37,6 +39,16 @@ class OpenSessionResponse(_message.Message):
     idle_ms: int
     remembered: int
     def __init__(self, client: _Optional[int] = ..., idle_ms: _Optional[int] = ..., remembered: _Optional[int] = ...) -> None: ...
+
+class CloseSessionRequest(_message.Message):
+    __slots__ = ("client",)
+    CLIENT_FIELD_NUMBER: _ClassVar[int]
+    client: int
+    def __init__(self, client: _Optional[int] = ...) -> None: ...
+
+class CloseSessionResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
 
 class Attributes(_message.Message):
     __slots__ = ("kind", "id", "size", "mode", "owner", "mtime_ms", "version", "lease")

@@ -50,6 +50,11 @@ class NamespaceStub:
                 request_serializer=gridlog_dot_v1_dot_namespace__pb2.OpenSessionRequest.SerializeToString,
                 response_deserializer=gridlog_dot_v1_dot_namespace__pb2.OpenSessionResponse.FromString,
                 _registered_method=True)
+        self.CloseSession = channel.unary_unary(
+                '/gridlog.v1.Namespace/CloseSession',
+                request_serializer=gridlog_dot_v1_dot_namespace__pb2.CloseSessionRequest.SerializeToString,
+                response_deserializer=gridlog_dot_v1_dot_namespace__pb2.CloseSessionResponse.FromString,
+                _registered_method=True)
         self.Mkdir = channel.unary_unary(
                 '/gridlog.v1.Namespace/Mkdir',
                 request_serializer=gridlog_dot_v1_dot_namespace__pb2.MkdirRequest.SerializeToString,
@@ -138,6 +143,14 @@ class NamespaceServicer:
 
     def OpenSession(self, request, context):
         """Opens a session, under which a write can be repeated through any gateway.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def CloseSession(self, request, context):
+        """Ends a session, and frees what the cluster keeps for it. None of its writes runs afterwards.
+        Closing a session that has already ended succeeds.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
@@ -244,6 +257,11 @@ def add_NamespaceServicer_to_server(servicer, server):
                     servicer.OpenSession,
                     request_deserializer=gridlog_dot_v1_dot_namespace__pb2.OpenSessionRequest.FromString,
                     response_serializer=gridlog_dot_v1_dot_namespace__pb2.OpenSessionResponse.SerializeToString,
+            ),
+            'CloseSession': grpc.unary_unary_rpc_method_handler(
+                    servicer.CloseSession,
+                    request_deserializer=gridlog_dot_v1_dot_namespace__pb2.CloseSessionRequest.FromString,
+                    response_serializer=gridlog_dot_v1_dot_namespace__pb2.CloseSessionResponse.SerializeToString,
             ),
             'Mkdir': grpc.unary_unary_rpc_method_handler(
                     servicer.Mkdir,
@@ -354,6 +372,33 @@ class Namespace:
             '/gridlog.v1.Namespace/OpenSession',
             gridlog_dot_v1_dot_namespace__pb2.OpenSessionRequest.SerializeToString,
             gridlog_dot_v1_dot_namespace__pb2.OpenSessionResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def CloseSession(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/gridlog.v1.Namespace/CloseSession',
+            gridlog_dot_v1_dot_namespace__pb2.CloseSessionRequest.SerializeToString,
+            gridlog_dot_v1_dot_namespace__pb2.CloseSessionResponse.FromString,
             options,
             channel_credentials,
             insecure,

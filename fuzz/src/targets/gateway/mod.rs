@@ -52,7 +52,7 @@ async fn run(script: Script, client: Client, backend: &RefCell<Backend>) {
         let error = outcome.as_ref().err().map(String::as_str);
         if script.is_tenant && call.paths().iter().any(is_outside) {
             assert!(matches!(error, Some("denied" | "invalid")), "{call:?} got {outcome:?}");
-        } else if identity.is_some_and(|(_, seq)| seq == 0) {
+        } else if call.identity().is_some_and(|it| it.seq == 0 || it.floor > it.seq) {
             assert_eq!(error, Some("invalid"));
         } else if identity.is_some() && error == Some("session_expired") {
             // It has not run. The comparison of the trees would show if it had.

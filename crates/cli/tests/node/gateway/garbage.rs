@@ -14,8 +14,9 @@ use tonic::{Code, Request};
 use super::*;
 
 /// Each method's fields in order: `i`dentity, `p`ath, `s`hort name, `n`umber, import `e`ntries.
-const METHODS: [(&str, &str); 15] = [
+const METHODS: [(&str, &str); 16] = [
     ("OpenSession", ""),
+    ("CloseSession", "n"),
     ("Mkdir", "ipnn"),
     ("Create", "ipnnn"),
     ("SetAttr", "ipnnnnn"),
