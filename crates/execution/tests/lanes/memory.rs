@@ -127,6 +127,36 @@ fn long_results_are_counted_and_limited_by_their_bytes() {
     assert!(charge(&cluster, OWNER) < 2 * length as u64);
 }
 
+#[test]
+fn honest_frontends_stay_within_the_budget_of_a_small_machine_through_a_stall() {
+    // A thirtieth of 30,000 frontends that write 900,000 times a second, each to a new partition.
+    const FRONTENDS: u64 = 1000;
+    const WRITES_PER_SECOND: u64 = 30;
+    const STALL: std::ops::Range<u64> = 3 * WRITES_PER_SECOND..4 * WRITES_PER_SECOND;
+    let mut cluster = Cluster::<Echo>::new(1, 1);
+    let tags: Vec<_> = (0..FRONTENDS).map(|_| cluster.add_open()).collect();
+    cluster.tick(0);
+    let (mut most, mut floor, mut pending_ms) = (0, 1, 0);
+    for seq in 1..7 * WRITES_PER_SECOND {
+        for (index, &tag) in (0..).zip(&tags) {
+            let (client, partition) = (cluster.opened(tag), (seq * 31 + index * 7) % 5000);
+            // A batcher logs a frontend's floor every 900 ms.
+            if (seq + index) % 27 == 0 {
+                cluster.add_renew(client, floor);
+            }
+            cluster.add(&Write { floor, ..Write::new(client, seq, one(partition as u16)) });
+        }
+        pending_ms += 1000 / WRITES_PER_SECOND;
+        if !STALL.contains(&seq) {
+            cluster.tick(std::mem::take(&mut pending_ms));
+            (most, floor) = (most.max(charge(&cluster, OWNER)), seq + 1);
+        }
+    }
+    // By default a replica with 8 GiB, which is too few cores for this rate, has 70% for its state.
+    let holdings = [(OWNER, most * 30)];
+    assert_eq!(client_memory::over_budget(&holdings, (8 << 30) / 100 * 70), []);
+}
+
 /// Has no state, and answers each command with its own bytes.
 #[derive(Clone)]
 struct Echo;
