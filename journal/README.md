@@ -17,7 +17,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 
 **Execution and storage**
 
-- [Sessions and results](sessions-and-results.md)
+- [Sessions and results](sessions-and-results.md), and [bounding what a tenant holds](what-tenants-hold.md)
 - [Commands for two partitions](partitions-and-halves.md)
 - [Moving volumes between shards](moving-volumes.md)
 - [The vote log](vote-log.md)

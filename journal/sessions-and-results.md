@@ -20,6 +20,8 @@ nothing that one shard learns from its own commands may change what another part
   since that has known newer ones.
 - **Bounds.** A client may have 16,384 results in a partition, and then gets `Again`. Its oldest
   command is exempt: otherwise a client whose oldest command was delayed could never raise its floor.
+- Those bounds multiplied to far too much, and a busy partition was never swept. See
+  [what a tenant holds](what-tenants-hold.md) for what was done later.
 - A session ends at a log time, not when it is removed. Removal is 256 a slot.
 
 ## A caller that numbers its own writes
