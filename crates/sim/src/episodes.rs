@@ -17,6 +17,7 @@ use crate::network::{Cut, CutEffect};
 use crate::node::{Ending, Node};
 use crate::oracle::{Violation, require};
 use crate::scenario::Scenario;
+use crate::scripts::ScriptKind;
 use crate::world::{Run, World};
 
 /// By then the sessions are open, and the replicas have compacted their journals.
@@ -65,6 +66,34 @@ pub fn simulate_runaway_changes(last_epoch: Epoch, seed: u64) -> Result<Run, Vio
         calm_at: Time::default() + WARM_UP,
         clients: 1,
         think: PATIENCE * 8,
+        ..Scenario::large(14, true)
+    };
+    World::new(Env::new(scenario, SmallRng::seed_from_u64(seed), false)).run_to_end()
+}
+
+/// A backup's storage is so slow that replicas replace the files which it is copying.
+pub fn simulate_overtaken_backup(seed: u64) -> Result<Run, Violation> {
+    let mut scenario = Scenario {
+        scripts: vec![ScriptKind::Backup],
+        slow_upload_chance: 0.5,
+        calm_at: Time::default() + LENGTH * 2,
+        tiny_share: 1.0,
+        clients: FEW_CLIENTS,
+        think: PATIENCE,
+        read_share: 0.2,
+        ..Scenario::large(14, true)
+    };
+    scenario.settings.trim_slack = Duration::ZERO;
+    World::new(Env::new(scenario, SmallRng::seed_from_u64(seed), false)).run_to_end()
+}
+
+/// A past grid is sent back to before its end, with no other fault to get in the way.
+pub fn simulate_revival(seed: u64) -> Result<Run, Violation> {
+    let scenario = Scenario {
+        steers_towards_revival: true,
+        calm_at: Time::default() + WARM_UP,
+        clients: 1,
+        think: PATIENCE * 4,
         ..Scenario::large(14, true)
     };
     World::new(Env::new(scenario, SmallRng::seed_from_u64(seed), false)).run_to_end()

@@ -1,7 +1,7 @@
 //! A deterministic simulator of whole clusters.
 //!
-//! It runs the production roles, executor, client and file formats on one thread. Only the
-//! network, the disks and time are made up, and all of those come from one seed.
+//! It runs the production roles, authorization, executor, client, change feed, backups and file
+//! formats. Only the network, the disks and time are made up, and all of those come from one seed.
 //!
 //! ```text
 //! seed ─▶ scenario ─▶ world: nodes ⇄ network ⇄ clients       first a storm, then calm
@@ -32,8 +32,9 @@ mod world;
 pub use campaign::{Campaign, Failed, Reach, current_seed, run_seeds};
 pub use census::{Busiest, Census, census};
 pub use episodes::{
-    simulate_full_session_table, simulate_lapsed_sessions, simulate_overtaken_copy,
-    simulate_overtaken_half_copy, simulate_runaway_changes,
+    simulate_full_session_table, simulate_lapsed_sessions, simulate_overtaken_backup,
+    simulate_overtaken_copy, simulate_overtaken_half_copy, simulate_revival,
+    simulate_runaway_changes,
 };
 pub use oracle::{Promise, Violation};
 pub use stutter::{Stutter, simulate_stutter};

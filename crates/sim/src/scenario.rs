@@ -68,6 +68,8 @@ pub struct Scenario {
     pub scripts: Vec<ScriptKind>,
     /// The most memory that a replica gives to the change feed. `None` is enough for every change.
     pub feed_bytes: Option<u64>,
+    /// How often a backup stalls before a question, as if its storage were slow.
+    pub slow_upload_chance: f64,
     /// The slot of the backup that the cluster begins from, or else zero.
     pub restored_at: Slot,
 }
@@ -119,6 +121,7 @@ impl Scenario {
             uses_namespace: rng.random_bool(0.15),
             scripts: draw_scripts(rng),
             feed_bytes: pick(rng, [None, None, Some(600), Some(12_000)]),
+            slow_upload_chance: 0.05,
             restored_at: Slot::default(),
         }
     }
@@ -158,6 +161,7 @@ impl Scenario {
             uses_namespace: false,
             scripts: Vec::new(),
             feed_bytes: None,
+            slow_upload_chance: 0.0,
             restored_at: Slot::default(),
         }
     }

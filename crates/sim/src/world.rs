@@ -224,10 +224,7 @@ impl World {
     fn describe(&self) -> String {
         let log = &self.env.oracle.log;
         let stuck = match self.actors.iter().position(|actor| !actor.is_finished()) {
-            Some(index) => match index.checked_sub(self.env.scenario.clients) {
-                Some(nth) => format!("{:?} waits", self.env.scenario.scripts.get(nth)),
-                None => "clients wait".into(),
-            },
+            Some(index) => format!("actor {index} waits"),
             None => "a node has not mended".into(),
         };
         let mut text =

@@ -5,17 +5,36 @@ use std::thread;
 use gridlog_protocol::Epoch;
 use gridlog_sim::{
     Run, Violation, run_seeds, simulate, simulate_full_session_table, simulate_lapsed_sessions,
-    simulate_overtaken_copy, simulate_overtaken_half_copy, simulate_runaway_changes,
+    simulate_overtaken_backup, simulate_overtaken_copy, simulate_overtaken_half_copy,
+    simulate_revival, simulate_runaway_changes,
 };
 
 /// Replicas that disagree fail a seed before they could note it.
 const UNREACHABLE: [&str; 1] = ["divergences"];
 /// Paths that 2,000 seeds often miss by chance, each with a script that leads there.
-const RARE: [(&str, Script); 4] = [
+const RARE: [(&str, Script); 5] = [
+    ("backup_files_replaced", simulate_overtaken_backup),
     ("client_without_session", simulate_full_session_table),
     ("client_session_expired", simulate_lapsed_sessions),
     ("copies_restarted", simulate_overtaken_copy),
     ("copies_restarted", simulate_overtaken_half_copy),
+];
+
+/// These are counted only when they happen, so a campaign that missed them would not list them.
+const REQUIRED: [&str; 13] = [
+    "backups_in_storm",
+    "backups_met_a_move",
+    "backups_restored",
+    "feed_pages_cut",
+    "feed_replica_lacked",
+    "feed_resumed",
+    "feed_trimmed",
+    "promises_in_ended_epochs",
+    "revivals_beyond_guarantees",
+    "tenant_borrowed_session",
+    "tenant_denied",
+    "tenant_eavesdropped",
+    "tenant_order_denied",
 ];
 
 type Script = fn(u64) -> Result<Run, Violation>;
@@ -25,6 +44,9 @@ fn thousands_of_seeds_keep_every_promise_and_reach_every_recovery_path() {
     let threads = thread::available_parallelism().map_or(1, usize::from);
     let campaign = run_seeds(0..2000, threads, |_| {});
     assert!(campaign.failed.is_empty(), "{campaign}");
+    for what in REQUIRED {
+        assert!(campaign.reach.contains_key(what), "{what} was never reached");
+    }
     for (what, reach) in &campaign.reach {
         let is_excused = UNREACHABLE.contains(what) || RARE.iter().any(|(rare, _)| rare == what);
         assert!(reach.seeds > 0 || is_excused, "{what} was never reached");
@@ -39,6 +61,18 @@ fn the_rarest_recovery_paths_are_reached_and_keep_every_promise() {
             assert!(counts.get(what) > Some(&0), "seed {seed} did not reach {what}: {counts:?}");
         }
     }
+}
+
+#[test]
+fn a_past_grid_is_revived_only_if_nobody_in_it_hears_from_the_present() {
+    let outcomes: Vec<_> = (0..150).map(simulate_revival).collect();
+    let broken: Vec<_> = outcomes.iter().filter_map(|it| it.as_ref().err()).collect();
+    assert!(broken.is_empty(), "{} runs broke a promise: {broken:?}", broken.len());
+    let runs_with =
+        |what| outcomes.iter().flatten().filter(|it| it.counts.contains_key(what)).count();
+    let (attempted, revived) =
+        (runs_with("revivals_attempted"), runs_with("revivals_beyond_guarantees"));
+    assert!(0 < revived && revived < attempted, "{revived} of {attempted} grids were revived");
 }
 
 #[test]

@@ -131,7 +131,9 @@ fn keep_in_the_past(group: &[NodeId], hearing: &[NodeId], nodes: &Nodes, env: &m
     let deaf = group.iter().copied().filter(|it| !hearing.contains(it)).collect();
     env.trace(format_args!("{group:?} are sent back in time, and {hearing:?} hear the present"));
     env.network.cut(cut(deaf, None), env.now);
-    env.network.cut(cut(hearing.to_vec(), Some(Topic::Membership)), env.now);
+    // A leader that heard everything else would hear its successor too, and never campaign.
+    let withheld = pick(&mut env.rng, [Some(Topic::Membership), None, None]);
+    env.network.cut(cut(hearing.to_vec(), withheld), env.now);
 
     // Any member greets its neighbours now and then. These greetings only come more often.
     let present = env.oracle.log.membership().clone();

@@ -12,6 +12,7 @@ use gridlog_protocol::status::Status;
 use gridlog_protocol::{MachineId, Membership, NodeId, Position, Tag};
 use indicatif::ProgressBar;
 use rand::Rng;
+use rand::seq::IndexedRandom;
 
 use super::Io;
 use super::line::{self, Line};
@@ -28,7 +29,8 @@ const STALL_TIMEOUT: Duration = PATIENCE.saturating_mul(20);
 const NODES_TO_TRY: usize = 8;
 /// Now and then the backup's storage is so slow that replicas stop keeping their files for it.
 const SLOW_UPLOAD: Duration = PATIENCE.saturating_mul(80);
-const SLOW_UPLOAD_CHANCE: f64 = 0.05;
+/// How often a backup is told an old membership.
+const OUTDATED_CHANCE: f64 = 0.5;
 /// Each is restored at the end of the run, which takes time.
 const MOST_BACKUPS_IN_STORM: usize = 2;
 
@@ -46,25 +48,30 @@ pub async fn run(io: Io) -> Verdict {
     while !io.is_calm().await {
         io.idle(PATIENCE * 20).await;
         if taken < MOST_BACKUPS_IN_STORM {
-            taken += usize::from(take(&io).await?);
+            taken += usize::from(take(&io, io.env(draw_outdated).await).await?);
         }
+    }
+    // By now the most moves lie between an old membership and the present.
+    if let Some(outdated) = io.env(draw_outdated).await {
+        take(&io, Some(outdated)).await?;
     }
     // Without faults a backup must succeed, unless the operator has left a move unfinished.
     let is_moving = |env: &mut Env| env.oracle.log.membership().placement.target.is_some();
-    while !io.env(is_moving).await && !take(&io).await? {
+    while !io.env(is_moving).await && !take(&io, None).await? {
         io.sleep(PATIENCE).await;
     }
     Ok(())
 }
 
 /// Says whether it succeeded.
-async fn take(io: &Io) -> Result<bool, crate::Violation> {
+async fn take(io: &Io, outdated: Option<Arc<Membership>>) -> Result<bool, crate::Violation> {
     let begin = |env: &mut Env| (env.rng.random(), config(env), env.oracle.history.seen());
     let (id, config, acknowledged) = io.env(begin).await;
+    let source = Simulated { io, outdated };
     let (place, progress) = (Place::in_memory(), &ProgressBar::hidden());
     let (began, patience) = (SystemTime::UNIX_EPOCH, STALL_TIMEOUT);
     let plan = Plan { id, began, config: &config, place: &place, patience, progress };
-    let outcome = take_from(io, plan).await;
+    let outcome = take_from(&source, plan).await;
     let summary = format!("{:?}", outcome.as_ref().map(|manifest| manifest.slot));
     let is_expected = match outcome {
         Ok(manifest) => {
@@ -87,6 +94,15 @@ async fn take(io: &Io) -> Result<bool, crate::Violation> {
     Ok(false)
 }
 
+/// A node that is cut off goes on giving its old membership, and may be the first to answer.
+fn draw_outdated(env: &mut Env) -> Option<Arc<Membership>> {
+    let (_, past) = env.oracle.log.memberships().split_last()?;
+    let outdated =
+        past.choose(&mut env.rng).cloned().filter(|_| env.rng.random_bool(OUTDATED_CHANCE));
+    env.count("backups_told_an_old_epoch", outdated.is_some().into());
+    outdated
+}
+
 fn config(env: &Env) -> Config {
     let mut config = Config::new(Membership::clone(&env.scenario.first), MachineId::of::<Chain>());
     config.cluster = CLUSTER;
@@ -102,21 +118,30 @@ fn order(order: Admin) -> Request<'static> {
     Request::Admin { tag: Tag(0), order }
 }
 
-impl Source for Io {
+struct Simulated<'a> {
+    io: &'a Io,
+    /// What the backup is told whenever it asks for the membership, if not what some node says.
+    outdated: Option<Arc<Membership>>,
+}
+
+impl Source for Simulated<'_> {
     type Connection = Line;
 
     fn reader(&self) -> &impl Reader {
-        self
+        self.io
     }
 
     async fn membership(&self) -> Result<Arc<Membership>, admin::Error> {
+        if let Some(outdated) = &self.outdated {
+            return Ok(outdated.clone());
+        }
         for _ in 0..NODES_TO_TRY {
-            let node = self.driver(|driver, env| driver.any_node(env)).await;
-            let mut line = Line::open(self, node).await;
+            let node = self.io.driver(|driver, env| driver.any_node(env)).await;
+            let mut line = Line::open(self.io, node).await;
             let answer = exchange(&mut line, Request::Membership { tag: Tag(0) }).await;
             if let Ok(Response::Membership { membership, .. }) = answer.as_deref().map(line::decode)
             {
-                let latest = self.driver(|driver, _| {
+                let latest = self.io.driver(|driver, _| {
                     driver.directory.learn(membership);
                     driver.directory.membership()
                 });
@@ -127,7 +152,7 @@ impl Source for Io {
     }
 
     async fn status(&self, _: &Membership, node: NodeId) -> Result<Status, admin::Error> {
-        let mut line = Line::open(self, node).await;
+        let mut line = Line::open(self.io, node).await;
         match line::decode(&exchange(&mut line, order(Admin::Status)).await?) {
             Response::Status { status, .. } => Ok(*status),
             other => Err(admin::Error::Refused(format!("{other:?}"))),
@@ -135,17 +160,17 @@ impl Source for Io {
     }
 
     async fn connect(&self, _: &Membership, replica: NodeId) -> Result<Line, admin::Error> {
-        Ok(Line::open(self, replica).await)
+        Ok(Line::open(self.io, replica).await)
     }
 
     async fn ask(&self, replica: &mut Line, question: Question) -> Result<Answer, admin::Error> {
-        if self.env(|env| env.rng.random_bool(SLOW_UPLOAD_CHANCE)).await {
-            self.idle(SLOW_UPLOAD).await;
+        if self.io.env(|env| env.rng.random_bool(env.scenario.slow_upload_chance)).await {
+            self.io.idle(SLOW_UPLOAD).await;
         }
         match line::decode(&exchange(replica, order(Admin::Lend(question))).await?) {
             Response::Lent { answer, .. } => {
-                self.count("backup_chunks", matches!(answer, Answer::Chunk(_)).into());
-                self.count("backup_files_replaced", matches!(answer, Answer::Replaced).into());
+                self.io.count("backup_chunks", matches!(answer, Answer::Chunk(_)).into());
+                self.io.count("backup_files_replaced", matches!(answer, Answer::Replaced).into());
                 Ok(answer)
             }
             Response::Done { .. } => Err(admin::Error::Unexpected),
