@@ -48,6 +48,8 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 **Checks, and what they found**
 
 - [The simulator](simulator.md), and [its bugs](bugs-found-by-simulation.md)
+- [Tenants, watchers and backups in the simulator](simulating-the-edges.md), and two tests that tested nothing
+- [Reviving a past grid](reviving-a-grid.md): a fault budget that hid a bug
 - [Model checking](model-checking.md)
 - [Judging histories](judging-histories.md), and [bugs found with real processes](bugs-found-with-real-processes.md)
 - [Bugs found by review](bugs-found-by-review.md)

@@ -88,6 +88,8 @@ epoch helps only until those replicas have been replaced too, and makes every po
 Giving an empty disk a new identity leaves the case of `Q` rollbacks. A mark that says "retired" is on
 the disk that forgets. The guarantees now give the exact conditions, and why no protocol can do better.
 
+Even that budget refused too much, and [hid a bug](reviving-a-grid.md). It has since been removed.
+
 ## Clients that stayed with a removed node
 
 In seed 1606975 a node was removed while it was cut off, and every node that it knew of went too, so

@@ -42,7 +42,8 @@ them. The planted bugs have not been run again since.
 ## What it does not run
 
 Sockets, TLS, threads and the node's driver. Messages between two roles of one node never reach the
-network, so they are checked only through what follows from them.
+network, so they are checked only through what follows from them. Authorization, the change feed and
+backups were outside it too, [until later](simulating-the-edges.md).
 
 ## A seed that did not finish
 
