@@ -89,3 +89,16 @@ of 256 MiB both with the rate limit and without.
 
 With a large limit, the buffers, huge pages and the allocator are as they were. The same import took 2.2 to 3.1 s before and
 2.3 to 2.6 s after, in three pairs of runs of the development build.
+
+The highest peak of any replica in seven runs, three of them on two cores, at a load average near 70:
+
+| Workload | Limit | Peak | Bound |
+| --- | --: | --: | --: |
+| Eight volumes, restarts, deletes and a second fill | 256 | 342 | 365 in the test, and 384 by the formula |
+| One volume, and a replica that catches up | 16 | 75 | 144 |
+| The same | 64 | 121 | 192 |
+| The same | 256 | 321 | 384 |
+| The same, in one run | 1,400 | 1,705 | 2,000 |
+
+Not bounded by the limit: a volume's image while it is being moved, and a burst of writes of under 4 KiB each, which only
+the batchers' queues hold back. The holes that churn leaves in the allocator's pages are measured above, and not enforced.
