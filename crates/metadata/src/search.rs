@@ -29,6 +29,16 @@ pub fn last_slash(path: &[u8]) -> Option<usize> {
     }
 }
 
+#[inline]
+pub fn count_slashes(bytes: &[u8]) -> usize {
+    let Some(last) = bytes.last_chunk() else { return memchr::memchr_iter(b'/', bytes).count() };
+    let (windows, rest) = bytes.as_chunks();
+    // The last window overlaps the one before, so only its end is new.
+    let at_end = places_of(b'/', last).unbounded_shr((WINDOW_BYTES - rest.len()) as u32);
+    let before = windows.iter().map(|window| places_of(b'/', window).count_ones());
+    (before.sum::<u32>() + at_end.count_ones()) as usize
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -42,6 +52,7 @@ mod tests {
                 path.fill(b'a');
                 (path[first], path[last]) = (b'/', b'/');
                 assert_eq!((first_slash(&path), last_slash(&path)), (Some(first), Some(last)));
+                assert_eq!(count_slashes(&path), 1 + usize::from(first != last));
             }
         }
     }

@@ -19,6 +19,7 @@ use self::glimpse::Glimpse;
 use crate::api::{Answer, Error, MAX_NAME_BYTES, MAX_NUMBER, Op, Outcome};
 use crate::change::{self, Change};
 use crate::path::Path;
+use crate::search::count_slashes;
 use crate::store::{self, DirectoryId, Store, Usage};
 
 /// One partition: the volumes whose names hash to it or, in partition 0, the catalogue of all.
@@ -67,7 +68,7 @@ impl StateMachine for Namespace {
     /// One for each name in the path. Counting slashes needs no decoding, and misses none.
     #[inline]
     fn lookups(query: &[u8]) -> usize {
-        memchr::memchr_iter(b'/', query).count()
+        count_slashes(query)
     }
 
     fn read_all(
