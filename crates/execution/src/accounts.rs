@@ -12,6 +12,10 @@ use indexmap::IndexMap;
 const QUERY_COST: Cost = 200;
 /// One of the lookups that [`StateMachine::lookups`] counts.
 const LOOKUP_COST: Cost = 30;
+/// A batcher's charge for a query covers an answer of about this size. So a channel's answers count
+/// for less in its window as far as they average no more, but never for less than this fraction.
+const PREPAID_ANSWER_BYTES: u64 = 1 << 10;
+const LEAST_COUNTED_DIVISOR: u64 = 4;
 
 /// What it costs to answer `query` from a state machine, apart from the bytes of the answer.
 #[inline]
@@ -55,6 +59,15 @@ struct Account {
     tenant: usize,
     congestion: Option<Congestion>,
     answer_bytes: u64,
+    reads_answered: u64,
+}
+
+impl Account {
+    /// How much of the channel's window its answers take.
+    fn window_bytes(&self) -> u64 {
+        let excess = self.answer_bytes.saturating_sub(self.reads_answered * PREPAID_ANSWER_BYTES);
+        excess.max(self.answer_bytes / LEAST_COUNTED_DIVISOR)
+    }
 }
 
 impl Default for Accounts {
@@ -105,7 +118,9 @@ impl Accounts {
     #[inline]
     pub fn has_budget(&self, id: AccountId) -> bool {
         let account = &self.channels[id.0];
-        let scale = if self.phase == Phase::Deferred { 2 } else { 1 };
+        // A congested channel has no new reads to leave half for.
+        let scale =
+            if self.phase == Phase::Deferred && account.congestion.is_none() { 2 } else { 1 };
         account.congestion != Some(Congestion::Full)
             && self.spent[account.tenant] * scale <= self.budget.per_tenant
             && self.total * scale <= self.total_limit
@@ -119,9 +134,15 @@ impl Accounts {
         self.total += work + answer_bytes;
     }
 
+    #[inline]
+    pub fn charge_read(&mut self, id: AccountId, work: Cost, answer_bytes: usize) {
+        self.channels[id.0].reads_answered += 1;
+        self.charge(id, work, answer_bytes);
+    }
+
     /// Says nothing of deferred reads, which are the lane's to report.
     pub fn charges(&self) -> Charges {
-        let all = self.channels.iter().map(|(&channel, account)| (channel, account.answer_bytes));
+        let all = self.channels.iter().map(|(&channel, account)| (channel, account.window_bytes()));
         let least = self.budget.least_reported_bytes.max(1);
         let answer_bytes = all.filter(|&(_, bytes)| bytes >= least).collect();
         let Accounts { tenants, reads_refused, .. } = *self;
@@ -134,6 +155,11 @@ impl Accounts {
         let tenant = entry.index();
         entry.or_default();
         let congestion = self.budget.congestion_of(channel);
-        self.channels.insert_full(channel, Account { tenant, congestion, answer_bytes: 0 }).0
+        self.channels
+            .insert_full(
+                channel,
+                Account { tenant, congestion, answer_bytes: 0, reads_answered: 0 },
+            )
+            .0
     }
 }

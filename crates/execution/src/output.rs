@@ -106,7 +106,7 @@ impl Output {
         work: Cost,
         answer: &[u8],
     ) {
-        self.accounts.charge(account, work, RESPONSE_OVERHEAD_BYTES + answer.len());
+        self.accounts.charge_read(account, work, RESPONSE_OVERHEAD_BYTES + answer.len());
         self.answer(query.reply_to, Ok(answer));
     }
 

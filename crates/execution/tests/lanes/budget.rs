@@ -248,6 +248,18 @@ fn a_full_channel_holds_back_only_its_own_tenant_and_unbatcher() {
 }
 
 #[test]
+fn short_answers_take_less_of_a_window_than_one_long_answer_of_the_same_size() {
+    let window_bytes = |answer_bytes, count| {
+        let mut rounds = Rounds::new();
+        rounds.ask_for(NOISY, 1, answer_bytes, count);
+        rounds.run();
+        rounds.cluster.lanes[0].charges(&rounds.out).answer_bytes[0].1
+    };
+    assert!((25_000..26_000).contains(&window_bytes(1000, 100)));
+    assert!(window_bytes(100_000, 1) > 98_000);
+}
+
+#[test]
 fn a_deep_path_costs_more_than_a_shallow_one_of_the_same_length() {
     let answered_in_a_round = |path: &str| {
         let mut rounds = Rounds::of(Cluster::<Namespace>::new(1, 1));

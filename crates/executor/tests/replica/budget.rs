@@ -84,6 +84,21 @@ fn a_tenant_s_rounds_are_shorter_once_there_is_another_tenant() {
 }
 
 #[test]
+fn the_budget_grows_when_something_else_makes_rounds_long() {
+    let mut shard = Shard::with_long_value();
+    shard.make_contended();
+    shard.nodes[0].stalled = true;
+    shard.get(Slot(0), &[(QUIET, b"short", 1)]);
+    shard.run_for(PATIENCE / 4);
+    shard.nodes[0].stalled = false;
+    shard.run_until(|shard| shard.outcomes(QUIET) != (0, 0));
+
+    shard.get(Slot(0), &[(NOISY, b"long", 100)]);
+    shard.run_until(|shard| shard.outcomes(NOISY) != (0, 0));
+    assert!(shard.outcomes(NOISY).0 > 10, "{:?}", shard.outcomes(NOISY));
+}
+
+#[test]
 fn a_tenant_s_answers_stop_at_its_window_until_the_unbatcher_confirms_them() {
     let mut shard = Shard::with_long_value();
     shard.make_contended();

@@ -13,16 +13,21 @@ use std::time::Duration;
 use super::windows::{Channel, Congestion, Windows};
 use crate::{Context, Note, Principal, Time};
 
-/// The unit of cost is about a nanosecond of one core. It is counted and not timed, so that a
-/// simulated run repeats exactly.
+/// The unit of cost is about a nanosecond of one core. It is counted and not timed, so that lanes
+/// need no clock.
 pub type Cost = u64;
 
 /// The budget of a tenant that has the replica to itself. Long rounds are the most efficient.
 const COST_ALONE: Cost = 2_000_000;
-/// The budget while there are other tenants. Three rounds can be ahead of a request.
+/// The least budget while there are other tenants. Three rounds can be ahead of a request.
 const COST_CONTENDED: Cost = 150_000;
-/// Reads get this much more for each byte of the round's slots, or heavy writing would starve them.
-const COST_PER_SLOT_BYTE: Cost = 4;
+/// The budget grows by this fraction of the time that rounds have taken. Otherwise a tenant would
+/// starve when writes, other tenants or a busy machine make rounds long. It is well under one, so
+/// that a tenant's own reads cannot keep lengthening the rounds.
+const ROUND_TIME_DIVISOR: u32 = 2;
+const ROUNDS_AVERAGED: u32 = 4;
+/// So that one pause does not lift the budget for many rounds.
+const LONGEST_COUNTED_ROUND: Duration = Duration::from_millis(16);
 /// A replica counts as contended for this long after it last served two tenants.
 const CONTENTION_LASTS: Duration = Duration::from_secs(60);
 /// The smallest amount of answers that is reported is this fraction of a window.
@@ -49,7 +54,7 @@ pub struct Budget {
 #[derive(Clone, Debug, Default)]
 pub struct Charges {
     pub tenants: Tenants,
-    /// The bytes of answers for each channel that had enough to report.
+    /// How much of each channel's window the round's answers take, if that is enough to report.
     pub answer_bytes: Vec<(Channel, u64)>,
     pub deferred: Deferred,
     pub reads_refused: u64,
@@ -82,6 +87,8 @@ pub(super) struct Budgets {
     pub windows: Windows,
     last_tenant: Tenants,
     contended_until: Time,
+    /// A moving average. Rounds often end in bunches, of which all but the first seem to take no time.
+    round_time: Duration,
     deferred: Deferred,
     next_expiry_check: Time,
 }
@@ -125,10 +132,10 @@ impl Tenants {
 }
 
 impl Budgets {
-    /// The budget for a round that is about to start, and has `slot_bytes` of slots.
-    pub fn for_round(&mut self, slot_bytes: usize, cx: &Context) -> Budget {
+    /// The budget for a round that is about to start.
+    pub fn for_round(&mut self, cx: &Context) -> Budget {
         let is_contended = self.is_contended(cx);
-        let contended = COST_CONTENDED + COST_PER_SLOT_BYTE * slot_bytes as Cost;
+        let contended = COST_CONTENDED + (self.round_time / ROUND_TIME_DIVISOR).as_nanos() as Cost;
         Budget {
             per_tenant: if is_contended { contended.min(COST_ALONE) } else { COST_ALONE },
             congestion: self.windows.take_congestion(is_contended, cx),
@@ -138,7 +145,10 @@ impl Budgets {
         }
     }
 
-    pub fn on_charges(&mut self, charges: Charges, cx: &mut Context) {
+    /// Takes the charges of a round that has just ended, and the time that the lanes spent on it.
+    pub fn on_charges(&mut self, charges: Charges, took: Duration, cx: &mut Context) {
+        let took = took.min(LONGEST_COUNTED_ROUND);
+        self.round_time = (self.round_time * (ROUNDS_AVERAGED - 1) + took) / ROUNDS_AVERAGED;
         self.last_tenant.add(charges.tenants);
         if self.last_tenant == Tenants::Many {
             (self.last_tenant, self.contended_until) = (Tenants::None, cx.now + CONTENTION_LASTS);

@@ -27,6 +27,8 @@ pub(super) struct Progress {
 pub(super) struct Running {
     through: Slot,
     since: Time,
+    /// Since when no earlier round has been unfinished.
+    pub first_since: Time,
     pub repeats_halves: bool,
 }
 
@@ -47,11 +49,15 @@ impl Progress {
         if self.is_idle() {
             self.busy_since = now;
         }
-        self.rounds.push_back(Running { through: self.dispatched, since: now, repeats_halves });
+        let through = self.dispatched;
+        self.rounds.push_back(Running { through, since: now, first_since: now, repeats_halves });
     }
 
-    pub fn finish_round(&mut self) -> Running {
+    pub fn finish_round(&mut self, now: Time) -> Running {
         let round = self.rounds.pop_front().expect("every outcome is that of a round");
+        if let Some(next) = self.rounds.front_mut() {
+            next.first_since = now;
+        }
         self.applied = round.through;
         while self.samples.pop_front_if(|&mut (slot, _)| slot <= self.applied).is_some() {}
         round

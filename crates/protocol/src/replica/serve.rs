@@ -80,14 +80,14 @@ impl Replica {
         self.progress.observe(self.order.committed(), cx.now);
         while self.progress.has_room() {
             let mut round = Round::default();
-            let slot_bytes = self.take_slots(&mut round, cx);
+            self.take_slots(&mut round, cx);
             self.take_reads(&mut round, cx);
             round.repeat_halves = self.submitter.should_repeat(cx);
             let is_empty = round.slots.is_empty() && round.reads.is_empty() && !round.repeat_halves;
             if is_empty && !self.should_resume_reads(cx) {
                 return;
             }
-            round.budget = self.budgets.for_round(slot_bytes, cx);
+            round.budget = self.budgets.for_round(cx);
             round.has_deferred_reads = self.budgets.has_deferred_reads();
             self.progress.start_round(cx.now, round.repeat_halves);
             super::assign(Job::Run(Arc::new(round)), cx);
@@ -101,7 +101,7 @@ impl Replica {
 
     pub(super) fn on_ran(&mut self, outcome: Outcome, cx: &mut Context) {
         let before = self.progress.applied;
-        let round = self.progress.finish_round();
+        let round = self.progress.finish_round(cx.now);
         cx.note_many(Note::SlotsApplied, self.progress.applied.since(before));
         self.intake = outcome.intake;
         self.holds.on_line_moved(outcome.longest_line, cx);
@@ -109,7 +109,7 @@ impl Replica {
             self.marks.on_own(mark, self.shard, cx);
         }
         self.send_replies(outcome.replies, cx);
-        self.budgets.on_charges(outcome.charges, cx);
+        self.budgets.on_charges(outcome.charges, cx.now.since(round.first_since), cx);
         // Far behind, most halves have long been in the log. Any that are not get repeated.
         let serving = self.is_serving(cx);
         let send = serving || round.repeats_halves && self.marks.is_sound();
@@ -140,8 +140,7 @@ impl Replica {
         }
     }
 
-    /// Returns their size.
-    fn take_slots(&mut self, round: &mut Round, cx: &mut Context) -> usize {
+    fn take_slots(&mut self, round: &mut Round, cx: &mut Context) {
         let mut bytes = 0;
         while bytes < ROUND_SLOT_BYTES
             && let Some((slot, value)) = self.next_slot(cx)
@@ -155,7 +154,6 @@ impl Replica {
             bytes += value.size_bytes();
             round.slots.push((slot, value));
         }
-        bytes
     }
 
     fn next_slot(&mut self, cx: &mut Context) -> Option<(Slot, Value)> {
