@@ -64,6 +64,7 @@ struct Account {
 
 impl Account {
     /// How much of the channel's window its answers take.
+    #[inline]
     fn window_bytes(&self) -> u64 {
         let excess = self.answer_bytes.saturating_sub(self.reads_answered * PREPAID_ANSWER_BYTES);
         excess.max(self.answer_bytes / LEAST_COUNTED_DIVISOR)
@@ -122,6 +123,7 @@ impl Accounts {
         let scale =
             if self.phase == Phase::Deferred && account.congestion.is_none() { 2 } else { 1 };
         account.congestion != Some(Congestion::Full)
+            && account.window_bytes() * scale <= self.budget.per_channel_bytes
             && self.spent[account.tenant] * scale <= self.budget.per_tenant
             && self.total * scale <= self.total_limit
     }

@@ -78,13 +78,13 @@ fn deferred_reads_are_answered_though_nothing_else_arrives() {
 fn a_tenant_s_rounds_are_shorter_once_there_is_another_tenant() {
     let mut shard = Shard::with_long_value();
     shard.make_contended();
-    shard.get(Slot(0), &[(NOISY, b"long", 100)]);
+    shard.get(Slot(0), &[(NOISY, b"short", 3000)]);
     shard.run_until(|shard| shard.outcomes(NOISY) != (0, 0));
-    assert_eq!(shard.outcomes(NOISY), (3, 0));
+    assert!(shard.outcomes(NOISY).0 < 1000);
 }
 
 #[test]
-fn the_budget_grows_when_something_else_makes_rounds_long() {
+fn the_budget_for_work_grows_when_something_else_makes_rounds_long() {
     let mut shard = Shard::with_long_value();
     shard.make_contended();
     shard.nodes[0].stalled = true;
@@ -93,9 +93,10 @@ fn the_budget_grows_when_something_else_makes_rounds_long() {
     shard.nodes[0].stalled = false;
     shard.run_until(|shard| shard.outcomes(QUIET) != (0, 0));
 
-    shard.get(Slot(0), &[(NOISY, b"long", 100)]);
+    shard.get(Slot(0), &[(QUIET, b"short", 3000), (NOISY, b"long", 100)]);
     shard.run_until(|shard| shard.outcomes(NOISY) != (0, 0));
-    assert!(shard.outcomes(NOISY).0 > 10, "{:?}", shard.outcomes(NOISY));
+    assert_eq!(shard.outcomes(QUIET), (3001, 0));
+    assert_eq!(shard.outcomes(NOISY), (3, 0), "a round takes only its part of a window");
 }
 
 #[test]

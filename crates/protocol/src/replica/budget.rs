@@ -10,7 +10,8 @@
 
 use std::time::Duration;
 
-use super::windows::{Channel, Congestion, Windows};
+use super::MAX_ROUNDS;
+use super::windows::{self, Channel, Congestion, Windows};
 use crate::{Context, Note, Principal, Time};
 
 /// The unit of cost is about a nanosecond of one core. It is counted and not timed, so that lanes
@@ -40,6 +41,9 @@ const EXPIRY_CHECKS_PER_PATIENCE: u32 = 4;
 pub struct Budget {
     /// What one tenant's reads may cost on one thread.
     pub per_tenant: Cost,
+    /// How much of a channel's window one thread may take. The role hears of it only when the round
+    /// ends, so this bounds how far the rounds under way overshoot the window.
+    pub per_channel_bytes: u64,
     /// The channels that are not clear, in order.
     pub congestion: Vec<(Channel, Congestion)>,
     /// A channel's answers in one round are reported only from this size up. Smaller ones are
@@ -97,6 +101,7 @@ impl Default for Budget {
     fn default() -> Budget {
         Budget {
             per_tenant: COST_ALONE,
+            per_channel_bytes: u64::MAX,
             congestion: Vec::new(),
             least_reported_bytes: 0,
             now: Time::default(),
@@ -138,6 +143,7 @@ impl Budgets {
         let contended = COST_CONTENDED + (self.round_time / ROUND_TIME_DIVISOR).as_nanos() as Cost;
         Budget {
             per_tenant: if is_contended { contended.min(COST_ALONE) } else { COST_ALONE },
+            per_channel_bytes: windows::limit(is_contended, cx) / MAX_ROUNDS as u64,
             congestion: self.windows.take_congestion(is_contended, cx),
             least_reported_bytes: cx.settings.answer_window_bytes / REPORTS_PER_WINDOW,
             now: cx.now,

@@ -145,7 +145,8 @@ impl Window {
     }
 }
 
-fn limit(is_contended: bool, cx: &Context) -> u64 {
+/// The size of every window.
+pub(super) fn limit(is_contended: bool, cx: &Context) -> u64 {
     let windows = cx.settings.buffer_limit_bytes() as u64 / BUFFER_BYTES_PER_WINDOW;
     cx.settings.answer_window_bytes * if is_contended { 1 } else { windows.max(1) }
 }
