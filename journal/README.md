@@ -33,6 +33,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 
 - [The event loop](event-loop.md), [the client](client.md) and [TLS](tls.md)
 - [Charging tenants at the edge](charging-tenants.md): one account for each, and backpressure
+- [The read budget](read-budget.md): charging for work and answers inside a replica
 - [The change feed](change-feed.md), [backups](backups.md) and [the gateway](gateway.md)
 - [Naming the state machine](naming-the-state-machine.md), and [claiming ports](claiming-ports.md)
 - [The status page](status-page.md)
