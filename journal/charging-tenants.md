@@ -65,7 +65,7 @@ hundred lists or watches at once.
 
 ## Figures
 
-All were taken on 32 cores that other work was overloading, with a load average between 55 and 100. Memory and
+All were taken on 32 cores that other work was overloading, with a load average between 35 and 100. Memory and
 processor time can be trusted. Latencies show only large differences.
 
 `gridlog drill hostile-tenant --seconds 2`, before and after, running at the same time:
@@ -81,6 +81,12 @@ processor time can be trusted. Latencies show only large differences.
 | cross-volume | 42, 245 ms | 13, 28 ms | 274 MiB | 69 MiB |
 
 In that run 6 of the 23 attacks still made the p99 of reads or writes more than three times longer, the worst six times.
+In a second run, with a load average that rose from 35 to 69, **13 of 23** did: most by 3 to 7 times, unread answers by 11.5
+and long lists by 21.5. The longest p99 was 59 ms. So the aim of three times has not been shown. One suspect is the limit of
+four round trips: on a machine without spare cores, the attack itself lengthens the round trips.
+
+A connection with the largest TLS record half received took 37,770 bytes, over 4,000 connections. We had guessed 32 KiB,
+and now state 48.
 
 The ordinary path, in nanoseconds of processor time for each operation, at 400,000 a second, with both programs running
 at once. These are from before the second bucket was added.

@@ -7,7 +7,7 @@ use gridlog_protocol::{Member, Role, Settings};
 /// The program, its threads, its links, and the queues of any one role but the replica.
 const ROLE_BYTES: u64 = 128 << 20;
 /// What TLS keeps for a client's connection, with the largest record half received.
-const CONNECTION_BYTES: u64 = 32 << 10;
+const CONNECTION_BYTES: u64 = 48 << 10;
 
 /// The bounds on one node's clients. Their buffers hold unfinished requests and unread answers.
 pub struct ClientLimits {
