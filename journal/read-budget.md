@@ -56,9 +56,11 @@ The machine had a load average of 25 to 110 on 32 cores, so times say little.
 
 ## What is left
 
-Beside a flood of the longest listings, the quiet tenant's p99 was still 17 to 26 ms, against 1.2 to 1.5 ms when calm. In those
-runs the flood drew seven million refusals a second. A likely cause, which has not been confirmed, is that a replica's refusals
-do not lower the rate that the batchers allow the tenant.
+The aim is that a quiet tenant's p99 grows at most threefold, and that had not been met when this was written. In the
+`hostile-tenant` drill with one lane, five of six floods of reads first made it 0.8 to 2.5 times longer, and the longest listings 7.6.
+After batchers began to [give an overloaded tenant its rate](charging-tenants.md), the floods sent two to three times as much, and
+even plain `stat`s made it 3.2 times longer, and listings up to 18. In one sample a batcher refused four fifths of the flood itself.
+The cause was not isolated. One gap is known: a replica's refusals do not lower the rate that batchers allow the tenant.
 
 The key-value store hashes keys with a fixed seed, so a client could make them collide. It serves only clients that may use
 all of it.
