@@ -12,7 +12,7 @@ use std::io;
 use std::sync::Arc;
 
 use gridlog_cluster::Config;
-use gridlog_execution::release_0_1::CommonState;
+use gridlog_execution::release_0_1::{CommonState, genesis};
 use gridlog_executor::Donor;
 use gridlog_protocol::value::{self, Batch, Stamp};
 use gridlog_protocol::{
@@ -47,8 +47,12 @@ impl Upgrade {
 
     /// Converts the files that `shard` has received, before it loads them. Partitions' snapshots
     /// carry their own version, and are converted as they are read.
-    pub fn checkpoint<S: StateMachine, F: Fs>(self, shard: &mut Donor<S, F>) -> io::Result<()> {
-        shard.upgrade_base(|old: CommonState| old.upgrade(self.settings))
+    pub fn checkpoint<S: StateMachine, F: Fs>(
+        self,
+        shard: &mut Donor<S, F>,
+        first: &gridlog_protocol::Membership,
+    ) -> io::Result<()> {
+        shard.upgrade_base(genesis(first), |old: CommonState| old.upgrade(self.settings))
     }
 
     pub fn journal(self, part: &[u8]) -> Result<Vec<value::Value>, BadFrame> {

@@ -120,7 +120,7 @@ async fn load<S: StateMachine, F: Fs>(
         progress.inc(part.bytes);
     }
     if let Some(upgrade) = upgrade {
-        upgrade.checkpoint(&mut donor)?;
+        upgrade.checkpoint(&mut donor, &setup.first)?;
     }
     donor.load()?;
     for part in &copy.journal {

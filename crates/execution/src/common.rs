@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
+use gridlog_protocol::frontend::{NO_FLOOR, Refusal};
 use gridlog_protocol::log_format::POSITIONS_SKIPPED_AT_RESTORE;
 use gridlog_protocol::memory::{MemoryReport, ShardMemory};
 use gridlog_protocol::value::{Batch, Body, Value};
 use gridlog_protocol::{
-    ClusterSettings, Epoch, Membership, Moment, PartitionId, PartitionSet, Placement, Position,
-    ShardId, Slot, codec,
+    ClientId, ClusterSettings, Epoch, Membership, Moment, PartitionId, PartitionSet, Placement,
+    Position, Principal, Seq, ShardId, Slot, codec,
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -15,7 +16,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::bulk::BulkLimiter;
 use crate::clock::LogClock;
 use crate::feed::Watches;
-use crate::sessions::Sessions;
+use crate::release_0_1::SessionRules;
+use crate::results::ResultLimit;
+use crate::sessions::{Sessions, Term};
 use crate::unsettled::Unsettled;
 
 /// At one slot, this is the same on every lane of every replica of a shard. Between shards, only
@@ -40,6 +43,8 @@ pub struct CommonState {
     pub(crate) sessions: Sessions,
     pub(crate) watches: Watches,
     pub(crate) unsettled: Unsettled,
+    /// Is present only while a restore replays a journal of release 0.1.
+    pub(crate) release_0_1: Option<Box<SessionRules>>,
 }
 
 /// How a change of placement alters what a shard holds or follows.
@@ -68,6 +73,7 @@ impl CommonState {
             sessions: Sessions::new(first),
             watches: Watches::default(),
             unsettled: Unsettled::default(),
+            release_0_1: None,
         }
     }
 
@@ -158,6 +164,9 @@ impl CommonState {
         self.wall_ms = value.stamp.wall_ms;
         self.log_digest = digest(self.log_digest, value, shard);
         self.sessions.remove_some_expired(self.log_ms());
+        if let Some(rules) = &mut self.release_0_1 {
+            rules.enter(&self.sessions, value, shard, self.clock.now_ms());
+        }
         let mut reshuffle = None;
         if let Body::Reconfigure(next) = &value.body {
             (self.epoch, self.settings) = (next.epoch, next.settings);
@@ -190,6 +199,36 @@ impl CommonState {
     #[inline]
     pub(crate) fn may_grow(&self, shard: ShardId, partition: PartitionId) -> bool {
         self.memory(shard).is_none_or(|memory| !memory.in_force().stops(partition))
+    }
+
+    pub(crate) fn open_session(
+        &mut self,
+        client: ClientId,
+        tenant: Principal,
+        term: Term,
+    ) -> Result<(), Refusal> {
+        let Some(rules) = &mut self.release_0_1 else {
+            return self.sessions.open(client, tenant, term);
+        };
+        rules.open(&mut self.sessions, client, tenant, term).then_some(()).ok_or(Refusal::Again)
+    }
+
+    pub(crate) fn renew_session(&mut self, client: ClientId, tenant: Principal, floor: Seq) {
+        let (now_ms, ttl_ms) = (self.log_ms(), self.settings.session_ttl_ms);
+        if self.sessions.renew(client, tenant, floor, now_ms, ttl_ms)
+            && let Some(rules) = &mut self.release_0_1
+        {
+            rules.on_renewed(&mut self.sessions, client, now_ms + ttl_ms);
+        }
+    }
+
+    /// The limit on stored results for a command that has this floor.
+    #[inline]
+    pub(crate) fn result_limit(&self, floor: Seq) -> ResultLimit {
+        match floor == NO_FLOOR || self.release_0_1.is_some() {
+            true => ResultLimit::Count,
+            false => ResultLimit::CountAndBytes,
+        }
     }
 
     /// Whether the shard's bulk commands in this batch may run. See [`crate::bulk`].

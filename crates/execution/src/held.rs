@@ -10,6 +10,8 @@ use gridlog_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::results::ResultLimit;
+
 /// All that was settled about a command at its own slot, however much later it runs.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Arrival {
@@ -25,6 +27,7 @@ pub(crate) struct Arrival {
     pub reply_to: ReplyTo,
     /// Whether the change feed wants to hear of it.
     pub watched: bool,
+    pub result_limit: ResultLimit,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -211,7 +211,7 @@ impl<S: StateMachine> Partition<S> {
         self.work += WRITE_WORK;
         self.run_bytes += command.len() as u64;
         let mut window = self.ledger.results.window(arrival.client, arrival.tenant);
-        match window.admit(arrival.seq, arrival.floor) {
+        match window.admit(arrival.seq, arrival.floor, arrival.result_limit) {
             Verdict::Repeat(result) => sink.repeat(arrival, Ok(result)),
             Verdict::Refuse(why) => sink.answer(arrival, Err(why)),
             Verdict::Run => {
@@ -297,7 +297,7 @@ impl<S: StateMachine> Partition<S> {
     /// Answers a command that is a repeat or must be refused. Returns false if it should run.
     fn answer_without_running(&mut self, arrival: &Arrival, sink: &mut Sink<'_>) -> bool {
         let mut window = self.ledger.results.window(arrival.client, arrival.tenant);
-        let outcome = match window.admit(arrival.seq, arrival.floor) {
+        let outcome = match window.admit(arrival.seq, arrival.floor, arrival.result_limit) {
             Verdict::Run => return false,
             Verdict::Repeat(result) => Ok(result),
             Verdict::Refuse(why) => Err(why),

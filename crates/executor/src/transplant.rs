@@ -37,13 +37,15 @@ impl<S: StateMachine, F: Fs> Donor<S, F> {
         self.keeper.scribe.files.receive(&mut self.incoming, bytes)
     }
 
-    /// Rewrites the common state among the files, which an earlier release encoded as `Old`.
+    /// Rewrites the common state among the files, which an earlier release encoded as `Old`. If
+    /// there is none, the replay begins from `genesis`.
     pub fn upgrade_base<Old: DeserializeOwned>(
         &mut self,
+        genesis: CommonState,
         upgrade: impl FnOnce(Old) -> CommonState,
     ) -> io::Result<()> {
         let files = &self.keeper.scribe.files;
-        let Some(common) = files.read_base(&files.scan()?)?.map(upgrade) else { return Ok(()) };
+        let common = files.read_base(&files.scan()?)?.map_or(genesis, upgrade);
         files.write_base(common.slot(), &common, &mut |_| Ok(()))
     }
 

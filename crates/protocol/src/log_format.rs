@@ -31,7 +31,8 @@ pub const PROVISIONAL_TTL_MS: u64 = 15_000;
 
 /// A client with this many results stored in one partition must collect some before it goes on.
 pub const MAX_KEPT_RESULTS: usize = 1 << 14;
-/// The same limit for the bytes of results that are longer than [`INLINE_RESULT_BYTES`].
+/// The same limit for the bytes of results that are longer than [`INLINE_RESULT_BYTES`]. It does
+/// not apply to a client that gives no floor.
 pub const MAX_KEPT_RESULT_BYTES: usize = 4 << 20;
 /// With its sequence number, a result this short fills half a cache line and needs no allocation.
 pub const INLINE_RESULT_BYTES: usize = 16;

@@ -35,7 +35,7 @@ impl<S: StateMachine> Lane<S> {
             FirstTerm::Provisional => ttl_ms.min(PROVISIONAL_TTL_MS),
         };
         let term = Term { until_ms: self.common.log_ms() + first_term_ms, ttl_ms };
-        let response = match self.common.sessions.open(client, requester.principal, term) {
+        let response = match self.common.open_session(client, requester.principal, term) {
             Ok(()) => Response::SessionOpened { tag, client, ttl_ms },
             Err(why) => Response::Refused { tag, why },
         };

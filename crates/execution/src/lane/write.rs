@@ -81,9 +81,7 @@ impl<S: StateMachine> Lane<S> {
                 self.common.sessions.shares.set_capacity(replica, sessions);
             }
             Common::Renew { principal, client, floor } => {
-                let (now_ms, ttl_ms) =
-                    (self.common.log_ms(), self.common.settings().session_ttl_ms);
-                self.common.sessions.renew(client, principal, floor, now_ms, ttl_ms);
+                self.common.renew_session(client, principal, floor);
             }
             Common::Spanning { partitions, responder, command } => {
                 self.apply_spanning(partitions, &command, position, responder, sink);
@@ -250,7 +248,19 @@ impl<S: StateMachine> Lane<S> {
         let at = self.common.moment(holder, partition, position, width);
         let floor = self.common.sessions.judge(command, home, at.log_ms)?;
         let (slot, watched) = (self.common.slot(), self.common.watches.covers(partition));
-        Ok(Arrival { slot, at, client, tenant, seq, floor, responder, reply_to, watched })
+        let result_limit = self.common.result_limit(floor);
+        Ok(Arrival {
+            slot,
+            at,
+            client,
+            tenant,
+            seq,
+            floor,
+            responder,
+            reply_to,
+            watched,
+            result_limit,
+        })
     }
 
     /// The partition, made if need be, unless its image already had this slot.

@@ -1,13 +1,15 @@
 //! The state that is common to all partitions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use gridlog_protocol::memory::ShardMemory;
 use gridlog_protocol::{
-    ClientId, ClusterSettings, Epoch, Placement, Position, Principal, Seq, ShardId, Slot,
+    ClientId, ClusterSettings, Epoch, Membership, Placement, Position, Principal, Seq, ShardId,
+    Slot,
 };
 use serde::Deserialize;
 
+use super::SessionRules;
 use crate::clock::LogClock;
 use crate::feed::Watches;
 use crate::sessions::{Sessions, Term};
@@ -28,7 +30,7 @@ pub struct CommonState {
     wall_ms: u64,
     log_digest: u64,
     sessions: BTreeMap<ClientId, OldSession>,
-    _session_reviews: Vec<(u64, ClientId)>,
+    session_reviews: VecDeque<(u64, ClientId)>,
     watches: Watches,
     unsettled: Unsettled,
 }
@@ -69,6 +71,17 @@ impl CommonState {
             sessions,
             watches: self.watches,
             unsettled: self.unsettled,
+            release_0_1: Some(Box::new(SessionRules::new(self.session_reviews))),
         }
     }
+}
+
+/// The state from which to replay a journal of that release that reaches back to the first slot.
+pub fn genesis(first: &Membership) -> crate::CommonState {
+    crate::CommonState { release_0_1: Some(Box::default()), ..crate::CommonState::genesis(first) }
+}
+
+/// How many commands the replay has refused, and might have run under a longer session TTL.
+pub fn late_commands(replayed: &crate::CommonState) -> u64 {
+    replayed.release_0_1.as_ref().map_or(0, |rules| rules.late_commands)
 }

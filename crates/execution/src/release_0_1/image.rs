@@ -1,7 +1,7 @@
 //! The header of a partition's snapshot.
 //!
-//! It differs from the present one only in not naming the tenants of results and queued commands.
-//! A restore ends every session, so it does not matter whom those are charged to.
+//! It differs from the present one in not naming the tenants of results and queued commands, nor
+//! the latter's limit on results. A restore ends every session, so it does not matter who is charged.
 
 use std::collections::BTreeMap;
 
@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::feed::Changes;
 use crate::held::Span;
 use crate::partition::Point;
+use crate::results::ResultLimit;
 
 /// Gives the same header in the present encoding.
 pub(crate) fn upgrade_header(header: &[u8]) -> Result<Vec<u8>, Malformed> {
@@ -49,4 +50,10 @@ struct Arrival {
     responder: NodeId,
     reply_to: ReplyTo,
     watched: bool,
+    #[serde(skip_deserializing, default = "count_only")]
+    result_limit: ResultLimit,
+}
+
+fn count_only() -> ResultLimit {
+    ResultLimit::Count
 }

@@ -2,9 +2,21 @@
 //!
 //! `gridlog_backup` has a module of the same name, which decodes that release's log and calls this
 //! one. Nothing else may use these types. The samples in `crates/backup/samples` test them all.
+//!
+//! That release's journal must also be replayed under its own limits, or acknowledged writes would
+//! be refused. These are all the differences in what a logged record does:
+//!
+//! - The session table was smaller and had no shares. See [`SessionRules`].
+//! - Stored results were limited by their number only. See [`crate::results::ResultLimit`].
+//! - A shard was stopped as a whole, by a record of its own that is still understood.
+//! - Bulk commands were never held back. Nor are they now until a replica has logged its memory
+//!   limit, which that release never did.
 
 mod common;
 mod image;
+mod sessions;
 
-pub use common::CommonState;
+pub use common::{CommonState, genesis, late_commands};
 pub(crate) use image::upgrade_header;
+pub use sessions::MAX_SESSIONS;
+pub(crate) use sessions::SessionRules;

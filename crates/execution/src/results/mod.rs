@@ -13,7 +13,7 @@ use gridlog_protocol::{ClientId, Principal, Seq};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
-pub(crate) use self::window::{Verdict, Window};
+pub(crate) use self::window::{ResultLimit, Verdict, Window};
 use crate::Hasher;
 
 type Windows = HashMap<ClientId, Window, Hasher>;

@@ -38,6 +38,15 @@ fn in_order<'de, D: Deserializer<'de>>(from: D) -> Result<VecDeque<Kept>, D::Err
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Newest(VecDeque<Seq>);
 
+/// Which limits on a window can make a command wait until its client has collected some results.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum ResultLimit {
+    CountAndBytes,
+    /// For a client with no floor, which cannot collect any, and is promised its newest results
+    /// whatever their size. Its tenant's budget bounds those. Release 0.1 treated all clients so.
+    Count,
+}
+
 /// What to do with a command.
 pub(crate) enum Verdict<'a> {
     Run,
@@ -86,13 +95,13 @@ impl Window {
 
     /// Looks up the command numbered `seq`, after raising the floor to `floor`.
     #[inline]
-    pub fn admit(&mut self, seq: Seq, floor: Seq) -> Verdict<'_> {
+    pub fn admit(&mut self, seq: Seq, floor: Seq, limit: ResultLimit) -> Verdict<'_> {
         self.raise(floor);
         match self.find(seq) {
             Ok(index) => Verdict::Repeat(&self.kept[index].1),
             Err(_) if seq < self.floor => Verdict::Refuse(Refusal::SessionExpired),
             // The oldest command always runs: until it has, the client cannot raise its floor.
-            Err(_) if self.has_room() || seq == self.floor => Verdict::Run,
+            Err(_) if self.has_room(limit) || seq == self.floor => Verdict::Run,
             Err(_) => Verdict::Refuse(Refusal::Again),
         }
     }
@@ -111,8 +120,12 @@ impl Window {
     }
 
     #[inline]
-    fn has_room(&self) -> bool {
-        self.kept.len() < MAX_KEPT_RESULTS && self.long_bytes < MAX_KEPT_RESULT_BYTES
+    fn has_room(&self, limit: ResultLimit) -> bool {
+        self.kept.len() < MAX_KEPT_RESULTS
+            && match limit {
+                ResultLimit::CountAndBytes => self.long_bytes < MAX_KEPT_RESULT_BYTES,
+                ResultLimit::Count => true,
+            }
     }
 
     /// Forgets each result once it is among neither the newest nor the highest. The newest are the

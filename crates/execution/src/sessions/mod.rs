@@ -88,6 +88,7 @@ impl Sessions {
 
     /// Extends a session that is alive at `now_ms`, if `principal` owns it. `ttl_ms` is the present
     /// setting. Batchers space their renewals by that, so a raised one applies to every session.
+    /// Says whether it was renewed.
     pub fn renew(
         &mut self,
         client: ClientId,
@@ -95,11 +96,22 @@ impl Sessions {
         floor: Seq,
         now_ms: u64,
         ttl_ms: u64,
-    ) {
-        if let Some(session) = self.owned(client, principal).filter(|it| now_ms <= it.until_ms) {
-            session.raise_floor(floor);
-            session.until_ms = session.until_ms.max(now_ms + ttl_ms.max(session.promised_ttl_ms));
-        }
+    ) -> bool {
+        let alive = self.owned(client, principal).filter(|it| now_ms <= it.until_ms);
+        let Some(session) = alive else { return false };
+        session.raise_floor(floor);
+        session.until_ms = session.until_ms.max(now_ms + ttl_ms.max(session.promised_ttl_ms));
+        true
+    }
+
+    /// Sets the last millisecond of a session's life, as an earlier release would have.
+    pub fn set_end(&mut self, client: ClientId, until_ms: u64) {
+        self.table.entry(client).and_modify(|session| session.until_ms = until_ms);
+    }
+
+    /// The last millisecond of the session's life, unless that has passed.
+    pub fn end_ms(&self, client: ClientId, now_ms: u64) -> Option<u64> {
+        self.alive(client, now_ms).map(|session| session.until_ms)
     }
 
     /// Frees all of a session's results below `seq`, and ties that command to one partition.

@@ -7,6 +7,7 @@ mod harness;
 mod memory;
 mod moves;
 mod probe;
+mod release_0_1;
 mod restore;
 mod rounds;
 mod routing;

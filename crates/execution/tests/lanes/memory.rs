@@ -3,11 +3,11 @@
 use std::io;
 
 use gridlog_execution::{Image, Lane, MAX_KEPT_RESULT_BYTES};
-use gridlog_protocol::frontend::Refusal;
+use gridlog_protocol::frontend::{NO_FLOOR, REMEMBERED_WRITES, Refusal};
 use gridlog_protocol::value::Common;
 use gridlog_protocol::{Moment, PartitionId, Principal, Seq, ShardId, StateMachine, client_memory};
 
-use crate::harness::{Cluster, OWNER, SESSION_TTL_MS, Write, lanes, one, two};
+use crate::harness::{Cluster, OWNER, Reply, SESSION_TTL_MS, Write, lanes, one, two};
 use crate::probe::Probe;
 
 /// The least that a stored result takes: its sequence number and room for a short answer.
@@ -128,6 +128,23 @@ fn long_results_are_counted_and_limited_by_their_bytes() {
 }
 
 #[test]
+fn a_client_without_a_floor_goes_on_and_keeps_its_newest_results_however_long_they_are() {
+    const WRITES: u64 = 2000;
+    let mut cluster = Cluster::<Echo>::new(1, 1);
+    let (client, bytes) = (cluster.open(), vec![7; 8 << 10]);
+    let write =
+        |seq| Write { floor: NO_FLOOR.0, bytes: bytes.clone(), ..Write::new(client, seq, one(1)) };
+    for seq in 1..=WRITES {
+        let tag = cluster.write(&write(seq));
+        assert_eq!(cluster.refusal(tag), None, "write {seq}");
+    }
+    let oldest_kept = WRITES + 1 - REMEMBERED_WRITES as u64;
+    let repeat = cluster.write(&Write { bytes: Vec::new(), ..write(oldest_kept) });
+    assert_eq!(cluster.replies[&repeat], Reply::Result(bytes.clone()));
+    assert!(charge(&cluster, OWNER) < 9 << 20, "{}", charge(&cluster, OWNER));
+}
+
+#[test]
 fn honest_frontends_stay_within_the_budget_of_a_small_machine_through_a_stall() {
     // A thirtieth of 30,000 frontends that write 900,000 times a second, each to a new partition.
     const FRONTENDS: u64 = 1000;
@@ -159,7 +176,7 @@ fn honest_frontends_stay_within_the_budget_of_a_small_machine_through_a_stall() 
 
 /// Has no state, and answers each command with its own bytes.
 #[derive(Clone)]
-struct Echo;
+pub struct Echo;
 
 impl StateMachine for Echo {
     const NAME: &str = "echo";
