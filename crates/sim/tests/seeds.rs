@@ -37,6 +37,9 @@ const REQUIRED: [&str; 13] = [
     "tenant_order_denied",
 ];
 
+/// A run that revives a past grid ends early and skips the final checks, so few may do so.
+const MOST_SEEDS_ENDED_EARLY: u64 = 40;
+
 type Script = fn(u64) -> Result<Run, Violation>;
 
 #[test]
@@ -47,6 +50,8 @@ fn thousands_of_seeds_keep_every_promise_and_reach_every_recovery_path() {
     for what in REQUIRED {
         assert!(campaign.reach.contains_key(what), "{what} was never reached");
     }
+    let ended_early = campaign.reach["revivals_beyond_guarantees"].seeds;
+    assert!(ended_early <= MOST_SEEDS_ENDED_EARLY, "{ended_early} seeds ended early");
     for (what, reach) in &campaign.reach {
         let is_excused = UNREACHABLE.contains(what) || RARE.iter().any(|(rare, _)| rare == what);
         assert!(reach.seeds > 0 || is_excused, "{what} was never reached");

@@ -14,6 +14,8 @@ pub struct AcceptorAudit {
     unsynced: VecDeque<(Ticket, Record)>,
     /// The last epoch in which this run was seen to act as a voter.
     voter_in: Option<Epoch>,
+    /// Whether any run has started from an old disk.
+    was_rolled_back: bool,
 }
 
 #[derive(Default)]
@@ -32,7 +34,8 @@ impl Disk {
 
 impl AcceptorAudit {
     pub fn new(node: NodeId) -> AcceptorAudit {
-        AcceptorAudit { node, synced: Disk::default(), unsynced: VecDeque::new(), voter_in: None }
+        let (synced, unsynced) = Default::default();
+        AcceptorAudit { node, synced, unsynced, voter_in: None, was_rolled_back: false }
     }
 
     /// A disk may have forgotten only if it was rolled back, or if it owns up to being harmed.
@@ -66,7 +69,8 @@ impl AcceptorAudit {
                 _ => {}
             }
         }
-        *self = AcceptorAudit { synced: now, ..AcceptorAudit::new(node) };
+        let was_rolled_back = self.was_rolled_back || is_old;
+        *self = AcceptorAudit { synced: now, was_rolled_back, ..AcceptorAudit::new(node) };
         Ok(())
     }
 
@@ -111,7 +115,8 @@ impl AcceptorAudit {
         });
         let mut ballots = unsynced.chain(self.synced.votes.get(&slot));
         let holds_the_change = ballots.any(|&ballot| log.is_for_chosen(slot, ballot));
-        Promiser { holds_the_change, is_whole: self.synced.whole, had_heard }
+        let (is_whole, was_rolled_back) = (self.synced.whole, self.was_rolled_back);
+        Promiser { holds_the_change, is_whole, was_rolled_back, had_heard }
     }
 
     pub fn on_send(&mut self, Envelope { epoch, message }: &Envelope, log: &Log) -> Verdict {

@@ -28,6 +28,8 @@ pub struct Promiser {
     pub holds_the_change: bool,
     /// Its disk is not plainly empty or damaged.
     pub is_whole: bool,
+    /// A fault has at some time given it an old disk.
+    pub was_rolled_back: bool,
     /// It had lately had a message from a node of a later epoch.
     pub had_heard: bool,
 }
@@ -49,6 +51,11 @@ impl Revivals {
         if !election.misses_the_change(grid, column) {
             return Ok(());
         }
+        require!(
+            Agreement,
+            column.iter().any(|node| election.promisers[node].was_rolled_back),
+            "ballot {ballot} revives a past grid, though no disk of {column:?} was rolled back"
+        );
         // The first two conditions hold. The third is that nobody had heard of a later epoch.
         let informed = column.iter().find(|node| election.promisers[node].had_heard);
         let informed = informed.or(election.leader_had_heard.then_some(&ballot.leader));
