@@ -177,6 +177,14 @@ fn a_round_does_one_budget_of_a_flood_and_still_answers_a_quiet_tenant_behind_it
 }
 
 #[test]
+fn the_default_budget_cuts_a_flood_of_long_answers_short() {
+    let mut rounds = Rounds::new();
+    rounds.budget = Budget::default();
+    rounds.ask_for(NOISY, 1, 64 * KIB, 2000);
+    assert!((1..10 * MIB).contains(&rounds.run()));
+}
+
+#[test]
 fn spreading_a_flood_over_partitions_and_unbatchers_earns_no_more_budget() {
     let mut rounds = Rounds::new();
     let query = codec::encode(&(64 * KIB));

@@ -77,6 +77,13 @@ fn each_of_many_greedy_tenants_leaves_room_for_the_next() {
 }
 
 #[test]
+fn no_number_of_tenants_overfills_the_table() {
+    let mut cluster = with_capacity(256);
+    let opened: u32 = (0..300).map(|n| open_many(&mut cluster, Principal(n), 8)).sum();
+    assert_eq!((opened, session_count(&cluster)), (256, 256));
+}
+
+#[test]
 fn the_replica_with_the_least_memory_sets_the_capacity_until_it_is_removed() {
     let mut cluster = with_capacity(256);
     cluster.add_common(Common::SessionCapacity { replica: NodeId(0), sessions: 1024 });
