@@ -2,7 +2,7 @@
 //!
 //! The oracle is an inline executor with one lane, which runs each round first.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -39,6 +39,8 @@ pub struct Replica {
     log: Vec<(Slot, Value)>,
     /// The oracle's state hashes.
     marks: Vec<Mark>,
+    /// Every vote that the oracle has cast.
+    votes: BTreeSet<Vec<u8>>,
     /// The highest slot that any process has reported as durable.
     durable: Slot,
     /// The oracle's outcome of each round that has yet to be reported.
@@ -69,6 +71,7 @@ impl Replica {
             process: None,
             log: Vec::new(),
             marks: Vec::new(),
+            votes: BTreeSet::new(),
             durable: Slot(0),
             unfinished: VecDeque::new(),
             unanswered: BTreeMap::new(),
@@ -98,6 +101,7 @@ impl Replica {
         self.log.extend(round.slots.iter().cloned());
         self.marks.extend(&expected.marks);
         let votes = expected.halves.clone();
+        self.votes.extend(sorted(&votes));
         self.unfinished.push_back(expected);
         self.submit(Job::Run(round.clone()));
         votes
@@ -214,8 +218,15 @@ impl Replica {
         let missing = self.unanswered.values().flatten().find(|&&(round, _)| round <= ended);
         assert_eq!(missing, None, "a round ended without one of its replies");
         assert_eq!(outcome.marks, expected.marks, "the state hashes differ");
-        if !self.is_receiving_partitions {
-            assert_eq!(sorted(&outcome.halves), sorted(&expected.halves), "the votes differ");
+        let votes = sorted(&outcome.halves);
+        if self.is_receiving_partitions {
+            // When it votes depends on timing, but what it votes does not.
+            assert!(
+                votes.iter().all(|vote| self.votes.contains(vote)),
+                "the oracle cast no such vote"
+            );
+        } else {
+            assert_eq!(votes, sorted(&expected.halves), "the votes differ");
         }
     }
 
