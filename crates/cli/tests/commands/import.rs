@@ -161,6 +161,8 @@ fn entries_that_conflict_or_cannot_exist_are_dropped_and_the_rest_are_imported()
     let expected =
         "/top /v/../x /v/dir /v/file /v/file/a /v/file/b /v/file/b/c /v/huge /v/more /v/other";
     assert_eq!(dropped_by(&shell, "import list", 1).join(" "), expected);
+    shell.fail("import list", "/v/../x: its path has a name that is empty, `.` or `..`");
+    shell.fail("import list", "/top: a file must be inside a volume; name one with --into");
     assert_eq!(shell.run("ls /v"), "dir/\nfile\nhalf\nother");
     assert_eq!(shell.run("ls /v/dir"), "last");
 }
