@@ -1,4 +1,5 @@
 mod service;
+mod unchanged;
 
 use std::path::Path;
 
@@ -10,6 +11,11 @@ use service::{Fault, Service};
 use super::{KeyTraffic, Traffic, Verb};
 use crate::namespace::{Folder, Model};
 use crate::workload::{Keys, Mix, Shape, Workload};
+
+fn shipped(name: &str) -> Workload {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
+    Workload::load(&folder.join(name).with_extension("toml")).unwrap()
+}
 
 fn small(mut workload: Workload) -> Workload {
     workload.namespace.files = 60_000;
