@@ -191,19 +191,19 @@ impl Bench {
             length_ms: length.as_millis() as u64,
         };
         let cluster = self.observes_cluster().then_some(&self.cluster);
-        let survey_at = async |time| {
+        let status_at = async |time| {
             sleep_until(time).await;
             admin::status(cluster?).await.ok()
         };
         let watching = async {
             let (before, after, ()) = tokio::join!(
-                survey_at(start),
-                survey_at(start + length),
+                status_at(start),
+                status_at(start + length),
                 show(start, length, rate)
             );
             Ok(before.zip(after))
         };
-        let (raw, surveys) = tokio::try_join!(self.generator.run(trial), watching)?;
+        let (raw, statuses) = tokio::try_join!(self.generator.run(trial), watching)?;
         let workload = &self.workload;
         Ok(Report::of(Run {
             workload: workload.name.clone(),
@@ -213,7 +213,7 @@ impl Bench {
             parts,
             generators: vec![self.info.clone()],
             client_shape: workload.clients.shape().into(),
-            cluster: surveys.map(|(was, is)| observe::cluster_info(&was, &is, self.round_trip_ms)),
+            cluster: statuses.map(|(was, is)| observe::cluster_info(&was, &is, self.round_trip_ms)),
             digests: Digests::NotCompared("that is left to part 0".into()),
             search: Vec::new(),
             raw,

@@ -1,7 +1,7 @@
 //! Puts a namespace into a cluster, through the log.
 //!
 //! Progress is kept in the cluster itself, as empty files in `/gridlog-bench/FINGERPRINT`: one for
-//! each piece that is in, and one for the whole. So any generator can pick up where any left off.
+//! each piece that is loaded, and one for the whole. So any generator can pick up where any left off.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -19,12 +19,12 @@ use crate::{Part, progress_bar};
 
 const MARKERS: &str = "/gridlog-bench";
 const WHOLE: &str = "whole";
-/// For all parts together, and for one. With more, commands wait so long that they are sent again,
-/// and the copies take the log's bandwidth.
+/// How many pieces are imported concurrently, by all generators together and by one. With more,
+/// commands wait so long that they are sent again, and the copies take the log's bandwidth.
 const ALL_PIECES_AT_ONCE: usize = 192;
 const PIECES_AT_ONCE: usize = 32;
-const PATIENCE: Duration = Duration::from_secs(60);
-/// Every step can be repeated, so one with an unknown outcome simply is.
+const STEP_TIMEOUT: Duration = Duration::from_secs(60);
+/// Every step is idempotent, so one that gets no answer is sent again, up to this many times in all.
 const ATTEMPTS: usize = 3;
 
 struct Loader {
@@ -32,9 +32,9 @@ struct Loader {
     markers: String,
 }
 
-/// Loads this part's pieces, unless they are in, and waits for the other parts to load theirs.
+/// Loads this part's pieces, unless they are loaded, and waits for the other parts to load theirs.
 pub async fn load(cluster: &Cluster, model: &Arc<Model>, part: Part) -> Result<()> {
-    let files = Namespace::from(cluster.client().with_timeout(PATIENCE));
+    let files = Namespace::from(cluster.client().with_timeout(STEP_TIMEOUT));
     let loader = Loader { files, markers: format!("{MARKERS}/{:016x}", model.fingerprint()) };
     match loader.files.stat(&format!("{}/{WHOLE}", loader.markers)).await {
         Ok(_) => return Ok(()),

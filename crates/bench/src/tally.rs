@@ -54,7 +54,7 @@ pub struct Tick {
     pub max_latency_us: u64,
 }
 
-/// A moment in a trial.
+/// Nanoseconds since the end of the warm-up.
 pub type Offset = i64;
 
 impl Side {

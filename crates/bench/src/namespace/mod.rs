@@ -59,7 +59,7 @@ pub struct Files {
     stride: u64,
 }
 
-/// What stands for a loaded file, and decides its attributes.
+/// A hash that identifies a loaded file, and from which its attributes are computed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FileSeed(pub u64);
 
@@ -94,7 +94,8 @@ impl Files {
     }
 }
 
-/// Limits that are never reached. The one follows from the other, so a reader can check the pair.
+/// Limits on names and bytes that are never reached. The limit on bytes is a function of that on
+/// names, so a reader can check that the two were set together.
 pub fn quota_limits(nonce: u32) -> (Option<u64>, Option<u64>) {
     let names = (1 << 40) + u64::from(nonce);
     (Some(names), Some(names << 12))

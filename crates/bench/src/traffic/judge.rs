@@ -1,11 +1,11 @@
-//! Says whether the metadata service could have given an answer, and learns from it.
+//! Checks the answers to the requests of a `[mix]`, and updates what the thread knows from them.
 
 use gridlog_metadata::api::{Answer, Attributes, Error, Kind, Outcome, Quota, decode_outcome};
 
-use super::files::{FileTraffic, Resting};
+use super::expectation::{Expectation, OwnLease, Target};
+use super::files::{FileTraffic, IdleLease};
 use super::own::{Own, Sort};
 use super::page::check_attributes;
-use super::ticket::{Held, Target, Ticket};
 use super::{Fate, MILLISECOND, Nanos, Traffic, Verdict, Wrong};
 use crate::namespace::{Folder, quota_limits, text};
 
@@ -16,56 +16,70 @@ fn require(holds: bool, fault: &'static str) -> Judged {
 }
 
 impl FileTraffic {
-    pub(super) fn verdict(&mut self, ticket: Ticket, now: Nanos, result: &[u8]) -> Judged {
-        if let Ticket::List { folder, first } = ticket {
+    pub(super) fn verdict(
+        &mut self,
+        expectation: Expectation,
+        now: Nanos,
+        result: &[u8],
+    ) -> Judged {
+        if let Expectation::List { folder, first } = expectation {
             let model = &self.shared.model;
             let page = self.pages.check(&model.names, model.files_in(folder), first.into(), result);
             return page.map(Verdict::Listed);
         }
-        match (ticket, decode_outcome(result).map_err(|_| "it does not decode")?) {
-            (Ticket::Stat { target, floor }, Ok(Answer::Stat(seen))) => {
+        match (expectation, decode_outcome(result).map_err(|_| "it does not decode")?) {
+            (Expectation::Stat { target, floor }, Ok(Answer::Stat(seen))) => {
                 self.judge_stat(target, floor, &seen)
             }
-            (Ticket::StatMissing(_), Err(Error::NotFound)) => Ok(Verdict::Succeeded),
-            (Ticket::StatOwn(own), Ok(Answer::Stat(seen))) => {
+            (Expectation::StatMissing(_), Err(Error::NotFound)) => Ok(Verdict::Succeeded),
+            (Expectation::StatOwn(own), Ok(Answer::Stat(seen))) => {
                 self.pools.put(own);
                 let made = (Kind::File, own.id, own.size.into(), 1, None);
                 let seen = (seen.kind, seen.id, seen.size, seen.version, seen.lease);
                 require(seen == made, "it is not the file that was made")
             }
-            (Ticket::SetAttr { target, floor, size }, Ok(Answer::Changed { version })) => {
+            (Expectation::SetAttr { target, floor, size }, Ok(Answer::Changed { version })) => {
                 self.judge_set_attr(target, floor, version, size)
             }
-            (Ticket::SetAttr { .. }, Err(Error::LeaseHeld)) => Ok(Verdict::Declined),
-            (Ticket::QuotaSet { .. }, Ok(Answer::Done)) => Ok(Verdict::Succeeded),
-            (Ticket::QuotaGet { folder, level }, Ok(Answer::Quota(seen))) => {
+            (Expectation::SetAttr { .. }, Err(Error::LeaseHeld)) => Ok(Verdict::Declined),
+            (Expectation::QuotaSet { .. }, Ok(Answer::Done)) => Ok(Verdict::Succeeded),
+            (Expectation::QuotaGet { folder, level }, Ok(Answer::Quota(seen))) => {
                 self.judge_quota(folder, level, seen)
             }
-            (Ticket::Acquire { .. } | Ticket::Renew { .. } | Ticket::Release { .. }, outcome) => {
-                self.judge_lease(ticket, now, outcome)
-            }
-            (_, outcome) => self.judge_own_write(ticket, outcome),
+            (
+                Expectation::Acquire { .. }
+                | Expectation::Renew { .. }
+                | Expectation::Release { .. },
+                outcome,
+            ) => self.judge_lease(expectation, now, outcome),
+            (_, outcome) => self.judge_own_write(expectation, outcome),
         }
     }
 
-    fn judge_own_write(&mut self, ticket: Ticket, outcome: Outcome) -> Judged {
-        match (ticket, outcome) {
-            (Ticket::Make(own), Ok(Answer::Created { id })) => self.pools.put(Own { id, ..own }),
-            (Ticket::Furnish(own), Ok(Answer::Created { id })) => {
-                self.pools.put(Own { id, sort: Sort::Furnished, ..own });
+    fn judge_own_write(&mut self, expectation: Expectation, outcome: Outcome) -> Judged {
+        match (expectation, outcome) {
+            (Expectation::Make(own), Ok(Answer::Created { id })) => {
+                self.pools.put(Own { id, ..own })
             }
-            // It is not buried, since the write that is in doubt may yet make it.
+            (Expectation::CreateInside(own), Ok(Answer::Created { id })) => {
+                self.pools.put(Own { id, sort: Sort::WithFile, ..own });
+            }
+            // The name is not noted as removed, since the write with the unknown outcome may still
+            // create it.
             (
-                Ticket::Delete(Own { sort: Sort::Doubtful, .. }),
+                Expectation::Delete(Own { sort: Sort::Uncertain, .. }),
                 Ok(Answer::Done) | Err(Error::NotFound),
             ) => {}
-            (Ticket::Delete(own), Ok(Answer::Done)) => self.pools.bury(own.place),
-            (Ticket::Rename { own, to }, Ok(Answer::Done)) => {
-                self.pools.bury(own.place);
+            (Expectation::Delete(own), Ok(Answer::Done)) => self.pools.note_removed(own.place),
+            (Expectation::Rename { own, to }, Ok(Answer::Done)) => {
+                self.pools.note_removed(own.place);
                 self.pools.put(Own { place: to, ..own });
             }
-            (Ticket::Make(_) | Ticket::Furnish(_) | Ticket::Rename { .. }, Err(Error::NoSpace)) => {
-                self.withdraw(ticket, Fate::Refused);
+            (
+                Expectation::Make(_) | Expectation::CreateInside(_) | Expectation::Rename { .. },
+                Err(Error::NoSpace),
+            ) => {
+                self.withdraw(expectation, Fate::Refused);
                 return Ok(Verdict::NoSpace);
             }
             _ => return Err("that cannot be its answer"),
@@ -99,27 +113,27 @@ impl FileTraffic {
         require(seen.used_names >= loaded, "it counts fewer names than were loaded")
     }
 
-    fn judge_lease(&mut self, ticket: Ticket, now: Nanos, outcome: Outcome) -> Judged {
+    fn judge_lease(&mut self, expectation: Expectation, now: Nanos, outcome: Outcome) -> Judged {
         let leases = &self.shared.workload.leases;
         let until = now + leases.step_ms * MILLISECOND;
-        match (ticket, outcome) {
-            (Ticket::Acquire { target, floor, sent }, Ok(Answer::Leased { token })) => {
+        match (expectation, outcome) {
+            (Expectation::Acquire { target, floor, sent }, Ok(Answer::Leased { token })) => {
                 if let Some(register) = self.register(&target) {
                     register.leased(token);
                 }
-                let held = Held { target, token, renewals_left: leases.renewals };
-                self.leases.push_back(Resting { held, since: sent, until });
+                let lease = OwnLease { target, token, renewals_left: leases.renewals };
+                self.leases.push_back(IdleLease { lease, since: sent, until });
                 require(token > floor, "a token as high had been given before")
             }
-            (Ticket::Acquire { .. }, Err(Error::LeaseHeld)) => Ok(Verdict::Declined),
-            (Ticket::Renew { held, sent, .. }, Ok(Answer::Leased { token })) => {
-                let held = Held { renewals_left: held.renewals_left - 1, ..held };
-                self.leases.push_back(Resting { held, since: sent, until });
-                require(token == held.token, "renewing changed the token")
+            (Expectation::Acquire { .. }, Err(Error::LeaseHeld)) => Ok(Verdict::Declined),
+            (Expectation::Renew { lease, sent, .. }, Ok(Answer::Leased { token })) => {
+                let lease = OwnLease { renewals_left: lease.renewals_left - 1, ..lease };
+                self.leases.push_back(IdleLease { lease, since: sent, until });
+                require(token == lease.token, "renewing changed the token")
             }
-            (Ticket::Release { .. }, Ok(Answer::Done)) => Ok(Verdict::Succeeded),
+            (Expectation::Release { .. }, Ok(Answer::Done)) => Ok(Verdict::Succeeded),
             (
-                Ticket::Renew { since, .. } | Ticket::Release { since, .. },
+                Expectation::Renew { since, .. } | Expectation::Release { since, .. },
                 Err(Error::LeaseLost),
             ) => {
                 // Log time counts whole milliseconds, on a clock that may run a little faster.
@@ -132,21 +146,25 @@ impl FileTraffic {
     }
 
     #[cold]
-    pub(super) fn describe(&self, ticket: Ticket, fault: &str, result: &[u8]) -> Wrong {
+    pub(super) fn describe(&self, expectation: Expectation, fault: &str, result: &[u8]) -> Wrong {
         let (model, mut path) = (&self.shared.model, Vec::new());
-        match ticket {
-            Ticket::Make(own) | Ticket::Delete(own) | Ticket::Rename { own, .. } => {
+        match expectation {
+            Expectation::Make(own) | Expectation::Delete(own) | Expectation::Rename { own, .. } => {
                 own.place.path(model, &mut path);
             }
-            Ticket::Furnish(own) | Ticket::StatOwn(own) => own.file_path(model, &mut path),
-            Ticket::StatMissing(place) => place.path(model, &mut path),
-            Ticket::Stat { target, .. }
-            | Ticket::SetAttr { target, .. }
-            | Ticket::Acquire { target, .. }
-            | Ticket::Renew { held: Held { target, .. }, .. }
-            | Ticket::Release { held: Held { target, .. }, .. } => target.path(model, &mut path),
-            Ticket::List { folder, .. } => model.folder_path(folder, &mut path),
-            Ticket::QuotaSet { folder, level } | Ticket::QuotaGet { folder, level } => {
+            Expectation::CreateInside(own) | Expectation::StatOwn(own) => {
+                own.file_path(model, &mut path)
+            }
+            Expectation::StatMissing(place) => place.path(model, &mut path),
+            Expectation::Stat { target, .. }
+            | Expectation::SetAttr { target, .. }
+            | Expectation::Acquire { target, .. }
+            | Expectation::Renew { lease: OwnLease { target, .. }, .. }
+            | Expectation::Release { lease: OwnLease { target, .. }, .. } => {
+                target.path(model, &mut path)
+            }
+            Expectation::List { folder, .. } => model.folder_path(folder, &mut path),
+            Expectation::QuotaSet { folder, level } | Expectation::QuotaGet { folder, level } => {
                 model.ancestor_path(folder, level, &mut path);
             }
         }
@@ -154,6 +172,6 @@ impl FileTraffic {
             Ok(outcome) => format!("{outcome:?}"),
             Err(_) => format!("{result:02x?}"),
         };
-        Wrong(format!("{}: {fault}: {ticket:?} got {answer:.400}", text(&path)))
+        Wrong(format!("{}: {fault}: {expectation:?} got {answer:.400}", text(&path)))
     }
 }

@@ -14,7 +14,7 @@ pub const MIN_VALUE_BYTES: u32 = 16;
 const RECENT_KEYS: usize = 4096;
 
 #[derive(Clone, Copy, Debug)]
-pub enum Ticket {
+pub enum Expectation {
     Put { key: u64 },
     Get { key: u64, was_put: bool },
 }
@@ -57,35 +57,40 @@ impl KeyTraffic {
 }
 
 impl Traffic for KeyTraffic {
-    type Ticket = Ticket;
+    type Expectation = Expectation;
 
-    fn next(&mut self, _now: Nanos, command: &mut Vec<u8>) -> Request<Ticket> {
+    fn next(&mut self, _now: Nanos, command: &mut Vec<u8>) -> Request<Expectation> {
         let rank = self.popularity.sample(&mut self.rng, self.keys.count);
         // Workloads with other sizes of value have other keys.
         let key = hash(self.keys.value_bytes.into(), rank);
         let bytes = key.to_le_bytes();
-        let (verb, op, ticket) = if self.skip() {
+        let (verb, op, expectation) = if self.skip() {
             let was_put = self.recent[key as usize % RECENT_KEYS] == key;
-            (Verb::Get, Op::Get { key: &bytes }, Ticket::Get { key, was_put })
+            (Verb::Get, Op::Get { key: &bytes }, Expectation::Get { key, was_put })
         } else {
             let word = self.rng.random();
             self.make_value(key, word);
-            (Verb::Put, Op::Put { key: &bytes, value: &self.value }, Ticket::Put { key })
+            (Verb::Put, Op::Put { key: &bytes, value: &self.value }, Expectation::Put { key })
         };
         codec::append(&op, command);
-        Request { verb, route: op.route(), ticket }
+        Request { verb, route: op.route(), expectation }
     }
 
-    fn judge(&mut self, ticket: Ticket, _now: Nanos, result: &[u8]) -> Result<Verdict, Wrong> {
-        match (ticket, Answer::decode(result)) {
-            (Ticket::Put { key }, Ok(Answer::Done)) => {
+    fn judge(
+        &mut self,
+        expectation: Expectation,
+        _now: Nanos,
+        result: &[u8],
+    ) -> Result<Verdict, Wrong> {
+        match (expectation, Answer::decode(result)) {
+            (Expectation::Put { key }, Ok(Answer::Done)) => {
                 self.recent[key as usize % RECENT_KEYS] = key
             }
-            (Ticket::Put { .. }, Ok(Answer::NoRoom)) => return Ok(Verdict::NoSpace),
-            (Ticket::Get { was_put: false, .. }, Ok(Answer::Value(None))) => {}
-            (Ticket::Get { key, .. }, Ok(Answer::Value(Some(value))))
+            (Expectation::Put { .. }, Ok(Answer::NoRoom)) => return Ok(Verdict::NoSpace),
+            (Expectation::Get { was_put: false, .. }, Ok(Answer::Value(None))) => {}
+            (Expectation::Get { key, .. }, Ok(Answer::Value(Some(value))))
                 if self.could_have_put(key, value) => {}
-            (_, answer) => return Err(Wrong(format!("{ticket:x?} got {answer:x?}"))),
+            (_, answer) => return Err(Wrong(format!("{expectation:x?} got {answer:x?}"))),
         }
         Ok(Verdict::Succeeded)
     }

@@ -1,6 +1,7 @@
-//! Makes requests and judges their answers. It has no sockets and no clock.
+//! Makes requests and checks their answers. It has no sockets and no clock.
 
 mod entry;
+mod expectation;
 mod files;
 mod judge;
 mod keys;
@@ -11,7 +12,6 @@ mod register;
 mod shared;
 #[cfg(test)]
 mod tests;
-mod ticket;
 
 use gridlog_protocol::Route;
 use serde::{Deserialize, Serialize};
@@ -20,7 +20,7 @@ pub use files::FileTraffic;
 pub use keys::{KeyTraffic, MIN_VALUE_BYTES};
 pub use shared::Shared;
 
-/// Time since some moment that stays the same for the life of a [`Traffic`].
+/// Nanoseconds since an origin that is fixed for the life of a [`Traffic`].
 pub type Nanos = u64;
 pub const MILLISECOND: Nanos = 1_000_000;
 pub const SECOND: Nanos = 1000 * MILLISECOND;
@@ -62,11 +62,11 @@ impl Verb {
     }
 }
 
-pub struct Request<Ticket> {
+pub struct Request<Expectation> {
     pub verb: Verb,
     pub route: Route,
-    /// What is needed to judge the answer.
-    pub ticket: Ticket,
+    /// What must be remembered of the request in order to check its answer.
+    pub expectation: Expectation,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,9 +77,9 @@ pub enum Verdict {
     Linearized,
     /// A right page, with this many entries.
     Listed(u32),
-    /// An error that it had reason to give, such as for a lease that another client holds.
+    /// A correct error, such as `lease_held` for a file that another client has leased.
     Declined,
-    /// The service had no room for it, which counts as a refusal.
+    /// The service was out of memory. This counts as a refusal.
     NoSpace,
 }
 
@@ -99,15 +99,21 @@ pub enum Fate {
 
 /// The requests of one generator thread.
 pub trait Traffic {
-    type Ticket;
+    type Expectation;
 
     /// Appends the next request's bytes to `command`. It must not be sent before `now`.
-    fn next(&mut self, now: Nanos, command: &mut Vec<u8>) -> Request<Self::Ticket>;
+    fn next(&mut self, now: Nanos, command: &mut Vec<u8>) -> Request<Self::Expectation>;
 
-    fn judge(&mut self, ticket: Self::Ticket, now: Nanos, result: &[u8]) -> Result<Verdict, Wrong>;
+    /// Checks the answer to a request, which arrived at `now` or earlier.
+    fn judge(
+        &mut self,
+        expectation: Self::Expectation,
+        now: Nanos,
+        result: &[u8],
+    ) -> Result<Verdict, Wrong>;
 
-    /// Takes back the ticket of a request that will get no answer.
-    fn withdraw(&mut self, _ticket: Self::Ticket, _fate: Fate) {}
+    /// Reports that a request will get no answer.
+    fn withdraw(&mut self, _ticket: Self::Expectation, _fate: Fate) {}
 
     /// Passes over a request that was never sent, and says whether it would have been a read.
     fn skip(&mut self) -> bool;

@@ -8,8 +8,9 @@ use rand::rngs::SmallRng;
 use crate::namespace::{Folder, Model};
 use crate::random::hash;
 
-/// Beyond this many in a pool, some are left in the namespace for good.
+/// The most names that a pool remembers. Those that it forgets stay in the namespace.
 const POOL_ENTRIES: usize = 1 << 16;
+/// How many recently removed names are remembered, to check that they are missing.
 const GONE_ENTRIES: usize = 64;
 
 /// Where a name is. Every create and rename draws a new `name`, so none is ever used twice.
@@ -33,18 +34,18 @@ pub enum Sort {
     /// A directory that will be deleted.
     Empty,
     /// A directory that will be given a file.
-    Unfurnished,
+    AwaitingFile,
     /// A directory with a file in it, which must follow it through its renames.
-    Furnished,
+    WithFile,
     /// A name that a write with an unknown outcome may have left behind. It is only ever deleted.
-    Doubtful,
+    Uncertain,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub struct Own {
     pub sort: Sort,
     pub place: Place,
-    /// The id and size of the file: for a furnished directory, of the one inside.
+    /// The id and size of the file: for a directory with a file, of the one inside.
     pub id: u64,
     pub size: u32,
 }
@@ -60,8 +61,10 @@ impl Own {
     }
 }
 
-/// A name is taken out while a request about it is under way, so there is only one at a time. It
-/// comes back whatever happens: one that was forgotten would stay in the namespace for good.
+/// A thread's names that have no request outstanding, by [`Sort`].
+///
+/// A name leaves its pool while a request about it is outstanding, so it has one at a time. It must
+/// be put back whatever the outcome, or it would never be deleted.
 pub struct Pools {
     idle: [Vec<Own>; 5],
     gone: VecDeque<Place>,
@@ -89,10 +92,11 @@ impl Pools {
         pool.push(own);
     }
 
-    /// A furnished directory is meant to stay, and could not be deleted.
-    pub fn doubt(&mut self, own: Own) {
-        if own.sort != Sort::Furnished {
-            self.put(Own { sort: Sort::Doubtful, ..own });
+    /// Schedules the deletion of a name that may or may not exist. A directory with a file in it
+    /// cannot be deleted, so it is forgotten.
+    pub fn put_uncertain(&mut self, own: Own) {
+        if own.sort != Sort::WithFile {
+            self.put(Own { sort: Sort::Uncertain, ..own });
         }
     }
 
@@ -109,7 +113,7 @@ impl Pools {
     }
 
     #[inline]
-    pub fn bury(&mut self, place: Place) {
+    pub fn note_removed(&mut self, place: Place) {
         if self.gone.len() == GONE_ENTRIES {
             self.gone.pop_front();
         }

@@ -56,7 +56,7 @@ impl PageChecker {
             (file < files.count).then(|| files.push_name(file, names, name))
         };
         let (mut previous, mut next) = (&self.after[..], first);
-        let mut awaited = expect(next, &mut self.expected);
+        let mut next_loaded = expect(next, &mut self.expected);
         for _ in 0..entries {
             let (name, attributes) = take_usual(&mut rest).map_or_else(|| take(&mut rest), Ok)?;
             if name <= previous {
@@ -64,14 +64,14 @@ impl PageChecker {
             }
             previous = name;
             if !names.is_made(name) {
-                let file = awaited.filter(|_| name == self.expected);
+                let file = next_loaded.filter(|_| name == self.expected);
                 check_attributes(file.ok_or("it skips a file, or invents one")?, &attributes)?;
                 next += 1;
-                awaited = expect(next, &mut self.expected);
+                next_loaded = expect(next, &mut self.expected);
             }
         }
         let more: bool = take(&mut rest)?;
-        if awaited.is_some() && (!more || previous > &self.expected[..]) {
+        if next_loaded.is_some() && (!more || previous > &self.expected[..]) {
             Err("it leaves out a file")
         } else if entries > self.limit || more && entries < self.limit {
             Err("it has the wrong number of entries")

@@ -5,8 +5,8 @@
 
 use rand::rngs::SmallRng;
 
+use super::expectation::Target;
 use super::shared::{Shared, register_of};
-use super::ticket::Target;
 use crate::namespace::Files;
 use crate::random::scatter;
 

@@ -1,4 +1,5 @@
-//! What the threads of a process have in common: the namespace, the odds, and the registers.
+//! What the threads of a process have in common: the model of the namespace, the distributions that
+//! requests are drawn from, and the registers that check the hottest files for linearizability.
 
 use std::sync::Arc;
 
@@ -11,10 +12,10 @@ use crate::namespace::{Folder, Model};
 use crate::random::{Zipf, scatter};
 use crate::workload::Workload;
 
-/// The hottest files of the hottest folders of the hottest volumes each have a register.
-const WATCHED: [u64; 3] = [8, 8, 4];
+/// A file has a register if the popularity ranks of its volume, its folder and itself are below these.
+const RANKS_WITH_REGISTERS: [u64; 3] = [8, 8, 4];
 /// In the order of the mix's shares. `LeaseAcquire` stands for all three steps of a lease.
-const DRAWN: [Verb; 10] = [
+const MIX_VERBS: [Verb; 10] = [
     Verb::Create,
     Verb::Delete,
     Verb::Rename,
@@ -46,7 +47,9 @@ impl Shared {
         Arc::new(Shared {
             workload: workload.clone(),
             model: Model::new(&workload.namespace),
-            registers: (0..WATCHED.iter().product()).map(|_: u64| Register::new()).collect(),
+            registers: (0..RANKS_WITH_REGISTERS.iter().product())
+                .map(|_: u64| Register::new())
+                .collect(),
             thresholds: std::array::from_fn(scaled),
             volumes: Zipf::new(workload.popularity.volumes),
             folders: Zipf::new(workload.popularity.directories),
@@ -57,7 +60,7 @@ impl Shared {
     #[inline]
     pub(super) fn draw_verb(&self, rng: &mut SmallRng) -> Verb {
         let draw = u64::from(rng.random::<u32>());
-        DRAWN[self.thresholds.iter().filter(|&&threshold| threshold <= draw).count()]
+        MIX_VERBS[self.thresholds.iter().filter(|&&threshold| threshold <= draw).count()]
     }
 
     #[inline]
@@ -65,7 +68,7 @@ impl Shared {
         self.volumes.sample(rng, self.model.shape().volumes.into()) as u32
     }
 
-    /// A folder, and its rank by popularity, which has nothing to do with its size.
+    /// Draws a folder, and gives its popularity rank too. Popularity is independent of size.
     #[inline]
     pub(super) fn draw_folder_in(&self, volume: u32, rng: &mut SmallRng) -> (Folder, u64) {
         let model = self.model.volume(volume);
@@ -77,8 +80,8 @@ impl Shared {
 /// Which register a file has, if any, given the ranks of its volume, its folder and itself.
 #[inline]
 pub fn register_of(ranks: [u64; 3]) -> Option<u8> {
-    let steps = || ranks.into_iter().zip(WATCHED);
+    let steps = || ranks.into_iter().zip(RANKS_WITH_REGISTERS);
     // Stopping at the first rank that is too high would be a branch that nothing can predict.
-    let is_watched = steps().fold(true, |all, (rank, of)| all & (rank < of));
-    is_watched.then_some(steps().fold(0, |at, (rank, of)| at * of + rank) as u8)
+    let has_register = steps().fold(true, |all, (rank, of)| all & (rank < of));
+    has_register.then_some(steps().fold(0, |at, (rank, of)| at * of + rank) as u8)
 }

@@ -182,7 +182,7 @@ fn a_key_value_store_passes_and_one_that_forgets_does_not() {
             } else {
                 store.apply(at, &command, &mut result);
             }
-            traffic.judge(request.ticket, 0, &result).is_err()
+            traffic.judge(request.expectation, 0, &result).is_err()
         };
         (0..100).filter(judge_one).count()
     };

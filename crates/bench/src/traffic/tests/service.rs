@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::namespace::Model;
 use crate::tally::Tally;
-use crate::traffic::ticket::Ticket;
+use crate::traffic::expectation::Expectation;
 use crate::traffic::{Fate, FileTraffic, MILLISECOND, Nanos, Request, Shared, Traffic};
 use crate::workload::Workload;
 
@@ -52,7 +52,7 @@ pub struct Service {
 
 struct Message {
     client: usize,
-    request: Request<Ticket>,
+    request: Request<Expectation>,
     bytes: Vec<u8>,
 }
 
@@ -109,7 +109,7 @@ impl Service {
             let request = clients[client].next(self.now, &mut bytes);
             observe(codec::decode(&bytes).unwrap());
             if self.fault == Fault::Refusals && self.rng.random_bool(0.05) {
-                clients[client].withdraw(request.ticket, Fate::Refused);
+                clients[client].withdraw(request.expectation, Fate::Refused);
             } else {
                 out.push(Message { client, request, bytes });
             }
@@ -119,7 +119,7 @@ impl Service {
             }
             if let Some(Message { client, request, bytes }) = self.deliver(&mut back, &mut clients)
             {
-                let verdict = clients[client].judge(request.ticket, self.now, &bytes);
+                let verdict = clients[client].judge(request.expectation, self.now, &bytes);
                 tally.on_answer(request.verb, 0, 0, verdict);
             }
         }
@@ -134,7 +134,7 @@ impl Service {
         let chosen = (messages.len() > IN_FLIGHT).then(|| self.rng.random_range(0..IN_FLIGHT))?;
         let message = messages.swap_remove(chosen);
         if self.fault == Fault::LostMessages && self.rng.random_bool(0.05) {
-            clients[message.client].withdraw(message.request.ticket, Fate::Unknown);
+            clients[message.client].withdraw(message.request.expectation, Fate::Unknown);
             return None;
         }
         Some(message)

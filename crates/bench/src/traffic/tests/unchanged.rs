@@ -26,7 +26,7 @@ fn hash_of_requests(name: &str) -> u64 {
         };
         let text = format!("{:?} {} {detail}", request.verb, op.path());
         sum = text.bytes().fold(sum, |sum, byte| hash(sum, byte.into()));
-        traffic.judge(request.ticket, now, &codec::encode(&service.execute(op))).unwrap();
+        traffic.judge(request.expectation, now, &codec::encode(&service.execute(op))).unwrap();
     }
     sum
 }

@@ -1,4 +1,4 @@
-//! What is remembered of a request to the metadata service, in order to judge its answer.
+//! What is remembered of a request to the metadata service, in order to check its answer.
 
 use super::Nanos;
 use super::own::{Own, Place};
@@ -21,7 +21,7 @@ impl Target {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub struct Held {
+pub struct OwnLease {
     pub target: Target,
     pub token: u64,
     pub renewals_left: u8,
@@ -30,9 +30,9 @@ pub struct Held {
 /// A `floor` is the highest version, or token, that had been answered when the request was made.
 /// `since` is when the request that last started or renewed a lease was made.
 #[derive(Clone, Copy, Debug)]
-pub enum Ticket {
+pub enum Expectation {
     Make(Own),
-    Furnish(Own),
+    CreateInside(Own),
     Delete(Own),
     Rename { own: Own, to: Place },
     StatOwn(Own),
@@ -40,8 +40,8 @@ pub enum Ticket {
     Stat { target: Target, floor: u64 },
     SetAttr { target: Target, floor: u64, size: u32 },
     Acquire { target: Target, floor: u64, sent: Nanos },
-    Renew { held: Held, since: Nanos, sent: Nanos },
-    Release { held: Held, since: Nanos },
+    Renew { lease: OwnLease, since: Nanos, sent: Nanos },
+    Release { lease: OwnLease, since: Nanos },
     List { folder: Folder, first: u32 },
     QuotaSet { folder: Folder, level: u32 },
     QuotaGet { folder: Folder, level: u32 },

@@ -24,7 +24,7 @@ use crate::tally::{Offset, Tally};
 use crate::traffic::{Fate, MILLISECOND, Nanos, Request, SECOND, Traffic, Verb};
 use crate::unix_time;
 
-/// A thread that keeps up sends at most this often. What a request waits for that is part of its latency.
+/// A thread that keeps up sends at most this often. A request's wait for its turn counts as latency.
 const SEND_EVERY: Nanos = 500_000;
 /// A thread that sent this many in a turn is not woken by answers before the next.
 const BUSY_TURN_REQUESTS: usize = 32;
@@ -33,15 +33,15 @@ const TIMER_SLACK: Nanos = 50_000;
 /// A thread that is behind sends this many requests, then looks for answers.
 const REQUESTS_PER_TURN: usize = 1024;
 /// What has not been sent this long after a trial's end is counted as refused.
-const GRACE: Nanos = 500 * MILLISECOND;
-/// Answers are settled in groups, which share a reading of the clock and overlap their cache misses.
+const SEND_GRACE: Nanos = 500 * MILLISECOND;
+/// Answers are checked in groups, which share a reading of the clock and overlap their cache misses.
 const ANSWERS_PER_GROUP: usize = 32;
 const CONNECTING_AT_ONCE: usize = 64;
 const CONNECT_WITHIN: Duration = Duration::from_secs(30);
 
 pub struct Worker<T: Traffic> {
     plan: Plan,
-    books: Rc<RefCell<Books<T>>>,
+    state: Rc<RefCell<ThreadState<T>>>,
     connections: Vec<Rc<Connection>>,
     /// The connection that was last sent on.
     turn: usize,
@@ -50,10 +50,10 @@ pub struct Worker<T: Traffic> {
 }
 
 /// What the sending task shares with the connections' tasks.
-struct Books<T: Traffic> {
+struct ThreadState<T: Traffic> {
     traffic: T,
-    outstanding: Packets<Outstanding<T::Ticket>>,
-    /// Outcomes that are yet to be settled, and the bytes of their results.
+    outstanding: Packets<Outstanding<T::Expectation>>,
+    /// Outcomes that are yet to be checked and counted. Each has a range of `results`.
     received: Vec<(Token, Result<Range<usize>, Failure>)>,
     results: Vec<u8>,
     /// Set whenever a connection's task runs.
@@ -64,10 +64,10 @@ struct Books<T: Traffic> {
     start: Nanos,
 }
 
-struct Outstanding<Ticket> {
+struct Outstanding<Expectation> {
     verb: Verb,
     due: Nanos,
-    ticket: Ticket,
+    expectation: Expectation,
 }
 
 struct Connection {
@@ -75,7 +75,7 @@ struct Connection {
     task: Cell<Option<Waker>>,
 }
 
-impl<T: Traffic> Books<T> {
+impl<T: Traffic> ThreadState<T> {
     fn now(&self) -> Nanos {
         self.origin.elapsed().as_nanos() as Nanos
     }
@@ -110,15 +110,15 @@ impl<T: Traffic> Books<T> {
 
     #[inline]
     fn settle(&mut self, token: Token, now: Nanos, outcome: Result<&[u8], Failure>) {
-        let Outstanding { verb, due, ticket } = self.outstanding.remove(token);
+        let Outstanding { verb, due, expectation } = self.outstanding.remove(token);
         let (due, at) = (self.offset(due), self.offset(now));
         match outcome {
             Ok(result) => {
-                self.tally.on_answer(verb, due, at, self.traffic.judge(ticket, now, result))
+                self.tally.on_answer(verb, due, at, self.traffic.judge(expectation, now, result))
             }
             Err(failure) => {
                 let fate = if failure.is_definite() { Fate::Refused } else { Fate::Unknown };
-                self.traffic.withdraw(ticket, fate);
+                self.traffic.withdraw(expectation, fate);
                 self.tally.on_refused(verb.is_read(), due, at);
             }
         }
@@ -127,8 +127,8 @@ impl<T: Traffic> Books<T> {
     #[inline]
     fn send(&mut self, due: Nanos, now: Nanos, command: &mut Vec<u8>, pipeline: &mut Pipeline) {
         command.clear();
-        let Request { verb, route, ticket } = self.traffic.next(now, command);
-        let token = self.outstanding.insert(Outstanding { verb, due, ticket });
+        let Request { verb, route, expectation } = self.traffic.next(now, command);
+        let token = self.outstanding.insert(Outstanding { verb, due, expectation });
         self.tally.on_due(self.offset(due));
         let taken = match route {
             Route::One(partition) if verb.is_read() => {
@@ -155,24 +155,24 @@ impl<T: Traffic> Books<T> {
 impl Connection {
     async fn open<T: Traffic + 'static>(
         mut pipeline: Pipeline,
-        books: Rc<RefCell<Books<T>>>,
+        state: Rc<RefCell<ThreadState<T>>>,
     ) -> Result<Rc<Connection>> {
         let opened = tokio::time::timeout(CONNECT_WITHIN, pipeline.prepare()).await.ok();
         opened.context(
             "a session could not be opened; see `gridlog status`, or use fewer --connections",
         )?;
         let connection = Rc::new(Connection { pipeline: pipeline.into(), task: Cell::new(None) });
-        tokio::task::spawn_local(connection.clone().drive(books));
+        tokio::task::spawn_local(connection.clone().drive(state));
         Ok(connection)
     }
 
-    async fn drive<T: Traffic>(self: Rc<Self>, books: Rc<RefCell<Books<T>>>) {
+    async fn drive<T: Traffic>(self: Rc<Self>, state: Rc<RefCell<ThreadState<T>>>) {
         poll_fn(|cx| {
             self.task.set(Some(cx.waker().clone()));
-            let (mut books, mut pipeline) = (books.borrow_mut(), self.pipeline.borrow_mut());
-            let _ = pipeline.poll_drive(cx, |token, outcome| books.receive(token, outcome));
-            books.settle_received();
-            books.has_driven = true;
+            let (mut state, mut pipeline) = (state.borrow_mut(), self.pipeline.borrow_mut());
+            let _ = pipeline.poll_drive(cx, |token, outcome| state.receive(token, outcome));
+            state.settle_received();
+            state.has_driven = true;
             Poll::Pending
         })
         .await
@@ -182,7 +182,7 @@ impl Connection {
 impl<T: Traffic + 'static> Worker<T> {
     /// It must be made, and used, inside a `LocalSet`.
     pub async fn connect(cluster: &Cluster, plan: Plan, traffic: T) -> Result<Worker<T>> {
-        let books = Rc::new(RefCell::new(Books {
+        let state = Rc::new(RefCell::new(ThreadState {
             traffic,
             outstanding: Packets::new(),
             received: Vec::new(),
@@ -200,43 +200,43 @@ impl<T: Traffic + 'static> Worker<T> {
             home: Some(plan.home_of(connection)),
         };
         let connections = stream::iter(0..plan.connections)
-            .map(|number| Connection::open(cluster.pipeline(options(number)), books.clone()))
+            .map(|number| Connection::open(cluster.pipeline(options(number)), state.clone()))
             .buffer_unordered(CONNECTING_AT_ONCE)
             .try_collect()
             .await?;
-        Ok(Worker { plan, books, connections, turn: 0, alarm: Alarm::new()?, command: Vec::new() })
+        Ok(Worker { plan, state, connections, turn: 0, alarm: Alarm::new()?, command: Vec::new() })
     }
 
     /// Returns once every request has had its outcome.
     pub async fn run(&mut self, trial: Trial) -> io::Result<Tally> {
         let wait = Duration::from_millis(trial.start_unix_ms).saturating_sub(unix_time());
         let (start, length) = (Instant::now() + wait, Duration::from_millis(trial.length_ms));
-        let origin = self.books.borrow().origin;
+        let origin = self.state.borrow().origin;
         let [from, to] = [start, start + length].map(|at| (at - origin).as_nanos() as Nanos);
-        self.books.borrow_mut().start = from;
-        self.books.borrow_mut().tally = Tally::new(trial.length_ms);
+        self.state.borrow_mut().start = from;
+        self.state.borrow_mut().tally = Tally::new(trial.length_ms);
 
         self.plan.seed = hash(self.plan.seed, 0);
         let first = from.saturating_sub(trial.warmup_ms * MILLISECOND);
         let schedule = Schedule::new(first, trial.rate, self.plan.workload.bursts, self.plan.seed);
         let (offered, cpu_ns) = tokio::join!(self.offer(schedule, to), thread_cpu(start, length));
         offered?;
-        while !self.books.borrow().outstanding.is_empty() {
+        while !self.state.borrow().outstanding.is_empty() {
             self.alarm.sleep(10 * MILLISECOND).await?;
         }
-        let tally = std::mem::replace(&mut self.books.borrow_mut().tally, Tally::new(0));
+        let tally = std::mem::replace(&mut self.state.borrow_mut().tally, Tally::new(0));
         Ok(Tally { generator_cpu_ns: cpu_ns, ..tally })
     }
 
-    /// When the connections are full, the schedule falls behind: that is the backlog, which takes
-    /// no memory, and whose requests stay due when they were.
+    /// Sends the requests that fall due before `end`. While every connection is full, the schedule
+    /// falls behind. That backlog takes no memory, and its requests keep their original due times.
     async fn offer(&mut self, mut schedule: Schedule, end: Nanos) -> io::Result<()> {
         let timeout = self.plan.workload.clients.timeout_ms * MILLISECOND;
         loop {
-            let now = self.books.borrow().now();
+            let now = self.state.borrow().now();
             let too_old =
-                if now > end + GRACE { end } else { now.saturating_sub(timeout).min(end) };
-            self.books.borrow_mut().give_up_before(too_old, now, &mut schedule);
+                if now > end + SEND_GRACE { end } else { now.saturating_sub(timeout).min(end) };
+            self.state.borrow_mut().give_up_before(too_old, now, &mut schedule);
             let sent = self.send_due(&mut schedule, now, now.min(end - 1));
             if schedule.due() >= end {
                 return Ok(());
@@ -246,7 +246,7 @@ impl<T: Traffic + 'static> Worker<T> {
             if sent >= BUSY_TURN_REQUESTS && next <= now + SEND_EVERY {
                 self.nap_until(next).await;
             } else {
-                let now = self.books.borrow().now();
+                let now = self.state.borrow().now();
                 self.alarm.sleep(next.saturating_sub(now)).await?;
             }
         }
@@ -259,11 +259,11 @@ impl<T: Traffic + 'static> Worker<T> {
         // The sockets are polled at the end of a yield, and their tasks run during the next.
         tokio::task::yield_now().await;
         loop {
-            self.books.borrow_mut().has_driven = false;
+            self.state.borrow_mut().has_driven = false;
             tokio::task::yield_now().await;
-            let books = self.books.borrow();
-            let left = time.saturating_sub(books.now() + TIMER_SLACK);
-            if !books.has_driven || left == 0 {
+            let state = self.state.borrow();
+            let left = time.saturating_sub(state.now() + TIMER_SLACK);
+            if !state.has_driven || left == 0 {
                 return std::thread::sleep(Duration::from_nanos(left));
             }
         }
@@ -271,7 +271,7 @@ impl<T: Traffic + 'static> Worker<T> {
 
     fn send_due(&mut self, schedule: &mut Schedule, now: Nanos, until: Nanos) -> usize {
         let packet = self.plan.workload.clients.requests_per_packet as usize;
-        let (mut books, mut sent, mut full) = (self.books.borrow_mut(), 0, 0);
+        let (mut state, mut sent, mut full) = (self.state.borrow_mut(), 0, 0);
         while schedule.due() <= until && sent < REQUESTS_PER_TURN && full < self.connections.len() {
             // What is left over from full packets waits for the next turn, where it starts one.
             if sent > 0 && schedule.due() + schedule.time_for(packet - 1) > until {
@@ -281,11 +281,11 @@ impl<T: Traffic + 'static> Worker<T> {
             let connection = &self.connections[self.turn];
             let (mut pipeline, before) = (connection.pipeline.borrow_mut(), sent);
             while schedule.due() <= until && sent - before < packet && pipeline.has_room() {
-                books.send(schedule.due(), now, &mut self.command, &mut pipeline);
+                state.send(schedule.due(), now, &mut self.command, &mut pipeline);
                 schedule.advance();
                 sent += 1;
             }
-            books.outstanding.close();
+            state.outstanding.close();
             if sent == before {
                 full += 1;
             } else if let Some(task) = connection.task.take() {
