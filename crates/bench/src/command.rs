@@ -31,6 +31,9 @@ pub struct Args {
     /// How many files the namespace has [default: from the workload]
     #[arg(long, value_name = "N")]
     files: Option<u64>,
+    /// How many volumes the files are spread over, such as 1 or 1000 [default: from the workload]
+    #[arg(long, value_name = "N")]
+    volumes: Option<u32>,
     /// Operations a second, from all parts together [default: search for the highest that holds]
     #[arg(long, value_name = "OPS", value_parser = clap::value_parser!(u64).range(1..=1_000_000_000))]
     rate: Option<u64>,
@@ -128,6 +131,10 @@ impl Args {
         let mut workload = Workload::load(self.workload.as_ref().expect("the flag is required"))?;
         workload.namespace.files = self.files.unwrap_or(workload.namespace.files);
         workload.clients.connections = self.connections.unwrap_or(workload.clients.connections);
+        if let Some(volumes) = self.volumes {
+            workload.namespace.volumes = volumes;
+            workload.name += &format!(" (volumes = {volumes})");
+        }
         workload.seed = self.seed.or(workload.seed);
         workload.validate()?;
         Ok(workload)
