@@ -1,7 +1,6 @@
 //! A benchmark from start to finish: load, connect, run trials, compare digests.
 
 use std::num::NonZero;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anstream::eprintln;
@@ -10,7 +9,7 @@ use gridlog_client::{Cluster, admin};
 use gridlog_cluster::{Config, stock};
 
 use crate::generator::{Generator, Plan, Trial, share, shares_before};
-use crate::namespace::Model;
+use crate::namespace::imports;
 use crate::random::hash;
 use crate::report::{Digests, GeneratorInfo, Point, Report, Run};
 use crate::search::Search;
@@ -75,7 +74,9 @@ pub async fn load(config: &Config, workload: &Workload, part: Part) -> Result<Cl
     admin::membership(&cluster).await?;
     admin::wait_ready(&cluster, READY_WITHIN).await?;
     if machine == stock::METADATA {
-        load::load(&cluster, &Arc::new(Model::new(&workload.namespace)), part).await?;
+        for import in imports(workload) {
+            load::load(&cluster, &import, part).await?;
+        }
     }
     Ok(cluster)
 }

@@ -14,7 +14,7 @@ use gridlog_client::{Cluster, Error, Namespace};
 use gridlog_metadata::api::{self, Answer, Imported};
 use indicatif::{HumanCount, ProgressBar};
 
-use crate::namespace::{Model, Piece, Step};
+use crate::namespace::{Import, Piece, Step};
 use crate::{Part, progress_bar};
 
 const MARKERS: &str = "/gridlog-bench";
@@ -33,9 +33,9 @@ struct Loader {
 }
 
 /// Loads this part's pieces, unless they are loaded, and waits for the other parts to load theirs.
-pub async fn load(cluster: &Cluster, model: &Arc<Model>, part: Part) -> Result<()> {
+pub async fn load(cluster: &Cluster, import: &Arc<dyn Import>, part: Part) -> Result<()> {
     let files = Namespace::from(cluster.client().with_timeout(STEP_TIMEOUT));
-    let loader = Loader { files, markers: format!("{MARKERS}/{:016x}", model.fingerprint()) };
+    let loader = Loader { files, markers: format!("{MARKERS}/{:016x}", import.fingerprint()) };
     match loader.files.stat(&format!("{}/{WHOLE}", loader.markers)).await {
         Ok(_) => return Ok(()),
         Err(Error::Rejected(api::Error::NotFound)) => {}
@@ -44,12 +44,15 @@ pub async fn load(cluster: &Cluster, model: &Arc<Model>, part: Part) -> Result<(
     allow_existing(loader.files.mkdir(MARKERS).await)?;
     allow_existing(loader.files.mkdir(&loader.markers).await)?;
 
-    let (pieces, done) = (model.pieces(), loader.marked().await?);
+    let (pieces, done) = (import.pieces(), loader.marked().await?);
     let ours = pieces.iter().skip(part.index as usize).step_by(part.of as usize);
     let missing: Vec<_> = ours.filter(|piece| !done.contains(&piece.name())).collect();
     let at_once = (ALL_PIECES_AT_ONCE / part.of as usize).clamp(1, PIECES_AT_ONCE);
-    loader.load_all(model, &missing, at_once).await?;
+    loader.load_all(import, &missing, at_once).await?;
     loader.wait_for(&pieces).await?;
+    for step in import.last_steps() {
+        loader.take(&step).await?;
+    }
     loader.mark(WHOLE).await
 }
 
@@ -61,11 +64,16 @@ fn allow_existing<T>(outcome: Result<T, Error>) -> Result<(), Error> {
 }
 
 impl Loader {
-    async fn load_all(&self, model: &Arc<Model>, pieces: &[&Piece], at_once: usize) -> Result<()> {
+    async fn load_all(
+        &self,
+        import: &Arc<dyn Import>,
+        pieces: &[&Piece],
+        at_once: usize,
+    ) -> Result<()> {
         let (files, began) = (pieces.iter().map(|piece| piece.files()).sum(), Instant::now());
         eprintln!("loading {} files", HumanCount(files));
         let bar = progress_bar(files, "{human_pos} files {wide_bar} {eta} left");
-        let loads = stream::iter(pieces).map(|piece| self.load_piece(model, piece, &bar));
+        let loads = stream::iter(pieces).map(|piece| self.load_piece(import, piece, &bar));
         let loaded = loads.buffer_unordered(at_once).try_collect::<()>().await;
         bar.finish_and_clear();
         loaded.context("loading stopped; run the same command again to resume")?;
@@ -73,9 +81,14 @@ impl Loader {
         Ok(())
     }
 
-    async fn load_piece(&self, model: &Arc<Model>, piece: &Piece, bar: &ProgressBar) -> Result<()> {
-        let (model, own) = (Arc::clone(model), piece.clone());
-        for step in tokio::task::spawn_blocking(move || model.steps(&own)).await? {
+    async fn load_piece(
+        &self,
+        import: &Arc<dyn Import>,
+        piece: &Piece,
+        bar: &ProgressBar,
+    ) -> Result<()> {
+        let (import, own) = (Arc::clone(import), piece.clone());
+        for step in tokio::task::spawn_blocking(move || import.steps(&own)).await? {
             self.take(&step).await?;
             if let Step::Import { files, .. } = step {
                 bar.inc(files);
@@ -94,7 +107,11 @@ impl Loader {
         if let Ok(Answer::Imported(Imported { stopped: Some(error), .. })) = outcome {
             bail!("cannot import into {}: {error}", step.op().path());
         }
-        Ok(allow_existing(outcome)?)
+        match (step, outcome) {
+            // Another generator, or an earlier attempt, has published the tree already.
+            (Step::Publish { .. }, Err(Error::Rejected(api::Error::NotFound))) => Ok(()),
+            (_, outcome) => Ok(allow_existing(outcome)?),
+        }
     }
 
     async fn mark(&self, name: &str) -> Result<()> {

@@ -1,5 +1,7 @@
 //! What a generator counts in one trial. Tallies of threads, processes and machines add up.
 
+use std::collections::BTreeMap;
+
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 use strum::EnumCount;
@@ -29,9 +31,12 @@ pub struct Tally {
     pub wrong_examples: Vec<String>,
     pub generator_cpu_ns: u64,
     pub timeline: Vec<Tick>,
+    /// How long the things that scripts time took, by name. Those given up count as refused.
+    #[serde(default)]
+    pub timed: BTreeMap<String, Side>,
 }
 
-/// The writes, or the reads.
+/// The latencies of the writes, of the reads, or of one thing that scripts time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Side {
     #[serde(with = "packed::histogram")]
@@ -107,6 +112,7 @@ impl Tally {
             wrong_examples: Vec::new(),
             generator_cpu_ns: 0,
             timeline: vec![Tick::default(); length_ms.div_ceil(TICK_MS) as usize],
+            timed: BTreeMap::new(),
         }
     }
 
@@ -175,8 +181,21 @@ impl Tally {
         }
     }
 
+    /// Counts something that a script timed, if it began within the trial.
+    pub fn on_timed(&mut self, name: String, began: Offset, ended: Option<Offset>) {
+        if self.millisecond(began).is_some() {
+            let timed = self.timed.entry(name).or_insert_with(|| Side::new(0));
+            match ended {
+                Some(ended) => {
+                    timed.latency_us.saturating_record((ended - began).max(0) as u64 / 1000)
+                }
+                None => timed.refused += 1,
+            }
+        }
+    }
+
     #[cold]
-    fn on_wrong(&mut self, wrong: Wrong) {
+    pub fn on_wrong(&mut self, wrong: Wrong) {
         self.wrong += 1;
         if self.wrong_examples.len() < EXAMPLES {
             self.wrong_examples.push(wrong.0);
@@ -195,6 +214,9 @@ impl Tally {
         self.wrong_examples.extend_from_slice(&other.wrong_examples);
         self.wrong_examples.truncate(EXAMPLES);
         self.generator_cpu_ns += other.generator_cpu_ns;
+        for (name, its) in &other.timed {
+            self.timed.entry(name.clone()).or_insert_with(|| Side::new(0)).add(its);
+        }
         for (ours, its) in self.timeline.iter_mut().zip(&other.timeline) {
             ours.due += its.due;
             ours.writes += its.writes;

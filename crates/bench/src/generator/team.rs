@@ -1,6 +1,6 @@
 //! The generator threads of one process.
 
-use std::sync::Arc;
+use std::time::Instant;
 use std::{io, thread};
 
 use anyhow::{Context, Result};
@@ -13,7 +13,10 @@ use tokio::task::LocalSet;
 use super::worker::Worker;
 use super::{Plan, Trial};
 use crate::tally::Tally;
-use crate::traffic::{FileTraffic, KeyTraffic, Shared, Traffic};
+use crate::traffic::{
+    FileTraffic, KeyTraffic, Nanos, ScenarioTraffic, Shared, ThreadInfo, Traffic,
+};
+use crate::unix_time;
 
 const STOPPED: &str = "a generator thread has stopped";
 
@@ -28,16 +31,21 @@ impl Team {
     pub async fn start(config: &Config, plan: &Plan) -> Result<Team> {
         let cluster = Cluster::new(config)?;
         let plans = plan.split(plan.threads.min(plan.connections));
-        let threads = match &plan.workload.keys {
+        let threads = match plan.workload.keys.clone() {
             Some(keys) => {
-                let start = |plan: Plan| spawn(&cluster, KeyTraffic::new(keys, plan.seed), plan);
-                try_join_all(plans.map(start)).await?
+                spawn_all(&cluster, plans, move |thread| KeyTraffic::new(&keys, thread.seed))
+                    .await?
+            }
+            None if plan.workload.has_scenarios() => {
+                let shared = Shared::new(&plan.workload);
+                spawn_all(&cluster, plans, move |thread| ScenarioTraffic::new(shared, thread))
+                    .await?
             }
             None => {
                 let shared = Shared::new(&plan.workload);
-                // The names are fresh even when the seed is not, or a repeat would find them taken.
-                let traffic = |seed| FileTraffic::new(Arc::clone(&shared), seed, rand::random());
-                try_join_all(plans.map(|plan| spawn(&cluster, traffic(plan.seed), plan))).await?
+                let traffic =
+                    move |thread: ThreadInfo| FileTraffic::new(shared, thread.seed, thread.names);
+                spawn_all(&cluster, plans, traffic).await?
             }
         };
         Ok(Team { threads })
@@ -54,17 +62,34 @@ impl Team {
     }
 }
 
-/// Returns once the thread's sessions are open.
-async fn spawn<T>(cluster: &Cluster, traffic: T, plan: Plan) -> Result<mpsc::Sender<Order>>
-where
-    T: Traffic + Send + 'static,
-{
+async fn spawn_all<T: Traffic + 'static>(
+    cluster: &Cluster,
+    plans: impl Iterator<Item = Plan>,
+    traffic: impl FnOnce(ThreadInfo) -> T + Clone + Send + 'static,
+) -> Result<Vec<mpsc::Sender<Order>>> {
+    try_join_all(plans.map(|plan| spawn(cluster, traffic.clone(), plan))).await
+}
+
+/// Starts a thread, which makes its own traffic. Returns once the thread's sessions are open.
+async fn spawn<T: Traffic + 'static>(
+    cluster: &Cluster,
+    traffic: impl FnOnce(ThreadInfo) -> T + Send + 'static,
+    plan: Plan,
+) -> Result<mpsc::Sender<Order>> {
     let (orders, mut inbox) = mpsc::channel::<Order>(1);
     let (report, connected) = oneshot::channel();
     let cluster = cluster.clone();
+    let origin = Instant::now();
+    let info = ThreadInfo {
+        seed: plan.seed,
+        // The names are fresh even when the seed is not, or a repeat would find them taken.
+        names: rand::random(),
+        fraction: f64::from(plan.connections) / f64::from(plan.workload.clients.connections),
+        origin_unix_time: unix_time().as_nanos() as Nanos,
+    };
     // A reply can only fail to be sent when the team has been dropped, which also ends the loop.
     let work = async move || {
-        let mut worker = match Worker::connect(&cluster, plan, traffic).await {
+        let mut worker = match Worker::connect(&cluster, plan, traffic(info), origin).await {
             Ok(worker) => worker,
             Err(error) => return drop(report.send(Err(error))),
         };

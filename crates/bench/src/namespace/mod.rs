@@ -2,18 +2,23 @@
 //!
 //! A volume's files are dealt over its *folders*, the directories that hold files. Above each
 //! folder is a chain of *ancestors*, which folders with nearby numbers share. Runs never move or
-//! delete any of these, so every generator knows them, in any run and on any machine.
+//! delete any of these, so every generator knows them, in any run and on any machine. The
+//! directories that runs do rename are loaded beside them: see [`LargeDirectory`].
 
+mod large;
 mod name;
 mod piece;
 
+use std::sync::Arc;
+
 use gridlog_protocol::{PartitionId, codec};
 
+pub use large::LargeDirectory;
 pub use name::{MIN_NAME_BYTES, Names, text};
-pub use piece::{Piece, Step};
+pub use piece::{Import, Piece, Step};
 
 use crate::random::{SCATTER, Zipf, below, hash};
-use crate::workload::Shape;
+use crate::workload::{Shape, Workload};
 
 pub const MAX_FILES: u64 = SCATTER - 1;
 /// The volume, the folder and the file.
@@ -81,6 +86,11 @@ impl FileSeed {
 
 impl Files {
     #[inline]
+    fn new(seed: u64, count: u64) -> Files {
+        Files { seed, count, stride: (1 << name::KEY_BITS) / count }
+    }
+
+    #[inline]
     pub fn seed_of(&self, file: u64) -> FileSeed {
         FileSeed(hash(self.seed, file))
     }
@@ -92,6 +102,15 @@ impl Files {
         names.push(key, seed.0, out);
         seed
     }
+}
+
+/// All that must be loaded before a valid workload runs, in order.
+pub fn imports(workload: &Workload) -> Vec<Arc<dyn Import>> {
+    let model = Model::new(&workload.namespace);
+    let large = workload.large_directories.as_ref().map(|large| LargeDirectory::all(&model, large));
+    let mut imports: Vec<Arc<dyn Import>> = vec![Arc::new(model)];
+    imports.extend(large.map(|large| Arc::new(large) as _));
+    imports
 }
 
 /// Limits on names and bytes that are never reached. The limit on bytes is a function of that on
@@ -133,9 +152,11 @@ impl Model {
         &self.shape
     }
 
-    /// Tells namespaces apart. Different ones have different volumes, and can share a cluster.
-    pub fn fingerprint(&self) -> u64 {
-        self.fingerprint
+    /// A path directly in a volume that no loaded name can have. Numbers wrap round the volumes.
+    pub fn top_level_path(&self, number: u32, seed: u64) -> String {
+        let mut path = self.volume(number % self.shape.volumes).path.clone();
+        self.names.push_made(seed, &mut path);
+        text(&path).into()
     }
 
     #[inline]
@@ -153,7 +174,7 @@ impl Model {
     pub fn files_in(&self, folder: Folder) -> Files {
         let (volume, number) = (self.volume(folder.volume), u64::from(folder.number));
         let count = self.files_before(volume, number + 1) - self.files_before(volume, number);
-        Files { seed: hash(volume.seed, number), count, stride: (1 << name::KEY_BITS) / count }
+        Files::new(hash(volume.seed, number), count)
     }
 
     /// Folders whose numbers agree above this bit have the same ancestor at `level`, from 1.

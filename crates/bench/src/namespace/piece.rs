@@ -6,24 +6,48 @@ use std::ops::Range;
 use gridlog_metadata::api::Op;
 use gridlog_metadata::{ImportBatch, NewEntry};
 
-use super::{Folder, Model, quota_limits, text};
+use super::{Files, Folder, Model, Names, quota_limits, text};
 use crate::random::hash;
 
 const PIECE_FILES: u64 = 250_000;
 
-/// Some of the files of one volume, with all the directories above them.
+/// A set of files that is loaded before a run.
+pub trait Import: Send + Sync {
+    /// Identifies the set. Different sets have different paths, and can share a cluster.
+    fn fingerprint(&self) -> u64;
+
+    fn pieces(&self) -> Vec<Piece>;
+
+    fn steps(&self, piece: &Piece) -> Vec<Step>;
+
+    /// The steps to take once every piece is loaded.
+    fn last_steps(&self) -> Vec<Step> {
+        Vec::new()
+    }
+}
+
+/// Some of the files of one tree, with all the directories above them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Piece {
-    volume: u32,
-    files: Range<u64>,
+    /// The number of a volume, or of a large directory.
+    pub(super) tree: u32,
+    pub(super) files: Range<u64>,
 }
 
 /// One command of a piece. Each must be answered before the next is sent.
 #[derive(Clone, Debug)]
 pub enum Step {
     Volume(String),
-    Import { batch: ImportBatch, files: u64 },
+    Import {
+        batch: ImportBatch,
+        files: u64,
+    },
     Quota(String),
+    /// Renames a finished tree into place.
+    Publish {
+        from: String,
+        to: String,
+    },
 }
 
 impl Step {
@@ -35,65 +59,70 @@ impl Step {
                 let (names, bytes) = quota_limits(0);
                 Op::QuotaSet { path, names, bytes }
             }
+            Step::Publish { from, to } => {
+                Op::Rename { from, to, replace: false, token: None, to_token: None }
+            }
         }
     }
 }
 
 impl Piece {
+    /// The pieces of a tree with this many files.
+    pub(super) fn cut(tree: u32, files: u64) -> impl Iterator<Item = Piece> {
+        let starts = (0..files).step_by(PIECE_FILES as usize);
+        starts.map(move |start| Piece { tree, files: start..files.min(start + PIECE_FILES) })
+    }
+
     pub fn files(&self) -> u64 {
         self.files.end - self.files.start
     }
 
     /// Unique within the namespace.
     pub fn name(&self) -> String {
-        format!("{}.{}", self.volume, self.files.start)
+        format!("{}.{}", self.tree, self.files.start)
     }
 }
 
-impl Model {
+impl Import for Model {
+    fn fingerprint(&self) -> u64 {
+        self.fingerprint
+    }
+
     /// Shuffled, so that the pieces that are loaded together are mostly of different volumes.
-    pub fn pieces(&self) -> Vec<Piece> {
-        let cut = |volume| {
-            let files = self.volume(volume).files;
-            let starts = (0..files).step_by(PIECE_FILES as usize);
-            starts.map(move |start| Piece { volume, files: start..files.min(start + PIECE_FILES) })
-        };
+    fn pieces(&self) -> Vec<Piece> {
+        let cut = |volume| Piece::cut(volume, self.volume(volume).files);
         let mut pieces: Vec<Piece> = (0..self.shape.volumes).flat_map(cut).collect();
-        pieces.sort_by_key(|piece| hash(piece.files.start, piece.volume.into()));
+        pieces.sort_by_key(|piece| hash(piece.files.start, piece.tree.into()));
         pieces
     }
 
-    pub fn steps(&self, piece: &Piece) -> Vec<Step> {
-        let volume = self.volume(piece.volume);
+    fn steps(&self, piece: &Piece) -> Vec<Step> {
+        let volume = self.volume(piece.tree);
         let mut steps = Steps::new(text(&volume.path));
-        let (mut path, mut name) = (Vec::new(), Vec::new());
+        let mut path = Vec::new();
         for number in self.folder_of(piece)..volume.folders {
             let before = self.files_before(volume, number);
             if before >= piece.files.end {
                 break;
             }
-            let folder = Folder { volume: piece.volume, number: number as u32 };
+            let folder = Folder { volume: piece.tree, number: number as u32 };
             self.folder_path(folder, &mut path);
             let directory = text(&path);
             steps.add_directories(directory, self.shape.nested_quotas as usize);
 
             let files = self.files_in(folder);
             let first = piece.files.start.saturating_sub(before);
-            for file in first..files.count.min(piece.files.end - before) {
-                name.clear();
-                let seed = files.push_name(file, &self.names, &mut name);
-                let (size, owner) = (seed.first_size(), Some(seed.owner()));
-                let mode = Some(seed.mode_with(size));
-                steps.add(directory, NewEntry { mode, owner, ..NewEntry::file(text(&name), size) });
-                steps.files += 1;
-            }
+            let end = files.count.min(piece.files.end - before);
+            steps.add_files(directory, files, first..end, &self.names);
         }
         steps.finish()
     }
+}
 
+impl Model {
     /// The folder that holds the piece's first file.
     fn folder_of(&self, piece: &Piece) -> u64 {
-        let volume = self.volume(piece.volume);
+        let volume = self.volume(piece.tree);
         let (mut low, mut high) = (0, volume.folders);
         while high - low > 1 {
             let middle = low.midpoint(high);
@@ -107,7 +136,8 @@ impl Model {
     }
 }
 
-struct Steps {
+/// Collects the steps of one piece.
+pub(super) struct Steps {
     done: Vec<Step>,
     batch: ImportBatch,
     /// How many of the batch's entries are files.
@@ -117,7 +147,7 @@ struct Steps {
 }
 
 impl Steps {
-    fn new(volume: &str) -> Steps {
+    pub fn new(volume: &str) -> Steps {
         Steps {
             done: vec![Step::Volume(volume.into())],
             batch: ImportBatch::new(volume),
@@ -128,7 +158,7 @@ impl Steps {
     }
 
     /// Like `mkdir -p`.
-    fn add_directories(&mut self, path: &str, quota_levels: usize) {
+    pub fn add_directories(&mut self, path: &str, quota_levels: usize) {
         if self.directories.contains(path) {
             return;
         }
@@ -138,6 +168,19 @@ impl Steps {
         self.directories.insert(path.into());
         if parent.matches('/').count() <= quota_levels {
             self.quotas.push(Step::Quota(path.into()));
+        }
+    }
+
+    /// Adds those of a directory's `files` that have these numbers.
+    pub fn add_files(&mut self, directory: &str, files: Files, numbers: Range<u64>, names: &Names) {
+        let mut name = Vec::new();
+        for file in numbers {
+            name.clear();
+            let seed = files.push_name(file, names, &mut name);
+            let (size, owner) = (seed.first_size(), Some(seed.owner()));
+            let mode = Some(seed.mode_with(size));
+            self.add(directory, NewEntry { mode, owner, ..NewEntry::file(text(&name), size) });
+            self.files += 1;
         }
     }
 
@@ -153,7 +196,7 @@ impl Steps {
         self.batch.clear();
     }
 
-    fn finish(mut self) -> Vec<Step> {
+    pub fn finish(mut self) -> Vec<Step> {
         self.flush();
         self.done.append(&mut self.quotas);
         self.done

@@ -97,6 +97,17 @@ pub struct Figures {
     pub refused: u64,
 }
 
+/// How long one thing that scripts time took, such as a whole sequence. One that was given up is
+/// infinitely slow.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Timing {
+    pub finished: u64,
+    pub given_up: u64,
+    pub p50_ms: Option<f64>,
+    pub p99_ms: Option<f64>,
+    pub max_ms: Option<f64>,
+}
+
 /// One trial of a search.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Point {
@@ -135,6 +146,7 @@ pub struct Report {
     pub mix: BTreeMap<Verb, f64>,
     pub mean_page_entries: f64,
     pub backlog_growth: f64,
+    pub scenarios: BTreeMap<String, Timing>,
     /// By role, and for the `generator`.
     pub cpu: BTreeMap<String, RoleUse>,
     #[serde(flatten)]
@@ -159,6 +171,13 @@ impl Figures {
     }
 }
 
+impl Timing {
+    fn of(timed: &Side) -> Timing {
+        let [p50_ms, p99_ms, max_ms] = [0.5, 0.99, 1.0].map(|quantile| timed.quantile_ms(quantile));
+        Timing { finished: timed.latency_us.len(), given_up: timed.refused, p50_ms, p99_ms, max_ms }
+    }
+}
+
 impl Report {
     pub fn of(run: Run) -> Report {
         let tally = &run.raw;
@@ -180,6 +199,11 @@ impl Report {
             mix: used.map(|(&verb, count)| (verb, 100.0 * ratio(count, answered))).collect(),
             mean_page_entries: ratio(tally.listed_entries, tally.verbs[Verb::List as usize]),
             backlog_growth: tally.backlog_growth(),
+            scenarios: tally
+                .timed
+                .iter()
+                .map(|(name, it)| (name.clone(), Timing::of(it)))
+                .collect(),
             cpu: BTreeMap::new(),
             run,
         };

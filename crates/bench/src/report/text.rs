@@ -4,7 +4,7 @@ use std::fmt::{self, Display, Formatter};
 
 use indicatif::{HumanBytes, HumanCount};
 
-use super::{Digests, Figures, LATENCY_LIMIT_MS, Point, Report};
+use super::{Digests, Figures, LATENCY_LIMIT_MS, Point, Report, Timing};
 
 const MAX_NAMES: usize = 8;
 
@@ -37,6 +37,7 @@ impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         self.write_conditions(f)?;
         self.write_latencies(f)?;
+        self.write_scenarios(f)?;
         self.write_costs(f)?;
         self.write_checks(f)?;
         let offered = count(self.run.offered);
@@ -93,6 +94,17 @@ impl Report {
             let [p50, p99, p999, max] = [p50_ms, p99_ms, p999_ms, max_ms].map(ms);
             let [rate, gap, refused] = [rate, longest_gap_ms as f64, refused as f64].map(count);
             row([name, &rate, &p50, &p99, &p999, &max, &gap, &refused])?;
+        }
+        Ok(())
+    }
+
+    fn write_scenarios(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Some(width) = self.scenarios.keys().map(String::len).max() else { return Ok(()) };
+        writeln!(f, "\n{:width$}   finished   p50 ms   p99 ms   max ms  given up", "")?;
+        for (name, &Timing { finished, given_up, p50_ms, p99_ms, max_ms }) in &self.scenarios {
+            let [p50, p99, max] = [p50_ms, p99_ms, max_ms].map(ms);
+            let [finished, given_up] = [finished, given_up].map(|number| count(number as f64));
+            writeln!(f, "{name:width$}{finished:>11}{p50:>9}{p99:>9}{max:>9}{given_up:>10}")?;
         }
         Ok(())
     }

@@ -9,7 +9,7 @@ use crate::namespace::{FileSeed, Folder, Model};
 pub struct Target {
     pub folder: Folder,
     pub file: u32,
-    pub register: Option<u8>,
+    pub register: Option<u16>,
     pub seed: FileSeed,
 }
 

@@ -9,6 +9,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::expectation::{Expectation, OwnLease, Target};
+use super::hot_set::HotPlace;
 use super::own::{Own, Place, Pools, Sort};
 use super::page::PageChecker;
 use super::popular::Popular;
@@ -57,12 +58,16 @@ impl FileTraffic {
         }
     }
 
+    pub(super) fn move_hot_set(&mut self, place: HotPlace) {
+        self.popular.move_to(place);
+    }
+
     fn chance(&mut self, share: f64) -> bool {
         self.rng.random::<f64>() < share
     }
 
     fn draw_volume(&mut self) -> u32 {
-        self.shared.draw_volume(&mut self.rng)
+        self.shared.draw_volume(self.popular.place(), &mut self.rng).0
     }
 
     /// Draws a folder by popularity. It is that of a popular file, since files are drawn in batches.
@@ -87,14 +92,7 @@ impl FileTraffic {
 
     /// As [`draw_target`](Self::draw_target), but evenly within a volume.
     fn draw_cold_target(&mut self) -> Target {
-        let volume = self.draw_volume();
-        let model = &self.shared.model;
-        let number = self.rng.random_range(0..model.volume(volume).folders) as u32;
-        let folder = Folder { volume, number };
-        let files = model.files_in(folder);
-        let file = self.rng.random_range(0..files.count);
-        let seed = model.file_path(folder, files, file, &mut self.path);
-        Target { folder, file: file as u32, register: None, seed }
+        self.shared.draw_cold_target(self.popular.place(), &mut self.rng, &mut self.path)
     }
 
     pub(super) fn register(&self, target: &Target) -> Option<&Register> {
@@ -185,9 +183,7 @@ impl FileTraffic {
             volume = self.draw_volume();
             volume = (volume + u32::from(volume == home.volume)) % volumes;
         }
-        let (folder, _) = self.shared.draw_folder_in(volume, &mut self.rng);
-        let number = u64::from(folder.number) + u64::from(folder == home);
-        Folder { volume, number: (number % self.shared.model.volume(volume).folders) as u32 }
+        self.shared.draw_other_folder(volume, home, self.popular.place(), &mut self.rng)
     }
 
     fn set_attr(&mut self, command: &mut Vec<u8>) -> Request<Expectation> {
@@ -318,7 +314,7 @@ impl Traffic for FileTraffic {
             .map_err(|fault| self.describe(expectation, fault, result))
     }
 
-    fn withdraw(&mut self, expectation: Expectation, fate: Fate) {
+    fn withdraw(&mut self, expectation: Expectation, _now: Nanos, fate: Fate) {
         match (expectation, fate) {
             (Expectation::StatOwn(own), _)
             | (

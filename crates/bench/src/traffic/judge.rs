@@ -6,7 +6,7 @@ use super::expectation::{Expectation, OwnLease, Target};
 use super::files::{FileTraffic, IdleLease};
 use super::own::{Own, Sort};
 use super::page::check_attributes;
-use super::{Fate, MILLISECOND, Nanos, Traffic, Verdict, Wrong};
+use super::{Fate, MILLISECOND, Nanos, Traffic, Verdict, Wrong, shortest_term};
 use crate::namespace::{Folder, quota_limits, text};
 
 type Judged = Result<Verdict, &'static str>;
@@ -52,11 +52,16 @@ impl FileTraffic {
                 | Expectation::Release { .. },
                 outcome,
             ) => self.judge_lease(expectation, now, outcome),
-            (_, outcome) => self.judge_own_write(expectation, outcome),
+            (_, outcome) => self.judge_own_write(expectation, now, outcome),
         }
     }
 
-    fn judge_own_write(&mut self, expectation: Expectation, outcome: Outcome) -> Judged {
+    fn judge_own_write(
+        &mut self,
+        expectation: Expectation,
+        now: Nanos,
+        outcome: Outcome,
+    ) -> Judged {
         match (expectation, outcome) {
             (Expectation::Make(own), Ok(Answer::Created { id })) => {
                 self.pools.put(Own { id, ..own })
@@ -79,7 +84,7 @@ impl FileTraffic {
                 Expectation::Make(_) | Expectation::CreateInside(_) | Expectation::Rename { .. },
                 Err(Error::NoSpace),
             ) => {
-                self.withdraw(expectation, Fate::Refused);
+                self.withdraw(expectation, now, Fate::Refused);
                 return Ok(Verdict::NoSpace);
             }
             _ => return Err("that cannot be its answer"),
@@ -136,9 +141,7 @@ impl FileTraffic {
                 Expectation::Renew { since, .. } | Expectation::Release { since, .. },
                 Err(Error::LeaseLost),
             ) => {
-                // Log time counts whole milliseconds, on a clock that may run a little faster.
-                let least_ms = (leases.ttl_ms - leases.ttl_ms / 100).saturating_sub(2);
-                require(now - since >= least_ms * MILLISECOND, "the lease ended early")?;
+                require(now - since >= shortest_term(leases.ttl_ms), "the lease ended early")?;
                 Ok(Verdict::Declined)
             }
             _ => Err("that cannot be its answer"),

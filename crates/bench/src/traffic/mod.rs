@@ -1,14 +1,19 @@
 //! Makes requests and checks their answers. It has no sockets and no clock.
+//!
+//! [`FileTraffic`] is a workload's mix of independent requests, [`ScenarioTraffic`] adds requests
+//! that depend on earlier answers, and [`KeyTraffic`] is for the key-value machine.
 
 mod entry;
 mod expectation;
 mod files;
+mod hot_set;
 mod judge;
 mod keys;
 mod own;
 mod page;
 mod popular;
 mod register;
+mod scenario;
 mod shared;
 #[cfg(test)]
 mod tests;
@@ -18,12 +23,19 @@ use serde::{Deserialize, Serialize};
 
 pub use files::FileTraffic;
 pub use keys::{KeyTraffic, MIN_VALUE_BYTES};
+pub use scenario::{ScenarioTraffic, ThreadInfo};
 pub use shared::Shared;
 
 /// Nanoseconds since an origin that is fixed for the life of a [`Traffic`].
 pub type Nanos = u64;
 pub const MILLISECOND: Nanos = 1_000_000;
 pub const SECOND: Nanos = 1000 * MILLISECOND;
+
+/// The least time that a lease with this term lives, by the generator's clock. Log time counts whole
+/// milliseconds, on a clock that may run a little faster.
+fn shortest_term(ttl_ms: u64) -> Nanos {
+    (ttl_ms - ttl_ms / 100).saturating_sub(2) * MILLISECOND
+}
 
 #[derive(
     Clone,
@@ -97,7 +109,32 @@ pub enum Fate {
     Unknown,
 }
 
+/// Something that a script asks its generator thread to do.
+pub enum Action<Expectation> {
+    /// Send this request, and count its latency from `due`.
+    Send { due: Nanos, via: Via, request: Request<Expectation>, command: Vec<u8> },
+    /// Close the session and the connection of this [`Via::NewClient`].
+    CloseClient(u64),
+    /// Add a duration to the report. Without an end, the script gave up.
+    Record { name: String, began: Nanos, ended: Option<Nanos> },
+    /// Count a wrong answer.
+    Report(Wrong),
+}
+
+/// The connection that a script's request goes on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Via {
+    Any,
+    /// This one of the thread's connections, modulo their number, unless it is full.
+    Numbered(u32),
+    /// A connection and a session that are opened for the first request with this number.
+    NewClient(u64),
+}
+
 /// The requests of one generator thread.
+///
+/// Each arrival of the thread's schedule either starts a script or is a single request. Traffic
+/// without scripts keeps the defaults of the last four methods, which compile to nothing.
 pub trait Traffic {
     type Expectation;
 
@@ -113,8 +150,27 @@ pub trait Traffic {
     ) -> Result<Verdict, Wrong>;
 
     /// Reports that a request will get no answer.
-    fn withdraw(&mut self, _ticket: Self::Expectation, _fate: Fate) {}
+    fn withdraw(&mut self, _expectation: Self::Expectation, _now: Nanos, _fate: Fate) {}
 
     /// Passes over a request that was never sent, and says whether it would have been a read.
     fn skip(&mut self) -> bool;
+
+    /// How many arrivals the schedule needs for each request of the offered rate.
+    fn arrivals_per_request(&self) -> f64 {
+        1.0
+    }
+
+    /// Is called for every arrival. If it returns false, the arrival is a request: call `next`.
+    fn start_script(&mut self, _due: Nanos) -> bool {
+        false
+    }
+
+    /// Whether any script is running, or has left an action.
+    fn has_scripts(&self) -> bool {
+        false
+    }
+
+    fn next_action(&mut self, _now: Nanos) -> Option<Action<Self::Expectation>> {
+        None
+    }
 }

@@ -7,6 +7,8 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 
 use super::Verb;
+use super::expectation::Target;
+use super::hot_set::HotPlace;
 use super::register::Register;
 use crate::namespace::{Folder, Model};
 use crate::random::{Zipf, scatter};
@@ -14,6 +16,11 @@ use crate::workload::Workload;
 
 /// A file has a register if the popularity ranks of its volume, its folder and itself are below these.
 const RANKS_WITH_REGISTERS: [u64; 3] = [8, 8, 4];
+/// How many files have a register at each place of the hot set.
+pub const REGISTERS_PER_PLACE: u16 = {
+    let [volumes, folders, files] = RANKS_WITH_REGISTERS;
+    (volumes * folders * files) as u16
+};
 /// In the order of the mix's shares. `LeaseAcquire` stands for all three steps of a lease.
 const MIX_VERBS: [Verb; 10] = [
     Verb::Create,
@@ -44,12 +51,11 @@ impl Shared {
         let shares = workload.mix.shares();
         let total = |verbs: usize| shares[..verbs].iter().sum::<f64>();
         let scaled = |verb: usize| (total(verb + 1) / total(shares.len()) * 2f64.powi(32)) as u64;
+        let places = workload.hot_set.map_or(1, |hot_set| hot_set.places);
         Arc::new(Shared {
             workload: workload.clone(),
             model: Model::new(&workload.namespace),
-            registers: (0..RANKS_WITH_REGISTERS.iter().product())
-                .map(|_: u64| Register::new())
-                .collect(),
+            registers: (0..places * REGISTERS_PER_PLACE).map(|_| Register::new()).collect(),
             thresholds: std::array::from_fn(scaled),
             volumes: Zipf::new(workload.popularity.volumes),
             folders: Zipf::new(workload.popularity.directories),
@@ -63,25 +69,66 @@ impl Shared {
         MIX_VERBS[self.thresholds.iter().filter(|&&threshold| threshold <= draw).count()]
     }
 
+    /// Draws a volume, and gives its popularity rank too.
     #[inline]
-    pub(super) fn draw_volume(&self, rng: &mut SmallRng) -> u32 {
-        self.volumes.sample(rng, self.model.shape().volumes.into()) as u32
+    pub(super) fn draw_volume(&self, hot: HotPlace, rng: &mut SmallRng) -> (u32, u64) {
+        let volumes = self.model.shape().volumes;
+        let rank = self.volumes.sample(rng, volumes.into());
+        (hot.volume_with_rank(rank as u32, volumes), rank)
     }
 
     /// Draws a folder, and gives its popularity rank too. Popularity is independent of size.
     #[inline]
-    pub(super) fn draw_folder_in(&self, volume: u32, rng: &mut SmallRng) -> (Folder, u64) {
+    pub(super) fn draw_folder_in(
+        &self,
+        volume: u32,
+        hot: HotPlace,
+        rng: &mut SmallRng,
+    ) -> (Folder, u64) {
         let model = self.model.volume(volume);
         let rank = self.folders.sample(rng, model.folders);
-        (Folder { volume, number: scatter(rank, model.folders, model.seed) as u32 }, rank)
+        let number = scatter(rank, model.folders, model.seed.wrapping_add(hot.salt));
+        (Folder { volume, number: number as u32 }, rank)
+    }
+
+    /// Draws a folder of `volume` other than `avoided`, unless that is its only one.
+    #[inline]
+    pub(super) fn draw_other_folder(
+        &self,
+        volume: u32,
+        avoided: Folder,
+        hot: HotPlace,
+        rng: &mut SmallRng,
+    ) -> Folder {
+        let (folder, _) = self.draw_folder_in(volume, hot, rng);
+        let number = u64::from(folder.number) + u64::from(folder == avoided);
+        Folder { volume, number: (number % self.model.volume(volume).folders) as u32 }
+    }
+
+    /// Draws a volume by popularity and a file evenly within it, and writes its path over `path`.
+    #[inline]
+    pub(super) fn draw_cold_target(
+        &self,
+        hot: HotPlace,
+        rng: &mut SmallRng,
+        path: &mut Vec<u8>,
+    ) -> Target {
+        let (volume, _) = self.draw_volume(hot, rng);
+        let number = rng.random_range(0..self.model.volume(volume).folders) as u32;
+        let folder = Folder { volume, number };
+        let files = self.model.files_in(folder);
+        let file = rng.random_range(0..files.count);
+        let seed = self.model.file_path(folder, files, file, path);
+        Target { folder, file: file as u32, register: None, seed }
     }
 }
 
 /// Which register a file has, if any, given the ranks of its volume, its folder and itself.
 #[inline]
-pub fn register_of(ranks: [u64; 3]) -> Option<u8> {
+pub fn register_of(ranks: [u64; 3], hot: HotPlace) -> Option<u16> {
     let steps = || ranks.into_iter().zip(RANKS_WITH_REGISTERS);
     // Stopping at the first rank that is too high would be a branch that nothing can predict.
     let has_register = steps().fold(true, |all, (rank, of)| all & (rank < of));
-    has_register.then_some(steps().fold(0, |at, (rank, of)| at * of + rank) as u8)
+    let within_place = steps().fold(0, |at, (rank, of)| at * of + rank);
+    has_register.then_some((u64::from(hot.first_register) + within_place) as u16)
 }

@@ -1,11 +1,15 @@
 //! Workload files: what is stored, what is asked of it, and by which kind of client.
 
+mod scenarios;
 mod validate;
 
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
+pub use scenarios::{
+    AbandonedLeases, HotSet, LargeDirectories, QuotaFills, RisingNames, Sequence, SequenceStep,
+};
 pub use validate::Invalid;
 
 /// Every section has defaults, which are those of `workloads/larchmont.toml`.
@@ -13,7 +17,7 @@ pub use validate::Invalid;
 #[serde(default, deny_unknown_fields)]
 pub struct Workload {
     pub name: String,
-    /// Of the traffic, not of the namespace. Left out, it is fresh on every run.
+    /// The seed of the traffic, not of the namespace. Without it, every run has a fresh one.
     pub seed: Option<u64>,
     pub namespace: Shape,
     pub mix: Mix,
@@ -23,6 +27,12 @@ pub struct Workload {
     pub leases: Leases,
     pub bursts: Option<Bursts>,
     pub clients: Clients,
+    pub hot_set: Option<HotSet>,
+    pub large_directories: Option<LargeDirectories>,
+    pub sequences: Vec<Sequence>,
+    pub rising_names: Option<RisingNames>,
+    pub quota_fills: Option<QuotaFills>,
+    pub abandoned_leases: Option<AbandonedLeases>,
     /// Present for a load on the key-value machine, which ignores the sections about files.
     pub keys: Option<Keys>,
 }

@@ -11,14 +11,14 @@ use crate::traffic::MIN_VALUE_BYTES;
 
 const SHARE: RangeInclusive<f64> = 0.0..=1.0;
 const SKEW: RangeInclusive<f64> = 0.0..=3.0;
-const HOUR_MS: u64 = 3_600_000;
+pub(super) const HOUR_MS: u64 = 3_600_000;
 
 /// A setting that cannot work, and what to do about it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
 pub struct Invalid(String);
 
-fn within<T: PartialOrd + Display>(
+pub(super) fn within<T: PartialOrd + Display>(
     setting: &str,
     value: T,
     range: RangeInclusive<T>,
@@ -27,7 +27,7 @@ fn within<T: PartialOrd + Display>(
     require(range.contains(&value), format!("{setting} is {value}; set it from {least} to {most}"))
 }
 
-fn require(holds: bool, otherwise: impl Into<String>) -> Result<(), Invalid> {
+pub(super) fn require(holds: bool, otherwise: impl Into<String>) -> Result<(), Invalid> {
     if holds { Ok(()) } else { Err(Invalid(otherwise.into())) }
 }
 
@@ -42,6 +42,7 @@ impl Workload {
         }
         self.namespace.validate()?;
         self.validate_mix()?;
+        self.validate_scenarios()?;
         self.validate_operations()
     }
 

@@ -1,5 +1,7 @@
 //! One thread of a generator: it sends requests when they are due, and counts what comes back.
 
+mod scripts;
+
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::io;
@@ -15,6 +17,7 @@ use gridlog_client::{Cluster, Failure, Options, Pipeline, Token};
 use gridlog_protocol::Route;
 use rustix::time::{ClockId, clock_gettime};
 
+use self::scripts::ShortLivedClients;
 use super::alarm::Alarm;
 use super::packets::Packets;
 use super::{Plan, Trial};
@@ -36,6 +39,8 @@ const REQUESTS_PER_TURN: usize = 1024;
 const SEND_GRACE: Nanos = 500 * MILLISECOND;
 /// Answers are checked in groups, which share a reading of the clock and overlap their cache misses.
 const ANSWERS_PER_GROUP: usize = 32;
+/// How often a thread looks whether its last answers have come, after a trial.
+const DRAIN_POLL: Nanos = 10 * MILLISECOND;
 const CONNECTING_AT_ONCE: usize = 64;
 const CONNECT_WITHIN: Duration = Duration::from_secs(30);
 
@@ -45,6 +50,7 @@ pub struct Worker<T: Traffic> {
     connections: Vec<Rc<Connection>>,
     /// The connection that was last sent on.
     turn: usize,
+    short_lived: ShortLivedClients,
     alarm: Alarm,
     command: Vec<u8>,
 }
@@ -118,18 +124,46 @@ impl<T: Traffic> ThreadState<T> {
             }
             Err(failure) => {
                 let fate = if failure.is_definite() { Fate::Refused } else { Fate::Unknown };
-                self.traffic.withdraw(expectation, fate);
+                self.traffic.withdraw(expectation, now, fate);
                 self.tally.on_refused(verb.is_read(), due, at);
             }
         }
     }
 
+    /// Handles one arrival: it starts a script, or sends a request on `pipeline`.
     #[inline]
     fn send(&mut self, due: Nanos, now: Nanos, command: &mut Vec<u8>, pipeline: &mut Pipeline) {
-        command.clear();
-        let Request { verb, route, expectation } = self.traffic.next(now, command);
-        let token = self.outstanding.insert(Outstanding { verb, due, expectation });
+        if !self.traffic.start_script(due) {
+            command.clear();
+            let request = self.traffic.next(now, command);
+            self.submit(request, due, now, command, pipeline);
+        }
+    }
+
+    /// Counts a request as refused without sending it.
+    fn refuse(&mut self, request: Request<T::Expectation>, due: Nanos, now: Nanos) {
+        let token = self.register(request, due);
+        self.settle(token, now, Err(Failure::Overloaded));
+    }
+
+    #[inline]
+    fn register(&mut self, request: Request<T::Expectation>, due: Nanos) -> Token {
         self.tally.on_due(self.offset(due));
+        let Request { verb, expectation, .. } = request;
+        self.outstanding.insert(Outstanding { verb, due, expectation })
+    }
+
+    #[inline]
+    fn submit(
+        &mut self,
+        request: Request<T::Expectation>,
+        due: Nanos,
+        now: Nanos,
+        command: &[u8],
+        pipeline: &mut Pipeline,
+    ) {
+        let Request { verb, route, .. } = request;
+        let token = self.register(request, due);
         let taken = match route {
             Route::One(partition) if verb.is_read() => {
                 pipeline.submit_read(partition, command, token)
@@ -153,6 +187,17 @@ impl<T: Traffic> ThreadState<T> {
 }
 
 impl Connection {
+    fn new(pipeline: Pipeline) -> Rc<Connection> {
+        Rc::new(Connection { pipeline: pipeline.into(), task: Cell::new(None) })
+    }
+
+    /// Has the connection's task send what has been submitted.
+    fn wake(&self) {
+        if let Some(task) = self.task.take() {
+            task.wake();
+        }
+    }
+
     async fn open<T: Traffic + 'static>(
         mut pipeline: Pipeline,
         state: Rc<RefCell<ThreadState<T>>>,
@@ -161,7 +206,7 @@ impl Connection {
         opened.context(
             "a session could not be opened; see `gridlog status`, or use fewer --connections",
         )?;
-        let connection = Rc::new(Connection { pipeline: pipeline.into(), task: Cell::new(None) });
+        let connection = Connection::new(pipeline);
         tokio::task::spawn_local(connection.clone().drive(state));
         Ok(connection)
     }
@@ -180,8 +225,13 @@ impl Connection {
 }
 
 impl<T: Traffic + 'static> Worker<T> {
-    /// It must be made, and used, inside a `LocalSet`.
-    pub async fn connect(cluster: &Cluster, plan: Plan, traffic: T) -> Result<Worker<T>> {
+    /// It must be made, and used, inside a `LocalSet`. The traffic's clock reads zero at `origin`.
+    pub async fn connect(
+        cluster: &Cluster,
+        plan: Plan,
+        traffic: T,
+        origin: Instant,
+    ) -> Result<Worker<T>> {
         let state = Rc::new(RefCell::new(ThreadState {
             traffic,
             outstanding: Packets::new(),
@@ -189,7 +239,7 @@ impl<T: Traffic + 'static> Worker<T> {
             results: Vec::new(),
             has_driven: false,
             tally: Tally::new(0),
-            origin: Instant::now(),
+            origin,
             start: 0,
         }));
         let clients = &plan.workload.clients;
@@ -204,10 +254,13 @@ impl<T: Traffic + 'static> Worker<T> {
             .buffer_unordered(CONNECTING_AT_ONCE)
             .try_collect()
             .await?;
-        Ok(Worker { plan, state, connections, turn: 0, alarm: Alarm::new()?, command: Vec::new() })
+        let short_lived =
+            ShortLivedClients::new(cluster.clone(), Options { home: None, ..options(0) });
+        let alarm = Alarm::new()?;
+        Ok(Worker { plan, state, connections, turn: 0, short_lived, alarm, command: Vec::new() })
     }
 
-    /// Returns once every request has had its outcome.
+    /// Returns once every request has had its outcome, and every script has ended.
     pub async fn run(&mut self, trial: Trial) -> io::Result<Tally> {
         let wait = Duration::from_millis(trial.start_unix_ms).saturating_sub(unix_time());
         let (start, length) = (Instant::now() + wait, Duration::from_millis(trial.length_ms));
@@ -218,14 +271,32 @@ impl<T: Traffic + 'static> Worker<T> {
 
         self.plan.seed = hash(self.plan.seed, 0);
         let first = from.saturating_sub(trial.warmup_ms * MILLISECOND);
-        let schedule = Schedule::new(first, trial.rate, self.plan.workload.bursts, self.plan.seed);
-        let (offered, cpu_ns) = tokio::join!(self.offer(schedule, to), thread_cpu(start, length));
+        let arrivals = trial.rate * self.state.borrow().traffic.arrivals_per_request();
+        let schedule = Schedule::new(first, arrivals, self.plan.workload.bursts, self.plan.seed);
+        let work = async {
+            self.offer(schedule, to).await?;
+            self.drain().await
+        };
+        let (offered, cpu_ns) = tokio::join!(work, thread_cpu(start, length));
         offered?;
-        while !self.state.borrow().outstanding.is_empty() {
-            self.alarm.sleep(10 * MILLISECOND).await?;
-        }
         let tally = std::mem::replace(&mut self.state.borrow_mut().tally, Tally::new(0));
         Ok(Tally { generator_cpu_ns: cpu_ns, ..tally })
+    }
+
+    /// Lets the scripts that have started run to their ends, and waits for every outcome.
+    async fn drain(&mut self) -> io::Result<()> {
+        loop {
+            let now = self.state.borrow().now();
+            self.act_for_scripts(now);
+            if self.state.borrow().traffic.has_scripts() {
+                self.alarm.sleep(SEND_EVERY).await?;
+            } else if !self.state.borrow().outstanding.is_empty() {
+                self.alarm.sleep(DRAIN_POLL).await?;
+            } else {
+                self.short_lived.finish_closing().await;
+                return Ok(());
+            }
+        }
     }
 
     /// Sends the requests that fall due before `end`. While every connection is full, the schedule
@@ -237,12 +308,19 @@ impl<T: Traffic + 'static> Worker<T> {
             let too_old =
                 if now > end + SEND_GRACE { end } else { now.saturating_sub(timeout).min(end) };
             self.state.borrow_mut().give_up_before(too_old, now, &mut schedule);
+            self.act_for_scripts(now);
             let sent = self.send_due(&mut schedule, now, now.min(end - 1));
+            self.act_for_scripts(now);
             if schedule.due() >= end {
                 return Ok(());
             }
-            let next =
-                if sent >= REQUESTS_PER_TURN { now } else { schedule.due().max(now + SEND_EVERY) };
+            let next = if sent >= REQUESTS_PER_TURN {
+                now
+            } else if self.state.borrow().traffic.has_scripts() {
+                now + SEND_EVERY
+            } else {
+                schedule.due().max(now + SEND_EVERY)
+            };
             if sent >= BUSY_TURN_REQUESTS && next <= now + SEND_EVERY {
                 self.nap_until(next).await;
             } else {
@@ -288,8 +366,8 @@ impl<T: Traffic + 'static> Worker<T> {
             state.outstanding.close();
             if sent == before {
                 full += 1;
-            } else if let Some(task) = connection.task.take() {
-                task.wake();
+            } else {
+                connection.wake();
             }
         }
         sent

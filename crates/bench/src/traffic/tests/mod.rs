@@ -1,3 +1,6 @@
+mod harness;
+mod scenario_bugs;
+mod scenarios;
 mod service;
 mod unchanged;
 

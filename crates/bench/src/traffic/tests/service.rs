@@ -9,7 +9,7 @@ use gridlog_protocol::{PartitionId, Position, Route, codec};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::namespace::Model;
+use crate::namespace::{Import, imports};
 use crate::tally::Tally;
 use crate::traffic::expectation::Expectation;
 use crate::traffic::{Fate, FileTraffic, MILLISECOND, Nanos, Request, Shared, Traffic};
@@ -45,7 +45,7 @@ pub struct Service {
     partitions: BTreeMap<PartitionId, Namespace>,
     lagging: BTreeMap<PartitionId, Namespace>,
     position: u64,
-    now: Nanos,
+    pub now: Nanos,
     fault: Fault,
     rng: SmallRng,
 }
@@ -66,15 +66,19 @@ impl Service {
             fault: Fault::None,
             rng: SmallRng::seed_from_u64(7),
         };
-        let model = Model::new(&workload.namespace);
-        for step in model.pieces().iter().flat_map(|piece| model.steps(piece)) {
-            match service.execute(step.op()) {
+        imports(workload).iter().for_each(|import| service.load(&**import));
+        service
+    }
+
+    pub fn load(&mut self, import: &dyn Import) {
+        let steps = import.pieces().into_iter().flat_map(|piece| import.steps(&piece));
+        for step in steps.chain(import.last_steps()) {
+            match self.execute(step.op()) {
                 Ok(Answer::Imported(imported)) => assert_eq!(imported.stopped, None),
                 Ok(_) | Err(Error::Exists) => {}
                 Err(error) => panic!("{step:?} failed: {error}"),
             }
         }
-        service
     }
 
     pub fn execute(&mut self, op: Op<'_>) -> Outcome {
@@ -109,7 +113,7 @@ impl Service {
             let request = clients[client].next(self.now, &mut bytes);
             observe(codec::decode(&bytes).unwrap());
             if self.fault == Fault::Refusals && self.rng.random_bool(0.05) {
-                clients[client].withdraw(request.expectation, Fate::Refused);
+                clients[client].withdraw(request.expectation, self.now, Fate::Refused);
             } else {
                 out.push(Message { client, request, bytes });
             }
@@ -134,7 +138,7 @@ impl Service {
         let chosen = (messages.len() > IN_FLIGHT).then(|| self.rng.random_range(0..IN_FLIGHT))?;
         let message = messages.swap_remove(chosen);
         if self.fault == Fault::LostMessages && self.rng.random_bool(0.05) {
-            clients[message.client].withdraw(message.request.expectation, Fate::Unknown);
+            clients[message.client].withdraw(message.request.expectation, self.now, Fate::Unknown);
             return None;
         }
         Some(message)
