@@ -11,8 +11,12 @@ const WORKLOADS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads");
 
 /// With so few open files allowed, 100 connections take several processes.
 fn bench(cluster: &LocalCluster, flags: &str) -> Child {
+    bench_with_files(cluster, 128, flags)
+}
+
+fn bench_with_files(cluster: &LocalCluster, open_files: u32, flags: &str) -> Child {
     Command::new("sh")
-        .args(["-c", r#"ulimit -n 128 && exec "$@""#, "sh", GRIDLOG, "bench"])
+        .args(["-c", &format!(r#"ulimit -n {open_files} && exec "$@""#), "sh", GRIDLOG, "bench"])
         .args(flags.split_whitespace())
         .env("GRIDLOG_CONFIG", cluster.config_path())
         .current_dir(WORKLOADS)
@@ -69,4 +73,34 @@ fn parts_load_one_namespace_and_merge_and_later_runs_reuse_it() {
     let (again, progress) = finish(bench(&cluster, &format!("{run} --connections 100")));
     assert!(!progress.contains("loading"), "{progress}");
     assert_eq!(checked(&again)["generators"][0]["processes"], 3);
+}
+
+#[test]
+fn two_generators_run_every_scenario_in_one_volume_after_a_run_was_killed() {
+    let dir = tempfile::tempdir().unwrap();
+    let cluster = LocalCluster::launch(GRIDLOG, dir.path().join("c"), &Layout::default()).unwrap();
+    let run = "--workload unkind.toml --files 20000 --volumes 1 --rate 3000 --warmup 0 \
+               --threads 1 --connections 8 --json";
+    let start = |flags: &str| bench_with_files(&cluster, 1024, &format!("{run} {flags}"));
+    finish(start("--load-only"));
+
+    // The second generator is killed in mid-run, once the first has run beside it.
+    let (first, mut killed) = (start("--seconds 3"), start("--seconds 3600"));
+    let output = first.wait_with_output();
+    killed.kill().unwrap();
+    killed.wait().unwrap();
+    let output = output.unwrap();
+    assert!(output.status.success(), "{output:?}");
+
+    let report = checked(&finish(start("--seconds 5")).0);
+    assert_eq!(report["workload"], "unkind (volumes = 1)");
+    for name in [
+        "rename of 20,000 files",
+        "publish",
+        "short-lived client",
+        "quota filled",
+        "abandoned lease expired",
+    ] {
+        assert!(report["scenarios"][name]["finished"].as_u64() > Some(0), "{name}: {report}");
+    }
 }
