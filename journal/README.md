@@ -41,7 +41,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 **Speed**
 
 - [The baseline](baseline.md)
-- [The load generator](load-generator.md)
+- [The load generator](load-generator.md), and [workloads that a split namespace will find hard](unkind-workloads.md)
 - [What makes the tail](the-tail.md)
 - The bottlenecks in turn, [on one machine](one-machine-bottlenecks.md) and [between machines](many-machines.md)
 - [A cheaper replica](a-cheaper-replica.md): reads, replies and memory

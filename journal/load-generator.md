@@ -12,6 +12,7 @@ and deletes act on names that the same thread made. That one rule gives exact an
 names, lets runs follow each other on one load, and keeps writes succeeding. The price is that no
 rename moves a large tree or a file that others are reading. We did not build the other design, in
 which clients race to delete shared files: a hot file would be gone after its first delete.
+[Scenarios](unkind-workloads.md) later added renames of large directories in use.
 
 A file's name starts with a key that rises with its number in the directory. So a page is checked by
 merging it with the names that should be there, with no sorting and no set.
