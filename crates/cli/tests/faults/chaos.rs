@@ -43,3 +43,13 @@ fn a_recorded_history_passes_its_check_until_it_is_falsified() {
         Ok(())
     });
 }
+
+/// The drill fails if a quiet tenant's request fails or a node passes its bound on memory.
+#[test]
+fn every_attack_at_once_fails_no_other_tenant_and_keeps_each_node_within_its_memory() {
+    let _turn = Turn::wait();
+    let ran = Command::new(GRIDLOG).args(["drill", "hostile-tenant", "--together"]).output();
+    let ran = ran.unwrap();
+    assert!(ran.status.success(), "{}", String::from_utf8_lossy(&ran.stderr));
+    assert!(String::from_utf8_lossy(&ran.stdout).contains("| all at once |"));
+}

@@ -29,8 +29,10 @@ pub enum Attack {
     Membership,
     /// Ping every node
     Hello,
-    /// Send every node an operator's orders, and reads of another tenant's volume
-    Denied,
+    /// Send every node an operator's orders
+    DeniedOrders,
+    /// Send every node reads of another tenant's volume
+    DeniedReads,
     /// Attach again and again, and claim to be a gateway
     Attach,
     /// Send every node one request to a frame
@@ -76,6 +78,14 @@ impl Attack {
         matches!(self, Attack::FeedScans | Attack::FeedPages)
     }
 
+    /// The most connections that one attacker has open to one node.
+    pub fn connections(self) -> usize {
+        match self {
+            Attack::UnfinishedFrames | Attack::UnreadAnswers => HELD_CONNECTIONS,
+            _ => 2,
+        }
+    }
+
     /// Goes on until a node closes a connection.
     pub async fn run(self, attacker: &Attacker) -> Result<()> {
         let list = |limit| Op::List { path: WIDE_DIRECTORY, after: None, limit: Some(limit) };
@@ -84,7 +94,8 @@ impl Attack {
                 flood_any_node(attacker, &[Request::Membership { tag: TAG }]).await
             }
             Attack::Hello => flood_any_node(attacker, &[Request::Hello { tag: TAG }]).await,
-            Attack::Denied => denied(attacker).await,
+            Attack::DeniedOrders => denied_orders(attacker).await,
+            Attack::DeniedReads => denied_reads(attacker).await,
             Attack::Attach => attach(attacker).await,
             Attack::TinyFrames => tiny_frames(attacker).await,
             Attack::UnfinishedFrames => unfinished_frames(attacker).await,
@@ -120,10 +131,13 @@ async fn flood_any_node(attacker: &Attacker, requests: &[Request<'_>]) -> Result
     }
 }
 
-async fn denied(attacker: &Attacker) -> Result<()> {
+async fn denied_orders(attacker: &Attacker) -> Result<()> {
+    flood_any_node(attacker, &[Request::Admin { tag: TAG, order: Admin::Status }]).await
+}
+
+async fn denied_reads(attacker: &Attacker) -> Result<()> {
     let foreign = codec::encode(&Op::Stat { path: "/another-tenant" });
-    let order = Request::Admin { tag: TAG, order: Admin::Status };
-    flood_any_node(attacker, &[order, read_request(&foreign)]).await
+    flood_any_node(attacker, &[read_request(&foreign)]).await
 }
 
 async fn attach(attacker: &Attacker) -> Result<()> {

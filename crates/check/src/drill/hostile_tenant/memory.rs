@@ -3,7 +3,7 @@
 use std::fs;
 
 use anyhow::{Context, Result};
-use gridlog_protocol::{Member, Role, Settings};
+use gridlog_cluster::memory::{Hostile, most_resident_bytes};
 
 use crate::rig::Rig;
 
@@ -21,22 +21,17 @@ impl Peak {
 }
 
 /// The peak since the last call of the node that came closest to its bound, or went furthest over.
-pub fn take_worst_peak(rig: &Rig) -> Result<Peak> {
+/// No node has had more than `connections` clients.
+pub fn take_worst_peak(rig: &Rig, connections: usize) -> Result<Peak> {
     let (settings, mut peaks) = (rig.nodes.config().settings(), Vec::new());
     for member in rig.nodes.membership().nodes.values() {
         let pid = rig.nodes.pid(&member.name).context("a node is not running")?;
         let (node, bytes) = (member.name.clone(), take_peak_bytes(pid)?);
-        peaks.push(Peak { node, bytes, bound_bytes: bound_bytes(member, &settings) });
+        let bound_bytes = most_resident_bytes(member, &settings, Hostile::OneTenant, connections);
+        peaks.push(Peak { node, bytes, bound_bytes });
     }
     let worst = peaks.into_iter().max_by(|a, b| a.share_of_bound().total_cmp(&b.share_of_bound()));
     worst.context("the cluster has no nodes")
-}
-
-fn bound_bytes(member: &Member, settings: &Settings) -> u64 {
-    match member.roles.contains(&Role::Replica) {
-        true => settings.state_limit_bytes + (256 << 20),
-        false => 256 << 20,
-    }
 }
 
 /// The kernel keeps each process's peak, so none is missed between two samples.

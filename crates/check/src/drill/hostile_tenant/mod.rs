@@ -34,6 +34,8 @@ use super::{TestCluster, ms};
 use crate::rig::{Plan, Rig};
 
 const QUIET_CLIENTS: usize = 16;
+/// The most connections to one node from the quiet tenant and the drill's own clients.
+const HONEST_CONNECTIONS: usize = 64;
 /// The attackers get few threads, so that they do not simply take the machine from the cluster.
 const ATTACK_THREADS: usize = 2;
 /// How long an attacker waits before it calls a node that has closed its connection.
@@ -156,15 +158,20 @@ impl<'a> Drill<'a> {
 
         sleep(DRAIN_TIME);
         rig.survey()?;
-        let peak = memory::take_worst_peak(rig)?;
+        let connections: usize = self.deal(attacks).map(Attack::connections).sum();
+        let peak = memory::take_worst_peak(rig, connections + HONEST_CONNECTIONS)?;
         Ok(Phase { name, calm, attack, tally: attacker.tally, newcomer, peak })
     }
 
-    /// Deals `attacks` over copies of `first`, and starts at least one attacker for each.
+    /// The attack of each attacker. Every attack gets at least one.
+    fn deal(&self, attacks: &[Attack]) -> impl Iterator<Item = Attack> {
+        attacks.iter().copied().cycle().take(attacks.len().max(self.args.attackers.into()))
+    }
+
+    /// Starts attackers that are copies of `first`.
     fn start_attackers(&self, attacks: &[Attack], first: &Attacker) -> JoinSet<()> {
-        let count = attacks.len().max(self.args.attackers.into());
         let mut attackers = JoinSet::new();
-        for (index, &attack) in attacks.iter().cycle().take(count).enumerate() {
+        for (index, attack) in self.deal(attacks).enumerate() {
             let attacker = Attacker { index, ..first.clone() };
             attackers.spawn_on(keep_attacking(attack, attacker), self.attack_runtime.handle());
         }
