@@ -25,6 +25,12 @@ groups:
         annotations:
           summary: "{{ $labels.node }} disagrees with the other replicas, and has stopped answering."
 
+      - alert: GridlogLogBeganAgain
+        expr: gridlog_replica_of_another_log == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} holds the state of another log than the cluster's. Keep its folder."
+
       - alert: GridlogRequestsRefused
         expr: >-
           sum by (job) (rate(gridlog_requests_refused_total[5m]))

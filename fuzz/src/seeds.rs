@@ -84,7 +84,13 @@ pub fn messages() -> Vec<Vec<u8>> {
         let submits: Vec<_> = value.batches().iter().cloned().map(submit).collect();
         submits.into_iter().chain([
             Message::Acceptor(ToAcceptor::Accept { vote: vote.clone(), progress }),
-            Message::Replica(ToReplica::Chosen { epoch: Epoch(0), slot, value, committed: slot }),
+            Message::Replica(ToReplica::Chosen {
+                epoch: Epoch(0),
+                slot,
+                value,
+                committed: slot,
+                log: None,
+            }),
         ])
     };
     let all = votes.iter().take(20).flat_map(carriers).chain([Message::Membership(next)]);

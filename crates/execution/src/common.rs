@@ -7,8 +7,8 @@ use gridlog_protocol::log_format::POSITIONS_SKIPPED_AT_RESTORE;
 use gridlog_protocol::memory::{MemoryReport, ShardMemory};
 use gridlog_protocol::value::{Batch, Body, Value};
 use gridlog_protocol::{
-    ClientId, ClusterSettings, Epoch, Membership, Moment, PartitionId, PartitionSet, Placement,
-    Position, Principal, Seq, ShardId, Slot, codec,
+    ClientId, ClusterSettings, Epoch, LogId, Membership, Moment, PartitionId, PartitionSet,
+    Placement, Position, Principal, Seq, ShardId, Slot, codec,
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -25,6 +25,8 @@ use crate::unsettled::Unsettled;
 /// the digest of the log, the count of bulk commands and the slots of their own moves differ.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CommonState {
+    /// Set by the first slot that is applied after genesis or a restore.
+    pub(crate) log: Option<LogId>,
     pub(crate) slot: Slot,
     pub(crate) epoch: Epoch,
     pub(crate) settings: ClusterSettings,
@@ -57,6 +59,7 @@ impl CommonState {
     /// The state before the first slot.
     pub fn genesis(first: &Membership) -> CommonState {
         CommonState {
+            log: None,
             slot: first.since,
             epoch: first.epoch,
             settings: first.settings,
@@ -95,6 +98,11 @@ impl CommonState {
         let (gained_at, lost_at, log_digest, bulk) = Default::default();
         let is_vacant = self.placement.is_vacant(shard);
         is_vacant.then_some(CommonState { gained_at, lost_at, log_digest, bulk, ..self })
+    }
+
+    /// The log that this state comes from.
+    pub fn log(&self) -> Option<LogId> {
+        self.log
     }
 
     /// The last slot applied.
@@ -160,6 +168,7 @@ impl CommonState {
     pub(crate) fn enter(&mut self, slot: Slot, value: &Value, shard: ShardId) -> Option<Reshuffle> {
         assert_eq!(slot, self.slot.next(), "slots are applied in order");
         self.slot = slot;
+        self.log = self.log.or(LogId::beginning_with(value.stamp));
         self.clock.observe(value.stamp);
         self.wall_ms = value.stamp.wall_ms;
         self.log_digest = digest(self.log_digest, value, shard);

@@ -73,7 +73,8 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
         self.scribe.open(journal);
         let common = self.lanes.common();
         let (epoch, intake) = (common.epoch(), intake(&self.lanes.lock(0)));
-        Ok((Loaded { slot: common.slot(), epoch, whole_at, base: base.slot(), intake }, outdated))
+        let (slot, log) = (common.slot(), common.log());
+        Ok((Loaded { slot, epoch, log, whole_at, base: base.slot(), intake }, outdated))
     }
 
     fn newest_images(&self, mut ids: Vec<FileId>, base: Slot) -> io::Result<Vec<Image<S>>> {

@@ -14,8 +14,8 @@ use crate::status::Mark;
 use crate::tenants::Census;
 use crate::value::{Batch, Stamp, Value};
 use crate::{
-    Ballot, ConnId, Epoch, FormatId, Incarnation, Membership, NodeId, Principal, Role, ShardId,
-    Slot, Ticket, Time,
+    Ballot, ConnId, Epoch, FormatId, Incarnation, LogId, Membership, NodeId, Principal, Role,
+    ShardId, Slot, Ticket, Time,
 };
 
 /// No encoded [`Envelope`] is larger.
@@ -84,10 +84,13 @@ pub struct Progress {
     pub committed: Slot,
     /// Every slot up to here is durable on enough replicas of every shard.
     pub trimmed: Slot,
+    /// Which log this is. The leader sets it as soon as the log's first slot is committed.
+    pub log: Option<LogId>,
 }
 
 impl Progress {
     pub fn advance(&mut self, to: Progress) {
+        self.log = to.log.or(self.log);
         self.committed = self.committed.max(to.committed);
         self.trimmed = self.trimmed.max(to.trimmed);
     }
@@ -98,7 +101,7 @@ pub enum ToBatcher {
     /// From a proxy: the batch is in the log.
     Logged { ticket: Ticket },
     /// From an acceptor: it has acknowledged no vote above this slot.
-    Watermark { ticket: Ticket, slot: Slot },
+    Watermark { ticket: Ticket, slot: Slot, log: Option<LogId> },
     /// From a replica: these reads need a new watermark, from the new membership.
     Returned { queries: Bytes },
     /// From a proxy or a replica that is able to serve. `backlog` is how long work waits there.
@@ -123,9 +126,9 @@ pub enum ToLeader {
     /// From an acceptor: it holds its inheritance up to `through`.
     Inherited { ticket: Ticket, incarnation: Incarnation, through: Slot },
     /// From a replica that is waiting for `slot`: fill the log that far, and say what is committed.
-    Need { slot: Slot },
+    Need { slot: Slot, log: Option<LogId> },
     /// From a replica, now and then. It could restart from its own disk at `durable`.
-    Checkpointed { durable: Slot },
+    Checkpointed { durable: Slot, log: Option<LogId> },
     /// From an acceptor: trim all that is safe to trim.
     DiskFull,
     /// From a proxy. `backlog` is how long it takes to get a value chosen, and `working_on` is the
@@ -210,6 +213,7 @@ pub struct Listing {
     pub ticket: Ticket,
     pub incarnation: Incarnation,
     pub standing: Standing,
+    pub log: Option<LogId>,
     pub trimmed: Slot,
     pub from: Slot,
     pub through: Slot,
@@ -219,12 +223,12 @@ pub struct Listing {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToReplica {
     /// From a proxy: the value, cut down to this shard, was chosen by the acceptors of `epoch`.
-    Chosen { epoch: Epoch, slot: Slot, value: Value, committed: Slot },
+    Chosen { epoch: Epoch, slot: Slot, value: Value, committed: Slot, log: Option<LogId> },
     /// From the leader, in answer to [`ToLeader::Need`] or to ask for [`ToLeader::Checkpointed`].
-    Committed(Slot),
+    Committed { slot: Slot, log: Option<LogId> },
     /// From a batcher: [`Query`](crate::value::Query) records, to answer once `watermark` is
     /// applied. The acceptors of `epoch` gave the watermark.
-    Read { epoch: Epoch, watermark: Slot, queries: Bytes },
+    Read { epoch: Epoch, watermark: Slot, queries: Bytes, log: Option<LogId> },
     /// From a batcher.
     Ping { sent: Time },
     /// From a peer of the same shard: its recent marks.
@@ -232,7 +236,7 @@ pub enum ToReplica {
     /// From a peer that the log has left behind.
     Question { ticket: Ticket, question: Question },
     /// From the peer that was asked.
-    Answer { ticket: Ticket, answer: Answer },
+    Answer { ticket: Ticket, answer: Answer, log: Option<LogId> },
     /// From a peer that is loading the checkpoint that it copied, and will want the journal next.
     StillCopying,
     /// From a replica of any shard.

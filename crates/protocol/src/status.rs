@@ -60,6 +60,8 @@ pub struct ReplicaStatus {
     pub serving: bool,
     /// It disagreed with its peers, and has stopped answering.
     pub diverged: bool,
+    /// Its state comes from another log than the cluster's, so it has stopped.
+    pub of_another_log: bool,
     /// The highest slot that it knows to be chosen.
     pub known: Slot,
     pub applied: Slot,

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use crate::disk::{Vote, VoteHeader};
 use crate::grid::Standing;
 use crate::message::{Listing, Message, ToAcceptor};
-use crate::{Context, Incarnation, NodeId, Role, ShardId, Slot, Ticket, Time};
+use crate::{Context, Incarnation, LogId, NodeId, Role, ShardId, Slot, Ticket, Time};
 
 const SLOTS_PER_FETCH: usize = 512;
 /// A holder that ignores this many fetches in a row is given up on.
@@ -38,6 +38,8 @@ pub(crate) struct Survey {
     pub heard: Time,
     /// The furthest that anyone has trimmed. Nothing can be concluded about slots up to here.
     pub trimmed: Slot,
+    /// The log's ID, if any acceptor has been told it.
+    pub log: Option<LogId>,
     pub highest: BTreeMap<Slot, Sighting>,
 }
 
@@ -58,6 +60,7 @@ impl Survey {
             cursors: BTreeMap::new(),
             heard: cx.now,
             trimmed: Slot::default(),
+            log: None,
             highest: BTreeMap::new(),
         }
     }
@@ -96,6 +99,7 @@ impl Survey {
         cursor.resend = cx.now;
         self.heard = cx.now;
         self.trimmed = self.trimmed.max(page.trimmed);
+        self.log = self.log.or(page.log);
         for vote in page.votes {
             if self.highest.get(&vote.slot).is_none_or(|seen| seen.vote.ballot < vote.ballot) {
                 self.highest.insert(vote.slot, Sighting { vote, holder });

@@ -31,7 +31,7 @@ fn vote(slot: u64, round: u64, payload_bytes: usize) -> Record {
 }
 
 fn trim(slot: u64) -> Record {
-    Record::Progress(Progress { committed: Slot(slot), trimmed: Slot(slot) })
+    Record::Progress(Progress { committed: Slot(slot), trimmed: Slot(slot), log: None })
 }
 
 fn membership(since: u64) -> Record {
@@ -443,7 +443,7 @@ fn the_format_and_the_history_of_disks_outlive_the_segment_that_they_were_writte
     let (mut log, _) = open(&fs);
     write(&mut log, &[Record::History(history.clone())]);
     for slot in (1..=200).map(Slot) {
-        let trim = Record::Progress(Progress { committed: slot, trimmed: slot });
+        let trim = Record::Progress(Progress { committed: slot, trimmed: slot, log: None });
         write(&mut log, &[vote(slot.0, 1, 100), trim]);
         log.tend().unwrap();
     }

@@ -23,6 +23,11 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     let verdict = block_on(async { Ok(admin::verify(&cluster, args.timeout).await?) })?;
     verdict.shards.iter().try_for_each(describe)?;
     ensure!(
+        !verdict.has_another_log(),
+        "THE LOG HAS BEGUN AGAIN; keep the folders of the replicas of the earlier log, which may be \
+         its only copy, and see \"If the log has begun again\" in docs/operating.md"
+    );
+    ensure!(
         !verdict.differs(),
         "REPLICAS DIFFER; keep a copy of the odd one's folder, and restart it with an empty one"
     );
@@ -58,8 +63,12 @@ fn describe(verdict: &ShardVerdict) -> io::Result<()> {
         )?,
         _ => say!("shard {shard}: not compared")?,
     }
-    let left_out =
-        [("diverged", &verdict.diverged), ("behind", &verdict.behind), ("down", &verdict.down)];
+    let left_out = [
+        ("diverged", &verdict.diverged),
+        ("of another log", &verdict.of_another_log),
+        ("behind", &verdict.behind),
+        ("down", &verdict.down),
+    ];
     let mut left_out = left_out.into_iter().filter(|(_, names)| !names.is_empty());
     left_out.try_for_each(|(why, names)| say!("  {why}: {}", some_of(names)))
 }

@@ -26,7 +26,9 @@ pub struct ShardVerdict {
     pub marks: Vec<(String, Mark)>,
     /// Replicas that have found for themselves that they differ.
     pub diverged: Vec<String>,
-    /// Replicas that are up, but have no digests at that slot.
+    /// Replicas whose state comes from another log than the cluster's.
+    pub of_another_log: Vec<String>,
+    /// Other replicas that are up, but have no digests at that slot.
     pub behind: Vec<String>,
     pub down: Vec<String>,
 }
@@ -56,6 +58,11 @@ impl Verdict {
 
     pub fn differs(&self) -> bool {
         self.shards.iter().any(ShardVerdict::differs)
+    }
+
+    /// Whether some replica holds the state of another log. That counts as differing too.
+    pub fn has_another_log(&self) -> bool {
+        self.shards.iter().any(|shard| !shard.of_another_log.is_empty())
     }
 
     /// Whether every shard was compared, and none differs.
@@ -97,7 +104,10 @@ impl ShardVerdict {
         ShardVerdict {
             shard,
             diverged: names(&|_, replica| replica.diverged),
-            behind: names(&|name, _| marks.iter().all(|(marked, _)| marked != name)),
+            of_another_log: names(&|_, replica| replica.of_another_log),
+            behind: names(&|name, it| {
+                !it.of_another_log && marks.iter().all(|(marked, _)| marked != name)
+            }),
             down,
             marks,
         }
@@ -108,7 +118,7 @@ impl ShardVerdict {
     }
 
     pub fn differs(&self) -> bool {
-        differ(&self.marks) || !self.diverged.is_empty()
+        differ(&self.marks) || !self.diverged.is_empty() || !self.of_another_log.is_empty()
     }
 
     /// It takes two replicas, unless the shard has only one.

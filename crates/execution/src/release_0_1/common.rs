@@ -55,6 +55,7 @@ impl CommonState {
             memory
         };
         crate::CommonState {
+            log: None,
             slot: self.slot,
             epoch: self.epoch,
             settings,

@@ -25,7 +25,10 @@ impl Shard {
     }
 
     fn read(&mut self, watermark: Slot) {
-        self.tell(0, ToReplica::Read { epoch: Epoch(0), watermark, queries: get(READ, b"key") });
+        self.tell(
+            0,
+            ToReplica::Read { epoch: Epoch(0), watermark, queries: get(READ, b"key"), log: None },
+        );
     }
 
     fn outcome_of_read(&self) -> Option<Result<Answer<'_>, Refusal>> {
@@ -67,7 +70,7 @@ fn a_read_waits_for_its_watermark_and_has_the_leader_fill_up_to_it() {
     shard.read(watermark);
     shard.run_for(PATIENCE * 3);
     assert_eq!(shard.outcome_of_read(), None);
-    let need = Message::Leader(ToLeader::Need { slot: watermark });
+    let need = Message::Leader(ToLeader::Need { slot: watermark, log: None });
     assert!(shard.outbox.iter().any(|(_, message)| *message == need));
 
     shard.log.write(Op::Put { key: b"key", value: b"new" });

@@ -175,9 +175,12 @@ impl Shard {
         for index in 0..self.nodes.len() {
             for slot in (self.announced.0 + 1..=committed.0).map(Slot) {
                 let value = self.log.value(slot);
-                self.tell(index, ToReplica::Chosen { epoch: Epoch(0), slot, value, committed });
+                self.tell(
+                    index,
+                    ToReplica::Chosen { epoch: Epoch(0), slot, value, committed, log: None },
+                );
             }
-            self.tell(index, ToReplica::Committed(committed));
+            self.tell(index, ToReplica::Committed { slot: committed, log: None });
         }
         self.announced = committed;
         for (from, to, message) in std::mem::take(&mut self.network) {
@@ -202,7 +205,7 @@ impl Shard {
                 let found = Message::Found(Role::Replica, self.find(question));
                 self.network.push_back((HUB, from, found));
             }
-            (None, Message::Leader(ToLeader::Checkpointed { durable })) => {
+            (None, Message::Leader(ToLeader::Checkpointed { durable, .. })) => {
                 self.nodes[from.0 as usize].reported = durable;
             }
             (None, message) => self.outbox.push((to, message)),
@@ -219,6 +222,7 @@ impl Shard {
                 let (incarnation, standing, trimmed) =
                     (Incarnation(1), Standing::Voter, self.trimmed);
                 Found::Listing(Listing {
+                    log: None,
                     ticket,
                     incarnation,
                     standing,

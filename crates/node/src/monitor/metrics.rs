@@ -146,6 +146,8 @@ impl Page<'_> {
     fn replica(&mut self, replica: &ReplicaStatus) -> fmt::Result {
         self.gauge("replica_serving", "Whether it answers.", replica.serving)?;
         self.gauge("replica_diverged", "Whether it disagreed with its peers.", replica.diverged)?;
+        let help = "Whether its state comes from another log than the cluster's.";
+        self.gauge("replica_of_another_log", help, replica.of_another_log)?;
         self.gauge("replica_known_slot", "The last slot that it knows chosen.", replica.known.0)?;
         let backlog = ConstGauge::new(replica.backlog.as_secs_f64());
         self.metric("gridlog_replica_backlog_seconds", "How far behind its work it is.", backlog)?;

@@ -58,7 +58,8 @@ impl CatchUp {
             if !self.goal.has_heard_enough(survey, cx) {
                 return cx.due(survey.heard + cx.patience() * 5).then_some(Outcome::Failed);
             }
-            ledger.advance(Progress { committed: survey.trimmed, trimmed: survey.trimmed }, cx);
+            let Survey { trimmed, log, .. } = *survey;
+            ledger.advance(Progress { committed: trimmed, trimmed, log }, cx);
             let sighted = std::mem::take(&mut survey.highest).into_values();
             let wanted = sighted.filter(|seen| ledger.lacks(seen.vote.slot, seen.vote.ballot));
             self.stage = Stage::Downloading(Download::new(Role::Acceptor, None, wanted));

@@ -108,13 +108,14 @@ impl Ledger {
 
     pub fn advance(&mut self, to: Progress, cx: &mut Context) {
         self.progress.advance(to);
-        let Progress { committed, trimmed } = self.progress;
+        let Progress { committed, trimmed, log } = self.progress;
         let trims = trimmed > self.recorded_progress.trimmed;
         if trims {
             cx.note(Note::Trims);
             self.votes = self.votes.split_off(&trimmed.next());
         }
-        if trims || committed.since(self.recorded_progress.committed) >= PROGRESS_STEP_SLOTS {
+        let trails = committed.since(self.recorded_progress.committed) >= PROGRESS_STEP_SLOTS;
+        if trims || trails || log != self.recorded_progress.log {
             self.recorded_progress = self.progress;
             self.record(Record::Progress(self.progress));
         }

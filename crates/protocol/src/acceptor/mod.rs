@@ -156,8 +156,8 @@ impl Acceptor {
     fn on_watermark(&self, from: NodeId, ticket: Ticket, cx: &mut Context) {
         let is_whole = self.made_whole.is_none_or(|write| self.ledger.is_synced(write));
         if self.standing == Standing::Voter && is_whole {
-            let slot = self.ledger.watermark();
-            cx.send(from, Message::Batcher(ToBatcher::Watermark { ticket, slot }));
+            let (slot, log) = (self.ledger.watermark(), self.ledger.progress().log);
+            cx.send(from, Message::Batcher(ToBatcher::Watermark { ticket, slot, log }));
         }
     }
 
@@ -252,6 +252,7 @@ impl Acceptor {
             ticket,
             incarnation: cx.incarnation,
             standing: self.standing,
+            log: self.ledger.progress().log,
             trimmed: self.ledger.progress().trimmed,
             from,
             through: in_range.next().map_or(through, |left_out| left_out.slot.previous()),

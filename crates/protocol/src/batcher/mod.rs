@@ -140,8 +140,8 @@ impl Batcher {
     pub fn on_message(&mut self, from: NodeId, message: ToBatcher, cx: &mut Context) {
         match message {
             ToBatcher::Logged { ticket } => self.writes.on_logged(ticket, cx),
-            ToBatcher::Watermark { ticket, slot } => {
-                self.reads.on_watermark(from, ticket, slot, &mut self.shards, cx);
+            ToBatcher::Watermark { ticket, slot, log } => {
+                self.reads.on_watermark(from, ticket, (slot, log), &mut self.shards, cx);
             }
             ToBatcher::Returned { queries } => {
                 cx.note(Note::ReadsReturned);

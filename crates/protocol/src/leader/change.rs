@@ -164,7 +164,8 @@ impl Change {
         }
         if cx.every(ask, cx.patience() / 10) {
             for replica in self.copies.iter().flat_map(|&(shard, _)| self.next.replicas_of(shard)) {
-                cx.send(replica, Message::Replica(ToReplica::Committed(term.committed())));
+                let (slot, log) = (term.committed(), term.log());
+                cx.send(replica, Message::Replica(ToReplica::Committed { slot, log }));
             }
         }
         Step::Wait

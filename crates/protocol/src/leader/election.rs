@@ -6,7 +6,7 @@ use crate::disk_history::DiskHistory;
 use crate::grid::Standing;
 use crate::message::{Listing, Message, Progress, Report, ToAcceptor};
 use crate::survey::{Expect, Survey};
-use crate::{Ballot, Context, Incarnation, NodeId, Role, Slot, Ticket, Time};
+use crate::{Ballot, Context, Incarnation, LogId, NodeId, Role, Slot, Ticket, Time};
 
 /// Asks the acceptors how they stand. It changes nothing, so a node that cannot reach a quorum, or
 /// that is alone in missing the leader, disturbs nobody.
@@ -207,9 +207,13 @@ impl Campaign {
             leader: cx.me,
             incarnation: cx.incarnation,
         };
+        // If nobody knows the log's ID, the votes for its first slot will tell.
+        let from = if progress.log.is_some() { progress.committed.next() } else { Slot(1) };
+        let mut survey = Survey::new(Role::Leader, from, Slot::MAX, cx);
+        survey.log = progress.log;
         Campaign {
             roll: Roll { ballot, reports, promised: BTreeMap::new() },
-            survey: Survey::new(Role::Leader, progress.committed.next(), Slot::MAX, cx),
+            survey,
             resend: cx.now,
         }
     }
@@ -223,6 +227,19 @@ impl Campaign {
 
     pub fn on_listing(&mut self, from: NodeId, page: Listing, cx: &Context) {
         self.survey.on_listing(from, page, cx);
+    }
+
+    /// The log's ID, and the slot that must be committed before that ID is certain.
+    ///
+    /// An acceptor that has trimmed the first slot knows the ID. So if none does, the first slot is
+    /// the one after `trimmed`, and this ballot either recovers its value or fills it.
+    pub fn log_id(&self) -> (LogId, Slot) {
+        if let Some(log) = self.survey.log {
+            return (log, Slot::default());
+        }
+        let first = self.survey.trimmed.next();
+        let recovered = self.survey.highest.get(&first).and_then(|seen| seen.vote.log_if_first);
+        (recovered.unwrap_or(LogId(self.roll.ballot.incarnation)), first)
     }
 
     /// Says whether Phase 1 is complete. Acceptors store `history` with their promises.

@@ -227,7 +227,8 @@ impl Leader {
         self.chosen = self.chosen.split_off(&self.progress.committed.next());
         // The last leader may have answered these, and a proxy takes only one slot for an ask.
         self.asks.values_mut().for_each(|(_, open)| *open = false);
-        self.term = Some(Term::new(*won, self.progress.committed, &self.chosen, cx));
+        let term = self.term.insert(Term::new(*won, self.progress.committed, &self.chosen, cx));
+        self.progress.log = term.log();
         for proxy in cx.membership.clone().with_role(Role::Proxy) {
             cx.send(proxy, Message::Proxy(ToProxy::Ballot(self.ballot)));
         }

@@ -9,7 +9,7 @@ use crate::disk::Vote;
 use crate::message::{Message, Progress, ToProxy};
 use crate::survey::Sighting;
 use crate::value::{Stamp, Value};
-use crate::{Ballot, Context, Membership, NodeId, Note, Slot, Ticket, Time};
+use crate::{Ballot, Context, LogId, Membership, NodeId, Note, Slot, Ticket, Time};
 
 /// How far past the committed slot a leader may go. This bounds the cost of Phase 1.
 const WINDOW_SLOTS: u64 = 1024;
@@ -18,6 +18,8 @@ const RECOVERY_WINDOW_SLOTS: usize = 12;
 
 pub(super) struct Term {
     pub roll: Roll,
+    /// See [`Campaign::log_id`].
+    log: (LogId, Slot),
     /// What Phase 1 left to propose, in slot order.
     inherited: VecDeque<(Slot, Proposal)>,
     /// The last slot of those. Until it is committed, nothing new is given out.
@@ -48,7 +50,7 @@ pub(super) struct Given {
 impl Term {
     /// Keeps whatever may have been chosen and fills the rest, leaving out what is known `chosen`.
     pub fn new(won: Campaign, committed: Slot, chosen: &BTreeSet<Slot>, cx: &mut Context) -> Term {
-        let (roll, mut highest) = (won.roll, won.survey.highest);
+        let (log, roll, mut highest) = (won.log_id(), won.roll, won.survey.highest);
         let current = cx.membership.clone();
         // An earlier epoch's votes beyond its own end are void.
         highest.retain(|_, seen| seen.vote.ballot.epoch == current.epoch);
@@ -74,7 +76,7 @@ impl Term {
         }
         let in_flight = BTreeMap::new();
         let (opening, last, began) = (slot, slot, cx.now);
-        Term { roll, inherited, opening, last, last_given_at: began, began, in_flight, ending }
+        Term { roll, log, inherited, opening, last, last_given_at: began, began, in_flight, ending }
     }
 
     pub fn ballot(&self) -> Ballot {
@@ -99,6 +101,12 @@ impl Term {
         let in_flight = self.in_flight.keys().next();
         let first_open = in_flight.or(self.inherited.front().map(|(slot, _)| slot));
         first_open.map_or(self.last, |slot| slot.previous())
+    }
+
+    /// The log's ID, once its first slot is committed.
+    pub fn log(&self) -> Option<LogId> {
+        let (log, first) = self.log;
+        (self.committed() >= first).then_some(log)
     }
 
     pub fn is_open(&self) -> bool {

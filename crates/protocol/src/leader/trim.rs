@@ -2,12 +2,14 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use crate::{Context, Membership, NodeId, Role, ShardId, Slot, Time};
+use crate::{Context, LogId, Membership, NodeId, Role, ShardId, Slot, Time};
 
 #[derive(Default)]
 pub(super) struct Checkpoints {
-    /// What each replica last said was durable, and when.
-    reports: BTreeMap<NodeId, (Slot, Time)>,
+    /// The log that is being led. A checkpoint of any other counts for nothing.
+    pub log: Option<LogId>,
+    /// What each replica last said was durable, of which log, and when.
+    reports: BTreeMap<NodeId, (Slot, Option<LogId>, Time)>,
     /// What was safe to trim at recent times, oldest first.
     history: VecDeque<(Time, Slot)>,
     disk_full_at: Option<Time>,
@@ -15,8 +17,8 @@ pub(super) struct Checkpoints {
 
 impl Checkpoints {
     /// The latest word counts, not the highest: a disk may have been lost since.
-    pub fn on_report(&mut self, replica: NodeId, durable: Slot, cx: &Context) {
-        self.reports.insert(replica, (durable, cx.now));
+    pub fn on_report(&mut self, replica: NodeId, durable: Slot, log: Option<LogId>, cx: &Context) {
+        self.reports.insert(replica, (durable, log, cx.now));
     }
 
     pub fn on_disk_full(&mut self, cx: &Context) {
@@ -25,8 +27,9 @@ impl Checkpoints {
 
     /// What the replica has on its disk, if it has said so lately.
     pub fn durable(&self, replica: NodeId, cx: &Context) -> Option<Slot> {
-        let &(slot, at) = self.reports.get(&replica)?;
-        (cx.now.since(at) < cx.settings.patience * 20).then_some(slot)
+        let &(slot, log, at) = self.reports.get(&replica)?;
+        let is_recent = cx.now.since(at) < cx.settings.patience * 20;
+        (is_recent && (log.is_none() || log == self.log)).then_some(slot)
     }
 
     /// How far the log may be trimmed now.

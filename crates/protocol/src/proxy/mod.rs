@@ -192,10 +192,10 @@ impl Proxy {
         cx.note(Note::SlotsChosen);
         let span = cx.patience() / 2 + self.columns.quickest(cx) * 4;
         self.chosen.add(vote.value.size_bytes(), span, cx.now);
-        let (epoch, committed) = (ballot.epoch, self.progress.committed);
+        let (epoch, Progress { committed, log, .. }) = (ballot.epoch, self.progress);
         for (&shard, replicas) in &self.shards {
-            let chosen =
-                ToReplica::Chosen { epoch, slot, value: vote.value.for_shard(shard), committed };
+            let value = vote.value.for_shard(shard);
+            let chosen = ToReplica::Chosen { epoch, slot, value, committed, log };
             replicas.iter().for_each(|&replica| cx.send(replica, Message::Replica(chosen.clone())));
         }
         cx.send(ballot.leader, Message::Leader(ToLeader::Chosen { ballot, slot }));

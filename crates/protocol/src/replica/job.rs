@@ -13,7 +13,7 @@ use crate::memory::{ShardMemory, Usage};
 use crate::message::Replies;
 use crate::status::Mark;
 use crate::value::{Batch, Value};
-use crate::{Epoch, NodeId, Slot, Ticket};
+use crate::{Epoch, LogId, NodeId, Slot, Ticket};
 
 /// Rounds are done in order, and so are the jobs that change the disk: `Load`, the wipes, `Plan`
 /// and `Store`. The role sends none of those while a round is unfinished.
@@ -110,6 +110,8 @@ pub struct Loaded {
     /// Applied, and durable.
     pub slot: Slot,
     pub epoch: Epoch,
+    /// The log that the state comes from, unless no slot has been applied.
+    pub log: Option<LogId>,
     /// Some partitions are already as of this slot. Until the rest get there, the state is not
     /// that of any one slot, and may be neither read nor compared.
     pub whole_at: Slot,

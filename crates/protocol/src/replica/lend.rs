@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::{Answer, Hold, Job, Question};
 use crate::frontend::Response;
 use crate::message::{Message, ToReplica};
-use crate::{ConnId, Context, Effect, NodeId, Tag, Ticket, Time};
+use crate::{ConnId, Context, Effect, LogId, NodeId, Tag, Ticket, Time};
 
 /// Questions beyond this many are dropped, and will be asked again.
 const MAX_UNANSWERED: usize = 64;
@@ -58,7 +58,14 @@ impl Lender {
         self.on_question(cx.me, ticket, question, cx);
     }
 
-    pub fn on_answered(&mut self, to: NodeId, ticket: Ticket, answer: Answer, cx: &mut Context) {
+    pub fn on_answered(
+        &mut self,
+        to: NodeId,
+        ticket: Ticket,
+        answer: Answer,
+        log: Option<LogId>,
+        cx: &mut Context,
+    ) {
         self.unanswered -= 1;
         if matches!(answer, Answer::Files { .. }) {
             self.hold(Hold::Everything, cx);
@@ -68,7 +75,7 @@ impl Lender {
         {
             return cx.answer(conn, &Response::Lent { tag, answer });
         }
-        cx.send(to, Message::Replica(ToReplica::Answer { ticket, answer }));
+        cx.send(to, Message::Replica(ToReplica::Answer { ticket, answer, log }));
     }
 
     pub fn hold(&mut self, what: Hold, cx: &mut Context) {

@@ -10,6 +10,7 @@ mod freight;
 mod holds;
 mod job;
 mod lend;
+mod log_check;
 mod marks;
 mod memory;
 mod order;
@@ -38,6 +39,7 @@ pub use self::client_memory::{ClientMemory, SessionTable};
 use self::freight::{Exporter, Importer};
 use self::holds::Holds;
 use self::lend::Lender;
+use self::log_check::LogCheck;
 use self::marks::Marks;
 use self::memory::MemoryReporter;
 use self::order::Order;
@@ -54,6 +56,7 @@ use crate::{ConnId, Context, Effect, Epoch, NodeId, Note, ShardId, Slot, Tag, Ti
 pub struct Replica {
     shard: ShardId,
     state: State,
+    log: LogCheck,
     order: Order,
     /// Slots from a peer's journal. They come before any that `order` delivers.
     recited: VecDeque<(Slot, Value)>,
@@ -106,6 +109,7 @@ impl Replica {
         Replica {
             shard,
             state: State::Loading { source: None },
+            log: LogCheck::Unconfirmed(None),
             order: Order::new(shard, Slot::default(), Epoch::default()),
             recited: VecDeque::new(),
             epoch: Epoch::default(),
@@ -140,19 +144,19 @@ impl Replica {
         // A borrower gives up its own files, and they may hold the only copy of what this one lacks.
         let may_lend = is_peer && self.is_sound() && self.has_caught_up();
         match message {
-            ToReplica::Chosen { .. } | ToReplica::Committed(_) if self.is_loading() => {}
-            ToReplica::Chosen { epoch, slot, value, committed } => {
+            ToReplica::Chosen { .. } | ToReplica::Committed { .. } if self.is_loading() => {}
+            ToReplica::Chosen { log, .. } | ToReplica::Committed { log, .. }
+                if !self.log.admits(log) => {}
+            ToReplica::Chosen { epoch, slot, value, committed, .. } => {
                 self.order.on_chosen(epoch, slot, value, committed, cx);
             }
-            ToReplica::Committed(slot) => {
+            ToReplica::Committed { slot, .. } => {
                 self.order.on_committed(slot);
                 self.next_report = cx.now;
             }
-            ToReplica::Read { epoch, watermark, queries } => {
-                self.on_read(
-                    Read { batcher: from, epoch, watermark, queries, arrived: cx.now },
-                    cx,
-                );
+            ToReplica::Read { epoch, watermark, queries, log } => {
+                let read = Read { batcher: from, epoch, watermark, queries, arrived: cx.now };
+                self.on_read(read, log, cx);
             }
             ToReplica::Ping { sent } => self.on_ping(from, sent, cx),
             ToReplica::Marks(marks) if is_peer => self.marks.on_theirs(from, marks, self.shard, cx),
@@ -160,11 +164,14 @@ impl Replica {
                 self.lender.on_question(from, ticket, question, cx);
             }
             ToReplica::Question { ticket, .. } => {
-                let answer = Answer::Unable;
-                cx.send(from, Message::Replica(ToReplica::Answer { ticket, answer }));
+                let (answer, log) = (Answer::Unable, self.log.own());
+                cx.send(from, Message::Replica(ToReplica::Answer { ticket, answer, log }));
             }
             ToReplica::StillCopying if may_lend => self.lender.hold(Hold::Journal, cx),
-            ToReplica::Answer { ticket, answer } => self.on_answer(ticket, answer, cx),
+            ToReplica::Answer { ticket, answer, log } => {
+                let is_of_another_log = log.zip(self.log.own()).is_some_and(|(a, b)| a != b);
+                self.on_answer(ticket, if is_of_another_log { Answer::Unable } else { answer }, cx);
+            }
             ToReplica::Freight(freight) => self.on_freight(from, freight, cx),
             ToReplica::Receipt(receipt) => self.budgets.windows.on_receipt(from, receipt),
             ToReplica::Marks(_) | ToReplica::StillCopying => {}
@@ -173,17 +180,30 @@ impl Replica {
 
     /// Answers an operator's question as it would a peer's.
     pub fn lend(&mut self, operator: (ConnId, Tag), question: Question, cx: &mut Context) {
-        let question = self.is_sound().then_some(question);
+        let question = self.may_be_copied().then_some(question);
         self.lender.on_order(operator, question, cx);
     }
 
     /// Whether its state may be shown to anybody.
     fn is_sound(&self) -> bool {
-        matches!(self.state, State::Loaded) && self.marks.is_sound()
+        matches!(self.state, State::Loaded) && self.is_trusted()
+    }
+
+    /// Whether its state may be given to a backup or to another shard.
+    fn may_be_copied(&self) -> bool {
+        self.is_sound() && self.log.is_following()
+    }
+
+    /// Whether nothing has shown its state to be wrong.
+    fn is_trusted(&self) -> bool {
+        self.marks.is_sound() && !self.log.is_mismatch()
     }
 
     pub fn on_found(&mut self, from: NodeId, found: Found, cx: &mut Context) {
-        if !self.is_loading() {
+        if let Found::Listing(page) = &found {
+            self.log.observe(page.log);
+        }
+        if !self.is_loading() && !self.log.is_mismatch() {
             self.order.on_found(from, found, cx);
         }
     }
@@ -203,7 +223,7 @@ impl Replica {
             Event::Stored { attempt, result } => self.on_stored(attempt, result, cx),
             Event::Freight(report) => self.on_report(report, cx),
             Event::Answered { to, ticket, answer } => {
-                self.lender.on_answered(to, ticket, answer, cx);
+                self.lender.on_answered(to, ticket, answer, self.log.own(), cx);
             }
         }
     }
@@ -225,6 +245,26 @@ impl Replica {
     }
 
     pub fn poll(&mut self, cx: &mut Context) {
+        if self.log.is_mismatch() {
+            // These would stop the replicas of the other log, by disputing their state.
+            self.marks.own.clear();
+            self.rescue = None;
+        } else {
+            self.follow_log(cx);
+        }
+        self.sweep_reads(cx);
+        self.budgets.windows.poll(cx);
+        self.marks.poll(self.shard, cx);
+        self.lender.poll(cx);
+        self.exporter.poll(cx);
+        if cx.every(&mut self.next_report, cx.settings.patience * 5) {
+            let (durable, log) = (self.durable(), self.log.own());
+            cx.tell_leaders(ToLeader::Checkpointed { durable, log });
+        }
+    }
+
+    /// Does all that may change the state or the disk.
+    fn follow_log(&mut self, cx: &mut Context) {
         match self.state {
             State::Loading { source: Some(source) } => self.keep_source(source, cx),
             State::Loading { source: None } => {}
@@ -236,27 +276,21 @@ impl Replica {
             State::Damaged(_) | State::Overtaken => {}
         }
         if !self.is_loading() && !self.rescue.as_ref().is_some_and(Rescue::is_under_way) {
-            self.order.poll(cx);
+            self.order.poll(self.log.own(), cx);
         }
         if !self.is_loading() {
             self.poll_rescue(cx);
-            self.poll_imports(cx);
             self.scales.poll(cx);
         }
-        self.sweep_reads(cx);
-        self.budgets.windows.poll(cx);
-        self.marks.poll(self.shard, cx);
-        self.lender.poll(cx);
-        self.exporter.poll(cx);
-        if cx.every(&mut self.next_report, cx.settings.patience * 5) {
-            cx.tell_leaders(ToLeader::Checkpointed { durable: self.durable() });
+        if !self.is_loading() && self.log.is_following() {
+            self.poll_imports(cx);
         }
     }
 
     pub fn status(&self, cx: &Context, status: &mut Status) {
         let serving = self.is_serving(cx);
         status.waiting.extend(self.marks.complaint(cx));
-        status.waiting.extend(self.hindrance(cx));
+        status.waiting.extend(self.log.complaint().or_else(|| self.hindrance(cx)));
         if let State::Damaged(why) = &self.state {
             status.waiting.push(format!("the checkpoint is damaged: {why}"));
         }
@@ -272,6 +306,7 @@ impl Replica {
         status.replica = Some(ReplicaStatus {
             serving,
             diverged: !self.marks.is_sound(),
+            of_another_log: self.log.is_mismatch(),
             known: self.order.known(),
             applied: self.progress.applied,
             durable: self.durable(),
@@ -309,7 +344,7 @@ impl Replica {
     /// The log must not be trimmed on the strength of a checkpoint that may be wrong, or that
     /// lacks partitions which have been moved here. The journal alone cannot bring those back.
     fn durable(&self) -> Slot {
-        match self.marks.is_sound() {
+        match self.is_trusted() {
             false => Slot::default(),
             true if self.saved.base < self.intake.began => self.saved.durable.min(self.saved.base),
             // Until a round is reported, nobody knows whether a move began in it.
@@ -337,6 +372,7 @@ impl Replica {
 
     fn on_loaded(&mut self, state: State, loaded: Loaded, cx: &mut Context) {
         self.state = state;
+        self.log.observe(loaded.log);
         self.epoch = loaded.epoch;
         self.whole_at = loaded.whole_at;
         self.progress = Progress::at(loaded.slot);

@@ -8,7 +8,7 @@ use super::{Job, Measurement, Outcome, Replica, Round};
 use crate::frontend::Refusal;
 use crate::message::{Message, Replies, ToBatcher};
 use crate::value::Value;
-use crate::{Context, NodeId, Note, Role, Slot, Time};
+use crate::{Context, LogId, NodeId, Note, Role, Slot, Time};
 
 /// A round closes once it has this much of slots, or this much of reads. Each has a limit of
 /// its own, so that neither starves the other.
@@ -52,10 +52,10 @@ impl Replica {
         }
     }
 
-    pub(super) fn on_read(&mut self, read: Read, cx: &mut Context) {
+    pub(super) fn on_read(&mut self, read: Read, log: Option<LogId>, cx: &mut Context) {
         if self.is_outdated(&read, cx) {
             read.send_back(cx);
-        } else if !self.is_serving(cx) {
+        } else if !self.is_serving(cx) || !self.log.admits(log) {
             read.refuse(Refusal::Again, cx);
         } else if self.delay(cx.now) > cx.patience() {
             read.refuse(Refusal::Overloaded, cx);
@@ -112,7 +112,8 @@ impl Replica {
         self.budgets.on_charges(outcome.charges, cx.now.since(round.first_since), cx);
         // Far behind, most halves have long been in the log. Any that are not get repeated.
         let serving = self.is_serving(cx);
-        let send = serving || round.repeats_halves && self.marks.is_sound();
+        let send =
+            serving || round.repeats_halves && self.marks.is_sound() && self.log.is_following();
         self.submitter.on_halves(outcome.halves, round.repeats_halves, send, cx);
         if let Some(measurement) = outcome.measurement {
             self.on_measured(&measurement, cx);
@@ -133,7 +134,7 @@ impl Replica {
     }
 
     pub(super) fn send_replies(&self, replies: Vec<(NodeId, Replies)>, cx: &mut Context) {
-        if self.marks.is_sound() {
+        if self.is_trusted() {
             for (unbatcher, replies) in replies {
                 cx.send(unbatcher, Message::Unbatcher(replies));
             }

@@ -189,7 +189,8 @@ fn a_proxy_tells_a_leader_that_knows_less_that_the_slot_to_recover_is_chosen() {
 fn a_replica_that_is_far_behind_does_not_spin_over_a_slot_that_no_acceptor_has() {
     let mut c = Cluster::new(MAJORITY);
     c.isolate("l,p");
-    c.inject("l1", "r2", Message::Replica(ToReplica::Committed(Slot(100_000))));
+    let committed = ToReplica::Committed { slot: Slot(100_000), log: c.log_id("l1") };
+    c.inject("l1", "r2", Message::Replica(committed));
     c.run_ms(100);
     assert!((1..10).contains(&c.sent("r2 > a1 List").len()));
 }

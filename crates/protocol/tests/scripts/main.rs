@@ -6,6 +6,7 @@ mod fencing;
 mod formatting;
 mod harness;
 mod holes;
+mod log_identity;
 mod membership;
 mod over_budget;
 mod reads;

@@ -132,5 +132,9 @@ fn take_over() -> Message {
 }
 
 fn trim(through: Slot) -> Message {
-    Message::Acceptor(ToAcceptor::Progress(Progress { committed: through, trimmed: through }))
+    Message::Acceptor(ToAcceptor::Progress(Progress {
+        committed: through,
+        trimmed: through,
+        log: None,
+    }))
 }

@@ -78,7 +78,10 @@ impl Executor {
         let events = events?;
         for event in &events {
             match event {
-                Event::Loaded(loaded) => self.whole_at = loaded.whole_at,
+                Event::Loaded(loaded) => {
+                    env.oracle.log.on_named(loaded.log)?;
+                    self.whole_at = loaded.whole_at;
+                }
                 Event::Ran(outcome) => {
                     for mark in outcome.marks.iter().filter(|mark| mark.slot >= self.whole_at) {
                         env.oracle.log.on_mark(self.shard, *mark)?;

@@ -7,7 +7,7 @@ use gridlog_protocol::disk::Vote;
 use gridlog_protocol::message::Progress;
 use gridlog_protocol::status::Mark;
 use gridlog_protocol::value::{Stamp, Value};
-use gridlog_protocol::{Ballot, Epoch, Membership, NodeId, Position, ShardId, Slot};
+use gridlog_protocol::{Ballot, Epoch, LogId, Membership, NodeId, Position, ShardId, Slot};
 
 use super::{Verdict, require};
 
@@ -17,6 +17,7 @@ pub struct Log {
     proposals: BTreeMap<(Slot, Ballot), Proposal>,
     /// An epoch may choose values beyond its own end, which are void.
     chosen: BTreeMap<(Slot, Epoch), Value>,
+    restored_at: Slot,
     /// From slot 1, with no gaps.
     decided: Vec<(Epoch, Value)>,
     /// The slots that each acceptor's votes helped to choose.
@@ -39,6 +40,7 @@ impl Log {
             memberships: vec![first],
             proposals: BTreeMap::new(),
             chosen: BTreeMap::new(),
+            restored_at,
             decided: vec![inherited; restored_at.0 as usize],
             backed: BTreeMap::new(),
             marks: BTreeMap::new(),
@@ -165,6 +167,14 @@ impl Log {
     pub fn on_progress(&self, progress: Progress) -> Verdict {
         let (claimed, end) = (progress.committed.max(progress.trimmed), self.end());
         require!(Agreement, claimed <= end, "{progress:?} runs past the chosen slots, at {end}");
+        self.on_named(progress.log)
+    }
+
+    /// A node believes that this is the log's ID. A wrong belief would stop every replica.
+    pub fn on_named(&self, log: Option<LogId>) -> Verdict {
+        let first = self.decided.get(self.restored_at.0 as usize);
+        let true_id = first.map(|(_, value)| LogId(value.stamp.ballot.incarnation));
+        require!(Agreement, log.is_none() || log == true_id, "log {true_id:?} was named {log:?}");
         Ok(())
     }
 

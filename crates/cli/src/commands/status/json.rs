@@ -76,6 +76,7 @@ fn details(status: &Status) -> Value {
         "replica": status.replica.as_ref().map(|replica| json!({
             "serving": replica.serving,
             "diverged": replica.diverged,
+            "of_another_log": replica.of_another_log,
             "applied": replica.applied,
             "durable": replica.durable,
             "state_bytes": replica.state_bytes,

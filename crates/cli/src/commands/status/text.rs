@@ -90,6 +90,7 @@ fn doing(survey: &Survey, id: NodeId, status: &Status) -> String {
         });
     let replica = status.replica.as_ref().map(|replica| {
         let state = match (replica.diverged, replica.serving) {
+            _ if replica.of_another_log => "OF ANOTHER LOG",
             (true, _) => "DIVERGED",
             (false, true) => "serving",
             (false, false) => "not serving",

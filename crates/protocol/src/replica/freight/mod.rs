@@ -115,7 +115,7 @@ pub struct Intake {
 impl Replica {
     pub(super) fn on_freight(&mut self, from: NodeId, freight: Freight, cx: &mut Context) {
         match freight {
-            Freight::Order { order, .. } | Freight::Pull { order, .. } if !self.is_sound() => {
+            Freight::Order { order, .. } | Freight::Pull { order, .. } if !self.may_be_copied() => {
                 send(from, Freight::Unable { order }, cx);
             }
             Freight::Order { order, wanted } => self.exporter.on_order(from, order, wanted, cx),

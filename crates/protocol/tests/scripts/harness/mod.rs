@@ -21,7 +21,8 @@ use gridlog_protocol::replica::{Event, Saved};
 use gridlog_protocol::status::AcceptorStatus;
 use gridlog_protocol::value::Value;
 use gridlog_protocol::{
-    Ballot, Context, Effect, Host, Membership, NodeId, Note, Role, Settings, Slot, Tag, Time, codec,
+    Ballot, Context, Effect, Host, LogId, Membership, NodeId, Note, Role, Settings, Slot, Tag,
+    Time, codec,
 };
 
 pub use self::clients::{Client, Reply};
@@ -46,6 +47,8 @@ pub struct Cluster {
     /// Everything that was sent, whether it arrived or not.
     history: Vec<Sent>,
     proposed: BTreeMap<(Slot, Ballot), Value>,
+    /// Replicas that the script has left out of a log that it began again.
+    pub of_an_earlier_log: Vec<String>,
     replies: BTreeMap<Tag, Reply>,
     tags: u64,
 }
@@ -86,6 +89,7 @@ impl Cluster {
             held: Vec::new(),
             history: Vec::new(),
             proposed: BTreeMap::new(),
+            of_an_earlier_log: Vec::new(),
             replies: BTreeMap::new(),
             tags: 0,
         };
@@ -116,6 +120,11 @@ impl Cluster {
     pub fn start_on(&mut self, name: &str, disk: Disk) {
         self.node(name).disk = disk;
         self.start(name);
+    }
+
+    /// From now on the replica restarts with all that it has applied, and must never give that up.
+    pub fn keep_disk(&mut self, replica: &str) {
+        self.node(replica).register.is_durable = true;
     }
 
     /// Makes all that the replica has applied durable, and returns how far that is.
@@ -279,7 +288,8 @@ impl Cluster {
 
     fn check_agreement(&self, replica: &str, from: usize) {
         let shard = self.first.nodes[&self.id(replica)].shard.expect("a replica has a shard");
-        for peer in self.first.replicas_of(shard).map(|peer| self.first.name_of(peer)) {
+        let peers = self.first.replicas_of(shard).map(|peer| self.first.name_of(peer));
+        for peer in peers.filter(|peer| !self.of_an_earlier_log.iter().any(|it| it == peer)) {
             let mut pairs = self.log(replica).iter().zip(self.log(peer)).skip(from);
             assert!(pairs.all(|(ours, theirs)| ours == theirs), "{replica} and {peer} disagree");
         }
@@ -316,6 +326,10 @@ impl Cluster {
 
     pub fn ballot(&mut self, leader: &str) -> Ballot {
         self.host(leader).status().leader.expect("a leader").ballot
+    }
+
+    pub fn log_id(&mut self, leader: &str) -> Option<LogId> {
+        self.host(leader).status().leader.expect("a leader").progress.log
     }
 
     pub fn acceptor(&mut self, name: &str) -> AcceptorStatus {

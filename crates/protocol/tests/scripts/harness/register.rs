@@ -5,23 +5,37 @@ use gridlog_protocol::message::Replies;
 use gridlog_protocol::record::Record;
 use gridlog_protocol::replica::{Answer, Event, Job, Loaded, Outcome, Round};
 use gridlog_protocol::value::{Placed, Query, ReplyTo, Value};
-use gridlog_protocol::{NodeId, codec};
+use gridlog_protocol::{LogId, NodeId, Slot, codec};
 
 #[derive(Default)]
 pub struct Register {
     /// Every slot applied, from the first.
     pub log: Vec<Value>,
     contents: Vec<u8>,
+    /// Whether a restart finds all that was applied. Otherwise it finds an empty disk.
+    pub is_durable: bool,
 }
 
 impl Register {
     pub fn run(&mut self, job: Job, me: NodeId) -> Option<Event> {
         match job {
+            Job::Load if self.is_durable => {
+                let log = self.log.first().and_then(|value| LogId::beginning_with(value.stamp));
+                let slot = Slot(self.log.len() as u64);
+                Some(Event::Loaded(Loaded { slot, log, ..Loaded::default() }))
+            }
+            Job::Wipe | Job::WipeImages | Job::Plan { .. } if self.is_durable => {
+                panic!("the replica gave up its disk")
+            }
             Job::Load => {
                 *self = Register::default();
                 Some(Event::Loaded(Loaded::default()))
             }
             Job::Run(round) => Some(Event::Ran(self.run_round(&round, me))),
+            Job::Answer { to, ticket, .. } if self.is_durable => {
+                let answer = Answer::Slots { values: self.log.clone(), more: false };
+                Some(Event::Answered { to, ticket, answer })
+            }
             Job::Answer { to, ticket, .. } => {
                 Some(Event::Answered { to, ticket, answer: Answer::Unable })
             }

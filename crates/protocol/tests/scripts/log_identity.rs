@@ -1,0 +1,108 @@
+//! A log that begins again, because every acceptor lost its disk, beside a replica of the old one.
+
+use gridlog_protocol::message::{Message, ToReplica};
+use gridlog_protocol::replica::{Answer, Question};
+use gridlog_protocol::status::ReplicaStatus;
+use gridlog_protocol::{FormatId, Slot, Ticket};
+
+use crate::harness::{Cluster, Disk, MAJORITY, Reply};
+
+const ALL_BUT_R2: [&str; 11] = ["a1", "a2", "a3", "b1", "b2", "l1", "l2", "p1", "p2", "r1", "u1"];
+
+/// `r2` has applied `old`, and is far ahead of where a new log starts.
+fn with_an_old_log() -> Cluster {
+    let mut c = Cluster::new(MAJORITY);
+    c.commit("old");
+    c.run_ms(10_000);
+    c.keep_disk("r2");
+    c.checkpoint("r2");
+    c
+}
+
+/// Two acceptors are formatted and the third is left empty, which makes an election quorum.
+fn begin_again(c: &mut Cluster) {
+    c.of_an_earlier_log.push("r2".into());
+    c.node("a1").disk = Disk::formatted_as(FormatId(2));
+    c.node("a2").disk = Disk::formatted_as(FormatId(2));
+    c.node("a3").disk = Disk::default();
+    ALL_BUT_R2.into_iter().for_each(|name| c.start(name));
+    c.run_ms(1500);
+}
+
+fn replica(c: &mut Cluster, name: &str) -> ReplicaStatus {
+    c.host(name).status().replica.expect("a replica")
+}
+
+#[test]
+fn a_replica_of_an_earlier_log_stops_keeps_its_disk_and_says_why() {
+    for restarts in [true, false] {
+        let mut c = with_an_old_log();
+        let applied = c.applied("r2");
+        if restarts {
+            c.start("r2");
+        }
+        begin_again(&mut c);
+        c.commit("new");
+        (0..20).for_each(|_| assert_eq!(c.contents(), "new"));
+        assert!(c.applied("r1") < applied, "the new log was filled up to the old one's end");
+
+        c.run_ms(20_000);
+        assert!(c.applied("r1") > applied && c.applied("r2") == applied);
+        let status = replica(&mut c, "r2");
+        assert!(status.of_another_log && !status.serving && status.durable == Slot(0));
+        assert!(c.host("r2").status().waiting[0].starts_with("ANOTHER LOG"));
+        assert!(!replica(&mut c, "r1").of_another_log);
+    }
+}
+
+#[test]
+fn a_replica_that_has_not_heard_of_the_new_log_answers_none_of_its_reads() {
+    let mut c = with_an_old_log();
+    c.lose("l,p,a > r2");
+    begin_again(&mut c);
+    c.write("new");
+    c.run_until("r1 applies the write", |c| c.writes("r1") == ["new"]);
+    c.crash("r1");
+    assert!(replica(&mut c, "r2").serving);
+    c.run_ms(1000);
+    let read = c.read();
+    c.next("b > r2 Read");
+    c.run_ms(100);
+    assert!(matches!(c.reply(read), Some(Reply::Refused(_))), "{:?}", c.reply(read));
+}
+
+#[test]
+fn a_checkpoint_of_an_earlier_log_does_not_let_the_new_one_be_trimmed() {
+    let mut c = with_an_old_log();
+    c.lose("* > r2");
+    begin_again(&mut c);
+    c.commit("new");
+    c.checkpoint("r1");
+    c.run_ms(5000);
+    assert!(replica(&mut c, "r2").durable > c.applied("r1"));
+    assert_eq!(c.acceptor("a1").trimmed, Slot(0));
+}
+
+#[test]
+fn a_replica_of_an_earlier_log_lends_nothing() {
+    let mut c = with_an_old_log();
+    begin_again(&mut c);
+    let question = ToReplica::Question { ticket: Ticket(1), question: Question::After(Slot(0)) };
+    c.inject("r1", "r2", Message::Replica(question));
+    let answer = c.sent("r2 > r1 Answer").pop().expect("it answers");
+    let Message::Replica(ToReplica::Answer { answer, .. }) = answer.message() else { panic!() };
+    assert_eq!(*answer, Answer::Unable);
+}
+
+#[test]
+fn the_id_survives_a_power_cut_that_comes_before_any_acceptor_is_told_it() {
+    let mut c = Cluster::formatted(MAJORITY);
+    let start_all = |c: &mut Cluster| ALL_BUT_R2.iter().chain(&["r2"]).for_each(|it| c.start(it));
+    c.lose("p > l Chosen");
+    start_all(&mut c);
+    c.run_until("r2 applies the first slot", |c| c.applied("r2") == Slot(1));
+    c.keep_disk("r2");
+    start_all(&mut c);
+    c.heal();
+    c.run_until("r2 serves", |c| replica(c, "r2").serving);
+}
