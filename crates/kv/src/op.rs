@@ -1,7 +1,7 @@
 //! What clients ask, and what they are told.
 
-use gridlog_protocol::codec::{self, Malformed};
-use gridlog_protocol::{PartitionId, Route};
+use gridlog_machine::codec::{self, Malformed};
+use gridlog_machine::{PartitionId, Route};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use gridlog_protocol::{Moment, PartitionId, Route, Side, StateMachine, codec};
+use gridlog_machine::{Moment, PartitionId, Route, Side, StateMachine, codec};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 

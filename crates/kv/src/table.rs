@@ -4,7 +4,7 @@ use std::hash::BuildHasher;
 use std::num::NonZeroU64;
 
 use foldhash::quality::FixedState;
-use gridlog_protocol::cache::fetch_span;
+use gridlog_machine::cache::fetch_span;
 use smallvec::SmallVec;
 use triomphe::Arc;
 

@@ -1,5 +1,5 @@
 use gridlog_kv::{Answer, Op, PARTITIONS, Store, partition_of};
-use gridlog_protocol::{Moment, PartitionId, Position, Route, Side, StateMachine};
+use gridlog_machine::{Moment, PartitionId, Position, Route, Side, StateMachine};
 
 const NOW: Moment =
     Moment { position: Position(1), width: 1, log_ms: 0, wall_ms: 0, may_grow: true };

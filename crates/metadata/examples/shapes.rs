@@ -6,9 +6,9 @@
 
 use std::time::Instant;
 
+use gridlog_machine::{Moment, Position, Route, Side, StateMachine, codec};
 use gridlog_metadata::Namespace;
 use gridlog_metadata::api::{Op, partition_of};
-use gridlog_protocol::{Moment, Position, Route, Side, StateMachine, codec};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

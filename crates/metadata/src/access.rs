@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use gridlog_protocol::feed::Question;
-use gridlog_protocol::{Route, codec};
+use gridlog_machine::feed::Question;
+use gridlog_machine::{Route, codec};
 
 use crate::api::{Op, partition_of, volume_of};
 use crate::{Path, scope_of};

@@ -1,7 +1,7 @@
 //! The operations, their answers and their errors, as clients see them.
 
-use gridlog_protocol::codec::{self, Malformed};
-use gridlog_protocol::{PartitionId, Route};
+use gridlog_machine::codec::{self, Malformed};
+use gridlog_machine::{PartitionId, Route};
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::search::first_slash;

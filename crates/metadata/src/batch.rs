@@ -1,7 +1,6 @@
 //! Packs many new entries into one [`Op::Import`].
 
-use gridlog_protocol::codec;
-use gridlog_protocol::frontend::MAX_COMMAND_BYTES;
+use gridlog_machine::{MAX_COMMAND_BYTES, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::api::{Kind, Op};

@@ -1,7 +1,7 @@
 //! What the change feed says of a write, and which watchers hear of it.
 
-use gridlog_protocol::codec;
-use gridlog_protocol::feed::Scope;
+use gridlog_machine::codec;
+use gridlog_machine::feed::Scope;
 use serde::{Deserialize, Serialize};
 
 use crate::api::{Answer, Op, decode_outcome, partition_of, volume_of};

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+pub use gridlog_machine::MAX_COMMAND_BYTES;
 use serde::{Deserialize, Serialize};
 
 pub use crate::log_format::{PROVISIONAL_TTL_MS, REMEMBERED_WRITES};
@@ -11,8 +12,6 @@ use crate::{
     ClientId, ConnId, Epoch, Membership, NodeId, PartitionId, Principal, Route, Seq, Tag, codec,
 };
 
-/// No command or query is larger.
-pub const MAX_COMMAND_BYTES: usize = 256 << 10;
 /// No frame from a client is larger.
 pub const MAX_REQUEST_FRAME_BYTES: usize = 1 << 20;
 

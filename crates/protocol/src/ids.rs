@@ -2,31 +2,12 @@
 
 use std::fmt;
 
+use gridlog_machine::{NodeId, id};
 use serde::{Deserialize, Serialize};
-
-macro_rules! id {
-    ($(#[$doc:meta])* $name:ident($(#[$field:meta])* $int:ty)) => {
-        $(#[$doc])*
-        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-        #[derive(Serialize, Deserialize)]
-        #[serde(transparent)]
-        pub struct $name($(#[$field])* pub $int);
-
-        impl fmt::Display for $name {
-            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-                self.0.fmt(f)
-            }
-        }
-    };
-}
 
 id! {
     /// Drawn at random when a cluster is formatted. Every disk and connection carries it.
     ClusterId(u64)
-}
-id! {
-    /// A member of the cluster. Never reused.
-    NodeId(u32)
 }
 id! {
     /// One run of one process, drawn at random when it starts.
@@ -43,14 +24,6 @@ id! {
 id! {
     /// A place in the log. The first is 1, so the default means "none yet".
     Slot(u64)
-}
-id! {
-    /// A command's rank among all the commands in the log, whatever their shard. The first is 1.
-    Position(u64)
-}
-id! {
-    /// The unit of execution and of placement: an independent state machine fed by the one log.
-    PartitionId(u16)
 }
 id! {
     /// A group of replicas that hold the same partitions.

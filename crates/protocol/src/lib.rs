@@ -23,10 +23,8 @@ mod survey;
 mod unbatcher;
 
 pub mod access;
-pub mod cache;
 pub mod client_memory;
 pub mod cluster_settings;
-pub mod codec;
 pub mod context;
 pub mod disk;
 pub mod disk_history;
@@ -38,8 +36,6 @@ pub mod ids;
 pub mod latency;
 pub mod log_format;
 mod log_id;
-pub mod machine;
-pub mod machine_id;
 pub mod membership;
 pub mod memory;
 pub mod message;
@@ -59,12 +55,14 @@ pub use cluster_settings::{ClusterSettings, Setting};
 pub use context::{Context, Effect};
 pub use genesis::GenesisHash;
 pub use grid::Grid;
+pub use gridlog_machine::{
+    MachineId, MachineMismatch, Moment, NodeId, PartitionId, Position, Reading, Route, Side,
+    StateMachine, codec,
+};
 pub use host::Host;
 pub use ids::*;
 pub use latency::Stage;
 pub use log_id::LogId;
-pub use machine::{Moment, Reading, Route, Side, StateMachine};
-pub use machine_id::{MachineId, MachineMismatch};
 pub use membership::{Member, Membership, Role};
 pub use note::Note;
 pub use placement::{PartitionSet, Placement, ShardMap};

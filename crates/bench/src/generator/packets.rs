@@ -4,7 +4,7 @@
 //! of a packet are written in order, and come back at nearly the same time.
 
 use gridlog_client::Token;
-use gridlog_protocol::cache::fetch;
+use gridlog_machine::cache::fetch;
 
 pub struct Packets<T> {
     packets: Vec<Packet<T>>,

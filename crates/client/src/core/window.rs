@@ -1,6 +1,6 @@
 //! The unfinished requests, found by tag without hashing.
 
-use gridlog_protocol::cache::fetch;
+use gridlog_machine::cache::fetch;
 use gridlog_protocol::frontend::{NO_FLOOR, Request};
 use gridlog_protocol::{ClientId, PartitionId, Route, Seq, Tag, Time};
 

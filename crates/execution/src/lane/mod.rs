@@ -9,7 +9,7 @@ mod share;
 mod upcoming;
 mod write;
 
-use gridlog_protocol::cache::fetch_span;
+use gridlog_machine::cache::fetch_span;
 use gridlog_protocol::client_memory::{self, Holdings};
 use gridlog_protocol::memory::Usage;
 use gridlog_protocol::record::{Record, Records};

@@ -2,8 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+use gridlog_machine::{Route, codec};
 use gridlog_metadata::api::Op;
-use gridlog_protocol::{Route, codec};
 
 use crate::forest::{Forest, Popularity, Task};
 

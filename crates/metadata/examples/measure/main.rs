@@ -10,8 +10,8 @@ mod harness;
 
 use std::time::{Duration, Instant};
 
+use gridlog_machine::{Moment, PartitionId, Position, Route, Side, StateMachine};
 use gridlog_metadata::Namespace;
-use gridlog_protocol::{Moment, PartitionId, Position, Route, Side, StateMachine};
 use harness::{Harness, Request, Subject};
 
 #[global_allocator]

@@ -1,6 +1,6 @@
 //! The writes that concern one entry: making, changing, deleting and leasing it.
 
-use gridlog_protocol::Moment;
+use gridlog_machine::Moment;
 
 use super::Namespace;
 use crate::NewEntry;

@@ -66,7 +66,7 @@ fn add_for_entry<'a>(
 
 #[cfg(test)]
 mod tests {
-    use gridlog_protocol::codec;
+    use gridlog_machine::codec;
 
     use super::*;
     use crate::api::Op;

@@ -1,6 +1,6 @@
 //! Many new entries in one command.
 
-use gridlog_protocol::{Moment, Position, codec};
+use gridlog_machine::{Moment, Position, codec};
 
 use super::Namespace;
 use super::entry::new_record;

@@ -13,7 +13,7 @@ mod spanning;
 use std::io;
 use std::ops::ControlFlow;
 
-use gridlog_protocol::{Moment, PartitionId, Reading, Route, Side, StateMachine, codec};
+use gridlog_machine::{Moment, PartitionId, Reading, Route, Side, StateMachine, codec};
 
 use self::glimpse::Glimpse;
 use crate::api::{Answer, Error, MAX_NAME_BYTES, MAX_NUMBER, Op, Outcome};

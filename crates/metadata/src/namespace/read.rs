@@ -3,7 +3,7 @@
 
 use std::ops::ControlFlow;
 
-use gridlog_protocol::{Reading, StateMachine, codec};
+use gridlog_machine::{Reading, StateMachine, codec};
 
 use super::{Glimpse, Namespace};
 use crate::api::{

@@ -1,7 +1,7 @@
 //! Renames. Each end is described on its own and one function judges the two descriptions, so the
 //! outcome cannot depend on whether the ends share a partition.
 
-use gridlog_protocol::Moment;
+use gridlog_machine::Moment;
 use serde::{Deserialize, Serialize};
 
 use super::Namespace;

@@ -4,7 +4,7 @@
 //! Everything that can differ between the sides, such as memory, is settled in the halves. The
 //! verdict is then a function of the command and the two halves alone.
 
-use gridlog_protocol::{Moment, Route, Side, codec};
+use gridlog_machine::{Moment, Route, Side, codec};
 use serde::{Deserialize, Serialize};
 
 use super::rename::{End, Rename, Target};

@@ -14,7 +14,7 @@ use std::collections::VecDeque;
 use std::io::{self, Write};
 use std::ops::ControlFlow;
 
-use gridlog_protocol::codec;
+use gridlog_machine::codec;
 
 use super::{DirectoryId, Packed, Store};
 use crate::tree::Tree;

@@ -1,6 +1,6 @@
 //! What the table keeps for one directory.
 
-use gridlog_protocol::cache::fetch_line;
+use gridlog_machine::cache::fetch_line;
 
 use super::{DirectoryId, Usage};
 use crate::tree::Tree;

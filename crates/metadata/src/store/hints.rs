@@ -11,7 +11,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use foldhash::quality::FixedState;
-use gridlog_protocol::cache::fetch_line;
+use gridlog_machine::cache::fetch_line;
 
 use super::{DirectoryId, Store};
 

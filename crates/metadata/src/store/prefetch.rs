@@ -7,7 +7,7 @@
 //! An errand for one [`Reach::Entry`] also checks the names that it passes, and so ends up with
 //! the answer.
 
-use gridlog_protocol::cache::{LINE_BYTES, fetch_line, fetch_span};
+use gridlog_machine::cache::{LINE_BYTES, fetch_line, fetch_span};
 use smallvec::SmallVec;
 
 use super::hints::PathHash;

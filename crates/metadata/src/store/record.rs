@@ -4,7 +4,7 @@
 //! and `list` answers by copying. A directory's record is followed by its [`DirectoryId`], which
 //! differs between replicas and is no part of the logical contents.
 
-use gridlog_protocol::codec;
+use gridlog_machine::codec;
 use serde::{Deserialize, Serialize};
 
 use super::DirectoryId;

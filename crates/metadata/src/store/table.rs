@@ -2,7 +2,7 @@
 
 use std::ops::{Index, IndexMut};
 
-use gridlog_protocol::cache::fetch_line;
+use gridlog_machine::cache::fetch_line;
 use triomphe::Arc;
 
 /// With its count of references, a chunk of directories just fits an allocation of 16 KiB.

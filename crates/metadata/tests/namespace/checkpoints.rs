@@ -1,8 +1,8 @@
 use std::collections::HashSet;
 
+use gridlog_machine::{StateMachine, codec};
 use gridlog_metadata::Namespace;
 use gridlog_metadata::api::{Op, partition_of};
-use gridlog_protocol::{StateMachine, codec};
 
 use crate::random::Chooser;
 use crate::service::*;

@@ -1,8 +1,8 @@
 //! Input that no honest client or replica would send.
 
+use gridlog_machine::{PartitionId, Route, Side, StateMachine, codec};
 use gridlog_metadata::api::{Error, MAX_NUMBER, Op, ROOT_PARTITION, partition_of};
 use gridlog_metadata::{ImportBatch, NewEntry};
-use gridlog_protocol::{PartitionId, Route, Side, StateMachine, codec};
 use rand::prelude::*;
 
 use crate::checkpoints::round_trip;

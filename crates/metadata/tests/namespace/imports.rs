@@ -1,7 +1,6 @@
+use gridlog_machine::{MAX_COMMAND_BYTES, codec};
 use gridlog_metadata::api::{Answer, Error, Imported, Op};
 use gridlog_metadata::{ImportBatch, NewEntry};
-use gridlog_protocol::codec;
-use gridlog_protocol::frontend::MAX_COMMAND_BYTES;
 
 use crate::service::*;
 

@@ -5,8 +5,8 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
+use gridlog_machine::codec;
 use gridlog_metadata::api::{Answer, Error, Kind, Op, volume_of};
-use gridlog_protocol::codec;
 use rand::prelude::*;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 

@@ -1,5 +1,5 @@
+use gridlog_machine::{Moment, Route, Side, StateMachine, codec};
 use gridlog_metadata::api::{Answer, Error, MAX_NUMBER, Op};
-use gridlog_protocol::{Moment, Route, Side, StateMachine, codec};
 
 use crate::random::Chooser;
 use crate::service::*;

@@ -1,7 +1,7 @@
 //! Random operations over few names, so that they collide in every way.
 
+use gridlog_machine::codec;
 use gridlog_metadata::api::{Answer, Op, Outcome};
-use gridlog_protocol::codec;
 use rand::prelude::*;
 
 use crate::service::{Service, neighbour_of};

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use gridlog_machine::{Moment, PartitionId, Position, Reading, Route, Side, StateMachine, codec};
 use gridlog_metadata::Namespace;
 use gridlog_metadata::api::*;
-use gridlog_protocol::{Moment, PartitionId, Position, Reading, Route, Side, StateMachine, codec};
 
 #[derive(Clone)]
 pub struct Service {

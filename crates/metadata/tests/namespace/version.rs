@@ -1,8 +1,8 @@
 //! The limits that decide results are part of the state machine's version.
 
+use gridlog_machine::StateMachine;
 use gridlog_metadata::Namespace;
 use gridlog_metadata::api::*;
-use gridlog_protocol::StateMachine;
 
 #[test]
 fn no_limit_changes_without_a_new_version() {

@@ -6,8 +6,8 @@ mod unchanged;
 
 use std::path::Path;
 
+use gridlog_machine::{Moment, StateMachine};
 use gridlog_metadata::api::{Answer, Kind, Op, volume_of};
-use gridlog_protocol::machine::{Moment, StateMachine};
 use gridlog_protocol::{Position, Route};
 use service::{Fault, Service};
 

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use gridlog_machine::{Moment, Side, StateMachine};
 use gridlog_metadata::Namespace;
 use gridlog_metadata::api::{Answer, Error, Op, Outcome, decode_outcome};
-use gridlog_protocol::machine::{Moment, Side, StateMachine};
 use gridlog_protocol::{PartitionId, Position, Route, codec};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};

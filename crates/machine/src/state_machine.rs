@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{PartitionId, Position};
 
+/// No command or query is larger.
+pub const MAX_COMMAND_BYTES: usize = 256 << 10;
+
 /// The partitions that a command touches. Clients work it out, so that batchers need not parse.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Route {

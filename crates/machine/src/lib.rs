@@ -1,0 +1,15 @@
+//! What a service needs in order to be replicated by the log, and nothing of how the log works.
+//!
+//! A service implements [`StateMachine`] for one partition of its state. Its clients give each
+//! command a [`Route`], and both may use [`codec`] for commands and results.
+
+pub mod cache;
+pub mod codec;
+pub mod feed;
+mod ids;
+mod machine_id;
+mod state_machine;
+
+pub use ids::{NodeId, PartitionId, Position};
+pub use machine_id::{BadMachineName, MachineId, MachineMismatch};
+pub use state_machine::{MAX_COMMAND_BYTES, Moment, Reading, Route, Side, StateMachine};
