@@ -6,7 +6,7 @@ use std::time::Duration;
 use gridlog_executor::{Inline, Setup, Tuning};
 use gridlog_metadata::Namespace;
 use gridlog_protocol::access::Credentials;
-use gridlog_protocol::frontend::{Request, Response};
+use gridlog_protocol::wire::frontend::{Request, Response};
 use gridlog_protocol::{
     ClientId, ConnId, Context, Effect, Epoch, Grid, Host, Member, Membership, NodeId, Placement,
     Role, Settings, ShardId, Slot, Tag, codec,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gridlog_metadata::api::Op;
-use gridlog_protocol::frontend::Request;
+use gridlog_protocol::wire::frontend::Request;
 use gridlog_protocol::{ClientId, Route, Seq, Tag, codec};
 
 use crate::node::{CONN, Node, small_segments};

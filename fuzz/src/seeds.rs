@@ -7,9 +7,12 @@ use std::sync::Arc;
 use gridlog_cluster::{Config, Layout, stock};
 use gridlog_execution::{CommonState, Lane, LaneConfig, Output};
 use gridlog_metadata::Namespace;
-use gridlog_protocol::disk::{DiskEvent, DiskJob, Vote};
-use gridlog_protocol::frontend::{Admin, Request, Response};
-use gridlog_protocol::message::{Envelope, Message, Progress, ToAcceptor, ToProxy, ToReplica};
+use gridlog_protocol::disk::{DiskEvent, DiskJob};
+use gridlog_protocol::wire::frontend::{Admin, Request, Response};
+use gridlog_protocol::wire::message::{
+    Envelope, Message, Progress, ToAcceptor, ToProxy, ToReplica,
+};
+use gridlog_protocol::wire::vote::Vote;
 use gridlog_protocol::{Epoch, Membership, ShardId, Slot, Tag, Ticket, codec};
 use gridlog_storage::VoteLog;
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use gridlog_cluster::{Config, Restored};
-use gridlog_protocol::replica::FileInfo;
+use gridlog_protocol::wire::catch_up::FileInfo;
 use gridlog_protocol::{
     ClusterSettings, MachineId, MachineMismatch, ShardId, Slot, codec, log_format,
 };

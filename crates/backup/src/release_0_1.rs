@@ -2,7 +2,7 @@
 //!
 //! The log's values are decoded here. A replica's state is private to `gridlog_execution`, so that
 //! is decoded in [`gridlog_execution::release_0_1`]. Records inside a batch are not converted: the
-//! present `gridlog_protocol::value::Common` begins with all of that release's, unchanged.
+//! present `gridlog_protocol::wire::value::Common` begins with all of that release's, unchanged.
 //!
 //! The types here reuse present types whose encoding has not changed since. Whoever changes one of
 //! those must first copy it here.
@@ -14,7 +14,7 @@ use std::sync::Arc;
 use gridlog_cluster::Config;
 use gridlog_execution::release_0_1::{CommonState, genesis};
 use gridlog_executor::Donor;
-use gridlog_protocol::value::{self, Batch, Stamp};
+use gridlog_protocol::wire::value::{self, Batch, Stamp};
 use gridlog_protocol::{
     ClusterSettings, Epoch, Grid, Member, NodeId, Placement, ShardId, Slot, StateMachine,
 };

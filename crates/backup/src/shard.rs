@@ -5,8 +5,8 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use gridlog_client::{Reader, admin};
-use gridlog_protocol::replica::{Answer, FileId, FileInfo, Question};
-use gridlog_protocol::value::Value;
+use gridlog_protocol::wire::catch_up::{Answer, FileId, FileInfo, Question};
+use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{Epoch, ShardId, Slot};
 use indicatif::ProgressBar;
 use xxhash_rust::xxh3::Xxh3;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use gridlog_client::admin::{self, Borrower};
 use gridlog_client::{Client, Cluster, Reader};
-use gridlog_protocol::replica::{Answer, Question};
-use gridlog_protocol::status::Status;
+use gridlog_protocol::wire::catch_up::{Answer, Question};
+use gridlog_protocol::wire::status::Status;
 use gridlog_protocol::{Membership, NodeId};
 
 pub trait Source {

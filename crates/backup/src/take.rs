@@ -6,7 +6,8 @@ use std::time::{Duration, SystemTime};
 use futures_util::future::try_join_all;
 use gridlog_client::{Cluster, Failure, Reader, admin};
 use gridlog_cluster::Config;
-use gridlog_protocol::{PartitionId, Slot, feed};
+use gridlog_protocol::wire::feed;
+use gridlog_protocol::{PartitionId, Slot};
 use indicatif::ProgressBar;
 
 use crate::shard::{Common, Copier};

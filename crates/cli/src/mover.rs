@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{bail, ensure};
 use gridlog_client::admin::Survey;
 use gridlog_cluster::balance::Census;
-use gridlog_protocol::status::ReplicaStatus;
+use gridlog_protocol::wire::status::ReplicaStatus;
 use gridlog_protocol::{Membership, ShardId, ShardMap};
 use indicatif::HumanBytes;
 use tokio::time::{Instant, sleep};

@@ -5,7 +5,7 @@ use std::future::poll_fn;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use gridlog_protocol::frontend::NO_FLOOR;
+use gridlog_protocol::wire::frontend::NO_FLOOR;
 use gridlog_protocol::{ClientId, MachineId, PartitionId, Route};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};

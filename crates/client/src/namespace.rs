@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gridlog_metadata::api::{self, Answer, Attributes, Entry, Op, Quota};
-use gridlog_protocol::frontend::NO_FLOOR;
+use gridlog_protocol::wire::frontend::NO_FLOOR;
 use gridlog_protocol::{MachineId, MachineMismatch, Seq, codec};
 
 use crate::{Call, Client, Failure, Identity};

@@ -3,7 +3,7 @@
 use gridlog_client::admin::{Error, NodeReport, Survey, Verdict};
 use gridlog_cluster::Layout;
 use gridlog_protocol::Slot;
-use gridlog_protocol::status::{Mark, ReplicaStatus, Status};
+use gridlog_protocol::wire::status::{Mark, ReplicaStatus, Status};
 
 /// Each replica is down, or has a state digest at each of some slots.
 fn verdict(replicas: [Option<&[(u64, u64)]>; 3]) -> Verdict {

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gridlog_protocol::status::{Weight, Weights};
+use gridlog_protocol::wire::status::{Weight, Weights};
 use gridlog_protocol::{PartitionId, ShardId, ShardMap};
 
 /// The spread is lengthened until each shard can have this many turns.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use gridlog_cluster::balance::{Census, plan};
-use gridlog_protocol::status::Weight;
+use gridlog_protocol::wire::status::Weight;
 use gridlog_protocol::{PartitionId, Placement, ShardId, ShardMap};
 
 fn census(heavy: impl IntoIterator<Item = (u16, u64, u64)>) -> Census {

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use gridlog_execution::{CommonState, Lane, LaneConfig, Output};
 use gridlog_kv::{Op, Store, partition_of};
-use gridlog_protocol::value::*;
+use gridlog_protocol::wire::value::*;
 use gridlog_protocol::*;
 
 const KEYS: u64 = 1_000_000;

@@ -4,7 +4,8 @@
 //! budget left, and overshoots by at most one read.
 
 use foldhash::fast::RandomState;
-use gridlog_protocol::replica::{Budget, Channel, Charges, Congestion, Cost, Tenants};
+use gridlog_protocol::replica::{Budget, Charges, Congestion, Cost, Tenants};
+use gridlog_protocol::wire::receipt::Channel;
 use gridlog_protocol::{Principal, StateMachine};
 use indexmap::IndexMap;
 

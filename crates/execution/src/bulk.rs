@@ -12,7 +12,7 @@ use gridlog_protocol::log_format::{
     BULK_BYTES, BULK_INTERVAL_MS, BULK_INTERVALS_TO_THE_LIMIT, GROWTH_PER_POSITION_BYTES,
     LEAST_BULK_INTERVAL_BYTES, LEAST_BYTES_PER_POSITION,
 };
-use gridlog_protocol::value::{Batch, Command};
+use gridlog_protocol::wire::value::{Batch, Command};
 use serde::{Deserialize, Serialize};
 
 /// How much one shard may have grown in the current interval.

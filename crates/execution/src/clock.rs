@@ -1,6 +1,6 @@
 //! Log time: a clock that all replicas share, and that never runs faster than real time.
 
-use gridlog_protocol::value::Stamp;
+use gridlog_protocol::wire::value::Stamp;
 use gridlog_protocol::{Ballot, Time};
 use serde::{Deserialize, Serialize};
 

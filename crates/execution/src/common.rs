@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use gridlog_protocol::frontend::{NO_FLOOR, Refusal};
 use gridlog_protocol::log_format::POSITIONS_SKIPPED_AT_RESTORE;
 use gridlog_protocol::memory::{MemoryReport, ShardMemory};
-use gridlog_protocol::value::{Batch, Body, Value};
+use gridlog_protocol::wire::frontend::{NO_FLOOR, Refusal};
+use gridlog_protocol::wire::value::{Batch, Body, Value};
 use gridlog_protocol::{
     ClientId, ClusterSettings, Epoch, LogId, Membership, Moment, PartitionId, PartitionSet,
     Placement, Position, Principal, Seq, ShardId, Slot, codec,

@@ -7,8 +7,9 @@
 use std::collections::VecDeque;
 
 use foldhash::HashMap;
-use gridlog_protocol::replica::{Budget, Channel, Congestion, Deferred};
-use gridlog_protocol::value::Query;
+use gridlog_protocol::replica::{Budget, Congestion, Deferred};
+use gridlog_protocol::wire::receipt::Channel;
+use gridlog_protocol::wire::value::Query;
 use gridlog_protocol::{PartitionId, Slot, Time, codec};
 
 use crate::shares::Shares;

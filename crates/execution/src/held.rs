@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use gridlog_protocol::log_format::{MAX_HELD_BYTES, MAX_HELD_COMMANDS};
-use gridlog_protocol::value::{Common, ReplyTo};
+use gridlog_protocol::wire::value::{Common, ReplyTo};
 use gridlog_protocol::{
     ClientId, Moment, NodeId, PartitionId, Position, Principal, Seq, Side, Slot, codec,
 };

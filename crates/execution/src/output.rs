@@ -4,11 +4,12 @@ use std::mem::take;
 use std::time::Duration;
 
 use foldhash::fast::RandomState;
-use gridlog_protocol::frontend::{Refusal, Response};
-use gridlog_protocol::message::Replies;
-use gridlog_protocol::replica::{Channel, Charges, Cost};
-use gridlog_protocol::status::Mark;
-use gridlog_protocol::value::{Batch, Query, ReplyTo};
+use gridlog_protocol::replica::{Charges, Cost};
+use gridlog_protocol::wire::frontend::{Refusal, Response};
+use gridlog_protocol::wire::message::Replies;
+use gridlog_protocol::wire::receipt::Channel;
+use gridlog_protocol::wire::status::Mark;
+use gridlog_protocol::wire::value::{Batch, Query, ReplyTo};
 use gridlog_protocol::{ConnId, NodeId, codec};
 use indexmap::IndexMap;
 

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use gridlog_protocol::feed::Entry;
-use gridlog_protocol::frontend::{NO_FLOOR, Refusal};
+use gridlog_protocol::wire::feed::Entry;
+use gridlog_protocol::wire::frontend::{NO_FLOOR, Refusal};
 use gridlog_protocol::{
     ClientId, PartitionId, Position, Principal, Side, Slot, StateMachine, codec,
 };

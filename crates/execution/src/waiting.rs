@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use gridlog_protocol::value::{Query, ReplyTo};
+use gridlog_protocol::wire::value::{Query, ReplyTo};
 use gridlog_protocol::{PartitionId, Principal, Slot};
 
 use crate::shares::Shares;

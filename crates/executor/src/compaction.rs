@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::sync::atomic::Ordering::Relaxed;
 
 use gridlog_execution::CommonState;
-use gridlog_protocol::replica::FileId;
+use gridlog_protocol::wire::catch_up::FileId;
 use gridlog_protocol::{PartitionId, Slot, StateMachine};
 use gridlog_storage::Fs;
 use gridlog_storage::checkpoint::{Pace, pack_of};

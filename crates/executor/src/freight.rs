@@ -7,8 +7,9 @@ use std::cmp::Reverse;
 use std::io::{self, BufRead};
 
 use gridlog_execution::Image;
-use gridlog_protocol::replica::{Parcel, Report, Wanted};
-use gridlog_protocol::status::Weight;
+use gridlog_protocol::replica::{Parcel, Report};
+use gridlog_protocol::wire::migration::Wanted;
+use gridlog_protocol::wire::status::Weight;
 use gridlog_protocol::{PartitionId, PartitionSet, ShardId, Slot, StateMachine, codec};
 use serde::{Deserialize, Serialize};
 

@@ -3,7 +3,7 @@
 //! It depends only on the log, so all of a replica's lanes measure in the same rounds.
 
 use gridlog_protocol::Slot;
-use gridlog_protocol::value::Value;
+use gridlog_protocol::wire::value::Value;
 
 /// The longest log time between two measurements.
 const INTERVAL_MS: u64 = 500;

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use gridlog_execution::CommonState;
-use gridlog_protocol::replica::{Event, FileId, FileInfo, Job, Report, Task, Unstored};
+use gridlog_protocol::replica::{Event, Job, Report, Task, Unstored};
+use gridlog_protocol::wire::catch_up::{FileId, FileInfo};
 use gridlog_protocol::{PartitionId, ShardId, Slot, StateMachine, Ticket, codec};
 use gridlog_storage::Fs;
 use gridlog_storage::checkpoint::{Incoming, Pace, Stride, is_damage};

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use gridlog_execution::{Allowance, CommonState, Image, Lane, LaneConfig, Output, lane_of};
 use gridlog_protocol::replica::{Intake, Outcome, Round};
-use gridlog_protocol::status::Mark;
-use gridlog_protocol::value::Value;
+use gridlog_protocol::wire::status::Mark;
+use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{PartitionId, Slot, StateMachine};
 
 use crate::Setup;

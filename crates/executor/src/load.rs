@@ -10,8 +10,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use gridlog_execution::{CommonState, Image};
-use gridlog_protocol::replica::{FileId, Loaded};
-use gridlog_protocol::value::Value;
+use gridlog_protocol::replica::Loaded;
+use gridlog_protocol::wire::catch_up::FileId;
+use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{PartitionId, Slot, StateMachine};
 use gridlog_storage::Fs;
 use gridlog_storage::checkpoint::{Files, Journal};

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use gridlog_protocol::NodeId;
-use gridlog_protocol::message::Replies;
 use gridlog_protocol::replica::{Measurement, Outcome};
-use gridlog_protocol::status::Mark;
+use gridlog_protocol::wire::message::Replies;
+use gridlog_protocol::wire::status::Mark;
 
 /// Replies are merged into messages of up to about this size. Beyond it, copying costs more than
 /// another message does.

@@ -4,7 +4,7 @@
 use std::io::{self, Write};
 
 use gridlog_protocol::PartitionId;
-use gridlog_protocol::replica::FileId;
+use gridlog_protocol::wire::catch_up::FileId;
 
 pub(crate) fn write_outgrown(partitions: &[PartitionId], to: &mut dyn Write) -> io::Result<()> {
     to.write_all(&(partitions.len() as u16).to_le_bytes())?;

@@ -7,7 +7,7 @@
 use std::io;
 
 use gridlog_protocol::Slot;
-use gridlog_protocol::status::Mark;
+use gridlog_protocol::wire::status::Mark;
 use gridlog_storage::Fs;
 use gridlog_storage::checkpoint::state_hash;
 

@@ -7,9 +7,10 @@ use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 
 use gridlog_protocol::Slot;
-use gridlog_protocol::replica::{Answer, Hold, Question, Saved};
-use gridlog_protocol::status::Mark;
-use gridlog_protocol::value::Value;
+use gridlog_protocol::replica::{Hold, Saved};
+use gridlog_protocol::wire::catch_up::{Answer, Question};
+use gridlog_protocol::wire::status::Mark;
+use gridlog_protocol::wire::value::Value;
 use gridlog_storage::Fs;
 use gridlog_storage::checkpoint::{Files, Journal, Pace, Page, is_damage, state_hash};
 

@@ -8,9 +8,9 @@ use std::vec;
 
 use bytes::Bytes;
 use gridlog_execution::{Lane, Leftovers, Output};
-use gridlog_protocol::message::Replies;
-use gridlog_protocol::record::Record;
 use gridlog_protocol::replica::{Budget, Charges};
+use gridlog_protocol::wire::message::Replies;
+use gridlog_protocol::wire::record::Record;
 use gridlog_protocol::{NodeId, Slot, StateMachine};
 
 use crate::sync::Mutex;

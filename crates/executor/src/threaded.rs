@@ -8,7 +8,8 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use gridlog_execution::Output;
-use gridlog_protocol::replica::{Event, Job, Outcome, Question, Round, Task as Freight};
+use gridlog_protocol::replica::{Event, Job, Outcome, Round, Task as Freight};
+use gridlog_protocol::wire::catch_up::Question;
 use gridlog_protocol::{NodeId, StateMachine, Ticket};
 use gridlog_storage::Fs;
 

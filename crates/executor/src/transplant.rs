@@ -6,8 +6,9 @@ use std::sync::Arc;
 use std::thread;
 
 use gridlog_execution::{CommonState, Image};
-use gridlog_protocol::replica::{Event, FileId, FileInfo, Job};
-use gridlog_protocol::value::Value;
+use gridlog_protocol::replica::{Event, Job};
+use gridlog_protocol::wire::catch_up::{FileId, FileInfo};
+use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{Membership, ShardId, Slot, StateMachine};
 use gridlog_storage::checkpoint::{Files, Incoming, pack_of};
 use gridlog_storage::fs::Reader;

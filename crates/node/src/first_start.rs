@@ -13,7 +13,7 @@ use gridlog_client::Cluster;
 use gridlog_client::admin::{self, NodeReport, Survey};
 use gridlog_cluster::Config;
 use gridlog_protocol::NodeId;
-use gridlog_protocol::status::Status;
+use gridlog_protocol::wire::status::Status;
 use gridlog_storage::{DataDir, checkpoint};
 use gridlog_transport::handshake::{Rejection, WireError};
 

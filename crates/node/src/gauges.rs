@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use gridlog_protocol::status::ProcessStatus;
+use gridlog_protocol::wire::status::ProcessStatus;
 use rustix::time::{ClockId, clock_gettime};
 
 const BUSY_PERIOD: Duration = Duration::from_secs(1);

@@ -1,7 +1,7 @@
 //! What a node shows of itself to those who watch it.
 
 use gridlog_protocol::Member;
-use gridlog_protocol::status::Status;
+use gridlog_protocol::wire::status::Status;
 use gridlog_transport::Traffic;
 use serde::Serialize;
 

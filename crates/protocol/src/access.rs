@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use crate::frontend::Request;
+use crate::wire::frontend::Request;
 use crate::{Principal, Route};
 
 /// Says whether a command or query, sent on this route, stays within these volumes. The log knows

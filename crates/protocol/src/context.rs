@@ -10,10 +10,10 @@ use rand::{Rng, SeedableRng};
 use strum::{EnumCount, VariantArray};
 
 use crate::disk::DiskJob;
-use crate::frontend::Response;
 use crate::latency::{Histogram, Stage};
-use crate::message::{Envelope, Message, ToLeader};
-use crate::status::ProcessStatus;
+use crate::wire::frontend::Response;
+use crate::wire::message::{Envelope, Message, ToLeader};
+use crate::wire::status::ProcessStatus;
 use crate::{
     ConnId, Epoch, Incarnation, Membership, NodeId, Note, Role, Settings, Ticket, Time, codec,
 };

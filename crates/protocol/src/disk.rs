@@ -5,38 +5,12 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::disk_history::DiskHistory;
-use crate::message::Progress;
-use crate::value::Value;
-use crate::{Ballot, FormatId, Incarnation, LogId, Membership, Slot, Ticket};
+use crate::wire::message::Progress;
+use crate::wire::vote::{Vote, VoteHeader};
+use crate::{Ballot, FormatId, Incarnation, Membership, Slot, Ticket};
 
 /// What a disk that has reported itself full should still be able to take.
 pub const RESERVE_BYTES: usize = 4 << 20;
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Vote {
-    pub slot: Slot,
-    pub ballot: Ballot,
-    pub value: Value,
-}
-
-/// A vote without its payload.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct VoteHeader {
-    pub slot: Slot,
-    pub ballot: Ballot,
-    /// A leader must know of a change of membership, so that one payload is always shown.
-    pub membership: Option<Arc<Membership>>,
-    /// The ID that the log has if this value is chosen for its first slot.
-    pub log_if_first: Option<LogId>,
-}
-
-impl Vote {
-    pub fn header(&self) -> VoteHeader {
-        let membership = self.value.membership().cloned();
-        let log_if_first = LogId::beginning_with(self.value.stamp);
-        VoteHeader { slot: self.slot, ballot: self.ballot, membership, log_if_first }
-    }
-}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Record {

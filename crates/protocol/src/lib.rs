@@ -28,8 +28,6 @@ pub mod cluster_settings;
 pub mod context;
 pub mod disk;
 pub mod disk_history;
-pub mod feed;
-pub mod frontend;
 pub mod genesis;
 pub mod grid;
 pub mod ids;
@@ -38,18 +36,15 @@ pub mod log_format;
 mod log_id;
 pub mod membership;
 pub mod memory;
-pub mod message;
 pub mod note;
 pub mod placement;
-pub mod record;
 pub mod replica;
 pub mod settings;
-pub mod status;
 pub mod tenants;
 #[cfg(test)]
 mod testing;
 pub mod time;
-pub mod value;
+pub mod wire;
 
 pub use cluster_settings::{ClusterSettings, Setting};
 pub use context::{Context, Effect};

@@ -6,13 +6,13 @@
 //!
 //! It is taken from the stamp of the log's first slot, so choosing that slot also agrees on it.
 //! A replica keeps it in its state, from the first slot that it applied. The leader announces it in
-//! [`Progress`](crate::message::Progress), and acceptors store it before they trim that slot.
+//! [`Progress`](crate::wire::message::Progress), and acceptors store it before they trim that slot.
 
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::value::Stamp;
+use crate::wire::value::Stamp;
 use crate::{Ballot, Incarnation};
 
 /// The incarnation, which is random, of the leader that gave out the log's first slot. For a

@@ -5,9 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use crate::disk::{Vote, VoteHeader};
 use crate::grid::Standing;
-use crate::message::{Listing, Message, ToAcceptor};
+use crate::wire::message::{Listing, Message, ToAcceptor};
+use crate::wire::vote::{Vote, VoteHeader};
 use crate::{Context, Incarnation, LogId, NodeId, Role, ShardId, Slot, Ticket, Time};
 
 const SLOTS_PER_FETCH: usize = 512;

@@ -1,6 +1,6 @@
 //! The unbatcher turns a replica's batch of results into one answer for each client.
 
-use crate::message::{Message, Replies, ToReplica};
+use crate::wire::message::{Message, Replies, ToReplica};
 use crate::{Context, Effect, NodeId, Note, Role, Time};
 
 /// How many replicas it pings at a time, when it hears none.

@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 
-use gridlog_protocol::frontend::Admin;
+use gridlog_protocol::wire::frontend::Admin;
 use gridlog_protocol::{ConnId, NodeId, Time};
 
 use crate::node::{Ending, Task};

@@ -5,7 +5,7 @@ use std::fmt;
 use std::time::Duration;
 
 use gridlog_protocol::access::Credentials;
-use gridlog_protocol::message::{Envelope, Message, ToAcceptor, ToLeader};
+use gridlog_protocol::wire::message::{Envelope, Message, ToAcceptor, ToLeader};
 use gridlog_protocol::{ClientId, ConnId, NodeId, Time, codec};
 use rand::Rng;
 use rand::rngs::SmallRng;

@@ -8,7 +8,8 @@ use std::collections::BTreeSet;
 use std::io;
 
 use gridlog_metadata::{Namespace, stays_within};
-use gridlog_protocol::{Moment, PartitionId, Route, Side, StateMachine, codec, feed};
+use gridlog_protocol::wire::feed;
+use gridlog_protocol::{Moment, PartitionId, Route, Side, StateMachine, codec};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gridlog_protocol::message::{Message, ToAcceptor, ToLeader, ToProxy, ToReplica};
+use gridlog_protocol::wire::message::{Message, ToAcceptor, ToLeader, ToProxy, ToReplica};
 use gridlog_protocol::{NodeId, Time};
 use rand::Rng;
 use rand::rngs::SmallRng;

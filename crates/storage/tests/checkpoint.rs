@@ -4,8 +4,8 @@ use std::io::{self, Read};
 use std::ops::RangeInclusive;
 
 use gridlog_protocol::Slot;
-use gridlog_protocol::replica::FileId;
-use gridlog_protocol::value::{Stamp, Value};
+use gridlog_protocol::wire::catch_up::FileId;
+use gridlog_protocol::wire::value::{Stamp, Value};
 use gridlog_storage::checkpoint::{Files, IMAGE_FORMAT, Journal, is_damage};
 use gridlog_storage::frame::{Format, PREAMBLE_BYTES, Salt};
 use gridlog_storage::{File, Fs, MemFs};

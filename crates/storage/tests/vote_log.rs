@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use gridlog_protocol::disk::{DiskEvent, DiskJob, LOAD_LIMIT_BYTES, Record, Recovered, Vote};
+use gridlog_protocol::disk::{DiskEvent, DiskJob, LOAD_LIMIT_BYTES, Record, Recovered};
 use gridlog_protocol::disk_history::DiskHistory;
-use gridlog_protocol::message::Progress;
-use gridlog_protocol::value::{Batch, Body, Stamp, Value};
+use gridlog_protocol::wire::message::Progress;
+use gridlog_protocol::wire::value::{Batch, Body, Stamp, Value};
+use gridlog_protocol::wire::vote::Vote;
 use gridlog_protocol::{Ballot, FormatId, Grid, Membership, Placement, ShardId, Slot, Ticket};
 use gridlog_storage::frame::{Format, Salt};
 use gridlog_storage::{File, Fs, MemFs, RealFs, VoteLog, VoteLogError, VoteLogOptions};

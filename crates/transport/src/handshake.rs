@@ -5,7 +5,7 @@
 //! need not wait for the reply: frames may follow the greeting at once.
 
 use gridlog_protocol::codec::{self, Malformed};
-use gridlog_protocol::message::MAX_MESSAGE_BYTES;
+use gridlog_protocol::wire::message::MAX_MESSAGE_BYTES;
 use gridlog_protocol::{ClusterId, GenesisHash, MachineId, MachineMismatch, NodeId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};

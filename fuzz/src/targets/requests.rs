@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gridlog_protocol::codec;
-use gridlog_protocol::frontend::Response;
+use gridlog_protocol::wire::frontend::Response;
 
 use crate::node::{CONN, Node};
 

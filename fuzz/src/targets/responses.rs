@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gridlog_client::core::{Call, Directory, Failure, LinkId, Options, Session};
-use gridlog_protocol::frontend::Response;
+use gridlog_protocol::wire::frontend::Response;
 use gridlog_protocol::{ClusterId, MachineId, PartitionId, Route, Settings, Time, codec};
 use gridlog_transport::frame;
 use gridlog_transport::handshake::{Identity, Reply};
@@ -17,7 +17,7 @@ fn on_done(_: u64, outcome: Result<&[u8], Failure>) {
 
 pub fn fuzz(input: &[u8]) {
     on_done(0, Ok(input));
-    let _ = (gridlog_kv::Answer::decode(input), gridlog_protocol::feed::decode_page(input));
+    let _ = (gridlog_kv::Answer::decode(input), gridlog_protocol::wire::feed::decode_page(input));
 
     let directory = Directory::new(None, Vec::new(), Settings::default());
     directory.learn(node::membership());

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use gridlog_client::admin::Survey;
 use gridlog_protocol::grid::Standing;
-use gridlog_protocol::status::Status;
+use gridlog_protocol::wire::status::Status;
 use gridlog_protocol::{Epoch, Membership, NodeId, Role, Slot};
 
 #[derive(Default)]

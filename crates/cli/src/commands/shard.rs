@@ -6,7 +6,7 @@ use gridlog_client::admin::Survey;
 use gridlog_cluster::balance::{self, Census};
 use gridlog_cluster::edit::{self, Purpose};
 use gridlog_cluster::hosts;
-use gridlog_protocol::status::Weight;
+use gridlog_protocol::wire::status::Weight;
 use gridlog_protocol::{Member, Membership, Role, ShardId, ShardMap};
 use indicatif::HumanBytes;
 

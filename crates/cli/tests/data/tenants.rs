@@ -3,7 +3,7 @@
 use futures_util::{StreamExt, future, stream};
 use gridlog_client::{Client, Error, Failure, Identity, Namespace, Options};
 use gridlog_metadata::api::Op;
-use gridlog_protocol::status::ReplicaStatus;
+use gridlog_protocol::wire::status::ReplicaStatus;
 use gridlog_protocol::{ClientId, Seq, client_memory};
 
 use crate::site::{LONG, Site, sharded};

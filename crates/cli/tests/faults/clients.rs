@@ -10,7 +10,7 @@ use gridlog_check::rig::Rig;
 use gridlog_client::Namespace;
 use gridlog_cluster::Layout;
 use gridlog_metadata::api::{Op, partition_of};
-use gridlog_protocol::frontend::{MAX_REQUEST_FRAME_BYTES, Request, Response, Welcome};
+use gridlog_protocol::wire::frontend::{MAX_REQUEST_FRAME_BYTES, Request, Response, Welcome};
 use gridlog_protocol::{Role, Tag, codec};
 use gridlog_transport::frame;
 use gridlog_transport::handshake::{CallerReader, Greeting};

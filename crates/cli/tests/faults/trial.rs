@@ -10,7 +10,7 @@ use gridlog_check::rig::{Plan, Rig};
 use gridlog_client::admin::Survey;
 use gridlog_cluster::Layout;
 use gridlog_protocol::Role;
-use gridlog_protocol::status::Status;
+use gridlog_protocol::wire::status::Status;
 
 pub const GRIDLOG: &str = env!("CARGO_BIN_EXE_gridlog");
 const CORES_PER_CLUSTER: usize = 4;

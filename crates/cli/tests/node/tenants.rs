@@ -9,7 +9,7 @@ use gridlog_cluster::Layout;
 use gridlog_cluster::memory::{Hostile, most_resident_bytes};
 use gridlog_metadata::api::{Answer, Op};
 use gridlog_metadata::{ImportBatch, NewEntry};
-use gridlog_protocol::frontend::{MAX_REQUEST_FRAME_BYTES, Request};
+use gridlog_protocol::wire::frontend::{MAX_REQUEST_FRAME_BYTES, Request};
 use gridlog_protocol::{Member, Role, Tag, codec};
 use gridlog_transport::frame;
 use gridlog_transport::handshake::Greeting;

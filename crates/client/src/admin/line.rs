@@ -3,8 +3,8 @@
 use std::io;
 use std::time::Duration;
 
-use gridlog_protocol::frontend::{Admin, Refusal, Request, Response};
-use gridlog_protocol::replica::{Answer, Question};
+use gridlog_protocol::wire::catch_up::{Answer, Question};
+use gridlog_protocol::wire::frontend::{Admin, Refusal, Request, Response};
 use gridlog_protocol::{Membership, NodeId, Tag, codec};
 use gridlog_transport::frame;
 use gridlog_transport::handshake::{CallerReader, Greeting};

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::stream::{self, StreamExt};
-use gridlog_protocol::frontend::{Admin, Request, Response};
-use gridlog_protocol::status::Status;
+use gridlog_protocol::wire::frontend::{Admin, Request, Response};
+use gridlog_protocol::wire::status::Status;
 use gridlog_protocol::{Membership, NodeId, PartitionId, Route, Tag};
 use gridlog_transport::handshake::{Rejection, WireError};
 use rand::seq::SliceRandom;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures_util::stream::{self, StreamExt};
-use gridlog_protocol::status::Status;
+use gridlog_protocol::wire::status::Status;
 use gridlog_protocol::{Member, Membership, NodeId};
 
 use super::{Error, membership, membership_at, node_status};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gridlog_protocol::status::{Mark, ReplicaStatus};
+use gridlog_protocol::wire::status::{Mark, ReplicaStatus};
 use gridlog_protocol::{ShardId, Slot};
 use tokio::time::{Instant, sleep};
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gridlog_protocol::frontend::Refusal;
+use gridlog_protocol::wire::frontend::Refusal;
 use rand::Rng;
 use rand::rngs::SmallRng;
 

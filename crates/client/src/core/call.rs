@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gridlog_protocol::codec::{self, Malformed};
-use gridlog_protocol::frontend::REMEMBERED_WRITES;
+use gridlog_protocol::wire::frontend::REMEMBERED_WRITES;
 use gridlog_protocol::{ClientId, PartitionId, Route, Seq};
 
 /// Chosen by the caller, and handed back with the outcome.
@@ -25,7 +25,7 @@ pub enum Call<'a> {
     WriteAs {
         identity: Identity,
         /// The session's writes below this may be forgotten. With
-        /// [`NO_FLOOR`](gridlog_protocol::frontend::NO_FLOOR), its newest are kept.
+        /// [`NO_FLOOR`](gridlog_protocol::wire::frontend::NO_FLOOR), its newest are kept.
         floor: Seq,
         route: Route,
         width: u32,

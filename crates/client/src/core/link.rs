@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use gridlog_protocol::frontend::{MAX_COMMAND_BYTES, MAX_REQUEST_FRAME_BYTES, Request, Welcome};
+use gridlog_protocol::wire::frontend::{
+    MAX_COMMAND_BYTES, MAX_REQUEST_FRAME_BYTES, Request, Welcome,
+};
 use gridlog_protocol::{NodeId, Principal, Tag, Time, codec};
 use gridlog_transport::frame;
 use gridlog_transport::handshake::{CallerReader, Greeting};

@@ -25,7 +25,7 @@ use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gridlog_protocol::frontend::Response;
+use gridlog_protocol::wire::frontend::Response;
 use gridlog_protocol::{ClientId, NodeId, Principal, Time, codec};
 
 use self::alarm::Alarm;

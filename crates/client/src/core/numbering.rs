@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use gridlog_protocol::frontend::{PROVISIONAL_TTL_MS, Request};
+use gridlog_protocol::wire::frontend::{PROVISIONAL_TTL_MS, Request};
 use gridlog_protocol::{ClientId, Seq, Time};
 
 use super::Identity;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gridlog_protocol::frontend::Request;
+use gridlog_protocol::wire::frontend::Request;
 use gridlog_protocol::{NodeId, Time};
 
 use super::directory::View;

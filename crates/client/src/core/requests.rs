@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use gridlog_protocol::frontend::{MAX_COMMAND_BYTES, Refusal, Response};
+use gridlog_protocol::wire::frontend::{MAX_COMMAND_BYTES, Refusal, Response};
 use gridlog_protocol::{ClientId, Settings, Tag, Time, codec};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gridlog_protocol::frontend::Request;
+use gridlog_protocol::wire::frontend::Request;
 use gridlog_protocol::{Epoch, Membership, Time};
 use rand::rngs::SmallRng;
 

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use gridlog_protocol::frontend::Welcome;
+use gridlog_protocol::wire::frontend::Welcome;
 use gridlog_protocol::{NodeId, Tag, Time};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};

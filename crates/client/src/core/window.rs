@@ -1,7 +1,7 @@
 //! The unfinished requests, found by tag without hashing.
 
 use gridlog_machine::cache::fetch;
-use gridlog_protocol::frontend::{NO_FLOOR, Request};
+use gridlog_protocol::wire::frontend::{NO_FLOOR, Request};
 use gridlog_protocol::{ClientId, PartitionId, Route, Seq, Tag, Time};
 
 use super::backoff::Refusals;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use futures_util::future::try_join_all;
-use gridlog_protocol::feed::{self, Entry, Miss, PARTITION_MAP_BYTES, Question, Scope};
+use gridlog_protocol::wire::feed::{self, Entry, Miss, PARTITION_MAP_BYTES, Question, Scope};
 use gridlog_protocol::{PartitionId, Position, codec};
 
 use super::WatchError;

@@ -1,7 +1,7 @@
 //! A client gives back what the cluster holds for it, and says so when its tenant holds too much.
 
 use gridlog_client::{Call, Failure, Identity};
-use gridlog_protocol::frontend::Refusal;
+use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::{ClientId, PartitionId, Route, Seq};
 
 use crate::world::{Fate, WRITE, World};

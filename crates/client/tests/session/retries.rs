@@ -3,10 +3,10 @@
 use gridlog_client::{Call, Failure, Full, Options};
 use gridlog_cluster::Layout;
 use gridlog_protocol::PartitionId;
-use gridlog_protocol::frontend::{MAX_COMMAND_BYTES, Refusal};
+use gridlog_protocol::wire::frontend::{MAX_COMMAND_BYTES, Refusal};
 
-use crate::world::Fate::{Answered, Lost, Refused};
-use crate::world::{Fate, Health, READ, WRITE, World};
+use crate::world::Fate::{self, Answered, Lost, Refused};
+use crate::world::{Health, READ, WRITE, World};
 
 const OVERLOADED: Fate = Refused(Refusal::Overloaded, 1);
 

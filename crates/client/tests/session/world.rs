@@ -7,7 +7,9 @@ use std::time::Duration;
 use gridlog_client::core::{Directory, LinkId, Session};
 use gridlog_client::{Call, Failure, Options, Token};
 use gridlog_cluster::Layout;
-use gridlog_protocol::frontend::{MAX_REQUEST_FRAME_BYTES, Refusal, Request, Response, Welcome};
+use gridlog_protocol::wire::frontend::{
+    MAX_REQUEST_FRAME_BYTES, Refusal, Request, Response, Welcome,
+};
 use gridlog_protocol::*;
 use gridlog_transport::frame;
 use gridlog_transport::handshake::{Greeting, Identity, Reply};

@@ -1,7 +1,7 @@
 //! Sessions, sequence numbers and floors.
 
 use gridlog_client::{Call, Failure, Identity};
-use gridlog_protocol::frontend::Refusal;
+use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::{ClientId, PartitionId, Route, Seq};
 
 use crate::world::Fate::{Answered, Lost, Refused};

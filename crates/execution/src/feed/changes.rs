@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use gridlog_protocol::feed::Entry;
+use gridlog_protocol::wire::feed::Entry;
 use gridlog_protocol::{Position, codec};
 use serde::{Deserialize, Serialize};
 

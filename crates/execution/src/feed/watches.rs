@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use gridlog_protocol::feed::{LINGER, Scope};
+use gridlog_protocol::wire::feed::{LINGER, Scope};
 use gridlog_protocol::{PartitionId, Position};
 use serde::{Deserialize, Serialize};
 

@@ -1,9 +1,9 @@
 //! A lane's part in the read budget: it begins each round's accounts, and goes on with the reads
 //! that earlier rounds deferred.
 
-use gridlog_protocol::frontend::Refusal;
-use gridlog_protocol::record::Record;
 use gridlog_protocol::replica::{Budget, Charges, Cost, MAX_ROUNDS};
+use gridlog_protocol::wire::frontend::Refusal;
+use gridlog_protocol::wire::record::Record;
 use gridlog_protocol::{StateMachine, codec};
 
 use super::Lane;

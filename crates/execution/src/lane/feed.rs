@@ -3,8 +3,8 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use gridlog_protocol::feed::{Entry, Miss, PARTITION_MAP_BYTES, Page, Question, Scope};
 use gridlog_protocol::replica::Cost;
+use gridlog_protocol::wire::feed::{Entry, Miss, PARTITION_MAP_BYTES, Page, Question, Scope};
 use gridlog_protocol::{PartitionId, Position, StateMachine, codec};
 
 use super::Lane;

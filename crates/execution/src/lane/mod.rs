@@ -12,10 +12,10 @@ mod write;
 use gridlog_machine::cache::fetch_span;
 use gridlog_protocol::client_memory::{self, Holdings};
 use gridlog_protocol::memory::Usage;
-use gridlog_protocol::record::{Record, Records};
 use gridlog_protocol::replica::{ClientMemory, Cost, Measurement};
-use gridlog_protocol::status::Mark;
-use gridlog_protocol::value::{Batch, Value};
+use gridlog_protocol::wire::record::{Record, Records};
+use gridlog_protocol::wire::status::Mark;
+use gridlog_protocol::wire::value::{Batch, Value};
 use gridlog_protocol::{Epoch, NodeId, PartitionId, PartitionSet, ShardId, Slot, StateMachine};
 use indexmap::IndexMap;
 

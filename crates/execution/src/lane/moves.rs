@@ -4,8 +4,8 @@
 //! that is not live is frozen as of the slot at which it last was. One that leaves is emptied but
 //! kept, so that its next image overrides the older ones on the disk.
 
-use gridlog_protocol::frontend::Refusal;
-use gridlog_protocol::status::Weight;
+use gridlog_protocol::wire::frontend::Refusal;
+use gridlog_protocol::wire::status::Weight;
 use gridlog_protocol::{PartitionId, PartitionSet, Slot, StateMachine};
 
 use super::Lane;

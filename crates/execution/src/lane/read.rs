@@ -3,10 +3,10 @@
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use gridlog_protocol::feed::Question;
-use gridlog_protocol::frontend::Refusal;
-use gridlog_protocol::record::Record;
-use gridlog_protocol::value::Query;
+use gridlog_protocol::wire::feed::Question;
+use gridlog_protocol::wire::frontend::Refusal;
+use gridlog_protocol::wire::record::Record;
+use gridlog_protocol::wire::value::Query;
 use gridlog_protocol::{PartitionId, Reading, Slot, StateMachine, codec};
 
 use super::{Lane, records_of};

@@ -1,7 +1,7 @@
 //! Opening and closing sessions. Every lane updates its own table, and the first lane answers.
 
-use gridlog_protocol::frontend::{PROVISIONAL_TTL_MS, Response};
-use gridlog_protocol::value::ReplyTo;
+use gridlog_protocol::wire::frontend::{PROVISIONAL_TTL_MS, Response};
+use gridlog_protocol::wire::value::ReplyTo;
 use gridlog_protocol::{ClientId, NodeId, Principal, StateMachine};
 
 use super::Lane;

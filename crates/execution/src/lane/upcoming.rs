@@ -6,8 +6,8 @@
 use std::collections::VecDeque;
 use std::vec;
 
-use gridlog_protocol::record::{Record, Records};
-use gridlog_protocol::value::{Placed, Slice, Value};
+use gridlog_protocol::wire::record::{Record, Records};
+use gridlog_protocol::wire::value::{Placed, Slice, Value};
 use gridlog_protocol::{ShardId, Slot, StateMachine};
 
 use super::{Lane, records_of};

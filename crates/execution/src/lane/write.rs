@@ -1,8 +1,8 @@
 //! A batch's records, taken to the sessions and the partitions.
 
-use gridlog_protocol::frontend::Refusal;
 use gridlog_protocol::replica::Tenants;
-use gridlog_protocol::value::{Batch, Command, Common, Placed};
+use gridlog_protocol::wire::frontend::Refusal;
+use gridlog_protocol::wire::value::{Batch, Command, Common, Placed};
 use gridlog_protocol::{
     ClientId, NodeId, PartitionId, Position, ShardId, Side, StateMachine, codec,
 };

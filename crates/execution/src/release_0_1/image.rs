@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use gridlog_protocol::codec::{self, Malformed};
-use gridlog_protocol::value::ReplyTo;
+use gridlog_protocol::wire::value::ReplyTo;
 use gridlog_protocol::{ClientId, Moment, NodeId, PartitionId, Position, Principal, Seq, Slot};
 use serde::{Deserialize, Serialize};
 

@@ -5,8 +5,8 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use gridlog_protocol::record::Record;
-use gridlog_protocol::value::{Common, Value};
+use gridlog_protocol::wire::record::Record;
+use gridlog_protocol::wire::value::{Common, Value};
 use gridlog_protocol::{ClientId, Principal, Seq, ShardId, codec};
 use serde::{Deserialize, Serialize};
 

@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use gridlog_machine::cache::{fetch_line, fetch_span};
-use gridlog_protocol::frontend::{NO_FLOOR, REMEMBERED_WRITES, Refusal};
 use gridlog_protocol::log_format::{INLINE_RESULT_BYTES, MAX_KEPT_RESULT_BYTES, MAX_KEPT_RESULTS};
+use gridlog_protocol::wire::frontend::{NO_FLOOR, REMEMBERED_WRITES, Refusal};
 use gridlog_protocol::{Principal, Seq};
 use serde::{Deserialize, Deserializer, Serialize, de};
 use smallvec::SmallVec;

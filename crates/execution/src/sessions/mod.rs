@@ -8,10 +8,10 @@ mod shares;
 
 use std::collections::{BTreeSet, HashMap};
 
-use gridlog_protocol::frontend::Refusal;
 use gridlog_protocol::log_format::REVIEWS_PER_SLOT;
 use gridlog_protocol::replica::SessionTable;
-use gridlog_protocol::value::Command;
+use gridlog_protocol::wire::frontend::Refusal;
+use gridlog_protocol::wire::value::Command;
 use gridlog_protocol::{ClientId, Membership, NodeId, PartitionId, Principal, Seq};
 use serde::{Deserialize, Serialize};
 

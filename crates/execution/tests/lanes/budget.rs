@@ -9,10 +9,11 @@ use std::time::Duration;
 use gridlog_execution::{Output, ReadLimits};
 use gridlog_metadata::Namespace;
 use gridlog_metadata::api::{Op, partition_of};
-use gridlog_protocol::feed::{Question, Scope};
-use gridlog_protocol::frontend::Refusal;
-use gridlog_protocol::replica::{Budget, Channel, Congestion, Deferred};
-use gridlog_protocol::value::{Common, Query, ReplyTo};
+use gridlog_protocol::replica::{Budget, Congestion, Deferred};
+use gridlog_protocol::wire::feed::{Question, Scope};
+use gridlog_protocol::wire::frontend::Refusal;
+use gridlog_protocol::wire::receipt::Channel;
+use gridlog_protocol::wire::value::{Common, Query, ReplyTo};
 use gridlog_protocol::*;
 
 use crate::harness::{Cluster, OWNER, Reply, Write, one, replies, two};

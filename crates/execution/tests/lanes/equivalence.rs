@@ -1,6 +1,6 @@
 //! Where a partition runs must not show.
 
-use gridlog_protocol::frontend::Refusal;
+use gridlog_protocol::wire::frontend::Refusal;
 
 use crate::harness::{Cluster, Reply};
 use crate::workload::{Service, play};

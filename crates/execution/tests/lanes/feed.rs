@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use gridlog_execution::{Image, lane_of};
-use gridlog_protocol::feed::{self, Entry, LINGER, Miss, Question, Scope};
-use gridlog_protocol::value::Common;
+use gridlog_protocol::wire::feed::{self, Entry, LINGER, Miss, Question, Scope};
+use gridlog_protocol::wire::value::Common;
 use gridlog_protocol::{ClientId, NodeId, PartitionId, Position, Route, ShardId, codec};
 
 use crate::harness::{Cluster, Reply, Write, lanes, one, two};

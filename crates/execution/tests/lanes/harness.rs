@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use gridlog_execution::{CommonState, Lane, LaneConfig, Output};
-use gridlog_protocol::frontend::{Refusal, Response};
 use gridlog_protocol::replica::{Budget, Deferred};
-use gridlog_protocol::value::*;
+use gridlog_protocol::wire::frontend::{Refusal, Response};
+use gridlog_protocol::wire::value::*;
 use gridlog_protocol::*;
 
 use crate::probe::Seen;

@@ -3,8 +3,8 @@
 use std::io;
 
 use gridlog_execution::{Image, Lane, MAX_KEPT_RESULT_BYTES};
-use gridlog_protocol::frontend::{NO_FLOOR, REMEMBERED_WRITES, Refusal};
-use gridlog_protocol::value::Common;
+use gridlog_protocol::wire::frontend::{NO_FLOOR, REMEMBERED_WRITES, Refusal};
+use gridlog_protocol::wire::value::Common;
 use gridlog_protocol::{Moment, PartitionId, Principal, Seq, ShardId, StateMachine, client_memory};
 
 use crate::harness::{Cluster, OWNER, Reply, SESSION_TTL_MS, Write, lanes, one, two};

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use gridlog_execution::{Allowance, Image, lane_of};
-use gridlog_protocol::frontend::Refusal;
-use gridlog_protocol::value::{Body, Value};
+use gridlog_protocol::wire::frontend::Refusal;
+use gridlog_protocol::wire::value::{Body, Value};
 use gridlog_protocol::{ClientId, PartitionId, Placement, ShardId};
 
 use crate::harness::{Cluster, Write, one, stamp, two};

@@ -2,8 +2,8 @@
 
 use gridlog_execution::MAX_KEPT_RESULT_BYTES;
 use gridlog_execution::release_0_1::{self, MAX_SESSIONS};
-use gridlog_protocol::frontend::Refusal;
-use gridlog_protocol::value::Common;
+use gridlog_protocol::wire::frontend::Refusal;
+use gridlog_protocol::wire::value::Common;
 use gridlog_protocol::{ClientId, ShardId};
 
 use crate::harness::{Cluster, Reply, SESSION_TTL_MS, Write, lanes, one, two};

@@ -2,7 +2,7 @@
 
 use gridlog_execution::{CommonState, Output};
 use gridlog_metadata::Namespace;
-use gridlog_protocol::value::{Query, ReplyTo};
+use gridlog_protocol::wire::value::{Query, ReplyTo};
 use gridlog_protocol::{ConnId, NodeId, PartitionId, ShardId, Slot, StateMachine, Tag, codec};
 
 use crate::harness::{Cluster, OWNER, Write, lanes, one, replies, two};

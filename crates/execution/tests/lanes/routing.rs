@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use gridlog_execution::{CommonState, Lane, Output, lane_of};
 use gridlog_kv::Store;
-use gridlog_protocol::frontend::Refusal;
 use gridlog_protocol::memory::{MemoryReport, Restriction};
-use gridlog_protocol::value::{Body, Common, Value};
+use gridlog_protocol::wire::frontend::Refusal;
+use gridlog_protocol::wire::value::{Body, Common, Value};
 use gridlog_protocol::{Epoch, Membership, NodeId, PartitionId, ShardId, Slot, codec};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};

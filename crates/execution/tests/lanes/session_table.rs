@@ -1,8 +1,8 @@
 //! Sessions are freed when they are closed, and no tenant can fill the table.
 
-use gridlog_protocol::frontend::{PROVISIONAL_TTL_MS, Refusal};
 use gridlog_protocol::log_format::MAX_SESSIONS;
-use gridlog_protocol::value::{Common, Value};
+use gridlog_protocol::wire::frontend::{PROVISIONAL_TTL_MS, Refusal};
+use gridlog_protocol::wire::value::{Common, Value};
 use gridlog_protocol::{ClusterSettings, NodeId, Principal};
 
 use crate::harness::{Cluster, OWNER, SESSION_TTL_MS, Write, membership, one, two};

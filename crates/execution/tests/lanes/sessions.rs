@@ -1,8 +1,8 @@
 //! A command runs at most once.
 
 use gridlog_execution::{MAX_HELD_COMMANDS, MAX_KEPT_RESULTS};
-use gridlog_protocol::frontend::{REMEMBERED_WRITES, Refusal};
-use gridlog_protocol::value::Common;
+use gridlog_protocol::wire::frontend::{REMEMBERED_WRITES, Refusal};
+use gridlog_protocol::wire::value::Common;
 use gridlog_protocol::{ClientId, Principal, Seq};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;

@@ -1,7 +1,7 @@
 //! Commands for two partitions.
 
 use gridlog_execution::{MAX_HELD_COMMANDS, MAX_UNSETTLED, MAX_WAITING_READS};
-use gridlog_protocol::frontend::Refusal;
+use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::{ClientId, PartitionId, Tag};
 
 use crate::harness::{Cluster, SESSION_TTL_MS, Write, one, two};

@@ -1,7 +1,7 @@
 //! Log time never runs faster than real time.
 
 use gridlog_protocol::Time;
-use gridlog_protocol::value::{Stamp, Value};
+use gridlog_protocol::wire::value::{Stamp, Value};
 
 use crate::harness::{Cluster, stamp};
 use crate::probe::Probe;

@@ -8,11 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gridlog_kv::Store;
-use gridlog_protocol::frontend::Response;
-use gridlog_protocol::message::Replies;
-use gridlog_protocol::replica::{Answer, Event, Job, Outcome, Question, Report, Round, Saved};
-use gridlog_protocol::status::Mark;
-use gridlog_protocol::value::{Batch, Common, Value};
+use gridlog_protocol::replica::{Event, Job, Outcome, Report, Round, Saved};
+use gridlog_protocol::wire::catch_up::{Answer, Question};
+use gridlog_protocol::wire::frontend::Response;
+use gridlog_protocol::wire::message::Replies;
+use gridlog_protocol::wire::status::Mark;
+use gridlog_protocol::wire::value::{Batch, Common, Value};
 use gridlog_protocol::{NodeId, ShardId, Slot, Tag, Ticket, codec};
 use gridlog_storage::MemFs;
 use rand::Rng;

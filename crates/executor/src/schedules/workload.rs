@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use gridlog_kv::{Op, partition_of};
 use gridlog_protocol::replica::Round;
-use gridlog_protocol::value::*;
+use gridlog_protocol::wire::value::*;
 use gridlog_protocol::*;
 use rand::Rng;
 use rand::rngs::SmallRng;

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use gridlog_kv::{Op, partition_of};
-use gridlog_protocol::frontend::{Refusal, Response};
-use gridlog_protocol::message::{Message, ToReplica};
-use gridlog_protocol::value::Query;
+use gridlog_protocol::wire::frontend::{Refusal, Response};
+use gridlog_protocol::wire::message::{Message, ToReplica};
+use gridlog_protocol::wire::value::Query;
 use gridlog_protocol::*;
 
 use crate::log::reply_to;

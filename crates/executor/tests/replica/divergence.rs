@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use gridlog_executor::{Inline, Tuning};
 use gridlog_kv::{Op, Store};
-use gridlog_protocol::message::ToReplica;
 use gridlog_protocol::replica::Job;
+use gridlog_protocol::wire::message::ToReplica;
 use gridlog_protocol::{Epoch, Membership, NodeId, Note, Slot};
 use gridlog_storage::Fs;
 use gridlog_storage::checkpoint::state_hash;

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use gridlog_execution::{CommonState, Lane, LaneConfig, Output};
 use gridlog_executor::{Setup, Tuning};
 use gridlog_kv::{Op, Store, partition_of};
-use gridlog_protocol::status::Mark;
-use gridlog_protocol::value::*;
+use gridlog_protocol::wire::status::Mark;
+use gridlog_protocol::wire::value::*;
 use gridlog_protocol::*;
 
 /// Batcher, leader, acceptor and unbatcher in one.

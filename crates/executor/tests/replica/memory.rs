@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use gridlog_kv::{Answer, Op};
 use gridlog_protocol::codec;
-use gridlog_protocol::frontend::{Refusal, Response};
-use gridlog_protocol::value::{Batch, Body};
+use gridlog_protocol::wire::frontend::{Refusal, Response};
+use gridlog_protocol::wire::value::{Batch, Body};
 
 use crate::shard::Shard;
 

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gridlog_kv::{Answer, Op};
-use gridlog_protocol::frontend::{Refusal, Response};
-use gridlog_protocol::message::*;
-use gridlog_protocol::value::{Batch, Body};
+use gridlog_protocol::wire::frontend::{Refusal, Response};
+use gridlog_protocol::wire::message::*;
+use gridlog_protocol::wire::value::{Batch, Body};
 use gridlog_protocol::*;
 
 use crate::log::{PROXIES, get};

@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use gridlog_executor::{Inline, Tuning};
 use gridlog_kv::Store;
-use gridlog_protocol::disk::Vote;
 use gridlog_protocol::grid::Standing;
-use gridlog_protocol::message::*;
 use gridlog_protocol::replica::Job;
-use gridlog_protocol::status::{ReplicaStatus, Status};
+use gridlog_protocol::wire::message::*;
+use gridlog_protocol::wire::status::{ReplicaStatus, Status};
+use gridlog_protocol::wire::vote::Vote;
 use gridlog_protocol::*;
 use gridlog_storage::MemFs;
 use rand::rngs::SmallRng;

@@ -7,9 +7,9 @@ use std::time::Duration;
 use gridlog_execution::lane_of;
 use gridlog_executor::{Threaded, Tuning};
 use gridlog_kv::{Op, partition_of};
-use gridlog_protocol::frontend::Response;
-use gridlog_protocol::message::Replies;
 use gridlog_protocol::replica::{Event, Job, Round};
+use gridlog_protocol::wire::frontend::Response;
+use gridlog_protocol::wire::message::Replies;
 use gridlog_protocol::{Moment, NodeId, PartitionId, Slot, StateMachine, codec};
 use gridlog_storage::MemFs;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use gridlog_protocol::grid::Standing;
 use gridlog_protocol::latency::Histogram;
-use gridlog_protocol::status::{
+use gridlog_protocol::wire::status::{
     AcceptorStatus, LeaderStatus, ProcessStatus, ReplicaStatus, TenantUsage,
 };
 use prometheus_client::collector::Collector;

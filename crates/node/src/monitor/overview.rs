@@ -10,7 +10,7 @@ use axum::body::Bytes;
 use gridlog_client::Cluster;
 use gridlog_client::admin::{self, NodeReport, Survey};
 use gridlog_protocol::latency::Histogram;
-use gridlog_protocol::status::Status;
+use gridlog_protocol::wire::status::Status;
 use gridlog_protocol::{Epoch, Member, NodeId};
 use serde::Serialize;
 use tokio::sync::watch;

@@ -5,8 +5,8 @@
 
 use super::ledger::Ledger;
 use crate::disk::Record;
-use crate::message::{Found, Progress};
 use crate::survey::{Download, Expect, Survey};
+use crate::wire::message::{Found, Progress};
 use crate::{Context, Incarnation, NodeId, Note, Role, Slot, Ticket};
 
 pub(super) enum Goal {

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use crate::disk::{DiskJob, Record, Recovered, Vote, VoteHeader};
-use crate::message::{Message, Progress};
+use crate::disk::{DiskJob, Record, Recovered};
+use crate::wire::message::{Message, Progress};
+use crate::wire::vote::{Vote, VoteHeader};
 use crate::{Ballot, Context, Effect, NodeId, Note, Slot, Ticket, Time};
 
 const MAX_UNSYNCED_BYTES: usize = 64 << 20;

@@ -13,14 +13,15 @@ use std::time::Duration;
 
 use self::catch_up::{CatchUp, Goal, Outcome};
 use self::ledger::Ledger;
-use crate::disk::{DiskEvent, DiskJob, RESERVE_BYTES, Record, Recovered, Vote};
+use crate::disk::{DiskEvent, DiskJob, RESERVE_BYTES, Record, Recovered};
 use crate::disk_history::DiskHistory;
 use crate::grid::Standing;
-use crate::message::{
+use crate::peers::DOWN;
+use crate::wire::message::{
     Found, Listing, Message, Progress, Report, ToAcceptor, ToBatcher, ToLeader, ToProxy,
 };
-use crate::peers::DOWN;
-use crate::status::{AcceptorStatus, Status};
+use crate::wire::status::{AcceptorStatus, Status};
+use crate::wire::vote::Vote;
 use crate::{
     Ballot, Context, Effect, Epoch, FormatId, Incarnation, NodeId, Note, Role, ShardId, Slot,
     Ticket, Time,

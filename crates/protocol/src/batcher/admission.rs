@@ -5,7 +5,7 @@
 
 use super::pressure::Pressure;
 use super::throttle::Throttle;
-use crate::frontend::Refusal;
+use crate::wire::frontend::Refusal;
 use crate::{Context, PartitionId, Time};
 
 /// Reads bypass the log, so either may be overloaded while the other is not.

@@ -24,10 +24,10 @@ use self::reads::Reads;
 use self::shards::Shards;
 use self::watches::Watches;
 use self::writes::Writes;
-use crate::frontend::{Refusal, Request};
-use crate::message::ToBatcher;
 use crate::tenants::{Admitted, Paths};
-use crate::value::{Common, ReplyTo};
+use crate::wire::frontend::{Refusal, Request};
+use crate::wire::message::ToBatcher;
+use crate::wire::value::{Common, ReplyTo};
 use crate::{ClientId, ConnId, Context, Epoch, NodeId, Note, Principal, Role, Seq, Tag, Time};
 
 /// A busy session is renewed in the log this many times within the session TTL.

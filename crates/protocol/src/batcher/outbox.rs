@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use serde::Serialize;
 
-use crate::record::Sender;
-use crate::value::Placed;
+use crate::wire::record::Sender;
+use crate::wire::value::Placed;
 use crate::{ShardId, codec};
 
 #[derive(Default)]

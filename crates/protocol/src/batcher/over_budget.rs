@@ -12,9 +12,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::writes::Writes;
-use crate::frontend::Refusal;
 use crate::tenants::Admitted;
-use crate::value::{Command, Common};
+use crate::wire::frontend::Refusal;
+use crate::wire::value::{Command, Common};
 use crate::{Context, Membership, NodeId, Note, Principal, Route, ShardId, Time};
 
 /// A silent replica's report lapses once a peer has answered this much later. While the whole shard

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::Context;
-use crate::frontend::Refusal;
+use crate::wire::frontend::Refusal;
 
 /// How badly the path that a request would take is backed up.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

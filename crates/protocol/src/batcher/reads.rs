@@ -13,9 +13,9 @@ use super::pressure::Pressure;
 use super::queueing::QueueDetector;
 use super::shards::Shards;
 use super::waiting::{Addressee, Waiting};
-use crate::message::{Message, ToAcceptor, ToReplica};
 use crate::pace::Pace;
-use crate::value::Query;
+use crate::wire::message::{Message, ToAcceptor, ToReplica};
+use crate::wire::value::Query;
 use crate::{Context, Epoch, LogId, NodeId, Note, ShardId, Slot, Stage, Ticket, Time, codec};
 
 const MAX_ROUNDS: usize = 8;

@@ -4,9 +4,9 @@ use foldhash::HashMap;
 
 use super::pressure::Pressure;
 use super::{Batcher, Client};
-use crate::frontend::{MAX_COMMAND_BYTES, Refusal, Request, Response};
 use crate::tenants::{Credit, Sender};
-use crate::value::{Command, Query};
+use crate::wire::frontend::{MAX_COMMAND_BYTES, Refusal, Request, Response};
+use crate::wire::value::{Command, Query};
 use crate::{ConnId, Context, Note, PartitionId, Route, Tag};
 
 impl Batcher {

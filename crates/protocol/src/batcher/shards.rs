@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use super::pressure::Pressure;
-use crate::message::{Message, ToReplica};
 use crate::peers::Pool;
 use crate::tenants::Paths;
+use crate::wire::message::{Message, ToReplica};
 use crate::{Context, NodeId, PartitionId, Role, ShardId, Time};
 
 pub(super) struct Shards {

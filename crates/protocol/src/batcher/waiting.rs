@@ -9,8 +9,8 @@ use bytes::Bytes;
 
 use super::outbox::Outbox;
 use super::shards::Shards;
-use crate::feed::Question;
-use crate::value::Query;
+use crate::wire::feed::Question;
+use crate::wire::value::Query;
 use crate::{Context, NodeId, ShardId, codec};
 
 #[derive(Default)]

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::writes::Writes;
-use crate::feed::{LINGER, Question, Scope};
-use crate::value::Common;
+use crate::wire::feed::{LINGER, Question, Scope};
+use crate::wire::value::Common;
 use crate::{Context, Time};
 
 /// Every lane of every shard sees each reminder, so there are few.

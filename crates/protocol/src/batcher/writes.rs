@@ -7,10 +7,10 @@ use super::pressure::Pressure;
 use super::queueing::QueueDetector;
 use super::shards::Shards;
 use crate::flow::Flow;
-use crate::message::{Message, ToProxy};
 use crate::pace::Pace;
 use crate::peers::Pool;
-use crate::value::{Batch, Command, Common, Placed, Slice};
+use crate::wire::message::{Message, ToProxy};
+use crate::wire::value::{Batch, Command, Common, Placed, Slice};
 use crate::{Context, NodeId, Note, Role, Route, ShardId, Stage, Ticket, Time, codec};
 
 const MAX_BATCH_BYTES: usize = 512 << 10;

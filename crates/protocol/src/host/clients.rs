@@ -6,9 +6,9 @@ use std::time::Duration;
 use super::Host;
 use crate::access::{Credentials, Rights};
 use crate::codec::{self, Malformed};
-use crate::frontend::{Admin, Refusal, Request, Response, Welcome};
-use crate::status::ProcessStatus;
 use crate::tenants::{Admitted, Cost, Sender, Served, Turn, price};
+use crate::wire::frontend::{Admin, Refusal, Request, Response, Welcome};
+use crate::wire::status::ProcessStatus;
 use crate::{ConnId, Note, Principal, Tag};
 
 impl Host {

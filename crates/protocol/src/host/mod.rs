@@ -10,13 +10,13 @@ use crate::access::{Credentials, Gate};
 use crate::batcher::Batcher;
 use crate::disk::{DiskEvent, Recovered};
 use crate::leader::Leader;
-use crate::message::{Envelope, Found, Message, ToReplica};
 use crate::proxy::Proxy;
 use crate::replica::{self, Replica};
-use crate::status::Status;
 use crate::tenants::{Paths, Tenants};
-use crate::unbatcher::Unbatcher;
-use crate::{ConnId, Context, Effect, Membership, NodeId, Note, Role, Tag, Time, unbatcher};
+use crate::unbatcher::{self, Unbatcher};
+use crate::wire::message::{Envelope, Found, Message, ToReplica};
+use crate::wire::status::Status;
+use crate::{ConnId, Context, Effect, Membership, NodeId, Note, Role, Tag, Time};
 
 /// A driver sets the clocks in [`cx`](Self::cx), reports a round of events, calls
 /// [`poll`](Self::poll), and carries out the effects. The longer the round, the larger the batches.

@@ -16,9 +16,9 @@ use super::election::Probe;
 use super::term::Term;
 use super::trim::Checkpoints;
 use super::vet::Copies;
-use crate::frontend::Response;
 use crate::grid::Standing;
-use crate::message::{Message, ToAcceptor, ToReplica};
+use crate::wire::frontend::Response;
+use crate::wire::message::{Message, ToAcceptor, ToReplica};
 use crate::{ConnId, Context, Incarnation, Membership, NodeId, Slot, Tag, Ticket, Time};
 
 /// The log pauses only once the copies are within this many slots of it.

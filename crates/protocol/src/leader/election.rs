@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use crate::disk_history::DiskHistory;
 use crate::grid::Standing;
-use crate::message::{Listing, Message, Progress, Report, ToAcceptor};
 use crate::survey::{Expect, Survey};
+use crate::wire::message::{Listing, Message, Progress, Report, ToAcceptor};
 use crate::{Ballot, Context, Incarnation, LogId, NodeId, Role, Slot, Ticket, Time};
 
 /// Asks the acceptors how they stand. It changes nothing, so a node that cannot reach a quorum, or

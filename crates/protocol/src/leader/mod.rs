@@ -22,10 +22,10 @@ use self::trim::Checkpoints;
 use self::watch::Watch;
 use crate::acceptor::FULL_DISK_DELAY;
 use crate::disk_history::DiskHistory;
-use crate::frontend::Response;
-use crate::message::{Message, Progress, ToLeader, ToProxy, ToReplica};
 use crate::peers::{DOWN, Pool};
-use crate::status::{LeaderStatus, Status};
+use crate::wire::frontend::Response;
+use crate::wire::message::{Message, Progress, ToLeader, ToProxy, ToReplica};
+use crate::wire::status::{LeaderStatus, Status};
 use crate::{
     Ballot, ConnId, Context, LogId, Membership, NodeId, Note, Role, Slot, Tag, Ticket, Time,
 };

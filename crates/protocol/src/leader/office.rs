@@ -6,7 +6,7 @@ use super::Leader;
 use super::election::{Campaign, Probe};
 use super::term::Term;
 use crate::grid::Standing;
-use crate::message::{Found, Message, Report, ToLeader, ToProxy};
+use crate::wire::message::{Found, Message, Report, ToLeader, ToProxy};
 use crate::{Ballot, Context, Incarnation, NodeId, Note, Role, Ticket};
 
 /// After this many fruitless ballots in a row, the fault may be this node's: let another try.

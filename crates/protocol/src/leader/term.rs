@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::election::{Campaign, Roll};
-use crate::disk::Vote;
-use crate::message::{Message, Progress, ToProxy};
 use crate::survey::Sighting;
-use crate::value::{Stamp, Value};
+use crate::wire::message::{Message, Progress, ToProxy};
+use crate::wire::value::{Stamp, Value};
+use crate::wire::vote::Vote;
 use crate::{Ballot, Context, LogId, Membership, NodeId, Note, Slot, Ticket, Time};
 
 /// How far past the committed slot a leader may go. This bounds the cost of Phase 1.

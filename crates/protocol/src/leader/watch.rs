@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use rand::Rng;
 
-use crate::message::{Message, ToLeader};
 use crate::peers::DOWN;
+use crate::wire::message::{Message, ToLeader};
 use crate::{Context, NodeId, Role, Time};
 
 pub(super) struct Watch {

@@ -8,7 +8,7 @@ mod tests;
 
 use std::time::Duration;
 
-use crate::message::Message;
+use crate::wire::message::Message;
 use crate::{Context, NodeId, Time};
 
 /// The delay of a peer that has stopped answering.

@@ -10,14 +10,14 @@ use std::time::Duration;
 
 use self::columns::Columns;
 use self::round::Round;
-use crate::disk::Vote;
 use crate::flow::Flow;
-use crate::message::{
-    Found, Message, Progress, ToAcceptor, ToBatcher, ToLeader, ToProxy, ToReplica,
-};
 use crate::pace::Pace;
 use crate::peers::DOWN;
-use crate::value::{Batch, Body, Stamp, Value};
+use crate::wire::message::{
+    Found, Message, Progress, ToAcceptor, ToBatcher, ToLeader, ToProxy, ToReplica,
+};
+use crate::wire::value::{Batch, Body, Stamp, Value};
+use crate::wire::vote::Vote;
 use crate::{Ballot, Context, NodeId, Note, Role, ShardId, Slot, Ticket, Time};
 
 const MAX_QUEUED_BYTES: usize = 64 << 20;

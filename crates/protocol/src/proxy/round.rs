@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use super::Submission;
 use super::columns::Columns;
-use crate::disk::Vote;
-use crate::message::{Message, Progress, ToAcceptor};
+use crate::wire::message::{Message, Progress, ToAcceptor};
+use crate::wire::vote::Vote;
 use crate::{Ballot, Context, NodeId, Note, Time};
 
 pub(super) struct Round {

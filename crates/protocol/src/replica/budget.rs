@@ -11,7 +11,8 @@
 use std::time::Duration;
 
 use super::MAX_ROUNDS;
-use super::windows::{self, Channel, Congestion, Windows};
+use super::windows::{self, Congestion, Windows};
+use crate::wire::receipt::Channel;
 use crate::{Context, Note, Principal, Time};
 
 /// The unit of cost is about a nanosecond of one core. It is counted and not timed, so that lanes

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use super::submit::Turn;
 use crate::client_memory::{self, Holdings};
-use crate::status::TenantUsage;
-use crate::value::{Batch, Common};
+use crate::wire::status::TenantUsage;
+use crate::wire::value::{Batch, Common};
 use crate::{Context, Note, Time, codec};
 
 /// Between reports of the session capacity, for as long as the log has another.

@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
-use super::{FileInfo, Job, Question};
-use crate::message::{Message, ToReplica};
+use super::Job;
+use crate::wire::catch_up::{FileInfo, Question};
+use crate::wire::message::{Message, ToReplica};
 use crate::{Context, Effect, NodeId, Note, Ticket, Time};
 
 /// How many chunks may be between the peer's disk and this one.

@@ -8,11 +8,11 @@ use bytes::Bytes;
 use super::ClientMemory;
 use super::budget::{Budget, Charges};
 use super::freight::{Intake, Report, Task};
-use super::peer::{Answer, FileInfo, Question};
 use crate::memory::{ShardMemory, Usage};
-use crate::message::Replies;
-use crate::status::Mark;
-use crate::value::{Batch, Value};
+use crate::wire::catch_up::{Answer, FileInfo, Question};
+use crate::wire::message::Replies;
+use crate::wire::status::Mark;
+use crate::wire::value::{Batch, Value};
 use crate::{Epoch, LogId, NodeId, Slot, Ticket};
 
 /// Rounds are done in order, and so are the jobs that change the disk: `Load`, the wipes, `Plan`
@@ -124,7 +124,7 @@ pub struct Loaded {
 #[derive(Clone, Debug, Default)]
 pub struct Outcome {
     pub replies: Vec<(NodeId, Replies)>,
-    /// Batches of [`Common::Half`](crate::value::Common::Half) records.
+    /// Batches of [`Common::Half`](crate::wire::value::Common::Half) records.
     pub halves: Vec<Batch>,
     /// Of the lines of held commands that moved, the most log time between first and last.
     pub longest_line: Duration,

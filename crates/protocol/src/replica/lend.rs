@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::{Answer, Hold, Job, Question};
-use crate::frontend::Response;
-use crate::message::{Message, ToReplica};
+use super::{Hold, Job};
+use crate::wire::catch_up::{Answer, Question};
+use crate::wire::frontend::Response;
+use crate::wire::message::{Message, ToReplica};
 use crate::{ConnId, Context, Effect, LogId, NodeId, Tag, Ticket, Time};
 
 /// Questions beyond this many are dropped, and will be asked again.

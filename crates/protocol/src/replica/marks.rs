@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use crate::message::{Message, ToReplica};
-use crate::status::Mark;
+use crate::wire::message::{Message, ToReplica};
+use crate::wire::status::Mark;
 use crate::{Context, NodeId, Note, ShardId, Slot, Time};
 
 const KEPT: usize = 32;

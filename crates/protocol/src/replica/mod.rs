@@ -14,7 +14,6 @@ mod log_check;
 mod marks;
 mod memory;
 mod order;
-mod peer;
 mod progress;
 mod reads;
 mod recital;
@@ -25,13 +24,6 @@ mod submit;
 mod windows;
 
 use std::collections::VecDeque;
-
-pub use budget::{Budget, Charges, Cost, Deferred, Tenants};
-pub use freight::{Freight, Intake, Label, Parcel, Report, Task, Wanted};
-pub use job::{Event, Hold, Job, Loaded, Measurement, Outcome, Round, Saved, Unstored};
-pub use peer::{Answer, FileId, FileInfo, Question};
-pub use progress::MAX_ROUNDS;
-pub use windows::{Channel, Congestion, Receipt};
 
 use self::budget::Budgets;
 use self::client_memory::TenantMemory;
@@ -48,10 +40,17 @@ use self::reads::{Read, Reads};
 use self::rescue::Rescue;
 use self::scales::Scales;
 use self::submit::Submitter;
-use crate::message::{Found, Message, ToLeader, ToReplica};
-use crate::status::{ReplicaStatus, Status};
-use crate::value::Value;
+use crate::wire::catch_up::{Answer, Question};
+use crate::wire::message::{Found, Message, ToLeader, ToReplica};
+use crate::wire::status::{ReplicaStatus, Status};
+use crate::wire::value::Value;
 use crate::{ConnId, Context, Effect, Epoch, NodeId, Note, ShardId, Slot, Tag, Time};
+
+pub use budget::{Budget, Charges, Cost, Deferred, Tenants};
+pub use freight::{Intake, Parcel, Report, Task};
+pub use job::{Event, Hold, Job, Loaded, Measurement, Outcome, Round, Saved, Unstored};
+pub use progress::MAX_ROUNDS;
+pub use windows::Congestion;
 
 pub struct Replica {
     shard: ShardId,

@@ -5,9 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use crate::message::{Found, ToLeader};
 use crate::survey::{Download, Expect, Survey};
-use crate::value::Value;
+use crate::wire::message::{Found, ToLeader};
+use crate::wire::value::Value;
 use crate::{Context, Epoch, LogId, NodeId, Note, Role, ShardId, Slot, Time};
 
 const SLOTS_PER_SURVEY: u64 = 4096;

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::frontend::{Refusal, Response};
-use crate::message::{Message, Replies, ToBatcher};
-use crate::record::Record;
-use crate::value::Query;
+use crate::wire::frontend::{Refusal, Response};
+use crate::wire::message::{Message, Replies, ToBatcher};
+use crate::wire::record::Record;
+use crate::wire::value::Query;
 use crate::{Context, Epoch, NodeId, Note, Principal, Slot, Time, codec};
 
 /// The waiting reads may take this fraction of the replica's buffer limit.

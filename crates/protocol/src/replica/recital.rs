@@ -6,9 +6,9 @@
 
 use std::collections::VecDeque;
 
-use super::Question;
 use super::download::Asker;
-use crate::value::Value;
+use crate::wire::catch_up::Question;
+use crate::wire::value::Value;
 use crate::{Context, Slot};
 
 /// How many stretches may be between the peer's disk and the lanes.

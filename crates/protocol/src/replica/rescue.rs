@@ -7,8 +7,9 @@
 
 use super::download::{Asker, Download};
 use super::recital::{Page, Recital};
-use super::{Answer, FileInfo, Job, Question, Replica, State, Unstored};
-use crate::message::{Message, ToReplica};
+use super::{Job, Replica, State, Unstored};
+use crate::wire::catch_up::{Answer, FileInfo, Question};
+use crate::wire::message::{Message, ToReplica};
 use crate::{Context, NodeId, Note, Ticket};
 
 /// After any attempt, the acceptors have this long to supply the few slots that the peer had yet

@@ -1,7 +1,7 @@
 //! Weighing the partitions now and then, for whoever plans where they should go.
 
 use super::freight::{self, Task};
-use crate::status::{Weight, Weights};
+use crate::wire::status::{Weight, Weights};
 use crate::{Context, PartitionId, Time};
 
 #[derive(Default)]

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use super::reads::Read;
 use super::{Job, Measurement, Outcome, Replica, Round};
-use crate::frontend::Refusal;
-use crate::message::{Message, Replies, ToBatcher};
-use crate::value::Value;
+use crate::wire::frontend::Refusal;
+use crate::wire::message::{Message, Replies, ToBatcher};
+use crate::wire::value::Value;
 use crate::{Context, LogId, NodeId, Note, Role, Slot, Time};
 
 /// A round closes once it has this much of slots, or this much of reads. Each has a limit of

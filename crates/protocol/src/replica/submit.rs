@@ -3,8 +3,8 @@
 
 use super::progress::MAX_ROUNDS;
 use crate::memory::MemoryReport;
-use crate::message::{Message, ToProxy};
-use crate::value::{Batch, Common};
+use crate::wire::message::{Message, ToProxy};
+use crate::wire::value::{Batch, Common};
 use crate::{Context, NodeId, Note, Role, Time, codec};
 
 #[derive(Default)]

@@ -11,10 +11,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
-use crate::message::Message;
-use crate::{Context, NodeId, Note, Principal, Time};
+use crate::wire::message::Message;
+use crate::wire::receipt::{Channel, Receipt};
+use crate::{Context, NodeId, Note, Time};
 
 /// A tenant that is alone gets the configured window once for each of this much in the replica's
 /// buffer limit. By default that makes its window an eighth of the limit.
@@ -26,13 +25,6 @@ const REPEATS_PER_PATIENCE: u32 = 2;
 /// A channel is forgotten when it has carried nothing for this long.
 const IDLE_LIMIT: Duration = Duration::from_secs(5);
 
-/// One tenant's answers to one unbatcher.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Channel {
-    pub principal: Principal,
-    pub unbatcher: NodeId,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Congestion {
     /// The window is full, so no read is answered.
@@ -40,13 +32,6 @@ pub enum Congestion {
     /// The window was full a moment ago. Reads are answered only from the lanes' queues, because
     /// several threads that each spent a whole budget would overshoot it by far.
     Recent,
-}
-
-/// Says that a tenant's answers have left the link, up to this count of their bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Receipt {
-    pub principal: Principal,
-    pub through_bytes: u64,
 }
 
 #[derive(Default)]

@@ -7,9 +7,7 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
-use crate::message::Message;
+use crate::wire::message::{Census, Message};
 use crate::{Context, NodeId, Principal, Role, Time};
 
 /// A tenant counts as active for this long after a batcher has admitted a request of its.
@@ -17,15 +15,6 @@ const ACTIVE_FOR: Duration = Duration::from_secs(10);
 const REPORT_PERIOD: Duration = Duration::from_millis(250);
 /// A report or a reply is believed for this long, so that a few may be lost.
 const BELIEVED_FOR: Duration = Duration::from_secs(1);
-
-/// Up to two of the tenants that are active.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Census {
-    /// From a batcher to a leader node: at this batcher.
-    Report([Option<Principal>; 2]),
-    /// The reply: at any batcher.
-    Reply([Option<Principal>; 2]),
-}
 
 #[derive(Default)]
 pub(super) struct ActiveTenants {

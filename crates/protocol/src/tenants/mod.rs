@@ -27,11 +27,11 @@ use std::time::Duration;
 use self::account::Account;
 pub(crate) use self::admitted::{Admitted, Paths};
 use self::census::ActiveTenants;
-pub use self::census::Census;
 pub use self::cost::{Cost, price};
 use crate::access::Credentials;
 use crate::codec::Malformed;
-use crate::frontend::Request;
+use crate::wire::frontend::Request;
+use crate::wire::message::Census;
 use crate::{ConnId, Context, NodeId, Note, Principal, Role, Time};
 
 /// What a tenant may cost a node itself, in cores, as are all rates. At a batcher it earns more with

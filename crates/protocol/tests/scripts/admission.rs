@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use gridlog_protocol::frontend::{MAX_COMMAND_BYTES, Refusal, Request};
-use gridlog_protocol::message::{Message, ToBatcher};
+use gridlog_protocol::wire::frontend::{MAX_COMMAND_BYTES, Refusal, Request};
+use gridlog_protocol::wire::message::{Message, ToBatcher};
 use gridlog_protocol::{ClientId, Role, Seq, Tag};
 
 use crate::harness::{Client, Cluster, MAJORITY, Reply, Shape};

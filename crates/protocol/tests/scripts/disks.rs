@@ -1,8 +1,8 @@
 //! Acceptors whose disks are slow, old or empty.
 
-use gridlog_protocol::disk::Vote;
-use gridlog_protocol::frontend::Admin;
-use gridlog_protocol::message::{Message, ToLeader};
+use gridlog_protocol::wire::frontend::Admin;
+use gridlog_protocol::wire::message::{Message, ToLeader};
+use gridlog_protocol::wire::vote::Vote;
 
 use crate::harness::{Cluster, Disk, MAJORITY, Reply};
 

@@ -1,6 +1,6 @@
 //! Old ballots, and those who do not know that theirs is over.
 
-use gridlog_protocol::message::{Message, ToAcceptor, ToLeader, ToProxy};
+use gridlog_protocol::wire::message::{Message, ToAcceptor, ToLeader, ToProxy};
 use gridlog_protocol::{Ballot, Note};
 
 use crate::harness::{Cluster, GRID, MAJORITY, Shape};

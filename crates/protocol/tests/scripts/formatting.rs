@@ -1,8 +1,8 @@
 //! Acceptors whose disks were formatted: at the cluster's first start, late, or a second time.
 
 use gridlog_protocol::FormatId;
-use gridlog_protocol::frontend::Admin;
 use gridlog_protocol::grid::Standing;
+use gridlog_protocol::wire::frontend::Admin;
 
 use crate::harness::{Cluster, Disk, MAJORITY};
 

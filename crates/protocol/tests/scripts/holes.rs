@@ -1,10 +1,11 @@
 //! Slots that were given out and never finished, and replicas that never heard.
 
-use gridlog_protocol::disk::{Record, Vote};
-use gridlog_protocol::message::{
+use gridlog_protocol::disk::Record;
+use gridlog_protocol::wire::message::{
     Found, Message, Progress, ToAcceptor, ToLeader, ToProxy, ToReplica,
 };
-use gridlog_protocol::value::{Stamp, Value};
+use gridlog_protocol::wire::value::{Stamp, Value};
+use gridlog_protocol::wire::vote::Vote;
 use gridlog_protocol::{Ballot, Note, Role, Slot, Ticket};
 
 use crate::harness::{Cluster, Disk, MAJORITY, Shape, writes};

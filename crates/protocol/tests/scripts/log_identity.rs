@@ -1,8 +1,8 @@
 //! A log that begins again, because every acceptor lost its disk, beside a replica of the old one.
 
-use gridlog_protocol::message::{Message, ToReplica};
-use gridlog_protocol::replica::{Answer, Question};
-use gridlog_protocol::status::ReplicaStatus;
+use gridlog_protocol::wire::catch_up::{Answer, Question};
+use gridlog_protocol::wire::message::{Message, ToReplica};
+use gridlog_protocol::wire::status::ReplicaStatus;
 use gridlog_protocol::{FormatId, Slot, Ticket};
 
 use crate::harness::{Cluster, Disk, MAJORITY, Reply};

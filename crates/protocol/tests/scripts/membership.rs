@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use gridlog_protocol::disk::Record;
-use gridlog_protocol::frontend::{Admin, Request};
 use gridlog_protocol::grid::Standing;
-use gridlog_protocol::message::{Envelope, Message, ToAcceptor, ToLeader};
+use gridlog_protocol::wire::frontend::{Admin, Request};
+use gridlog_protocol::wire::message::{Envelope, Message, ToAcceptor, ToLeader};
 use gridlog_protocol::{
     Context, Effect, Epoch, Host, Membership, NodeId, Placement, Role, Settings, ShardId, Slot,
     Ticket, codec,

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use gridlog_protocol::frontend::{Refusal, Request};
-use gridlog_protocol::message::{Message, ToBatcher};
+use gridlog_protocol::wire::frontend::{Refusal, Request};
+use gridlog_protocol::wire::message::{Message, ToBatcher};
 use gridlog_protocol::{ClientId, Principal, Role, Route, Seq, Tag};
 
 use crate::harness::{Client, Cluster, MAJORITY, Reply};

@@ -1,8 +1,8 @@
 //! A read reflects every write that was acknowledged before it began.
 
-use gridlog_protocol::feed::{Question, Scope};
-use gridlog_protocol::frontend::Request;
-use gridlog_protocol::message::{Message, ToBatcher};
+use gridlog_protocol::wire::feed::{Question, Scope};
+use gridlog_protocol::wire::frontend::Request;
+use gridlog_protocol::wire::message::{Message, ToBatcher};
 use gridlog_protocol::{Note, Position};
 
 use crate::harness::{Cluster, GRID, MAJORITY, Reply, Shape};

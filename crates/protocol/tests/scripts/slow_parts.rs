@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use gridlog_protocol::frontend::Request;
+use gridlog_protocol::wire::frontend::Request;
 use gridlog_protocol::{Note, Tag};
 
 use crate::harness::{Cluster, MAJORITY, Sent, Shape};

@@ -4,9 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gridlog_protocol::access::{Credentials, Rights};
-use gridlog_protocol::frontend::{Admin, MAX_REQUEST_FRAME_BYTES, Refusal, Request, Response};
-use gridlog_protocol::message::{Message, ToBatcher};
 use gridlog_protocol::tenants::{Cost, Turn};
+use gridlog_protocol::wire::frontend::{
+    Admin, MAX_REQUEST_FRAME_BYTES, Refusal, Request, Response,
+};
+use gridlog_protocol::wire::message::{Message, ToBatcher};
 use gridlog_protocol::{
     ClientId, ConnId, Effect, NodeId, Note, PartitionId, Principal, Role, Route, Seq, Tag, codec,
 };

@@ -1,8 +1,9 @@
 //! When the acceptors may forget.
 
 use gridlog_protocol::Slot;
-use gridlog_protocol::disk::{DiskEvent, RESERVE_BYTES, Vote};
-use gridlog_protocol::message::{Message, Progress, ToAcceptor, ToLeader};
+use gridlog_protocol::disk::{DiskEvent, RESERVE_BYTES};
+use gridlog_protocol::wire::message::{Message, Progress, ToAcceptor, ToLeader};
+use gridlog_protocol::wire::vote::Vote;
 
 use crate::harness::{Cluster, MAJORITY, Reply, Shape};
 

@@ -9,7 +9,7 @@ mod sharding;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use gridlog_protocol::frontend::Admin;
+use gridlog_protocol::wire::frontend::Admin;
 use gridlog_protocol::{Membership, NodeId, Role};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use gridlog_protocol::message::{Envelope, Message};
+use gridlog_protocol::wire::message::{Envelope, Message};
 use gridlog_protocol::{Epoch, Membership, NodeId, Role, codec};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};

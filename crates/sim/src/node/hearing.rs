@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use gridlog_protocol::disk::{DiskJob, Record};
-use gridlog_protocol::message::{Envelope, Message, ToAcceptor};
+use gridlog_protocol::wire::message::{Envelope, Message, ToAcceptor};
 use gridlog_protocol::{Context, Effect, Epoch, Time};
 
 use crate::env::Env;

@@ -7,7 +7,7 @@ mod process;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use gridlog_protocol::status::Status;
+use gridlog_protocol::wire::status::Status;
 use gridlog_protocol::{FormatId, Membership, NodeId, Role, Slot, Time};
 use gridlog_storage::{MemFs, VoteLog};
 use rand::Rng;

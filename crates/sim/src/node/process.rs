@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use gridlog_protocol::access::Credentials;
 use gridlog_protocol::disk::{DiskEvent, DiskJob};
-use gridlog_protocol::frontend::{MAX_REQUEST_FRAME_BYTES, Request, Response};
-use gridlog_protocol::message::{Envelope, Message, ToReplica};
 use gridlog_protocol::tenants::price;
+use gridlog_protocol::wire::frontend::{MAX_REQUEST_FRAME_BYTES, Request, Response};
+use gridlog_protocol::wire::message::{Envelope, Message, ToReplica};
 use gridlog_protocol::{
     ConnId, Context, Effect, Host, MachineId, NodeId, Role, Tag, Time, codec, replica,
 };

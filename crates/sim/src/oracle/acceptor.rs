@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use gridlog_protocol::disk::{Record, Recovered, Vote};
-use gridlog_protocol::message::{Envelope, Message, ToBatcher, ToLeader, ToProxy};
+use gridlog_protocol::disk::{Record, Recovered};
+use gridlog_protocol::wire::message::{Envelope, Message, ToBatcher, ToLeader, ToProxy};
+use gridlog_protocol::wire::vote::Vote;
 use gridlog_protocol::{Ballot, Epoch, NodeId, Slot, Ticket};
 
 use super::{Log, Promiser, Verdict, require};

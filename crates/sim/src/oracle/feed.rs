@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use gridlog_protocol::Position;
-use gridlog_protocol::feed::Scope;
+use gridlog_protocol::wire::feed::Scope;
 
 use super::{History, Oracle, Verdict, Violation, require};
 use crate::machine::{self, RequestId};

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use gridlog_client::Failure;
-use gridlog_protocol::feed::Scope;
+use gridlog_protocol::wire::feed::Scope;
 use gridlog_protocol::{PartitionId, Position, Route, Time, codec};
 
 use super::{Verdict, require};

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use gridlog_protocol::disk::Vote;
-use gridlog_protocol::message::Progress;
-use gridlog_protocol::status::Mark;
-use gridlog_protocol::value::{Stamp, Value};
+use gridlog_protocol::wire::message::Progress;
+use gridlog_protocol::wire::status::Mark;
+use gridlog_protocol::wire::value::{Stamp, Value};
+use gridlog_protocol::wire::vote::Vote;
 use gridlog_protocol::{Ballot, Epoch, LogId, Membership, NodeId, Position, ShardId, Slot};
 
 use super::{Verdict, require};

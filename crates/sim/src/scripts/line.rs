@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use gridlog_client::core::LinkId;
-use gridlog_protocol::frontend::{Request, Response};
+use gridlog_protocol::wire::frontend::{Request, Response};
 use gridlog_protocol::{ConnId, NodeId, codec};
 use gridlog_transport::frame;
 use gridlog_transport::handshake::{CallerReader, Greeting};

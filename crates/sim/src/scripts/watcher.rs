@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use gridlog_client::{Failure, Feed, Reader, WatchError};
-use gridlog_protocol::feed::{self, Miss, Scope};
+use gridlog_protocol::wire::feed::{self, Miss, Scope};
 use gridlog_protocol::{PartitionId, Position, codec};
 use rand::Rng;
 use rand::seq::IteratorRandom;

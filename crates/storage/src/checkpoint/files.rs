@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Mutex, MutexGuard};
 
-use gridlog_protocol::replica::{FileId, FileInfo};
+use gridlog_protocol::wire::catch_up::{FileId, FileInfo};
 use gridlog_protocol::{PartitionId, Slot, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;

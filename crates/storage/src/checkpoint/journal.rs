@@ -9,7 +9,7 @@
 use std::collections::VecDeque;
 use std::io::{self, BufReader};
 
-use gridlog_protocol::value::Value;
+use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{Slot, codec, log_format};
 
 use super::{Pace, fatal, is_damage};

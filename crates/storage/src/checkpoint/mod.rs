@@ -18,7 +18,7 @@
 //!
 //! What an image holds is the caller's business.
 //!
-//! [`FileId`]: gridlog_protocol::replica::FileId
+//! [`FileId`]: gridlog_protocol::wire::catch_up::FileId
 
 mod ahead;
 mod files;

@@ -6,7 +6,7 @@
 
 use std::io;
 
-use gridlog_protocol::status::Mark;
+use gridlog_protocol::wire::status::Mark;
 
 use crate::frame::{self, Format, Salt};
 use crate::fs::is_out_of_space;

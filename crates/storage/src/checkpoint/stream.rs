@@ -3,7 +3,7 @@
 use std::io::{self, BufRead, Read, Write};
 
 use gridlog_protocol::Slot;
-use gridlog_protocol::replica::{FileId, FileInfo};
+use gridlog_protocol::wire::catch_up::{FileId, FileInfo};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::fatal;

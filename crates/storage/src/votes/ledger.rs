@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use gridlog_protocol::disk::Record;
 use gridlog_protocol::disk_history::DiskHistory;
-use gridlog_protocol::message::Progress;
+use gridlog_protocol::wire::message::Progress;
 use gridlog_protocol::{Ballot, FormatId, Incarnation, Membership, Slot};
 use serde::{Deserialize, Serialize};
 

@@ -19,8 +19,9 @@ mod spares;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
-use gridlog_protocol::disk::{DiskEvent, DiskJob, LOAD_LIMIT_BYTES, Record, Recovered, Vote};
-use gridlog_protocol::message::Progress;
+use gridlog_protocol::disk::{DiskEvent, DiskJob, LOAD_LIMIT_BYTES, Record, Recovered};
+use gridlog_protocol::wire::message::Progress;
+use gridlog_protocol::wire::vote::Vote;
 use gridlog_protocol::{FormatId, Slot, Ticket};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::io;
 
 use gridlog_protocol::Slot;
-use gridlog_protocol::disk::{Record, Recovered, VoteHeader};
+use gridlog_protocol::disk::{Record, Recovered};
+use gridlog_protocol::wire::vote::VoteHeader;
 
 use super::VoteLogError;
 use super::ledger::{Ledger, Place, Summary};

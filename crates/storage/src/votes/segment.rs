@@ -3,7 +3,8 @@
 use std::borrow::Cow;
 use std::io;
 
-use gridlog_protocol::disk::{Record, Vote};
+use gridlog_protocol::disk::Record;
+use gridlog_protocol::wire::vote::Vote;
 use gridlog_protocol::{Slot, codec, log_format};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;

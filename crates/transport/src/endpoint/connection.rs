@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use gridlog_protocol::frontend::MAX_REQUEST_FRAME_BYTES;
+use gridlog_protocol::wire::frontend::MAX_REQUEST_FRAME_BYTES;
 use gridlog_protocol::{ConnId, NodeId, Principal};
 
 use super::backlog::Backlog;

@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use gridlog_protocol::message::Envelope;
+use gridlog_protocol::wire::message::Envelope;
 use gridlog_protocol::{NodeId, codec};
 
 use super::book::Lookup;

@@ -26,8 +26,8 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
-use gridlog_protocol::message::Envelope;
 use gridlog_protocol::tenants::{Cost, Served, Turn};
+use gridlog_protocol::wire::message::Envelope;
 use gridlog_protocol::{ConnId, Membership, NodeId, Principal};
 use mio::Token;
 use mio::net::TcpListener;

@@ -3,12 +3,11 @@ use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
-use gridlog_protocol::codec;
-use gridlog_protocol::message::{Envelope, Message, Replies};
 use gridlog_protocol::tenants::{Cost, Served, Turn};
+use gridlog_protocol::wire::message::{Envelope, Message, Replies};
 use gridlog_protocol::{
     ClusterId, ConnId, Epoch, Grid, MachineId, Member, Membership, NodeId, Placement, Principal,
-    ShardId, Slot,
+    ShardId, Slot, codec,
 };
 use gridlog_transport::handshake::{CallerReader, Greeting, Identity, WireError};
 use gridlog_transport::tls::{Holder, Tls};

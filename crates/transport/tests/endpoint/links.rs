@@ -3,7 +3,7 @@ use std::net::{TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
 use gridlog_protocol::NodeId;
-use gridlog_protocol::message::MAX_MESSAGE_BYTES;
+use gridlog_protocol::wire::message::MAX_MESSAGE_BYTES;
 use gridlog_transport::Limits;
 use gridlog_transport::handshake::{Identity, Reply};
 use socket2::{SockFilter, SockRef};

@@ -5,8 +5,8 @@ use std::net::TcpStream;
 use std::thread;
 use std::time::Duration;
 
-use gridlog_protocol::frontend::MAX_REQUEST_FRAME_BYTES;
 use gridlog_protocol::tenants::{Cost, Turn};
+use gridlog_protocol::wire::frontend::MAX_REQUEST_FRAME_BYTES;
 use gridlog_protocol::{ConnId, Principal, codec};
 use gridlog_transport::Limits;
 use gridlog_transport::handshake::Greeting;

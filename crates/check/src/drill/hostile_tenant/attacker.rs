@@ -7,7 +7,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use gridlog_client::Namespace;
 use gridlog_metadata::api::{Answer, MAX_NAME_BYTES, MAX_PAGE_ENTRIES, MAX_PATH_BYTES, Op};
 use gridlog_metadata::{ImportBatch, NewEntry};
-use gridlog_protocol::frontend::{MAX_REQUEST_FRAME_BYTES, NO_FLOOR, Request};
+use gridlog_protocol::wire::frontend::{MAX_REQUEST_FRAME_BYTES, NO_FLOOR, Request};
 use gridlog_protocol::{ClientId, Membership, Position, Role, Route, Seq, Tag, codec};
 use gridlog_transport::tls::Tls;
 

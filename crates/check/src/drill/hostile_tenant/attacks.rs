@@ -4,8 +4,8 @@ use std::future::pending;
 
 use anyhow::Result;
 use gridlog_metadata::api::{MAX_PAGE_ENTRIES, Op, partition_of};
-use gridlog_protocol::feed::{Question, Scope};
-use gridlog_protocol::frontend::{Admin, MAX_COMMAND_BYTES, Request};
+use gridlog_protocol::wire::feed::{Question, Scope};
+use gridlog_protocol::wire::frontend::{Admin, MAX_COMMAND_BYTES, Request};
 use gridlog_protocol::{Position, Principal, Seq, Tag, codec};
 use gridlog_transport::frame;
 

@@ -1,11 +1,12 @@
 //! A connection that sends raw frames, with none of the client library's restraint.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use gridlog_protocol::frontend::{Request, Response, Welcome};
+use gridlog_protocol::wire::frontend::{Request, Response, Welcome};
 use gridlog_protocol::{ClientId, Tag, codec};
 use gridlog_transport::frame;
 use gridlog_transport::handshake::{CallerReader, Greeting};

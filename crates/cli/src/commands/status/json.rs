@@ -3,7 +3,7 @@
 use gridlog_client::admin::{NodeReport, Survey};
 use gridlog_cluster::Config;
 use gridlog_protocol::NodeId;
-use gridlog_protocol::status::Status;
+use gridlog_protocol::wire::status::Status;
 use serde_json::{Value, json};
 
 use super::{busiest, roles_of};

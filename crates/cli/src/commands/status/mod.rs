@@ -3,7 +3,7 @@ mod text;
 
 use gridlog_client::admin::{self, Survey};
 use gridlog_protocol::Member;
-use gridlog_protocol::status::Status;
+use gridlog_protocol::wire::status::Status;
 
 pub use self::text::problems;
 use crate::common::{ConfigPath, block_on, say};

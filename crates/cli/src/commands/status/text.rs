@@ -5,7 +5,7 @@ use std::io;
 
 use gridlog_client::admin::{NodeReport, Survey};
 use gridlog_cluster::Config;
-use gridlog_protocol::status::Status;
+use gridlog_protocol::wire::status::Status;
 use gridlog_protocol::{NodeId, Role};
 use indicatif::HumanBytes;
 

@@ -1,6 +1,7 @@
 //! Packing parcels for other replicas, and handing them out a piece at a time.
 
-use super::{Freight, Label, Parcel, Task, Wanted, assign, send};
+use super::{Parcel, Task, assign, send};
+use crate::wire::migration::{Freight, Label, Wanted};
 use crate::{Context, NodeId, Note, Ticket, Time};
 
 /// Each takes memory until it has been fetched.

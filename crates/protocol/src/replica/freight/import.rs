@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 
-use super::{Freight, Label, Task, Wanted, assign, send};
+use super::{Task, assign, send};
 use crate::replica::{Replica, State};
+use crate::wire::migration::{Freight, Label, Wanted};
 use crate::{Context, NodeId, Note, ShardId, Slot, Ticket, Time};
 
 /// A supplier is taken for dead after this many patiences without a word.

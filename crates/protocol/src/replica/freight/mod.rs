@@ -8,23 +8,14 @@ mod export;
 mod import;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
 pub(super) use self::export::Exporter;
 pub(super) use self::import::Importer;
 use super::{Job, Replica};
-use crate::message::{Message, ToReplica};
-use crate::status::Weight;
-use crate::{Context, NodeId, PartitionId, PartitionSet, ShardId, Slot, Ticket};
-
-/// What one replica wants of another.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Wanted {
-    /// Some or all of these, as of `since` or later.
-    Partitions { partitions: PartitionSet, since: Slot },
-    /// The common state, as this shard would have it while it is vacant.
-    Common(ShardId),
-}
+use crate::wire::message::{Message, ToReplica};
+use crate::wire::migration::{Freight, Wanted};
+use crate::wire::status::Weight;
+use crate::{Context, NodeId, PartitionId, ShardId, Slot, Ticket};
 
 #[derive(Clone, Debug)]
 pub struct Parcel {
@@ -32,42 +23,6 @@ pub struct Parcel {
     pub through: Slot,
     pub bytes: Bytes,
     pub piece_bytes: u32,
-}
-
-/// Between the replica that orders, which chose `order`, and the one that supplies.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Freight {
-    /// Repeated until the first piece comes.
-    Order {
-        order: Ticket,
-        wanted: Wanted,
-    },
-    /// Asks for the next piece. At the end of the parcel, it lets the supplier drop it.
-    Pull {
-        order: Ticket,
-        offset: u64,
-    },
-    Packing {
-        order: Ticket,
-    },
-    Piece {
-        order: Ticket,
-        label: Label,
-        offset: u64,
-        bytes: Bytes,
-    },
-    /// Ask somebody else.
-    Unable {
-        order: Ticket,
-    },
-}
-
-/// Tells parcels apart, since a repeated order may be packed twice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Label {
-    id: Ticket,
-    through: Slot,
-    bytes: u64,
 }
 
 /// Work on the lanes' partitions, done in order with the jobs that change the disk.

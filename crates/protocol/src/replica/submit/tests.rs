@@ -3,7 +3,7 @@ use std::collections::BTreeSet;
 use super::Submitter;
 use crate::memory::{MemoryReport, Restriction};
 use crate::testing::{proxies, two_proxies};
-use crate::value::Batch;
+use crate::wire::value::Batch;
 use crate::{Context, Effect, NodeId, ShardId};
 
 #[test]

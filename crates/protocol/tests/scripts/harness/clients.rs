@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use gridlog_protocol::access::Credentials;
-use gridlog_protocol::frontend::{Admin, Refusal, Request, Response};
+use gridlog_protocol::wire::frontend::{Admin, Refusal, Request, Response};
 use gridlog_protocol::{ClientId, ConnId, Membership, PartitionId, Route, Seq, Tag, codec};
 
 use super::Cluster;

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use gridlog_protocol::disk::{DiskEvent, DiskJob, Record, Recovered, Vote};
+use gridlog_protocol::disk::{DiskEvent, DiskJob, Record, Recovered};
+use gridlog_protocol::wire::vote::Vote;
 use gridlog_protocol::{FormatId, Slot};
 
 /// The default is an empty one, such as replaces a disk that has died.

@@ -14,12 +14,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use gridlog_protocol::disk::{DiskJob, Vote};
+use gridlog_protocol::disk::DiskJob;
 use gridlog_protocol::grid::Standing;
-use gridlog_protocol::message::{Envelope, MAX_MESSAGE_BYTES, Message};
 use gridlog_protocol::replica::{Event, Saved};
-use gridlog_protocol::status::AcceptorStatus;
-use gridlog_protocol::value::Value;
+use gridlog_protocol::wire::message::{Envelope, MAX_MESSAGE_BYTES, Message};
+use gridlog_protocol::wire::status::AcceptorStatus;
+use gridlog_protocol::wire::value::Value;
+use gridlog_protocol::wire::vote::Vote;
 use gridlog_protocol::{
     Ballot, Context, Effect, Host, LogId, Membership, NodeId, Note, Role, Settings, Slot, Tag,
     Time, codec,

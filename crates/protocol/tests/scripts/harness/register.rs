@@ -1,10 +1,11 @@
 //! What the replicas run: one register. A write sets it, and is answered with its own bytes.
 
-use gridlog_protocol::frontend::Response;
-use gridlog_protocol::message::Replies;
-use gridlog_protocol::record::Record;
-use gridlog_protocol::replica::{Answer, Event, Job, Loaded, Outcome, Round};
-use gridlog_protocol::value::{Placed, Query, ReplyTo, Value};
+use gridlog_protocol::replica::{Event, Job, Loaded, Outcome, Round};
+use gridlog_protocol::wire::catch_up::Answer;
+use gridlog_protocol::wire::frontend::Response;
+use gridlog_protocol::wire::message::Replies;
+use gridlog_protocol::wire::record::Record;
+use gridlog_protocol::wire::value::{Placed, Query, ReplyTo, Value};
 use gridlog_protocol::{LogId, NodeId, Slot, codec};
 
 #[derive(Default)]

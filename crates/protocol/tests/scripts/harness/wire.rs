@@ -1,7 +1,7 @@
 //! Messages in flight, and the patterns by which a script names them.
 
-use gridlog_protocol::disk::Vote;
-use gridlog_protocol::message::{Envelope, Found, Message, ToAcceptor};
+use gridlog_protocol::wire::message::{Envelope, Found, Message, ToAcceptor};
+use gridlog_protocol::wire::vote::Vote;
 
 #[derive(Clone)]
 pub struct Sent {

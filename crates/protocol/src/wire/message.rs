@@ -6,13 +6,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::disk::{Vote, VoteHeader};
+use super::catch_up::{Answer, Question};
+use super::migration::Freight;
+use super::receipt::Receipt;
+use super::status::Mark;
+use super::value::{Batch, Stamp, Value};
+use super::vote::{Vote, VoteHeader};
 use crate::disk_history::DiskHistory;
 use crate::grid::Standing;
-use crate::replica::{Answer, Freight, Question, Receipt};
-use crate::status::Mark;
-use crate::tenants::Census;
-use crate::value::{Batch, Stamp, Value};
 use crate::{
     Ballot, ConnId, Epoch, FormatId, Incarnation, LogId, Membership, NodeId, Principal, Role,
     ShardId, Slot, Ticket, Time,
@@ -226,7 +227,7 @@ pub enum ToReplica {
     Chosen { epoch: Epoch, slot: Slot, value: Value, committed: Slot, log: Option<LogId> },
     /// From the leader, in answer to [`ToLeader::Need`] or to ask for [`ToLeader::Checkpointed`].
     Committed { slot: Slot, log: Option<LogId> },
-    /// From a batcher: [`Query`](crate::value::Query) records, to answer once `watermark` is
+    /// From a batcher: [`Query`](crate::wire::value::Query) records, to answer once `watermark` is
     /// applied. The acceptors of `epoch` gave the watermark.
     Read { epoch: Epoch, watermark: Slot, queries: Bytes, log: Option<LogId> },
     /// From a batcher.
@@ -245,10 +246,19 @@ pub enum ToReplica {
     Receipt(Receipt),
 }
 
-/// Encoded [`Response`](crate::frontend::Response)s for the clients of one unbatcher.
+/// Encoded [`Response`](crate::wire::frontend::Response)s for the clients of one unbatcher.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Replies {
     /// Whose each stretch of `bytes` is, and its length.
     pub runs: Vec<(ConnId, u32)>,
     pub bytes: Bytes,
+}
+
+/// Up to two of the tenants that are active.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Census {
+    /// From a batcher to a leader node: at this batcher.
+    Report([Option<Principal>; 2]),
+    /// The reply: at any batcher.
+    Reply([Option<Principal>; 2]),
 }

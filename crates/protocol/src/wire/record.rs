@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::value::{Command, Placed, Query, ReplyTo};
+use super::value::{Command, Placed, Query, ReplyTo};
 use crate::{ClientId, ConnId, NodeId, PartitionId, Principal, Seq, Tag, codec};
 
 /// Room for the longest encoding of a [`Sender`] or a head.
@@ -171,7 +171,7 @@ impl<'de: 'a, 'a> Deserialize<'de> for Query<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::frontend::MAX_COMMAND_BYTES;
+    use crate::wire::frontend::MAX_COMMAND_BYTES;
 
     #[test]
     fn the_largest_commands_read_back_though_senders_are_left_out() {

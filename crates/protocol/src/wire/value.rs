@@ -5,8 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::feed::Scope;
-use crate::replica::Channel;
+use super::feed::Scope;
+use super::receipt::Channel;
 use crate::{
     Ballot, ClientId, ConnId, Membership, NodeId, PartitionId, Position, Principal, Seq, ShardId,
     Side, Tag, Time,
@@ -61,7 +61,7 @@ pub struct Slice {
     pub commands: Bytes,
 }
 
-/// A command for one partition. It is encoded as a [`Record`](crate::record::Record).
+/// A command for one partition. It is encoded as a [`Record`](crate::wire::record::Record).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Placed<'a> {
     pub partition: PartitionId,
@@ -76,7 +76,7 @@ pub struct Command<'a> {
     pub client: ClientId,
     pub seq: Seq,
     /// The client wants nothing more of its writes below this: drop their results, and never run
-    /// them from now on. Or [`NO_FLOOR`](crate::frontend::NO_FLOOR).
+    /// them from now on. Or [`NO_FLOOR`](crate::wire::frontend::NO_FLOOR).
     pub floor: Seq,
     /// How many positions it takes.
     pub width: u32,
@@ -137,7 +137,7 @@ pub enum Common<'a> {
     Watch(Scope),
     /// An encoded [`MemoryReport`](crate::memory::MemoryReport).
     Memory(#[serde(borrow, with = "serde_bytes")] &'a [u8]),
-    /// See [`Request::OpenProvisionalSession`](crate::frontend::Request::OpenProvisionalSession).
+    /// See [`Request::OpenProvisionalSession`](crate::wire::frontend::Request::OpenProvisionalSession).
     OpenProvisionalSession {
         reply_to: ReplyTo,
         responder: NodeId,
@@ -183,7 +183,7 @@ impl Common<'_> {
 }
 
 /// A read, as it travels from a batcher to a replica. It is encoded as a
-/// [`Record`](crate::record::Record).
+/// [`Record`](crate::wire::record::Record).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Query<'a> {
     pub partition: PartitionId,

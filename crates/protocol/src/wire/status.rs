@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::message::Progress;
 use crate::grid::Standing;
 use crate::latency::Histogram;
-use crate::message::Progress;
 use crate::{Ballot, Epoch, NodeId, PartitionId, Principal, Slot};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

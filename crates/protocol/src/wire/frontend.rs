@@ -2,15 +2,16 @@
 
 use std::sync::Arc;
 
-pub use gridlog_machine::MAX_COMMAND_BYTES;
 use serde::{Deserialize, Serialize};
 
+use super::catch_up::{Answer, Question};
+use super::status::Status;
 pub use crate::log_format::{PROVISIONAL_TTL_MS, REMEMBERED_WRITES};
-use crate::replica::{Answer, Question};
-use crate::status::Status;
 use crate::{
     ClientId, ConnId, Epoch, Membership, NodeId, PartitionId, Principal, Route, Seq, Tag, codec,
 };
+
+pub use gridlog_machine::MAX_COMMAND_BYTES;
 
 /// No frame from a client is larger.
 pub const MAX_REQUEST_FRAME_BYTES: usize = 1 << 20;
@@ -24,7 +25,7 @@ pub enum Request<'a> {
         tag: Tag,
         client: ClientId,
         seq: Seq,
-        /// See [`Command::floor`](crate::value::Command::floor).
+        /// See [`Command::floor`](crate::wire::value::Command::floor).
         floor: Seq,
         route: Route,
         /// How many positions the command needs: from 1 up to its length in bytes.

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::value::Value;
+use super::value::Value;
 use crate::{PartitionId, Slot};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,0 +1,16 @@
+//! Every message that crosses the network, and every record in the log.
+//!
+//! These are plain data, and import no role. Start with [`message`], which is what nodes say to
+//! each other, and [`value`], which is what a slot holds. Fields and variants are encoded by
+//! position, so their order is part of the format and their names are not.
+
+pub mod catch_up;
+pub mod feed;
+pub mod frontend;
+pub mod message;
+pub mod migration;
+pub mod receipt;
+pub mod record;
+pub mod status;
+pub mod value;
+pub mod vote;
