@@ -6,10 +6,11 @@ use std::time::Duration;
 use gridlog_executor::{Inline, Setup, Tuning};
 use gridlog_metadata::Namespace;
 use gridlog_protocol::access::Credentials;
+use gridlog_protocol::replica::Host;
 use gridlog_protocol::wire::frontend::{Request, Response};
 use gridlog_protocol::{
-    ClientId, ConnId, Context, Effect, Epoch, Grid, Host, Member, Membership, NodeId, Placement,
-    Role, Settings, ShardId, Slot, Tag, codec,
+    ClientId, ConnId, Context, Effect, Epoch, Grid, Member, Membership, NodeId, Placement, Role,
+    Settings, ShardId, Slot, Tag, codec,
 };
 use gridlog_storage::{MemFs, VoteLog, VoteLogOptions};
 
@@ -122,7 +123,8 @@ impl Node {
                 let events = self.votes.run([job]).unwrap();
                 events.into_iter().for_each(|event| self.host.on_disk(event));
             }
-            Effect::Replica(job) => {
+            Effect::Replica => {
+                let job = self.host.take_job();
                 let events = self.executor.run(job).unwrap();
                 events.into_iter().for_each(|event| self.host.on_replica(event));
             }

@@ -122,7 +122,8 @@ impl EventLoop {
                 Effect::Send(to, envelope) => self.endpoint.send(to, &envelope),
                 Effect::Answer(conn, responses) => self.endpoint.answer(conn, &responses),
                 Effect::Disk(job) => self.votes.as_mut().expect("only acceptors vote").push(job),
-                Effect::Replica(job) => {
+                Effect::Replica => {
+                    let job = self.edge.host.take_job();
                     self.executor.as_ref().expect("only replicas execute").submit(job);
                 }
                 Effect::Membership(membership) => self.adopt(membership, now)?,

@@ -34,8 +34,8 @@ pub enum Effect {
     Answer(ConnId, Bytes),
     /// Work for the acceptor's disk.
     Disk(DiskJob),
-    /// Work for the replica's lanes or disk.
-    Replica(crate::replica::Job),
+    /// Work for the replica's lanes or disk, which [`Host::take_job`](crate::Host::take_job) gives.
+    Replica,
     /// The membership has changed: update the address book, and keep a copy for the next start.
     Membership(Arc<Membership>),
 }

@@ -16,6 +16,7 @@ mod batcher;
 mod flow;
 mod host;
 mod leader;
+mod learner;
 mod pace;
 mod peers;
 mod proxy;
@@ -54,9 +55,10 @@ pub use gridlog_machine::{
     MachineId, MachineMismatch, Moment, NodeId, PartitionId, Position, Reading, Route, Side,
     StateMachine, codec,
 };
-pub use host::Host;
+pub use host::{Host, ReplicaContext, ReplicaRole};
 pub use ids::*;
 pub use latency::Stage;
+pub use learner::Learner;
 pub use log_id::LogId;
 pub use membership::{Member, Membership, Role};
 pub use note::Note;

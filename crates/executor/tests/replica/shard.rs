@@ -8,7 +8,7 @@ use std::time::Duration;
 use gridlog_executor::{Inline, Tuning};
 use gridlog_kv::Store;
 use gridlog_protocol::grid::Standing;
-use gridlog_protocol::replica::Job;
+use gridlog_protocol::replica::{Host, Job};
 use gridlog_protocol::wire::message::*;
 use gridlog_protocol::wire::status::{ReplicaStatus, Status};
 use gridlog_protocol::wire::vote::Vote;
@@ -244,10 +244,10 @@ impl Shard {
         let Some(Process { host, executor, jobs }) = &mut node.process else { return Ok(()) };
         host.cx.now = self.now;
         host.poll();
-        for effect in host.cx.effects.drain(..) {
+        for effect in std::mem::take(&mut host.cx.effects) {
             match effect {
                 Effect::Send(to, sent) => self.network.push_back((host.cx.me, to, sent.message)),
-                Effect::Replica(job) => jobs.push_back(job),
+                Effect::Replica => jobs.push_back(host.take_job()),
                 _ => {}
             }
         }

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use super::Host;
+use super::{Host, ReplicaRole};
 use crate::access::{Credentials, Rights};
 use crate::codec::{self, Malformed};
 use crate::tenants::{Admitted, Cost, Sender, Served, Turn, price};
@@ -11,7 +11,7 @@ use crate::wire::frontend::{Admin, Refusal, Request, Response, Welcome};
 use crate::wire::status::ProcessStatus;
 use crate::{ConnId, Note, Principal, Tag};
 
-impl Host {
+impl<R: ReplicaRole> Host<R> {
     pub fn on_client_open(&mut self, conn: ConnId, credentials: Credentials) {
         self.clients.insert(conn, credentials);
     }
@@ -165,7 +165,11 @@ impl Host {
                 return self.cx.answer(conn, &Response::Status { tag, status });
             }
             (Admin::Lend(question), ..) => match &mut self.replica {
-                Some(replica) => return replica.lend((conn, tag), question, &mut self.cx),
+                Some(replica) => {
+                    return replica.call(&mut self.cx, |it, cx| {
+                        it.on_operator_question((conn, tag), question, cx)
+                    });
+                }
                 None => Err("this node is not a replica".into()),
             },
             (Admin::Reconfigure(next), Some(leader), _) => {

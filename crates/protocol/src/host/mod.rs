@@ -1,17 +1,19 @@
 //! The roles of one node, behind one door.
 
 mod clients;
+mod replica;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use self::replica::Hosted;
+pub use self::replica::{ReplicaContext, ReplicaRole};
 use crate::acceptor::Acceptor;
 use crate::access::{Credentials, Gate};
 use crate::batcher::Batcher;
 use crate::disk::{DiskEvent, Recovered};
 use crate::leader::Leader;
 use crate::proxy::Proxy;
-use crate::replica::{self, Replica};
 use crate::tenants::{Paths, Tenants};
 use crate::unbatcher::{self, Unbatcher};
 use crate::wire::message::{Envelope, Found, Message, ToReplica};
@@ -20,13 +22,13 @@ use crate::{ConnId, Context, Effect, Membership, NodeId, Note, Role, Tag, Time};
 
 /// A driver sets the clocks in [`cx`](Self::cx), reports a round of events, calls
 /// [`poll`](Self::poll), and carries out the effects. The longer the round, the larger the batches.
-pub struct Host {
+pub struct Host<R: ReplicaRole> {
     pub cx: Context,
     batcher: Option<Batcher>,
     leader: Option<Leader>,
     proxy: Option<Proxy>,
     acceptor: Option<Acceptor>,
-    replica: Option<Replica>,
+    replica: Option<Hosted<R>>,
     unbatcher: Option<Unbatcher>,
     clients: BTreeMap<ConnId, Credentials>,
     gate: Gate,
@@ -37,9 +39,9 @@ pub struct Host {
     draining_since: Option<Time>,
 }
 
-impl Host {
+impl<R: ReplicaRole> Host<R> {
     /// `votes` is what the disk held, if this node is an acceptor.
-    pub fn new(mut cx: Context, votes: Option<Recovered>) -> Host {
+    pub fn new(mut cx: Context, votes: Option<Recovered>) -> Self {
         let roles = cx.membership.nodes.get(&cx.me).expect("a host is a member").roles.clone();
         assert_eq!(roles.contains(&Role::Acceptor), votes.is_some());
         // An acceptor must not go back to an epoch that it has left.
@@ -60,7 +62,7 @@ impl Host {
             leader: roles.contains(&Role::Leader).then(|| Leader::new(&cx)),
             proxy: roles.contains(&Role::Proxy).then(|| Proxy::new(&cx)),
             acceptor,
-            replica: has_shard.then(|| Replica::new(&mut cx)),
+            replica: has_shard.then(|| Hosted::new(&mut cx)),
             unbatcher: roles.contains(&Role::Unbatcher).then(Unbatcher::default),
             clients: BTreeMap::new(),
             gate: |_, _, _| false,
@@ -73,7 +75,7 @@ impl Host {
     }
 
     /// Without a gate, a client that is limited to some volumes can use none.
-    pub fn with_gate(self, gate: Gate) -> Host {
+    pub fn with_gate(self, gate: Gate) -> Self {
         Host { gate, ..self }
     }
 
@@ -105,7 +107,9 @@ impl Host {
             Message::Leader(message) => self.leader.as_mut()?.on_message(from, message, cx),
             Message::Proxy(message) => self.proxy.as_mut()?.on_message(from, message, cx),
             Message::Acceptor(message) => self.acceptor.as_mut()?.on_message(from, message, cx),
-            Message::Replica(message) => self.replica.as_mut()?.on_message(from, message, cx),
+            Message::Replica(message) => {
+                self.replica.as_mut()?.call(cx, |it, cx| it.on_message(from, message, cx))
+            }
             Message::Unbatcher(replies) => unbatcher::on_replies(replies, cx),
             Message::AskReceipt(receipt) => {
                 cx.send(from, Message::Replica(ToReplica::Receipt(receipt)));
@@ -123,7 +127,7 @@ impl Host {
             Role::Leader => self.leader.as_mut()?.on_found(from, found, cx),
             Role::Proxy => self.proxy.as_mut()?.on_found(found, cx),
             Role::Acceptor => self.acceptor.as_mut()?.on_found(from, found, cx),
-            Role::Replica => self.replica.as_mut()?.on_found(from, found, cx),
+            Role::Replica => self.replica.as_mut()?.call(cx, |it, cx| it.on_found(from, found, cx)),
             Role::Batcher | Role::Unbatcher => {}
         }
         Some(())
@@ -153,7 +157,7 @@ impl Host {
         self.leader.iter_mut().for_each(|leader| leader.on_membership(cx));
         self.proxy.iter_mut().for_each(|proxy| proxy.on_membership(cx));
         self.acceptor.iter_mut().for_each(|acceptor| acceptor.on_membership(before, cx));
-        self.replica.iter_mut().for_each(|replica| replica.on_membership(cx));
+        self.replica.iter_mut().for_each(|replica| replica.call(cx, |it, cx| it.on_membership(cx)));
     }
 
     /// A connection was reset or refused. Only a hint, which makes failover quicker.
@@ -162,15 +166,23 @@ impl Host {
         self.batcher.iter_mut().for_each(|batcher| batcher.on_link_down(peer));
         self.leader.iter_mut().for_each(|leader| leader.on_link_down(peer, cx));
         self.proxy.iter_mut().for_each(|proxy| proxy.on_link_down(peer));
-        self.replica.iter_mut().for_each(|replica| replica.on_link_down(peer, cx));
+        self.replica
+            .iter_mut()
+            .for_each(|replica| replica.call(cx, |it, cx| it.on_link_down(peer, cx)));
     }
 
     pub fn on_disk(&mut self, event: DiskEvent) {
         self.acceptor.as_mut().expect("only acceptors have votes").on_disk(event, &mut self.cx);
     }
 
-    pub fn on_replica(&mut self, event: replica::Event) {
-        self.replica.as_mut().expect("only replicas execute").on_event(event, &mut self.cx);
+    pub fn on_replica(&mut self, event: R::Event) {
+        let replica = self.replica.as_mut().expect("only replicas execute");
+        replica.call(&mut self.cx, |it, cx| it.on_event(event, cx));
+    }
+
+    /// The job that an [`Effect::Replica`] stands for. Call this once for each, in order.
+    pub fn take_job(&mut self) -> R::Job {
+        self.replica.as_mut().and_then(|it| it.jobs.pop_front()).expect("each effect has a job")
     }
 
     /// Whether this is a batcher that has nowhere to send its clients' requests, or an unbatcher
@@ -195,7 +207,7 @@ impl Host {
             self.leader.iter_mut().for_each(|leader| leader.poll(cx));
             self.proxy.iter_mut().for_each(|proxy| proxy.poll(cx));
             self.acceptor.iter_mut().for_each(|acceptor| acceptor.poll(cx));
-            self.replica.iter_mut().for_each(|replica| replica.poll(cx));
+            self.replica.iter_mut().for_each(|replica| replica.call(cx, |it, cx| it.poll(cx)));
             self.unbatcher.iter_mut().for_each(|unbatcher| unbatcher.poll(cx));
             if cx.to_self.is_empty() {
                 return cx.take_wake();
@@ -227,7 +239,7 @@ impl Host {
         status.process = self.cx.process.clone();
         self.leader.iter().for_each(|leader| leader.status(&mut status));
         self.acceptor.iter().for_each(|acceptor| acceptor.status(&mut status, &self.cx));
-        self.replica.iter().for_each(|replica| replica.status(&self.cx, &mut status));
+        self.replica.iter().for_each(|replica| replica.role.status(&self.cx, &mut status));
         status
     }
 

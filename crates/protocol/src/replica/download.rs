@@ -4,10 +4,10 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
-use super::Job;
+use super::{Job, JobContext};
 use crate::wire::catch_up::{FileInfo, Question};
 use crate::wire::message::{Message, ToReplica};
-use crate::{Context, Effect, NodeId, Note, Ticket, Time};
+use crate::{Context, NodeId, Note, Ticket, Time};
 
 /// How many chunks may be between the peer's disk and this one.
 const WINDOW: usize = 16;
@@ -87,14 +87,14 @@ impl Download {
         Download { attempt, chunk_bytes, files, offset: 0, asked: VecDeque::new(), storing: 0 }
     }
 
-    pub fn on_chunk(&mut self, ticket: Ticket, bytes: Bytes, cx: &mut Context) {
+    pub fn on_chunk(&mut self, ticket: Ticket, bytes: Bytes, cx: &mut JobContext) {
         if let Some((_, place)) = self.asked.iter_mut().find(|(asked, _)| *asked == ticket) {
             *place = Some(bytes);
         }
         while let Some((_, Some(bytes))) = self.asked.pop_front_if(|(_, bytes)| bytes.is_some()) {
             self.storing += 1;
             cx.note(Note::ChunksCopied);
-            cx.effects.push(Effect::Replica(Job::Store { attempt: self.attempt, bytes }));
+            cx.assign(Job::Store { attempt: self.attempt, bytes });
         }
     }
 

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::{Hold, Job};
+use super::{Hold, Job, JobContext};
 use crate::wire::catch_up::{Answer, Question};
 use crate::wire::frontend::Response;
 use crate::wire::message::{Message, ToReplica};
-use crate::{ConnId, Context, Effect, LogId, NodeId, Tag, Ticket, Time};
+use crate::{ConnId, Context, LogId, NodeId, Tag, Ticket, Time};
 
 /// Questions beyond this many are dropped, and will be asked again.
 const MAX_UNANSWERED: usize = 64;
@@ -37,7 +37,7 @@ impl Lender {
         to: NodeId,
         ticket: Ticket,
         question: Question,
-        cx: &mut Context,
+        cx: &mut JobContext,
     ) {
         match question {
             Question::Checkpoint | Question::Chunk { .. } => self.hold(Hold::Everything, cx),
@@ -45,12 +45,17 @@ impl Lender {
         }
         if self.unanswered < MAX_UNANSWERED {
             self.unanswered += 1;
-            cx.effects.push(Effect::Replica(Job::Answer { to, ticket, question }));
+            cx.assign(Job::Answer { to, ticket, question });
         }
     }
 
     /// `question` is `None` if the replica is in no state to answer.
-    pub fn on_order(&mut self, from: (ConnId, Tag), question: Option<Question>, cx: &mut Context) {
+    pub fn on_order(
+        &mut self,
+        from: (ConnId, Tag),
+        question: Option<Question>,
+        cx: &mut JobContext,
+    ) {
         let Some(question) = question.filter(|_| self.unanswered < MAX_UNANSWERED) else {
             return cx.answer(from.0, &Response::Lent { tag: from.1, answer: Answer::Unable });
         };
@@ -65,7 +70,7 @@ impl Lender {
         ticket: Ticket,
         answer: Answer,
         log: Option<LogId>,
-        cx: &mut Context,
+        cx: &mut JobContext,
     ) {
         self.unanswered -= 1;
         if matches!(answer, Answer::Files { .. }) {
@@ -79,7 +84,7 @@ impl Lender {
         cx.send(to, Message::Replica(ToReplica::Answer { ticket, answer, log }));
     }
 
-    pub fn hold(&mut self, what: Hold, cx: &mut Context) {
+    pub fn hold(&mut self, what: Hold, cx: &mut JobContext) {
         let before = self.held();
         self.journal_until = Some(cx.now + cx.settings.patience * HOLD_IN_PATIENCES);
         if what == Hold::Everything {
@@ -88,7 +93,7 @@ impl Lender {
         self.tell_disk(before, cx);
     }
 
-    pub fn poll(&mut self, cx: &mut Context) {
+    pub fn poll(&mut self, cx: &mut JobContext) {
         let before = self.held();
         for until in [&mut self.journal_until, &mut self.images_until] {
             until.take_if(|until| cx.due(*until));
@@ -104,9 +109,9 @@ impl Lender {
         }
     }
 
-    fn tell_disk(&self, before: Hold, cx: &mut Context) {
+    fn tell_disk(&self, before: Hold, cx: &mut JobContext) {
         if self.held() != before {
-            cx.effects.push(Effect::Replica(Job::Hold(self.held())));
+            cx.assign(Job::Hold(self.held()));
         }
     }
 }

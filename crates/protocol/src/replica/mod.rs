@@ -13,7 +13,6 @@ mod lend;
 mod log_check;
 mod marks;
 mod memory;
-mod order;
 mod progress;
 mod reads;
 mod recital;
@@ -34,17 +33,17 @@ use self::lend::Lender;
 use self::log_check::LogCheck;
 use self::marks::Marks;
 use self::memory::MemoryReporter;
-use self::order::Order;
 use self::progress::Progress;
 use self::reads::{Read, Reads};
 use self::rescue::Rescue;
 use self::scales::Scales;
 use self::submit::Submitter;
+use crate::learner::Learner;
 use crate::wire::catch_up::{Answer, Question};
 use crate::wire::message::{Found, Message, ToLeader, ToReplica};
 use crate::wire::status::{ReplicaStatus, Status};
 use crate::wire::value::Value;
-use crate::{ConnId, Context, Effect, Epoch, NodeId, Note, ShardId, Slot, Tag, Time};
+use crate::{ConnId, Context, Epoch, NodeId, Note, ReplicaRole, ShardId, Slot, Tag, Time};
 
 pub use budget::{Budget, Charges, Cost, Deferred, Tenants};
 pub use freight::{Intake, Parcel, Report, Task};
@@ -52,12 +51,17 @@ pub use job::{Event, Hold, Job, Loaded, Measurement, Outcome, Round, Saved, Unst
 pub use progress::MAX_ROUNDS;
 pub use windows::Congestion;
 
+/// The roles of one node, with this replica among them.
+pub type Host = crate::Host<Replica>;
+
+pub(crate) type JobContext<'a> = crate::ReplicaContext<'a, Job>;
+
 pub struct Replica {
     shard: ShardId,
     state: State,
     log: LogCheck,
-    order: Order,
-    /// Slots from a peer's journal. They come before any that `order` delivers.
+    learner: Learner,
+    /// Slots from a peer's journal. They come before any that `learner` delivers.
     recited: VecDeque<(Slot, Value)>,
     /// As of the last slot delivered or recited.
     epoch: Epoch,
@@ -101,15 +105,18 @@ enum State {
     Overtaken,
 }
 
-impl Replica {
-    pub fn new(cx: &mut Context) -> Replica {
+impl ReplicaRole for Replica {
+    type Job = Job;
+    type Event = Event;
+
+    fn new(cx: &mut JobContext) -> Replica {
         let shard = cx.membership.nodes[&cx.me].shard.expect("a replica has a shard");
-        assign(Job::Load, cx);
+        cx.assign(Job::Load);
         Replica {
             shard,
             state: State::Loading { source: None },
             log: LogCheck::Unconfirmed(None),
-            order: Order::new(shard, Slot::default(), Epoch::default()),
+            learner: Learner::new(shard, Slot::default(), Epoch::default()),
             recited: VecDeque::new(),
             epoch: Epoch::default(),
             progress: Progress::default(),
@@ -138,7 +145,7 @@ impl Replica {
         }
     }
 
-    pub fn on_message(&mut self, from: NodeId, message: ToReplica, cx: &mut Context) {
+    fn on_message(&mut self, from: NodeId, message: ToReplica, cx: &mut JobContext) {
         let is_peer = cx.membership.nodes.get(&from).is_some_and(|n| n.shard == Some(self.shard));
         // A borrower gives up its own files, and they may hold the only copy of what this one lacks.
         let may_lend = is_peer && self.is_sound() && self.has_caught_up();
@@ -147,10 +154,10 @@ impl Replica {
             ToReplica::Chosen { log, .. } | ToReplica::Committed { log, .. }
                 if !self.log.admits(log) => {}
             ToReplica::Chosen { epoch, slot, value, committed, .. } => {
-                self.order.on_chosen(epoch, slot, value, committed, cx);
+                self.learner.on_chosen(epoch, slot, value, committed, cx);
             }
             ToReplica::Committed { slot, .. } => {
-                self.order.on_committed(slot);
+                self.learner.on_committed(slot);
                 self.next_report = cx.now;
             }
             ToReplica::Read { epoch, watermark, queries, log } => {
@@ -177,37 +184,26 @@ impl Replica {
         }
     }
 
-    /// Answers an operator's question as it would a peer's.
-    pub fn lend(&mut self, operator: (ConnId, Tag), question: Question, cx: &mut Context) {
+    fn on_operator_question(
+        &mut self,
+        operator: (ConnId, Tag),
+        question: Question,
+        cx: &mut JobContext,
+    ) {
         let question = self.may_be_copied().then_some(question);
         self.lender.on_order(operator, question, cx);
     }
 
-    /// Whether its state may be shown to anybody.
-    fn is_sound(&self) -> bool {
-        matches!(self.state, State::Loaded) && self.is_trusted()
-    }
-
-    /// Whether its state may be given to a backup or to another shard.
-    fn may_be_copied(&self) -> bool {
-        self.is_sound() && self.log.is_following()
-    }
-
-    /// Whether nothing has shown its state to be wrong.
-    fn is_trusted(&self) -> bool {
-        self.marks.is_sound() && !self.log.is_mismatch()
-    }
-
-    pub fn on_found(&mut self, from: NodeId, found: Found, cx: &mut Context) {
+    fn on_found(&mut self, from: NodeId, found: Found, cx: &mut JobContext) {
         if let Found::Listing(page) = &found {
             self.log.observe(page.log);
         }
         if !self.is_loading() && !self.log.is_mismatch() {
-            self.order.on_found(from, found, cx);
+            self.learner.on_found(from, found, cx);
         }
     }
 
-    pub fn on_event(&mut self, event: Event, cx: &mut Context) {
+    fn on_event(&mut self, event: Event, cx: &mut JobContext) {
         match event {
             Event::Loaded(loaded) => self.on_loaded(State::Loaded, loaded, cx),
             Event::Damaged(why) => {
@@ -227,15 +223,15 @@ impl Replica {
         }
     }
 
-    pub fn on_membership(&mut self, cx: &mut Context) {
-        self.order.on_membership();
+    fn on_membership(&mut self, cx: &mut JobContext) {
+        self.learner.on_membership();
         self.marks.on_membership(self.shard, cx);
         for read in self.reads.take_if(|read| read.epoch < cx.membership.epoch) {
             read.send_back(cx);
         }
     }
 
-    pub fn on_link_down(&mut self, peer: NodeId, cx: &mut Context) {
+    fn on_link_down(&mut self, peer: NodeId, cx: &mut JobContext) {
         self.submitter.on_link_down(peer, cx);
         self.importer.on_link_down(peer, cx);
         if self.rescue.as_ref().is_some_and(|rescue| rescue.peer() == peer) {
@@ -243,7 +239,7 @@ impl Replica {
         }
     }
 
-    pub fn poll(&mut self, cx: &mut Context) {
+    fn poll(&mut self, cx: &mut JobContext) {
         if self.log.is_mismatch() {
             // These would stop the replicas of the other log, by disputing their state.
             self.marks.own.clear();
@@ -256,37 +252,14 @@ impl Replica {
         self.marks.poll(self.shard, cx);
         self.lender.poll(cx);
         self.exporter.poll(cx);
-        if cx.every(&mut self.next_report, cx.settings.patience * 5) {
+        let period = cx.settings.patience * 5;
+        if cx.every(&mut self.next_report, period) {
             let (durable, log) = (self.durable(), self.log.own());
             cx.tell_leaders(ToLeader::Checkpointed { durable, log });
         }
     }
 
-    /// Does all that may change the state or the disk.
-    fn follow_log(&mut self, cx: &mut Context) {
-        match self.state {
-            State::Loading { source: Some(source) } => self.keep_source(source, cx),
-            State::Loading { source: None } => {}
-            State::Loaded => self.dispatch(cx),
-            // If the acceptors have the next slot after all, the log can rebuild the state.
-            State::Damaged(_) | State::Overtaken if self.order.pop().is_some() => {
-                self.load(None, cx);
-            }
-            State::Damaged(_) | State::Overtaken => {}
-        }
-        if !self.is_loading() && !self.rescue.as_ref().is_some_and(Rescue::is_under_way) {
-            self.order.poll(self.log.own(), cx);
-        }
-        if !self.is_loading() {
-            self.poll_rescue(cx);
-            self.scales.poll(cx);
-        }
-        if !self.is_loading() && self.log.is_following() {
-            self.poll_imports(cx);
-        }
-    }
-
-    pub fn status(&self, cx: &Context, status: &mut Status) {
+    fn status(&self, cx: &Context, status: &mut Status) {
         let serving = self.is_serving(cx);
         status.waiting.extend(self.marks.complaint(cx));
         status.waiting.extend(self.log.complaint().or_else(|| self.hindrance(cx)));
@@ -306,7 +279,7 @@ impl Replica {
             serving,
             diverged: !self.marks.is_sound(),
             of_another_log: self.log.is_mismatch(),
-            known: self.order.known(),
+            known: self.learner.known(),
             applied: self.progress.applied,
             durable: self.durable(),
             backlog: self.backlog(cx),
@@ -317,20 +290,61 @@ impl Replica {
             tenants: self.tenants.usage.clone(),
         });
     }
+}
+
+impl Replica {
+    /// Whether its state may be shown to anybody.
+    fn is_sound(&self) -> bool {
+        matches!(self.state, State::Loaded) && self.is_trusted()
+    }
+
+    /// Whether its state may be given to a backup or to another shard.
+    fn may_be_copied(&self) -> bool {
+        self.is_sound() && self.log.is_following()
+    }
+
+    /// Whether nothing has shown its state to be wrong.
+    fn is_trusted(&self) -> bool {
+        self.marks.is_sound() && !self.log.is_mismatch()
+    }
+
+    /// Does all that may change the state or the disk.
+    fn follow_log(&mut self, cx: &mut JobContext) {
+        match self.state {
+            State::Loading { source: Some(source) } => self.keep_source(source, cx),
+            State::Loading { source: None } => {}
+            State::Loaded => self.dispatch(cx),
+            // If the acceptors have the next slot after all, the log can rebuild the state.
+            State::Damaged(_) | State::Overtaken if self.learner.pop().is_some() => {
+                self.load(None, cx);
+            }
+            State::Damaged(_) | State::Overtaken => {}
+        }
+        if !self.is_loading() && !self.rescue.as_ref().is_some_and(Rescue::is_under_way) {
+            self.learner.poll(self.log.own(), cx);
+        }
+        if !self.is_loading() {
+            self.poll_rescue(cx);
+            self.scales.poll(cx);
+        }
+        if !self.is_loading() && self.log.is_following() {
+            self.poll_imports(cx);
+        }
+    }
 
     /// What keeps a sound replica from serving.
     fn hindrance(&self, cx: &Context) -> Option<String> {
         let applied = self.progress.applied;
         Some(match (&self.state, &self.rescue) {
             (State::Loading { .. }, _) => "loading the checkpoint".to_owned(),
-            (_, Some(rescue)) => rescue.describe(self.order.is_trimmed_past(), cx),
-            _ if self.order.is_trimmed_past() => format!(
+            (_, Some(rescue)) => rescue.describe(self.learner.is_trimmed_past(), cx),
+            _ if self.learner.is_trimmed_past() => format!(
                 "the log is trimmed past slot {applied}; waiting for a sound replica of shard {} \
                  to copy from",
                 self.shard
             ),
             (State::Loaded, _) if self.is_current(cx) => return None,
-            _ => match self.order.known().max(self.whole_at) {
+            _ => match self.learner.known().max(self.whole_at) {
                 goal if goal > applied => {
                     format!("catching up with the log: at slot {applied} of {goal}")
                 }
@@ -355,18 +369,18 @@ impl Replica {
         matches!(self.state, State::Loading { .. })
     }
 
-    fn load(&mut self, source: Option<NodeId>, cx: &mut Context) {
+    fn load(&mut self, source: Option<NodeId>, cx: &mut JobContext) {
         if matches!(self.state, State::Damaged(_)) {
             self.wipe(cx);
         }
         self.state = State::Loading { source };
         self.rescue = None;
-        assign(Job::Load, cx);
+        cx.assign(Job::Load);
     }
 
-    fn wipe(&mut self, cx: &mut Context) {
+    fn wipe(&mut self, cx: &mut JobContext) {
         self.saved.durable = Slot::default();
-        assign(Job::Wipe, cx);
+        cx.assign(Job::Wipe);
     }
 
     fn on_loaded(&mut self, state: State, loaded: Loaded, cx: &mut Context) {
@@ -379,11 +393,11 @@ impl Replica {
         self.intake = loaded.intake;
         self.next_report = cx.now;
         self.submitter.on_loaded();
-        self.restart_order(loaded.slot);
+        self.restart_learner(loaded.slot);
     }
 
-    fn restart_order(&mut self, after: Slot) {
-        self.order = Order::new(self.shard, after, self.epoch);
+    fn restart_learner(&mut self, after: Slot) {
+        self.learner = Learner::new(self.shard, after, self.epoch);
     }
 
     fn on_saved(&mut self, saved: Saved, cx: &mut Context) {
@@ -400,10 +414,6 @@ impl Replica {
             self.saved = saved;
         }
     }
-}
-
-fn assign(job: Job, cx: &mut Context) {
-    cx.effects.push(Effect::Replica(job));
 }
 
 /// The other replicas of the shard.

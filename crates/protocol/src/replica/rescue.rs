@@ -7,7 +7,7 @@
 
 use super::download::{Asker, Download};
 use super::recital::{Page, Recital};
-use super::{Job, Replica, State, Unstored};
+use super::{Job, JobContext, Replica, State, Unstored};
 use crate::wire::catch_up::{Answer, FileInfo, Question};
 use crate::wire::message::{Message, ToReplica};
 use crate::{Context, NodeId, Note, Ticket};
@@ -63,7 +63,7 @@ impl Rescue {
 }
 
 impl Replica {
-    pub(super) fn poll_rescue(&mut self, cx: &mut Context) {
+    pub(super) fn poll_rescue(&mut self, cx: &mut JobContext) {
         if self.rescue.is_none() && self.wants_help(cx) && cx.due(self.next_rescue) {
             self.rescue = self.donor(cx).map(|peer| Rescue {
                 id: cx.ticket(),
@@ -74,13 +74,13 @@ impl Replica {
         let Some(Rescue { asker, stage, .. }) = &mut self.rescue else { return };
         self.next_shortcut = cx.now + cx.settings.patience * SHORTCUT_PAUSE_IN_PATIENCES;
         match stage {
-            Stage::Asking if !self.order.is_trimmed_past() && !self.order.is_far_behind() => {
+            Stage::Asking if !self.learner.is_trimmed_past() && !self.learner.is_far_behind() => {
                 return self.rescue = None;
             }
             Stage::Reciting(recital) => recital.fill_window(asker, cx),
             Stage::Asking => {
                 if !asker.is_waiting() {
-                    asker.ask(Question::After(self.order.delivered()), cx);
+                    asker.ask(Question::After(self.learner.delivered()), cx);
                 }
             }
             Stage::Planning { .. } => {}
@@ -97,11 +97,11 @@ impl Replica {
     }
 
     fn wants_help(&self, cx: &Context) -> bool {
-        let wants_shortcut = self.order.is_far_behind()
-            && !self.order.has_next()
+        let wants_shortcut = self.learner.is_far_behind()
+            && !self.learner.has_next()
             && matches!(self.state, State::Loaded)
             && cx.now >= self.next_shortcut;
-        (self.order.is_trimmed_past() || wants_shortcut)
+        (self.learner.is_trimmed_past() || wants_shortcut)
             && !cx.membership.placement.is_vacant(self.shard)
     }
 
@@ -112,7 +112,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn on_answer(&mut self, ticket: Ticket, answer: Answer, cx: &mut Context) {
+    pub(super) fn on_answer(&mut self, ticket: Ticket, answer: Answer, cx: &mut JobContext) {
         let Some(rescue) = &mut self.rescue else { return };
         let Some(question) = rescue.asker.settle(ticket, cx) else { return };
         match (question, answer, &mut rescue.stage) {
@@ -128,9 +128,9 @@ impl Replica {
                     _ => Page { after, values: Vec::new(), more: false },
                 });
             }
-            (Question::After(slot), ..) if slot != self.order.delivered() => self.rescue = None,
+            (Question::After(slot), ..) if slot != self.learner.delivered() => self.rescue = None,
             // No shortcut is worth giving up the state for.
-            (_, Answer::Files { .. }, _) if !self.order.is_trimmed_past() => self.rescue = None,
+            (_, Answer::Files { .. }, _) if !self.learner.is_trimmed_past() => self.rescue = None,
             (Question::After(_), Answer::Files { files, chunk_bytes, placed_at }, _) => {
                 // The disk may be changed only once the lanes are idle. The question is repeated.
                 if self.progress.is_idle() && self.recited.is_empty() {
@@ -151,7 +151,7 @@ impl Replica {
     }
 
     /// Takes a page only when the lanes have had the last, so that the window bounds what waits.
-    pub(super) fn turn_page(&mut self, cx: &mut Context) {
+    pub(super) fn turn_page(&mut self, cx: &mut JobContext) {
         while self.recited.is_empty()
             && let Some(Rescue { asker, stage: Stage::Reciting(recital), .. }) = &mut self.rescue
             && let Some(page) = recital.pop(asker, cx)
@@ -161,11 +161,11 @@ impl Replica {
     }
 
     /// The acceptors may have supplied some of the page meanwhile.
-    fn on_recited(&mut self, Page { after, values, more }: Page, cx: &mut Context) {
+    fn on_recited(&mut self, Page { after, values, more }: Page, cx: &mut JobContext) {
         if !matches!(self.state, State::Loaded) {
             return self.load(None, cx);
         }
-        let delivered = self.order.delivered();
+        let delivered = self.learner.delivered();
         let slots = (1..).map(|step| after.plus(step)).zip(values);
         for (slot, value) in slots.filter(|&(slot, _)| slot > delivered) {
             cx.note(Note::SlotsRecited);
@@ -173,19 +173,19 @@ impl Replica {
             self.recited.push_back((slot, value));
         }
         if let Some(&(last, _)) = self.recited.back() {
-            self.restart_order(last);
+            self.restart_learner(last);
         }
         if !more {
             self.rescue = None;
         }
     }
 
-    fn on_offer(&mut self, plan: Job, cx: &mut Context) {
+    fn on_offer(&mut self, plan: Job, cx: &mut JobContext) {
         if matches!(self.state, State::Damaged(_)) {
-            super::assign(Job::WipeImages, cx);
+            cx.assign(Job::WipeImages);
         }
         self.state = State::Overtaken;
-        super::assign(plan, cx);
+        cx.assign(plan);
     }
 
     pub(super) fn on_planned(&mut self, attempt: Ticket, files: Vec<FileInfo>) {
@@ -200,7 +200,7 @@ impl Replica {
         &mut self,
         attempt: Ticket,
         result: Result<(), Unstored>,
-        cx: &mut Context,
+        cx: &mut JobContext,
     ) {
         let Some(rescue) = self.rescue.as_mut().filter(|rescue| rescue.id == attempt) else {
             return;

@@ -1,6 +1,7 @@
 //! Weighing the partitions now and then, for whoever plans where they should go.
 
-use super::freight::{self, Task};
+use super::freight::Task;
+use super::{Job, JobContext};
 use crate::wire::status::{Weight, Weights};
 use crate::{Context, PartitionId, Time};
 
@@ -17,9 +18,9 @@ impl Scales {
         Scales { next: Some(cx.now), ..Scales::default() }
     }
 
-    pub fn poll(&mut self, cx: &mut Context) {
+    pub fn poll(&mut self, cx: &mut JobContext) {
         if self.next.take_if(|next| cx.due(*next)).is_some() {
-            freight::assign(Task::Weigh, cx);
+            cx.assign(Job::Freight(Task::Weigh));
         }
     }
 

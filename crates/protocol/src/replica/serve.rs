@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::reads::Read;
-use super::{Job, Measurement, Outcome, Replica, Round};
+use super::{Job, JobContext, Measurement, Outcome, Replica, Round};
 use crate::wire::frontend::Refusal;
 use crate::wire::message::{Message, Replies, ToBatcher};
 use crate::wire::value::Value;
@@ -31,8 +31,8 @@ impl Replica {
     pub(super) fn has_caught_up(&self) -> bool {
         let applied = self.progress.applied;
         applied >= self.whole_at
-            && self.order.is_caught_up(applied)
-            && !self.order.is_trimmed_past()
+            && self.learner.is_caught_up(applied)
+            && !self.learner.is_trimmed_past()
     }
 
     pub(super) fn is_current(&self, cx: &Context) -> bool {
@@ -40,7 +40,7 @@ impl Replica {
         self.has_caught_up()
             && !self.intake.is_lacking
             && self.rescue.is_none()
-            && self.order.known().since(applied) <= MAX_SLOTS_BEHIND
+            && self.learner.known().since(applied) <= MAX_SLOTS_BEHIND
             && self.progress.lag(cx.now) <= cx.patience() * MAX_LAG_IN_PATIENCES
     }
 
@@ -60,7 +60,7 @@ impl Replica {
         } else if self.delay(cx.now) > cx.patience() {
             read.refuse(Refusal::Overloaded, cx);
         } else {
-            self.order.want(read.watermark);
+            self.learner.want(read.watermark);
             self.reads.admit(read, cx);
         }
     }
@@ -76,8 +76,8 @@ impl Replica {
         }
     }
 
-    pub(super) fn dispatch(&mut self, cx: &mut Context) {
-        self.progress.observe(self.order.committed(), cx.now);
+    pub(super) fn dispatch(&mut self, cx: &mut JobContext) {
+        self.progress.observe(self.learner.committed(), cx.now);
         while self.progress.has_room() {
             let mut round = Round::default();
             self.take_slots(&mut round, cx);
@@ -90,7 +90,7 @@ impl Replica {
             round.budget = self.budgets.for_round(cx);
             round.has_deferred_reads = self.budgets.has_deferred_reads();
             self.progress.start_round(cx.now, round.repeat_halves);
-            super::assign(Job::Run(Arc::new(round)), cx);
+            cx.assign(Job::Run(Arc::new(round)));
         }
     }
 
@@ -141,7 +141,7 @@ impl Replica {
         }
     }
 
-    fn take_slots(&mut self, round: &mut Round, cx: &mut Context) {
+    fn take_slots(&mut self, round: &mut Round, cx: &mut JobContext) {
         let mut bytes = 0;
         while bytes < ROUND_SLOT_BYTES
             && let Some((slot, value)) = self.next_slot(cx)
@@ -149,7 +149,8 @@ impl Replica {
             assert_eq!(slot, self.progress.dispatched.next(), "slots are applied in order");
             if let Some(membership) = value.membership() {
                 self.epoch = self.epoch.max(membership.epoch);
-                cx.send(cx.me, Message::Membership(membership.clone()));
+                let me = cx.me;
+                cx.send(me, Message::Membership(membership.clone()));
             }
             self.progress.dispatched = slot;
             bytes += value.size_bytes();
@@ -157,9 +158,9 @@ impl Replica {
         }
     }
 
-    fn next_slot(&mut self, cx: &mut Context) -> Option<(Slot, Value)> {
+    fn next_slot(&mut self, cx: &mut JobContext) -> Option<(Slot, Value)> {
         self.turn_page(cx);
-        self.recited.pop_front().or_else(|| self.order.pop())
+        self.recited.pop_front().or_else(|| self.learner.pop())
     }
 
     fn take_reads(&mut self, round: &mut Round, cx: &mut Context) {

@@ -6,12 +6,11 @@ use std::time::Duration;
 
 use gridlog_protocol::access::Credentials;
 use gridlog_protocol::disk::{DiskEvent, DiskJob};
+use gridlog_protocol::replica::{self, Host};
 use gridlog_protocol::tenants::price;
 use gridlog_protocol::wire::frontend::{MAX_REQUEST_FRAME_BYTES, Request, Response};
 use gridlog_protocol::wire::message::{Envelope, Message, ToReplica};
-use gridlog_protocol::{
-    ConnId, Context, Effect, Host, MachineId, NodeId, Role, Tag, Time, codec, replica,
-};
+use gridlog_protocol::{ConnId, Context, Effect, MachineId, NodeId, Role, Tag, Time, codec};
 use gridlog_storage::VoteLogError;
 use gridlog_transport::frame;
 use gridlog_transport::handshake::{Greeting, Identity, Reply};
@@ -320,7 +319,8 @@ impl Process {
                     self.schedule_work(Task::SyncVotes, env);
                 }
             }
-            Effect::Replica(job) => {
+            Effect::Replica => {
+                let job = self.host.take_job();
                 let jobs = &mut self.executor.as_mut().expect("only a replica executes").jobs;
                 jobs.push_back(job);
                 if jobs.len() == 1 {

@@ -1,6 +1,7 @@
 //! Packing parcels for other replicas, and handing them out a piece at a time.
 
-use super::{Parcel, Task, assign, send};
+use super::{Parcel, Task, send};
+use crate::replica::{Job, JobContext};
 use crate::wire::migration::{Freight, Label, Wanted};
 use crate::{Context, NodeId, Note, Ticket, Time};
 
@@ -22,14 +23,20 @@ struct Consignment {
 }
 
 impl Exporter {
-    pub fn on_order(&mut self, customer: NodeId, order: Ticket, wanted: Wanted, cx: &mut Context) {
+    pub fn on_order(
+        &mut self,
+        customer: NodeId,
+        order: Ticket,
+        wanted: Wanted,
+        cx: &mut JobContext,
+    ) {
         // A replica has one order out at a time.
         self.consignments
             .retain(|it| it.customer != customer || it.order == order || it.parcel.is_none());
         if self.find(customer, order).is_none() && self.consignments.len() < MAX_CONSIGNMENTS {
             let (id, last_asked) = (cx.ticket(), cx.now);
             self.consignments.push(Consignment { id, customer, order, parcel: None, last_asked });
-            assign(Task::Pack { id, wanted }, cx);
+            cx.assign(Job::Freight(Task::Pack { id, wanted }));
         }
         self.on_pull(customer, order, 0, cx);
     }

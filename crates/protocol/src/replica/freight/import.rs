@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 
-use super::{Task, assign, send};
-use crate::replica::{Replica, State};
+use super::{Task, send};
+use crate::replica::{Job, JobContext, Replica, State};
 use crate::wire::migration::{Freight, Label, Wanted};
 use crate::{Context, NodeId, Note, ShardId, Slot, Ticket, Time};
 
@@ -42,7 +42,7 @@ struct Fetch {
 }
 
 impl Replica {
-    pub(in crate::replica) fn poll_imports(&mut self, cx: &mut Context) {
+    pub(in crate::replica) fn poll_imports(&mut self, cx: &mut JobContext) {
         let is_adrift = self.is_adrift(cx);
         let is_awaiting = self.intake.is_awaiting && matches!(self.state, State::Loaded);
         let applied = self.progress.applied;
@@ -65,10 +65,10 @@ impl Replica {
                 }
             }
             Stage::Fetched { wanted: Wanted::Common(_), through, bytes } => {
-                if !is_adrift || *through <= self.order.delivered() {
+                if !is_adrift || *through <= self.learner.delivered() {
                     importer.give_up(cx);
                 } else if self.progress.is_idle() && self.recited.is_empty() {
-                    assign(Task::StartFrom(std::mem::take(bytes)), cx);
+                    cx.assign(Job::Freight(Task::StartFrom(std::mem::take(bytes))));
                     importer.stage = Stage::Idle;
                     cx.note(Note::VacantStarts);
                     self.state = State::Overtaken;
@@ -87,7 +87,7 @@ impl Replica {
 
     /// The log is not kept for a vacant shard, and its other replicas may be no further on.
     fn is_adrift(&self, cx: &Context) -> bool {
-        self.order.is_trimmed_past()
+        self.learner.is_trimmed_past()
             && self.rescue.is_none()
             && !self.is_loading()
             && cx.membership.placement.is_vacant(self.shard)
@@ -138,9 +138,9 @@ impl Importer {
         }
     }
 
-    fn work(&mut self, task: Task, cx: &mut Context) {
+    fn work(&mut self, task: Task, cx: &mut JobContext) {
         self.stage = Stage::Working;
-        assign(task, cx);
+        cx.assign(Job::Freight(task));
     }
 
     fn order(&mut self, from: impl IntoIterator<Item = ShardId>, wanted: Wanted, cx: &mut Context) {

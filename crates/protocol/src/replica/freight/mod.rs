@@ -11,7 +11,7 @@ use bytes::Bytes;
 
 pub(super) use self::export::Exporter;
 pub(super) use self::import::Importer;
-use super::{Job, Replica};
+use super::{JobContext, Replica};
 use crate::wire::message::{Message, ToReplica};
 use crate::wire::migration::{Freight, Wanted};
 use crate::wire::status::Weight;
@@ -68,7 +68,7 @@ pub struct Intake {
 }
 
 impl Replica {
-    pub(super) fn on_freight(&mut self, from: NodeId, freight: Freight, cx: &mut Context) {
+    pub(super) fn on_freight(&mut self, from: NodeId, freight: Freight, cx: &mut JobContext) {
         match freight {
             Freight::Order { order, .. } | Freight::Pull { order, .. } if !self.may_be_copied() => {
                 send(from, Freight::Unable { order }, cx);
@@ -94,8 +94,4 @@ impl Replica {
 
 fn send(to: NodeId, freight: Freight, cx: &mut Context) {
     cx.send(to, Message::Replica(ToReplica::Freight(freight)));
-}
-
-pub(super) fn assign(task: Task, cx: &mut Context) {
-    super::assign(Job::Freight(task), cx);
 }

@@ -16,14 +16,14 @@ use std::time::Duration;
 
 use gridlog_protocol::disk::DiskJob;
 use gridlog_protocol::grid::Standing;
-use gridlog_protocol::replica::{Event, Saved};
+use gridlog_protocol::replica::{Event, Host, Saved};
 use gridlog_protocol::wire::message::{Envelope, MAX_MESSAGE_BYTES, Message};
 use gridlog_protocol::wire::status::AcceptorStatus;
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::wire::vote::Vote;
 use gridlog_protocol::{
-    Ballot, Context, Effect, Host, LogId, Membership, NodeId, Note, Role, Settings, Slot, Tag,
-    Time, codec,
+    Ballot, Context, Effect, LogId, Membership, NodeId, Note, Role, Settings, Slot, Tag, Time,
+    codec,
 };
 
 pub use self::clients::{Client, Reply};
@@ -262,7 +262,8 @@ impl Cluster {
             }
             Effect::Answer(_, frame) => self.on_answer(&frame),
             Effect::Disk(job) => self.node(name).disk_jobs.push_back(job),
-            Effect::Replica(job) => {
+            Effect::Replica => {
+                let job = self.host(name).take_job();
                 let (me, before) = (self.id(name), self.log(name).len());
                 if let Some(event) = self.node(name).register.run(job, me) {
                     self.host(name).on_replica(event);

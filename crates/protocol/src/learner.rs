@@ -1,4 +1,4 @@
-//! Puts chosen slots in order, and goes after the ones that never arrive.
+//! The learner puts chosen slots in order, and goes after the ones that never arrive.
 //!
 //! Acceptors hold votes, not decisions. So a missing slot is fetched only once the leader has said
 //! that it is chosen, and then the highest vote in a read quorum is the chosen value.
@@ -12,7 +12,7 @@ use crate::{Context, Epoch, LogId, NodeId, Note, Role, ShardId, Slot, Time};
 
 const SLOTS_PER_SURVEY: u64 = 4096;
 
-pub struct Order {
+pub struct Learner {
     shard: ShardId,
     delivered: Slot,
     /// The epoch that governs the next slot.
@@ -38,9 +38,9 @@ enum Repair {
     Downloading(Download),
 }
 
-impl Order {
-    pub fn new(shard: ShardId, applied: Slot, epoch: Epoch) -> Order {
-        Order {
+impl Learner {
+    pub fn new(shard: ShardId, applied: Slot, epoch: Epoch) -> Learner {
+        Learner {
             shard,
             delivered: applied,
             epoch,
