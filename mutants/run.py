@@ -71,7 +71,10 @@ def cargo(tree, *args):
 
 def check(tree, crate, options):
     """Returns the tests that fail, and how many seeds do."""
-    passed, output = cargo(tree, "test", "-p", f"gridlog-{crate}", "--tests", "--no-fail-fast")
+    # The protocol's scripted tests run the real replica role too.
+    crates = [crate, "protocol"] if crate == "replica" else [crate]
+    packages = [f"--package=gridlog-{name}" for name in crates]
+    passed, output = cargo(tree, "test", *packages, "--tests", "--no-fail-fast")
     tests = sorted(re.findall(r"^test (\S+) \.\.\. FAILED", output, re.M))
     if not passed and not tests:
         raise Broken("the tests crashed")

@@ -3,15 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use gridlog_executor::{Inline, Setup, Tuning};
 use gridlog_metadata::Namespace;
 use gridlog_protocol::access::Credentials;
-use gridlog_protocol::replica::Host;
 use gridlog_protocol::wire::frontend::{Request, Response};
 use gridlog_protocol::{
     ClientId, ConnId, Context, Effect, Epoch, Grid, Member, Membership, NodeId, Placement, Role,
     Settings, ShardId, Slot, Tag, codec,
 };
+use gridlog_replica::{Host, Inline, Setup, Tuning};
 use gridlog_storage::{MemFs, VoteLog, VoteLogOptions};
 
 pub const ME: NodeId = NodeId(1);

@@ -69,7 +69,7 @@ class Cluster:
     def __init__(self, binary, folder, layout, can_cut, own_disks=False):
         self.folder, self.can_cut, self.own_disks = Path(folder), can_cut, own_disks
         self.program = Program(binary, str(self.folder / "cluster.toml"))
-        self.processes, self.uids, self.rules, self.node_args = {}, {}, [], ["--log", "info,gridlog_executor=debug"]
+        self.processes, self.uids, self.rules, self.node_args = {}, {}, [], ["--log", "info,gridlog_replica=debug"]
         up = bring_up(binary, folder, *layout)
         self.look()
         up.terminate()

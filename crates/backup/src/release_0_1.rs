@@ -13,11 +13,11 @@ use std::sync::Arc;
 
 use gridlog_cluster::Config;
 use gridlog_execution::release_0_1::{CommonState, genesis};
-use gridlog_executor::Donor;
 use gridlog_protocol::wire::value::{self, Batch, Stamp};
 use gridlog_protocol::{
     ClusterSettings, Epoch, Grid, Member, NodeId, Placement, ShardId, Slot, StateMachine,
 };
+use gridlog_replica::Donor;
 use gridlog_storage::Fs;
 use gridlog_storage::frame::{BadFrame, Format};
 use serde::Deserialize;

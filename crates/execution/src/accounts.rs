@@ -4,10 +4,11 @@
 //! budget left, and overshoots by at most one read.
 
 use foldhash::fast::RandomState;
-use gridlog_protocol::replica::{Budget, Charges, Congestion, Cost, Tenants};
 use gridlog_protocol::wire::receipt::Channel;
 use gridlog_protocol::{Principal, StateMachine};
 use indexmap::IndexMap;
+
+use crate::budget::{Budget, Charges, Congestion, Cost, Tenants};
 
 /// Decoding a query, finding its partition and addressing its answer.
 const QUERY_COST: Cost = 200;

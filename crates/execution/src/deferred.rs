@@ -7,11 +7,11 @@
 use std::collections::VecDeque;
 
 use foldhash::HashMap;
-use gridlog_protocol::replica::{Budget, Congestion, Deferred};
 use gridlog_protocol::wire::receipt::Channel;
 use gridlog_protocol::wire::value::Query;
 use gridlog_protocol::{PartitionId, Slot, Time, codec};
 
+use crate::budget::{Budget, Congestion, Deferred};
 use crate::shares::Shares;
 
 /// A flow's queries are stored, and given back to the lane, in chunks of about this size.

@@ -15,6 +15,7 @@
 mod accounts;
 mod allowance;
 mod awaited;
+pub mod budget;
 mod bulk;
 mod clock;
 mod common;
@@ -23,6 +24,7 @@ mod feed;
 mod held;
 mod image;
 mod lane;
+pub mod measurement;
 mod output;
 mod partition;
 pub mod release_0_1;

@@ -4,7 +4,6 @@ use std::mem::take;
 use std::time::Duration;
 
 use foldhash::fast::RandomState;
-use gridlog_protocol::replica::{Charges, Cost};
 use gridlog_protocol::wire::frontend::{Refusal, Response};
 use gridlog_protocol::wire::message::Replies;
 use gridlog_protocol::wire::receipt::Channel;
@@ -14,6 +13,7 @@ use gridlog_protocol::{ConnId, NodeId, codec};
 use indexmap::IndexMap;
 
 use crate::accounts::{AccountId, Accounts};
+use crate::budget::{Charges, Cost};
 use crate::held::Arrival;
 
 /// A message is closed once it is this large.

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use gridlog_protocol::access::Credentials;
-use gridlog_protocol::replica::Host;
 use gridlog_protocol::tenants::{Cost, Served, Turn};
 use gridlog_protocol::wire::message::Envelope;
 use gridlog_protocol::{ConnId, NodeId, Principal};
+use gridlog_replica::Host;
 use gridlog_transport::Handler;
 use gridlog_transport::tls::Holder;
 

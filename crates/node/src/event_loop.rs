@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant, SystemTime};
 
-use gridlog_executor::Threaded;
 use gridlog_protocol::disk::DiskEvent;
 use gridlog_protocol::{Effect, Member, Membership, Stage, Time};
+use gridlog_replica::Threaded;
 use gridlog_transport::Endpoint;
 use gridlog_transport::tls::Tls;
 

@@ -4,7 +4,6 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
 use gridlog_protocol::disk::DiskEvent;
-use gridlog_protocol::replica;
 use gridlog_transport::Waker;
 use tokio::sync::oneshot;
 
@@ -14,7 +13,7 @@ use crate::snapshot::Snapshot;
 pub enum News {
     /// What came of one run of the vote log, and how long that took.
     Disk(Vec<DiskEvent>, Duration),
-    Replica(replica::Event),
+    Replica(gridlog_replica::Event),
     Observe(oneshot::Sender<Snapshot>),
     Stop,
     Failed(NodeError),

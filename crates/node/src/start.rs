@@ -8,11 +8,10 @@ use std::time::Instant;
 use gridlog_client::Cluster;
 use gridlog_cluster::memory::ClientLimits;
 use gridlog_cluster::{Config, raise_file_limit};
-use gridlog_executor::{ReadLimits, Setup, Threaded, Tuning};
-use gridlog_protocol::replica::Host;
 use gridlog_protocol::{
     Context, MachineId, Member, Membership, NodeId, Role, Settings, StateMachine,
 };
+use gridlog_replica::{Host, ReadLimits, Setup, Threaded, Tuning};
 use gridlog_storage::{DataDir, Fs, VoteLog, VoteLogOptions, checkpoint};
 use gridlog_transport::handshake::Identity;
 use gridlog_transport::tls::{Holder, Kind, Tls, TlsFiles};

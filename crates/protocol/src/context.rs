@@ -105,7 +105,7 @@ impl Context {
     }
 
     /// For when the sender does not know which of them leads.
-    pub(crate) fn tell_leaders(&mut self, message: ToLeader) {
+    pub fn tell_leaders(&mut self, message: ToLeader) {
         for leader in self.membership.clone().with_role(Role::Leader) {
             self.send(leader, Message::Leader(message.clone()));
         }
@@ -137,7 +137,7 @@ impl Context {
     }
 
     /// Asks for another poll straight away.
-    pub(crate) fn wake_soon(&mut self) {
+    pub fn wake_soon(&mut self) {
         self.wake = self.now;
     }
 

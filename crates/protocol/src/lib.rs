@@ -39,11 +39,10 @@ pub mod membership;
 pub mod memory;
 pub mod note;
 pub mod placement;
-pub mod replica;
 pub mod settings;
 pub mod tenants;
-#[cfg(test)]
-mod testing;
+#[doc(hidden)]
+pub mod testing;
 pub mod time;
 pub mod wire;
 

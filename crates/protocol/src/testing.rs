@@ -1,4 +1,4 @@
-//! What the unit tests share.
+//! What the unit tests of the roles share, here and in the replica's crate.
 
 use std::sync::Arc;
 

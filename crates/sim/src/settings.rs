@@ -6,8 +6,8 @@
 
 use std::time::Duration;
 
-use gridlog_executor::{ReadLimits, Tuning};
 use gridlog_protocol::{ClusterSettings, Setting, Settings};
+use gridlog_replica::{ReadLimits, Tuning};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;

@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use gridlog_protocol::replica::Job;
+use gridlog_replica::Job;
 
 use crate::damage::Pristine;
 use crate::{node, samples};

@@ -7,8 +7,8 @@
 mod changes;
 mod watches;
 
+use crate::budget::Cost;
 pub(crate) use changes::Changes;
-use gridlog_protocol::replica::Cost;
 pub(crate) use watches::Watches;
 
 /// How much memory a replica gives to recorded changes, unless it is told otherwise.

@@ -1,7 +1,6 @@
 //! A lane's part in the read budget: it begins each round's accounts, and goes on with the reads
 //! that earlier rounds deferred.
 
-use gridlog_protocol::replica::{Budget, Charges, Cost, MAX_ROUNDS};
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::record::Record;
 use gridlog_protocol::{StateMachine, codec};
@@ -9,6 +8,7 @@ use gridlog_protocol::{StateMachine, codec};
 use super::Lane;
 use crate::Output;
 use crate::accounts::Phase;
+use crate::budget::{Budget, Charges, Cost, MAX_ROUNDS};
 use crate::deferred::{Chunk, DeferredReads, FlowId};
 use crate::waiting::WaitingReads;
 

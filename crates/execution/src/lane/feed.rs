@@ -3,11 +3,11 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use gridlog_protocol::replica::Cost;
 use gridlog_protocol::wire::feed::{Entry, Miss, PARTITION_MAP_BYTES, Page, Question, Scope};
 use gridlog_protocol::{PartitionId, Position, StateMachine, codec};
 
 use super::Lane;
+use crate::budget::Cost;
 use crate::feed::Changes;
 use crate::partition::Partition;
 

@@ -1,6 +1,5 @@
 //! A batch's records, taken to the sessions and the partitions.
 
-use gridlog_protocol::replica::Tenants;
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::value::{Batch, Command, Common, Placed};
 use gridlog_protocol::{
@@ -11,6 +10,7 @@ use super::Lane;
 use super::sessions::{FirstTerm, Requester};
 use super::upcoming::Upcoming;
 use crate::awaited::Record;
+use crate::budget::Tenants;
 use crate::bulk::is_bulk;
 use crate::held::{Arrival, Span};
 use crate::output::Sink;

@@ -9,7 +9,6 @@ mod shares;
 use std::collections::{BTreeSet, HashMap};
 
 use gridlog_protocol::log_format::REVIEWS_PER_SLOT;
-use gridlog_protocol::replica::SessionTable;
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::value::Command;
 use gridlog_protocol::{ClientId, Membership, NodeId, PartitionId, Principal, Seq};
@@ -17,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use self::shares::Shares;
 use crate::Hasher;
+use crate::measurement::SessionTable;
 
 /// What an entry of 16 bytes takes in a B-tree whose nodes are half full.
 const TREE_ENTRY_BYTES: usize = 40;

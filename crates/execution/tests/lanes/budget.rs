@@ -6,10 +6,10 @@ use std::io;
 use std::ops::Range;
 use std::time::Duration;
 
+use gridlog_execution::budget::{Budget, Congestion, Deferred};
 use gridlog_execution::{Output, ReadLimits};
 use gridlog_metadata::Namespace;
 use gridlog_metadata::api::{Op, partition_of};
-use gridlog_protocol::replica::{Budget, Congestion, Deferred};
 use gridlog_protocol::wire::feed::{Question, Scope};
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::receipt::Channel;

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use gridlog_execution::budget::{Budget, Deferred};
 use gridlog_execution::{CommonState, Lane, LaneConfig, Output};
-use gridlog_protocol::replica::{Budget, Deferred};
 use gridlog_protocol::wire::frontend::{Refusal, Response};
 use gridlog_protocol::wire::value::*;
 use gridlog_protocol::*;

@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use gridlog_protocol::disk::Record;
 use gridlog_protocol::grid::Standing;
-use gridlog_protocol::replica::Host;
 use gridlog_protocol::wire::frontend::{Admin, Request};
 use gridlog_protocol::wire::message::{Envelope, Message, ToAcceptor, ToLeader};
 use gridlog_protocol::{
     Context, Effect, Epoch, Membership, NodeId, Placement, Role, Settings, ShardId, Slot, Ticket,
     codec,
 };
+use gridlog_replica::Host;
 
 use crate::harness::{Cluster, Disk, GRID, MAJORITY, Sent, Shape, member};
 

@@ -2,10 +2,9 @@
 
 use std::collections::VecDeque;
 
-use gridlog_executor::{Inline, Setup};
 use gridlog_protocol::disk::{DiskEvent, DiskJob, Recovered};
-use gridlog_protocol::replica::{Event, Job};
 use gridlog_protocol::{NodeId, ShardId, Slot};
+use gridlog_replica::{Event, Inline, Job, Setup};
 use gridlog_storage::{Fs, MemFs, VoteLog, VoteLogOptions};
 use rand::Rng;
 

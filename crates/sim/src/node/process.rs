@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use gridlog_protocol::access::Credentials;
 use gridlog_protocol::disk::{DiskEvent, DiskJob};
-use gridlog_protocol::replica::{self, Host};
 use gridlog_protocol::tenants::price;
 use gridlog_protocol::wire::frontend::{MAX_REQUEST_FRAME_BYTES, Request, Response};
 use gridlog_protocol::wire::message::{Envelope, Message, ToReplica};
 use gridlog_protocol::{ConnId, Context, Effect, MachineId, NodeId, Role, Tag, Time, codec};
+use gridlog_replica::Host;
 use gridlog_storage::VoteLogError;
 use gridlog_transport::frame;
 use gridlog_transport::handshake::{Greeting, Identity, Reply};
@@ -51,7 +51,7 @@ impl From<io::Error> for Exit {
 enum Input {
     Packet(Packet),
     Disk(DiskEvent),
-    Replica(Box<replica::Event>),
+    Replica(Box<gridlog_replica::Event>),
 }
 
 pub struct Process {

@@ -16,7 +16,6 @@ use std::time::Duration;
 
 use gridlog_protocol::disk::DiskJob;
 use gridlog_protocol::grid::Standing;
-use gridlog_protocol::replica::{Event, Host, Saved};
 use gridlog_protocol::wire::message::{Envelope, MAX_MESSAGE_BYTES, Message};
 use gridlog_protocol::wire::status::AcceptorStatus;
 use gridlog_protocol::wire::value::Value;
@@ -25,6 +24,7 @@ use gridlog_protocol::{
     Ballot, Context, Effect, LogId, Membership, NodeId, Note, Role, Settings, Slot, Tag, Time,
     codec,
 };
+use gridlog_replica::{Event, Host, Saved};
 
 pub use self::clients::{Client, Reply};
 pub use self::disk::Disk;

@@ -1,12 +1,12 @@
 //! What the replicas run: one register. A write sets it, and is answered with its own bytes.
 
-use gridlog_protocol::replica::{Event, Job, Loaded, Outcome, Round};
 use gridlog_protocol::wire::catch_up::Answer;
 use gridlog_protocol::wire::frontend::Response;
 use gridlog_protocol::wire::message::Replies;
 use gridlog_protocol::wire::record::Record;
 use gridlog_protocol::wire::value::{Placed, Query, ReplyTo, Value};
 use gridlog_protocol::{LogId, NodeId, Slot, codec};
+use gridlog_replica::{Event, Job, Loaded, Outcome, Round};
 
 #[derive(Default)]
 pub struct Register {

@@ -1,0 +1,42 @@
+//! What the lanes report of the memory that they hold.
+
+use gridlog_protocol::client_memory::{self, Holdings};
+use gridlog_protocol::memory::{ShardMemory, Usage};
+
+/// The size of the state at the end of a round.
+#[derive(Clone, Debug)]
+pub struct Measurement {
+    pub log_ms: u64,
+    pub usage: Usage,
+    pub clients: Box<ClientMemory>,
+    /// What the log had said of this shard's memory by then.
+    pub logged: ShardMemory,
+}
+
+/// What some lanes hold for clients.
+#[derive(Clone, Debug, Default)]
+pub struct ClientMemory {
+    pub lanes: usize,
+    pub holdings: Holdings,
+    pub sessions: SessionTable,
+}
+
+impl ClientMemory {
+    /// Adds the part of other lanes of the same replica.
+    pub fn add(&mut self, other: ClientMemory) {
+        self.lanes += other.lanes;
+        self.holdings = client_memory::add_up(self.holdings.drain(..).chain(other.holdings));
+    }
+}
+
+/// The state of the session table, which is the same on every lane.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SessionTable {
+    pub open: u32,
+    /// The least that any replica has room for, which is the limit in force.
+    pub capacity: u32,
+    /// What the log says that this replica has room for, if it knows of this replica.
+    pub own_capacity: Option<u32>,
+    /// How many opens have been refused since the log began.
+    pub refused: u64,
+}

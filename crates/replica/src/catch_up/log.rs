@@ -1,0 +1,92 @@
+//! Reading a peer's journal several pages at a time. One page a round trip is no faster than a
+//! busy shard's log grows.
+//!
+//! Nobody knows where a page will end until it has been read. So each question names a stretch of
+//! slots that should fill half of one, judging by the last.
+
+use std::collections::VecDeque;
+
+use gridlog_protocol::wire::catch_up::Question;
+use gridlog_protocol::wire::value::Value;
+use gridlog_protocol::{Context, Slot};
+
+use super::download::Asker;
+
+/// How many stretches may be between the peer's disk and the lanes.
+const WINDOW: usize = 16;
+const STRETCH_BYTES: usize = 512 << 10;
+/// Slots of an idle log are tiny, and say nothing of those that follow.
+const MOST_SLOTS: usize = 1024;
+
+pub(crate) struct Recital {
+    /// In order, and with no gaps.
+    stretches: VecDeque<Stretch>,
+    /// Where the next stretch begins, and how long it should be.
+    after: Slot,
+    slots: u64,
+}
+
+struct Stretch {
+    after: Slot,
+    through: Slot,
+    page: Option<Page>,
+}
+
+/// The slots that follow `after`.
+pub(crate) struct Page {
+    pub after: Slot,
+    pub values: Vec<Value>,
+    /// The peer has the next one too.
+    pub more: bool,
+}
+
+impl Page {
+    pub fn last(&self) -> Slot {
+        self.after.plus(self.values.len() as u64)
+    }
+
+    /// How many slots like these make a stretch.
+    fn slots_per_stretch(&self) -> u64 {
+        let bytes: usize = self.values.iter().map(Value::size_bytes).sum();
+        (self.values.len() * STRETCH_BYTES / bytes.max(1)).clamp(1, MOST_SLOTS) as u64
+    }
+}
+
+impl Recital {
+    pub fn following(first: &Page) -> Recital {
+        let (after, slots) = (first.last(), first.slots_per_stretch());
+        Recital { stretches: VecDeque::new(), after, slots }
+    }
+
+    pub fn fill_window(&mut self, asker: &mut Asker, cx: &mut Context) {
+        while self.stretches.len() < WINDOW {
+            let (after, through) = (self.after, self.after.plus(self.slots));
+            asker.ask(Question::Between { after, through }, cx);
+            self.stretches.push_back(Stretch { after, through, page: None });
+            self.after = through;
+        }
+    }
+
+    pub fn on_page(&mut self, page: Page) {
+        if !page.values.is_empty() {
+            self.slots = page.slots_per_stretch();
+        }
+        if let Some(stretch) = self.stretches.iter_mut().find(|it| it.after == page.after) {
+            stretch.page = Some(page);
+        }
+    }
+
+    /// The next page, if it has come. The rest of a stretch that did not fit is asked for only now,
+    /// so that no stretch ever holds more than a page.
+    pub fn pop(&mut self, asker: &mut Asker, cx: &mut Context) -> Option<Page> {
+        let first = self.stretches.front_mut()?;
+        let page = first.page.take()?;
+        if page.more && page.last() < first.through {
+            first.after = page.last();
+            asker.ask(Question::Between { after: first.after, through: first.through }, cx);
+        } else {
+            self.stretches.pop_front();
+        }
+        Some(page)
+    }
+}

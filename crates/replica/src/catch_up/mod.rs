@@ -1,0 +1,245 @@
+//! Catching up from a peer, once the acceptors have trimmed the next slot, or as a shortcut when
+//! much is missing: they would have to read every shard's slices, on the thread that writes votes.
+//!
+//! If the peer's journal reaches back far enough, its slots stand in for the log. Otherwise a
+//! replica that has no other way first copies the peer's checkpoint and loads that. Any attempt may
+//! be dropped at any point: the disk stays loadable, and the next keeps the files that have arrived.
+
+mod download;
+mod log;
+pub(crate) mod source;
+
+use gridlog_protocol::wire::catch_up::{Answer, FileInfo, Question};
+use gridlog_protocol::wire::message::{Message, ToReplica};
+use gridlog_protocol::{Context, NodeId, Note, Ticket};
+
+use self::download::{Asker, Download};
+use self::log::{Page, Recital};
+use super::job::{Job, Unstored};
+use crate::role::{JobContext, Replica, State};
+
+/// After any attempt, the acceptors have this long to supply the few slots that the peer had yet
+/// to save. Another recital would only leave a new gap.
+const SHORTCUT_PAUSE_IN_PATIENCES: u32 = 50;
+
+/// One attempt, with one peer.
+pub(crate) struct Rescue {
+    id: Ticket,
+    asker: Asker,
+    stage: Stage,
+}
+
+enum Stage {
+    /// Nothing has come from the peer yet.
+    Asking,
+    /// Reading its journal.
+    Reciting(Recital),
+    /// The disk is working out which of its files are needed.
+    Planning {
+        chunk_bytes: u32,
+    },
+    Copying(Download),
+}
+
+impl Rescue {
+    pub fn peer(&self) -> NodeId {
+        self.asker.peer
+    }
+
+    /// Whether the peer is delivering, so that there is no point in asking the acceptors.
+    pub fn is_under_way(&self) -> bool {
+        !matches!(self.stage, Stage::Asking)
+    }
+
+    pub fn describe(&self, is_stranded: bool, cx: &Context) -> String {
+        let peer = cx.membership.name_of(self.peer());
+        match &self.stage {
+            Stage::Asking if is_stranded => {
+                format!("the log is trimmed past this replica; asking {peer} for help")
+            }
+            Stage::Asking => format!("far behind the log; asking {peer} for help"),
+            Stage::Reciting(_) => format!("catching up from the journal of {peer}"),
+            Stage::Planning { .. } => format!("copying the checkpoint of {peer}"),
+            Stage::Copying(download) => {
+                let mebibytes = download.bytes_left().div_ceil(1 << 20);
+                format!("copying the checkpoint of {peer}: {mebibytes} MiB to go")
+            }
+        }
+    }
+}
+
+impl Replica {
+    pub(crate) fn poll_rescue(&mut self, cx: &mut JobContext) {
+        if self.rescue.is_none() && self.wants_help(cx) && cx.due(self.next_rescue) {
+            self.rescue = self.donor(cx).map(|peer| Rescue {
+                id: cx.ticket(),
+                asker: Asker::new(peer),
+                stage: Stage::Asking,
+            });
+        }
+        let Some(Rescue { asker, stage, .. }) = &mut self.rescue else { return };
+        self.next_shortcut = cx.now + cx.settings.patience * SHORTCUT_PAUSE_IN_PATIENCES;
+        match stage {
+            Stage::Asking if !self.learner.is_trimmed_past() && !self.learner.is_far_behind() => {
+                return self.rescue = None;
+            }
+            Stage::Reciting(recital) => recital.fill_window(asker, cx),
+            Stage::Asking => {
+                if !asker.is_waiting() {
+                    asker.ask(Question::After(self.learner.delivered()), cx);
+                }
+            }
+            Stage::Planning { .. } => {}
+            Stage::Copying(download) if download.is_done() => {
+                cx.note(Note::Rebuilds);
+                let source = asker.peer;
+                return self.load(Some(source), cx);
+            }
+            Stage::Copying(download) => download.fill_window(asker, cx),
+        }
+        if !asker.poll(cx) {
+            self.give_up_on_donor(cx);
+        }
+    }
+
+    fn wants_help(&self, cx: &Context) -> bool {
+        let wants_shortcut = self.learner.is_far_behind()
+            && !self.learner.has_next()
+            && matches!(self.state, State::Loaded)
+            && cx.now >= self.next_shortcut;
+        (self.learner.is_trimmed_past() || wants_shortcut)
+            && !cx.membership.placement.is_vacant(self.shard)
+    }
+
+    /// Asks the peer whose checkpoint is being loaded to keep the journal that follows it.
+    pub(crate) fn keep_source(&mut self, source: NodeId, cx: &mut Context) {
+        if cx.every(&mut self.next_reminder, self::source::hold_renewal_period(cx)) {
+            cx.send(source, Message::Replica(ToReplica::StillCopying));
+        }
+    }
+
+    pub(crate) fn on_answer(&mut self, ticket: Ticket, answer: Answer, cx: &mut JobContext) {
+        let Some(rescue) = &mut self.rescue else { return };
+        let Some(question) = rescue.asker.settle(ticket, cx) else { return };
+        match (question, answer, &mut rescue.stage) {
+            (Question::After(after), Answer::Slots { values, more }, _) => {
+                let page = Page { after, values, more };
+                rescue.stage = Stage::Reciting(Recital::following(&page));
+                self.on_recited(page, cx);
+            }
+            (Question::Between { after, .. }, answer, Stage::Reciting(recital)) => {
+                // The peer's journal may end anywhere in the window, and what is before that is good.
+                recital.on_page(match answer {
+                    Answer::Slots { values, more } => Page { after, values, more },
+                    _ => Page { after, values: Vec::new(), more: false },
+                });
+            }
+            (Question::After(slot), ..) if slot != self.learner.delivered() => self.rescue = None,
+            // No shortcut is worth giving up the state for.
+            (_, Answer::Files { .. }, _) if !self.learner.is_trimmed_past() => self.rescue = None,
+            (Question::After(_), Answer::Files { files, chunk_bytes, placed_at }, _) => {
+                // The disk may be changed only once the lanes are idle. The question is repeated.
+                if self.progress.is_idle() && self.recited.is_empty() {
+                    rescue.stage = Stage::Planning { chunk_bytes };
+                    let attempt = rescue.id;
+                    self.on_offer(Job::Plan { attempt, files, placed_at }, cx);
+                }
+            }
+            (_, Answer::Chunk(bytes), Stage::Copying(download)) => {
+                download.on_chunk(ticket, bytes, cx);
+            }
+            (_, Answer::Replaced, _) => {
+                cx.note(Note::CopiesRestarted);
+                self.rescue = None;
+            }
+            _ => self.give_up_on_donor(cx),
+        }
+    }
+
+    /// Takes a page only when the lanes have had the last, so that the window bounds what waits.
+    pub(crate) fn turn_page(&mut self, cx: &mut JobContext) {
+        while self.recited.is_empty()
+            && let Some(Rescue { asker, stage: Stage::Reciting(recital), .. }) = &mut self.rescue
+            && let Some(page) = recital.pop(asker, cx)
+        {
+            self.on_recited(page, cx);
+        }
+    }
+
+    /// The acceptors may have supplied some of the page meanwhile.
+    fn on_recited(&mut self, Page { after, values, more }: Page, cx: &mut JobContext) {
+        if !matches!(self.state, State::Loaded) {
+            return self.load(None, cx);
+        }
+        let delivered = self.learner.delivered();
+        let slots = (1..).map(|step| after.plus(step)).zip(values);
+        for (slot, value) in slots.filter(|&(slot, _)| slot > delivered) {
+            cx.note(Note::SlotsRecited);
+            self.epoch = value.membership().map_or(self.epoch, |membership| membership.epoch);
+            self.recited.push_back((slot, value));
+        }
+        if let Some(&(last, _)) = self.recited.back() {
+            self.restart_learner(last);
+        }
+        if !more {
+            self.rescue = None;
+        }
+    }
+
+    fn on_offer(&mut self, plan: Job, cx: &mut JobContext) {
+        if matches!(self.state, State::Damaged(_)) {
+            cx.assign(Job::WipeImages);
+        }
+        self.state = State::Overtaken;
+        cx.assign(plan);
+    }
+
+    pub(crate) fn on_planned(&mut self, attempt: Ticket, files: Vec<FileInfo>) {
+        if let Some(rescue) = self.rescue.as_mut().filter(|rescue| rescue.id == attempt)
+            && let Stage::Planning { chunk_bytes } = rescue.stage
+        {
+            rescue.stage = Stage::Copying(Download::new(attempt, files, chunk_bytes));
+        }
+    }
+
+    pub(crate) fn on_stored(
+        &mut self,
+        attempt: Ticket,
+        result: Result<(), Unstored>,
+        cx: &mut JobContext,
+    ) {
+        let Some(rescue) = self.rescue.as_mut().filter(|rescue| rescue.id == attempt) else {
+            return;
+        };
+        match (result, &mut rescue.stage) {
+            (Ok(()), Stage::Copying(download)) => download.on_stored(),
+            (Ok(()), _) => {}
+            (Err(Unstored::Spoiled), _) => {
+                tracing::warn!(peer = %rescue.peer(), "a peer's checkpoint file is damaged");
+                rescue.asker.ask(Question::Spoiled, cx);
+                self.give_up_on_donor(cx);
+            }
+            (Err(Unstored::DiskFull), _) => {
+                // What is here is older than the trimmed log, so no promise rests on it.
+                tracing::warn!("no room for a peer's checkpoint; emptying the disk to try again");
+                self.wipe(cx);
+                self.rescue = None;
+                self.next_rescue = cx.now + cx.settings.patience * 10;
+                cx.due(self.next_rescue);
+            }
+        }
+    }
+
+    pub(crate) fn give_up_on_donor(&mut self, cx: &mut Context) {
+        self.rescue = None;
+        self.donors_tried += 1;
+        self.next_rescue = cx.now + cx.patience();
+        cx.due(self.next_rescue);
+    }
+
+    fn donor(&self, cx: &Context) -> Option<NodeId> {
+        let peers = crate::role::peers(self.shard, cx);
+        let turn = (cx.me.0 as usize + self.donors_tried).checked_rem(peers.len())?;
+        Some(peers[turn])
+    }
+}

@@ -1,0 +1,119 @@
+//! Serving a peer that the log has left behind, or an operator who is taking a backup.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use gridlog_protocol::wire::catch_up::{Answer, Question};
+use gridlog_protocol::wire::frontend::Response;
+use gridlog_protocol::wire::message::{Message, ToReplica};
+use gridlog_protocol::{ConnId, Context, LogId, NodeId, Tag, Ticket, Time};
+
+use crate::job::{Hold, Job};
+use crate::role::JobContext;
+
+/// Questions beyond this many are dropped, and will be asked again.
+const MAX_UNANSWERED: usize = 64;
+/// A peer that has been silent for this long has no more need of anything.
+const HOLD_IN_PATIENCES: u32 = 30;
+const RENEWALS_PER_HOLD: u32 = 10;
+
+/// How often a peer must renew its hold. This is a fraction of the hold's length, and not of the
+/// adaptive timeout, which on a slow network could grow longer than the hold.
+pub(crate) fn hold_renewal_period(cx: &Context) -> Duration {
+    cx.settings.patience * HOLD_IN_PATIENCES / RENEWALS_PER_HOLD
+}
+
+#[derive(Default)]
+pub(crate) struct Lender {
+    unanswered: usize,
+    /// Questions that this node has put to its own disk, and for whom.
+    orders: BTreeMap<Ticket, (ConnId, Tag)>,
+    /// Until when the journal is kept for peers, and the images too.
+    journal_until: Option<Time>,
+    images_until: Option<Time>,
+}
+
+impl Lender {
+    pub fn on_question(
+        &mut self,
+        to: NodeId,
+        ticket: Ticket,
+        question: Question,
+        cx: &mut JobContext,
+    ) {
+        match question {
+            Question::Checkpoint | Question::Chunk { .. } => self.hold(Hold::Everything, cx),
+            _ => self.hold(Hold::Journal, cx),
+        }
+        if self.unanswered < MAX_UNANSWERED {
+            self.unanswered += 1;
+            cx.assign(Job::Answer { to, ticket, question });
+        }
+    }
+
+    /// `question` is `None` if the replica is in no state to answer.
+    pub fn on_order(
+        &mut self,
+        from: (ConnId, Tag),
+        question: Option<Question>,
+        cx: &mut JobContext,
+    ) {
+        let Some(question) = question.filter(|_| self.unanswered < MAX_UNANSWERED) else {
+            return cx.answer(from.0, &Response::Lent { tag: from.1, answer: Answer::Unable });
+        };
+        let ticket = cx.ticket();
+        self.orders.insert(ticket, from);
+        self.on_question(cx.me, ticket, question, cx);
+    }
+
+    pub fn on_answered(
+        &mut self,
+        to: NodeId,
+        ticket: Ticket,
+        answer: Answer,
+        log: Option<LogId>,
+        cx: &mut JobContext,
+    ) {
+        self.unanswered -= 1;
+        if matches!(answer, Answer::Files { .. }) {
+            self.hold(Hold::Everything, cx);
+        }
+        if to == cx.me
+            && let Some((conn, tag)) = self.orders.remove(&ticket)
+        {
+            return cx.answer(conn, &Response::Lent { tag, answer });
+        }
+        cx.send(to, Message::Replica(ToReplica::Answer { ticket, answer, log }));
+    }
+
+    pub fn hold(&mut self, what: Hold, cx: &mut JobContext) {
+        let before = self.held();
+        self.journal_until = Some(cx.now + cx.settings.patience * HOLD_IN_PATIENCES);
+        if what == Hold::Everything {
+            self.images_until = self.journal_until;
+        }
+        self.tell_disk(before, cx);
+    }
+
+    pub fn poll(&mut self, cx: &mut JobContext) {
+        let before = self.held();
+        for until in [&mut self.journal_until, &mut self.images_until] {
+            until.take_if(|until| cx.due(*until));
+        }
+        self.tell_disk(before, cx);
+    }
+
+    fn held(&self) -> Hold {
+        match (self.journal_until, self.images_until) {
+            (_, Some(_)) => Hold::Everything,
+            (Some(_), None) => Hold::Journal,
+            (None, None) => Hold::Nothing,
+        }
+    }
+
+    fn tell_disk(&self, before: Hold, cx: &mut JobContext) {
+        if self.held() != before {
+            cx.assign(Job::Hold(self.held()));
+        }
+    }
+}

@@ -1,0 +1,270 @@
+//! Writes applied slots to the journal, and answers peers from the disk.
+//!
+//! The lanes never wait for it. When the disk is too slow or too full, slots are left out: the
+//! durable slot then stays before the gap, until a compaction has moved the base past it.
+
+use std::io;
+use std::sync::atomic::Ordering::Relaxed;
+
+use gridlog_protocol::Slot;
+use gridlog_protocol::wire::catch_up::{Answer, Question};
+use gridlog_protocol::wire::status::Mark;
+use gridlog_protocol::wire::value::Value;
+use gridlog_storage::Fs;
+use gridlog_storage::checkpoint::{Files, Journal, Pace, Page, is_damage, state_hash};
+
+use super::copy_guard::CopyGuard;
+use crate::Tuning;
+use crate::job::{Hold, Saved};
+use crate::sync::Mutex;
+use crate::sync::atomic::{AtomicBool, AtomicU64};
+
+/// One thread replays a byte of commands in about the time that four load this many bytes of images.
+const IMAGE_BYTES_PER_REPLAY_BYTE: u64 = 6;
+/// Whoever else syncs on this disk waits while blocks are freed.
+const SAVES_TO_FREE_A_SEGMENT: u64 = 32;
+
+pub(crate) struct Scribe<F: Fs> {
+    pub fs: F,
+    pub files: Files<F>,
+    pub tuning: Tuning,
+    pub copy_guard: CopyGuard,
+    pub hold: Mutex<Hold>,
+    /// Something on the disk has been found damaged, so the next compaction rewrites it all.
+    pub spoiled: AtomicBool,
+    /// No earlier than the last change of placement that the files reflect.
+    pub placed_at: AtomicU64,
+    /// As of the last save.
+    lapsed: AtomicBool,
+    compactions: AtomicU64,
+    backlog: Mutex<Backlog>,
+    /// `None` while the disk and the lanes do not belong together.
+    open: Mutex<Option<Open<F>>>,
+}
+
+#[derive(Default)]
+struct Backlog {
+    slots: Vec<(Slot, Value)>,
+    bytes: usize,
+    /// The last slot applied, whether or not there was room for it here.
+    through: Slot,
+    /// The latest state hash that was taken in those slots.
+    hash: Option<Mark>,
+}
+
+struct Open<F: Fs> {
+    journal: Journal<F>,
+    /// Every slot up to here has been written or left out.
+    through: Slot,
+}
+
+/// How much a compaction is needed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Need {
+    None,
+    Due,
+    /// Even if a peer is copying.
+    Urgent,
+}
+
+impl<F: Fs> Scribe<F> {
+    pub fn new(fs: F, tuning: Tuning) -> Self {
+        Scribe {
+            files: Files::new(fs.clone()),
+            fs,
+            tuning,
+            copy_guard: CopyGuard::new(&tuning),
+            hold: Mutex::new(Hold::Nothing),
+            spoiled: AtomicBool::new(false),
+            placed_at: AtomicU64::new(0),
+            lapsed: AtomicBool::new(false),
+            compactions: AtomicU64::new(0),
+            backlog: Mutex::default(),
+            open: Mutex::new(None),
+        }
+    }
+
+    pub fn open(&self, journal: Journal<F>) {
+        *self.open.lock() = Some(Open { through: journal.durable(), journal });
+    }
+
+    pub fn close(&self) {
+        *self.open.lock() = None;
+        *self.backlog.lock() = Backlog::default();
+    }
+
+    /// Takes slots that have been applied, and the state hashes that were taken in them. It does
+    /// not touch the disk.
+    pub fn offer(&self, slots: &[(Slot, Value)], hashes: &[Mark]) {
+        let Some(&(last, _)) = slots.last() else { return };
+        let mut backlog = self.backlog.lock();
+        backlog.through = last;
+        backlog.hash = hashes.last().copied().or(backlog.hash);
+        if backlog.bytes < self.tuning.backlog_bytes {
+            backlog.bytes += slots.iter().map(|(_, value)| value.size_bytes()).sum::<usize>();
+            backlog.slots.extend_from_slice(slots);
+        }
+    }
+
+    pub fn backlog_bytes(&self) -> usize {
+        self.backlog.lock().bytes
+    }
+
+    /// Writes and syncs what has been offered.
+    pub fn save(&self) -> io::Result<Option<Saved>> {
+        let Some(open) = &mut *self.open.lock() else { return Ok(None) };
+        let backlog = std::mem::take(&mut *self.backlog.lock());
+        self.make_room(&mut open.journal, backlog.bytes as u64)?;
+        if !backlog.slots.is_empty() && self.room_bytes()? >= backlog.bytes as u64 {
+            open.journal.append(&backlog.slots)?;
+        }
+        open.through = open.through.max(backlog.through);
+        let (durable, compactions) = (open.journal.durable(), self.compactions.load(Relaxed));
+        if let Some(hash) = backlog.hash.filter(|hash| hash.slot <= durable) {
+            state_hash::record(&self.fs, hash)?;
+        }
+        let lapsed = durable < open.through;
+        self.lapsed.store(lapsed, Relaxed);
+        Ok(Some(Saved { durable, base: open.journal.base(), lapsed, compactions }))
+    }
+
+    /// Spent segments go before their room could make the disk seem to be filling. There may be
+    /// gigabytes of them, so they begin to go early, and a little at a time.
+    fn make_room(&self, journal: &mut Journal<F>, coming_bytes: u64) -> io::Result<()> {
+        self.keep_for_peers(journal)?;
+        let wanted = 2 * (journal.bytes() + journal.spent_bytes() + coming_bytes);
+        let room = self.room_bytes()?;
+        let has_plenty = room > wanted + self.image_bytes();
+        journal.set_recycling(has_plenty);
+        if has_plenty {
+            return Ok(());
+        }
+        let step = self.tuning.segment_bytes.div_ceil(SAVES_TO_FREE_A_SEGMENT);
+        journal.free_spent(step.max(wanted.saturating_sub(room)))
+    }
+
+    /// A peer that has to wait longer than the disk allows must copy the images instead.
+    fn keep_for_peers(&self, journal: &mut Journal<F>) -> io::Result<()> {
+        let is_held = *self.hold.lock() != Hold::Nothing;
+        journal.set_keeping_past(is_held && journal.readable_bytes() <= self.room_bytes()?);
+        Ok(())
+    }
+
+    pub fn are_images_held(&self) -> bool {
+        *self.hold.lock() == Hold::Everything
+    }
+
+    /// Whether every file may keep a spare, with plenty left for the journal.
+    pub fn has_room_for_spares(&self) -> io::Result<bool> {
+        let journal = self.journal_bytes().max(self.tuning.journal_floor_bytes);
+        let images = self.image_bytes();
+        Ok(self.room_bytes()? + self.files.spare_bytes() > 2 * images + 2 * journal.max(images))
+    }
+
+    /// How much the journal may still take, without leaving a compaction too little to finish.
+    pub fn room_bytes(&self) -> io::Result<u64> {
+        let largest = self.files.list().iter().map(|file| file.bytes).max().unwrap_or(0);
+        let wanted = largest.saturating_sub(self.files.surplus_bytes()) + self.tuning.reserve_bytes;
+        Ok(self.fs.free_bytes()?.saturating_sub(wanted))
+    }
+
+    /// Only a compaction saves the partitions that came at `reshuffled_at`, or frees those that went.
+    /// `replay_bytes` is what the busiest thread of a restart would have to replay.
+    pub fn need(&self, reshuffled_at: Slot, replay_bytes: u64) -> io::Result<Need> {
+        let (lapsed, journal) = match &*self.open.lock() {
+            Some(open) => (open.journal.durable() < open.through, open.journal.bytes()),
+            None => return Ok(Need::None),
+        };
+        let images = self.image_bytes();
+        let (room, held) = (self.room_bytes()?, self.are_images_held());
+        // Until a compaction ends, the images may grow by as much as the journal holds, and the
+        // journal goes on growing too.
+        let filling = |margin: u64| journal > self.tuning.segment_bytes && journal * margin > room;
+        let is_slow = journal >= images || replay_bytes >= images / IMAGE_BYTES_PER_REPLAY_BYTE;
+        let large = is_slow && journal >= self.tuning.journal_floor_bytes;
+        Ok(if lapsed || filling(1) {
+            Need::Urgent
+        } else if self.spoiled.load(Relaxed)
+            || !held && (large || filling(2) || self.base() < reshuffled_at)
+        {
+            Need::Due
+        } else {
+            Need::None
+        })
+    }
+
+    /// Whether a restart would have twice as much to replay as makes a compaction due. It takes an
+    /// import to get so far ahead.
+    pub fn is_overdue(&self, replay_bytes: u64) -> bool {
+        let due = self.image_bytes() / IMAGE_BYTES_PER_REPLAY_BYTE;
+        replay_bytes > 2 * due.max(self.tuning.journal_floor_bytes)
+    }
+
+    /// Whether slots have been left out of the journal, and no compaction has covered them yet.
+    pub fn has_lapsed(&self) -> bool {
+        self.lapsed.load(Relaxed)
+    }
+
+    pub fn journal_bytes(&self) -> u64 {
+        self.open.lock().as_ref().map_or(0, |open| open.journal.bytes())
+    }
+
+    pub fn image_bytes(&self) -> u64 {
+        self.files.list().iter().map(|file| file.bytes).sum()
+    }
+
+    pub fn base(&self) -> Slot {
+        self.open.lock().as_ref().map(|open| open.journal.base()).unwrap_or_default()
+    }
+
+    pub fn on_compacted(&self, base: Slot, pace: Pace) -> io::Result<()> {
+        self.compactions.fetch_add(1, Relaxed);
+        let remove = match &mut *self.open.lock() {
+            Some(Open { journal, .. }) => {
+                self.keep_for_peers(journal)?;
+                journal.advance_base(base)
+            }
+            None => return Ok(()),
+        };
+        remove(pace)
+    }
+
+    pub fn answer(&self, question: Question) -> io::Result<Answer> {
+        let Some(Open { journal, .. }) = &*self.open.lock() else { return Ok(Answer::Unable) };
+        let Tuning { page_bytes, chunk_bytes, .. } = self.tuning;
+        let checkpoint = || {
+            let files = self.files.list();
+            Answer::Files { files, chunk_bytes, placed_at: Slot(self.placed_at.load(Relaxed)) }
+        };
+        Ok(match question {
+            Question::Checkpoint => checkpoint(),
+            Question::After(slot) => match journal.read_after(slot, page_bytes) {
+                Ok(Some(Page { values, more })) => Answer::Slots { values, more },
+                Ok(None) if slot < journal.base() => checkpoint(),
+                Ok(None) => Answer::Unable,
+                Err(error) if is_damage(&error) => self.on_spoiled(),
+                Err(error) => return Err(error),
+            },
+            Question::Between { after, through } => {
+                match journal.read_between(after, through, page_bytes) {
+                    Ok(Some(Page { values, more })) => Answer::Slots { values, more },
+                    Ok(None) => Answer::Unable,
+                    Err(error) if is_damage(&error) => self.on_spoiled(),
+                    Err(error) => return Err(error),
+                }
+            }
+            Question::Chunk { file, offset } => match self.files.chunk(file, offset, chunk_bytes) {
+                Ok(chunk) => chunk.map_or(Answer::Replaced, |bytes| Answer::Chunk(bytes.into())),
+                Err(error) if error.kind() == io::ErrorKind::NotFound => self.on_spoiled(),
+                Err(error) => return Err(error),
+            },
+            Question::Spoiled => self.on_spoiled(),
+        })
+    }
+
+    fn on_spoiled(&self) -> Answer {
+        tracing::error!("the checkpoint on disk is damaged; writing it afresh from memory");
+        self.spoiled.store(true, Relaxed);
+        Answer::Unable
+    }
+}

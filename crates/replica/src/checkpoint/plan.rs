@@ -1,0 +1,183 @@
+//! Rewriting the images of what has changed, one file at a time, so that the journal can go.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io::{self, Write};
+use std::sync::atomic::Ordering::Relaxed;
+
+use gridlog_execution::CommonState;
+use gridlog_protocol::wire::catch_up::FileId;
+use gridlog_protocol::{PartitionId, Slot, StateMachine};
+use gridlog_storage::Fs;
+use gridlog_storage::checkpoint::{Pace, pack_of};
+
+use super::journal_writer::Scribe;
+use super::outgrown::write_outgrown;
+use crate::lanes::{Lanes, Survey};
+
+const LEAST_LEAD: u64 = 2;
+/// A compaction that needs more than this is not paced at all.
+const MOST_LEAD: u64 = 6;
+
+/// How fast a compaction should write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Haste {
+    /// At least this many times as fast as the journal grows.
+    Leading(u64),
+    Utmost,
+}
+
+pub(crate) struct Compaction {
+    /// The next base. Every image is cloned after it was, and so has all changes up to it.
+    common: CommonState,
+    all: Vec<PartitionId>,
+    /// What remains to be written, and how much memory that is. A file leaves only once it has
+    /// been, so a step can be retried.
+    files: VecDeque<(FileId, u64)>,
+    state_bytes: u64,
+    /// How much journal it was begun for.
+    journal_bytes: u64,
+    is_repair: bool,
+    /// A restart found it due already, and so has probably cut one short.
+    is_late: bool,
+}
+
+impl Compaction {
+    /// Covers what the survey found changed, and `also`.
+    pub fn plan<S: StateMachine, F: Fs>(
+        lanes: &Lanes<S>,
+        scribe: &Scribe<F>,
+        Survey { common, mut all, changed, state_bytes }: Survey,
+        also: Vec<PartitionId>,
+    ) -> Compaction {
+        scribe.placed_at.store(common.placed_at().0, Relaxed);
+        all.sort();
+        let mut files = BTreeMap::from([(FileId::Base, 0)]);
+        for partition in changed.into_iter().chain(also) {
+            let (own, bytes) = (FileId::Image(partition), lanes.image(partition).size_bytes());
+            let is_large =
+                scribe.files.get(own).is_some() || bytes >= scribe.tuning.large_partition_bytes;
+            *files.entry(if is_large { own } else { pack_of(partition) }).or_default() += bytes;
+        }
+        let journal_bytes = scribe.journal_bytes();
+        let files = in_order(files, scribe);
+        Compaction {
+            common,
+            all,
+            files,
+            state_bytes,
+            journal_bytes,
+            is_repair: false,
+            is_late: false,
+        }
+    }
+
+    /// Covers every file, since any may be damaged.
+    pub fn repair<S: StateMachine, F: Fs>(
+        lanes: &Lanes<S>,
+        scribe: &Scribe<F>,
+        survey: Survey,
+    ) -> Compaction {
+        let compaction = Compaction::plan(
+            lanes,
+            scribe,
+            Survey { changed: survey.all.clone(), ..survey },
+            Vec::new(),
+        );
+        // A pack that all its partitions have outgrown is still read, and so must be sound.
+        let mut files: BTreeMap<_, _> = compaction.files.iter().copied().collect();
+        for file in scribe.files.list() {
+            files.entry(file.id).or_insert(file.bytes);
+        }
+        Compaction { files: in_order(files, scribe), is_repair: true, ..compaction }
+    }
+
+    pub fn late(self, is_late: bool) -> Compaction {
+        Compaction { is_late, ..self }
+    }
+
+    pub fn is_repair(&self) -> bool {
+        self.is_repair
+    }
+
+    pub fn haste<F: Fs>(&self, scribe: &Scribe<F>) -> io::Result<Haste> {
+        // Until a page has been written, a change to it makes a copy. So the longer a partition
+        // takes to write, the nearer it comes to taking its memory twice.
+        let next = self.files.front().map_or(0, |&(_, bytes)| bytes);
+        let is_bulky = next > self.state_bytes / 8;
+        let could_pass_limit =
+            is_bulky && self.state_bytes + next > scribe.tuning.state_limit_bytes;
+        // The acceptors keep the whole log until what has been moved here is saved.
+        if could_pass_limit || scribe.base() < self.common.gained_at() {
+            return Ok(Haste::Utmost);
+        }
+        // It should be over when the next is about half due, and before the journal is out of room.
+        let in_time = 2 * scribe.image_bytes() / self.journal_bytes.max(1);
+        let in_time = if self.is_late { MOST_LEAD } else { in_time };
+        let remaining: u64 = self.files.iter().map(|&(_, bytes)| bytes).sum();
+        let room = scribe.room_bytes()?.max(1);
+        // The journal that grows meanwhile stays until the next one ends, so it may take only half.
+        let in_half = (self.state_bytes * 7 / 2).div_ceil(room + scribe.journal_bytes());
+        let in_room = in_half.max((remaining * 3 / 2).div_ceil(room));
+        Ok(match in_time.clamp(LEAST_LEAD, MOST_LEAD).max(in_room) {
+            lead if lead > MOST_LEAD => Haste::Utmost,
+            lead => Haste::Leading(lead),
+        })
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.files.is_empty()
+    }
+
+    /// Writes the next file.
+    pub fn step<S: StateMachine, F: Fs>(
+        &mut self,
+        lanes: &Lanes<S>,
+        scribe: &Scribe<F>,
+        pace: Pace,
+    ) -> io::Result<()> {
+        let Some(&(id, bytes)) = self.files.front() else { return Ok(()) };
+        let files = &scribe.files;
+        let _armed = scribe.copy_guard.arm(bytes, self.state_bytes);
+        match id {
+            FileId::Image(only) => files.write(id, pace, |to| write_images(lanes, [only], to))?,
+            FileId::Pack(_) => {
+                let in_range = self.all.iter().copied().filter(|&it| pack_of(it) == id);
+                let (members, outgrown): (Vec<_>, Vec<_>) =
+                    in_range.partition(|&it| files.get(FileId::Image(it)).is_none());
+                files.write(id, pace, |to| {
+                    write_outgrown(&outgrown, to)?;
+                    write_images(lanes, members, to)
+                })?;
+            }
+            FileId::Base => {
+                files.write_base(self.common.slot(), &self.common, pace)?;
+                tracing::debug!(base = %self.common.slot(), "compacted");
+                scribe.on_compacted(self.common.slot(), pace)?;
+            }
+        }
+        self.files.pop_front();
+        Ok(())
+    }
+}
+
+/// The oldest images go first, so that a compaction which a restart cut short is taken up where it
+/// stopped. Packs still follow all images, and the base all packs.
+fn in_order<F: Fs>(files: BTreeMap<FileId, u64>, scribe: &Scribe<F>) -> VecDeque<(FileId, u64)> {
+    let mut files = Vec::from_iter(files);
+    let images = files.partition_point(|(id, _)| matches!(id, FileId::Image(_)));
+    files[..images].sort_by_cached_key(|&(id, _)| scribe.files.get(id).map(|file| file.slot));
+    files.into()
+}
+
+/// Holds one clone at a time, which bounds the memory that copying on write can take.
+fn write_images<S: StateMachine>(
+    lanes: &Lanes<S>,
+    partitions: impl IntoIterator<Item = PartitionId>,
+    to: &mut dyn Write,
+) -> io::Result<Slot> {
+    partitions.into_iter().try_fold(Slot::default(), |latest, partition| {
+        let image = lanes.image(partition);
+        let slot = latest.max(image.slot());
+        image.write_to(to).map(|()| slot)
+    })
+}

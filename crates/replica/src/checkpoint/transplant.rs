@@ -1,0 +1,146 @@
+//! Moves the state of one cluster's shards into the checkpoints of another's, with neither running.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, Write};
+use std::sync::Arc;
+use std::thread;
+
+use gridlog_execution::{CommonState, Image};
+use gridlog_protocol::wire::catch_up::{FileId, FileInfo};
+use gridlog_protocol::wire::value::Value;
+use gridlog_protocol::{Membership, ShardId, Slot, StateMachine};
+use gridlog_storage::checkpoint::{Files, Incoming, pack_of};
+use gridlog_storage::fs::Reader;
+use gridlog_storage::{File, Fs};
+use serde::de::DeserializeOwned;
+
+use super::checkpointer::Keeper;
+use super::outgrown::write_outgrown;
+use crate::job::{Event, Job};
+use crate::{Setup, Tuning};
+
+/// An old shard: give it a checkpoint's files, load them, and replay the slots that follow.
+pub struct Donor<S, F: Fs> {
+    shard: ShardId,
+    keeper: Keeper<S, F>,
+    incoming: Incoming<F>,
+}
+
+impl<S: StateMachine, F: Fs> Donor<S, F> {
+    /// `scratch` must be empty.
+    pub fn new(scratch: F, setup: &Setup, files: Vec<FileInfo>) -> Self {
+        let keeper = Keeper::new(scratch, setup, true);
+        Donor { shard: setup.shard, incoming: keeper.scribe.files.expect(files), keeper }
+    }
+
+    /// Takes the next bytes of the files, in the order of their IDs.
+    pub fn receive(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.keeper.scribe.files.receive(&mut self.incoming, bytes)
+    }
+
+    /// Rewrites the common state among the files, which an earlier release encoded as `Old`. If
+    /// there is none, the replay begins from `genesis`.
+    pub fn upgrade_base<Old: DeserializeOwned>(
+        &mut self,
+        genesis: CommonState,
+        upgrade: impl FnOnce(Old) -> CommonState,
+    ) -> io::Result<()> {
+        let files = &self.keeper.scribe.files;
+        let common = files.read_base(&files.scan()?)?.map_or(genesis, upgrade);
+        files.write_base(common.slot(), &common, &mut |_| Ok(()))
+    }
+
+    pub fn load(&mut self) -> io::Result<()> {
+        match self.keeper.run(Job::Load)? {
+            Some(Event::Damaged(why)) => Err(io::Error::new(io::ErrorKind::InvalidData, why)),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn replay(&mut self, values: Vec<Value>) {
+        let (lanes, last) = (&self.keeper.lanes, self.common().slot());
+        let slots: &Vec<_> = &(1..).map(|step| last.plus(step)).zip(values).collect();
+        thread::scope(|scope| {
+            (0..lanes.count()).for_each(|lane| _ = scope.spawn(move || lanes.replay(lane, slots)));
+        });
+    }
+
+    pub fn common(&self) -> CommonState {
+        self.keeper.lanes.common()
+    }
+
+    /// The partitions that the shard holds now, unless some were moved to it and are not here.
+    pub fn images(&self) -> Option<impl Iterator<Item = Image<S>> + '_> {
+        let lanes = self.keeper.lanes.lock_all();
+        let held = lanes[0].common().placement().map.held_by(self.shard);
+        let all = lanes.iter().flat_map(|lane| lane.changed_since(Slot::default()));
+        let partitions: Vec<_> = all.filter(|&partition| held.contains(partition)).collect();
+        let is_whole = !lanes.iter().any(|lane| lane.is_lacking());
+        is_whole.then(|| partitions.into_iter().map(|partition| self.keeper.lanes.image(partition)))
+    }
+}
+
+/// Some or all of the replicas of a cluster that has never run.
+pub struct Recipients<F> {
+    first: Arc<Membership>,
+    replicas: BTreeMap<ShardId, Vec<Files<F>>>,
+    /// A pack takes partitions from every old shard, so it is gathered here first.
+    scratch: F,
+    packs: BTreeSet<(ShardId, FileId)>,
+}
+
+impl<F: Fs> Recipients<F> {
+    /// All the folders must be empty.
+    pub fn new(first: Arc<Membership>, folders: Vec<(ShardId, F)>, scratch: F) -> Self {
+        let mut replicas = BTreeMap::<_, Vec<_>>::new();
+        for (shard, folder) in folders {
+            replicas.entry(shard).or_default().push(Files::new(folder));
+        }
+        Recipients { first, replicas, scratch, packs: BTreeSet::new() }
+    }
+
+    /// Gives a partition to those of its new shard's replicas that are here.
+    pub fn give<S: StateMachine>(&mut self, image: &Image<S>) -> io::Result<()> {
+        let shard = self.first.placement.shard_of(image.partition());
+        let Some(replicas) = self.replicas.get(&shard) else { return Ok(()) };
+        if image.size_bytes() >= Tuning::default().large_partition_bytes {
+            let fill = |to: &mut dyn Write| image.clone().write_to(to).map(|()| image.slot());
+            let own = FileId::Image(image.partition());
+            return replicas.iter().try_for_each(|files| files.write(own, &mut |_| Ok(()), fill));
+        }
+        let pack = (shard, pack_of(image.partition()));
+        let name = scratch_name(pack);
+        let file = if self.packs.insert(pack) {
+            self.scratch.create(&name)
+        } else {
+            self.scratch.open(&name)
+        }?;
+        let mut bytes = Vec::new();
+        image.clone().write_to(&mut bytes)?;
+        file.append(&bytes)
+    }
+
+    /// `common` is that of any old shard, at the slot that all the images are of.
+    pub fn finish(self, common: CommonState) -> io::Result<()> {
+        let (slot, common) = (common.slot(), common.reborn(&self.first));
+        for &(shard, pack) in &self.packs {
+            let name = scratch_name((shard, pack));
+            let file = self.scratch.open(&name)?;
+            let fill = |to: &mut dyn Write| {
+                // The base is written before the folder is used, and names every file.
+                write_outgrown(&[], to)?;
+                io::copy(&mut Reader { file: &file, offset: 0 }, to).map(|_| slot)
+            };
+            for files in &self.replicas[&shard] {
+                files.write(pack, &mut |_| Ok(()), fill)?;
+            }
+            self.scratch.remove(&name)?;
+        }
+        let mut all = self.replicas.values().flatten();
+        all.try_for_each(|files| files.write_base(slot, &common, &mut |_| Ok(())))
+    }
+}
+
+fn scratch_name((shard, pack): (ShardId, FileId)) -> String {
+    format!("{shard}-{pack:?}")
+}

@@ -1,0 +1,69 @@
+//! How the lanes' parts of a round add up.
+
+use std::collections::BTreeMap;
+
+use gridlog_execution::measurement::Measurement;
+use gridlog_protocol::NodeId;
+use gridlog_protocol::wire::message::Replies;
+use gridlog_protocol::wire::status::Mark;
+
+use crate::job::Outcome;
+
+/// Replies are merged into messages of up to about this size. Beyond it, copying costs more than
+/// another message does.
+const MESSAGE_BYTES: usize = 4 << 10;
+
+/// Adds up the parts of all lanes, so that the messages of a round do not grow with their number.
+pub(crate) fn merge(parts: Vec<Outcome>) -> Outcome {
+    let lanes = parts.len();
+    let mut whole = Outcome::default();
+    let mut replies = BTreeMap::<NodeId, Vec<Replies>>::new();
+    let (mut marks, mut measurements) = (Vec::new(), Vec::new());
+    for part in parts {
+        part.replies.into_iter().for_each(|(to, some)| replies.entry(to).or_default().push(some));
+        marks.extend(part.marks);
+        whole.halves.extend(part.halves);
+        whole.longest_line = whole.longest_line.max(part.longest_line);
+        measurements.extend(part.measurement);
+        whole.charges.add(part.charges);
+        whole.intake.began = part.intake.began;
+        whole.intake.is_awaiting |= part.intake.is_awaiting;
+        whole.intake.is_lacking |= part.intake.is_lacking;
+    }
+    for (unbatcher, replies) in replies {
+        whole.replies.extend(join(replies).into_iter().map(|message| (unbatcher, message)));
+    }
+    assert!([0, lanes].contains(&measurements.len()), "all lanes measure in the same rounds");
+    whole.measurement = measurements.into_iter().reduce(add_measurements);
+    marks.sort_by_key(|mark| mark.slot);
+    // A lane that holds an image from the future takes no marks.
+    let complete = marks.chunk_by(|a, b| a.slot == b.slot).filter(|parts| parts.len() == lanes);
+    let sum = |parts: &[Mark]| parts.iter().fold(0, |sum, part| part.state.wrapping_add(sum));
+    whole.marks = complete.map(|parts| Mark { state: sum(parts), ..parts[0] }).collect();
+    whole
+}
+
+fn add_measurements(mut sum: Measurement, part: Measurement) -> Measurement {
+    sum.usage.state_bytes += part.usage.state_bytes;
+    sum.usage.partitions.extend(part.usage.partitions);
+    sum.clients.add(*part.clients);
+    sum
+}
+
+fn join(parts: Vec<Replies>) -> Vec<Replies> {
+    let mut bytes = 0;
+    let groups = parts.chunk_by(|previous, _| {
+        bytes += previous.bytes.len();
+        let fits = bytes < MESSAGE_BYTES;
+        bytes = if fits { bytes } else { 0 };
+        fits
+    });
+    let concatenate = |group: &[Replies]| Replies {
+        runs: group.iter().map(|part| &part.runs[..]).collect::<Vec<_>>().concat(),
+        bytes: match group {
+            [only] => only.bytes.clone(),
+            _ => group.iter().map(|part| &part.bytes[..]).collect::<Vec<_>>().concat().into(),
+        },
+    };
+    groups.map(concatenate).collect()
+}

@@ -1,0 +1,118 @@
+//! Lets lanes that are done with a round answer the reads of one that is not.
+//!
+//! One partition's commands run on one thread, but between them its state holds still, and any
+//! number can read it. A helper that comes late finds nothing left, and nobody has waited for it.
+
+use std::sync::Arc;
+use std::vec;
+
+use bytes::Bytes;
+use gridlog_execution::budget::{Budget, Charges};
+use gridlog_execution::{Lane, Leftovers, Output};
+use gridlog_protocol::wire::message::Replies;
+use gridlog_protocol::wire::record::Record;
+use gridlog_protocol::{NodeId, Slot, StateMachine};
+
+use crate::sync::Mutex;
+
+/// Fewer reads than this take less time than waking a helper does.
+const LEAST_SHARED_BYTES: usize = 32 << 10;
+/// A round may have one huge batch or hundreds of tiny ones, so it is done in pieces of this size.
+const PIECE_BYTES: usize = 16 << 10;
+
+/// The threads that a lane may ask for help.
+pub(crate) trait Helpers {
+    fn are_free(&self) -> bool;
+    fn call(&self, reads: &Arc<SharedReads>);
+}
+
+pub(crate) struct Nobody;
+
+impl Helpers for Nobody {
+    fn are_free(&self) -> bool {
+        false
+    }
+
+    fn call(&self, _: &Arc<SharedReads>) {}
+}
+
+/// The reads that one lane has left of a round.
+pub(crate) struct SharedReads {
+    pub lane: usize,
+    /// Each thread that helps gets this afresh.
+    budget: Budget,
+    waiting: Mutex<vec::IntoIter<Vec<(Slot, Bytes)>>>,
+    done: Mutex<Done>,
+}
+
+#[derive(Default)]
+pub(crate) struct Done {
+    pub replies: Vec<(NodeId, Replies)>,
+    pub leftovers: Vec<Leftovers>,
+    /// That of the helpers only.
+    pub charges: Charges,
+}
+
+impl SharedReads {
+    pub fn are_worthwhile(reads: &[(Slot, Bytes)]) -> bool {
+        reads.iter().map(|(_, queries)| queries.len()).sum::<usize>() >= LEAST_SHARED_BYTES
+    }
+
+    pub fn new(lane: usize, reads: &[(Slot, Bytes)], budget: &Budget) -> SharedReads {
+        let mut parts = Vec::new();
+        for (watermark, mut rest) in reads.iter().cloned() {
+            while !rest.is_empty() {
+                parts.push((watermark, rest.split_to(piece_bytes(&rest))));
+            }
+        }
+        let (mut parts, mut pieces) = (&parts[..], Vec::new());
+        while !parts.is_empty() {
+            pieces.push(take_piece(&mut parts).to_vec());
+        }
+        let waiting = Mutex::new(pieces.into_iter());
+        SharedReads { lane, budget: budget.clone(), waiting, done: Mutex::default() }
+    }
+
+    pub fn pieces_left(&self) -> usize {
+        self.waiting.lock().len()
+    }
+
+    /// Answers pieces until none is left. The results are in before `lane` is let go, so its
+    /// owner has them all once it can change the lane again.
+    pub fn work<S: StateMachine>(&self, lane: &Lane<S>, output: &mut Output) {
+        let pieces = std::iter::from_fn(|| self.waiting.lock().next());
+        let leftovers: Vec<_> = pieces.map(|piece| lane.read_shared(&piece, output)).collect();
+        let mut done = self.done.lock();
+        done.leftovers.extend(leftovers);
+        done.replies.extend(output.take_replies());
+    }
+
+    /// The same as [`work`](Self::work), for a thread that is not the lane's own.
+    pub fn help<S: StateMachine>(&self, lane: &Lane<S>, output: &mut Output) {
+        lane.begin_round(&self.budget, output);
+        self.work(lane, output);
+        self.done.lock().charges.add(output.charges());
+    }
+
+    pub fn take_done(&self) -> Done {
+        std::mem::take(&mut self.done.lock())
+    }
+}
+
+/// Takes whole batches until they make up a piece.
+pub(crate) fn take_piece<'a>(reads: &mut &'a [(Slot, Bytes)]) -> &'a [(Slot, Bytes)] {
+    let mut bytes = 0;
+    let last = reads.iter().position(|(_, queries)| {
+        bytes += queries.len();
+        bytes >= PIECE_BYTES
+    });
+    let piece;
+    (piece, *reads) = reads.split_at(last.map_or(reads.len(), |last| last + 1));
+    piece
+}
+
+/// A record ends where its `bytes` do.
+fn piece_bytes(queries: &[u8]) -> usize {
+    let end = |record: Record<'_>| record.bytes.as_ptr_range().end.addr() - queries.as_ptr().addr();
+    Record::each(queries).map(end).find(|&end| end >= PIECE_BYTES).unwrap_or(queries.len())
+}

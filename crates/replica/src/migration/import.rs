@@ -1,0 +1,194 @@
+//! Ordering what this replica lacks, one parcel at a time.
+
+use bytes::Bytes;
+use gridlog_protocol::wire::migration::{Freight, Label, Wanted};
+use gridlog_protocol::{Context, NodeId, Note, ShardId, Slot, Ticket, Time};
+
+use super::{Task, send};
+use crate::job::Job;
+use crate::role::{JobContext, Replica, State};
+
+/// A supplier is taken for dead after this many patiences without a word.
+const MAX_SILENCE: u32 = 15;
+
+#[derive(Default)]
+pub(crate) struct Importer {
+    stage: Stage,
+    suppliers_tried: usize,
+    next_order: Time,
+}
+
+#[derive(Default)]
+enum Stage {
+    #[default]
+    Idle,
+    /// The lanes are working out what they need, or taking in a parcel.
+    Working,
+    Fetching(Fetch),
+    Fetched {
+        wanted: Wanted,
+        through: Slot,
+        bytes: Bytes,
+    },
+}
+
+struct Fetch {
+    supplier: NodeId,
+    order: Ticket,
+    wanted: Wanted,
+    label: Option<Label>,
+    bytes: Vec<u8>,
+    last_heard: Time,
+    next_request: Time,
+}
+
+impl Replica {
+    pub(crate) fn poll_imports(&mut self, cx: &mut JobContext) {
+        let is_adrift = self.is_adrift(cx);
+        let is_awaiting = self.intake.is_awaiting && matches!(self.state, State::Loaded);
+        let applied = self.progress.applied;
+        let importer = &mut self.importer;
+        match &mut importer.stage {
+            Stage::Idle if is_adrift && cx.due(importer.next_order) => {
+                let shards = cx.membership.placement.shards();
+                importer.order(shards, Wanted::Common(self.shard), cx);
+            }
+            // What a replica far behind awaits may long since have moved on.
+            Stage::Idle if is_awaiting && self.epoch >= cx.membership.epoch => {
+                if applied >= self.whole_at && cx.due(importer.next_order) {
+                    importer.work(Task::Review, cx);
+                }
+            }
+            Stage::Idle | Stage::Working => {}
+            Stage::Fetching(fetch) => {
+                if !fetch.poll(cx) {
+                    importer.give_up(cx);
+                }
+            }
+            Stage::Fetched { wanted: Wanted::Common(_), through, bytes } => {
+                if !is_adrift || *through <= self.learner.delivered() {
+                    importer.give_up(cx);
+                } else if self.progress.is_idle() && self.recited.is_empty() {
+                    cx.assign(Job::Freight(Task::StartFrom(std::mem::take(bytes))));
+                    importer.stage = Stage::Idle;
+                    cx.note(Note::VacantStarts);
+                    self.state = State::Overtaken;
+                    self.load(None, cx);
+                }
+            }
+            Stage::Fetched { .. } if !is_awaiting || is_adrift => importer.give_up(cx),
+            // So that no partition is ever ahead of the rest.
+            Stage::Fetched { through, .. } if applied < *through => {}
+            Stage::Fetched { bytes, .. } => {
+                let task = Task::Unpack(std::mem::take(bytes));
+                importer.work(task, cx);
+            }
+        }
+    }
+
+    /// The log is not kept for a vacant shard, and its other replicas may be no further on.
+    fn is_adrift(&self, cx: &Context) -> bool {
+        self.learner.is_trimmed_past()
+            && self.rescue.is_none()
+            && !self.is_loading()
+            && cx.membership.placement.is_vacant(self.shard)
+    }
+}
+
+impl Importer {
+    pub fn on_needs(&mut self, needs: Option<(ShardId, Wanted)>, cx: &mut Context) {
+        match needs {
+            Some((shard, wanted)) => self.order([shard], wanted, cx),
+            None => self.give_up(cx),
+        }
+    }
+
+    pub fn on_answer(&mut self, answer: Freight, cx: &mut Context) {
+        let Stage::Fetching(fetch) = &mut self.stage else { return };
+        match answer {
+            Freight::Packing { order } if order == fetch.order => fetch.last_heard = cx.now,
+            Freight::Unable { order } if order == fetch.order => self.give_up(cx),
+            Freight::Piece { order, label, offset, bytes }
+                if order == fetch.order && offset == fetch.bytes.len() as u64 =>
+            {
+                if *fetch.label.get_or_insert(label) != label {
+                    return self.give_up(cx);
+                }
+                fetch.bytes.reserve_exact((label.bytes - offset) as usize);
+                fetch.bytes.extend_from_slice(&bytes);
+                fetch.last_heard = cx.now;
+                fetch.request(cx);
+                if fetch.bytes.len() as u64 >= label.bytes {
+                    let (wanted, bytes) = (fetch.wanted.clone(), std::mem::take(&mut fetch.bytes));
+                    let through = label.through;
+                    self.stage = Stage::Fetched { wanted, through, bytes: bytes.into() };
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub fn on_unpacked(&mut self, cx: &mut Context) {
+        cx.note(Note::ParcelsUnpacked);
+        self.stage = Stage::Idle;
+    }
+
+    pub fn on_link_down(&mut self, peer: NodeId, cx: &mut Context) {
+        if matches!(&self.stage, Stage::Fetching(fetch) if fetch.supplier == peer) {
+            self.give_up(cx);
+        }
+    }
+
+    fn work(&mut self, task: Task, cx: &mut JobContext) {
+        self.stage = Stage::Working;
+        cx.assign(Job::Freight(task));
+    }
+
+    fn order(&mut self, from: impl IntoIterator<Item = ShardId>, wanted: Wanted, cx: &mut Context) {
+        let replicas = from.into_iter().flat_map(|shard| cx.membership.replicas_of(shard));
+        let suppliers: Vec<_> = replicas.filter(|&node| node != cx.me).collect();
+        let Some(turn) = (cx.me.0 as usize + self.suppliers_tried).checked_rem(suppliers.len())
+        else {
+            return self.give_up(cx);
+        };
+        let mut fetch = Fetch {
+            supplier: suppliers[turn],
+            order: cx.ticket(),
+            wanted,
+            label: None,
+            bytes: Vec::new(),
+            last_heard: cx.now,
+            next_request: cx.now,
+        };
+        fetch.request(cx);
+        self.stage = Stage::Fetching(fetch);
+    }
+
+    fn give_up(&mut self, cx: &mut Context) {
+        self.stage = Stage::Idle;
+        self.suppliers_tried += 1;
+        self.next_order = cx.now + cx.patience() / 2;
+        cx.due(self.next_order);
+    }
+}
+
+impl Fetch {
+    /// Repeats a request that is overdue. False once the supplier is taken for dead.
+    fn poll(&mut self, cx: &mut Context) -> bool {
+        if cx.due(self.next_request) {
+            self.request(cx);
+        }
+        cx.now.since(self.last_heard) < cx.patience() * MAX_SILENCE
+    }
+
+    fn request(&mut self, cx: &mut Context) {
+        let order = self.order;
+        let request = match self.label {
+            None => Freight::Order { order, wanted: self.wanted.clone() },
+            Some(_) => Freight::Pull { order, offset: self.bytes.len() as u64 },
+        };
+        send(self.supplier, request, cx);
+        self.next_request = cx.now + cx.patience() * 2;
+        cx.due(self.next_request);
+    }
+}

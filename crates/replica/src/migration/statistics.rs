@@ -1,0 +1,44 @@
+//! Weighing the partitions now and then, for whoever plans where they should go.
+
+use gridlog_protocol::wire::status::{Weight, Weights};
+use gridlog_protocol::{Context, PartitionId, Time};
+
+use super::Task;
+use crate::job::Job;
+use crate::role::JobContext;
+
+#[derive(Default)]
+pub(crate) struct Scales {
+    pub weights: Weights,
+    last_weighed: Option<Time>,
+    /// `None` while the lanes are at it.
+    next: Option<Time>,
+}
+
+impl Scales {
+    pub fn new(cx: &Context) -> Scales {
+        Scales { next: Some(cx.now), ..Scales::default() }
+    }
+
+    pub fn poll(&mut self, cx: &mut JobContext) {
+        if self.next.take_if(|next| cx.due(*next)).is_some() {
+            cx.assign(Job::Freight(Task::Weigh));
+        }
+    }
+
+    /// The `ops` given are counts, and those kept are rates.
+    pub fn on_weighed(
+        &mut self,
+        mut heaviest: Vec<(PartitionId, Weight)>,
+        mut rest: Weight,
+        cx: &Context,
+    ) {
+        let elapsed = self.last_weighed.replace(cx.now).map(|last| cx.now.since(last));
+        let elapsed_ms = elapsed.map_or(0, |elapsed| elapsed.as_millis() as u64);
+        for weight in heaviest.iter_mut().map(|(_, weight)| weight).chain([&mut rest]) {
+            weight.ops = (weight.ops * 1000).checked_div(elapsed_ms).unwrap_or(0);
+        }
+        self.weights = Weights { heaviest, rest, serial: self.weights.serial + 1 };
+        self.next = Some(cx.now + cx.settings.patience * 20);
+    }
+}

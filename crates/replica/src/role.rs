@@ -1,0 +1,399 @@
+//! The replica: applies slots in order, answers reads, and keeps a checkpoint.
+//!
+//! This role decides what is applied and answered, and when. The state and the disk belong to its
+//! driver, which does the [`Job`]s and reports [`Event`]s.
+
+use std::collections::VecDeque;
+
+use gridlog_protocol::wire::catch_up::{Answer, Question};
+use gridlog_protocol::wire::message::{Found, Message, ToLeader, ToReplica};
+use gridlog_protocol::wire::status::{ReplicaStatus, Status};
+use gridlog_protocol::wire::value::Value;
+use gridlog_protocol::{
+    ConnId, Context, Epoch, Learner, NodeId, Note, ReplicaRole, ShardId, Slot, Tag, Time,
+};
+
+use crate::catch_up::Rescue;
+use crate::catch_up::source::Lender;
+use crate::job::{Event, Hold, Job, Loaded, Saved};
+use crate::migration::statistics::Scales;
+use crate::migration::{Exporter, Importer, Intake};
+use crate::serving::backpressure::Holds;
+use crate::serving::budget::Budgets;
+use crate::serving::client_memory::TenantMemory;
+use crate::serving::log_check::LogCheck;
+use crate::serving::memory::MemoryReporter;
+use crate::serving::progress::Progress;
+use crate::serving::reads::{Read, Reads};
+use crate::serving::state_hashes::Marks;
+use crate::serving::submit::Submitter;
+
+/// The roles of one node, with this replica among them.
+pub type Host = gridlog_protocol::Host<Replica>;
+
+pub(crate) type JobContext<'a> = gridlog_protocol::ReplicaContext<'a, Job>;
+
+pub struct Replica {
+    pub(crate) shard: ShardId,
+    pub(crate) state: State,
+    pub(crate) log: LogCheck,
+    pub(crate) learner: Learner,
+    /// Slots from a peer's journal. They come before any that `learner` delivers.
+    pub(crate) recited: VecDeque<(Slot, Value)>,
+    /// As of the last slot delivered or recited.
+    pub(crate) epoch: Epoch,
+    pub(crate) progress: Progress,
+    /// See [`Loaded::whole_at`].
+    pub(crate) whole_at: Slot,
+    pub(crate) saved: Saved,
+    pub(crate) state_bytes: u64,
+    pub(crate) memory: MemoryReporter,
+    pub(crate) reads: Reads,
+    pub(crate) budgets: Budgets,
+    pub(crate) holds: Holds,
+    pub(crate) marks: Marks,
+    pub(crate) submitter: Submitter,
+    pub(crate) tenants: TenantMemory,
+    pub(crate) lender: Lender,
+    pub(crate) intake: Intake,
+    pub(crate) importer: Importer,
+    pub(crate) exporter: Exporter,
+    pub(crate) scales: Scales,
+    pub(crate) rescue: Option<Rescue>,
+    pub(crate) donors_tried: usize,
+    pub(crate) next_rescue: Time,
+    /// When a peer may next be asked for slots that the acceptors still have.
+    pub(crate) next_shortcut: Time,
+    pub(crate) next_reminder: Time,
+    pub(crate) next_report: Time,
+    pub(crate) next_sweep: Time,
+}
+
+/// How the state in memory stands to the disk.
+pub(crate) enum State {
+    /// `source` is the peer that the checkpoint was just copied from.
+    Loading {
+        source: Option<NodeId>,
+    },
+    Loaded,
+    /// The disk cannot be loaded. It is kept as it is until there is a way to replace it.
+    Damaged(String),
+    /// A peer's files have begun to replace this replica's own, so it must load before it goes on.
+    Overtaken,
+}
+
+impl ReplicaRole for Replica {
+    type Job = Job;
+    type Event = Event;
+
+    fn new(cx: &mut JobContext) -> Replica {
+        let shard = cx.membership.nodes[&cx.me].shard.expect("a replica has a shard");
+        cx.assign(Job::Load);
+        Replica {
+            shard,
+            state: State::Loading { source: None },
+            log: LogCheck::Unconfirmed(None),
+            learner: Learner::new(shard, Slot::default(), Epoch::default()),
+            recited: VecDeque::new(),
+            epoch: Epoch::default(),
+            progress: Progress::default(),
+            whole_at: Slot::default(),
+            saved: Saved::default(),
+            state_bytes: 0,
+            memory: MemoryReporter::default(),
+            reads: Reads::default(),
+            budgets: Budgets::default(),
+            holds: Holds::default(),
+            marks: Marks::default(),
+            submitter: Submitter::default(),
+            tenants: TenantMemory::default(),
+            lender: Lender::default(),
+            intake: Intake::default(),
+            importer: Importer::default(),
+            exporter: Exporter::default(),
+            scales: Scales::new(cx),
+            rescue: None,
+            donors_tried: 0,
+            next_rescue: cx.now,
+            next_shortcut: cx.now,
+            next_reminder: cx.now,
+            next_report: cx.now,
+            next_sweep: cx.now,
+        }
+    }
+
+    fn on_message(&mut self, from: NodeId, message: ToReplica, cx: &mut JobContext) {
+        let is_peer = cx.membership.nodes.get(&from).is_some_and(|n| n.shard == Some(self.shard));
+        // A borrower gives up its own files, and they may hold the only copy of what this one lacks.
+        let may_lend = is_peer && self.is_sound() && self.has_caught_up();
+        match message {
+            ToReplica::Chosen { .. } | ToReplica::Committed { .. } if self.is_loading() => {}
+            ToReplica::Chosen { log, .. } | ToReplica::Committed { log, .. }
+                if !self.log.admits(log) => {}
+            ToReplica::Chosen { epoch, slot, value, committed, .. } => {
+                self.learner.on_chosen(epoch, slot, value, committed, cx);
+            }
+            ToReplica::Committed { slot, .. } => {
+                self.learner.on_committed(slot);
+                self.next_report = cx.now;
+            }
+            ToReplica::Read { epoch, watermark, queries, log } => {
+                let read = Read { batcher: from, epoch, watermark, queries, arrived: cx.now };
+                self.on_read(read, log, cx);
+            }
+            ToReplica::Ping { sent } => self.on_ping(from, sent, cx),
+            ToReplica::Marks(marks) if is_peer => self.marks.on_theirs(from, marks, self.shard, cx),
+            ToReplica::Question { ticket, question } if may_lend => {
+                self.lender.on_question(from, ticket, question, cx);
+            }
+            ToReplica::Question { ticket, .. } => {
+                let (answer, log) = (Answer::Unable, self.log.own());
+                cx.send(from, Message::Replica(ToReplica::Answer { ticket, answer, log }));
+            }
+            ToReplica::StillCopying if may_lend => self.lender.hold(Hold::Journal, cx),
+            ToReplica::Answer { ticket, answer, log } => {
+                let is_of_another_log = log.zip(self.log.own()).is_some_and(|(a, b)| a != b);
+                self.on_answer(ticket, if is_of_another_log { Answer::Unable } else { answer }, cx);
+            }
+            ToReplica::Freight(freight) => self.on_freight(from, freight, cx),
+            ToReplica::Receipt(receipt) => self.budgets.windows.on_receipt(from, receipt),
+            ToReplica::Marks(_) | ToReplica::StillCopying => {}
+        }
+    }
+
+    fn on_operator_question(
+        &mut self,
+        operator: (ConnId, Tag),
+        question: Question,
+        cx: &mut JobContext,
+    ) {
+        let question = self.may_be_copied().then_some(question);
+        self.lender.on_order(operator, question, cx);
+    }
+
+    fn on_found(&mut self, from: NodeId, found: Found, cx: &mut JobContext) {
+        if let Found::Listing(page) = &found {
+            self.log.observe(page.log);
+        }
+        if !self.is_loading() && !self.log.is_mismatch() {
+            self.learner.on_found(from, found, cx);
+        }
+    }
+
+    fn on_event(&mut self, event: Event, cx: &mut JobContext) {
+        match event {
+            Event::Loaded(loaded) => self.on_loaded(State::Loaded, loaded, cx),
+            Event::Damaged(why) => {
+                tracing::error!("the checkpoint is damaged, and will be rebuilt: {why}");
+                cx.note(Note::CheckpointsDamaged);
+                self.on_loaded(State::Damaged(why), Loaded::default(), cx);
+            }
+            Event::Replied(replies) => self.send_replies(replies, cx),
+            Event::Ran(outcome) => self.on_ran(outcome, cx),
+            Event::Saved(saved) => self.on_saved(saved, cx),
+            Event::Planned { attempt, files } => self.on_planned(attempt, files),
+            Event::Stored { attempt, result } => self.on_stored(attempt, result, cx),
+            Event::Freight(report) => self.on_report(report, cx),
+            Event::Answered { to, ticket, answer } => {
+                self.lender.on_answered(to, ticket, answer, self.log.own(), cx);
+            }
+        }
+    }
+
+    fn on_membership(&mut self, cx: &mut JobContext) {
+        self.learner.on_membership();
+        self.marks.on_membership(self.shard, cx);
+        for read in self.reads.take_if(|read| read.epoch < cx.membership.epoch) {
+            read.send_back(cx);
+        }
+    }
+
+    fn on_link_down(&mut self, peer: NodeId, cx: &mut JobContext) {
+        self.submitter.on_link_down(peer, cx);
+        self.importer.on_link_down(peer, cx);
+        if self.rescue.as_ref().is_some_and(|rescue| rescue.peer() == peer) {
+            self.give_up_on_donor(cx);
+        }
+    }
+
+    fn poll(&mut self, cx: &mut JobContext) {
+        if self.log.is_mismatch() {
+            // These would stop the replicas of the other log, by disputing their state.
+            self.marks.own.clear();
+            self.rescue = None;
+        } else {
+            self.follow_log(cx);
+        }
+        self.sweep_reads(cx);
+        self.budgets.windows.poll(cx);
+        self.marks.poll(self.shard, cx);
+        self.lender.poll(cx);
+        self.exporter.poll(cx);
+        let period = cx.settings.patience * 5;
+        if cx.every(&mut self.next_report, period) {
+            let (durable, log) = (self.durable(), self.log.own());
+            cx.tell_leaders(ToLeader::Checkpointed { durable, log });
+        }
+    }
+
+    fn status(&self, cx: &Context, status: &mut Status) {
+        let serving = self.is_serving(cx);
+        status.waiting.extend(self.marks.complaint(cx));
+        status.waiting.extend(self.log.complaint().or_else(|| self.hindrance(cx)));
+        if let State::Damaged(why) = &self.state {
+            status.waiting.push(format!("the checkpoint is damaged: {why}"));
+        }
+        if self.intake.is_awaiting {
+            status.waiting.push("copying the partitions that are moving to this shard".into());
+        }
+        if self.saved.lapsed {
+            status.waiting.push(format!(
+                "the disk is too slow or too full, so the checkpoint is stuck at slot {}",
+                self.saved.durable
+            ));
+        }
+        status.replica = Some(ReplicaStatus {
+            serving,
+            diverged: !self.marks.is_sound(),
+            of_another_log: self.log.is_mismatch(),
+            known: self.learner.known(),
+            applied: self.progress.applied,
+            durable: self.durable(),
+            backlog: self.backlog(cx),
+            state_bytes: self.state_bytes,
+            state_limit_bytes: cx.settings.state_limit_bytes,
+            marks: self.marks.own.iter().copied().collect(),
+            weights: self.scales.weights.clone(),
+            tenants: self.tenants.usage.clone(),
+        });
+    }
+}
+
+impl Replica {
+    /// Whether its state may be shown to anybody.
+    pub(crate) fn is_sound(&self) -> bool {
+        matches!(self.state, State::Loaded) && self.is_trusted()
+    }
+
+    /// Whether its state may be given to a backup or to another shard.
+    pub(crate) fn may_be_copied(&self) -> bool {
+        self.is_sound() && self.log.is_following()
+    }
+
+    /// Whether nothing has shown its state to be wrong.
+    pub(crate) fn is_trusted(&self) -> bool {
+        self.marks.is_sound() && !self.log.is_mismatch()
+    }
+
+    /// Does all that may change the state or the disk.
+    fn follow_log(&mut self, cx: &mut JobContext) {
+        match self.state {
+            State::Loading { source: Some(source) } => self.keep_source(source, cx),
+            State::Loading { source: None } => {}
+            State::Loaded => self.dispatch(cx),
+            // If the acceptors have the next slot after all, the log can rebuild the state.
+            State::Damaged(_) | State::Overtaken if self.learner.pop().is_some() => {
+                self.load(None, cx);
+            }
+            State::Damaged(_) | State::Overtaken => {}
+        }
+        if !self.is_loading() && !self.rescue.as_ref().is_some_and(Rescue::is_under_way) {
+            self.learner.poll(self.log.own(), cx);
+        }
+        if !self.is_loading() {
+            self.poll_rescue(cx);
+            self.scales.poll(cx);
+        }
+        if !self.is_loading() && self.log.is_following() {
+            self.poll_imports(cx);
+        }
+    }
+
+    /// What keeps a sound replica from serving.
+    fn hindrance(&self, cx: &Context) -> Option<String> {
+        let applied = self.progress.applied;
+        Some(match (&self.state, &self.rescue) {
+            (State::Loading { .. }, _) => "loading the checkpoint".to_owned(),
+            (_, Some(rescue)) => rescue.describe(self.learner.is_trimmed_past(), cx),
+            _ if self.learner.is_trimmed_past() => format!(
+                "the log is trimmed past slot {applied}; waiting for a sound replica of shard {} \
+                 to copy from",
+                self.shard
+            ),
+            (State::Loaded, _) if self.is_current(cx) => return None,
+            _ => match self.learner.known().max(self.whole_at) {
+                goal if goal > applied => {
+                    format!("catching up with the log: at slot {applied} of {goal}")
+                }
+                _ if self.intake.is_lacking => "waiting for what was moved to its shard".to_owned(),
+                _ => format!("at slot {applied}, and waiting for news of the log"),
+            },
+        })
+    }
+
+    /// The log must not be trimmed on the strength of a checkpoint that may be wrong, or that
+    /// lacks partitions which have been moved here. The journal alone cannot bring those back.
+    fn durable(&self) -> Slot {
+        match self.is_trusted() {
+            false => Slot::default(),
+            true if self.saved.base < self.intake.began => self.saved.durable.min(self.saved.base),
+            // Until a round is reported, nobody knows whether a move began in it.
+            true => self.saved.durable.min(self.progress.applied),
+        }
+    }
+
+    pub(crate) fn is_loading(&self) -> bool {
+        matches!(self.state, State::Loading { .. })
+    }
+
+    pub(crate) fn load(&mut self, source: Option<NodeId>, cx: &mut JobContext) {
+        if matches!(self.state, State::Damaged(_)) {
+            self.wipe(cx);
+        }
+        self.state = State::Loading { source };
+        self.rescue = None;
+        cx.assign(Job::Load);
+    }
+
+    pub(crate) fn wipe(&mut self, cx: &mut JobContext) {
+        self.saved.durable = Slot::default();
+        cx.assign(Job::Wipe);
+    }
+
+    fn on_loaded(&mut self, state: State, loaded: Loaded, cx: &mut Context) {
+        self.state = state;
+        self.log.observe(loaded.log);
+        self.epoch = loaded.epoch;
+        self.whole_at = loaded.whole_at;
+        self.progress = Progress::at(loaded.slot);
+        self.saved = Saved { durable: loaded.slot, base: loaded.base, lapsed: false, ..self.saved };
+        self.intake = loaded.intake;
+        self.next_report = cx.now;
+        self.submitter.on_loaded();
+        self.restart_learner(loaded.slot);
+    }
+
+    pub(crate) fn restart_learner(&mut self, after: Slot) {
+        self.learner = Learner::new(self.shard, after, self.epoch);
+    }
+
+    fn on_saved(&mut self, saved: Saved, cx: &mut Context) {
+        // In any other state it is news of a checkpoint that is being replaced.
+        if matches!(self.state, State::Loaded) {
+            if saved.lapsed && !self.saved.lapsed {
+                tracing::warn!("the disk is too slow or too full to journal every slot");
+                cx.note(Note::JournalLapses);
+            }
+            cx.note_many(Note::Compactions, saved.compactions - self.saved.compactions);
+            if self.saved.base < self.intake.began && self.intake.began <= saved.base {
+                self.next_report = cx.now;
+            }
+            self.saved = saved;
+        }
+    }
+}
+
+/// The other replicas of the shard.
+pub(crate) fn peers(shard: ShardId, cx: &Context) -> Vec<NodeId> {
+    cx.membership.replicas_of(shard).filter(|&node| node != cx.me).collect()
+}

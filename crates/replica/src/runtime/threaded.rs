@@ -1,0 +1,378 @@
+//! An executor with a thread for each lane, one for the scribe and one for the keeper.
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::io;
+use std::sync::atomic::Ordering::{AcqRel, Relaxed};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use gridlog_execution::Output;
+use gridlog_protocol::wire::catch_up::Question;
+use gridlog_protocol::{NodeId, StateMachine, Ticket};
+use gridlog_storage::Fs;
+
+use crate::Setup;
+use crate::checkpoint::checkpointer::{Keeper, Step};
+use crate::checkpoint::journal_writer::Scribe;
+use crate::checkpoint::plan::Haste;
+use crate::job::{Event, Job, Outcome, Round};
+use crate::lanes::Lanes;
+use crate::lanes::merge::merge;
+use crate::lanes::shared_reads::{Helpers, SharedReads};
+use crate::migration::Task as Freight;
+use crate::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use crate::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use crate::sync::thread::{self, JoinHandle};
+use crate::sync::{Barrier, Instant, Mutex};
+
+/// The journal is saved about whenever this much has been applied, within these intervals. Votes
+/// that share the disk wait behind it, so it goes in small pieces.
+const SAVE_BYTES: f64 = (384 << 10) as f64;
+const SHORTEST_SAVE_INTERVAL: Duration = Duration::from_millis(5);
+const LONGEST_SAVE_INTERVAL: Duration = Duration::from_millis(100);
+/// On a slow disk a save is always due, and a peer must get more than one page for each.
+const ANSWERS_BETWEEN_SAVES: usize = 8;
+/// How often the keeper looks whether a compaction is due.
+const KEEPER_INTERVAL: Duration = Duration::from_millis(250);
+/// How long to wait before trying a checkpoint again on a disk that was full.
+const FULL_DISK_RETRY: Duration = Duration::from_secs(2);
+/// The most jobs that are done before a checkpoint step that is due.
+const JOBS_BETWEEN_STEPS: usize = 64;
+/// How often a lane that is waiting for a checkpoint looks whether it may go on.
+const MEMORY_POLL: Duration = Duration::from_millis(2);
+const BALANCE_INTERVAL: Duration = Duration::from_millis(500);
+/// Doing a round this small takes less time than waking the lanes for it.
+const SMALL_ROUND_BYTES: usize = 2 << 10;
+
+/// The role bounds the jobs that it has outstanding, so the queues here need no bounds of their own.
+pub struct Threaded {
+    /// Owns the queues: dropping it ends the threads.
+    route: Option<Box<dyn Fn(Job) + Send>>,
+    board: Arc<Board>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+/// What all the threads see.
+struct Board {
+    sink: Box<dyn Fn(io::Result<Event>) + Send + Sync>,
+    unfinished_rounds: AtomicUsize,
+    busy_nanos: Vec<AtomicU64>,
+    journal_bytes_per_second: AtomicU64,
+    /// A move waits for the keeper, and the log is not trimmed meanwhile.
+    is_move_waiting: AtomicBool,
+    stopping: AtomicBool,
+}
+
+/// A round on its way through the lanes. The last to finish reports for all.
+struct Running {
+    round: Arc<Round>,
+    queues: Queues,
+    /// Each with the lane that made it.
+    parts: Mutex<Vec<(usize, Outcome)>>,
+    /// Now and then, the lanes meet before a round to even out their work.
+    meeting: Option<Barrier>,
+}
+
+enum Task {
+    Run(Arc<Running>),
+    Help(Arc<SharedReads>),
+}
+
+/// One for each lane.
+type Queues = Arc<[Sender<Task>]>;
+
+/// The rounds that a lane is done with, and since when. Each lasts only until all lanes are.
+type Ahead = VecDeque<(Instant, Weak<Running>)>;
+
+impl Helpers for Running {
+    fn are_free(&self) -> bool {
+        !self.parts.lock().is_empty()
+    }
+
+    fn call(&self, reads: &Arc<SharedReads>) {
+        for &(lane, _) in self.parts.lock().iter().take(reads.pieces_left() - 1) {
+            _ = self.queues[lane].send(Task::Help(reads.clone()));
+        }
+    }
+}
+
+struct Crew<S, F: Fs> {
+    lanes: Arc<Lanes<S>>,
+    scribe: Arc<Scribe<F>>,
+    board: Arc<Board>,
+}
+
+impl Threaded {
+    /// `sink` is called from any thread, even within [`submit`](Self::submit), and must not block.
+    /// After an error the process must stop.
+    pub fn spawn<S: StateMachine, F: Fs>(
+        fs: F,
+        setup: Setup,
+        sink: impl Fn(io::Result<Event>) + Send + Sync + 'static,
+    ) -> io::Result<Threaded> {
+        let keeper = Keeper::<S, F>::new(fs, &setup, true);
+        let board = Arc::new(Board {
+            sink: Box::new(sink),
+            unfinished_rounds: AtomicUsize::new(0),
+            busy_nanos: (0..setup.lanes).map(|_| AtomicU64::new(0)).collect(),
+            journal_bytes_per_second: AtomicU64::new(0),
+            is_move_waiting: AtomicBool::new(false),
+            stopping: AtomicBool::new(false),
+        });
+        let (lanes, scribe) = (keeper.lanes.clone(), keeper.scribe.clone());
+        let crew = Arc::new(Crew { lanes, scribe, board: board.clone() });
+
+        let mut threads = Vec::new();
+        let mut lanes = Vec::new();
+        for index in 0..setup.lanes {
+            let work = move |crew: &Crew<S, F>, tasks| crew.run_lane(index, tasks);
+            lanes.push(crew.hire(format!("lane-{index}"), &mut threads, work)?);
+        }
+        let lanes = Queues::from(lanes);
+        let scribe = crew.hire("journal".to_owned(), &mut threads, Crew::run_scribe)?;
+        let work = move |crew: &Crew<S, F>, jobs| crew.run_keeper(keeper, jobs);
+        let keeper = crew.hire("compaction".to_owned(), &mut threads, work)?;
+
+        // A send fails only if its thread has ended with an error, which the sink has been given.
+        let next_balance = Cell::new(Instant::now());
+        let route = move |job| match job {
+            Job::Run(round) => crew.start(round, &lanes, &next_balance),
+            Job::Answer { to, ticket, question } => _ = scribe.send((to, ticket, question)),
+            Job::Hold(hold) => *crew.scribe.hold.lock() = hold,
+            Job::Load
+            | Job::Wipe
+            | Job::WipeImages
+            | Job::Plan { .. }
+            | Job::Store { .. }
+            | Job::Freight(_) => {
+                let is_move = matches!(&job, Job::Freight(task) if !matches!(task, Freight::Weigh));
+                _ = keeper.send(job);
+                crew.board.is_move_waiting.fetch_or(is_move, Relaxed);
+            }
+        };
+        Ok(Threaded { route: Some(Box::new(route)), board, threads })
+    }
+
+    /// Never waits for the disk, or for earlier rounds. With none under way, a small round is done
+    /// on the calling thread.
+    pub fn submit(&self, job: Job) {
+        if let Some(route) = &self.route {
+            route(job);
+        }
+    }
+
+    /// How long each lane's thread has worked so far.
+    pub fn busy(&self) -> Vec<Duration> {
+        self.board.busy_nanos.iter().map(|it| Duration::from_nanos(it.load(Relaxed))).collect()
+    }
+}
+
+impl Drop for Threaded {
+    fn drop(&mut self) {
+        self.board.stopping.store(true, Relaxed);
+        self.route = None;
+        self.threads.drain(..).for_each(|thread| _ = thread.join());
+    }
+}
+
+impl<S: StateMachine, F: Fs> Crew<S, F> {
+    /// Starts a thread, and gives its queue.
+    fn hire<T: Send + 'static>(
+        self: &Arc<Self>,
+        name: String,
+        threads: &mut Vec<JoinHandle<()>>,
+        work: impl FnOnce(&Self, Receiver<T>) -> io::Result<()> + Send + 'static,
+    ) -> io::Result<Sender<T>> {
+        let (sender, receiver) = mpsc::channel();
+        let crew = self.clone();
+        threads.push(thread::Builder::new().name(name).spawn(move || {
+            if let Err(error) = work(&crew, receiver)
+                && !crew.board.stopping.load(Relaxed)
+            {
+                (crew.board.sink)(Err(error));
+            }
+        })?);
+        Ok(sender)
+    }
+
+    fn start(&self, round: Arc<Round>, lanes: &Queues, next_balance: &Cell<Instant>) {
+        let alone = self.board.unfinished_rounds.fetch_add(1, AcqRel) == 0;
+        let has_hidden_work = round.repeat_halves || round.has_deferred_reads;
+        let is_small = !has_hidden_work && round.size_bytes() <= SMALL_ROUND_BYTES;
+        // The calling thread must never be the one to wait for a checkpoint.
+        if alone && is_small && !self.scribe.copy_guard.is_armed() {
+            return self.finish(&round, self.lanes.run_all(&round));
+        }
+        let parts = Mutex::new(Vec::with_capacity(lanes.len()));
+        let now = Instant::now();
+        let meeting = (now >= next_balance.get()).then(|| {
+            next_balance.set(now + BALANCE_INTERVAL);
+            Barrier::new(lanes.len())
+        });
+        let running = Arc::new(Running { round, queues: lanes.clone(), parts, meeting });
+        lanes.iter().for_each(|lane| _ = lane.send(Task::Run(running.clone())));
+    }
+
+    /// Rounds get here in order, because whoever finishes one has its part of the next still to do.
+    fn finish(&self, round: &Round, outcome: Outcome) {
+        self.scribe.offer(&round.slots, &outcome.marks);
+        self.emit(Event::Ran(outcome));
+        self.board.unfinished_rounds.fetch_sub(1, AcqRel);
+    }
+
+    fn run_lane(&self, index: usize, tasks: Receiver<Task>) -> io::Result<()> {
+        let (mut output, mut ahead) = (Output::default(), Ahead::new());
+        while let Some(task) = self.next_task(&tasks, &mut ahead) {
+            if matches!(&task, Task::Run(running) if !running.round.slots.is_empty()) {
+                self.wait_for_memory(&mut ahead);
+            }
+            if let Task::Run(running) = &task
+                && let Some(meeting) = &running.meeting
+            {
+                self.reply_early(&mut ahead);
+                self.lanes.meet_to_balance(meeting);
+            }
+            let start = Instant::now();
+            match task {
+                Task::Run(running) => {
+                    self.run_part(index, &running);
+                    ahead.push_back((Instant::now(), Arc::downgrade(&running)));
+                }
+                Task::Help(reads) => self.lanes.help(&reads, &mut output),
+            }
+            self.board.busy_nanos[index].fetch_add(start.elapsed().as_nanos() as u64, Relaxed);
+        }
+        Ok(())
+    }
+
+    /// See [`crate::checkpoint::copy_guard`]. The lane holds no lock meanwhile, so the checkpoint can go on.
+    fn wait_for_memory(&self, ahead: &mut Ahead) {
+        while self.scribe.copy_guard.is_tripped() {
+            self.reply_early(ahead);
+            thread::sleep(MEMORY_POLL);
+        }
+    }
+
+    /// Lanes that finish a round at about the same time share packets. But while this lane waits
+    /// for work or takes it up, it sees to it that no reply waits long for a slower one.
+    fn next_task(&self, tasks: &Receiver<Task>, ahead: &mut Ahead) -> Option<Task> {
+        loop {
+            while ahead.pop_front_if(|(_, running)| running.strong_count() == 0).is_some() {}
+            let Some((since, _)) = ahead.front() else { return tasks.recv().ok() };
+            match self.scribe.tuning.reply_wait.checked_sub(since.elapsed()) {
+                Some(left) => match tasks.recv_timeout(left) {
+                    Err(RecvTimeoutError::Timeout) => {}
+                    received => return received.ok(),
+                },
+                None => self.reply_early(ahead),
+            }
+        }
+    }
+
+    /// Under the round's lock, so that the replies come before its report.
+    fn reply_early(&self, ahead: &mut Ahead) {
+        for running in ahead.drain(..).filter_map(|(_, running)| running.upgrade()) {
+            let mut parts = running.parts.lock();
+            let replies: Vec<_> = parts.iter_mut().flat_map(|it| it.1.replies.drain(..)).collect();
+            if !replies.is_empty() {
+                self.emit(Event::Replied(replies));
+            }
+        }
+    }
+
+    fn run_part(&self, index: usize, running: &Running) {
+        let part = self.lanes.run(index, &running.round, running);
+        let mut parts = running.parts.lock();
+        parts.push((index, part));
+        if parts.len() == self.lanes.count() {
+            self.finish(&running.round, merge(parts.drain(..).map(|(_, part)| part).collect()));
+        }
+    }
+
+    fn run_scribe(&self, questions: Receiver<(NodeId, Ticket, Question)>) -> io::Result<()> {
+        let (mut last_save, mut next_save) = (Instant::now(), Instant::now());
+        loop {
+            if Instant::now() >= next_save {
+                let elapsed = std::mem::replace(&mut last_save, Instant::now()).elapsed();
+                next_save = last_save + self.save_interval(elapsed);
+                self.scribe.save()?.into_iter().for_each(|saved| self.emit(Event::Saved(saved)));
+            }
+            match questions.recv_timeout(next_save.saturating_duration_since(Instant::now())) {
+                Ok(first) => {
+                    let waiting = questions.try_iter().take(ANSWERS_BETWEEN_SAVES - 1);
+                    for (to, ticket, question) in std::iter::once(first).chain(waiting) {
+                        let answer = self.scribe.answer(question)?;
+                        self.emit(Event::Answered { to, ticket, answer });
+                    }
+                }
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return self.scribe.save().map(drop),
+            }
+        }
+    }
+
+    /// Takes note of how much was applied in the time `elapsed` since the last save.
+    fn save_interval(&self, elapsed: Duration) -> Duration {
+        let latest = self.scribe.backlog_bytes() as f64 / elapsed.as_secs_f64().max(1e-3);
+        let rate = (self.board.journal_bytes_per_second.load(Relaxed) * 3 + latest as u64) / 4;
+        self.board.journal_bytes_per_second.store(rate, Relaxed);
+        Duration::from_secs_f64(SAVE_BYTES / rate.max(1) as f64)
+            .clamp(SHORTEST_SAVE_INTERVAL, LONGEST_SAVE_INTERVAL)
+    }
+
+    /// Alternates between jobs and checkpointing, so that neither can starve the other. The next
+    /// checkpoint step has a deadline of its own, which the arrival of a job does not move.
+    fn run_keeper(&self, mut keeper: Keeper<S, F>, jobs: Receiver<Job>) -> io::Result<()> {
+        let mut next_step = Instant::now() + KEEPER_INTERVAL;
+        loop {
+            self.board.is_move_waiting.store(false, Relaxed);
+            match jobs.recv_timeout(next_step.saturating_duration_since(Instant::now())) {
+                Ok(first) => {
+                    let waiting = jobs.try_iter().take(JOBS_BETWEEN_STEPS - 1);
+                    for job in std::iter::once(first).chain(waiting) {
+                        keeper.run(job)?.into_iter().for_each(|event| self.emit(event));
+                    }
+                }
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return Ok(()),
+            }
+            if Instant::now() >= next_step {
+                let pause = self.checkpoint_step(&mut keeper)?;
+                next_step = Instant::now() + pause;
+            }
+        }
+    }
+
+    /// Writes one file of a checkpoint, if one is due, and returns the pause before the next step.
+    fn checkpoint_step(&self, keeper: &mut Keeper<S, F>) -> io::Result<Duration> {
+        let mut since = Instant::now();
+        Ok(match keeper.compact(&mut |bytes, haste| self.pace(bytes, haste, &mut since))? {
+            Step::Wrote => Duration::ZERO,
+            Step::Idle => KEEPER_INTERVAL,
+            Step::DiskFull => FULL_DISK_RETRY,
+        })
+    }
+
+    /// Waits until `bytes`, written `since` then, have taken as long as they should.
+    fn pace(&self, bytes: u64, haste: Haste, since: &mut Instant) -> io::Result<()> {
+        if self.board.stopping.load(Relaxed) {
+            return Err(io::Error::other("the replica is stopping"));
+        }
+        if let Haste::Leading(lead) = haste
+            && !self.board.is_move_waiting.load(Relaxed)
+            && !self.scribe.copy_guard.is_tripped()
+        {
+            let leading = self.board.journal_bytes_per_second.load(Relaxed) * lead;
+            let rate = self.scribe.tuning.compaction_bytes_per_second.max(leading) as f64;
+            let share = Duration::from_secs_f64(bytes as f64 / rate);
+            thread::sleep(share.saturating_sub(since.elapsed()));
+        }
+        *since = Instant::now();
+        Ok(())
+    }
+
+    fn emit(&self, event: Event) {
+        (self.board.sink)(Ok(event));
+    }
+}

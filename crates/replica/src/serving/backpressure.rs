@@ -1,0 +1,42 @@
+//! Tells when commands that span partitions come faster than the log can carry their halves.
+//!
+//! The lanes are idle then, so nothing else would tell the batchers to let in less. Only lines that
+//! keep moving count: one that waits for a dead shard must not shut out requests for other partitions.
+
+use std::time::Duration;
+
+use gridlog_protocol::{Context, Time};
+
+#[derive(Default)]
+pub(crate) struct Holds {
+    /// The first and the last of a series of long lines, with no lull between them.
+    began: Time,
+    latest: Time,
+    length: Duration,
+}
+
+impl Holds {
+    /// A line has moved, whose last command came `length` after its first.
+    pub fn on_line_moved(&mut self, length: Duration, cx: &Context) {
+        if length > cx.patience() / 2 {
+            if self.is_lull(cx) {
+                self.began = cx.now;
+            }
+            (self.latest, self.length) = (cx.now, length);
+        }
+    }
+
+    /// Never so long that quiet clients are refused. The line that a failover leaves is gone
+    /// before it counts.
+    pub fn backlog(&self, cx: &Context) -> Duration {
+        let is_lasting = self.latest.since(self.began) > cx.patience() && !self.is_lull(cx);
+        if is_lasting { self.length.min(cx.patience() * 2) } else { Duration::ZERO }
+    }
+
+    fn is_lull(&self, cx: &Context) -> bool {
+        cx.now.since(self.latest) > cx.patience() / 2
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,48 @@
+//! What a replica does about the memory that tenants hold on it. See [`gridlog_protocol::client_memory`].
+
+use std::time::Duration;
+
+use gridlog_execution::measurement::ClientMemory;
+use gridlog_protocol::wire::status::TenantUsage;
+use gridlog_protocol::wire::value::{Batch, Common};
+use gridlog_protocol::{Context, Note, Time, client_memory, codec};
+
+use super::submit::Turn;
+
+/// Between reports of the session capacity, for as long as the log has another.
+const CAPACITY_REPORT_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(crate) struct TenantMemory {
+    /// As of the last measurement.
+    pub usage: TenantUsage,
+    reports: Turn,
+    next_report: Time,
+}
+
+impl TenantMemory {
+    pub fn on_measured(&mut self, memory: &ClientMemory, cx: &Context) {
+        let ClientMemory { holdings, sessions: table, .. } = memory;
+        self.usage = TenantUsage {
+            sessions: table.open,
+            session_capacity: table.capacity,
+            sessions_refused: table.refused,
+            result_bytes: holdings.iter().map(|&(_, bytes)| bytes).sum(),
+            over_budget: client_memory::over_budget(holdings, cx.settings.state_limit_bytes),
+        };
+    }
+
+    /// Logs how many sessions this replica has room for, unless the log already says so. A report
+    /// that arrives late, from before a restart, is corrected in the same way.
+    pub fn report_capacity(&mut self, memory: &ClientMemory, cx: &mut Context) {
+        let sessions = client_memory::session_capacity(cx.settings.state_limit_bytes, memory.lanes);
+        let is_wrong = memory.sessions.own_capacity.is_some_and(|logged| logged != sessions);
+        if is_wrong && cx.now >= self.next_report {
+            self.next_report = cx.now + CAPACITY_REPORT_INTERVAL;
+            cx.note(Note::SessionCapacitiesReported);
+            let common =
+                codec::encode(&Common::SessionCapacity { replica: cx.me, sessions }).into();
+            self.reports.advance().submit(Batch { common, ..Batch::default() }, cx);
+        }
+    }
+}

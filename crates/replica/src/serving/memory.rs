@@ -1,0 +1,87 @@
+//! Decides when this replica tells the log about its memory. See [`gridlog_protocol::memory`].
+
+use gridlog_execution::measurement::Measurement;
+use gridlog_protocol::memory::{
+    Budget, MemoryReport, REPORT_LIFETIME_MS, Restriction, ShardMemory,
+};
+use gridlog_protocol::{Context, ShardId, Time};
+
+/// While anything is stopped, each replica repeats its report this often, in log time. That keeps
+/// the report current, and in time displaces those of dead peers.
+const RENEWAL_MS: u64 = REPORT_LIFETIME_MS / 5;
+
+#[derive(Default)]
+pub(crate) struct MemoryReporter {
+    state: State,
+    /// When a report that has not appeared in the log may be sent again.
+    next_retry: Time,
+}
+
+#[derive(Default)]
+enum State {
+    /// No report that this process has sent can still change the log's mind.
+    #[default]
+    Settled,
+    /// This report has been sent, and the log has none from this replica that is as new. It may
+    /// yet arrive, so if it has become wrong it must be superseded, even though it is not logged.
+    Sent(MemoryReport),
+}
+
+impl MemoryReporter {
+    /// Returns the report to submit, if one is due.
+    pub fn on_measured(
+        &mut self,
+        shard: ShardId,
+        measurement: &Measurement,
+        cx: &Context,
+    ) -> Option<MemoryReport> {
+        let (current, logged) = (assess(shard, measurement, cx), &measurement.logged);
+        if let (State::Sent(sent), Some(own)) = (&self.state, logged.report_of(cx.me))
+            && own.measured_ms >= sent.measured_ms
+        {
+            self.state = State::Settled;
+        }
+        match &self.state {
+            State::Settled if !is_news(&current, logged) => return None,
+            State::Sent(sent) if sent.restriction == current.restriction => {
+                if cx.now < self.next_retry {
+                    return None;
+                }
+            }
+            State::Settled | State::Sent(_) => {}
+        }
+        self.await_in_log(&current);
+        self.next_retry = cx.now + cx.patience();
+        Some(current)
+    }
+
+    /// Any copy of a repeated report will do, so a retry does not move the goal.
+    fn await_in_log(&mut self, report: &MemoryReport) {
+        if !matches!(&self.state, State::Sent(sent) if sent.restriction == report.restriction) {
+            self.state = State::Sent(report.clone());
+        }
+    }
+}
+
+/// What this replica would report now. It goes by the smallest limit known in the shard.
+fn assess(shard: ShardId, measurement: &Measurement, cx: &Context) -> MemoryReport {
+    let Measurement { log_ms, usage, logged, .. } = measurement;
+    let limit_bytes = cx.settings.state_limit_bytes;
+    let peers = logged.reports().filter(|report| report.replica != cx.me);
+    let smallest = peers.map(|report| report.limit_bytes).fold(limit_bytes, u64::min);
+    let restriction = usage.restriction(smallest, logged.in_force());
+    MemoryReport { shard, replica: cx.me, measured_ms: *log_ms, limit_bytes, restriction }
+}
+
+/// Whether the log lacks anything that `current` would tell it.
+fn is_news(current: &MemoryReport, logged: &ShardMemory) -> bool {
+    let is_anything_stopped =
+        current.restriction != Restriction::None || *logged.in_force() != Restriction::None;
+    let Some(own) = logged.report_of(current.replica) else {
+        // A small limit must be known beforehand, since one burst of imports could pass it.
+        return is_anything_stopped || Budget { state_bytes: current.limit_bytes }.is_small();
+    };
+    own.restriction != current.restriction
+        || own.limit_bytes != current.limit_bytes
+        || is_anything_stopped && current.measured_ms >= own.measured_ms + RENEWAL_MS
+}

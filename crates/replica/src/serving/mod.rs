@@ -1,0 +1,205 @@
+//! The replica's everyday work: slots and reads go to the lanes, and replies come back.
+
+pub(crate) mod backpressure;
+pub(crate) mod budget;
+pub(crate) mod client_memory;
+pub(crate) mod log_check;
+pub(crate) mod memory;
+pub(crate) mod progress;
+pub(crate) mod reads;
+pub(crate) mod state_hashes;
+pub(crate) mod submit;
+mod windows;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use gridlog_execution::measurement::Measurement;
+use gridlog_protocol::wire::frontend::Refusal;
+use gridlog_protocol::wire::message::{Message, Replies, ToBatcher};
+use gridlog_protocol::wire::value::Value;
+use gridlog_protocol::{Context, LogId, NodeId, Note, Role, Slot, Time};
+
+use self::reads::Read;
+use super::job::{Job, Outcome, Round};
+use crate::role::{JobContext, Replica};
+
+/// A round closes once it has this much of slots, or this much of reads. Each has a limit of
+/// its own, so that neither starves the other.
+const ROUND_SLOT_BYTES: usize = 512 << 10;
+const ROUND_READ_BYTES: usize = 256 << 10;
+/// A replica further behind than this leaves the clients to its peers.
+const MAX_SLOTS_BEHIND: u64 = 20_000;
+const MAX_LAG_IN_PATIENCES: u32 = 20;
+
+impl Replica {
+    pub(crate) fn backlog(&self, cx: &Context) -> Duration {
+        self.delay(cx.now).max(self.progress.lag(cx.now)).max(self.holds.backlog(cx))
+    }
+
+    pub(crate) fn is_serving(&self, cx: &Context) -> bool {
+        self.is_sound() && self.is_current(cx)
+    }
+
+    /// Whether it has all that was in the log when it started, and can get the rest.
+    pub(crate) fn has_caught_up(&self) -> bool {
+        let applied = self.progress.applied;
+        applied >= self.whole_at
+            && self.learner.is_caught_up(applied)
+            && !self.learner.is_trimmed_past()
+    }
+
+    pub(crate) fn is_current(&self, cx: &Context) -> bool {
+        let applied = self.progress.applied;
+        self.has_caught_up()
+            && !self.intake.is_lacking
+            && self.rescue.is_none()
+            && self.learner.known().since(applied) <= MAX_SLOTS_BEHIND
+            && self.progress.lag(cx.now) <= cx.patience() * MAX_LAG_IN_PATIENCES
+    }
+
+    pub(crate) fn on_ping(&mut self, batcher: NodeId, sent: Time, cx: &mut Context) {
+        if self.is_serving(cx) {
+            let (backlog, over_budget) = (self.backlog(cx), self.tenants.usage.over_budget.clone());
+            let pong = ToBatcher::Pong { role: Role::Replica, sent, backlog, over_budget };
+            cx.send(batcher, Message::Batcher(pong));
+        }
+    }
+
+    pub(crate) fn on_read(&mut self, read: Read, log: Option<LogId>, cx: &mut Context) {
+        if self.is_outdated(&read, cx) {
+            read.send_back(cx);
+        } else if !self.is_serving(cx) || !self.log.admits(log) {
+            read.refuse(Refusal::Again, cx);
+        } else if self.delay(cx.now) > cx.patience() {
+            read.refuse(Refusal::Overloaded, cx);
+        } else {
+            self.learner.want(read.watermark);
+            self.reads.admit(read, cx);
+        }
+    }
+
+    /// Tells the clients of reads that cannot be answered soon to try elsewhere.
+    pub(crate) fn sweep_reads(&mut self, cx: &mut Context) {
+        if !self.reads.is_empty() && cx.every(&mut self.next_sweep, cx.patience()) {
+            let serving = self.is_serving(cx);
+            let stale = |read: &Read| cx.now.since(read.arrived) > cx.patience() * 10;
+            for read in self.reads.take_if(|read| !serving || stale(read)) {
+                read.refuse(Refusal::Again, cx);
+            }
+        }
+    }
+
+    pub(crate) fn dispatch(&mut self, cx: &mut JobContext) {
+        self.progress.observe(self.learner.committed(), cx.now);
+        while self.progress.has_room() {
+            let mut round = Round::default();
+            self.take_slots(&mut round, cx);
+            self.take_reads(&mut round, cx);
+            round.repeat_halves = self.submitter.should_repeat(cx);
+            let is_empty = round.slots.is_empty() && round.reads.is_empty() && !round.repeat_halves;
+            if is_empty && !self.should_resume_reads(cx) {
+                return;
+            }
+            round.budget = self.budgets.for_round(cx);
+            round.has_deferred_reads = self.budgets.has_deferred_reads();
+            self.progress.start_round(cx.now, round.repeat_halves);
+            cx.assign(Job::Run(Arc::new(round)));
+        }
+    }
+
+    /// Only idle lanes get a round for deferred reads alone, so new work waits behind at most one.
+    fn should_resume_reads(&mut self, cx: &mut Context) -> bool {
+        self.progress.is_idle() && self.budgets.needs_round(cx) && self.is_serving(cx)
+    }
+
+    pub(crate) fn on_ran(&mut self, outcome: Outcome, cx: &mut Context) {
+        let before = self.progress.applied;
+        let round = self.progress.finish_round(cx.now);
+        cx.note_many(Note::SlotsApplied, self.progress.applied.since(before));
+        self.intake = outcome.intake;
+        self.holds.on_line_moved(outcome.longest_line, cx);
+        for mark in outcome.marks.into_iter().filter(|mark| mark.slot >= self.whole_at) {
+            self.marks.on_own(mark, self.shard, cx);
+        }
+        self.send_replies(outcome.replies, cx);
+        self.budgets.on_charges(outcome.charges, cx.now.since(round.first_since), cx);
+        // Far behind, most halves have long been in the log. Any that are not get repeated.
+        let serving = self.is_serving(cx);
+        let send =
+            serving || round.repeats_halves && self.marks.is_sound() && self.log.is_following();
+        self.submitter.on_halves(outcome.halves, round.repeats_halves, send, cx);
+        if let Some(measurement) = outcome.measurement {
+            self.on_measured(&measurement, cx);
+        }
+    }
+
+    /// A replica that lags under load still reports, since that is when its shard grows fastest.
+    fn on_measured(&mut self, measurement: &Measurement, cx: &mut Context) {
+        self.state_bytes = measurement.usage.state_bytes;
+        let is_whole = self.is_sound() && self.has_caught_up() && !self.intake.is_lacking;
+        self.tenants.on_measured(&measurement.clients, cx);
+        if is_whole {
+            self.tenants.report_capacity(&measurement.clients, cx);
+        }
+        if is_whole && let Some(report) = self.memory.on_measured(self.shard, measurement, cx) {
+            self.submitter.report_memory(&report, cx);
+        }
+    }
+
+    pub(crate) fn send_replies(&self, replies: Vec<(NodeId, Replies)>, cx: &mut Context) {
+        if self.is_trusted() {
+            for (unbatcher, replies) in replies {
+                cx.send(unbatcher, Message::Unbatcher(replies));
+            }
+        }
+    }
+
+    fn take_slots(&mut self, round: &mut Round, cx: &mut JobContext) {
+        let mut bytes = 0;
+        while bytes < ROUND_SLOT_BYTES
+            && let Some((slot, value)) = self.next_slot(cx)
+        {
+            assert_eq!(slot, self.progress.dispatched.next(), "slots are applied in order");
+            if let Some(membership) = value.membership() {
+                self.epoch = self.epoch.max(membership.epoch);
+                let me = cx.me;
+                cx.send(me, Message::Membership(membership.clone()));
+            }
+            self.progress.dispatched = slot;
+            bytes += value.size_bytes();
+            round.slots.push((slot, value));
+        }
+    }
+
+    fn next_slot(&mut self, cx: &mut JobContext) -> Option<(Slot, Value)> {
+        self.turn_page(cx);
+        self.recited.pop_front().or_else(|| self.learner.pop())
+    }
+
+    fn take_reads(&mut self, round: &mut Round, cx: &mut Context) {
+        let mut bytes = 0;
+        while bytes < ROUND_READ_BYTES
+            && self.progress.dispatched >= self.whole_at
+            && let Some(read) = self.reads.pop_through(self.progress.dispatched)
+        {
+            if self.is_outdated(&read, cx) {
+                read.send_back(cx);
+            } else {
+                bytes += read.queries.len();
+                round.reads.push((read.watermark, read.queries));
+            }
+        }
+    }
+
+    /// The log may have told this role of an epoch that the rest of the node has yet to hear of.
+    fn is_outdated(&self, read: &Read, cx: &Context) -> bool {
+        read.epoch < self.epoch.max(cx.membership.epoch)
+    }
+
+    /// How long the lanes are keeping work waiting.
+    fn delay(&self, now: Time) -> Duration {
+        let reads = self.reads.delay(self.progress.dispatched, now);
+        self.progress.delay(now).max(reads.min(self.progress.busy_for(now)))
+    }
+}

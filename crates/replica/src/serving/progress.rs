@@ -1,0 +1,91 @@
+//! How far the lanes have come, and how long work has been waiting for them.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use gridlog_execution::budget::MAX_ROUNDS;
+use gridlog_protocol::{Slot, Time};
+
+const MAX_SAMPLES: usize = 1024;
+const SAMPLE_GAP: Duration = Duration::from_millis(2);
+
+#[derive(Default)]
+pub(crate) struct Progress {
+    /// The last slot handed to the lanes.
+    pub dispatched: Slot,
+    /// The last slot that all lanes are done with.
+    pub applied: Slot,
+    rounds: VecDeque<Running>,
+    /// When the lanes were last given a round with none before it.
+    busy_since: Time,
+    /// When some of the slots that are not yet applied were first known to be committed.
+    samples: VecDeque<(Slot, Time)>,
+}
+
+pub(crate) struct Running {
+    through: Slot,
+    since: Time,
+    /// Since when no earlier round has been unfinished.
+    pub first_since: Time,
+    pub repeats_halves: bool,
+}
+
+impl Progress {
+    pub fn at(slot: Slot) -> Progress {
+        Progress { dispatched: slot, applied: slot, ..Progress::default() }
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.rounds.len() < MAX_ROUNDS
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.rounds.is_empty()
+    }
+
+    pub fn start_round(&mut self, now: Time, repeats_halves: bool) {
+        if self.is_idle() {
+            self.busy_since = now;
+        }
+        let through = self.dispatched;
+        self.rounds.push_back(Running { through, since: now, first_since: now, repeats_halves });
+    }
+
+    pub fn finish_round(&mut self, now: Time) -> Running {
+        let round = self.rounds.pop_front().expect("every outcome is that of a round");
+        if let Some(next) = self.rounds.front_mut() {
+            next.first_since = now;
+        }
+        self.applied = round.through;
+        while self.samples.pop_front_if(|&mut (slot, _)| slot <= self.applied).is_some() {}
+        round
+    }
+
+    /// Slots chosen beyond a hole do not count. No replica can apply them, so they tell of a
+    /// failover, which clients should wait out, and not of load.
+    pub fn observe(&mut self, committed: Slot, now: Time) {
+        let new = |&(slot, at): &(Slot, Time)| committed > slot && now.since(at) >= SAMPLE_GAP;
+        if committed > self.applied && self.samples.back().is_none_or(new) {
+            if self.samples.len() == MAX_SAMPLES {
+                // Forgetting a sample makes the lag look shorter, so keep both ends.
+                self.samples.remove(MAX_SAMPLES / 2);
+            }
+            self.samples.push_back((committed, now));
+        }
+    }
+
+    /// The age of the oldest unfinished round.
+    pub fn delay(&self, now: Time) -> Duration {
+        self.rounds.front().map_or(Duration::ZERO, |round| now.since(round.since))
+    }
+
+    /// Nothing can have waited for the lanes longer than this.
+    pub fn busy_for(&self, now: Time) -> Duration {
+        if self.is_idle() { Duration::ZERO } else { now.since(self.busy_since) }
+    }
+
+    /// How long it has been since everything known to be committed was applied.
+    pub fn lag(&self, now: Time) -> Duration {
+        self.samples.front().map_or(Duration::ZERO, |&(_, at)| now.since(at))
+    }
+}

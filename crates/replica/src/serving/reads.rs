@@ -1,0 +1,124 @@
+//! Reads that wait for their watermark, or for room in the lanes.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use gridlog_protocol::wire::frontend::{Refusal, Response};
+use gridlog_protocol::wire::message::{Message, Replies, ToBatcher};
+use gridlog_protocol::wire::record::Record;
+use gridlog_protocol::wire::value::Query;
+use gridlog_protocol::{Context, Epoch, NodeId, Note, Principal, Slot, Time, codec};
+
+/// The waiting reads may take this fraction of the replica's buffer limit.
+const QUEUES_PER_BUFFER: usize = 2;
+/// What a waiting batch takes beyond its queries.
+const OVERHEAD_BYTES: usize = 128;
+
+pub(crate) struct Read {
+    pub batcher: NodeId,
+    pub epoch: Epoch,
+    pub watermark: Slot,
+    pub queries: Bytes,
+    pub arrived: Time,
+}
+
+#[derive(Default)]
+pub(crate) struct Reads {
+    /// By watermark, then by arrival.
+    waiting: BTreeMap<(Slot, u64), Read>,
+    arrivals: u64,
+    bytes: usize,
+    /// What each tenant has added since the queue was last less than half full.
+    added_bytes: BTreeMap<Principal, usize>,
+}
+
+impl Reads {
+    pub fn admit(&mut self, mut read: Read, cx: &mut Context) {
+        let limit = cx.settings.buffer_limit_bytes() / QUEUES_PER_BUFFER;
+        if self.bytes + read.size_bytes() <= limit / 2 {
+            self.added_bytes.clear();
+        } else {
+            let (kept, refused) = self.split_fairly(&read.queries, limit);
+            refuse(&refused, Refusal::Overloaded, cx);
+            read.queries = Bytes::copy_from_slice(&kept);
+        }
+        if !read.queries.is_empty() {
+            self.bytes += read.size_bytes();
+            self.arrivals += 1;
+            self.waiting.insert((read.watermark, self.arrivals), read);
+        }
+    }
+
+    /// Shares out the second half of the queue: a tenant may add to it only while it has added less
+    /// than is still free. Returns the queries to keep, and those to refuse.
+    #[cold]
+    fn split_fairly(&mut self, queries: &[u8], limit: usize) -> (Vec<u8>, Vec<u8>) {
+        let (mut kept, mut refused) = (Vec::new(), Vec::new());
+        for query in Record::each(queries).filter_map(Record::query) {
+            let (added, before) =
+                (self.added_bytes.entry(query.principal).or_default(), kept.len());
+            if *added + self.bytes + before < limit {
+                codec::append(&query, &mut kept);
+                *added += kept.len() - before + if before == 0 { OVERHEAD_BYTES } else { 0 };
+            } else {
+                codec::append(&query, &mut refused);
+            }
+        }
+        (kept, refused)
+    }
+
+    /// The next read whose watermark is no later than `slot`.
+    pub fn pop_through(&mut self, slot: Slot) -> Option<Read> {
+        let read = self.waiting.first_entry().filter(|first| first.key().0 <= slot)?.remove();
+        self.bytes -= read.size_bytes();
+        Some(read)
+    }
+
+    /// How long the next read in line has been here, if only the lanes keep it waiting.
+    pub fn delay(&self, dispatched: Slot, now: Time) -> Duration {
+        let ready = self.waiting.values().next().filter(|read| read.watermark <= dispatched);
+        ready.map_or(Duration::ZERO, |read| now.since(read.arrived))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    pub fn take_if(&mut self, condition: impl Fn(&Read) -> bool) -> Vec<Read> {
+        let (taken, kept): (BTreeMap<_, _>, _) =
+            std::mem::take(&mut self.waiting).into_iter().partition(|(_, read)| condition(read));
+        self.waiting = kept;
+        self.bytes -= taken.values().map(Read::size_bytes).sum::<usize>();
+        taken.into_values().collect()
+    }
+}
+
+impl Read {
+    fn size_bytes(&self) -> usize {
+        OVERHEAD_BYTES + self.queries.len()
+    }
+
+    /// Acceptors of a past epoch may go on giving old watermarks, so the batcher must ask again.
+    pub fn send_back(self, cx: &mut Context) {
+        cx.send(self.batcher, Message::Batcher(ToBatcher::Returned { queries: self.queries }));
+    }
+
+    pub fn refuse(self, why: Refusal, cx: &mut Context) {
+        refuse(&self.queries, why, cx);
+    }
+}
+
+fn refuse(queries: &[u8], why: Refusal, cx: &mut Context) {
+    let mut refusals = BTreeMap::<NodeId, (Vec<_>, Vec<u8>)>::new();
+    for Query { reply_to, .. } in Record::each(queries).filter_map(Record::query) {
+        let (runs, bytes) = refusals.entry(reply_to.unbatcher).or_default();
+        let start = bytes.len();
+        codec::append(&Response::Refused { tag: reply_to.tag, why }, bytes);
+        runs.push((reply_to.conn, (bytes.len() - start) as u32));
+        cx.note(Note::ReadsRefused);
+    }
+    for (unbatcher, (runs, bytes)) in refusals {
+        cx.send(unbatcher, Message::Unbatcher(Replies { runs, bytes: bytes.into() }));
+    }
+}

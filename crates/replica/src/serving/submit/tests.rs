@@ -1,0 +1,76 @@
+use std::collections::BTreeSet;
+
+use gridlog_protocol::memory::{MemoryReport, Restriction};
+use gridlog_protocol::testing::{proxies, two_proxies};
+use gridlog_protocol::wire::value::Batch;
+use gridlog_protocol::{Context, Effect, NodeId, ShardId};
+
+use super::Submitter;
+
+#[test]
+fn a_repeated_half_reaches_the_live_one_of_two_proxies() {
+    for dead in [NodeId(1), NodeId(2)] {
+        let (mut submitter, mut cx) = (Submitter::default(), two_proxies());
+        submitter.on_link_down(dead, &cx);
+        for _ in 0..2 {
+            submitter.on_halves(vec![Batch::default()], true, true, &mut cx);
+            submitter.on_link_down(dead, &cx);
+        }
+        assert!(cx.effects.iter().any(|it| matches!(it, Effect::Send(to, _) if *to != dead)));
+    }
+}
+
+#[test]
+fn a_repeated_half_reaches_the_live_proxy_though_fresh_ones_go_there_between_the_repeats() {
+    for dead in [NodeId(1), NodeId(2)] {
+        let (mut submitter, mut cx) = (Submitter::default(), two_proxies());
+        let mut repeat_reaches_it = || {
+            submitter.on_link_down(dead, &cx);
+            submitter.on_halves(vec![Batch::default()], false, true, &mut cx);
+            submitter.on_halves(vec![Batch::default()], true, true, &mut cx);
+            matches!(cx.effects.pop(), Some(Effect::Send(to, _)) if to != dead)
+        };
+        assert!(repeat_reaches_it() || repeat_reaches_it());
+    }
+}
+
+#[test]
+fn a_repeat_does_not_stay_with_a_dead_proxy_that_a_report_of_room_has_turned_to() {
+    let (mut submitter, mut cx) = (Submitter::default(), two_proxies());
+    let dead = submitter.fresh.proxy(&cx);
+    submitter.on_link_down(dead, &cx);
+    submitter.on_halves(vec![Batch::default()], false, true, &mut cx);
+    REPORT(&mut submitter, &mut cx);
+    submitter.on_halves(vec![Batch::default()], true, true, &mut cx);
+    assert!(matches!(cx.effects.pop(), Some(Effect::Send(to, _)) if to != dead));
+}
+
+type Event = fn(&mut Submitter, &mut Context);
+
+const FRESH: Event = |it, cx| it.on_halves(vec![Batch::default()], false, true, cx);
+const REPEAT: Event = |it, cx| it.on_halves(vec![Batch::default()], true, true, cx);
+const REPORT: Event = |it, cx| {
+    let (shard, replica, restriction) = (ShardId(0), cx.me, Restriction::All);
+    let report = MemoryReport { shard, replica, measured_ms: 0, limit_bytes: 0, restriction };
+    it.report_memory(&report, cx);
+};
+const LINKS_FAIL: Event = |it, cx| (2..=5).for_each(|dead| it.on_link_down(NodeId(dead), cx));
+
+#[test]
+fn repeats_and_reports_each_come_to_every_proxy_whatever_happens_between_them() {
+    for (sent, rival) in [(REPEAT, REPORT), (REPORT, REPEAT)] {
+        let others = [FRESH, LINKS_FAIL, rival, |_, _| {}];
+        let pairs = others.iter().flat_map(|first| others.map(|second| [*first, second]));
+        for (between, count) in pairs.flat_map(|pair| (2..=5).map(move |count| (pair, count))) {
+            let (mut submitter, mut cx) = (Submitter::default(), proxies(count));
+            let reached = (0..count).map(|_| {
+                between.iter().chain([&sent]).for_each(|event| event(&mut submitter, &mut cx));
+                let Some(Effect::Send(to, _)) = cx.effects.pop() else {
+                    panic!("nothing was sent")
+                };
+                to
+            });
+            assert_eq!(reached.collect::<BTreeSet<_>>().len(), count as usize);
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! What an executor needs to know.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use gridlog_execution::ReadLimits;
+use gridlog_execution::budget::Cost;
+use gridlog_protocol::{Membership, NodeId, ShardId};
+
+#[derive(Clone, Debug)]
+pub struct Setup {
+    pub me: NodeId,
+    pub shard: ShardId,
+    /// The membership that the cluster was formatted with. An empty disk starts from it.
+    pub first: Arc<Membership>,
+    pub lanes: usize,
+    pub tuning: Tuning,
+}
+
+/// Sizes and rates. Any are safe, and they may differ between replicas.
+#[derive(Clone, Copy, Debug)]
+pub struct Tuning {
+    /// However slow it would be to replay, a journal smaller than this starts no compaction.
+    pub journal_floor_bytes: u64,
+    pub segment_bytes: u64,
+    /// How much may wait for a slow disk before slots are left out of the journal.
+    pub backlog_bytes: usize,
+    /// The journal leaves this much of the disk free, and room for the largest file besides.
+    pub reserve_bytes: u64,
+    /// A partition that takes this much memory gets a file of its own.
+    pub large_partition_bytes: u64,
+    /// How much of the journal is sent to a peer, or replayed, at a time.
+    pub page_bytes: u64,
+    /// A load runs on at least this many threads, however few the lanes are.
+    pub load_threads: usize,
+    /// How much of a file is sent to a peer at a time.
+    pub chunk_bytes: u32,
+    /// Partitions are sent to another shard in parcels of about this much memory, or one at a time.
+    pub parcel_bytes: u64,
+    /// How much of the log all the lanes together keep for partitions that have yet to arrive.
+    pub awaited_backlog_bytes: usize,
+    /// How fast a compaction writes, unless the journal grows fast or the disk is filling up.
+    pub compaction_bytes_per_second: u64,
+    /// How much memory the state may take. A compaction hurries if its copies could pass that.
+    pub state_limit_bytes: u64,
+    /// Measures the process, so that copies made during a checkpoint can be bounded.
+    pub resident_bytes: fn() -> u64,
+    /// How much memory the change feed may take.
+    pub feed_bytes: u64,
+    /// The work after which a page of the change feed ends.
+    pub feed_page_cost: Cost,
+    /// How much memory answers and waiting reads may take.
+    pub reads: ReadLimits,
+    /// How long one lane's replies wait for the other lanes', with which they could share packets.
+    pub reply_wait: Duration,
+}
+
+impl Default for Tuning {
+    fn default() -> Tuning {
+        Tuning {
+            journal_floor_bytes: 512 << 20,
+            segment_bytes: 32 << 20,
+            backlog_bytes: 128 << 20,
+            reserve_bytes: 64 << 20,
+            large_partition_bytes: 1 << 20,
+            page_bytes: 1 << 20,
+            load_threads: 4,
+            chunk_bytes: 256 << 10,
+            parcel_bytes: 64 << 20,
+            awaited_backlog_bytes: 512 << 20,
+            compaction_bytes_per_second: 48 << 20,
+            state_limit_bytes: u64::MAX,
+            resident_bytes: || 0,
+            feed_bytes: gridlog_execution::DEFAULT_FEED_BYTES,
+            feed_page_cost: gridlog_execution::DEFAULT_FEED_PAGE_COST,
+            reads: ReadLimits::default(),
+            reply_wait: Duration::from_millis(1),
+        }
+    }
+}
+
+impl Tuning {
+    /// So small that a few hundred commands reach every path.
+    pub fn tiny() -> Tuning {
+        Tuning {
+            journal_floor_bytes: 2048,
+            segment_bytes: 1024,
+            backlog_bytes: 32 << 10,
+            reserve_bytes: 512,
+            large_partition_bytes: 1024,
+            page_bytes: 1024,
+            load_threads: 2,
+            chunk_bytes: 256,
+            parcel_bytes: 1024,
+            awaited_backlog_bytes: 1024,
+            feed_page_cost: 200,
+            ..Tuning::default()
+        }
+    }
+}

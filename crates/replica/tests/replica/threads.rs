@@ -1,0 +1,195 @@
+//! The threaded executor, on a real disk.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver};
+use std::time::Duration;
+
+use bytes::Bytes;
+use gridlog_kv::{Answer, Op, Store};
+use gridlog_protocol::wire::frontend::Response;
+use gridlog_protocol::wire::status::Mark;
+use gridlog_protocol::{NodeId, Slot, codec};
+use gridlog_replica::{Event, Job, Round, Threaded, Tuning};
+use gridlog_storage::{Fs, MemFs, RealFs};
+
+use crate::log::{Log, get, membership, setup};
+
+pub struct Driver {
+    pub executor: Threaded,
+    pub events: Receiver<io::Result<Event>>,
+    dispatched: Slot,
+    marks: Vec<Mark>,
+}
+
+impl Driver {
+    /// The number of lanes depends on `me`.
+    pub fn load(fs: impl Fs, me: NodeId) -> Driver {
+        Driver::load_with(Tuning::tiny(), fs, me)
+    }
+
+    fn load_with(tuning: Tuning, fs: impl Fs, me: NodeId) -> Driver {
+        let (sink, events) = mpsc::channel();
+        let setup = setup(me, &Arc::new(membership(1)), tuning);
+        let sink = move |event| _ = sink.send(event);
+        let executor = Threaded::spawn::<Store, _>(fs, setup, sink).unwrap();
+        executor.submit(Job::Load);
+        let mut driver = Driver { executor, events, dispatched: Slot(0), marks: Vec::new() };
+        driver.dispatched = driver.wait_for(|event| match event {
+            Ok(Event::Loaded(loaded)) => Some(loaded.slot),
+            _ => None,
+        });
+        driver
+    }
+
+    /// In rounds of many sizes, so that some run on the lanes' threads and some on this one.
+    pub fn apply(&mut self, log: &Log) {
+        while self.dispatched < log.end() {
+            let through = self.dispatched.plus(1 + self.dispatched.0 % 29).min(log.end());
+            let slots = (self.dispatched.0 + 1..=through.0).map(Slot);
+            let slots = slots.map(|slot| (slot, log.value(slot))).collect();
+            self.executor.submit(Job::Run(Arc::new(Round { slots, ..Round::default() })));
+            self.dispatched = through;
+        }
+    }
+
+    /// Waits for the next round, all of whose answers must be `expected`.
+    fn tags_answered_with(&mut self, expected: Answer<'_>) -> Vec<u64> {
+        let replies = self.wait_for(|event| match event {
+            Ok(Event::Ran(outcome)) => Some(outcome.replies.clone()),
+            _ => None,
+        });
+        let expected = codec::encode(&expected);
+        let responses = replies.iter().flat_map(|(_, replies)| codec::decode_each(&replies.bytes));
+        let tag_of = |response| match response {
+            Ok(Response::Result { tag, result }) if result == expected => tag.0,
+            other => panic!("{other:?} is not {expected:?}"),
+        };
+        responses.map(tag_of).collect()
+    }
+
+    fn wait_for<T>(&mut self, wanted: impl Fn(&io::Result<Event>) -> Option<T>) -> T {
+        loop {
+            let event = self.events.recv_timeout(Duration::from_secs(120)).unwrap();
+            if let Ok(Event::Ran(outcome)) = &event {
+                self.marks.extend(&outcome.marks);
+            }
+            if let Some(found) = wanted(&event) {
+                return found;
+            }
+            event.unwrap();
+        }
+    }
+}
+
+#[test]
+fn threads_reach_the_same_marks_through_compactions_and_restarts_with_other_numbers_of_lanes() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut log = Log::new(&Arc::new(membership(1)));
+    let mut marks = Vec::new();
+    for me in [0, 3, 1] {
+        let mut driver = Driver::load(RealFs::new(folder.path()).unwrap(), NodeId(me));
+        log.churn(500);
+        driver.apply(&log);
+        driver.wait_for(|event| match event {
+            Ok(Event::Saved(it)) => (it.durable == log.end() && it.compactions > 0).then_some(()),
+            _ => None,
+        });
+        drop(driver.executor);
+        marks.extend(driver.marks);
+        for event in driver.events {
+            if let Event::Ran(outcome) = event.unwrap() {
+                marks.extend(outcome.marks);
+            }
+        }
+    }
+    assert_eq!(marks, log.marks);
+}
+
+/// One lane alone answers in order, so answers that are out of order show that it had help.
+#[test]
+fn idle_lanes_answer_a_busy_one_s_reads_once_each_and_from_the_state_of_their_round() {
+    const READS: u64 = 4800;
+    const IN_FLIGHT: u64 = 3;
+    // So that a round's replies all come with its outcome.
+    let tuning = Tuning { reply_wait: Duration::MAX, ..Tuning::tiny() };
+    let mut driver = Driver::load_with(tuning, MemFs::new(), NodeId(2));
+    let mut log = Log::new(&Arc::new(membership(1)));
+    let queries: Bytes = (0..READS).flat_map(|tag| get(tag, b"hot")).collect();
+    driver.apply(&log);
+    driver.wait_for(|event| matches!(event, Ok(Event::Ran(_))).then_some(()));
+
+    let (mut count, mut helped) = (0u64, 0);
+    while helped < 50 {
+        assert!(count < 30_000, "the lane has had help in only {helped} rounds");
+        for _ in 0..IN_FLIGHT {
+            log.write(Op::Increment { key: b"hot", by: 1 });
+            let slots = vec![(log.end(), log.value(log.end()))];
+            let reads = vec![(log.end(), queries.clone())];
+            driver.executor.submit(Job::Run(Arc::new(Round { slots, reads, ..Round::default() })));
+        }
+        for _ in 0..IN_FLIGHT {
+            count += 1;
+            let mut tags = driver.tags_answered_with(Answer::Value(Some(&count.to_le_bytes())));
+            helped += u32::from(!tags.is_sorted());
+            tags.sort();
+            assert!(tags.into_iter().eq(0..READS));
+        }
+    }
+}
+
+#[test]
+fn replies_that_leave_early_come_once_each_before_their_round_ends_and_from_its_state() {
+    const HOT_READS: u64 = 2000;
+    const READS: u64 = HOT_READS + 64;
+    const IN_FLIGHT: u64 = 3;
+    let tuning = Tuning { reply_wait: Duration::ZERO, ..Tuning::tiny() };
+    let mut driver = Driver::load_with(tuning, MemFs::new(), NodeId(2));
+    let mut log = Log::new(&Arc::new(membership(1)));
+    driver.apply(&log);
+    driver.wait_for(|event| matches!(event, Ok(Event::Ran(_))).then_some(()));
+
+    let (mut sent, mut ended, mut early) = (0, 0, 0);
+    let mut unanswered = BTreeSet::new();
+    while early < 300 || ended < sent {
+        assert!(sent < 30_000, "replies have left early only {early} times");
+        while early < 300 && sent < ended + IN_FLIGHT {
+            log.write(Op::Increment { key: b"hot", by: 1 });
+            let tags = sent * READS..(sent + 1) * READS;
+            let query = |tag| match tag % READS {
+                ..HOT_READS => get(tag, b"hot"),
+                other => get(tag, &other.to_le_bytes()),
+            };
+            let slots = vec![(log.end(), log.value(log.end()))];
+            let reads = vec![(log.end(), tags.clone().flat_map(query).collect())];
+            driver.executor.submit(Job::Run(Arc::new(Round { slots, reads, ..Round::default() })));
+            unanswered.extend(tags);
+            sent += 1;
+        }
+        let (replies, is_end) = driver.wait_for(|event| match event {
+            Ok(Event::Replied(replies)) => Some((replies.clone(), false)),
+            Ok(Event::Ran(outcome)) => Some((outcome.replies.clone(), true)),
+            _ => None,
+        });
+        for response in replies.iter().flat_map(|(_, replies)| codec::decode_each(&replies.bytes)) {
+            let Ok(Response::Result { tag, result }) = response else { panic!("{response:?}") };
+            let count = (tag.0 / READS + 1).to_le_bytes();
+            let value = (tag.0 % READS < HOT_READS).then_some(&count[..]);
+            assert_eq!(result, codec::encode(&Answer::Value(value)));
+            assert!(unanswered.remove(&tag.0), "{tag:?} was answered twice");
+        }
+        (ended, early) = (ended + u64::from(is_end), early + u64::from(!is_end));
+        assert!(unanswered.first().is_none_or(|&tag| tag >= ended * READS));
+    }
+}
+
+#[test]
+fn a_failed_write_is_fatal() {
+    let fs = MemFs::new();
+    let mut driver = Driver::load(fs.clone(), NodeId(0));
+    fs.fail_after(Some(2));
+    driver.apply(&Log::new(&Arc::new(membership(1))));
+    let error = driver.wait_for(|event| event.as_ref().err().map(ToString::to_string));
+    assert!(error.contains("syncing the checkpoint failed"), "{error}");
+}
