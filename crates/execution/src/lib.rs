@@ -12,39 +12,31 @@
 //! the log alone: not of the shard or lane that it is on, nor of when it was last restored from an
 //! [`Image`].
 
-mod accounts;
-mod allowance;
-mod awaited;
 pub mod budget;
 mod bulk;
 mod clock;
-mod common;
-mod deferred;
 mod feed;
-mod held;
-mod image;
+mod global;
 mod lane;
 pub mod measurement;
+mod migration;
 mod output;
 mod partition;
 pub mod release_0_1;
-mod results;
-mod sessions;
-mod shares;
-mod unsettled;
-mod waiting;
+mod session;
+mod transaction;
 
-pub use allowance::Allowance;
-pub use awaited::Backlog;
-pub use common::CommonState;
 pub use feed::{DEFAULT_FEED_BYTES, DEFAULT_FEED_PAGE_COST};
+pub use global::CommonState;
 pub use gridlog_protocol::log_format::{
     MAX_HELD_COMMANDS, MAX_KEPT_RESULT_BYTES, MAX_KEPT_RESULTS, MAX_UNSETTLED,
 };
-pub use image::Image;
 pub use lane::{Lane, LaneConfig, Leftovers, ReadLimits, lane_of};
+pub use migration::memory_budget::Allowance;
+pub use migration::pending::Backlog;
 pub use output::Output;
-pub use waiting::MAX_WAITING_READS;
+pub use partition::snapshot::Image;
+pub use transaction::waiting_reads::MAX_WAITING_READS;
 
 /// Seeded the same in every process, so that a simulated run replays exactly.
 type Hasher = foldhash::fast::FixedState;

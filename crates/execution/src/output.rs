@@ -12,12 +12,13 @@ use gridlog_protocol::wire::value::{Batch, Query, ReplyTo};
 use gridlog_protocol::{ConnId, NodeId, codec};
 use indexmap::IndexMap;
 
-use crate::accounts::{AccountId, Accounts};
+use crate::budget::accounts::{AccountId, Accounts};
 use crate::budget::{Charges, Cost};
-use crate::held::Arrival;
+use crate::partition::Arrival;
+use crate::transaction::vote::Halves;
 
 /// A message is closed once it is this large.
-const MESSAGE_BYTES: usize = 512 << 10;
+pub(crate) const MESSAGE_BYTES: usize = 512 << 10;
 /// Drafts get room in advance only up to this in all, since clients say who their unbatchers are.
 const MOST_RESERVED_BYTES: usize = 8 << 20;
 /// About what a response takes beyond its result.
@@ -47,10 +48,6 @@ struct Draft {
     runs: Vec<(ConnId, u32)>,
     bytes: Vec<u8>,
 }
-
-/// Encoded halves, packed into batches of bounded size.
-#[derive(Debug, Default)]
-pub(crate) struct Halves(Vec<Vec<u8>>);
 
 /// Where a slot's answers go.
 pub(crate) struct Sink<'a> {
@@ -142,20 +139,6 @@ impl Output {
 impl Draft {
     fn close(self) -> Replies {
         Replies { runs: self.runs, bytes: self.bytes.into() }
-    }
-}
-
-impl Halves {
-    pub fn push(&mut self, half: &[u8]) {
-        match self.0.last_mut() {
-            Some(records) if records.len() < MESSAGE_BYTES => records.extend_from_slice(half),
-            _ => self.0.push(half.to_vec()),
-        }
-    }
-
-    pub fn into_batches(self) -> Vec<Batch> {
-        let batch = |records: Vec<u8>| Batch { common: records.into(), ..Batch::default() };
-        self.0.into_iter().map(batch).collect()
     }
 }
 

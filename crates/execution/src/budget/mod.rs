@@ -8,6 +8,10 @@
 //!
 //! None of this is state: it changes when a read is answered, and never what the answer is.
 
+pub(crate) mod accounts;
+pub(crate) mod deferred;
+pub(crate) mod shares;
+
 use std::time::Duration;
 
 use gridlog_protocol::wire::receipt::Channel;

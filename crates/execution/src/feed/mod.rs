@@ -5,6 +5,7 @@
 //! kept may differ between replicas, which is why none of this is in a digest.
 
 mod changes;
+mod serve;
 mod watches;
 
 use crate::budget::Cost;

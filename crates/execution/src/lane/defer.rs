@@ -7,10 +7,10 @@ use gridlog_protocol::{StateMachine, codec};
 
 use super::Lane;
 use crate::Output;
-use crate::accounts::Phase;
+use crate::budget::accounts::Phase;
+use crate::budget::deferred::{Chunk, DeferredReads, FlowId};
 use crate::budget::{Budget, Charges, Cost, MAX_ROUNDS};
-use crate::deferred::{Chunk, DeferredReads, FlowId};
-use crate::waiting::WaitingReads;
+use crate::transaction::waiting_reads::WaitingReads;
 
 /// How much memory all of a replica's lanes give to reads. Reads are not state, so replicas may
 /// differ in this.

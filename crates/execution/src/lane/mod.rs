@@ -1,8 +1,6 @@
 //! One thread's share of a replica.
 
 mod defer;
-mod feed;
-mod moves;
 mod read;
 mod sessions;
 mod share;
@@ -22,13 +20,14 @@ pub use self::defer::ReadLimits;
 pub use self::read::Leftovers;
 pub use self::share::lane_of;
 use self::upcoming::Upcoming;
-use crate::awaited::Awaited;
 use crate::budget::Cost;
-use crate::deferred::DeferredReads;
+use crate::budget::deferred::DeferredReads;
 use crate::measurement::{ClientMemory, Measurement};
-use crate::output::{Halves, Sink};
+use crate::migration::pending::Awaited;
+use crate::output::Sink;
 use crate::partition::{Partition, Point};
-use crate::waiting::WaitingReads;
+use crate::transaction::vote::Halves;
+use crate::transaction::waiting_reads::WaitingReads;
 use crate::{
     Allowance, CommonState, DEFAULT_FEED_BYTES, DEFAULT_FEED_PAGE_COST, Hasher, Image, Output,
 };
@@ -54,29 +53,29 @@ pub struct LaneConfig {
 
 /// Is given every slot and every batch of reads, and takes from them what is for its partitions.
 pub struct Lane<S> {
-    config: LaneConfig,
-    common: CommonState,
-    partitions: IndexMap<PartitionId, Partition<S>, Hasher>,
+    pub(crate) config: LaneConfig,
+    pub(crate) common: CommonState,
+    pub(crate) partitions: IndexMap<PartitionId, Partition<S>, Hasher>,
     /// The partitions about which [`lane_of`] misleads this lane.
-    exceptions: PartitionSet,
-    read_limits: ReadLimits,
-    waiting: WaitingReads,
-    deferred: DeferredReads,
-    awaited: Option<Awaited>,
-    backlog_allowance: Allowance,
-    departed: Vec<S>,
+    pub(crate) exceptions: PartitionSet,
+    pub(crate) read_limits: ReadLimits,
+    pub(crate) waiting: WaitingReads,
+    pub(crate) deferred: DeferredReads,
+    pub(crate) awaited: Option<Awaited>,
+    pub(crate) backlog_allowance: Allowance,
+    pub(crate) departed: Vec<S>,
     /// The slot of the newest image installed. Before it, the partitions are not of one moment.
-    whole_from: Slot,
+    pub(crate) whole_from: Slot,
     /// How far sweeping has come, in partitions times milliseconds.
-    swept: u64,
-    feed_bytes: u64,
-    feed_page_cost: Cost,
+    pub(crate) swept: u64,
+    pub(crate) feed_bytes: u64,
+    pub(crate) feed_page_cost: Cost,
     /// How much has been recorded for the change feed since it was last trimmed.
-    untrimmed_bytes: u64,
+    pub(crate) untrimmed_bytes: u64,
     /// A bit for each partition that this lane owns in that epoch. Made when a watcher needs it,
     /// and forgotten at a hand-over.
-    partition_map: (Option<Epoch>, Vec<u8>),
-    scratch: Vec<u8>,
+    pub(crate) partition_map: (Option<Epoch>, Vec<u8>),
+    pub(crate) scratch: Vec<u8>,
 }
 
 impl<S: StateMachine> Lane<S> {
@@ -201,7 +200,7 @@ impl<S: StateMachine> Lane<S> {
         self.partitions.insert(image.partition(), image.into_partition());
     }
 
-    fn now(&self) -> Point {
+    pub(crate) fn now(&self) -> Point {
         Point { slot: self.common.slot(), log_ms: self.common.log_ms() }
     }
 

@@ -11,7 +11,7 @@ use gridlog_protocol::{PartitionId, Reading, Slot, StateMachine, codec};
 
 use super::{Lane, records_of};
 use crate::Output;
-use crate::accounts::{AccountId, cost_of};
+use crate::budget::accounts::{AccountId, cost_of};
 use crate::partition::{PREFETCH_GROUP, Partition};
 
 /// The part of some reads that changes the lane, for [`Lane::settle`].

@@ -6,7 +6,7 @@ use gridlog_protocol::{ClientId, NodeId, Principal, StateMachine};
 
 use super::Lane;
 use crate::output::Sink;
-use crate::sessions::Term;
+use crate::session::Term;
 
 /// Who asked for a change to the table, and which replica answers.
 pub(super) struct Requester {

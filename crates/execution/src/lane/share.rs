@@ -22,7 +22,7 @@ impl<S: StateMachine> Lane<S> {
     }
 
     /// Whether this lane runs `partition`, and its shard holds it.
-    pub(super) fn owns(&self, partition: PartitionId) -> bool {
+    pub(crate) fn owns(&self, partition: PartitionId) -> bool {
         self.runs(partition) && self.common.holds(self.config.shard, partition)
     }
 

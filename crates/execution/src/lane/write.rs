@@ -2,21 +2,16 @@
 
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::value::{Batch, Command, Common, Placed};
-use gridlog_protocol::{
-    ClientId, NodeId, PartitionId, Position, ShardId, Side, StateMachine, codec,
-};
+use gridlog_protocol::{ClientId, NodeId, PartitionId, Position, ShardId, StateMachine, codec};
 
 use super::Lane;
 use super::sessions::{FirstTerm, Requester};
 use super::upcoming::Upcoming;
-use crate::awaited::Record;
 use crate::budget::Tenants;
 use crate::bulk::is_bulk;
-use crate::held::{Arrival, Span};
+use crate::migration::pending::Record;
 use crate::output::Sink;
-use crate::partition::Partition;
-
-const SIDES: [Side; 2] = [Side::First, Side::Second];
+use crate::partition::{Arrival, Partition};
 
 impl<S: StateMachine> Lane<S> {
     /// A record that would take positions beyond its batch's is passed over, so that no two
@@ -137,49 +132,8 @@ impl<S: StateMachine> Lane<S> {
         }
     }
 
-    /// Both sides judge the command from the common state, so they agree without a word.
-    fn apply_spanning(
-        &mut self,
-        partitions: [PartitionId; 2],
-        command: &Command<'_>,
-        position: Position,
-        responder: NodeId,
-        sink: &mut Sink<'_>,
-    ) {
-        let admitted = self.admit_spanning(partitions, command, position);
-        for (id, side) in partitions.into_iter().zip(SIDES) {
-            // Only the first side answers.
-            let me = sink.me.filter(|_| side == Side::First);
-            let voice = &mut Sink { me, out: sink.out, scratch: sink.scratch };
-            if !self.runs(id) {
-                continue;
-            } else if let Err(why) = admitted {
-                voice.refuse(responder, command.reply_to, why);
-            } else if let Some(arrival) =
-                self.receive(id, partitions[0], command, position, responder, voice)
-            {
-                let span = Span::new(partitions, side);
-                self.deliver(id, Record::Spanning(arrival, command.bytes, span), sink);
-            }
-        }
-    }
-
-    /// Every lane does this, whether or not it runs a side. What it lets in, both sides will take.
-    fn admit_spanning(
-        &mut self,
-        [first, second]: [PartitionId; 2],
-        command: &Command<'_>,
-        position: Position,
-    ) -> Result<(), Refusal> {
-        if first == second || command.width == 0 {
-            return Err(Refusal::Invalid);
-        }
-        self.common.sessions.judge(command, first, self.common.log_ms())?;
-        self.common.unsettled.begin(position).then_some(()).ok_or(Refusal::Again)
-    }
-
     /// Judges a command that every shard sees, if this one holds or follows `partition`.
-    fn receive(
+    pub(crate) fn receive(
         &self,
         partition: PartitionId,
         home: PartitionId,
@@ -207,27 +161,6 @@ impl<S: StateMachine> Lane<S> {
             Ok(_) => {}
         }
         judged.ok()
-    }
-
-    fn apply_half(
-        &mut self,
-        partitions: [PartitionId; 2],
-        position: Position,
-        author: Side,
-        statement: &[u8],
-        sink: &mut Sink<'_>,
-    ) {
-        self.common.unsettled.on_half(position, author, statement);
-        let slot = self.common.slot();
-        for (id, side) in partitions.into_iter().zip(SIDES) {
-            if self.runs(id) && self.common.placement().sees(self.config.shard, id) {
-                let record = match side == author {
-                    true => Record::OwnHalf(slot, position),
-                    false => Record::OtherHalf(slot, position, statement),
-                };
-                self.deliver(id, record, sink);
-            }
-        }
     }
 
     /// `holder` is the shard whose memory counts, and `home` the partition that stores the result.

@@ -7,16 +7,16 @@
 //! be refused. These are all the differences in what a logged record does:
 //!
 //! - The session table was smaller and had no shares. See [`SessionRules`].
-//! - Stored results were limited by their number only. See [`crate::results::ResultLimit`].
+//! - Stored results were limited by their number only. See [`crate::session::window::ResultLimit`].
 //! - A shard was stopped as a whole, by a record of its own that is still understood.
 //! - Bulk commands were never held back. Nor are they now until a replica has logged its memory
 //!   limit, which that release never did.
 
-mod common;
-mod image;
+mod global;
 mod sessions;
+mod snapshot;
 
-pub use common::{CommonState, genesis, late_commands};
-pub(crate) use image::upgrade_header;
+pub use global::{CommonState, genesis, late_commands};
 pub use sessions::MAX_SESSIONS;
 pub(crate) use sessions::SessionRules;
+pub(crate) use snapshot::upgrade_header;

@@ -10,7 +10,7 @@ use gridlog_protocol::wire::value::{Common, Value};
 use gridlog_protocol::{ClientId, Principal, Seq, ShardId, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::sessions::{Sessions, Term};
+use crate::session::{Sessions, Term};
 
 /// The size of the table, which all tenants shared without limits.
 pub const MAX_SESSIONS: usize = 1 << 18;

@@ -10,8 +10,8 @@ use gridlog_protocol::log_format::MAX_UNSETTLED;
 use gridlog_protocol::{Position, Side};
 use serde::{Deserialize, Serialize};
 
+use super::vote::Statement;
 use crate::Hasher;
-use crate::held::Statement;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Unsettled {

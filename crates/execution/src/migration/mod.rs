@@ -4,13 +4,16 @@
 //! that is not live is frozen as of the slot at which it last was. One that leaves is emptied but
 //! kept, so that its next image overrides the older ones on the disk.
 
+pub(crate) mod memory_budget;
+pub(crate) mod pending;
+
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::status::Weight;
 use gridlog_protocol::{PartitionId, PartitionSet, Slot, StateMachine};
 
-use super::Lane;
-use crate::awaited::{Awaited, Backlog, Record};
-use crate::common::Reshuffle;
+use self::pending::{Awaited, Backlog, Record};
+use crate::global::Reshuffle;
+use crate::lane::Lane;
 use crate::output::Sink;
 use crate::partition::Partition;
 use crate::{Allowance, Image, Output};
@@ -91,17 +94,17 @@ impl<S: StateMachine> Lane<S> {
     }
 
     #[inline]
-    pub(super) fn awaits(&self, partition: PartitionId) -> bool {
+    pub(crate) fn awaits(&self, partition: PartitionId) -> bool {
         self.awaited.as_ref().is_some_and(|awaited| awaited.partitions.contains(partition))
     }
 
     #[inline]
-    pub(super) fn is_live(&self, partition: PartitionId) -> bool {
+    pub(crate) fn is_live(&self, partition: PartitionId) -> bool {
         self.common.placement().sees(self.config.shard, partition) && !self.awaits(partition)
     }
 
     /// Runs a record for a partition that the shard holds or follows, or keeps it for later.
-    pub(super) fn deliver(&mut self, id: PartitionId, record: Record<'_>, sink: &mut Sink<'_>) {
+    pub(crate) fn deliver(&mut self, id: PartitionId, record: Record<'_>, sink: &mut Sink<'_>) {
         if let Some(awaited) = self.awaited.as_mut().filter(|it| it.partitions.contains(id)) {
             awaited.defer(id, &record);
         } else if let Some(partition) = self.partitions.get_mut(&id) {
@@ -112,14 +115,14 @@ impl<S: StateMachine> Lane<S> {
     }
 
     /// At the end of each slot.
-    pub(super) fn bound_backlogs(&mut self) {
+    pub(crate) fn bound_backlogs(&mut self) {
         let bytes = self.awaited.as_ref().map_or(0, Awaited::size_bytes);
         if !self.backlog_allowance.claim(bytes as usize) {
             self.awaited.iter_mut().for_each(|awaited| awaited.forget(self.common.slot()));
         }
     }
 
-    pub(super) fn reshuffle(&mut self, change: Reshuffle, is_heard: bool, out: &mut Output) {
+    pub(crate) fn reshuffle(&mut self, change: Reshuffle, is_heard: bool, out: &mut Output) {
         let now = self.now();
         for (&id, partition) in &mut self.partitions {
             if change.lost.contains(id) && partition.enter(now.slot).is_some() {

@@ -11,8 +11,8 @@ use gridlog_protocol::wire::receipt::Channel;
 use gridlog_protocol::wire::value::Query;
 use gridlog_protocol::{PartitionId, Slot, Time, codec};
 
+use super::shares::Shares;
 use crate::budget::{Budget, Congestion, Deferred};
-use crate::shares::Shares;
 
 /// A flow's queries are stored, and given back to the lane, in chunks of about this size.
 const CHUNK_BYTES: usize = 4 << 10;

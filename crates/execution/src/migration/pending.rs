@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use gridlog_protocol::{PartitionId, PartitionSet, Position, Slot, StateMachine, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::held::{Arrival, Span};
 use crate::output::{Output, Sink};
-use crate::partition::Partition;
+use crate::partition::{Arrival, Partition};
+use crate::transaction::vote::Span;
 
 /// What the log has for one partition, with all that the common state had to say about it. So it
 /// means the same whenever it is run.

@@ -4,31 +4,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use gridlog_protocol::log_format::{MAX_HELD_BYTES, MAX_HELD_COMMANDS};
-use gridlog_protocol::wire::value::{Common, ReplyTo};
-use gridlog_protocol::{
-    ClientId, Moment, NodeId, PartitionId, Position, Principal, Seq, Side, Slot, codec,
-};
+use gridlog_protocol::{Position, Principal};
 use serde::{Deserialize, Serialize};
 
-use crate::results::ResultLimit;
-
-/// All that was settled about a command at its own slot, however much later it runs.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Arrival {
-    pub slot: Slot,
-    pub at: Moment,
-    pub client: ClientId,
-    /// The owner of the session, who is charged for the command's memory and for a long result.
-    pub tenant: Principal,
-    pub seq: Seq,
-    /// The higher of the session's floor and the command's. Never above `seq`.
-    pub floor: Seq,
-    pub responder: NodeId,
-    pub reply_to: ReplyTo,
-    /// Whether the change feed wants to hear of it.
-    pub watched: bool,
-    pub result_limit: ResultLimit,
-}
+use super::vote::Span;
+use crate::partition::Arrival;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Held {
@@ -36,25 +16,6 @@ pub(crate) struct Held {
     #[serde(with = "serde_bytes")]
     pub command: Vec<u8>,
     pub span: Option<Span>,
-}
-
-/// How far one side of a spanning command has come.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Span {
-    pub partitions: [PartitionId; 2],
-    pub side: Side,
-    /// Stated once the command is at the front of the queue.
-    pub ours: Option<Vec<u8>>,
-    /// May arrive before that.
-    pub theirs: Option<Statement>,
-}
-
-/// What a [`Common::Half`] says.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Statement {
-    Facts(#[serde(with = "serde_bytes")] Vec<u8>),
-    /// This side will not run the command, and is not waiting for the other's half.
-    Pass,
 }
 
 /// In log order, so the oldest spanning command anywhere is at the front of both its queues, and
@@ -65,41 +26,9 @@ pub(crate) struct Queue {
     bytes: usize,
 }
 
-impl Statement {
-    /// Looks at an encoded one, without copying any facts.
-    pub fn is_pass(encoded: &[u8]) -> bool {
-        encoded.len() == 1 && matches!(codec::decode(encoded), Ok(Statement::Pass))
-    }
-}
-
 impl Held {
     fn size_bytes(&self) -> usize {
         size_of::<Held>() + self.command.len() + self.span.as_ref().map_or(0, Span::facts_bytes)
-    }
-}
-
-impl Span {
-    pub fn new(partitions: [PartitionId; 2], side: Side) -> Span {
-        Span { partitions, side, ours: None, theirs: None }
-    }
-
-    fn facts_bytes(&self) -> usize {
-        let theirs = match &self.theirs {
-            Some(Statement::Facts(facts)) => facts.len(),
-            Some(Statement::Pass) | None => 0,
-        };
-        self.ours.as_ref().map_or(0, Vec::len) + theirs
-    }
-
-    /// The record that carries this side's `statement` through the log.
-    pub fn half(&self, position: Position, statement: &Statement) -> Vec<u8> {
-        let (partitions, side) = (self.partitions, self.side);
-        codec::encode(&Common::Half {
-            partitions,
-            position,
-            side,
-            statement: &codec::encode(statement),
-        })
     }
 }
 

@@ -4,7 +4,9 @@
 //! position that opened it and is never used again. So once a session has ended, by expiring or by
 //! being closed, none of its commands can run, however late they arrive.
 
+pub(crate) mod results;
 mod shares;
+pub(crate) mod window;
 
 use std::collections::{BTreeSet, HashMap};
 

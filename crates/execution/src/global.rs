@@ -17,9 +17,9 @@ use crate::bulk::BulkLimiter;
 use crate::clock::LogClock;
 use crate::feed::Watches;
 use crate::release_0_1::SessionRules;
-use crate::results::ResultLimit;
-use crate::sessions::{Sessions, Term};
-use crate::unsettled::Unsettled;
+use crate::session::window::ResultLimit;
+use crate::session::{Sessions, Term};
+use crate::transaction::undecided::Unsettled;
 
 /// At one slot, this is the same on every lane of every replica of a shard. Between shards, only
 /// the digest of the log, the count of bulk commands and the slots of their own moves differ.

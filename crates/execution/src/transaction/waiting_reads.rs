@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use gridlog_protocol::wire::value::{Query, ReplyTo};
 use gridlog_protocol::{PartitionId, Principal, Slot};
 
-use crate::shares::Shares;
+use crate::budget::shares::Shares;
 
 /// No more than this many of one tenant's reads wait for one partition.
 pub const MAX_WAITING_READS: usize = 1 << 13;

@@ -6,9 +6,9 @@ use std::collections::BinaryHeap;
 use gridlog_protocol::wire::feed::{Entry, Miss, PARTITION_MAP_BYTES, Page, Question, Scope};
 use gridlog_protocol::{PartitionId, Position, StateMachine, codec};
 
-use super::Lane;
 use crate::budget::Cost;
 use crate::feed::Changes;
+use crate::lane::Lane;
 use crate::partition::Partition;
 
 /// Merging and filtering one change, apart from its bytes and the filter's.
@@ -37,7 +37,7 @@ impl<S: StateMachine> Lane<S> {
     /// Appends the answer to `scratch`, and returns the cost of the search. The question was sent
     /// to a partition that this lane owns.
     #[cold]
-    pub(super) fn answer_feed(&mut self, asked: PartitionId, question: Question<'_>) -> Cost {
+    pub(crate) fn answer_feed(&mut self, asked: PartitionId, question: Question<'_>) -> Cost {
         let Question::Changes { scope, filter, after, until, .. } = question else {
             codec::append(&self.common.slot(), &mut self.scratch);
             return 0;
@@ -109,7 +109,7 @@ impl<S: StateMachine> Lane<S> {
     }
 
     /// Trims early after a burst of changes, which could otherwise pass the limit many times over.
-    pub(super) fn bound_feed(&mut self, recorded_bytes: u64) {
+    pub(crate) fn bound_feed(&mut self, recorded_bytes: u64) {
         self.untrimmed_bytes += recorded_bytes;
         let step = || self.feed_bytes / self.config.count as u64 / TRIMS_PER_LIMIT;
         if self.untrimmed_bytes >= LEAST_TRIM_STEP_BYTES && self.untrimmed_bytes >= step() {
@@ -121,7 +121,7 @@ impl<S: StateMachine> Lane<S> {
     ///
     /// Half of the limit is reserved, in equal parts, for the partitions that have changes. One
     /// that is within its part loses nothing, so a busy volume cannot evict a quiet one's changes.
-    pub(super) fn trim_feed(&mut self) {
+    pub(crate) fn trim_feed(&mut self) {
         self.untrimmed_bytes = 0;
         let (mut oldest, mut bytes) = (BinaryHeap::new(), 0);
         for (index, (&id, partition)) in self.partitions.iter_mut().enumerate() {

@@ -11,9 +11,9 @@ use gridlog_protocol::{ClientId, Moment, NodeId, PartitionId, Position, Principa
 use serde::{Deserialize, Serialize};
 
 use crate::feed::Changes;
-use crate::held::Span;
 use crate::partition::Point;
-use crate::results::ResultLimit;
+use crate::session::window::ResultLimit;
+use crate::transaction::vote::Span;
 
 /// Gives the same header in the present encoding.
 pub(crate) fn upgrade_header(header: &[u8]) -> Result<Vec<u8>, Malformed> {

@@ -4,8 +4,6 @@
 //! every window is charged to the tenant that owns the session. Those charges depend on when this
 //! replica last swept, so they never decide a result. They only tell the batchers whom to refuse.
 
-mod window;
-
 use std::collections::HashMap;
 use std::ops::{Deref, DerefMut};
 
@@ -13,7 +11,7 @@ use gridlog_protocol::{ClientId, Principal, Seq};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
-pub(crate) use self::window::{ResultLimit, Verdict, Window};
+use super::window::Window;
 use crate::Hasher;
 
 type Windows = HashMap<ClientId, Window, Hasher>;

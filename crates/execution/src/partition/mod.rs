@@ -1,19 +1,23 @@
 //! One partition: a state machine, and what makes its commands run once and in order.
 
+pub(crate) mod snapshot;
+
 use std::collections::{BTreeMap, HashSet};
 
 use gridlog_protocol::wire::feed::Entry;
 use gridlog_protocol::wire::frontend::{NO_FLOOR, Refusal};
+use gridlog_protocol::wire::value::ReplyTo;
 use gridlog_protocol::{
-    ClientId, PartitionId, Position, Principal, Side, Slot, StateMachine, codec,
+    ClientId, Moment, NodeId, PartitionId, Position, Principal, Seq, Slot, StateMachine,
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::feed::Changes;
-use crate::held::{Arrival, Held, Queue, Span, Statement};
 use crate::output::Sink;
-use crate::results::{Results, Verdict};
+use crate::session::results::Results;
+use crate::session::window::{ResultLimit, Verdict};
+use crate::transaction::lock_queue::{Held, Queue};
 use crate::{CommonState, Hasher};
 
 /// How many commands or queries have their cache misses overlapped.
@@ -41,12 +45,30 @@ pub(crate) struct Partition<S> {
 /// The part of a partition's state that is not the state machine's.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Ledger {
-    results: Results,
-    queue: Queue,
+    pub results: Results,
+    pub queue: Queue,
     /// This partition's halves, encoded, until they or the other side's pass are seen in the log.
-    /// Each is for a command that is [`Unsettled`](crate::unsettled::Unsettled), which bounds them.
-    outbox: BTreeMap<Position, Vec<u8>>,
+    /// Each is for a command that is [`Unsettled`](crate::transaction::undecided::Unsettled), which bounds them.
+    pub outbox: BTreeMap<Position, Vec<u8>>,
     pub changes: Option<Box<Changes>>,
+}
+
+/// All that was settled about a command at its own slot, however much later it runs.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Arrival {
+    pub slot: Slot,
+    pub at: Moment,
+    pub client: ClientId,
+    /// The owner of the session, who is charged for the command's memory and for a long result.
+    pub tenant: Principal,
+    pub seq: Seq,
+    /// The higher of the session's floor and the command's. Never above `seq`.
+    pub floor: Seq,
+    pub responder: NodeId,
+    pub reply_to: ReplyTo,
+    /// Whether the change feed wants to hear of it.
+    pub watched: bool,
+    pub result_limit: ResultLimit,
 }
 
 /// A slot and its log time.
@@ -117,49 +139,8 @@ impl<S: StateMachine> Partition<S> {
         }
     }
 
-    pub fn on_spanning(
-        &mut self,
-        arrival: Arrival,
-        command: &[u8],
-        span: Span,
-        sink: &mut Sink<'_>,
-    ) {
-        if self.ledger.queue.is_full() {
-            if span.side == Side::First {
-                sink.answer(&arrival, Err(Refusal::Again));
-            }
-            return self.state(&arrival, &span, &Statement::Pass, sink);
-        }
-        self.ledger.queue.push_back(Held { arrival, command: command.to_vec(), span: Some(span) });
-        self.drain(sink);
-    }
-
-    pub fn on_own_half(&mut self, position: Position) {
-        self.ledger.outbox.remove(&position);
-    }
-
-    pub fn on_other_half(&mut self, position: Position, statement: &[u8], sink: &mut Sink<'_>) {
-        if Statement::is_pass(statement) {
-            self.ledger.outbox.remove(&position);
-        }
-        if let Some(span) = self.ledger.queue.span_at(position)
-            && span.theirs.is_none()
-        {
-            span.theirs = codec::decode(statement).ok();
-            let is_first = self.held_by().is_some_and(|first| first.at.position == position);
-            self.drain(sink);
-            if is_first {
-                sink.out.longest_line = sink.out.longest_line.max(self.ledger.queue.length());
-            }
-        }
-    }
-
     pub fn changes(&self) -> Option<&Changes> {
         self.ledger.changes.as_deref()
-    }
-
-    pub fn unconfirmed_halves(&self) -> impl Iterator<Item = &[u8]> {
-        self.ledger.outbox.values().map(Vec::as_slice)
     }
 
     /// The log time that the state machine has reached: a hold stops it.
@@ -207,7 +188,7 @@ impl<S: StateMachine> Partition<S> {
     }
 
     #[inline]
-    fn run(&mut self, arrival: &Arrival, command: &[u8], sink: &mut Sink<'_>) {
+    pub fn run(&mut self, arrival: &Arrival, command: &[u8], sink: &mut Sink<'_>) {
         self.work += WRITE_WORK;
         self.run_bytes += command.len() as u64;
         let mut window = self.ledger.results.window(arrival.client, arrival.tenant);
@@ -226,7 +207,7 @@ impl<S: StateMachine> Partition<S> {
 
     /// Tells the change feed of a command that has just run, and whose result is in the scratch.
     #[inline]
-    fn record(&mut self, arrival: &Arrival, command: &[u8], sink: &mut Sink<'_>) {
+    pub fn record(&mut self, arrival: &Arrival, command: &[u8], sink: &mut Sink<'_>) {
         if !arrival.watched {
             return;
         }
@@ -236,105 +217,6 @@ impl<S: StateMachine> Partition<S> {
             let entry = Entry { position: arrival.at.position, change: &change };
             self.ledger.changes.get_or_insert_default().push(entry);
             sink.out.recorded_bytes += change.len() as u64;
-        }
-    }
-
-    /// Runs held commands until one has to wait for a half.
-    fn drain(&mut self, sink: &mut Sink<'_>) {
-        let mut announced = 0;
-        loop {
-            if announced == 0 {
-                announced = self.prefetch_held();
-            }
-            announced = announced.saturating_sub(1);
-            let Some(mut held) = self.ledger.queue.pop_front() else { return };
-            match &mut held.span {
-                None => self.run(&held.arrival, &held.command, sink),
-                Some(span) => {
-                    if span.ours.is_none() && !self.begin(&held.arrival, &held.command, span, sink)
-                    {
-                        continue;
-                    }
-                    if span.theirs.is_none() {
-                        return self.ledger.queue.push_front(held);
-                    }
-                    self.conclude(&held.arrival, &held.command, span, sink);
-                }
-            }
-        }
-    }
-
-    /// Announces the next few held commands to the state machine, and says how many.
-    fn prefetch_held(&self) -> usize {
-        let next = self.ledger.queue.runnable().take(PREFETCH_GROUP);
-        let upcoming: Vec<_> = next
-            .inspect(|held| self.prefetch_results(held.arrival.client))
-            .map(|held| (&self.machine, &held.command[..]))
-            .collect();
-        S::prefetch(&upcoming);
-        upcoming.len()
-    }
-
-    /// States this side's half. Returns false if that is the end of the command. Only the first
-    /// side keeps results, so only it can tell that the command has run before.
-    fn begin(
-        &mut self,
-        arrival: &Arrival,
-        command: &[u8],
-        span: &mut Span,
-        sink: &mut Sink<'_>,
-    ) -> bool {
-        if span.side == Side::First && self.answer_without_running(arrival, sink) {
-            self.state(arrival, span, &Statement::Pass, sink);
-            return false;
-        }
-        let facts = self.machine.facts(arrival.at, span.side, command);
-        self.state(arrival, span, &Statement::Facts(facts.clone()), sink);
-        span.ours = Some(facts);
-        true
-    }
-
-    /// Answers a command that is a repeat or must be refused. Returns false if it should run.
-    fn answer_without_running(&mut self, arrival: &Arrival, sink: &mut Sink<'_>) -> bool {
-        let mut window = self.ledger.results.window(arrival.client, arrival.tenant);
-        let outcome = match window.admit(arrival.seq, arrival.floor, arrival.result_limit) {
-            Verdict::Run => return false,
-            Verdict::Repeat(result) => Ok(result),
-            Verdict::Refuse(why) => Err(why),
-        };
-        sink.repeat(arrival, outcome);
-        true
-    }
-
-    fn state(
-        &mut self,
-        arrival: &Arrival,
-        span: &Span,
-        statement: &Statement,
-        sink: &mut Sink<'_>,
-    ) {
-        if !matches!(span.theirs, Some(Statement::Pass)) {
-            let half = span.half(arrival.at.position, statement);
-            sink.submit(&half);
-            self.ledger.outbox.insert(arrival.at.position, half);
-        }
-    }
-
-    fn conclude(&mut self, arrival: &Arrival, command: &[u8], span: &Span, sink: &mut Sink<'_>) {
-        let (Some(ours), Some(Statement::Facts(theirs))) = (&span.ours, &span.theirs) else {
-            if span.side == Side::First {
-                sink.answer(arrival, Err(Refusal::Again));
-            }
-            return;
-        };
-        let facts: [&[u8]; 2] =
-            if span.side == Side::First { [ours, theirs] } else { [theirs, ours] };
-        sink.scratch.clear();
-        self.machine.conclude(arrival.at, span.side, command, facts, sink.scratch);
-        self.record(arrival, command, sink);
-        if span.side == Side::First {
-            let mut window = self.ledger.results.window(arrival.client, arrival.tenant);
-            sink.answer(arrival, Ok(window.keep(arrival.seq, arrival.floor, sink.scratch)));
         }
     }
 }

@@ -12,8 +12,8 @@ use serde::Deserialize;
 use super::SessionRules;
 use crate::clock::LogClock;
 use crate::feed::Watches;
-use crate::sessions::{Sessions, Term};
-use crate::unsettled::Unsettled;
+use crate::session::{Sessions, Term};
+use crate::transaction::undecided::Unsettled;
 
 /// The [`crate::CommonState`] of release 0.1, which had no settings in the log.
 #[derive(Deserialize)]

@@ -1,0 +1,16 @@
+//! Cross-partition transactions: commands for two partitions, which may be on different shards.
+//!
+//! The command is a broadcast record, so both participants see it at the same position. Each puts
+//! it in its [`lock_queue`]. When it reaches the front, the participant logs a [`vote`] with its
+//! read set, and stays locked. Once it has the other's vote too, it commits.
+//!
+//! [`delivery`] takes the records from a lane to the participants, and [`participant`] is what each
+//! does with them. [`undecided`] bounds how many transactions are under way, and [`waiting_reads`]
+//! holds the reads that a lock delays.
+
+mod delivery;
+pub(crate) mod lock_queue;
+mod participant;
+pub(crate) mod undecided;
+pub(crate) mod vote;
+pub(crate) mod waiting_reads;
