@@ -22,7 +22,7 @@ pub struct Script {
 
 #[derive(prost::Message)]
 pub struct Step {
-    #[prost(oneof = "Call", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15")]
+    #[prost(oneof = "Call", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16")]
     pub call: Option<Call>,
 }
 
@@ -58,6 +58,8 @@ pub enum Call {
     QuotaGet(pb::QuotaGetRequest),
     #[prost(message, tag = 15)]
     Watch(pb::WatchRequest),
+    #[prost(message, tag = 16)]
+    CloseSession(pb::CloseSessionRequest),
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -66,6 +68,7 @@ pub enum Response {
     Imported(pb::ImportResponse),
     /// A session or a watch was opened.
     Opened,
+    Closed,
 }
 
 impl Call {
@@ -85,6 +88,14 @@ impl Call {
         }
     }
 
+    /// The session that it writes under or closes.
+    pub fn session(&self) -> Option<u64> {
+        match self {
+            Call::CloseSession(it) => Some(it.client),
+            _ => self.identity().map(|it| it.client),
+        }
+    }
+
     /// Every path that it names.
     pub fn paths(&self) -> Vec<&str> {
         match (self, self.op()) {
@@ -100,7 +111,9 @@ impl Call {
     /// `None` for the calls that are not one operation of the model.
     pub fn op(&self) -> Option<Op<'_>> {
         Some(match self {
-            Call::OpenSession(_) | Call::Import(_) | Call::Watch(_) => return None,
+            Call::OpenSession(_) | Call::CloseSession(_) | Call::Import(_) | Call::Watch(_) => {
+                return None;
+            }
             Call::Mkdir(q) => Op::Mkdir { path: &q.path, mode: q.mode, owner: q.owner },
             Call::Create(q) => {
                 Op::Create { path: &q.path, size: q.size, mode: q.mode, owner: q.owner }
@@ -135,6 +148,7 @@ impl Call {
     pub async fn send(self, files: &mut Files) -> Result<Response, Status> {
         Ok(Response::Answer(match self {
             Call::OpenSession(q) => return files.open_session(q).await.map(|_| Response::Opened),
+            Call::CloseSession(q) => return files.close_session(q).await.map(|_| Response::Closed),
             Call::Watch(q) => {
                 let first = files.watch(q).await?.into_inner().message().await?;
                 assert!(first.is_some(), "a watch must begin with its position");

@@ -1,15 +1,16 @@
 //! Protobuf requests, through the gateway's handlers, the client and the log into the namespace.
 //!
 //! Every outcome must be the reference model's. Beyond that: every failure is definite and named,
-//! a tenant is refused outside its volumes, a repeated write gets its first answer, and in the end
-//! the whole tree is the model's, so a call that failed has changed nothing.
+//! a tenant is refused outside its volumes, a repeated write gets its first answer, a closed
+//! session runs nothing, and in the end the whole tree is the model's, so a call that failed has
+//! changed nothing.
 
 mod calls;
 mod oracle;
 mod seeds;
 
 use std::cell::RefCell;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use gridlog_client::Client;
 use gridlog_gateway::{ERROR_TRAILER, handlers, pb};
@@ -36,14 +37,16 @@ pub fn fuzz(input: &[u8]) {
 async fn run(script: Script, client: Client, backend: &RefCell<Backend>) {
     let volumes = script.is_tenant.then(|| TENANT_VOLUMES.map(String::from).into());
     let mut files = Files::new(handlers(client.clone(), volumes));
-    let (mut oracle, mut writes) = (Oracle::default(), HashMap::new());
+    let (mut oracle, mut writes) =
+        (Oracle::default(), HashMap::<(u64, u64), (Call, Outcome)>::new());
+    let mut closed = HashSet::new();
     for call in script.steps.into_iter().filter_map(|step| step.call).map(with_long_lease) {
         let identity = call.identity().map(|it| (it.client, it.seq));
-        let first: Option<&(Call, Outcome)> = identity.and_then(|it| writes.get(&it));
+        let first = identity.and_then(|it| writes.get(&it));
         // One identity is for one command, so nothing is promised to a caller who reuses one.
         let own_session = backend.borrow().own_session().map(|it| it.0);
         if first.is_some_and(|(first, _)| *first != call)
-            || identity.is_some_and(|(client, _)| Some(client) == own_session)
+            || call.session().is_some_and(|client| Some(client) == own_session)
         {
             continue;
         }
@@ -54,12 +57,20 @@ async fn run(script: Script, client: Client, backend: &RefCell<Backend>) {
             assert!(matches!(error, Some("denied" | "invalid")), "{call:?} got {outcome:?}");
         } else if call.identity().is_some_and(|it| it.seq == 0 || it.floor > it.seq) {
             assert_eq!(error, Some("invalid"));
+        } else if identity.is_some_and(|(client, _)| closed.contains(&client)) {
+            assert!(matches!(error, Some("session_expired" | "invalid")), "{call:?}: {outcome:?}");
         } else if identity.is_some() && error == Some("session_expired") {
             // It has not run. The comparison of the trees would show if it had.
         } else if let Some((_, first)) = first {
             assert_eq!(outcome, *first, "a repeat of {call:?} got another answer");
         } else {
             oracle.check(&call, &outcome);
+            // An ID under which nothing has run may yet be given to a new session.
+            if let Call::CloseSession(it) = &call
+                && writes.iter().any(|(id, (_, first))| id.0 == it.client && first.is_ok())
+            {
+                closed.insert(it.client);
+            }
             writes.extend(identity.map(|identity| (identity, (call, outcome))));
         }
     }

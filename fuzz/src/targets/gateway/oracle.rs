@@ -30,6 +30,7 @@ impl Oracle {
             }
             (Call::Import(_), _, Err("invalid"))
             | (Call::Watch(_), _, Err("invalid" | "trimmed" | "future"))
+            | (Call::CloseSession(_), _, Ok(Response::Closed))
             | (Call::Watch(_) | Call::OpenSession(_), _, Ok(Response::Opened)) => {}
             _ => panic!("{call:?} got {outcome:?}"),
         }

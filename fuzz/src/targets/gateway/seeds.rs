@@ -47,6 +47,9 @@ fn calls() -> Vec<Call> {
         call!(QuotaGet(QuotaGetRequest), "/a/d"),
         call!(Delete(DeleteRequest), "/a/d/g", if_version: 1),
         call!(Watch(WatchRequest), "/a/d", after: 9),
+        Call::CloseSession(pb::CloseSessionRequest { client }),
+        call!(Mkdir(MkdirRequest), "/b/closed", identity: numbered(4)),
+        Call::CloseSession(pb::CloseSessionRequest { client }),
     ]
 }
 
