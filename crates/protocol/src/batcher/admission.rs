@@ -22,27 +22,6 @@ pub(super) struct Usage {
     requests: u32,
 }
 
-/// Keeps one connection from filling the table of sessions, which all clients share.
-#[derive(Clone, Copy, Default)]
-pub(super) struct SessionAllowance {
-    /// When the sessions opened so far will have been paid for.
-    settled: Time,
-}
-
-const SESSIONS_PER_TTL: u32 = 1 << 14;
-const SESSIONS_AT_ONCE: u32 = 512;
-
-impl SessionAllowance {
-    pub fn take(&mut self, cx: &Context) -> Result<(), Refusal> {
-        let price = cx.membership.settings.session_ttl() / SESSIONS_PER_TTL;
-        if self.settled.since(cx.now) > price * SESSIONS_AT_ONCE {
-            return Err(Refusal::Overloaded);
-        }
-        self.settled = self.settled.max(cx.now) + price;
-        Ok(())
-    }
-}
-
 /// A request counts once more for each of this many bytes.
 const BYTES_PER_REQUEST: usize = 1024;
 const PARTITION_BUCKETS: usize = 256;

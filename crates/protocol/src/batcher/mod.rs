@@ -7,6 +7,7 @@ mod pressure;
 mod queueing;
 mod reads;
 mod requests;
+mod session_limits;
 mod shards;
 mod throttle;
 mod waiting;
@@ -17,10 +18,11 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 
-use self::admission::{Admission, ByKind, SessionAllowance, Usage};
+use self::admission::{Admission, ByKind, Usage};
 use self::over_budget::OverBudget;
 use self::pressure::Pressure;
 use self::reads::Reads;
+use self::session_limits::SessionLimits;
 use self::shards::Shards;
 use self::watches::Watches;
 use self::writes::Writes;
@@ -55,7 +57,7 @@ struct Client {
     /// The session last renewed for it, and when that is next due.
     renewed: (ClientId, Time),
     usage: ByKind<Usage>,
-    sessions: SessionAllowance,
+    sessions: SessionLimits,
 }
 
 impl Client {
@@ -73,9 +75,10 @@ impl Client {
         let (principal, reply_to) =
             (self.principal, self.reply_to(request.tag().ok_or(Refusal::Invalid)?));
         if let Request::CloseSession { client, .. } = *request {
+            self.sessions.admit_close(cx)?;
             return Ok(Common::CloseSession { reply_to, responder, principal, client });
         }
-        self.sessions.take(cx)?;
+        self.sessions.admit_open(cx)?;
         Ok(match request {
             Request::OpenSession { .. } => Common::OpenSession { reply_to, responder, principal },
             _ => Common::OpenProvisionalSession { reply_to, responder, principal },

@@ -19,7 +19,8 @@ const STEP: f64 = 1.0625;
 /// It stays within this multiple of the tenant's use, so that it cannot be saved up.
 const HEADROOM: f64 = 2.0;
 /// Each admitted request raises the local rate by this multiple of its own cost, which pays for
-/// reading it even if it comes alone. Pings, refusals and garbage earn nothing.
+/// reading it even if it comes alone. Pings, refusals and garbage earn nothing. Nor do broadcast
+/// records, which are dear to execute but no harder to read, and so would pay for a flood.
 const EARNINGS: f64 = 4.0;
 
 /// Opening and renewing sessions may overdraw by this much, so that sessions outlive an overload.
@@ -139,7 +140,8 @@ impl Account {
             self.paths = admitted.paths();
         }
         let used = admitted.cost.cores_over(length);
-        self.local.rate = self.local_base_rate + used * EARNINGS;
+        self.local.rate =
+            self.local_base_rate + admitted.direct_cost().cores_over(length) * EARNINGS;
         (used * HEADROOM).max(BASE_RATE)
     }
 

@@ -79,6 +79,11 @@ impl Admitted {
         self.broadcast += price::BROADCAST;
     }
 
+    /// The cost without the records that every shard executes.
+    pub(super) fn direct_cost(&self) -> Cost {
+        self.cost.saturating_sub(self.broadcast)
+    }
+
     pub(super) fn absorb(&mut self, other: &Admitted) {
         self.cost += other.cost;
         self.broadcast += other.broadcast;

@@ -10,6 +10,7 @@ mod log_identity;
 mod membership;
 mod over_budget;
 mod reads;
+mod session_limits;
 mod slow_parts;
 mod stamps;
 mod tenants;
