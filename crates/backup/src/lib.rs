@@ -21,7 +21,7 @@ use std::io;
 use std::path::PathBuf;
 
 use gridlog_client::{Failure, admin};
-use gridlog_protocol::{MachineMismatch, ShardId};
+use gridlog_protocol::{MachineMismatch, ShardId, Slot};
 
 pub use manifest::Manifest;
 pub use nodes::{check_made_for, check_vacant, restore};
@@ -57,6 +57,20 @@ pub enum Error {
     OtherBackup(String),
     #[error("{0} is not empty, and a restore overwrites nothing; choose another")]
     NotVacant(PathBuf),
+    #[error(
+        "with a session TTL of {ttl_s} s, the replay refuses {commands} writes to shard {shard} \
+         that the old cluster may have acknowledged. That TTL is from the cluster.toml with which \
+         the backup was taken. Look up session_ttl_s in a replica's own file, and give it as \
+         --session-ttl SECONDS"
+    )]
+    TtlInDoubt { ttl_s: u64, commands: u64, shard: ShardId },
+    #[error("this backup has the session TTL in its log; leave out --session-ttl")]
+    TtlInLog,
+    #[error(
+        "replaying shard {shard} gave another state at slot {slot} than its replica had; restore \
+         with the program that the cluster ran, or accept the new state with --ignore-state-hash"
+    )]
+    OtherState { shard: ShardId, slot: Slot },
     #[error(transparent)]
     Node(#[from] gridlog_node::NodeError),
     #[error(transparent)]

@@ -1,9 +1,11 @@
 //! The list of what a backup holds. It is written last, so a backup without one is unfinished.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use gridlog_cluster::{Config, Restored};
 use gridlog_protocol::wire::catch_up::FileInfo;
+use gridlog_protocol::wire::status::Mark;
 use gridlog_protocol::{
     ClusterSettings, MachineId, MachineMismatch, ShardId, Slot, codec, log_format,
 };
@@ -36,6 +38,9 @@ pub struct Manifest {
     /// The settings in the log when the backup was taken. Only those of release 0.1 lack them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) settings: Option<ClusterSettings>,
+    /// Whether the operator has said what session TTL the replicas of release 0.1 ran with.
+    #[serde(skip)]
+    pub(crate) is_ttl_confirmed: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,6 +49,9 @@ pub(crate) struct ShardCopy {
     pub files: Vec<FileCopy>,
     /// The slots after the base among the files.
     pub journal: Vec<Part>,
+    /// The newest hash that a replica had of its own state, at or before the backup's slot.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub state_hash: Option<Mark>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -108,6 +116,29 @@ impl Manifest {
         }
         self.config = Config { machine, ..self.config() }.to_toml();
         Ok(())
+    }
+
+    /// The session TTL that the journal will be replayed with, if the backup is of release 0.1.0.
+    /// Later ones have the TTL in their logs.
+    pub fn assumed_session_ttl(&self) -> Option<Duration> {
+        let upgrade = || release_0_1::Upgrade::new(&self.config());
+        self.is_of_release_0_1().then(|| upgrade().settings.session_ttl())
+    }
+
+    /// Says what `session_ttl_s` the replicas had, which a backup of release 0.1.0 does not know.
+    pub fn confirm_session_ttl(&mut self, seconds: u64) -> Result<(), Error> {
+        if !self.is_of_release_0_1() {
+            return Err(Error::TtlInLog);
+        }
+        let mut config = self.config();
+        config.tuning.session_ttl_s = Some(seconds);
+        (self.config, self.is_ttl_confirmed) = (config.to_toml(), true);
+        Ok(())
+    }
+
+    /// Lets a restore accept a replay that gives another state than the replicas had.
+    pub fn ignore_state_hashes(&mut self) {
+        self.shards.iter_mut().for_each(|shard| shard.state_hash = None);
     }
 
     /// Makes `config` that of a cluster which begins where this backup ends. It leaves

@@ -12,7 +12,7 @@ use std::io;
 use std::sync::Arc;
 
 use gridlog_cluster::Config;
-use gridlog_execution::release_0_1::{CommonState, genesis};
+use gridlog_execution::release_0_1::{CommonState, genesis, late_commands};
 use gridlog_protocol::wire::value::{self, Batch, Stamp};
 use gridlog_protocol::{
     ClusterSettings, Epoch, Grid, Member, NodeId, Placement, ShardId, Slot, StateMachine,
@@ -22,20 +22,21 @@ use gridlog_storage::Fs;
 use gridlog_storage::frame::{BadFrame, Format};
 use serde::Deserialize;
 
-use crate::manifest;
+use crate::{Error, manifest};
 
 pub const JOURNAL: Format = Format { version: 1, ..manifest::JOURNAL };
 
 /// Converts the parts of one backup to the present formats.
 #[derive(Clone, Copy)]
 pub struct Upgrade {
-    /// What the old cluster's replicas ran with. That release kept the session TTL in
-    /// `cluster.toml` and not in the log, and a replay with another would give other results.
+    /// What the old cluster's replicas are taken to have run with. That release kept the session
+    /// TTL in `cluster.toml` and not in the log, and a replay with another gives other results.
     pub settings: ClusterSettings,
 }
 
 impl Upgrade {
-    /// `config` is the copy of `cluster.toml` that the backup holds.
+    /// `config` is the copy of `cluster.toml` that the backup holds. It belonged to whoever took
+    /// the backup, and need not be the same as the replicas'.
     pub fn new(config: &Config) -> Upgrade {
         let mut settings = ClusterSettings::INITIAL;
         if let Some(seconds) = config.tuning.session_ttl_s {
@@ -53,6 +54,19 @@ impl Upgrade {
         first: &gridlog_protocol::Membership,
     ) -> io::Result<()> {
         shard.upgrade_base(genesis(first), |old: CommonState| old.upgrade(self.settings))
+    }
+
+    /// Fails if a longer TTL would have let more of the shard's journal run.
+    pub fn check_ttl_refused_nothing(
+        self,
+        shard: ShardId,
+        replayed: &gridlog_execution::CommonState,
+    ) -> Result<(), Error> {
+        let ttl_s = self.settings.session_ttl().as_secs();
+        match late_commands(replayed) {
+            0 => Ok(()),
+            commands => Err(Error::TtlInDoubt { ttl_s, commands, shard }),
+        }
     }
 
     pub fn journal(self, part: &[u8]) -> Result<Vec<value::Value>, BadFrame> {

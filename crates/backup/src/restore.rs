@@ -7,6 +7,7 @@ use std::sync::Arc;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use gridlog_cluster::Config;
 use gridlog_execution::CommonState;
+use gridlog_protocol::wire::status::Mark;
 use gridlog_protocol::{Membership, NodeId, ShardId, StateMachine};
 use gridlog_replica::{Donor, Recipients, Setup, Tuning};
 use gridlog_storage::checkpoint::{IMAGE_FORMAT, claim_for};
@@ -129,10 +130,28 @@ async fn load<S: StateMachine, F: Fs>(
             Some(upgrade) => upgrade.journal(&bytes),
             None => JOURNAL.decode(&bytes),
         };
-        donor.replay(values.map_err(|bad| fault(place, part, bad))?);
+        let hashes = donor.replay(values.map_err(|bad| fault(place, part, bad))?);
+        // A later version of a state machine may hash its state differently.
+        if old.machine.version() == S::VERSION {
+            check_state(copy, &hashes)?;
+        }
         progress.inc(part.bytes);
     }
+    if let Some(upgrade) = upgrade.filter(|_| !manifest.is_ttl_confirmed) {
+        upgrade.check_ttl_refused_nothing(copy.shard, &donor.common())?;
+    }
     Ok(donor)
+}
+
+/// Compares the hash that the backup recorded, if it is among those that were `replayed`. There is
+/// no one state to compare before the slot of the newest checkpoint file.
+fn check_state(copy: &ShardCopy, replayed: &[Mark]) -> Result<(), Error> {
+    let is_whole = |hash: &Mark| copy.files.iter().all(|file| file.info.slot <= hash.slot);
+    let Some(Mark { slot, state, .. }) = copy.state_hash.filter(is_whole) else { return Ok(()) };
+    match replayed.iter().any(|hash| hash.slot == slot && hash.state != state) {
+        true => Err(Error::OtherState { shard: copy.shard, slot }),
+        false => Ok(()),
+    }
 }
 
 /// Makes sure that a shard has reached the backup's slot, and knows of no shard that is absent.

@@ -78,7 +78,7 @@ impl<'a, S: Source> Copier<'a, S> {
     pub fn new(shard: ShardId, common: &'a Common<'a, S>) -> Self {
         Copier {
             common,
-            copy: ShardCopy { shard, files: Vec::new(), journal: Vec::new() },
+            copy: ShardCopy { shard, files: Vec::new(), journal: Vec::new(), state_hash: None },
             through: None,
             copied: Vec::new(),
             parts_put: 0,
@@ -240,9 +240,12 @@ impl<'a, S: Source> Copier<'a, S> {
         let replica = replicas[turn.ok_or(admin::Error::Unreachable)?];
         // One that has yet to save what was moved to it does not count its journal as durable.
         let status = self.common.source.status(&membership, replica).await?;
-        if status.replica.is_none_or(|it| it.durable < membership.since) {
+        let Some(status) = status.replica.filter(|it| it.durable >= membership.since) else {
             return Err(io::Error::other("its replicas' checkpoints are behind").into());
-        }
+        };
+        let hashes = status.marks.into_iter().filter(|_| !status.diverged);
+        let reachable = hashes.filter(|hash| hash.slot <= self.common.goal.get());
+        self.copy.state_hash = reachable.chain(self.copy.state_hash).max_by_key(|hash| hash.slot);
         self.common.source.connect(&membership, replica).await
     }
 }

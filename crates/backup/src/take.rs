@@ -81,6 +81,7 @@ pub async fn take_from(source: &impl Source, plan: Plan<'_>) -> Result<Manifest,
         config: config.to_toml(),
         shards,
         settings: Some(latest.settings),
+        is_ttl_confirmed: false,
     };
     manifest.write(place).await.map(|()| manifest)
 }

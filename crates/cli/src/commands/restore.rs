@@ -36,6 +36,13 @@ pub struct Args {
     /// With --dir: use the ports from this one up, two for each node [default: any that are free]
     #[arg(long, value_name = "P", conflicts_with_all = ["data", "check"], value_parser = clap::value_parser!(u16).range(1..))]
     base_port: Option<u16>,
+    /// For a backup of release 0.1.0: the `session_ttl_s` in its replicas' own cluster.toml
+    /// [default: that of the file with which the backup was taken, unless it refuses a write]
+    #[arg(long, value_name = "SECONDS", conflicts_with = "check", value_parser = clap::value_parser!(u64).range(1..))]
+    session_ttl: Option<u64>,
+    /// Go on even if replaying the backup gives another state than the old replicas had
+    #[arg(long, conflicts_with = "check")]
+    ignore_state_hash: bool,
     #[command(flatten)]
     layout: Layout,
 }
@@ -48,7 +55,14 @@ struct Backup {
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     let place = Place::new(&args.from)?;
     block_on(async {
-        let backup = Backup { manifest: Manifest::read(&place).await?, place };
+        let mut manifest = Manifest::read(&place).await?;
+        if let Some(seconds) = args.session_ttl {
+            manifest.confirm_session_ttl(seconds)?;
+        }
+        if args.ignore_state_hash {
+            manifest.ignore_state_hashes();
+        }
+        let backup = Backup { manifest, place };
         match (&args.dir, &args.data) {
             (Some(dir), _) => backup.make_local(dir, &args.layout, args.base_port).await,
             (_, Some(data)) => backup.make_host(&config.load()?, args.host.as_deref(), data).await,
@@ -110,6 +124,13 @@ impl Backup {
         members: &[&Member],
         dir: &Path,
     ) -> anyhow::Result<()> {
+        if let Some(ttl) = self.manifest.assumed_session_ttl() {
+            anstream::eprintln!(
+                "replaying a backup of release 0.1.0 with a session TTL of {} s; if its replicas \
+                 had another session_ttl_s, restore with --session-ttl",
+                ttl.as_secs()
+            );
+        }
         let (Backup { place, manifest }, bar) = (self, progress("restoring", 0));
         Ok(match BuiltIn::find(config.machine)? {
             BuiltIn::Metadata => {

@@ -7,19 +7,27 @@
 //! with the old meaning.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use serde_json::{Value, json};
 
 use crate::harness::Shell;
 
-/// Restores and starts a sample, and checks that it answers as it did in its own release.
-fn restore_and_compare(sample: &str) -> Shell {
+const RESTORE: &str = "restore --from backup --dir gridlog-data --shards 3 --replicas 2 --lanes 1";
+
+/// A shell in which the sample is the folder `backup`, and the sample's own folder.
+fn beside(sample: &str) -> (Shell, PathBuf) {
     let sample = Path::new(env!("CARGO_MANIFEST_DIR")).join("../backup/samples").join(sample);
-    let mut shell = Shell::new();
+    let shell = Shell::new();
     std::os::unix::fs::symlink(sample.join("backup"), shell.path("backup")).unwrap();
+    (shell, sample)
+}
+
+/// Restores and starts a sample, and checks that it answers as it did in its own release.
+fn restore_and_compare(sample: &str, flags: &str) -> Shell {
+    let (mut shell, sample) = beside(sample);
     shell.run("restore --from backup --check");
-    shell.run("restore --from backup --dir gridlog-data --shards 3 --replicas 2 --lanes 1");
+    shell.run(&format!("{RESTORE} {flags}"));
     shell.up("");
 
     let mut pipe = shell.pipe("--timeout 60");
@@ -37,12 +45,12 @@ fn restore_and_compare(sample: &str) -> Shell {
 
 #[test]
 fn a_backup_of_release_0_1_0_that_was_taken_amid_renames_has_each_file_once() {
-    restore_and_compare("0.1.0-busy").run("verify");
+    restore_and_compare("0.1.0-busy", "").run("verify");
 }
 
 #[test]
 fn a_backup_of_release_0_1_0_restores_with_the_same_ids_and_versions() {
-    let shell = restore_and_compare("0.1.0");
+    let shell = restore_and_compare("0.1.0", "--session-ttl 4");
     let mut pipe = shell.pipe("--timeout 60");
 
     // The restored state also takes writes, under the old leases.
@@ -51,6 +59,14 @@ fn a_backup_of_release_0_1_0_restores_with_the_same_ids_and_versions() {
     pipe.ok(json!({"op": "rename", "from": leased, "to": "/west/leased", "token": 20}));
     assert_eq!(pipe.ok(json!({"op": "stat", "path": "/west/leased"}))["id"], 14);
     shell.run("verify");
+}
+
+#[test]
+fn a_backup_of_release_0_1_0_drops_no_write_because_of_the_ttl_in_the_operators_file() {
+    let (shell, _) = beside("0.1.0-other-ttl");
+    shell.fail(RESTORE, "with a session TTL of 2 s, the replay refuses 3 writes");
+    assert!(!shell.path("gridlog-data/cluster.toml").exists());
+    restore_and_compare("0.1.0-other-ttl", "--session-ttl 90");
 }
 
 /// Whether `now` has every field of `then` with the same value. Later releases may add fields, and

@@ -121,7 +121,7 @@ async fn a_host_may_format_late_but_only_once() {
 async fn a_host_may_restore_late_but_only_once() {
     let backup = concat!(env!("CARGO_MANIFEST_DIR"), "/../backup/samples/0.1.0/backup");
     let mut machines = Machines::new(&format!("--plain --lanes 1 --restore {backup}"));
-    let restore = format!("restore --from {backup}");
+    let restore = format!("restore --from {backup} --session-ttl 4");
     for host in 0..3 {
         succeed(&mut machines.command(host, &restore));
         machines.start(host, "host");

@@ -16,11 +16,11 @@ use indicatif::ProgressBar;
 
 use crate::site::{LONG, Site, gridlog, refuses, small, succeed};
 
-/// The command `+` adds one. Every version restores the backups of those before it.
+/// The command `+` adds `STEP`. Every version restores the backups of those before it.
 #[derive(Clone)]
-struct Counter<const VERSION: u32>(u64);
+struct Counter<const VERSION: u32, const STEP: u64 = 1>(u64);
 
-impl<const VERSION: u32> StateMachine for Counter<VERSION> {
+impl<const VERSION: u32, const STEP: u64> StateMachine for Counter<VERSION, STEP> {
     const NAME: &'static str = "counter";
     const VERSION: u32 = VERSION;
 
@@ -33,7 +33,7 @@ impl<const VERSION: u32> StateMachine for Counter<VERSION> {
     }
 
     fn apply(&mut self, at: Moment, command: &[u8], result: &mut Vec<u8>) {
-        self.0 += u64::from(command == b"+");
+        self.0 += STEP * u64::from(command == b"+");
         self.read(at.log_ms, &[], result);
     }
 
@@ -169,6 +169,9 @@ async fn restore_as_the_next_version(root: &Path) {
     let nameless = concat!(env!("CARGO_MANIFEST_DIR"), "/../backup/samples/0.1.0/backup");
     assert_eq!(relabel(nameless.as_ref()).await, Ok(config.machine));
     assert!(!root.join("new").exists(), "something was written before a refusal");
+
+    let changed = restore::<Counter<2, 5>>(root, &mut config).await.unwrap_err();
+    assert!(changed.contains("gave another state"), "{changed}");
 
     restore::<Counter<3>>(root, &mut config).await.unwrap();
     let _nodes = start_nodes(&config, &root.join("new"));

@@ -7,6 +7,7 @@ use std::thread;
 
 use gridlog_execution::{CommonState, Image};
 use gridlog_protocol::wire::catch_up::{FileId, FileInfo};
+use gridlog_protocol::wire::status::Mark;
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{Membership, ShardId, Slot, StateMachine};
 use gridlog_storage::checkpoint::{Files, Incoming, pack_of};
@@ -57,12 +58,20 @@ impl<S: StateMachine, F: Fs> Donor<S, F> {
         }
     }
 
-    pub fn replay(&mut self, values: Vec<Value>) {
+    /// Returns the state hashes that fell due in those slots.
+    pub fn replay(&mut self, values: Vec<Value>) -> Vec<Mark> {
         let (lanes, last) = (&self.keeper.lanes, self.common().slot());
         let slots: &Vec<_> = &(1..).map(|step| last.plus(step)).zip(values).collect();
-        thread::scope(|scope| {
-            (0..lanes.count()).for_each(|lane| _ = scope.spawn(move || lanes.replay(lane, slots)));
+        let mut parts: Vec<Mark> = thread::scope(|scope| {
+            let spawn = |lane| scope.spawn(move || lanes.replay(lane, slots));
+            let threads: Vec<_> = (0..lanes.count()).map(spawn).collect();
+            threads.into_iter().flat_map(|it| it.join().expect("a lane has panicked")).collect()
         });
+        parts.sort_by_key(|part| part.slot);
+        let sum = |parts: &[Mark]| parts.iter().fold(0, |sum, part| part.state.wrapping_add(sum));
+        let complete =
+            parts.chunk_by(|a, b| a.slot == b.slot).filter(|it| it.len() == lanes.count());
+        complete.map(|parts| Mark { state: sum(parts), ..parts[0] }).collect()
     }
 
     pub fn common(&self) -> CommonState {
