@@ -13,7 +13,13 @@ pub(crate) struct Holds {
     began: Time,
     latest: Time,
     length: Duration,
+    /// The time between the last two of those, unless it was a pause by any measure. A queue moves
+    /// at most once a slot, so on a slow log this is long, and must not be taken for a lull.
+    spacing: Duration,
 }
+
+/// A queue that has stood still for this many timeouts has stopped, however slow the log is.
+const LONGEST_LULL_IN_TIMEOUTS: u32 = 4;
 
 impl Holds {
     /// A line has moved, whose last command came `length` after its first.
@@ -22,6 +28,9 @@ impl Holds {
             if self.is_lull(cx) {
                 self.began = cx.now;
             }
+            let spacing = cx.now.since(self.latest);
+            let is_regular = spacing < cx.patience() * LONGEST_LULL_IN_TIMEOUTS;
+            self.spacing = if is_regular { spacing } else { Duration::ZERO };
             (self.latest, self.length) = (cx.now, length);
         }
     }
@@ -34,7 +43,8 @@ impl Holds {
     }
 
     fn is_lull(&self, cx: &Context) -> bool {
-        cx.now.since(self.latest) > cx.patience() / 2
+        let (shortest, longest) = (cx.patience() / 2, cx.patience() * LONGEST_LULL_IN_TIMEOUTS);
+        cx.now.since(self.latest) > (self.spacing * 3).clamp(shortest, longest)
     }
 }
 

@@ -30,3 +30,17 @@ fn the_line_that_a_failover_leaves_is_no_backlog() {
     cx.now = cx.now + Duration::from_secs(1);
     assert_eq!(move_line(&mut holds, 500, 5, &mut cx), 0);
 }
+
+#[test]
+fn a_queue_is_a_backlog_even_if_a_slow_log_moves_it_only_now_and_then() {
+    for spacing_ms in [52, 104, 300] {
+        let (mut holds, mut cx) = (Holds::default(), two_proxies());
+        for _ in 0..10 {
+            holds.on_line_moved(Duration::from_secs(5), &cx);
+            cx.now = cx.now + Duration::from_millis(spacing_ms);
+        }
+        assert_eq!(holds.backlog(&cx).as_millis(), 200, "every {spacing_ms} ms");
+        cx.now = cx.now + cx.patience() * 4;
+        assert_eq!(holds.backlog(&cx), Duration::ZERO);
+    }
+}
