@@ -162,6 +162,44 @@ shortcut, so it also ran 6,000 seeds with one taken at 4 slots behind, in stretc
   failed. The default limit changed with it, so it still shows that a replica fits the machine on which 256 MiB is
   the default, now one of 512. Nothing tries the tightest case, a machine of 853 MiB, which also has 256 to spare.
 
+## A review of the fixes for settings and tenants
+
+**A backup of 0.1.0 was replayed with the wrong TTL.** It holds the `cluster.toml` of whoever took it, and
+our comment said that this was the replicas'. With 2 s in the copy and 90 s on the nodes, three acknowledged
+files were missing and the restore exited with 0. Our samples were all taken with the nodes' own file.
+The true value is nowhere in the backup. Always asking for it would be safest, but would teach operators to
+type the default without looking. So a restore stops only if the TTL refuses a write, under a session whose
+end the replay itself worked out. A TTL that is too long still cannot be detected. New backups record a
+replica's state hash, which catches any such difference up to about half a second before the backup's slot.
+
+**The limit on the bytes of stored results stopped a session for good.** A client without a floor frees
+nothing until it has 1,024 results, and with results of 8 KiB the limit of 4 MiB came at the 513th. The test
+of that limit used only a client with a floor. Evicting by bytes would have broken the promise of the newest
+1,024 answers, so the limit does not apply to such a client. Its tenant's budget bounds it.
+
+**A journal of 0.1.0 was replayed under today's limits.** We then read every change to execution since that
+release, and `execution/src/release_0_1` lists the differences. Beside the byte limit there was one that we
+had argued away: we had made the session table larger so that a replay would refuse nothing. But a replay
+that grants the sessions which 0.1.0 refused fills the tenant's share with them, and may then refuse one that
+0.1.0 granted. The replay now follows the old table exactly, down to the order of its expiry queue.
+
+**Lowering the TTL shut a connection out of opening sessions,** because its debt was kept as a time at the
+old price. The same limit held a gateway to 182 sessions a second for each name. A fixed rate alone would
+let one runaway connection fill its tenant's share in 19 s, and without TLS that is everybody's. So opens and
+closes each have a fixed rate, and only their difference is limited by the TTL. Through one gateway, 256
+callers that each opened a session, created a file and closed it did so 14,300 times a second, on 32 cores
+with a load average near 30. The higher rate failed an older test: admitted opens earned their tenant a higher
+rate of reading, which a flood spent on refused ones. Broadcast records now earn nothing.
+
+**The upgrade steps did not work from 0.1.0,** whose folders are refused. The guide now goes through a backup.
+
+**Found on the way, by the simulator: backpressure was blind on a slow log.** These fixes shifted its
+schedules, and one seed of 2,000 stopped making progress. Its only proxy leader took 52 ms a slot. A lock
+queue moves at most once a slot, and any gap of over 50 ms counted as a lull, so replicas reported no backlog
+while the queue grew to 7.5 s. A lull is now three times the last gap, up to four timeouts. With that rule
+switched on only once the queue had passed 2 s, so that the run was the same until then, the queue peaked at
+4.4 s and drained.
+
 ## Seen and left
 
 - A proxy looks through its whole queue to tell whether a batch is a repeat. That is quadratic during
