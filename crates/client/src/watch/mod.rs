@@ -16,7 +16,7 @@ use crate::{Failure, Namespace};
 /// as it likes, or dropped.
 ///
 /// ```no_run
-/// # async fn example(files: crate::Namespace) -> Result<(), crate::WatchError> {
+/// # async fn example(files: gridlog_client::Namespace) -> Result<(), gridlog_client::WatchError> {
 /// let mut watch = files.watch("/acme/logs", None).await?;
 /// loop {
 ///     let event = watch.next().await?;
