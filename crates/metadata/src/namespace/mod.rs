@@ -4,18 +4,18 @@
 //! two partitions is the same two steps with the log between them.
 
 mod entry;
-mod glimpse;
+mod header;
 mod import;
 mod read;
 mod rename;
-mod spanning;
+mod transaction;
 
 use std::io;
 use std::ops::ControlFlow;
 
 use gridlog_machine::{Moment, PartitionId, Reading, Route, Side, StateMachine, codec};
 
-use self::glimpse::Glimpse;
+use self::header::Glimpse;
 use crate::api::{Answer, Error, MAX_NAME_BYTES, MAX_NUMBER, Op, Outcome};
 use crate::change::{self, Change};
 use crate::path::Path;
