@@ -48,7 +48,7 @@ batcher that has heard of a later epoch now holds its reads until it has the mem
 | --- | --- |
 | A ballot never opened | `a_proxy_tells_a_leader_that_knows_less_that_the_slot_to_recover_is_chosen` |
 | Both removals of a replica | `a_replica_cannot_be_removed_while_the_others_are_down_or_have_less_on_disk` |
-| A missing image | `an_image_that_goes_missing_before_any_base_names_it_is_noticed` |
+| A missing image | `a_snapshot_that_goes_missing_before_any_manifest_names_it_is_noticed` |
 | Reads multiplied | `a_read_that_was_sent_back_waits_for_the_membership_and_does_not_bounce` |
 
 ## A damaged seal hid the write after it

@@ -112,7 +112,7 @@ impl Node {
     /// Syncs the replica's journal, and compacts it if that is due.
     pub fn save(&mut self) {
         self.executor.save().unwrap();
-        while self.executor.compact().unwrap() {}
+        while self.executor.checkpoint().unwrap() {}
     }
 
     fn carry_out(&mut self, effect: Effect) {

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use gridlog_cluster::{Config, Layout, stock};
-use gridlog_execution::{CommonState, Lane, LaneConfig, Output};
+use gridlog_execution::{GlobalState, Lane, LaneConfig, Output};
 use gridlog_metadata::Namespace;
 use gridlog_protocol::disk::{DiskEvent, DiskJob};
 use gridlog_protocol::wire::frontend::{Admin, Request, Response};
@@ -103,13 +103,13 @@ pub fn messages() -> Vec<Vec<u8>> {
 pub fn images() -> Vec<Vec<u8>> {
     let votes = votes_of(&samples::used_node());
     let config = LaneConfig { me: ME, shard: ShardId(0), index: 0, count: 1 };
-    let mut lane = Lane::<Namespace>::new(config, CommonState::genesis(&node::membership()));
+    let mut lane = Lane::<Namespace>::new(config, GlobalState::genesis(&node::membership()));
     let slots: Vec<_> = votes.iter().map(|vote| (vote.slot, vote.value.clone())).collect();
     lane.apply(&slots, &mut Output::default());
-    let mut inputs = vec![codec::encode(lane.common())];
+    let mut inputs = vec![codec::encode(lane.global())];
     for partition in lane.changed_since(Slot(0)) {
         let mut bytes = Vec::new();
-        lane.image(partition).expect("it has changed").write_to(&mut bytes).unwrap();
+        lane.snapshot(partition).expect("it has changed").write_to(&mut bytes).unwrap();
         inputs.push(bytes);
     }
     inputs

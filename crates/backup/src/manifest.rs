@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use gridlog_cluster::{Config, Restored};
 use gridlog_protocol::wire::catch_up::FileInfo;
-use gridlog_protocol::wire::status::Mark;
+use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::{
     ClusterSettings, MachineId, MachineMismatch, ShardId, Slot, codec, log_format,
 };
@@ -51,7 +51,7 @@ pub(crate) struct ShardCopy {
     pub journal: Vec<Part>,
     /// The newest hash that a replica had of its own state, at or before the backup's slot.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub state_hash: Option<Mark>,
+    pub state_hash: Option<StateHash>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

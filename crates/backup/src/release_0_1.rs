@@ -2,7 +2,7 @@
 //!
 //! The log's values are decoded here. A replica's state is private to `gridlog_execution`, so that
 //! is decoded in [`gridlog_execution::release_0_1`]. Records inside a batch are not converted: the
-//! present `gridlog_protocol::wire::value::Common` begins with all of that release's, unchanged.
+//! present `gridlog_protocol::wire::value::Broadcast` begins with all of that release's, unchanged.
 //!
 //! The types here reuse present types whose encoding has not changed since. Whoever changes one of
 //! those must first copy it here.
@@ -12,12 +12,12 @@ use std::io;
 use std::sync::Arc;
 
 use gridlog_cluster::Config;
-use gridlog_execution::release_0_1::{CommonState, genesis, late_commands};
+use gridlog_execution::release_0_1::{GlobalState, genesis, late_commands};
 use gridlog_protocol::wire::value::{self, Batch, Stamp};
 use gridlog_protocol::{
     ClusterSettings, Epoch, Grid, Member, NodeId, Placement, ShardId, Slot, StateMachine,
 };
-use gridlog_replica::Donor;
+use gridlog_replica::SourceShard;
 use gridlog_storage::Fs;
 use gridlog_storage::frame::{BadFrame, Format};
 use serde::Deserialize;
@@ -50,17 +50,17 @@ impl Upgrade {
     /// carry their own version, and are converted as they are read.
     pub fn checkpoint<S: StateMachine, F: Fs>(
         self,
-        shard: &mut Donor<S, F>,
+        shard: &mut SourceShard<S, F>,
         first: &gridlog_protocol::Membership,
     ) -> io::Result<()> {
-        shard.upgrade_base(genesis(first), |old: CommonState| old.upgrade(self.settings))
+        shard.upgrade_manifest(genesis(first), |old: GlobalState| old.upgrade(self.settings))
     }
 
     /// Fails if a longer TTL would have let more of the shard's journal run.
     pub fn check_ttl_refused_nothing(
         self,
         shard: ShardId,
-        replayed: &gridlog_execution::CommonState,
+        replayed: &gridlog_execution::GlobalState,
     ) -> Result<(), Error> {
         let ttl_s = self.settings.session_ttl().as_secs();
         match late_commands(replayed) {

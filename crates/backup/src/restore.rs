@@ -6,11 +6,11 @@ use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use gridlog_cluster::Config;
-use gridlog_execution::CommonState;
-use gridlog_protocol::wire::status::Mark;
+use gridlog_execution::GlobalState;
+use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::{Membership, NodeId, ShardId, StateMachine};
-use gridlog_replica::{Donor, Recipients, Setup, Tuning};
-use gridlog_storage::checkpoint::{IMAGE_FORMAT, claim_for};
+use gridlog_replica::{Recipients, Setup, SourceShard, Tuning};
+use gridlog_storage::checkpoint::{SNAPSHOT_FORMAT, claim_for};
 use gridlog_storage::frame::{BadFrame, Format};
 use gridlog_storage::{Fs, RealFs};
 use indicatif::ProgressBar;
@@ -37,7 +37,7 @@ pub async fn verify(
     let journal = if manifest.is_of_release_0_1() { release_0_1::JOURNAL } else { JOURNAL };
     let parts = manifest.shards.iter().flat_map(|shard| {
         let files = shard.files.iter().flat_map(|file| file.parts.iter().enumerate());
-        let files = files.map(|(index, part)| (part, (index == 0).then_some(IMAGE_FORMAT)));
+        let files = files.map(|(index, part)| (part, (index == 0).then_some(SNAPSHOT_FORMAT)));
         files.chain(shard.journal.iter().map(move |part| (part, Some(journal))))
     });
     let check = async |(part, format): (&Part, Option<Format>)| {
@@ -87,17 +87,20 @@ impl Replay<'_> {
         mut recipients: Recipients<F>,
         scratch: &F,
     ) -> Result<(), Error> {
-        let (Replay { place, manifest, .. }, mut common) = (self, None);
+        let (Replay { place, manifest, .. }, mut global) = (self, None);
         for copy in &manifest.shards {
             let files = scratch.folder(&copy.shard.to_string())?;
-            let donor = load::<S, F>(self, copy, files.clone()).await?;
-            common = Some(check_whole(place, manifest, donor.common())?);
+            let source_shard = load::<S, F>(self, copy, files.clone()).await?;
+            global = Some(check_whole(place, manifest, source_shard.global())?);
             let lacking = || incoherent(place, format!("lacks volumes of shard {}", copy.shard));
-            donor.images().ok_or_else(lacking)?.try_for_each(|image| recipients.give(&image))?;
+            source_shard
+                .snapshots()
+                .ok_or_else(lacking)?
+                .try_for_each(|snapshot| recipients.give(&snapshot))?;
             files.list()?.iter().try_for_each(|name| files.remove(name))?;
         }
-        let common = common.ok_or_else(|| incoherent(place, "has no shards".into()))?;
-        Ok(recipients.finish(common)?)
+        let global = global.ok_or_else(|| incoherent(place, "has no shards".into()))?;
+        Ok(recipients.finish(global)?)
     }
 }
 
@@ -105,7 +108,7 @@ async fn load<S: StateMachine, F: Fs>(
     Replay { place, manifest, old, lanes, progress }: Replay<'_>,
     copy: &ShardCopy,
     scratch: F,
-) -> Result<Donor<S, F>, Error> {
+) -> Result<SourceShard<S, F>, Error> {
     let upgrade = manifest.is_of_release_0_1().then(|| release_0_1::Upgrade::new(old));
     let settings = upgrade.map_or(old.first.settings, |upgrade| upgrade.settings);
     let setup = Setup {
@@ -115,22 +118,23 @@ async fn load<S: StateMachine, F: Fs>(
         lanes,
         tuning: Tuning::default(),
     };
-    let mut donor = Donor::new(scratch, &setup, copy.files.iter().map(|file| file.info).collect());
+    let mut source_shard =
+        SourceShard::new(scratch, &setup, copy.files.iter().map(|file| file.info).collect());
     for part in copy.files.iter().flat_map(|file| &file.parts) {
-        donor.receive(&place.get_part(part).await?)?;
+        source_shard.receive(&place.get_part(part).await?)?;
         progress.inc(part.bytes);
     }
     if let Some(upgrade) = upgrade {
-        upgrade.checkpoint(&mut donor, &setup.first)?;
+        upgrade.checkpoint(&mut source_shard, &setup.first)?;
     }
-    donor.load()?;
+    source_shard.load()?;
     for part in &copy.journal {
         let bytes = place.get_part(part).await?;
         let values = match upgrade {
             Some(upgrade) => upgrade.journal(&bytes),
             None => JOURNAL.decode(&bytes),
         };
-        let hashes = donor.replay(values.map_err(|bad| fault(place, part, bad))?);
+        let hashes = source_shard.replay(values.map_err(|bad| fault(place, part, bad))?);
         // A later version of a state machine may hash its state differently.
         if old.machine.version() == S::VERSION {
             check_state(copy, &hashes)?;
@@ -138,16 +142,18 @@ async fn load<S: StateMachine, F: Fs>(
         progress.inc(part.bytes);
     }
     if let Some(upgrade) = upgrade.filter(|_| !manifest.is_ttl_confirmed) {
-        upgrade.check_ttl_refused_nothing(copy.shard, &donor.common())?;
+        upgrade.check_ttl_refused_nothing(copy.shard, &source_shard.global())?;
     }
-    Ok(donor)
+    Ok(source_shard)
 }
 
 /// Compares the hash that the backup recorded, if it is among those that were `replayed`. There is
 /// no one state to compare before the slot of the newest checkpoint file.
-fn check_state(copy: &ShardCopy, replayed: &[Mark]) -> Result<(), Error> {
-    let is_whole = |hash: &Mark| copy.files.iter().all(|file| file.info.slot <= hash.slot);
-    let Some(Mark { slot, state, .. }) = copy.state_hash.filter(is_whole) else { return Ok(()) };
+fn check_state(copy: &ShardCopy, replayed: &[StateHash]) -> Result<(), Error> {
+    let is_whole = |hash: &StateHash| copy.files.iter().all(|file| file.info.slot <= hash.slot);
+    let Some(StateHash { slot, state, .. }) = copy.state_hash.filter(is_whole) else {
+        return Ok(());
+    };
     match replayed.iter().any(|hash| hash.slot == slot && hash.state != state) {
         true => Err(Error::OtherState { shard: copy.shard, slot }),
         false => Ok(()),
@@ -155,7 +161,7 @@ fn check_state(copy: &ShardCopy, replayed: &[Mark]) -> Result<(), Error> {
 }
 
 /// Makes sure that a shard has reached the backup's slot, and knows of no shard that is absent.
-fn check_whole(place: &Place, manifest: &Manifest, at: CommonState) -> Result<CommonState, Error> {
+fn check_whole(place: &Place, manifest: &Manifest, at: GlobalState) -> Result<GlobalState, Error> {
     let is_absent = |&shard: &ShardId| manifest.shards.iter().all(|copy| copy.shard != shard);
     if let Some(shard) = at.placement().shards().into_iter().find(is_absent) {
         return Err(incoherent(place, format!("lacks shard {shard}")));

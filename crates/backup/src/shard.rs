@@ -24,7 +24,7 @@ const TRIES_PER_REPLICA: u32 = 20;
 const MAX_CHECKPOINTS: u32 = 32;
 
 /// What the copiers of one backup share.
-pub(crate) struct Common<'a, S> {
+pub(crate) struct Shared<'a, S> {
     pub id: &'a str,
     /// The epoch in which the backup began, and its first slot.
     pub epoch: Epoch,
@@ -38,7 +38,7 @@ pub(crate) struct Common<'a, S> {
 }
 
 pub(crate) struct Copier<'a, S: Source> {
-    common: &'a Common<'a, S>,
+    shared: &'a Shared<'a, S>,
     /// Once it has a checkpoint, it is always loadable, and good up to `through`.
     copy: ShardCopy,
     through: Option<Slot>,
@@ -75,9 +75,9 @@ impl From<admin::Error> for Setback {
 }
 
 impl<'a, S: Source> Copier<'a, S> {
-    pub fn new(shard: ShardId, common: &'a Common<'a, S>) -> Self {
+    pub fn new(shard: ShardId, shared: &'a Shared<'a, S>) -> Self {
         Copier {
-            common,
+            shared,
             copy: ShardCopy { shard, files: Vec::new(), journal: Vec::new(), state_hash: None },
             through: None,
             copied: Vec::new(),
@@ -85,16 +85,16 @@ impl<'a, S: Source> Copier<'a, S> {
             checkpoints: 0,
             replica: None,
             replicas_tried: 0,
-            last_progress: common.source.reader().now(),
+            last_progress: shared.source.reader().now(),
         }
     }
 
     pub fn is_at_goal(&self) -> bool {
-        self.through == Some(self.common.goal.get())
+        self.through == Some(self.shared.goal.get())
     }
 
     pub async fn reach_goal(&mut self) -> Result<(), Error> {
-        let (clock, mut tries) = (self.common.source.reader(), 0);
+        let (clock, mut tries) = (self.shared.source.reader(), 0);
         self.last_progress = clock.now();
         while !self.is_at_goal() {
             let why = match self.step().await {
@@ -106,11 +106,11 @@ impl<'a, S: Source> Copier<'a, S> {
                     continue;
                 }
                 Err(Setback::NotYet) => {
-                    format!("no replica has saved slot {}", self.common.goal.get())
+                    format!("no replica has saved slot {}", self.shared.goal.get())
                 }
                 Err(Setback::Replica(why)) => why,
             };
-            if clock.now() - self.last_progress > self.common.patience {
+            if clock.now() - self.last_progress > self.shared.patience {
                 return Err(Error::Stalled { shard: self.copy.shard, why });
             }
             (self.replica, tries) = (None, 0);
@@ -125,7 +125,7 @@ impl<'a, S: Source> Copier<'a, S> {
         kept.sort();
         for name in (0..self.parts_put).map(|number| self.part_name(number)) {
             if kept.binary_search(&&name).is_err() {
-                self.common.place.discard(&name).await;
+                self.shared.place.discard(&name).await;
             }
         }
         self.copy
@@ -137,7 +137,7 @@ impl<'a, S: Source> Copier<'a, S> {
         match self.ask(question).await? {
             Answer::Slots { values, .. } if !values.is_empty() => self.keep_slots(values).await,
             // The goal may fall within a move that a checkpoint has passed over.
-            Answer::Files { placed_at, .. } if placed_at > self.common.since => {
+            Answer::Files { placed_at, .. } if placed_at > self.shared.since => {
                 Err(Error::Moving.into())
             }
             Answer::Files { files, .. } => self.copy_checkpoint(files).await,
@@ -147,14 +147,14 @@ impl<'a, S: Source> Copier<'a, S> {
 
     async fn keep_slots(&mut self, mut values: Vec<Value>) -> Result<(), Setback> {
         let through = self.through.ok_or(Setback::NotYet)?;
-        values.truncate(self.common.goal.get().since(through) as usize);
+        values.truncate(self.shared.goal.get().since(through) as usize);
         // Partitions that come to a shard are not in its journal.
         let mut changes = values.iter().filter_map(Value::membership);
-        if changes.any(|it| it.epoch > self.common.epoch && it.placement.target.is_some()) {
+        if changes.any(|it| it.epoch > self.shared.epoch && it.placement.target.is_some()) {
             return Err(Error::Moving.into());
         }
         let bytes = JOURNAL.encode(&values);
-        self.common.progress.inc_length(bytes.len() as u64);
+        self.shared.progress.inc_length(bytes.len() as u64);
         let part = self.put(bytes).await?;
         self.copy.journal.push(part);
         self.through = Some(through.plus(values.len() as u64));
@@ -168,15 +168,15 @@ impl<'a, S: Source> Copier<'a, S> {
             let why = "its replicas replace their files faster than those can be copied".into();
             return Err(Error::Stalled { shard: self.copy.shard, why }.into());
         }
-        let base = listed.iter().find(|file| file.id == FileId::Base).map(|file| file.slot);
+        let base = listed.iter().find(|file| file.id == FileId::Manifest).map(|file| file.slot);
         // Without a base, the journal is the whole story.
         let (base, listed) = base.map(|base| (base, listed)).unwrap_or_default();
-        let goal = self.common.goal;
+        let goal = self.shared.goal;
         goal.set(listed.iter().map(|file| file.slot).fold(goal.get(), Slot::max));
 
         let is_new = |info: &FileInfo| self.copied.iter().all(|file| file.info != *info);
         let missing: Vec<_> = listed.iter().copied().filter(is_new).collect();
-        self.common.progress.inc_length(missing.iter().map(|file| file.bytes).sum());
+        self.shared.progress.inc_length(missing.iter().map(|file| file.bytes).sum());
         for info in missing {
             let file = self.copy_file(info).await?;
             self.copied.push(file);
@@ -213,15 +213,15 @@ impl<'a, S: Source> Copier<'a, S> {
     async fn put(&mut self, bytes: Vec<u8>) -> Result<Part, Error> {
         let name = self.part_name(self.parts_put);
         self.parts_put += 1;
-        let part = self.common.place.put_part(name, bytes).await?;
-        self.common.progress.inc(part.bytes);
-        self.last_progress = self.common.source.reader().now();
+        let part = self.shared.place.put_part(name, bytes).await?;
+        self.shared.progress.inc(part.bytes);
+        self.last_progress = self.shared.source.reader().now();
         Ok(part)
     }
 
     /// With the backup's own ID in it, so that two that were given one place cannot mix.
     fn part_name(&self, number: u64) -> String {
-        format!("{}/shard-{}/{number:06}", self.common.id, self.copy.shard)
+        format!("{}/shard-{}/{number:06}", self.shared.id, self.copy.shard)
     }
 
     async fn ask(&mut self, question: Question) -> Result<Answer, admin::Error> {
@@ -229,23 +229,23 @@ impl<'a, S: Source> Copier<'a, S> {
             Some(replica) => replica,
             None => self.call_next_replica().await?,
         };
-        self.common.source.ask(self.replica.insert(replica), question).await
+        self.shared.source.ask(self.replica.insert(replica), question).await
     }
 
     async fn call_next_replica(&mut self) -> Result<S::Connection, admin::Error> {
-        let membership = self.common.source.membership().await?;
+        let membership = self.shared.source.membership().await?;
         let replicas: Vec<_> = membership.replicas_of(self.copy.shard).collect();
         let turn = self.replicas_tried.checked_rem(replicas.len());
         self.replicas_tried += 1;
         let replica = replicas[turn.ok_or(admin::Error::Unreachable)?];
         // One that has yet to save what was moved to it does not count its journal as durable.
-        let status = self.common.source.status(&membership, replica).await?;
+        let status = self.shared.source.status(&membership, replica).await?;
         let Some(status) = status.replica.filter(|it| it.durable >= membership.since) else {
             return Err(io::Error::other("its replicas' checkpoints are behind").into());
         };
-        let hashes = status.marks.into_iter().filter(|_| !status.diverged);
-        let reachable = hashes.filter(|hash| hash.slot <= self.common.goal.get());
+        let hashes = status.state_hashes.into_iter().filter(|_| !status.diverged);
+        let reachable = hashes.filter(|hash| hash.slot <= self.shared.goal.get());
         self.copy.state_hash = reachable.chain(self.copy.state_hash).max_by_key(|hash| hash.slot);
-        self.common.source.connect(&membership, replica).await
+        self.shared.source.connect(&membership, replica).await
     }
 }

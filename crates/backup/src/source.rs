@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use gridlog_client::admin::{self, Borrower};
+use gridlog_client::admin::{self, ReplicaReader};
 use gridlog_client::{Client, Cluster, Reader};
 use gridlog_protocol::wire::catch_up::{Answer, Question};
 use gridlog_protocol::wire::status::Status;
@@ -44,7 +44,7 @@ pub(crate) struct Remote<'a> {
 }
 
 impl Source for Remote<'_> {
-    type Connection = Borrower;
+    type Connection = ReplicaReader;
 
     fn reader(&self) -> &impl Reader {
         &self.client
@@ -62,13 +62,13 @@ impl Source for Remote<'_> {
         &self,
         membership: &Membership,
         replica: NodeId,
-    ) -> Result<Borrower, admin::Error> {
-        Borrower::call(self.cluster, membership, replica).await
+    ) -> Result<ReplicaReader, admin::Error> {
+        ReplicaReader::call(self.cluster, membership, replica).await
     }
 
     async fn ask(
         &self,
-        replica: &mut Borrower,
+        replica: &mut ReplicaReader,
         question: Question,
     ) -> Result<Answer, admin::Error> {
         replica.ask(question).await

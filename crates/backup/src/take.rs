@@ -10,7 +10,7 @@ use gridlog_protocol::wire::feed;
 use gridlog_protocol::{PartitionId, Slot};
 use indicatif::ProgressBar;
 
-use crate::shard::{Common, Copier};
+use crate::shard::{Copier, Shared};
 use crate::source::Remote;
 use crate::{Error, Manifest, Place, Source};
 
@@ -56,10 +56,10 @@ pub async fn take_from(source: &impl Source, plan: Plan<'_>) -> Result<Manifest,
     // A move may have only just ended, and before that other shards were needed.
     let goal = Cell::new(present.max(since));
     let id = format!("{id:016x}");
-    let common = Common { id: &id, epoch, since, source, place, patience, progress, goal: &goal };
+    let shared = Shared { id: &id, epoch, since, source, place, patience, progress, goal: &goal };
 
     let shards = membership.placement.shards().into_iter();
-    let mut copiers: Vec<_> = shards.map(|shard| Copier::new(shard, &common)).collect();
+    let mut copiers: Vec<_> = shards.map(|shard| Copier::new(shard, &shared)).collect();
     // A copier that is handed a file from beyond the goal moves the goal for all.
     while !copiers.iter().all(Copier::is_at_goal) {
         try_join_all(copiers.iter_mut().map(Copier::reach_goal)).await?;

@@ -134,7 +134,7 @@ impl Bench {
             "the start was {late:.1?} ago; choose a later --start-at, and use --load-only first"
         );
         let trial = self.trial(begin, rate, length).await?;
-        Ok(self.conclude(trial.run).await)
+        Ok(self.commit(trial.run).await)
     }
 
     /// Finds the highest rate that holds for `length`. It stops at the first wrong answer.
@@ -157,7 +157,7 @@ impl Bench {
                 break;
             }
         }
-        Ok(self.conclude(Run { search: points, ..last.run }).await)
+        Ok(self.commit(Run { search: points, ..last.run }).await)
     }
 
     async fn search_trial(
@@ -176,7 +176,7 @@ impl Bench {
         self.options.part.index == 0
     }
 
-    async fn conclude(&self, mut run: Run) -> Report {
+    async fn commit(&self, mut run: Run) -> Report {
         if self.observes_cluster() {
             run.digests = observe::compare_digests(&self.cluster).await;
         }

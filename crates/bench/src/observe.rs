@@ -87,7 +87,7 @@ pub async fn compare_digests(cluster: &Cluster) -> Digests {
     if !verdict.agrees() {
         return Digests::NotCompared("a shard has too few replicas up to date".into());
     }
-    let replicas: usize = verdict.shards.iter().map(|shard| shard.marks.len()).sum();
+    let replicas: usize = verdict.shards.iter().map(|shard| shard.state_hashes.len()).sum();
     let slot = verdict.shards.iter().filter_map(|shard| shard.slot()).min().unwrap_or_default();
     Digests::Agree(format!("{replicas} replicas, at slot {slot} of {}", verdict.applied.max(slot)))
 }

@@ -263,7 +263,12 @@ fn random_history(seed: u64) -> Vec<Record> {
     let (mut model, mut generator) = (Namespace::default(), Generator::new("g-", seed));
     let step = |now_ms: u64| {
         let op = generator.next_op();
-        let at = Circumstances { number: now_ms, log_ms: now_ms, wall_ms: now_ms, may_grow: true };
+        let at = Circumstances {
+            number: now_ms,
+            log_ms: now_ms,
+            wall_ms: now_ms,
+            has_free_memory: true,
+        };
         let outcome = model.execute(op.get(), at);
         let reply = if now_ms.is_multiple_of(130) {
             Reply::Unknown("timed out".into())

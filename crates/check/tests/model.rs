@@ -7,7 +7,7 @@ use gridlog_check::history::OwnedOp;
 use gridlog_check::model::{self, Circumstances};
 use gridlog_metadata::Namespace;
 use gridlog_metadata::api::{Answer, MAX_NUMBER, Op, Outcome, decode_outcome};
-use gridlog_protocol::{Moment, PartitionId, Position, Route, Side, StateMachine};
+use gridlog_protocol::{Moment, Participant, PartitionId, Position, Route, StateMachine};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -18,19 +18,25 @@ struct Partitions(BTreeMap<PartitionId, Namespace>);
 
 impl Partitions {
     fn execute(&mut self, op: &OwnedOp, at: Circumstances) -> Outcome {
-        let Circumstances { number, log_ms, wall_ms, may_grow } = at;
-        let at = Moment { position: Position(number), width: 1, log_ms, wall_ms, may_grow };
+        let Circumstances { number, log_ms, wall_ms, has_free_memory } = at;
+        let at = Moment { position: Position(number), width: 1, log_ms, wall_ms, has_free_memory };
         let (command, mut result) = (op.bytes(), Vec::new());
         match op.get().route() {
             Route::One(id) if op.get().is_read() => self.get(id).read(log_ms, command, &mut result),
             Route::One(id) => self.get(id).apply(at, command, &mut result),
             Route::Two(first, second) => {
-                let facts = [
-                    &self.get(first).facts(at, Side::First, command)[..],
-                    &self.get(second).facts(at, Side::Second, command)[..],
+                let read_sets = [
+                    &self.get(first).read_set(at, Participant::First, command)[..],
+                    &self.get(second).read_set(at, Participant::Second, command)[..],
                 ];
-                self.get(first).conclude(at, Side::First, command, facts, &mut result);
-                self.get(second).conclude(at, Side::Second, command, facts, &mut Vec::new());
+                self.get(first).commit(at, Participant::First, command, read_sets, &mut result);
+                self.get(second).commit(
+                    at,
+                    Participant::Second,
+                    command,
+                    read_sets,
+                    &mut Vec::new(),
+                );
             }
         }
         decode_outcome(&result).unwrap()
@@ -96,8 +102,8 @@ fn compare(group: &str, seed: u64, steps: u64) -> BTreeSet<String> {
             op = odd_op(&mut rng, [op.get().path(), generator.next_op().get().path()]);
         }
         log_ms += [0, 0, 1, 1, 1, 5, 40].choose(&mut rng).unwrap();
-        let (wall_ms, may_grow) = (rng.random_range(0..1 << 41), rng.random_bool(0.95));
-        let at = Circumstances { number, log_ms, wall_ms, may_grow };
+        let (wall_ms, has_free_memory) = (rng.random_range(0..1 << 41), rng.random_bool(0.95));
+        let at = Circumstances { number, log_ms, wall_ms, has_free_memory };
         let outcome = model.execute(op.get(), at);
         assert_eq!(real.execute(&op, at), outcome, "seed {seed}: {op:?} at {at:?} on {model:#?}");
         if !["/", ""].contains(&op.get().path()) && op.get().path().len() < 100 {

@@ -3,21 +3,29 @@
 use gridlog_client::admin::{Error, NodeReport, Survey, Verdict};
 use gridlog_cluster::Layout;
 use gridlog_protocol::Slot;
-use gridlog_protocol::wire::status::{Mark, ReplicaStatus, Status};
+use gridlog_protocol::wire::status::{ReplicaStatus, StateHash, Status};
 
 /// Each replica is down, or has a state digest at each of some slots.
 fn verdict(replicas: [Option<&[(u64, u64)]>; 3]) -> Verdict {
     let membership = Layout::default().membership().unwrap();
-    let status = |marks: &[(u64, u64)]| {
-        let marks = marks.iter().map(|&(slot, state)| Mark { slot: Slot(slot), log: slot, state });
-        let replica = ReplicaStatus { marks: marks.collect(), ..ReplicaStatus::default() };
+    let status = |state_hashes: &[(u64, u64)]| {
+        let state_hashes = state_hashes.iter().map(|&(slot, state)| StateHash {
+            slot: Slot(slot),
+            log: slot,
+            state,
+        });
+        let replica =
+            ReplicaStatus { state_hashes: state_hashes.collect(), ..ReplicaStatus::default() };
         Status { replica: Some(replica), ..Status::default() }
     };
     let members = membership.nodes.iter().filter(|(_, member)| member.shard.is_some());
-    let nodes = members.zip(replicas).map(|((&id, member), marks)| {
+    let nodes = members.zip(replicas).map(|((&id, member), state_hashes)| {
         (
             id,
-            NodeReport { member: member.clone(), status: marks.map(status).ok_or(Error::TimedOut) },
+            NodeReport {
+                member: member.clone(),
+                status: state_hashes.map(status).ok_or(Error::TimedOut),
+            },
         )
     });
     Verdict::of(&Survey { nodes: nodes.collect(), membership: membership.into() }, Slot(20))

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Instant;
 
-use gridlog_execution::{CommonState, Lane, LaneConfig, Output};
+use gridlog_execution::{GlobalState, Lane, LaneConfig, Output};
 use gridlog_kv::{Op, Store, partition_of};
 use gridlog_protocol::wire::value::*;
 use gridlog_protocol::*;
@@ -53,7 +53,7 @@ fn run(log: &[(Slot, Value)], index: usize, count: usize) -> Lane<Store> {
     };
     let config = LaneConfig { me: ME, shard: SHARD, index, count };
     let (mut lane, mut out) =
-        (Lane::new(config, CommonState::genesis(&membership)), Output::default());
+        (Lane::new(config, GlobalState::genesis(&membership)), Output::default());
     for round in log.chunks(1) {
         lane.apply(round, &mut out);
         std::hint::black_box(out.take_replies());
@@ -66,14 +66,14 @@ fn value(index: u64) -> Value {
     let mut records = Vec::new();
     let batch = if index == 0 {
         let reply_to = ReplyTo { unbatcher: ME, conn: ConnId(0), tag: Tag(0) };
-        let open = Common::OpenSession { reply_to, responder: ME, principal: Principal(0) };
+        let open = Broadcast::OpenSession { reply_to, responder: ME, principal: Principal(0) };
         (0..CLIENTS).for_each(|_| codec::append(&open, &mut records));
         let width = CLIENTS as u32;
-        Batch { width, common_width: width, common: records.into(), slices: Vec::new() }
+        Batch { width, broadcast_width: width, broadcast: records.into(), by_shard: Vec::new() }
     } else {
         (0..COMMANDS_PER_SLOT).for_each(|n| put(index * COMMANDS_PER_SLOT + n, &mut records));
-        let slice = Slice { shard: SHARD, responder: ME, commands: records.into() };
-        Batch { width: COMMANDS_PER_SLOT as u32, slices: vec![slice], ..Batch::default() }
+        let shard_records = ShardRecords { shard: SHARD, responder: ME, commands: records.into() };
+        Batch { width: COMMANDS_PER_SLOT as u32, by_shard: vec![shard_records], ..Batch::default() }
     };
     let stamp = Stamp { clock: Some(Time(index * 200)), ..Stamp::default() };
     Value { stamp, body: Body::Batches(vec![batch]) }

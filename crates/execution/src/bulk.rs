@@ -25,7 +25,8 @@ pub(crate) struct BulkLimiter {
 impl BulkLimiter {
     /// Counts the shard's part of a batch, and says whether its bulk commands may run.
     pub fn admit(&mut self, batch: &Batch, shard: ShardId, log_ms: u64, limit_bytes: u64) -> bool {
-        let bytes: u64 = batch.slices_for(shard).map(|slice| slice.commands.len() as u64).sum();
+        let bytes: u64 =
+            batch.records_for(shard).map(|shard_records| shard_records.commands.len() as u64).sum();
         if bytes == 0 {
             return true;
         }

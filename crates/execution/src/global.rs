@@ -19,12 +19,12 @@ use crate::feed::Watches;
 use crate::release_0_1::SessionRules;
 use crate::session::window::ResultLimit;
 use crate::session::{Sessions, Term};
-use crate::transaction::undecided::Unsettled;
+use crate::transaction::undecided::Undecided;
 
 /// At one slot, this is the same on every lane of every replica of a shard. Between shards, only
 /// the digest of the log, the count of bulk commands and the slots of their own moves differ.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CommonState {
+pub struct GlobalState {
     /// Set by the first slot that is applied after genesis or a restore.
     pub(crate) log: Option<LogId>,
     pub(crate) slot: Slot,
@@ -44,7 +44,7 @@ pub struct CommonState {
     pub(crate) log_digest: u64,
     pub(crate) sessions: Sessions,
     pub(crate) watches: Watches,
-    pub(crate) unsettled: Unsettled,
+    pub(crate) undecided: Undecided,
     /// Is present only while a restore replays a journal of release 0.1.
     pub(crate) release_0_1: Option<Box<SessionRules>>,
 }
@@ -55,10 +55,10 @@ pub(crate) struct Reshuffle {
     pub lost: PartitionSet,
 }
 
-impl CommonState {
+impl GlobalState {
     /// The state before the first slot.
-    pub fn genesis(first: &Membership) -> CommonState {
-        CommonState {
+    pub fn genesis(first: &Membership) -> GlobalState {
+        GlobalState {
             log: None,
             slot: first.since,
             epoch: first.epoch,
@@ -75,29 +75,29 @@ impl CommonState {
             log_digest: 0,
             sessions: Sessions::new(first),
             watches: Watches::default(),
-            unsettled: Unsettled::default(),
+            undecided: Undecided::default(),
             release_0_1: None,
         }
     }
 
     /// The state of a new cluster that takes over from this one at this slot. Log time goes on and
     /// positions leap ahead; sessions and watches end.
-    pub fn reborn(self, first: &Membership) -> CommonState {
-        CommonState {
+    pub fn reborn(self, first: &Membership) -> GlobalState {
+        GlobalState {
             slot: self.slot,
             next_position: Position(self.next_position.0 + POSITIONS_SKIPPED_AT_RESTORE),
             clock: self.clock.reborn(),
             wall_ms: self.wall_ms,
-            unsettled: self.unsettled,
-            ..CommonState::genesis(first)
+            undecided: self.undecided,
+            ..GlobalState::genesis(first)
         }
     }
 
     /// The same for another shard, if that is vacant and so has no state but this.
-    pub fn for_vacant(self, shard: ShardId) -> Option<CommonState> {
+    pub fn for_vacant(self, shard: ShardId) -> Option<GlobalState> {
         let (gained_at, lost_at, log_digest, bulk) = Default::default();
         let is_vacant = self.placement.is_vacant(shard);
-        is_vacant.then_some(CommonState { gained_at, lost_at, log_digest, bulk, ..self })
+        is_vacant.then_some(GlobalState { gained_at, lost_at, log_digest, bulk, ..self })
     }
 
     /// The log that this state comes from.
@@ -206,7 +206,7 @@ impl CommonState {
     }
 
     #[inline]
-    pub(crate) fn may_grow(&self, shard: ShardId, partition: PartitionId) -> bool {
+    pub(crate) fn has_free_memory(&self, shard: ShardId, partition: PartitionId) -> bool {
         self.memory(shard).is_none_or(|memory| !memory.in_force().stops(partition))
     }
 
@@ -255,8 +255,8 @@ impl CommonState {
         }
     }
 
-    pub(crate) fn apply_memory_of_release_0_1(&mut self, shard: ShardId, may_grow: bool) {
-        self.memory.entry(shard).and_modify(|memory| memory.set_as_in_release_0_1(may_grow));
+    pub(crate) fn apply_memory_of_release_0_1(&mut self, shard: ShardId, has_free_memory: bool) {
+        self.memory.entry(shard).and_modify(|memory| memory.set_as_in_release_0_1(has_free_memory));
     }
 
     #[inline]
@@ -273,7 +273,13 @@ impl CommonState {
         width: u32,
     ) -> Moment {
         let (log_ms, wall_ms) = (self.log_ms(), self.wall_ms);
-        Moment { position, width, log_ms, wall_ms, may_grow: self.may_grow(shard, partition) }
+        Moment {
+            position,
+            width,
+            log_ms,
+            wall_ms,
+            has_free_memory: self.has_free_memory(shard, partition),
+        }
     }
 }
 
@@ -297,10 +303,12 @@ fn digest(before: u64, value: &Value, shard: ShardId) -> u64 {
     absorb(&codec::encode(&(value.stamp, value.membership())));
     for batch in value.batches() {
         absorb(&batch.width.to_le_bytes());
-        absorb(&batch.common_width.to_le_bytes());
-        absorb(&batch.common);
-        for slice in batch.slices.iter().filter(|slice| slice.shard == shard) {
-            absorb(&slice.commands);
+        absorb(&batch.broadcast_width.to_le_bytes());
+        absorb(&batch.broadcast);
+        for shard_records in
+            batch.by_shard.iter().filter(|shard_records| shard_records.shard == shard)
+        {
+            absorb(&shard_records.commands);
         }
     }
     digest

@@ -1,16 +1,16 @@
 //! Turns the chosen log into state and answers, the same way on every replica.
 //!
 //! ```text
-//!              ┌─ Lane ──────────────────────────────────────────────┐
-//!  each slot ─▶│ CommonState: log time, positions, sessions, placement│─▶ replies
-//!              │ its share of the shard's partitions, each with       │─▶ halves, for the log
-//!      reads ─▶│   a state machine, kept results and held commands    │─▶ marks
+//!              ┌─ Lane ───────────────────────────────────────────────┐
+//!  each slot ─▶│ GlobalState: log time, positions, sessions, placement│─▶ replies
+//!              │ its share of the shard's partitions, each with       │─▶ votes, for the log
+//!      reads ─▶│   a state machine, stored results and a lock queue   │─▶ state hashes
 //!              └──────────────────────────────────────────────────────┘
 //! ```
 //!
 //! A [`Lane`] has no threads, clock or files. What a partition holds and answers is a function of
 //! the log alone: not of the shard or lane that it is on, nor of when it was last restored from an
-//! [`Image`].
+//! [`Snapshot`].
 
 pub mod budget;
 mod bulk;
@@ -27,15 +27,15 @@ mod session;
 mod transaction;
 
 pub use feed::{DEFAULT_FEED_BYTES, DEFAULT_FEED_PAGE_COST};
-pub use global::CommonState;
+pub use global::GlobalState;
 pub use gridlog_protocol::log_format::{
-    MAX_HELD_COMMANDS, MAX_KEPT_RESULT_BYTES, MAX_KEPT_RESULTS, MAX_UNSETTLED,
+    MAX_KEPT_RESULT_BYTES, MAX_KEPT_RESULTS, MAX_LOCK_QUEUE_COMMANDS, MAX_UNDECIDED,
 };
 pub use lane::{Lane, LaneConfig, Leftovers, ReadLimits, lane_of};
-pub use migration::memory_budget::Allowance;
+pub use migration::memory_budget::MemoryBudget;
 pub use migration::pending::Backlog;
 pub use output::Output;
-pub use partition::snapshot::Image;
+pub use partition::snapshot::Snapshot;
 pub use transaction::waiting_reads::MAX_WAITING_READS;
 
 /// Seeded the same in every process, so that a simulated run replays exactly.

@@ -7,7 +7,7 @@ use foldhash::fast::RandomState;
 use gridlog_protocol::wire::frontend::{Refusal, Response};
 use gridlog_protocol::wire::message::Replies;
 use gridlog_protocol::wire::receipt::Channel;
-use gridlog_protocol::wire::status::Mark;
+use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::wire::value::{Batch, Query, ReplyTo};
 use gridlog_protocol::{ConnId, NodeId, codec};
 use indexmap::IndexMap;
@@ -15,7 +15,7 @@ use indexmap::IndexMap;
 use crate::budget::accounts::{AccountId, Accounts};
 use crate::budget::{Charges, Cost};
 use crate::partition::Arrival;
-use crate::transaction::vote::Halves;
+use crate::transaction::vote::TransactionVotes;
 
 /// A message is closed once it is this large.
 pub(crate) const MESSAGE_BYTES: usize = 512 << 10;
@@ -38,9 +38,9 @@ pub struct Output {
     pub(crate) accounts: Accounts,
     /// The size of the changes that have been recorded for the feed during the current slot.
     pub(crate) recorded_bytes: u64,
-    pub(crate) halves: Halves,
-    pub(crate) longest_line: Duration,
-    pub(crate) marks: Vec<Mark>,
+    pub(crate) votes: TransactionVotes,
+    pub(crate) longest_lock_queue: Duration,
+    pub(crate) state_hashes: Vec<StateHash>,
 }
 
 #[derive(Debug, Default)]
@@ -74,18 +74,18 @@ impl Output {
     }
 
     /// Batches of halves, to submit to a proxy at once: partitions are held until they are logged.
-    pub fn take_halves(&mut self) -> Vec<Batch> {
-        take(&mut self.halves).into_batches()
+    pub fn take_votes(&mut self) -> Vec<Batch> {
+        take(&mut self.votes).into_batches()
     }
 
     /// Of the lines of held commands that have moved, the most log time between first and last.
-    pub fn take_longest_line(&mut self) -> Duration {
-        take(&mut self.longest_line)
+    pub fn take_longest_lock_queue(&mut self) -> Duration {
+        take(&mut self.longest_lock_queue)
     }
 
     /// This lane's part of each mark. A replica's `state` is the wrapping sum over its lanes.
-    pub fn take_marks(&mut self) -> Vec<Mark> {
-        take(&mut self.marks)
+    pub fn take_state_hashes(&mut self) -> Vec<StateHash> {
+        take(&mut self.state_hashes)
     }
 
     #[inline]
@@ -187,9 +187,9 @@ impl Sink<'_> {
     }
 
     /// Every replica submits every half, so that a dead one does not lengthen a hold.
-    pub fn submit(&mut self, half: &[u8]) {
+    pub fn submit(&mut self, vote_record: &[u8]) {
         if self.me.is_some() {
-            self.out.halves.push(half);
+            self.out.votes.push(vote_record);
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use gridlog_machine::{Moment, PartitionId, Route, Side, StateMachine, codec};
+use gridlog_machine::{Moment, Participant, PartitionId, Route, StateMachine, codec};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -42,31 +42,37 @@ impl StateMachine for Store {
     }
 
     fn apply(&mut self, at: Moment, command: &[u8], result: &mut Vec<u8>) {
-        let answer = self.own(command).map_or(Answer::Invalid, |op| self.write(op, at.may_grow));
+        let answer =
+            self.own(command).map_or(Answer::Invalid, |op| self.write(op, at.has_free_memory));
         codec::append(&answer, result);
     }
 
     /// A side that finds the command invalid states nothing, and so vetoes it.
-    fn facts(&self, _: Moment, side: Side, command: &[u8]) -> Vec<u8> {
-        let offer = self.swapped_key(side, command).map(|key| Offer { value: self.get(key) });
+    fn read_set(&self, _: Moment, participant: Participant, command: &[u8]) -> Vec<u8> {
+        let offer =
+            self.swapped_key(participant, command).map(|key| Offer { value: self.get(key) });
         offer.map_or(Vec::new(), |offer| codec::encode(&offer))
     }
 
-    fn conclude(
+    fn commit(
         &mut self,
         _: Moment,
-        side: Side,
+        participant: Participant,
         command: &[u8],
-        facts: [&[u8]; 2],
+        read_sets: [&[u8]; 2],
         result: &mut Vec<u8>,
     ) {
-        let answer = match (self.swapped_key(side, command), facts.map(codec::decode::<Offer>)) {
-            (Some(key), [Ok(first), Ok(second)]) => {
-                self.set(key, if side == Side::First { second.value } else { first.value });
-                Answer::Done
-            }
-            _ => Answer::Invalid,
-        };
+        let answer =
+            match (self.swapped_key(participant, command), read_sets.map(codec::decode::<Offer>)) {
+                (Some(key), [Ok(first), Ok(second)]) => {
+                    self.set(
+                        key,
+                        if participant == Participant::First { second.value } else { first.value },
+                    );
+                    Answer::Done
+                }
+                _ => Answer::Invalid,
+            };
         codec::append(&answer, result);
     }
 
@@ -120,19 +126,20 @@ impl Store {
     }
 
     /// This side's key, if the command really is a swap with this partition on that side.
-    fn swapped_key<'a>(&self, side: Side, command: &'a [u8]) -> Option<&'a [u8]> {
+    fn swapped_key<'a>(&self, participant: Participant, command: &'a [u8]) -> Option<&'a [u8]> {
         let op = Op::parse(command)?;
         let (Op::Swap { first, second }, Route::Two(one, other)) = (op, op.route()) else {
             return None;
         };
-        let (key, partition) = if side == Side::First { (first, one) } else { (second, other) };
+        let (key, partition) =
+            if participant == Participant::First { (first, one) } else { (second, other) };
         (partition == self.partition).then_some(key)
     }
 
-    fn write(&mut self, op: Op<'_>, may_grow: bool) -> Answer<'static> {
+    fn write(&mut self, op: Op<'_>, has_free_memory: bool) -> Answer<'static> {
         match op {
             Op::Get { .. } => return Answer::Invalid,
-            Op::Put { .. } | Op::Increment { .. } if !may_grow => return Answer::NoRoom,
+            Op::Put { .. } | Op::Increment { .. } if !has_free_memory => return Answer::NoRoom,
             Op::Put { key, value } => self.set(key, Some(value)),
             Op::Delete { key } => self.set(key, None),
             Op::Increment { key, by } => return self.increment(key, by),

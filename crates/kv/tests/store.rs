@@ -1,8 +1,8 @@
 use gridlog_kv::{Answer, Op, PARTITIONS, Store, partition_of};
-use gridlog_machine::{Moment, PartitionId, Position, Route, Side, StateMachine};
+use gridlog_machine::{Moment, Participant, PartitionId, Position, Route, StateMachine};
 
 const NOW: Moment =
-    Moment { position: Position(1), width: 1, log_ms: 0, wall_ms: 0, may_grow: true };
+    Moment { position: Position(1), width: 1, log_ms: 0, wall_ms: 0, has_free_memory: true };
 
 /// Every partition, driven as a lane would drive them.
 #[derive(Clone)]
@@ -25,10 +25,16 @@ impl Stores {
             Route::One(id) if op.is_read() => self.at(id).read(0, &bytes, &mut result),
             Route::One(id) => self.at(id).apply(at, &bytes, &mut result),
             Route::Two(first, second) => {
-                let one = self.at(first).facts(at, Side::First, &bytes);
-                let other = self.at(second).facts(at, Side::Second, &bytes);
-                self.at(first).conclude(at, Side::First, &bytes, [&one, &other], &mut result);
-                self.at(second).conclude(at, Side::Second, &bytes, [&one, &other], &mut Vec::new());
+                let one = self.at(first).read_set(at, Participant::First, &bytes);
+                let other = self.at(second).read_set(at, Participant::Second, &bytes);
+                self.at(first).commit(at, Participant::First, &bytes, [&one, &other], &mut result);
+                self.at(second).commit(
+                    at,
+                    Participant::Second,
+                    &bytes,
+                    [&one, &other],
+                    &mut Vec::new(),
+                );
             }
         }
         assert_eq!(Answer::decode(&result), Ok(answer));
@@ -94,7 +100,7 @@ fn a_lie_about_the_route_changes_nothing() {
 
 #[test]
 fn a_shard_short_of_memory_refuses_puts_but_not_deletes() {
-    let (mut stores, key, full) = (Stores::new(), b"key", Moment { may_grow: false, ..NOW });
+    let (mut stores, key, full) = (Stores::new(), b"key", Moment { has_free_memory: false, ..NOW });
     let route = Route::One(partition_of(key));
     stores.expect_routed(full, route, Op::Put { key, value: b"" }, Answer::NoRoom);
     stores.expect_routed(full, route, Op::Delete { key }, Answer::Done);

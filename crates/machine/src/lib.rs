@@ -12,4 +12,4 @@ mod state_machine;
 
 pub use ids::{NodeId, PartitionId, Position};
 pub use machine_id::{BadMachineName, MachineId, MachineMismatch};
-pub use state_machine::{MAX_COMMAND_BYTES, Moment, Reading, Route, Side, StateMachine};
+pub use state_machine::{MAX_COMMAND_BYTES, Moment, Participant, Reading, Route, StateMachine};

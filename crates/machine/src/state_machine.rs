@@ -27,7 +27,7 @@ impl PartitionId {
 
 /// Which of the partitions in a [`Route::Two`] this one is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Side {
+pub enum Participant {
     First,
     Second,
 }
@@ -44,7 +44,7 @@ pub struct Moment {
     /// The leader's wall clock since 1970. For showing to people; it may jump.
     pub wall_ms: u64,
     /// False when this partition is out of memory, and commands that add state should be refused.
-    pub may_grow: bool,
+    pub has_free_memory: bool,
 }
 
 /// A query, with all else that [`StateMachine::read`] needs.
@@ -86,19 +86,19 @@ pub trait StateMachine: Clone + Send + Sync + 'static {
     fn apply(&mut self, at: Moment, command: &[u8], result: &mut Vec<u8>);
 
     /// States what the other side of a [`Route::Two`] command needs to know. Nothing else touches
-    /// this partition until [`conclude`](Self::conclude).
-    fn facts(&self, _at: Moment, _side: Side, _command: &[u8]) -> Vec<u8> {
+    /// this partition until [`commit`](Self::commit).
+    fn read_set(&self, _at: Moment, _participant: Participant, _command: &[u8]) -> Vec<u8> {
         Vec::new()
     }
 
-    /// Executes this side's part of a [`Route::Two`] command. Both sides get the same `facts`,
+    /// Executes this side's part of a [`Route::Two`] command. Both sides get the same `read_sets`,
     /// the first's and then the second's, and must reach the same verdict from them alone.
-    fn conclude(
+    fn commit(
         &mut self,
         _at: Moment,
-        _side: Side,
+        _participant: Participant,
         _command: &[u8],
-        _facts: [&[u8]; 2],
+        _read_sets: [&[u8]; 2],
         _result: &mut Vec<u8>,
     ) {
     }

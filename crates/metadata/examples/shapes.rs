@@ -6,7 +6,7 @@
 
 use std::time::Instant;
 
-use gridlog_machine::{Moment, Position, Route, Side, StateMachine, codec};
+use gridlog_machine::{Moment, Participant, Position, Route, StateMachine, codec};
 use gridlog_metadata::Namespace;
 use gridlog_metadata::api::{Op, partition_of};
 
@@ -24,15 +24,23 @@ struct Volume {
 impl Volume {
     /// Making a volume also takes the partition that lists them.
     fn new(path: &str) -> Volume {
-        let at = Moment { position: Position(1), width: 1, log_ms: 0, wall_ms: 0, may_grow: true };
+        let at = Moment {
+            position: Position(1),
+            width: 1,
+            log_ms: 0,
+            wall_ms: 0,
+            has_free_memory: true,
+        };
         let op = Op::Mkdir { path, mode: None, owner: None };
         let Route::Two(first, second) = op.route() else { unreachable!("it has two sides") };
         let (command, mut result) = (codec::encode(&op), Vec::new());
-        let sides = [(first, Side::First), (second, Side::Second)];
-        let [a, b] = sides.map(|(id, side)| Namespace::new(id).facts(at, side, &command));
-        let side = if first == partition_of(path) { Side::First } else { Side::Second };
+        let participants = [(first, Participant::First), (second, Participant::Second)];
+        let [a, b] = participants
+            .map(|(id, participant)| Namespace::new(id).read_set(at, participant, &command));
+        let participant =
+            if first == partition_of(path) { Participant::First } else { Participant::Second };
         let mut namespace = Namespace::new(partition_of(path));
-        namespace.conclude(at, side, &command, [&a, &b], &mut result);
+        namespace.commit(at, participant, &command, [&a, &b], &mut result);
         Volume { namespace, at, result }
     }
 

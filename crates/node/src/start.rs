@@ -177,8 +177,8 @@ fn tuning(config: &Config, settings: &Settings) -> Tuning {
         state_limit_bytes,
         resident_bytes: crate::resident_bytes,
         backlog_bytes: budget.slot_buffer_bytes() as usize,
-        awaited_backlog_bytes: budget.migration_backlog_bytes() as usize,
-        parcel_bytes: budget.migration_chunk_bytes(),
+        pending_backlog_bytes: budget.migration_backlog_bytes() as usize,
+        migration_chunk_bytes: budget.migration_chunk_bytes(),
         reads: ReadLimits { answer_bytes: buffer_bytes / 2, queue_bytes: buffer_bytes / 2 },
         feed_bytes: asked.unwrap_or(modest),
         ..usual

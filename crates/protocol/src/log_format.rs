@@ -44,12 +44,12 @@ pub const REMEMBERED_WRITES: usize = 1024;
 
 /// No more commands than this wait in one partition's lock queue. The bound is per partition
 /// because a bound per lane or shard would let placement show in the answers.
-pub const MAX_HELD_COMMANDS: usize = 1 << 13;
+pub const MAX_LOCK_QUEUE_COMMANDS: usize = 1 << 13;
 /// The same limit for the bytes of those commands.
-pub const MAX_HELD_BYTES: usize = 2 << 20;
+pub const MAX_LOCK_QUEUE_BYTES: usize = 2 << 20;
 /// No more transactions than this wait for a participant's vote in the whole cluster. It is the
 /// full lock queues of 32 partitions, so a few that wait for a dead shard stop no others.
-pub const MAX_UNSETTLED: usize = 1 << 18;
+pub const MAX_UNDECIDED: usize = 1 << 18;
 
 // Bulk commands, on a shard whose memory limit is in the log.
 
@@ -98,7 +98,7 @@ mod tests {
         let results =
             (MAX_KEPT_RESULTS, MAX_KEPT_RESULT_BYTES, INLINE_RESULT_BYTES, REMEMBERED_WRITES);
         assert_eq!(results, (16_384, 4_194_304, 16, 1024), "{ADVICE}");
-        let transactions = (MAX_HELD_COMMANDS, MAX_HELD_BYTES, MAX_UNSETTLED);
+        let transactions = (MAX_LOCK_QUEUE_COMMANDS, MAX_LOCK_QUEUE_BYTES, MAX_UNDECIDED);
         assert_eq!(transactions, (8192, 2_097_152, 262_144), "{ADVICE}");
         let bulk = (GROWTH_PER_POSITION_BYTES, LEAST_BYTES_PER_POSITION, BULK_BYTES);
         assert_eq!(bulk, (64, 8, 4096), "{ADVICE}");

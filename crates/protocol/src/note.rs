@@ -43,22 +43,28 @@ pub enum Note {
     // Replica
     SlotsApplied,
     SlotsFetched,
-    SlotsRecited,
+    #[strum(serialize = "slots_recited")]
+    SlotsFromPeers,
     ReadsRefused,
     RoundsOverBudget,
     AnswerWindowsFilled,
-    HalvesRepeated,
-    RoomReported,
+    #[strum(serialize = "halves_repeated")]
+    TransactionVotesRepeated,
+    #[strum(serialize = "room_reported")]
+    MemoryReported,
     SessionCapacitiesReported,
-    Compactions,
+    #[strum(serialize = "compactions")]
+    Checkpoints,
     JournalLapses,
     CheckpointsDamaged,
     ChunksCopied,
     CopiesRestarted,
     Rebuilds,
     Divergences,
-    ParcelsPacked,
-    ParcelsUnpacked,
+    #[strum(serialize = "parcels_packed")]
+    MigrationChunksExported,
+    #[strum(serialize = "parcels_unpacked")]
+    MigrationChunksImported,
     VacantStarts,
     // Unbatcher
     RepliesSent,

@@ -8,11 +8,11 @@ use gridlog_execution::budget::{Budget, Charges};
 use gridlog_execution::measurement::Measurement;
 use gridlog_protocol::wire::catch_up::{Answer, FileInfo, Question};
 use gridlog_protocol::wire::message::Replies;
-use gridlog_protocol::wire::status::Mark;
+use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::wire::value::{Batch, Value};
 use gridlog_protocol::{Epoch, LogId, NodeId, Slot, Ticket};
 
-use crate::migration::{Intake, Report, Task};
+use crate::migration::{PendingImports, Report, Task};
 
 /// Rounds are done in order, and so are the jobs that change the disk: `Load`, the wipes, `Plan`
 /// and `Store`. The role sends none of those while a round is unfinished.
@@ -25,7 +25,7 @@ pub enum Job {
     /// Empty the disk.
     Wipe,
     /// The same, but for the journal, which may reach further than a peer's checkpoint.
-    WipeImages,
+    WipeSnapshots,
     /// Stop checkpointing until the next load, and prepare to take these files from a peer. Ends
     /// in `Planned`.
     Plan {
@@ -45,7 +45,7 @@ pub enum Job {
         question: Question,
     },
     Hold(Hold),
-    Freight(Task),
+    Migration(Task),
 }
 
 /// What the disk should keep as it is, if it has the room, because a peer is reading it.
@@ -65,7 +65,7 @@ pub struct Round {
     /// Each with its watermark, which this round or an earlier one reaches.
     pub reads: Vec<(Slot, Bytes)>,
     /// Also give again every half that has not yet come back through the log.
-    pub repeat_halves: bool,
+    pub repeat_votes: bool,
     pub budget: Budget,
     /// The lanes have deferred reads to go on with, so the round is more work than its size says.
     pub has_deferred_reads: bool,
@@ -101,7 +101,7 @@ pub enum Event {
         ticket: Ticket,
         answer: Answer,
     },
-    Freight(Report),
+    Migration(Report),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -114,23 +114,23 @@ pub struct Loaded {
     /// Some partitions are already as of this slot. Until the rest get there, the state is not
     /// that of any one slot, and may be neither read nor compared.
     pub whole_at: Slot,
-    /// See [`Saved::base`].
-    pub base: Slot,
-    pub intake: Intake,
+    /// See [`Saved::manifest_slot`].
+    pub manifest_slot: Slot,
+    pub pending_imports: PendingImports,
 }
 
 /// What came of a round, over all lanes.
 #[derive(Clone, Debug, Default)]
 pub struct Outcome {
     pub replies: Vec<(NodeId, Replies)>,
-    /// Batches of [`Common::Half`](gridlog_protocol::wire::value::Common::Half) records.
-    pub halves: Vec<Batch>,
+    /// Batches of [`Broadcast::TransactionVote`](gridlog_protocol::wire::value::Broadcast::TransactionVote) records.
+    pub votes: Vec<Batch>,
     /// Of the lines of held commands that moved, the most log time between first and last.
-    pub longest_line: Duration,
-    pub marks: Vec<Mark>,
+    pub longest_lock_queue: Duration,
+    pub state_hashes: Vec<StateHash>,
     /// The state is measured only in some rounds.
     pub measurement: Option<Measurement>,
-    pub intake: Intake,
+    pub pending_imports: PendingImports,
     pub charges: Charges,
 }
 
@@ -140,12 +140,12 @@ pub struct Saved {
     /// A restart would get this far from the disk alone.
     pub durable: Slot,
     /// The slot of the last compaction, which saved all that the shard then held or followed.
-    pub base: Slot,
+    pub manifest_slot: Slot,
     /// The disk was too slow or too full to take some applied slots. `durable` stays put until a
     /// compaction covers them.
     pub lapsed: bool,
     /// How many compactions have finished since the process started.
-    pub compactions: u64,
+    pub checkpoints: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -31,10 +31,10 @@ mod serving;
 mod setup;
 mod sync;
 
-pub use checkpoint::transplant::{Donor, Recipients};
+pub use checkpoint::transplant::{Recipients, SourceShard};
 pub use gridlog_execution::ReadLimits;
 pub use job::{Event, Hold, Job, Loaded, Outcome, Round, Saved, Unstored};
-pub use migration::{Intake, Parcel, Report, Task};
+pub use migration::{Chunk, PendingImports, Report, Task};
 pub use role::{Host, Replica};
 pub use runtime::{Inline, Threaded};
 pub use setup::{Setup, Tuning};

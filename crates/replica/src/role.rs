@@ -13,19 +13,19 @@ use gridlog_protocol::{
     ConnId, Context, Epoch, Learner, NodeId, Note, ReplicaRole, ShardId, Slot, Tag, Time,
 };
 
-use crate::catch_up::Rescue;
-use crate::catch_up::source::Lender;
+use crate::catch_up::CatchUp;
+use crate::catch_up::source::CatchUpSource;
 use crate::job::{Event, Hold, Job, Loaded, Saved};
-use crate::migration::statistics::Scales;
-use crate::migration::{Exporter, Importer, Intake};
-use crate::serving::backpressure::Holds;
+use crate::migration::statistics::PartitionStatistics;
+use crate::migration::{Exporter, Importer, PendingImports};
+use crate::serving::backpressure::Backpressure;
 use crate::serving::budget::Budgets;
 use crate::serving::client_memory::TenantMemory;
 use crate::serving::log_check::LogCheck;
 use crate::serving::memory::MemoryReporter;
 use crate::serving::progress::Progress;
 use crate::serving::reads::{Read, Reads};
-use crate::serving::state_hashes::Marks;
+use crate::serving::state_hashes::StateHashes;
 use crate::serving::submit::Submitter;
 
 /// The roles of one node, with this replica among them.
@@ -39,7 +39,7 @@ pub struct Replica {
     pub(crate) log: LogCheck,
     pub(crate) learner: Learner,
     /// Slots from a peer's journal. They come before any that `learner` delivers.
-    pub(crate) recited: VecDeque<(Slot, Value)>,
+    pub(crate) from_peer: VecDeque<(Slot, Value)>,
     /// As of the last slot delivered or recited.
     pub(crate) epoch: Epoch,
     pub(crate) progress: Progress,
@@ -50,18 +50,18 @@ pub struct Replica {
     pub(crate) memory: MemoryReporter,
     pub(crate) reads: Reads,
     pub(crate) budgets: Budgets,
-    pub(crate) holds: Holds,
-    pub(crate) marks: Marks,
+    pub(crate) backpressure: Backpressure,
+    pub(crate) state_hashes: StateHashes,
     pub(crate) submitter: Submitter,
     pub(crate) tenants: TenantMemory,
-    pub(crate) lender: Lender,
-    pub(crate) intake: Intake,
+    pub(crate) catch_up_source: CatchUpSource,
+    pub(crate) pending_imports: PendingImports,
     pub(crate) importer: Importer,
     pub(crate) exporter: Exporter,
-    pub(crate) scales: Scales,
-    pub(crate) rescue: Option<Rescue>,
-    pub(crate) donors_tried: usize,
-    pub(crate) next_rescue: Time,
+    pub(crate) statistics: PartitionStatistics,
+    pub(crate) catch_up: Option<CatchUp>,
+    pub(crate) sources_tried: usize,
+    pub(crate) next_catch_up: Time,
     /// When a peer may next be asked for slots that the acceptors still have.
     pub(crate) next_shortcut: Time,
     pub(crate) next_reminder: Time,
@@ -94,7 +94,7 @@ impl ReplicaRole for Replica {
             state: State::Loading { source: None },
             log: LogCheck::Unconfirmed(None),
             learner: Learner::new(shard, Slot::default(), Epoch::default()),
-            recited: VecDeque::new(),
+            from_peer: VecDeque::new(),
             epoch: Epoch::default(),
             progress: Progress::default(),
             whole_at: Slot::default(),
@@ -103,18 +103,18 @@ impl ReplicaRole for Replica {
             memory: MemoryReporter::default(),
             reads: Reads::default(),
             budgets: Budgets::default(),
-            holds: Holds::default(),
-            marks: Marks::default(),
+            backpressure: Backpressure::default(),
+            state_hashes: StateHashes::default(),
             submitter: Submitter::default(),
             tenants: TenantMemory::default(),
-            lender: Lender::default(),
-            intake: Intake::default(),
+            catch_up_source: CatchUpSource::default(),
+            pending_imports: PendingImports::default(),
             importer: Importer::default(),
             exporter: Exporter::default(),
-            scales: Scales::new(cx),
-            rescue: None,
-            donors_tried: 0,
-            next_rescue: cx.now,
+            statistics: PartitionStatistics::new(cx),
+            catch_up: None,
+            sources_tried: 0,
+            next_catch_up: cx.now,
             next_shortcut: cx.now,
             next_reminder: cx.now,
             next_report: cx.now,
@@ -125,7 +125,7 @@ impl ReplicaRole for Replica {
     fn on_message(&mut self, from: NodeId, message: ToReplica, cx: &mut JobContext) {
         let is_peer = cx.membership.nodes.get(&from).is_some_and(|n| n.shard == Some(self.shard));
         // A borrower gives up its own files, and they may hold the only copy of what this one lacks.
-        let may_lend = is_peer && self.is_sound() && self.has_caught_up();
+        let may_be_source = is_peer && self.is_sound() && self.has_caught_up();
         match message {
             ToReplica::Chosen { .. } | ToReplica::Committed { .. } if self.is_loading() => {}
             ToReplica::Chosen { log, .. } | ToReplica::Committed { log, .. }
@@ -142,22 +142,26 @@ impl ReplicaRole for Replica {
                 self.on_read(read, log, cx);
             }
             ToReplica::Ping { sent } => self.on_ping(from, sent, cx),
-            ToReplica::Marks(marks) if is_peer => self.marks.on_theirs(from, marks, self.shard, cx),
-            ToReplica::Question { ticket, question } if may_lend => {
-                self.lender.on_question(from, ticket, question, cx);
+            ToReplica::StateHashes(state_hashes) if is_peer => {
+                self.state_hashes.on_theirs(from, state_hashes, self.shard, cx)
+            }
+            ToReplica::Question { ticket, question } if may_be_source => {
+                self.catch_up_source.on_question(from, ticket, question, cx);
             }
             ToReplica::Question { ticket, .. } => {
                 let (answer, log) = (Answer::Unable, self.log.own());
                 cx.send(from, Message::Replica(ToReplica::Answer { ticket, answer, log }));
             }
-            ToReplica::StillCopying if may_lend => self.lender.hold(Hold::Journal, cx),
+            ToReplica::StillCopying if may_be_source => {
+                self.catch_up_source.hold(Hold::Journal, cx)
+            }
             ToReplica::Answer { ticket, answer, log } => {
                 let is_of_another_log = log.zip(self.log.own()).is_some_and(|(a, b)| a != b);
                 self.on_answer(ticket, if is_of_another_log { Answer::Unable } else { answer }, cx);
             }
-            ToReplica::Freight(freight) => self.on_freight(from, freight, cx),
+            ToReplica::Migration(migration) => self.on_migration(from, migration, cx),
             ToReplica::Receipt(receipt) => self.budgets.windows.on_receipt(from, receipt),
-            ToReplica::Marks(_) | ToReplica::StillCopying => {}
+            ToReplica::StateHashes(_) | ToReplica::StillCopying => {}
         }
     }
 
@@ -168,7 +172,7 @@ impl ReplicaRole for Replica {
         cx: &mut JobContext,
     ) {
         let question = self.may_be_copied().then_some(question);
-        self.lender.on_order(operator, question, cx);
+        self.catch_up_source.on_order(operator, question, cx);
     }
 
     fn on_found(&mut self, from: NodeId, found: Found, cx: &mut JobContext) {
@@ -193,16 +197,16 @@ impl ReplicaRole for Replica {
             Event::Saved(saved) => self.on_saved(saved, cx),
             Event::Planned { attempt, files } => self.on_planned(attempt, files),
             Event::Stored { attempt, result } => self.on_stored(attempt, result, cx),
-            Event::Freight(report) => self.on_report(report, cx),
+            Event::Migration(report) => self.on_report(report, cx),
             Event::Answered { to, ticket, answer } => {
-                self.lender.on_answered(to, ticket, answer, self.log.own(), cx);
+                self.catch_up_source.on_answered(to, ticket, answer, self.log.own(), cx);
             }
         }
     }
 
     fn on_membership(&mut self, cx: &mut JobContext) {
         self.learner.on_membership();
-        self.marks.on_membership(self.shard, cx);
+        self.state_hashes.on_membership(self.shard, cx);
         for read in self.reads.take_if(|read| read.epoch < cx.membership.epoch) {
             read.send_back(cx);
         }
@@ -211,23 +215,23 @@ impl ReplicaRole for Replica {
     fn on_link_down(&mut self, peer: NodeId, cx: &mut JobContext) {
         self.submitter.on_link_down(peer, cx);
         self.importer.on_link_down(peer, cx);
-        if self.rescue.as_ref().is_some_and(|rescue| rescue.peer() == peer) {
-            self.give_up_on_donor(cx);
+        if self.catch_up.as_ref().is_some_and(|catch_up| catch_up.peer() == peer) {
+            self.give_up_on_source(cx);
         }
     }
 
     fn poll(&mut self, cx: &mut JobContext) {
         if self.log.is_mismatch() {
             // These would stop the replicas of the other log, by disputing their state.
-            self.marks.own.clear();
-            self.rescue = None;
+            self.state_hashes.own.clear();
+            self.catch_up = None;
         } else {
             self.follow_log(cx);
         }
         self.sweep_reads(cx);
         self.budgets.windows.poll(cx);
-        self.marks.poll(self.shard, cx);
-        self.lender.poll(cx);
+        self.state_hashes.poll(self.shard, cx);
+        self.catch_up_source.poll(cx);
         self.exporter.poll(cx);
         let period = cx.settings.patience * 5;
         if cx.every(&mut self.next_report, period) {
@@ -238,12 +242,12 @@ impl ReplicaRole for Replica {
 
     fn status(&self, cx: &Context, status: &mut Status) {
         let serving = self.is_serving(cx);
-        status.waiting.extend(self.marks.complaint(cx));
+        status.waiting.extend(self.state_hashes.complaint(cx));
         status.waiting.extend(self.log.complaint().or_else(|| self.hindrance(cx)));
         if let State::Damaged(why) = &self.state {
             status.waiting.push(format!("the checkpoint is damaged: {why}"));
         }
-        if self.intake.is_awaiting {
+        if self.pending_imports.has_pending {
             status.waiting.push("copying the partitions that are moving to this shard".into());
         }
         if self.saved.lapsed {
@@ -254,7 +258,7 @@ impl ReplicaRole for Replica {
         }
         status.replica = Some(ReplicaStatus {
             serving,
-            diverged: !self.marks.is_sound(),
+            diverged: !self.state_hashes.is_sound(),
             of_another_log: self.log.is_mismatch(),
             known: self.learner.known(),
             applied: self.progress.applied,
@@ -262,8 +266,8 @@ impl ReplicaRole for Replica {
             backlog: self.backlog(cx),
             state_bytes: self.state_bytes,
             state_limit_bytes: cx.settings.state_limit_bytes,
-            marks: self.marks.own.iter().copied().collect(),
-            weights: self.scales.weights.clone(),
+            state_hashes: self.state_hashes.own.iter().copied().collect(),
+            weights: self.statistics.weights.clone(),
             tenants: self.tenants.usage.clone(),
         });
     }
@@ -282,7 +286,7 @@ impl Replica {
 
     /// Whether nothing has shown its state to be wrong.
     pub(crate) fn is_trusted(&self) -> bool {
-        self.marks.is_sound() && !self.log.is_mismatch()
+        self.state_hashes.is_sound() && !self.log.is_mismatch()
     }
 
     /// Does all that may change the state or the disk.
@@ -297,12 +301,12 @@ impl Replica {
             }
             State::Damaged(_) | State::Overtaken => {}
         }
-        if !self.is_loading() && !self.rescue.as_ref().is_some_and(Rescue::is_under_way) {
+        if !self.is_loading() && !self.catch_up.as_ref().is_some_and(CatchUp::is_under_way) {
             self.learner.poll(self.log.own(), cx);
         }
         if !self.is_loading() {
-            self.poll_rescue(cx);
-            self.scales.poll(cx);
+            self.poll_catch_up(cx);
+            self.statistics.poll(cx);
         }
         if !self.is_loading() && self.log.is_following() {
             self.poll_imports(cx);
@@ -312,9 +316,9 @@ impl Replica {
     /// What keeps a sound replica from serving.
     fn hindrance(&self, cx: &Context) -> Option<String> {
         let applied = self.progress.applied;
-        Some(match (&self.state, &self.rescue) {
+        Some(match (&self.state, &self.catch_up) {
             (State::Loading { .. }, _) => "loading the checkpoint".to_owned(),
-            (_, Some(rescue)) => rescue.describe(self.learner.is_trimmed_past(), cx),
+            (_, Some(catch_up)) => catch_up.describe(self.learner.is_trimmed_past(), cx),
             _ if self.learner.is_trimmed_past() => format!(
                 "the log is trimmed past slot {applied}; waiting for a sound replica of shard {} \
                  to copy from",
@@ -325,7 +329,9 @@ impl Replica {
                 goal if goal > applied => {
                     format!("catching up with the log: at slot {applied} of {goal}")
                 }
-                _ if self.intake.is_lacking => "waiting for what was moved to its shard".to_owned(),
+                _ if self.pending_imports.is_lacking => {
+                    "waiting for what was moved to its shard".to_owned()
+                }
                 _ => format!("at slot {applied}, and waiting for news of the log"),
             },
         })
@@ -336,7 +342,9 @@ impl Replica {
     fn durable(&self) -> Slot {
         match self.is_trusted() {
             false => Slot::default(),
-            true if self.saved.base < self.intake.began => self.saved.durable.min(self.saved.base),
+            true if self.saved.manifest_slot < self.pending_imports.began => {
+                self.saved.durable.min(self.saved.manifest_slot)
+            }
             // Until a round is reported, nobody knows whether a move began in it.
             true => self.saved.durable.min(self.progress.applied),
         }
@@ -351,7 +359,7 @@ impl Replica {
             self.wipe(cx);
         }
         self.state = State::Loading { source };
-        self.rescue = None;
+        self.catch_up = None;
         cx.assign(Job::Load);
     }
 
@@ -366,8 +374,13 @@ impl Replica {
         self.epoch = loaded.epoch;
         self.whole_at = loaded.whole_at;
         self.progress = Progress::at(loaded.slot);
-        self.saved = Saved { durable: loaded.slot, base: loaded.base, lapsed: false, ..self.saved };
-        self.intake = loaded.intake;
+        self.saved = Saved {
+            durable: loaded.slot,
+            manifest_slot: loaded.manifest_slot,
+            lapsed: false,
+            ..self.saved
+        };
+        self.pending_imports = loaded.pending_imports;
         self.next_report = cx.now;
         self.submitter.on_loaded();
         self.restart_learner(loaded.slot);
@@ -384,8 +397,10 @@ impl Replica {
                 tracing::warn!("the disk is too slow or too full to journal every slot");
                 cx.note(Note::JournalLapses);
             }
-            cx.note_many(Note::Compactions, saved.compactions - self.saved.compactions);
-            if self.saved.base < self.intake.began && self.intake.began <= saved.base {
+            cx.note_many(Note::Checkpoints, saved.checkpoints - self.saved.checkpoints);
+            if self.saved.manifest_slot < self.pending_imports.began
+                && self.pending_imports.began <= saved.manifest_slot
+            {
                 self.next_report = cx.now;
             }
             self.saved = saved;

@@ -36,11 +36,11 @@ pub struct Tuning {
     /// How much of a file is sent to a peer at a time.
     pub chunk_bytes: u32,
     /// Partitions are sent to another shard in parcels of about this much memory, or one at a time.
-    pub parcel_bytes: u64,
+    pub migration_chunk_bytes: u64,
     /// How much of the log all the lanes together keep for partitions that have yet to arrive.
-    pub awaited_backlog_bytes: usize,
+    pub pending_backlog_bytes: usize,
     /// How fast a compaction writes, unless the journal grows fast or the disk is filling up.
-    pub compaction_bytes_per_second: u64,
+    pub checkpoint_bytes_per_second: u64,
     /// How much memory the state may take. A compaction hurries if its copies could pass that.
     pub state_limit_bytes: u64,
     /// Measures the process, so that copies made during a checkpoint can be bounded.
@@ -66,9 +66,9 @@ impl Default for Tuning {
             page_bytes: 1 << 20,
             load_threads: 4,
             chunk_bytes: 256 << 10,
-            parcel_bytes: 64 << 20,
-            awaited_backlog_bytes: 512 << 20,
-            compaction_bytes_per_second: 48 << 20,
+            migration_chunk_bytes: 64 << 20,
+            pending_backlog_bytes: 512 << 20,
+            checkpoint_bytes_per_second: 48 << 20,
             state_limit_bytes: u64::MAX,
             resident_bytes: || 0,
             feed_bytes: gridlog_execution::DEFAULT_FEED_BYTES,
@@ -91,8 +91,8 @@ impl Tuning {
             page_bytes: 1024,
             load_threads: 2,
             chunk_bytes: 256,
-            parcel_bytes: 1024,
-            awaited_backlog_bytes: 1024,
+            migration_chunk_bytes: 1024,
+            pending_backlog_bytes: 1024,
             feed_page_cost: 200,
             ..Tuning::default()
         }

@@ -9,7 +9,7 @@ use std::io;
 
 use gridlog_metadata::{Namespace, stays_within};
 use gridlog_protocol::wire::feed;
-use gridlog_protocol::{Moment, PartitionId, Route, Side, StateMachine, codec};
+use gridlog_protocol::{Moment, Participant, PartitionId, Route, StateMachine, codec};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -53,7 +53,7 @@ pub struct Execution {
     pub before: Tip,
     pub after: Tip,
     /// For a command on two partitions, what each side stated.
-    pub facts: Option<[Tip; 2]>,
+    pub read_sets: Option<[Tip; 2]>,
 }
 
 #[derive(Clone)]
@@ -89,12 +89,12 @@ fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> T {
 }
 
 impl Chain {
-    fn extend(&mut self, id: RequestId, at: Moment, facts: Option<[Tip; 2]>, outcome: &[u8]) {
+    fn extend(&mut self, id: RequestId, at: Moment, read_sets: Option<[Tip; 2]>, outcome: &[u8]) {
         let before = self.tip;
-        let link = (before, id, at, facts, outcome, self.namespace.digest());
+        let link = (before, id, at, read_sets, outcome, self.namespace.digest());
         self.tip = Tip { length: before.length + 1, hash: xxh3_64(&codec::encode(&link)) };
         let execution =
-            Execution { partition: self.partition, id, at, before, after: self.tip, facts };
+            Execution { partition: self.partition, id, at, before, after: self.tip, read_sets };
         WITNESSED.with_borrow_mut(|witnessed| witnessed.push(execution));
     }
 }
@@ -114,23 +114,29 @@ impl StateMachine for Chain {
         codec::append(&self.tip, result);
     }
 
-    fn facts(&self, at: Moment, side: Side, command: &[u8]) -> Vec<u8> {
+    fn read_set(&self, at: Moment, participant: Participant, command: &[u8]) -> Vec<u8> {
         let Command { op, .. } = decode(command);
-        codec::encode(&(self.tip, self.namespace.facts(at, side, op)))
+        codec::encode(&(self.tip, self.namespace.read_set(at, participant, op)))
     }
 
-    fn conclude(
+    fn commit(
         &mut self,
         at: Moment,
-        side: Side,
+        participant: Participant,
         command: &[u8],
-        facts: [&[u8]; 2],
+        read_sets: [&[u8]; 2],
         result: &mut Vec<u8>,
     ) {
         let (Command { id, op }, mut outcome) = (decode(command), Vec::new());
-        let facts = facts.map(decode::<(Tip, &[u8])>);
-        self.namespace.conclude(at, side, op, facts.map(|(_, facts)| facts), &mut outcome);
-        self.extend(id, at, Some(facts.map(|(tip, _)| tip)), &outcome);
+        let read_sets = read_sets.map(decode::<(Tip, &[u8])>);
+        self.namespace.commit(
+            at,
+            participant,
+            op,
+            read_sets.map(|(_, read_sets)| read_sets),
+            &mut outcome,
+        );
+        self.extend(id, at, Some(read_sets.map(|(tip, _)| tip)), &outcome);
         codec::append(&self.tip, result);
     }
 

@@ -61,15 +61,15 @@ pub fn draw_tuning(env: &mut Env) -> Tuning {
         page_bytes: any().page_bytes,
         load_threads: any().load_threads,
         chunk_bytes: any().chunk_bytes,
-        parcel_bytes: any().parcel_bytes,
-        awaited_backlog_bytes: any().awaited_backlog_bytes,
+        migration_chunk_bytes: any().migration_chunk_bytes,
+        pending_backlog_bytes: any().pending_backlog_bytes,
         feed_page_cost: any().feed_page_cost,
         reads: any().reads,
         resident_bytes: || 0,
         feed_bytes: usual.feed_bytes,
         state_limit_bytes: pick(rng, [TINY_STATE_LIMIT_BYTES, u64::MAX]),
         // Only the threaded executor has a clock, and so a use for these two.
-        compaction_bytes_per_second: usual.compaction_bytes_per_second,
+        checkpoint_bytes_per_second: usual.checkpoint_bytes_per_second,
         reply_wait: usual.reply_wait,
     }
 }

@@ -231,7 +231,7 @@ impl World {
             format!("{stuck}; the log ends at {}; {:?}", log.end(), log.membership().grid);
         for (id, member) in &log.membership().nodes {
             let status = self.nodes[id].status().map(|mut it| {
-                it.replica.iter_mut().for_each(|replica| replica.marks.clear());
+                it.replica.iter_mut().for_each(|replica| replica.state_hashes.clear());
                 (it.epoch, it.waiting, it.leader, it.acceptor, it.replica)
             });
             write!(text, "\n  {id} {:?} {:?}: {status:?}", member.roles, member.shard)

@@ -6,38 +6,38 @@ use std::ops::RangeInclusive;
 use gridlog_protocol::Slot;
 use gridlog_protocol::wire::catch_up::FileId;
 use gridlog_protocol::wire::value::{Stamp, Value};
-use gridlog_storage::checkpoint::{Files, IMAGE_FORMAT, Journal, is_damage};
+use gridlog_storage::checkpoint::{Files, Journal, SNAPSHOT_FORMAT, is_damage};
 use gridlog_storage::frame::{Format, PREAMBLE_BYTES, Salt};
 use gridlog_storage::{File, Fs, MemFs};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 const SEGMENT_BYTES: u64 = 300;
-const PACK: FileId = FileId::Pack(0);
+const BUNDLE: FileId = FileId::Bundle(0);
 
 fn slots(range: RangeInclusive<u64>) -> Vec<(Slot, Value)> {
     range.map(|n| (Slot(n), Value::no_op(Stamp { wall_ms: n, ..Stamp::default() }))).collect()
 }
 
-fn open(fs: &MemFs, base: u64) -> (Journal<MemFs>, Vec<(Slot, Value)>) {
+fn open(fs: &MemFs, manifest_slot: u64) -> (Journal<MemFs>, Vec<(Slot, Value)>) {
     let mut replayed = Vec::new();
     let replay = |slot, value| replayed.push((slot, value));
-    (Journal::open(fs.clone(), Slot(base), SEGMENT_BYTES, replay).unwrap(), replayed)
+    (Journal::open(fs.clone(), Slot(manifest_slot), SEGMENT_BYTES, replay).unwrap(), replayed)
 }
 
 fn write(files: &Files<MemFs>, contents: &[u8]) -> io::Result<()> {
-    files.write(PACK, &mut |_| Ok(()), |to| to.write_all(contents).map(|()| Slot(7)))
+    files.write(BUNDLE, &mut |_| Ok(()), |to| to.write_all(contents).map(|()| Slot(7)))
 }
 
 fn read(fs: &MemFs) -> io::Result<Vec<u8>> {
-    Files::new(fs.clone()).read(PACK, |reader| {
+    Files::new(fs.clone()).read(BUNDLE, |reader| {
         let mut contents = Vec::new();
         reader.read_to_end(&mut contents).map(|_| (Slot(7), contents))
     })
 }
 
 #[test]
-fn the_journal_replays_what_follows_the_base() {
+fn the_journal_replays_what_follows_the_manifest() {
     let fs = MemFs::new();
     open(&fs, 0).0.append(&slots(1..=50)).unwrap();
     assert_eq!(open(&fs, 0).1, slots(1..=50));
@@ -45,13 +45,13 @@ fn the_journal_replays_what_follows_the_base() {
 }
 
 #[test]
-fn nothing_after_a_gap_is_durable_until_the_base_has_passed_it() {
+fn nothing_after_a_gap_is_durable_until_the_manifest_has_passed_it() {
     let (mut journal, _) = open(&MemFs::new(), 0);
     journal.append(&[slots(1..=10), slots(20..=30)].concat()).unwrap();
     assert_eq!(journal.durable(), Slot(10));
-    journal.advance_base(Slot(18))(&mut |_| Ok(())).unwrap();
+    journal.advance_manifest_slot(Slot(18))(&mut |_| Ok(())).unwrap();
     assert_eq!(journal.durable(), Slot(18));
-    journal.advance_base(Slot(19))(&mut |_| Ok(())).unwrap();
+    journal.advance_manifest_slot(Slot(19))(&mut |_| Ok(())).unwrap();
     assert_eq!(journal.durable(), Slot(30));
 }
 
@@ -62,7 +62,7 @@ fn spent_segments_are_written_over_while_there_is_room() {
     journal.set_recycling(true);
     journal.append(&slots(1..=60)).unwrap();
     let files = fs.list().unwrap().len();
-    journal.advance_base(Slot(60))(&mut |_| Ok(())).unwrap();
+    journal.advance_manifest_slot(Slot(60))(&mut |_| Ok(())).unwrap();
     (61..=75).for_each(|slot| journal.append(&slots(slot..=slot)).unwrap());
     assert_eq!(fs.list().unwrap().len(), files);
 
@@ -79,7 +79,7 @@ fn spent_segments_are_freed_no_faster_than_asked_and_may_be_used_meanwhile() {
     let (mut journal, _) = open(&fs, 0);
     journal.set_recycling(true);
     journal.append(&slots(1..=200)).unwrap();
-    journal.advance_base(Slot(200))(&mut |_| Ok(())).unwrap();
+    journal.advance_manifest_slot(Slot(200))(&mut |_| Ok(())).unwrap();
     let mut last = 200;
     while journal.spent_bytes() > 0 {
         let (used, step) = (fs.used_bytes(), journal.spent_bytes().min(70));
@@ -104,7 +104,7 @@ fn a_large_file_that_is_replaced_is_freed_a_piece_at_a_time() {
         pauses += 1;
         Ok(())
     };
-    files.write(PACK, &mut pace, |to| to.write_all(b"new").map(|()| Slot(7))).unwrap();
+    files.write(BUNDLE, &mut pace, |to| to.write_all(b"new").map(|()| Slot(7))).unwrap();
     assert!(pauses > 5);
     assert_eq!(read(&fs).unwrap(), b"new");
 }
@@ -157,7 +157,7 @@ fn reading_ahead_gives_the_same_bytes_and_the_same_complaints() {
         (MemFs::new(), (0..5 << 20).map(|n: u32| (n % 251) as u8).collect::<Vec<_>>());
     write(&Files::new(fs.clone()), &contents).unwrap();
     let read = || {
-        Files::new(fs.clone()).read(PACK, |reader| {
+        Files::new(fs.clone()).read(BUNDLE, |reader| {
             let mut bytes = vec![0; 10];
             reader.read_exact(&mut bytes)?;
             reader.read_ahead(|from| from.read_to_end(&mut bytes)).map(|_| (Slot(7), bytes))
@@ -185,7 +185,7 @@ fn any_damaged_byte_and_any_cut_in_a_file_is_noticed() {
 #[test]
 fn a_file_of_a_later_version_is_refused_and_not_taken_for_damage() {
     let fs = MemFs::new();
-    let later = Format { version: IMAGE_FORMAT.version + 1, ..IMAGE_FORMAT };
+    let later = Format { version: SNAPSHOT_FORMAT.version + 1, ..SNAPSHOT_FORMAT };
     fs.replace_file("pack-000", &later.preamble(Salt::default())).unwrap();
     let error = read(&fs).unwrap_err();
     assert!(!is_damage(&error) && error.to_string().contains("run the release that wrote it"));
@@ -201,7 +201,7 @@ fn the_room_that_a_write_takes_is_known_until_it_is_given_back() {
         seen.push(files.surplus_bytes() >> 20);
         Ok(())
     };
-    files.write(PACK, pace, |to| to.write_all(&[2; 3 << 20]).map(|()| Slot(1))).unwrap();
+    files.write(BUNDLE, pace, |to| to.write_all(&[2; 3 << 20]).map(|()| Slot(1))).unwrap();
     seen.dedup();
     assert_eq!((seen, files.surplus_bytes()), (vec![0, 1, 2, 3, 2, 1, 0], 0));
 }
@@ -209,7 +209,7 @@ fn the_room_that_a_write_takes_is_known_until_it_is_given_back() {
 fn recycling(fs: &MemFs) -> Files<MemFs> {
     let files = Files::new(fs.clone());
     files.scan().unwrap();
-    _ = files.read(PACK, |reader| io::copy(reader, &mut io::sink()).map(|_| (Slot(7), ())));
+    _ = files.read(BUNDLE, |reader| io::copy(reader, &mut io::sink()).map(|_| (Slot(7), ())));
     files.set_recycling(true, &mut |_| Ok(())).unwrap();
     files
 }

@@ -26,7 +26,7 @@ fn ballot(round: u64) -> Ballot {
 }
 
 fn vote(slot: u64, round: u64, payload_bytes: usize) -> Record {
-    let batch = Batch { common: vec![slot as u8; payload_bytes].into(), ..Batch::default() };
+    let batch = Batch { broadcast: vec![slot as u8; payload_bytes].into(), ..Batch::default() };
     let value = Value { stamp: Stamp::default(), body: Body::Batches(vec![batch]) };
     Record::Vote(Vote { slot: Slot(slot), ballot: ballot(round), value })
 }

@@ -1,19 +1,33 @@
 //! Commands and queries, each after its length, into both state machines by every route.
 
 use gridlog_metadata::api::{Op, partition_of};
-use gridlog_protocol::{Moment, PartitionId, Position, Reading, Route, Side, StateMachine, codec};
+use gridlog_protocol::{
+    Moment, Participant, PartitionId, Position, Reading, Route, StateMachine, codec,
+};
 
 fn run<S: StateMachine>(partitions: [PartitionId; 2], input: &[u8], spans: fn(&[u8]) -> bool) {
     let (mut machines, mut position) = (partitions.map(S::new), 1);
     for command in codec::decode_each::<&[u8]>(input).map_while(Result::ok) {
         let (width, log_ms) = (command.len().max(1) as u32, position * 10);
-        let at = Moment { position: Position(position), width, log_ms, wall_ms: 0, may_grow: true };
+        let at = Moment {
+            position: Position(position),
+            width,
+            log_ms,
+            wall_ms: 0,
+            has_free_memory: true,
+        };
         position += u64::from(width);
         if spans(command) {
-            let sides = [Side::First, Side::Second];
-            let facts = [0, 1].map(|i| machines[i].facts(at, sides[i], command));
-            for (machine, side) in machines.iter_mut().zip(sides) {
-                machine.conclude(at, side, command, [&facts[0], &facts[1]], &mut Vec::new());
+            let participants = [Participant::First, Participant::Second];
+            let read_sets = [0, 1].map(|i| machines[i].read_set(at, participants[i], command));
+            for (machine, participant) in machines.iter_mut().zip(participants) {
+                machine.commit(
+                    at,
+                    participant,
+                    command,
+                    [&read_sets[0], &read_sets[1]],
+                    &mut Vec::new(),
+                );
             }
             continue;
         }

@@ -82,7 +82,7 @@ impl World {
     /// Runs `command` with `number` as any new identifier or token, unless that token is too low.
     fn run(mut self, command: &Command, number: u64) -> Option<(World, Outcome)> {
         let op = command.op.get();
-        let at = Circumstances { number, log_ms: 0, wall_ms: 0, may_grow: true };
+        let at = Circumstances { number, log_ms: 0, wall_ms: 0, has_free_memory: true };
         let outcome = self.namespace.execute(op, at);
         if let Ok(Answer::Leased { token }) = outcome {
             let file = self.namespace.stat(op.path(), 0).expect("it has just been leased");

@@ -22,7 +22,7 @@ pub struct Circumstances {
     pub number: u64,
     pub log_ms: u64,
     pub wall_ms: u64,
-    pub may_grow: bool,
+    pub has_free_memory: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -76,7 +76,9 @@ impl Namespace {
                 let answer = next.write(op, at)?;
                 let target = if let Op::Rename { to, .. } = op { to } else { op.path() };
                 self.check_quotas(&next, target)?;
-                if !at.may_grow && self.names_in_volume(target) < next.names_in_volume(target) {
+                if !at.has_free_memory
+                    && self.names_in_volume(target) < next.names_in_volume(target)
+                {
                     return Err(Error::NoSpace);
                 }
                 *self = next;

@@ -42,24 +42,24 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
 }
 
 fn describe(verdict: &ShardVerdict) -> io::Result<()> {
-    let (shard, count) = (verdict.shard, verdict.marks.len());
-    match verdict.marks.first() {
+    let (shard, count) = (verdict.shard, verdict.state_hashes.len());
+    match verdict.state_hashes.first() {
         _ if verdict.differs() => {
             say!("shard {shard}: DIFFERENT")?;
-            for (name, mark) in &verdict.marks {
+            for (name, state_hash) in &verdict.state_hashes {
                 say!(
                     "  {name} at slot {}: log {:016x}, state {:016x}",
-                    mark.slot,
-                    mark.log,
-                    mark.state
+                    state_hash.slot,
+                    state_hash.log,
+                    state_hash.state
                 )?;
             }
         }
-        Some((_, mark)) if verdict.was_compared() => say!(
+        Some((_, state_hash)) if verdict.was_compared() => say!(
             "shard {shard}: {count} replicas agree at slot {}: log {:016x}, state {:016x}",
-            mark.slot,
-            mark.log,
-            mark.state
+            state_hash.slot,
+            state_hash.log,
+            state_hash.state
         )?,
         _ => say!("shard {shard}: not compared")?,
     }

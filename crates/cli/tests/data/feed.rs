@@ -110,11 +110,11 @@ async fn watchers_see_every_change_once_and_in_order_while_nodes_die() {
 async fn a_watcher_is_told_trimmed_only_once_no_live_replica_has_its_changes() {
     const FILES: usize = 4000;
     let mut site = Site::with_long_journals(&Layout { replicas: Some(3), ..sharded(1) }).await;
-    let [roomy, cramped @ ..] = &site.replicas(0)[..] else { unreachable!() };
+    let [roomy, limited @ ..] = &site.replicas(0)[..] else { unreachable!() };
     let mut config = site.nodes.config().clone();
     config.tuning.feed_mib = Some(1);
     config.save(site.nodes.config_path()).unwrap();
-    cramped.iter().for_each(|name| site.nodes.kill(name));
+    limited.iter().for_each(|name| site.nodes.kill(name));
     site.recover().await;
 
     let files = site.files.clone();
@@ -127,7 +127,8 @@ async fn a_watcher_is_told_trimmed_only_once_no_live_replica_has_its_changes() {
     // A replica drops changes when it takes a mark.
     let written =
         site.wait_for("the log", |survey| replicas(survey).map(|it| it.known).max()).await;
-    let has_dropped = |replica: &ReplicaStatus| replica.marks.iter().any(|it| it.slot > written);
+    let has_dropped =
+        |replica: &ReplicaStatus| replica.state_hashes.iter().any(|it| it.slot > written);
     site.wait_for("marks", |survey| replicas(survey).all(has_dropped).then_some(())).await;
 
     for _ in 0..5 {

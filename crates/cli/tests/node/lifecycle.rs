@@ -84,10 +84,10 @@ fn a_node_short_of_file_descriptors_turns_clients_away_and_still_joins_the_clust
     let mut site = Site::formatted(&small());
     let member = site.member(0);
     let script = format!("ulimit -n 128 && exec {GRIDLOG} node --name {0} --data {0}", member.name);
-    let mut cramped = Command::new("sh");
-    cramped.args(["-c", &script]).current_dir(site.dir.path()).stdin(Stdio::piped());
-    cramped.env("GRIDLOG_CONFIG", site.nodes.config_path()).env("GRIDLOG_LIFELINE", "1");
-    let mut cramped = cramped.stderr(Stdio::null()).spawn().unwrap();
+    let mut limited = Command::new("sh");
+    limited.args(["-c", &script]).current_dir(site.dir.path()).stdin(Stdio::piped());
+    limited.env("GRIDLOG_CONFIG", site.nodes.config_path()).env("GRIDLOG_LIFELINE", "1");
+    let mut limited = limited.stderr(Stdio::null()).spawn().unwrap();
     eventually(|| get(&member, "/healthz").0 == 200);
 
     let mut greeting = Vec::new();
@@ -104,6 +104,6 @@ fn a_node_short_of_file_descriptors_turns_clients_away_and_still_joins_the_clust
     (1..3).for_each(|index| site.nodes.start(&site.member(index).name).unwrap());
     eventually(|| metric(&member, "gridlog_replica_durable_slot") > Some(0.0));
     assert_eq!(metric(&member, "gridlog_acceptor_voting"), Some(1.0));
-    cramped.kill().unwrap();
-    cramped.wait().unwrap();
+    limited.kill().unwrap();
+    limited.wait().unwrap();
 }

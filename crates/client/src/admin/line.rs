@@ -60,9 +60,9 @@ impl Line {
 }
 
 /// Reads a replica's checkpoint and journal, as a peer would. Drop it after an error.
-pub struct Borrower(Line);
+pub struct ReplicaReader(Line);
 
-impl Borrower {
+impl ReplicaReader {
     /// The replica answers from its disk, which may be busy.
     const PATIENCE: Duration = Duration::from_secs(10);
 
@@ -70,17 +70,17 @@ impl Borrower {
         cluster: &Cluster,
         membership: &Membership,
         replica: NodeId,
-    ) -> Result<Borrower, Error> {
+    ) -> Result<ReplicaReader, Error> {
         let opening = Line::open(cluster, &membership.nodes[&replica].address, Some(replica));
         let opened = tokio::time::timeout(PATIENCE, opening).await;
-        Ok(Borrower(opened.map_err(|_| Error::TimedOut)??))
+        Ok(ReplicaReader(opened.map_err(|_| Error::TimedOut)??))
     }
 
     pub async fn ask(&mut self, question: Question) -> Result<Answer, Error> {
-        let request = Request::Admin { tag: Tag(0), order: Admin::Lend(question) };
-        let answered = tokio::time::timeout(Borrower::PATIENCE, self.0.ask(&request)).await;
+        let request = Request::Admin { tag: Tag(0), order: Admin::AskReplica(question) };
+        let answered = tokio::time::timeout(ReplicaReader::PATIENCE, self.0.ask(&request)).await;
         match answered.map_err(|_| Error::TimedOut)?? {
-            Response::Lent { answer, .. } => Ok(answer),
+            Response::ReplicaAnswer { answer, .. } => Ok(answer),
             _ => Err(Error::Unexpected),
         }
     }
@@ -92,7 +92,7 @@ fn owned(response: Response<'_>) -> Option<Result<Response<'static>, Error>> {
         Response::Welcome { .. } => return None,
         Response::Membership { tag, membership } => Ok(Response::Membership { tag, membership }),
         Response::Status { tag, status } => Ok(Response::Status { tag, status }),
-        Response::Lent { tag, answer } => Ok(Response::Lent { tag, answer }),
+        Response::ReplicaAnswer { tag, answer } => Ok(Response::ReplicaAnswer { tag, answer }),
         Response::Done { tag, outcome } => Ok(Response::Done { tag, outcome }),
         Response::InDoubt { .. } => Err(Error::LeaderChanged),
         Response::Refused { why: Refusal::Denied, .. } => Err(Error::denied()),

@@ -16,8 +16,8 @@ use gridlog_transport::handshake::{Rejection, WireError};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep_until};
 
-pub use self::line::Borrower;
 use self::line::Line;
+pub use self::line::ReplicaReader;
 pub use self::survey::{NodeReport, Survey, status, status_in_turns};
 pub use self::verify::{ShardVerdict, Verdict, verify};
 use crate::{Cluster, Failure};

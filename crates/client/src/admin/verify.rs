@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gridlog_protocol::wire::status::{Mark, ReplicaStatus};
+use gridlog_protocol::wire::status::{ReplicaStatus, StateHash};
 use gridlog_protocol::{ShardId, Slot};
 use tokio::time::{Instant, sleep};
 
@@ -23,7 +23,7 @@ pub struct ShardVerdict {
     pub shard: ShardId,
     /// Each replica's digests at one slot: the latest at which any differ, or else the latest
     /// that the most replicas have.
-    pub marks: Vec<(String, Mark)>,
+    pub state_hashes: Vec<(String, StateHash)>,
     /// Replicas that have found for themselves that they differ.
     pub diverged: Vec<String>,
     /// Replicas whose state comes from another log than the cluster's.
@@ -73,7 +73,7 @@ impl Verdict {
     /// Whether every live replica took part, at or past [`applied`](Self::applied).
     pub fn is_current(&self) -> bool {
         self.shards.iter().all(|shard| {
-            let is_dead = shard.marks.is_empty();
+            let is_dead = shard.state_hashes.is_empty();
             shard.behind.is_empty() && (is_dead || shard.slot() >= Some(self.applied))
         })
     }
@@ -88,16 +88,24 @@ impl ShardVerdict {
                 None => down.push(node.member.name.clone()),
             }
         }
-        let all =
-            || up.iter().flat_map(|&(name, it)| it.marks.iter().map(move |&mark| (name, mark)));
+        let all = || {
+            up.iter().flat_map(|&(name, it)| {
+                it.state_hashes.iter().map(move |&state_hash| (name, state_hash))
+            })
+        };
         let at = |slot| -> Vec<_> {
             all()
-                .filter(|(_, mark)| mark.slot == slot)
-                .map(|(name, mark)| (name.clone(), mark))
+                .filter(|(_, state_hash)| state_hash.slot == slot)
+                .map(|(name, state_hash)| (name.clone(), state_hash))
                 .collect()
         };
-        let telling = |marks: &Vec<(String, Mark)>| (differ(marks), marks.len(), marks[0].1.slot);
-        let marks = all().map(|(_, mark)| at(mark.slot)).max_by_key(telling).unwrap_or_default();
+        let telling = |state_hashes: &Vec<(String, StateHash)>| {
+            (differ(state_hashes), state_hashes.len(), state_hashes[0].1.slot)
+        };
+        let state_hashes = all()
+            .map(|(_, state_hash)| at(state_hash.slot))
+            .max_by_key(telling)
+            .unwrap_or_default();
         let names = |test: &dyn Fn(&String, &ReplicaStatus) -> bool| {
             up.iter().filter(|(name, it)| test(name, it)).map(|&(name, _)| name.clone()).collect()
         };
@@ -106,28 +114,28 @@ impl ShardVerdict {
             diverged: names(&|_, replica| replica.diverged),
             of_another_log: names(&|_, replica| replica.of_another_log),
             behind: names(&|name, it| {
-                !it.of_another_log && marks.iter().all(|(marked, _)| marked != name)
+                !it.of_another_log && state_hashes.iter().all(|(marked, _)| marked != name)
             }),
             down,
-            marks,
+            state_hashes,
         }
     }
 
     pub fn slot(&self) -> Option<Slot> {
-        self.marks.first().map(|(_, mark)| mark.slot)
+        self.state_hashes.first().map(|(_, state_hash)| state_hash.slot)
     }
 
     pub fn differs(&self) -> bool {
-        differ(&self.marks) || !self.diverged.is_empty() || !self.of_another_log.is_empty()
+        differ(&self.state_hashes) || !self.diverged.is_empty() || !self.of_another_log.is_empty()
     }
 
     /// It takes two replicas, unless the shard has only one.
     pub fn was_compared(&self) -> bool {
         let is_whole = self.behind.is_empty() && self.down.is_empty();
-        self.marks.len() >= 2 || is_whole
+        self.state_hashes.len() >= 2 || is_whole
     }
 }
 
-fn differ(marks: &[(String, Mark)]) -> bool {
-    marks.iter().any(|(_, mark)| *mark != marks[0].1)
+fn differ(state_hashes: &[(String, StateHash)]) -> bool {
+    state_hashes.iter().any(|(_, state_hash)| *state_hash != state_hashes[0].1)
 }

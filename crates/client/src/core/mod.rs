@@ -203,7 +203,7 @@ impl Session {
             Response::Status { .. }
             | Response::Done { .. }
             | Response::InDoubt { .. }
-            | Response::Lent { .. } => {}
+            | Response::ReplicaAnswer { .. } => {}
         }
     }
 }

@@ -1,7 +1,7 @@
 //! What the change feed is served from.
 //!
 //! The log says which partitions are watched, so all replicas record the same changes. Each
-//! partition keeps its own, so they go wherever its [`Image`](crate::Image) goes. How much is still
+//! partition keeps its own, so they go wherever its [`Snapshot`](crate::Snapshot) goes. How much is still
 //! kept may differ between replicas, which is why none of this is in a digest.
 
 mod changes;

@@ -39,7 +39,7 @@ impl<S: StateMachine> Lane<S> {
     #[cold]
     pub(crate) fn answer_feed(&mut self, asked: PartitionId, question: Question<'_>) -> Cost {
         let Question::Changes { scope, filter, after, until, .. } = question else {
-            codec::append(&self.common.slot(), &mut self.scratch);
+            codec::append(&self.global.slot(), &mut self.scratch);
             return 0;
         };
         // Whatever a client claims, it was allowed to ask only about the partition that it named.
@@ -52,7 +52,7 @@ impl<S: StateMachine> Lane<S> {
         let partitions = if scope == Scope::All { &self.partition_map.1[..] } else { &[] };
         let mut entries = Vec::new();
         let page = self.sources(scope, after).map(|(sources, ready)| match after {
-            None => (self.common.last_position(), false),
+            None => (self.global.last_position(), false),
             Some(after) => {
                 let (through, most) = (ready.min(until), self.feed_page_cost);
                 let scan = merge::<S>(&sources, after, through, filter, most, &mut entries);
@@ -75,8 +75,8 @@ impl<S: StateMachine> Lane<S> {
         scope: Scope,
         after: Option<Position>,
     ) -> Result<(Vec<&Changes>, Position), Miss> {
-        let recorded_after = self.common.watches.recorded_after(scope).ok_or(Miss::NotRecording)?;
-        let mut ready = self.common.last_position();
+        let recorded_after = self.global.watches.recorded_after(scope).ok_or(Miss::NotRecording)?;
+        let mut ready = self.global.last_position();
         let after = after.unwrap_or(ready);
         if after > ready {
             return Err(Miss::EndsAt(ready));
@@ -86,8 +86,8 @@ impl<S: StateMachine> Lane<S> {
             Scope::One(id) => self.partitions.get(&id).into_iter().collect(),
             Scope::All => owned.map(|(_, partition)| partition).collect(),
         };
-        for held in partitions.iter().filter_map(|partition| partition.held_by()) {
-            ready = ready.min(Position(held.at.position.0 - 1));
+        for queued in partitions.iter().filter_map(|partition| partition.lock_holder()) {
+            ready = ready.min(Position(queued.at.position.0 - 1));
         }
         let records = partitions.into_iter().filter_map(Partition::changes);
         let sources: Vec<_> = records.filter(|changes| changes.last() > after).collect();
@@ -99,12 +99,12 @@ impl<S: StateMachine> Lane<S> {
     }
 
     fn map_partitions(&mut self) {
-        if self.partition_map.0 != Some(self.common.epoch()) {
+        if self.partition_map.0 != Some(self.global.epoch()) {
             let mut map = vec![0; PARTITION_MAP_BYTES];
             for id in (0..=u16::MAX).filter(|&id| self.owns(PartitionId(id))) {
                 map[usize::from(id / 8)] |= 1 << (id % 8);
             }
-            self.partition_map = (Some(self.common.epoch()), map);
+            self.partition_map = (Some(self.global.epoch()), map);
         }
     }
 
@@ -127,7 +127,7 @@ impl<S: StateMachine> Lane<S> {
         for (index, (&id, partition)) in self.partitions.iter_mut().enumerate() {
             let Some(changes) = partition.changes() else { continue };
             // A partition whose image is ahead of the lane may be watched by then.
-            if self.common.watches.covers(id) || partition.restored.slot > self.common.slot() {
+            if self.global.watches.covers(id) || partition.restored.slot > self.global.slot() {
                 bytes += changes.size_bytes();
                 oldest.extend(changes.oldest().map(|position| Reverse((position, index))));
             } else {

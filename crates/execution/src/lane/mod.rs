@@ -11,7 +11,7 @@ use gridlog_machine::cache::fetch_span;
 use gridlog_protocol::client_memory::{self, Holdings};
 use gridlog_protocol::memory::Usage;
 use gridlog_protocol::wire::record::{Record, Records};
-use gridlog_protocol::wire::status::Mark;
+use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::wire::value::{Batch, Value};
 use gridlog_protocol::{Epoch, NodeId, PartitionId, PartitionSet, ShardId, Slot, StateMachine};
 use indexmap::IndexMap;
@@ -23,25 +23,25 @@ use self::upcoming::Upcoming;
 use crate::budget::Cost;
 use crate::budget::deferred::DeferredReads;
 use crate::measurement::{ClientMemory, Measurement};
-use crate::migration::pending::Awaited;
+use crate::migration::pending::PendingPartitions;
 use crate::output::Sink;
 use crate::partition::{Partition, Point};
-use crate::transaction::vote::Halves;
+use crate::transaction::vote::TransactionVotes;
 use crate::transaction::waiting_reads::WaitingReads;
 use crate::{
-    Allowance, CommonState, DEFAULT_FEED_BYTES, DEFAULT_FEED_PAGE_COST, Hasher, Image, Output,
+    DEFAULT_FEED_BYTES, DEFAULT_FEED_PAGE_COST, GlobalState, Hasher, MemoryBudget, Output, Snapshot,
 };
 
 /// A mark is taken at each slot in which log time crosses a multiple of this.
-const MARK_INTERVAL_MS: u64 = 500;
+const STATE_HASH_INTERVAL_MS: u64 = 500;
 /// Each partition's results are swept once in this much log time.
 const SWEEP_INTERVAL_MS: u64 = 1000;
 /// No more than this of a run of records is fetched into the cache ahead of time.
 const MOST_FETCHED_BYTES: usize = 64 << 10;
 /// How many halves are offered for sending again at once.
-const MAX_RESENT_HALVES: usize = 1 << 14;
+const MAX_RESENT_VOTES: usize = 1 << 14;
 
-/// Where a lane runs. Nothing here may decide a result: whatever does is in the [`CommonState`].
+/// Where a lane runs. Nothing here may decide a result: whatever does is in the [`GlobalState`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LaneConfig {
     pub me: NodeId,
@@ -54,15 +54,15 @@ pub struct LaneConfig {
 /// Is given every slot and every batch of reads, and takes from them what is for its partitions.
 pub struct Lane<S> {
     pub(crate) config: LaneConfig,
-    pub(crate) common: CommonState,
+    pub(crate) global: GlobalState,
     pub(crate) partitions: IndexMap<PartitionId, Partition<S>, Hasher>,
     /// The partitions about which [`lane_of`] misleads this lane.
     pub(crate) exceptions: PartitionSet,
     pub(crate) read_limits: ReadLimits,
     pub(crate) waiting: WaitingReads,
     pub(crate) deferred: DeferredReads,
-    pub(crate) awaited: Option<Awaited>,
-    pub(crate) backlog_allowance: Allowance,
+    pub(crate) pending: Option<PendingPartitions>,
+    pub(crate) backlog_budget: MemoryBudget,
     pub(crate) departed: Vec<S>,
     /// The slot of the newest image installed. Before it, the partitions are not of one moment.
     pub(crate) whole_from: Slot,
@@ -79,21 +79,21 @@ pub struct Lane<S> {
 }
 
 impl<S: StateMachine> Lane<S> {
-    pub fn new(config: LaneConfig, common: CommonState) -> Self {
+    pub fn new(config: LaneConfig, global: GlobalState) -> Self {
         assert!(config.index < config.count, "there is no lane {config:?}");
         let read_limits = ReadLimits::default();
         let queue_bytes = read_limits.bytes_per_queue(config.count);
         Lane {
             config,
-            whole_from: common.slot(),
-            common,
+            whole_from: global.slot(),
+            global,
             partitions: IndexMap::default(),
             exceptions: PartitionSet::default(),
             read_limits,
             waiting: WaitingReads::new(queue_bytes),
             deferred: DeferredReads::new(queue_bytes),
-            awaited: None,
-            backlog_allowance: Allowance::new(usize::MAX),
+            pending: None,
+            backlog_budget: MemoryBudget::new(usize::MAX),
             departed: Vec::new(),
             swept: 0,
             feed_bytes: DEFAULT_FEED_BYTES,
@@ -116,16 +116,16 @@ impl<S: StateMachine> Lane<S> {
     }
 
     /// The halves that this lane has stated and not yet seen in the log. Submit them now and then.
-    pub fn unconfirmed_halves(&self) -> Vec<Batch> {
-        let mut halves = Halves::default();
+    pub fn unconfirmed_votes(&self) -> Vec<Batch> {
+        let mut votes = TransactionVotes::default();
         let live = self.partitions.iter().filter(|&(&id, _)| self.is_live(id));
-        let all = live.flat_map(|(_, partition)| partition.unconfirmed_halves());
-        all.take(MAX_RESENT_HALVES).for_each(|half| halves.push(half));
-        halves.into_batches()
+        let all = live.flat_map(|(_, partition)| partition.unconfirmed_votes());
+        all.take(MAX_RESENT_VOTES).for_each(|vote_record| votes.push(vote_record));
+        votes.into_batches()
     }
 
-    pub fn common(&self) -> &CommonState {
-        &self.common
+    pub fn global(&self) -> &GlobalState {
+        &self.global
     }
 
     /// Roughly how much memory the partitions and the sessions take. It visits each partition.
@@ -134,13 +134,13 @@ impl<S: StateMachine> Lane<S> {
     }
 
     fn usage(&self) -> Usage {
-        let backlog_bytes = self.awaited.as_ref().map_or(0, Awaited::size_bytes);
-        let state_bytes = self.common.sessions.size_bytes() + backlog_bytes;
+        let backlog_bytes = self.pending.as_ref().map_or(0, PendingPartitions::size_bytes);
+        let state_bytes = self.global.sessions.size_bytes() + backlog_bytes;
         let mut usage = Usage { state_bytes, partitions: Vec::new() };
         for (&id, partition) in &self.partitions {
             let bytes = partition.size_bytes();
             usage.state_bytes += bytes;
-            if self.common.holds(self.config.shard, id) {
+            if self.global.holds(self.config.shard, id) {
                 usage.partitions.push((id, bytes));
             }
         }
@@ -151,14 +151,14 @@ impl<S: StateMachine> Lane<S> {
     pub fn measure(&self) -> Measurement {
         let shard = self.config.shard;
         Measurement {
-            log_ms: self.common.log_ms(),
+            log_ms: self.global.log_ms(),
             usage: self.usage(),
             clients: Box::new(ClientMemory {
                 lanes: 1,
                 holdings: self.holdings(),
-                sessions: self.common.sessions.summary(self.config.me),
+                sessions: self.global.sessions.summary(self.config.me),
             }),
-            logged: self.common.memory(shard).cloned().unwrap_or_default(),
+            logged: self.global.memory(shard).cloned().unwrap_or_default(),
         }
     }
 
@@ -171,7 +171,7 @@ impl<S: StateMachine> Lane<S> {
     /// The digest of each partition that the shard holds, and that is not empty.
     pub fn digests(&self) -> impl Iterator<Item = (PartitionId, u64)> + '_ {
         let all = self.partitions.iter().map(|(&id, partition)| (id, partition.digest(id)));
-        all.filter(|&(id, digest)| digest != 0 && self.common.holds(self.config.shard, id))
+        all.filter(|&(id, digest)| digest != 0 && self.global.holds(self.config.shard, id))
     }
 
     /// The wrapping sum of [`digests`](Self::digests).
@@ -187,28 +187,28 @@ impl<S: StateMachine> Lane<S> {
 
     /// The partition as it is now, if it has ever been used. The image shares the state machine's
     /// memory, and copies only what is in flight.
-    pub fn image(&self, partition: PartitionId) -> Option<Image<S>> {
+    pub fn snapshot(&self, partition: PartitionId) -> Option<Snapshot<S>> {
         let now = if self.is_live(partition) { self.now() } else { Point::default() };
-        self.partitions.get(&partition).map(|state| Image::of(partition, state, now))
+        self.partitions.get(&partition).map(|state| Snapshot::of(partition, state, now))
     }
 
     /// Restores a partition. The image may be ahead of the lane, which then skips what it already
     /// has. It may be behind only if nothing touched the partition in between.
-    pub fn install(&mut self, image: Image<S>) {
-        assert!(self.runs(image.partition()), "an image goes to the lane that runs it");
-        self.whole_from = self.whole_from.max(image.slot());
-        self.partitions.insert(image.partition(), image.into_partition());
+    pub fn install(&mut self, snapshot: Snapshot<S>) {
+        assert!(self.runs(snapshot.partition()), "a snapshot goes to the lane that runs it");
+        self.whole_from = self.whole_from.max(snapshot.slot());
+        self.partitions.insert(snapshot.partition(), snapshot.into_partition());
     }
 
     pub(crate) fn now(&self) -> Point {
-        Point { slot: self.common.slot(), log_ms: self.common.log_ms() }
+        Point { slot: self.global.slot(), log_ms: self.global.log_ms() }
     }
 
     fn run(&mut self, slots: &[(Slot, Value)], me: Option<NodeId>, out: &mut Output) {
         let mut upcoming = Upcoming::new(slots, self.config.shard);
         for (slot, value) in slots {
-            let before_ms = self.common.log_ms();
-            if let Some(change) = self.common.enter(*slot, value, self.config.shard) {
+            let before_ms = self.global.log_ms();
+            if let Some(change) = self.global.enter(*slot, value, self.config.shard) {
                 self.reshuffle(change, me.is_some(), out);
             }
             let mut scratch = std::mem::take(&mut self.scratch);
@@ -226,15 +226,19 @@ impl<S: StateMachine> Lane<S> {
 
     /// Does what has fallen due since log time was `before_ms`.
     fn keep_time(&mut self, before_ms: u64, out: &mut Output) {
-        let (slot, now_ms) = (self.common.slot(), self.common.log_ms());
+        let (slot, now_ms) = (self.global.slot(), self.global.log_ms());
         self.sweep(now_ms - before_ms);
-        if now_ms / MARK_INTERVAL_MS == before_ms / MARK_INTERVAL_MS {
+        if now_ms / STATE_HASH_INTERVAL_MS == before_ms / STATE_HASH_INTERVAL_MS {
             return;
         }
-        self.common.watches.expire(now_ms);
+        self.global.watches.expire(now_ms);
         self.trim_feed();
         if slot >= self.whole_from && !self.is_lacking() {
-            out.marks.push(Mark { slot, log: self.common.log_digest(), state: self.digest() });
+            out.state_hashes.push(StateHash {
+                slot,
+                log: self.global.log_digest(),
+                state: self.digest(),
+            });
         }
     }
 
@@ -243,7 +247,7 @@ impl<S: StateMachine> Lane<S> {
         let count = self.partitions.len() as u64;
         let reached = self.swept + elapsed_ms.min(SWEEP_INTERVAL_MS) * count;
         for turn in self.swept / SWEEP_INTERVAL_MS..reached / SWEEP_INTERVAL_MS {
-            self.partitions[(turn % count) as usize].sweep(&self.common);
+            self.partitions[(turn % count) as usize].sweep(&self.global);
         }
         self.swept = reached % (count.max(1) * SWEEP_INTERVAL_MS);
     }

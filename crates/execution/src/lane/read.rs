@@ -55,7 +55,7 @@ impl<S: StateMachine> Lane<S> {
     pub fn read_shared(&self, batches: &[(Slot, Bytes)], out: &mut Output) -> Leftovers {
         let (mut left, mut group) = (Leftovers::default(), Group::new());
         for &(watermark, ref queries) in batches {
-            assert!(watermark <= self.common.slot(), "a read waits for its watermark");
+            assert!(watermark <= self.global.slot(), "a read waits for its watermark");
             let ours = records_of(queries).filter(|record| self.runs(record.partition));
             for query in ours.filter_map(Record::query) {
                 let account = out.accounts.open(query.channel());
@@ -102,9 +102,9 @@ impl<S: StateMachine> Lane<S> {
     }
 
     pub(super) fn answer_waiting_reads(&mut self, out: &mut Output) {
-        let held_at = |id| Some(self.partitions.get(&id)?.held_by()?.slot);
+        let locked_at = |id| Some(self.partitions.get(&id)?.lock_holder()?.slot);
         let mut queries = Vec::new();
-        for read in self.waiting.take_ready(held_at) {
+        for read in self.waiting.take_ready(locked_at) {
             codec::append(&read.query(), &mut queries);
         }
         if !queries.is_empty() {
@@ -132,7 +132,7 @@ impl<S: StateMachine> Lane<S> {
                 self.partitions.entry(query.partition).and_modify(Partition::count_read);
                 out.answer_query(query, account, cost_of::<S>(query.bytes), &answer);
             }
-            Err(held_at) if self.waiting.push(query, watermark, held_at) => {}
+            Err(locked_at) if self.waiting.push(query, watermark, locked_at) => {}
             Err(_) => out.refuse_query(query, Refusal::Overloaded),
         }
         self.scratch = answer;
@@ -140,7 +140,7 @@ impl<S: StateMachine> Lane<S> {
 
     #[inline]
     fn can_answer_for(&self, partition: PartitionId) -> bool {
-        self.common.holds(self.config.shard, partition) && !self.awaits(partition)
+        self.global.holds(self.config.shard, partition) && !self.is_pending(partition)
     }
 
     /// The index of the query's partition and what to ask it, if nothing else need be done.
@@ -154,7 +154,7 @@ impl<S: StateMachine> Lane<S> {
         let is_plain = self.can_answer_for(query.partition)
             && Question::decode(query.bytes).is_none()
             && partition.obstacle(watermark).is_none();
-        let (machine, log_ms) = (&partition.machine, partition.log_ms(&self.common));
+        let (machine, log_ms) = (&partition.machine, partition.log_ms(&self.global));
         is_plain.then_some((index, Reading { machine, log_ms, query: query.bytes }))
     }
 
@@ -167,10 +167,10 @@ impl<S: StateMachine> Lane<S> {
     ) -> Result<(), Slot> {
         answer.clear();
         match self.partitions.get(&query.partition) {
-            None => S::new(query.partition).read(self.common.log_ms(), query.bytes, answer),
+            None => S::new(query.partition).read(self.global.log_ms(), query.bytes, answer),
             Some(partition) => match partition.obstacle(watermark) {
-                Some(held_at) => return Err(held_at),
-                None => partition.machine.read(partition.log_ms(&self.common), query.bytes, answer),
+                Some(locked_at) => return Err(locked_at),
+                None => partition.machine.read(partition.log_ms(&self.global), query.bytes, answer),
             },
         }
         Ok(())

@@ -29,13 +29,13 @@ impl<S: StateMachine> Lane<S> {
         requester: Requester,
         sink: &mut Sink<'_>,
     ) {
-        let (tag, ttl_ms) = (requester.reply_to.tag, self.common.settings().session_ttl_ms);
+        let (tag, ttl_ms) = (requester.reply_to.tag, self.global.settings().session_ttl_ms);
         let first_term_ms = match first_term {
             FirstTerm::Full => ttl_ms,
             FirstTerm::Provisional => ttl_ms.min(PROVISIONAL_TTL_MS),
         };
-        let term = Term { until_ms: self.common.log_ms() + first_term_ms, ttl_ms };
-        let response = match self.common.open_session(client, requester.principal, term) {
+        let term = Term { until_ms: self.global.log_ms() + first_term_ms, ttl_ms };
+        let response = match self.global.open_session(client, requester.principal, term) {
             Ok(()) => Response::SessionOpened { tag, client, ttl_ms },
             Err(why) => Response::Refused { tag, why },
         };
@@ -49,7 +49,7 @@ impl<S: StateMachine> Lane<S> {
         sink: &mut Sink<'_>,
     ) {
         let tag = requester.reply_to.tag;
-        let response = match self.common.sessions.close(client, requester.principal) {
+        let response = match self.global.sessions.close(client, requester.principal) {
             Ok(()) => Response::Result { tag, result: &[] },
             Err(why) => Response::Refused { tag, why },
         };

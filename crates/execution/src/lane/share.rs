@@ -23,7 +23,7 @@ impl<S: StateMachine> Lane<S> {
 
     /// Whether this lane runs `partition`, and its shard holds it.
     pub(crate) fn owns(&self, partition: PartitionId) -> bool {
-        self.runs(partition) && self.common.holds(self.config.shard, partition)
+        self.runs(partition) && self.global.holds(self.config.shard, partition)
     }
 
     /// Roughly how much work each partition has made since the last call, if it made any.
@@ -40,13 +40,13 @@ impl<S: StateMachine> Lane<S> {
     /// Takes the partitions that this lane runs from a lane that has only replayed, and is one of
     /// any number. This one must be new, and both at the same slot.
     pub fn inherit(&mut self, from: &mut Lane<S>) {
-        assert_eq!(self.common.slot(), from.common.slot(), "lanes meet at one slot");
+        assert_eq!(self.global.slot(), from.global.slot(), "lanes meet at one slot");
         let LaneConfig { index, count, .. } = self.config;
         let is_ours = |id| lane_of(id, count) == index;
         self.whole_from = self.whole_from.max(from.whole_from);
         self.partitions.extend(from.partitions.extract_if(.., |&id, _| is_ours(id)));
-        if let Some(theirs) = &mut from.awaited {
-            self.awaited.get_or_insert_with(|| theirs.without_backlogs()).inherit(theirs, is_ours);
+        if let Some(theirs) = &mut from.pending {
+            self.pending.get_or_insert_with(|| theirs.without_backlogs()).inherit(theirs, is_ours);
         }
     }
 
@@ -54,11 +54,11 @@ impl<S: StateMachine> Lane<S> {
     /// slots and reads so far. Returns false if reads may be waiting for it here, because it is locked
     /// or they were over budget, or if partitions are on their way from another shard.
     pub fn hand_over(&mut self, id: PartitionId, to: &mut Lane<S>) -> bool {
-        assert_eq!(self.common.slot(), to.common.slot(), "lanes meet at one slot");
-        let is_free = self.partitions.get(&id).is_some_and(|it| it.held_by().is_none())
+        assert_eq!(self.global.slot(), to.global.slot(), "lanes meet at one slot");
+        let is_free = self.partitions.get(&id).is_some_and(|it| it.lock_holder().is_none())
             && !self.deferred.has_any_for(id)
-            && !self.is_awaiting()
-            && !to.is_awaiting();
+            && !self.has_pending()
+            && !to.has_pending();
         if is_free {
             to.whole_from = to.whole_from.max(self.whole_from);
             to.partitions.extend(self.partitions.swap_remove_entry(&id));

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::vec;
 
 use gridlog_protocol::wire::record::{Record, Records};
-use gridlog_protocol::wire::value::{Placed, Slice, Value};
+use gridlog_protocol::wire::value::{Placed, ShardRecords, Value};
 use gridlog_protocol::{ShardId, Slot, StateMachine};
 
 use super::{Lane, records_of};
@@ -19,22 +19,22 @@ pub(super) struct Upcoming<'a> {
     announced: VecDeque<Option<Placed<'a>>>,
     /// What is left of the slice after those.
     begun: Option<(Slot, Records<'a>)>,
-    later: vec::IntoIter<(Slot, &'a Slice)>,
+    later: vec::IntoIter<(Slot, &'a ShardRecords)>,
 }
 
 impl<'a> Upcoming<'a> {
     pub fn new(slots: &'a [(Slot, Value)], shard: ShardId) -> Self {
-        let mut slices = Vec::new();
+        let mut by_shard = Vec::new();
         for (slot, value) in slots {
-            let ours = value.batches().iter().flat_map(|batch| batch.slices_for(shard));
-            slices.extend(ours.map(|slice| (*slot, slice)));
+            let ours = value.batches().iter().flat_map(|batch| batch.records_for(shard));
+            by_shard.extend(ours.map(|shard_records| (*slot, shard_records)));
         }
-        Upcoming { announced: VecDeque::new(), begun: None, later: slices.into_iter() }
+        Upcoming { announced: VecDeque::new(), begun: None, later: by_shard.into_iter() }
     }
 
     /// After a `None`, it goes on with the next slice.
     #[inline]
-    pub fn next_in_slice<S: StateMachine>(&mut self, lane: &Lane<S>) -> Option<Placed<'a>> {
+    pub fn next_for_shard<S: StateMachine>(&mut self, lane: &Lane<S>) -> Option<Placed<'a>> {
         if self.announced.is_empty() {
             self.announce(lane);
         }
@@ -51,7 +51,7 @@ impl<'a> Upcoming<'a> {
             let ours = records.by_ref().filter(|record| lane.runs(record.partition));
             for placed in Record::commands(ours).take(wanted) {
                 if let Some(partition) = lane.partitions.get(&placed.partition)
-                    && partition.held_by().is_none()
+                    && partition.lock_holder().is_none()
                     && partition.restored.slot < slot
                 {
                     partition.prefetch_results(placed.command.client);
@@ -70,6 +70,6 @@ impl<'a> Upcoming<'a> {
     }
 
     fn begin_next(&mut self) -> Option<(Slot, Records<'a>)> {
-        self.later.next().map(|(slot, slice)| (slot, records_of(&slice.commands)))
+        self.later.next().map(|(slot, shard_records)| (slot, records_of(&shard_records.commands)))
     }
 }

@@ -1,7 +1,7 @@
 //! A batch's records, taken to the sessions and the partitions.
 
 use gridlog_protocol::wire::frontend::Refusal;
-use gridlog_protocol::wire::value::{Batch, Command, Common, Placed};
+use gridlog_protocol::wire::value::{Batch, Broadcast, Command, Placed};
 use gridlog_protocol::{ClientId, NodeId, PartitionId, Position, ShardId, StateMachine, codec};
 
 use super::Lane;
@@ -22,83 +22,83 @@ impl<S: StateMachine> Lane<S> {
         upcoming: &mut Upcoming<'_>,
         sink: &mut Sink<'_>,
     ) {
-        let start = self.common.take_positions(batch.width).0;
+        let start = self.global.take_positions(batch.width).0;
         let end = start + u64::from(batch.width);
-        let common_end = end.min(start + u64::from(batch.common_width));
+        let broadcast_end = end.min(start + u64::from(batch.broadcast_width));
 
         let mut next = start;
-        for record in codec::decode_each::<Common>(&batch.common).map_while(Result::ok) {
+        for record in codec::decode_each::<Broadcast>(&batch.broadcast).map_while(Result::ok) {
             let after = next + u64::from(record.width());
-            if after <= common_end {
-                self.apply_common(record, Position(next), sink);
+            if after <= broadcast_end {
+                self.apply_broadcast(record, Position(next), sink);
                 next = after;
             }
         }
 
-        let admits_bulk = self.common.admit_bulk(batch, self.config.shard);
-        for slice in batch.slices_for(self.config.shard) {
-            while let Some(placed) = upcoming.next_in_slice(self) {
-                let position = common_end + u64::from(placed.offset);
+        let admits_bulk = self.global.admit_bulk(batch, self.config.shard);
+        for shard_records in batch.records_for(self.config.shard) {
+            while let Some(placed) = upcoming.next_for_shard(self) {
+                let position = broadcast_end + u64::from(placed.offset);
                 if position + u64::from(placed.command.width) > end {
                     continue;
                 }
-                if admits_bulk || !self.may_grow_in_bulk(&placed) {
-                    self.apply_placed(&placed, Position(position), slice.responder, sink);
+                if admits_bulk || !self.is_growing_in_bulk(&placed) {
+                    self.apply_placed(&placed, Position(position), shard_records.responder, sink);
                 } else {
-                    sink.refuse(slice.responder, placed.command.reply_to, Refusal::Again);
+                    sink.refuse(shard_records.responder, placed.command.reply_to, Refusal::Again);
                 }
             }
         }
     }
 
     /// A partition that has been stopped answers at once, since it can no longer grow.
-    fn may_grow_in_bulk(&self, placed: &Placed<'_>) -> bool {
-        is_bulk(&placed.command) && self.common.may_grow(self.config.shard, placed.partition)
+    fn is_growing_in_bulk(&self, placed: &Placed<'_>) -> bool {
+        is_bulk(&placed.command) && self.global.has_free_memory(self.config.shard, placed.partition)
     }
 
-    fn apply_common(&mut self, record: Common<'_>, position: Position, sink: &mut Sink<'_>) {
+    fn apply_broadcast(&mut self, record: Broadcast<'_>, position: Position, sink: &mut Sink<'_>) {
         match record {
-            Common::OpenSession { reply_to, responder, principal } => {
+            Broadcast::OpenSession { reply_to, responder, principal } => {
                 let requester = Requester { principal, responder, reply_to };
                 self.open_session(ClientId(position.0), FirstTerm::Full, requester, sink);
             }
-            Common::OpenProvisionalSession { reply_to, responder, principal } => {
+            Broadcast::OpenProvisionalSession { reply_to, responder, principal } => {
                 let requester = Requester { principal, responder, reply_to };
                 self.open_session(ClientId(position.0), FirstTerm::Provisional, requester, sink);
             }
-            Common::CloseSession { reply_to, responder, principal, client } => {
+            Broadcast::CloseSession { reply_to, responder, principal, client } => {
                 self.close_session(client, Requester { principal, responder, reply_to }, sink);
             }
-            Common::Reserve { principal, client, seq, partition } => {
-                self.common.sessions.reserve(client, principal, seq, partition);
+            Broadcast::Reserve { principal, client, seq, partition } => {
+                self.global.sessions.reserve(client, principal, seq, partition);
             }
-            Common::SessionCapacity { replica, sessions } => {
-                self.common.sessions.shares.set_capacity(replica, sessions);
+            Broadcast::SessionCapacity { replica, sessions } => {
+                self.global.sessions.shares.set_capacity(replica, sessions);
             }
-            Common::Renew { principal, client, floor } => {
-                self.common.renew_session(client, principal, floor);
+            Broadcast::Renew { principal, client, floor } => {
+                self.global.renew_session(client, principal, floor);
             }
-            Common::Spanning { partitions, responder, command } => {
-                self.apply_spanning(partitions, &command, position, responder, sink);
+            Broadcast::Transaction { partitions, responder, command } => {
+                self.apply_transaction(partitions, &command, position, responder, sink);
             }
-            Common::Half { partitions, position, side, statement } => {
-                self.apply_half(partitions, position, side, statement, sink);
+            Broadcast::TransactionVote { partitions, position, participant, vote } => {
+                self.apply_vote(partitions, position, participant, vote, sink);
             }
-            Common::Moving { partition, responder, command } if self.runs(partition) => {
+            Broadcast::Moving { partition, responder, command } if self.runs(partition) => {
                 if let Some(arrival) =
                     self.receive(partition, partition, &command, position, responder, sink)
                 {
                     self.deliver(partition, Record::Command(arrival, command.bytes), sink);
                 }
             }
-            Common::Moving { .. } => {}
-            Common::Memory(report) => self.common.apply_memory_report(report),
-            Common::MemoryInRelease01 { shard, may_grow } => {
-                self.common.apply_memory_of_release_0_1(shard, may_grow);
+            Broadcast::Moving { .. } => {}
+            Broadcast::Memory(report) => self.global.apply_memory_report(report),
+            Broadcast::MemoryInRelease01 { shard, has_free_memory } => {
+                self.global.apply_memory_of_release_0_1(shard, has_free_memory);
             }
-            Common::Watch(scope) => {
-                let now_ms = self.common.log_ms();
-                self.common.watches.renew(scope, Position(position.0 - 1), now_ms);
+            Broadcast::Watch(scope) => {
+                let now_ms = self.global.log_ms();
+                self.global.watches.renew(scope, Position(position.0 - 1), now_ms);
             }
         }
     }
@@ -115,12 +115,12 @@ impl<S: StateMachine> Lane<S> {
         sink.out.accounts.tenants.add(Tenants::One(command.principal));
         // A shard that follows the partition has not been sent this slice.
         let shard = self.config.shard;
-        if !self.common.holds(shard, *partition) || self.common.placement().is_moving(*partition) {
+        if !self.global.holds(shard, *partition) || self.global.placement().is_moving(*partition) {
             return sink.refuse(responder, command.reply_to, Refusal::Again);
         }
         match self.judge(shard, *partition, *partition, command, position, responder) {
             Err(why) => sink.refuse(responder, command.reply_to, why),
-            Ok(arrival) if self.awaits(*partition) => {
+            Ok(arrival) if self.is_pending(*partition) => {
                 sink.answer(&arrival, Err(Refusal::Again));
                 self.deliver(*partition, Record::Command(arrival, command.bytes), sink);
             }
@@ -142,7 +142,7 @@ impl<S: StateMachine> Lane<S> {
         responder: NodeId,
         sink: &mut Sink<'_>,
     ) -> Option<Arrival> {
-        let (placement, reply_to) = (self.common.placement(), command.reply_to);
+        let (placement, reply_to) = (self.global.placement(), command.reply_to);
         sink.out.accounts.tenants.add(Tenants::One(command.principal));
         let judged = match placement.sees(self.config.shard, partition) {
             true => self.judge(
@@ -157,7 +157,7 @@ impl<S: StateMachine> Lane<S> {
         };
         match judged {
             Err(why) => sink.refuse(responder, reply_to, why),
-            Ok(_) if self.awaits(partition) => sink.refuse(responder, reply_to, Refusal::Again),
+            Ok(_) if self.is_pending(partition) => sink.refuse(responder, reply_to, Refusal::Again),
             Ok(_) => {}
         }
         judged.ok()
@@ -178,10 +178,10 @@ impl<S: StateMachine> Lane<S> {
         if width == 0 {
             return Err(Refusal::Invalid);
         }
-        let at = self.common.moment(holder, partition, position, width);
-        let floor = self.common.sessions.judge(command, home, at.log_ms)?;
-        let (slot, watched) = (self.common.slot(), self.common.watches.covers(partition));
-        let result_limit = self.common.result_limit(floor);
+        let at = self.global.moment(holder, partition, position, width);
+        let floor = self.global.sessions.judge(command, home, at.log_ms)?;
+        let (slot, watched) = (self.global.slot(), self.global.watches.covers(partition));
+        let result_limit = self.global.result_limit(floor);
         Ok(Arrival {
             slot,
             at,
@@ -199,6 +199,6 @@ impl<S: StateMachine> Lane<S> {
     /// The partition, made if need be, unless its image already had this slot.
     #[inline]
     fn enter(&mut self, id: PartitionId) -> Option<&mut Partition<S>> {
-        self.partitions.entry(id).or_insert_with(|| Partition::new(id)).enter(self.common.slot())
+        self.partitions.entry(id).or_insert_with(|| Partition::new(id)).enter(self.global.slot())
     }
 }

@@ -6,20 +6,20 @@ use std::sync::atomic::Ordering::Relaxed;
 
 /// One lane's claim on it, which ends when this is dropped. An equal part for each would not do:
 /// one volume, and so one lane, often needs it all.
-pub struct Allowance {
+pub struct MemoryBudget {
     limit_bytes: usize,
     total_bytes: Arc<AtomicUsize>,
     own_bytes: usize,
 }
 
-impl Allowance {
-    pub fn new(limit_bytes: usize) -> Allowance {
-        Allowance { limit_bytes, total_bytes: Arc::default(), own_bytes: 0 }
+impl MemoryBudget {
+    pub fn new(limit_bytes: usize) -> MemoryBudget {
+        MemoryBudget { limit_bytes, total_bytes: Arc::default(), own_bytes: 0 }
     }
 
     /// Another claim on the same memory, as yet for none of it.
-    pub fn share(&self) -> Allowance {
-        Allowance { total_bytes: self.total_bytes.clone(), own_bytes: 0, ..*self }
+    pub fn share(&self) -> MemoryBudget {
+        MemoryBudget { total_bytes: self.total_bytes.clone(), own_bytes: 0, ..*self }
     }
 
     /// Makes the claim one for `bytes`. If it grows and there is no room for that, it is given up
@@ -39,7 +39,7 @@ impl Allowance {
     }
 }
 
-impl Drop for Allowance {
+impl Drop for MemoryBudget {
     fn drop(&mut self) {
         self.claim(0);
     }

@@ -7,19 +7,19 @@ use serde::{Deserialize, Serialize};
 
 use crate::output::{Output, Sink};
 use crate::partition::{Arrival, Partition};
-use crate::transaction::vote::Span;
+use crate::transaction::vote::Participation;
 
 /// What the log has for one partition, with all that the common state had to say about it. So it
 /// means the same whenever it is run.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Record<'a> {
     Command(Arrival, #[serde(borrow, with = "serde_bytes")] &'a [u8]),
-    Spanning(Arrival, #[serde(borrow, with = "serde_bytes")] &'a [u8], Span),
-    OwnHalf(Slot, Position),
-    OtherHalf(Slot, Position, #[serde(borrow, with = "serde_bytes")] &'a [u8]),
+    Transaction(Arrival, #[serde(borrow, with = "serde_bytes")] &'a [u8], Participation),
+    OwnVote(Slot, Position),
+    OtherVote(Slot, Position, #[serde(borrow, with = "serde_bytes")] &'a [u8]),
 }
 
-pub(crate) struct Awaited {
+pub(crate) struct PendingPartitions {
     /// The whole shard's, not only the lane's.
     pub partitions: PartitionSet,
     /// Whether the shard holds any of them, and does not merely follow it.
@@ -38,35 +38,41 @@ impl Record<'_> {
     pub fn slot(&self) -> Slot {
         match *self {
             Record::Command(Arrival { slot, .. }, _)
-            | Record::Spanning(Arrival { slot, .. }, ..)
-            | Record::OwnHalf(slot, _)
-            | Record::OtherHalf(slot, ..) => slot,
+            | Record::Transaction(Arrival { slot, .. }, ..)
+            | Record::OwnVote(slot, _)
+            | Record::OtherVote(slot, ..) => slot,
         }
     }
 
     /// A half never makes a partition: it is about a command that came before.
-    pub fn is_half(&self) -> bool {
-        matches!(self, Record::OwnHalf(..) | Record::OtherHalf(..))
+    pub fn is_vote(&self) -> bool {
+        matches!(self, Record::OwnVote(..) | Record::OtherVote(..))
     }
 
     pub fn run<S: StateMachine>(self, partition: &mut Partition<S>, sink: &mut Sink<'_>) {
         let Some(partition) = partition.enter(self.slot()) else { return };
         match self {
             Record::Command(arrival, command) => partition.on_command(&arrival, command, sink),
-            Record::Spanning(arrival, command, span) => {
-                partition.on_spanning(arrival, command, span, sink);
+            Record::Transaction(arrival, command, participation) => {
+                partition.on_transaction(arrival, command, participation, sink);
             }
-            Record::OwnHalf(_, position) => partition.on_own_half(position),
-            Record::OtherHalf(_, position, statement) => {
-                partition.on_other_half(position, statement, sink);
+            Record::OwnVote(_, position) => partition.on_own_vote(position),
+            Record::OtherVote(_, position, vote) => {
+                partition.on_other_vote(position, vote, sink);
             }
         }
     }
 }
 
-impl Awaited {
-    pub fn new(partitions: PartitionSet, since: Slot) -> Awaited {
-        Awaited { partitions, includes_held: false, since, backlogs: BTreeMap::new(), bytes: 0 }
+impl PendingPartitions {
+    pub fn new(partitions: PartitionSet, since: Slot) -> PendingPartitions {
+        PendingPartitions {
+            partitions,
+            includes_held: false,
+            since,
+            backlogs: BTreeMap::new(),
+            bytes: 0,
+        }
     }
 
     pub fn defer(&mut self, partition: PartitionId, record: &Record<'_>) {
@@ -81,13 +87,16 @@ impl Awaited {
         (self.since, self.backlogs, self.bytes) = (slot, BTreeMap::new(), 0);
     }
 
-    pub fn without_backlogs(&self) -> Awaited {
+    pub fn without_backlogs(&self) -> PendingPartitions {
         let includes_held = self.includes_held;
-        Awaited { includes_held, ..Awaited::new(self.partitions.clone(), self.since) }
+        PendingPartitions {
+            includes_held,
+            ..PendingPartitions::new(self.partitions.clone(), self.since)
+        }
     }
 
     /// Takes some backlogs from another lane that awaits the same partitions.
-    pub fn inherit(&mut self, from: &mut Awaited, is_ours: impl Fn(PartitionId) -> bool) {
+    pub fn inherit(&mut self, from: &mut PendingPartitions, is_ours: impl Fn(PartitionId) -> bool) {
         self.since = self.since.max(from.since);
         for (id, backlog) in from.backlogs.extract_if(.., |&id, _| is_ours(id)) {
             from.bytes -= backlog.size_bytes();

@@ -17,8 +17,8 @@ use crate::feed::Changes;
 use crate::output::Sink;
 use crate::session::results::Results;
 use crate::session::window::{ResultLimit, Verdict};
-use crate::transaction::lock_queue::{Held, Queue};
-use crate::{CommonState, Hasher};
+use crate::transaction::lock_queue::{LockQueue, Queued};
+use crate::{GlobalState, Hasher};
 
 /// How many commands or queries have their cache misses overlapped.
 pub(crate) const PREFETCH_GROUP: usize = 64;
@@ -46,9 +46,9 @@ pub(crate) struct Partition<S> {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Ledger {
     pub results: Results,
-    pub queue: Queue,
+    pub queue: LockQueue,
     /// This partition's halves, encoded, until they or the other side's pass are seen in the log.
-    /// Each is for a command that is [`Unsettled`](crate::transaction::undecided::Unsettled), which bounds them.
+    /// Each is for a command that is [`Undecided`](crate::transaction::undecided::Undecided), which bounds them.
     pub outbox: BTreeMap<Position, Vec<u8>>,
     pub changes: Option<Box<Changes>>,
 }
@@ -99,7 +99,7 @@ impl<S: StateMachine> Partition<S> {
 
     /// The oldest command that has arrived and not yet run.
     #[inline]
-    pub fn held_by(&self) -> Option<&Arrival> {
+    pub fn lock_holder(&self) -> Option<&Arrival> {
         self.ledger.queue.front()
     }
 
@@ -109,7 +109,7 @@ impl<S: StateMachine> Partition<S> {
     /// may go before it. One at or below may have been, by the other side.
     #[inline]
     pub fn obstacle(&self, watermark: Slot) -> Option<Slot> {
-        self.held_by().map(|held| held.slot).filter(|&slot| slot <= watermark)
+        self.lock_holder().map(|queued| queued.slot).filter(|&slot| slot <= watermark)
     }
 
     #[inline]
@@ -118,7 +118,7 @@ impl<S: StateMachine> Partition<S> {
         self.ops += 1;
     }
 
-    pub fn held(&self) -> impl Iterator<Item = &Arrival> {
+    pub fn queued(&self) -> impl Iterator<Item = &Arrival> {
         self.ledger.queue.arrivals()
     }
 
@@ -129,13 +129,14 @@ impl<S: StateMachine> Partition<S> {
 
     #[inline]
     pub fn on_command(&mut self, arrival: &Arrival, command: &[u8], sink: &mut Sink<'_>) {
-        if self.held_by().is_none() {
+        if self.lock_holder().is_none() {
             self.run(arrival, command, sink);
         } else if self.ledger.queue.is_full() {
             sink.answer(arrival, Err(Refusal::Again));
         } else {
-            let held = Held { arrival: *arrival, command: command.to_vec(), span: None };
-            self.ledger.queue.push_back(held);
+            let queued =
+                Queued { arrival: *arrival, command: command.to_vec(), participation: None };
+            self.ledger.queue.push_back(queued);
         }
     }
 
@@ -145,14 +146,15 @@ impl<S: StateMachine> Partition<S> {
 
     /// The log time that the state machine has reached: a hold stops it.
     #[inline]
-    pub fn log_ms(&self, common: &CommonState) -> u64 {
-        self.held_by().map_or(common.log_ms().max(self.restored.log_ms), |held| held.at.log_ms)
+    pub fn log_ms(&self, global: &GlobalState) -> u64 {
+        self.lock_holder()
+            .map_or(global.log_ms().max(self.restored.log_ms), |queued| queued.at.log_ms)
     }
 
     /// Frees the results that the sessions show to be of no more use.
-    pub fn sweep(&mut self, common: &CommonState) {
+    pub fn sweep(&mut self, global: &GlobalState) {
         // An image that is ahead of the lane has results of sessions that the lane has yet to open.
-        if self.restored.slot > common.slot() {
+        if self.restored.slot > global.slot() {
             return;
         }
         // A queued command runs with the floor that it had when it was logged, even if its session
@@ -161,7 +163,7 @@ impl<S: StateMachine> Partition<S> {
         let queued: HashSet<ClientId, Hasher> = queue.arrivals().map(|it| it.client).collect();
         results.sweep(|client| match queued.contains(&client) {
             true => Some(NO_FLOOR),
-            false => common.sessions.floor(client, common.log_ms()),
+            false => global.sessions.floor(client, global.log_ms()),
         });
         queue.shrink();
     }
@@ -183,7 +185,7 @@ impl<S: StateMachine> Partition<S> {
         self.machine.size_bytes()
             + self.ledger.results.size_bytes()
             + self.ledger.queue.size_bytes()
-            + self.unconfirmed_halves().map(|half| half.len() as u64).sum::<u64>()
+            + self.unconfirmed_votes().map(|vote_record| vote_record.len() as u64).sum::<u64>()
             + self.changes().map_or(0, Changes::size_bytes)
     }
 

@@ -14,16 +14,19 @@ const VERSION_SHIFT: u32 = 56;
 /// Everything about a partition: its state machine, kept results, held commands and unconfirmed
 /// halves. It names no shard or lane, so any lane that holds the partition may install it.
 #[derive(Clone)]
-pub struct Image<S> {
+pub struct Snapshot<S> {
     id: PartitionId,
     /// Its `restored` is the point at which the image was taken.
     partition: Partition<S>,
 }
 
-impl<S: StateMachine> Image<S> {
+impl<S: StateMachine> Snapshot<S> {
     pub(crate) fn of(id: PartitionId, partition: &Partition<S>, now: Point) -> Self {
         let restored = partition.restored.max(now);
-        Image { id, partition: Partition { changed: restored.slot, restored, ..partition.clone() } }
+        Snapshot {
+            id,
+            partition: Partition { changed: restored.slot, restored, ..partition.clone() },
+        }
     }
 
     pub(crate) fn into_partition(self) -> Partition<S> {
@@ -63,7 +66,7 @@ impl<S: StateMachine> Image<S> {
     pub fn read_from(from: &mut dyn BufRead) -> io::Result<Self> {
         let (id, restored, ledger): (PartitionId, Point, Ledger) =
             codec::decode(&read_header(from)?).map_err(invalid)?;
-        Ok(Image { id, partition: Partition::restored(S::restore(id, from)?, ledger, restored) })
+        Ok(Snapshot { id, partition: Partition::restored(S::restore(id, from)?, ledger, restored) })
     }
 }
 
@@ -77,7 +80,9 @@ fn read_header(from: &mut dyn BufRead) -> io::Result<Vec<u8>> {
     match (prefix >> VERSION_SHIFT) as u8 {
         HEADER_VERSION => Ok(header),
         0 => release_0_1::upgrade_header(&header).map_err(invalid),
-        unknown => Err(invalid(format!("an image has a header of the unknown version {unknown}"))),
+        unknown => {
+            Err(invalid(format!("a snapshot has a header of the unknown version {unknown}")))
+        }
     }
 }
 

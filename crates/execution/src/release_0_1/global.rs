@@ -13,18 +13,18 @@ use super::SessionRules;
 use crate::clock::LogClock;
 use crate::feed::Watches;
 use crate::session::{Sessions, Term};
-use crate::transaction::undecided::Unsettled;
+use crate::transaction::undecided::Undecided;
 
-/// The [`crate::CommonState`] of release 0.1, which had no settings in the log.
+/// The [`crate::GlobalState`] of release 0.1, which had no settings in the log.
 #[derive(Deserialize)]
-pub struct CommonState {
+pub struct GlobalState {
     slot: Slot,
     epoch: Epoch,
     placement: Placement,
     placed_at: Slot,
     gained_at: Slot,
     lost_at: Slot,
-    may_grow: BTreeMap<ShardId, bool>,
+    has_free_memory: BTreeMap<ShardId, bool>,
     next_position: Position,
     clock: LogClock,
     wall_ms: u64,
@@ -32,7 +32,7 @@ pub struct CommonState {
     sessions: BTreeMap<ClientId, OldSession>,
     session_reviews: VecDeque<(u64, ClientId)>,
     watches: Watches,
-    unsettled: Unsettled,
+    undecided: Undecided,
 }
 
 #[derive(Deserialize)]
@@ -42,19 +42,19 @@ struct OldSession {
     until_ms: u64,
 }
 
-impl CommonState {
+impl GlobalState {
     /// `settings` are those that the old cluster's configuration gave to its replicas.
-    pub fn upgrade(self, settings: ClusterSettings) -> crate::CommonState {
+    pub fn upgrade(self, settings: ClusterSettings) -> crate::GlobalState {
         let (mut sessions, ttl_ms) = (Sessions::default(), settings.session_ttl_ms);
         for (client, OldSession { principal, floor, until_ms }) in self.sessions {
             sessions.adopt(client, principal, floor, Term { until_ms, ttl_ms });
         }
-        let memory = |may_grow| {
+        let memory = |has_free_memory| {
             let mut memory = ShardMemory::default();
-            memory.set_as_in_release_0_1(may_grow);
+            memory.set_as_in_release_0_1(has_free_memory);
             memory
         };
-        crate::CommonState {
+        crate::GlobalState {
             log: None,
             slot: self.slot,
             epoch: self.epoch,
@@ -63,7 +63,11 @@ impl CommonState {
             placed_at: self.placed_at,
             gained_at: self.gained_at,
             lost_at: self.lost_at,
-            memory: self.may_grow.into_iter().map(|(shard, it)| (shard, memory(it))).collect(),
+            memory: self
+                .has_free_memory
+                .into_iter()
+                .map(|(shard, it)| (shard, memory(it)))
+                .collect(),
             bulk: Default::default(),
             next_position: self.next_position,
             clock: self.clock,
@@ -71,18 +75,18 @@ impl CommonState {
             log_digest: self.log_digest,
             sessions,
             watches: self.watches,
-            unsettled: self.unsettled,
+            undecided: self.undecided,
             release_0_1: Some(Box::new(SessionRules::new(self.session_reviews))),
         }
     }
 }
 
 /// The state from which to replay a journal of that release that reaches back to the first slot.
-pub fn genesis(first: &Membership) -> crate::CommonState {
-    crate::CommonState { release_0_1: Some(Box::default()), ..crate::CommonState::genesis(first) }
+pub fn genesis(first: &Membership) -> crate::GlobalState {
+    crate::GlobalState { release_0_1: Some(Box::default()), ..crate::GlobalState::genesis(first) }
 }
 
 /// How many commands the replay has refused, and might have run under a longer session TTL.
-pub fn late_commands(replayed: &crate::CommonState) -> u64 {
+pub fn late_commands(replayed: &crate::GlobalState) -> u64 {
     replayed.release_0_1.as_ref().map_or(0, |rules| rules.late_commands)
 }

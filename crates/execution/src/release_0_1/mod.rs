@@ -16,7 +16,7 @@ mod global;
 mod sessions;
 mod snapshot;
 
-pub use global::{CommonState, genesis, late_commands};
+pub use global::{GlobalState, genesis, late_commands};
 pub use sessions::MAX_SESSIONS;
 pub(crate) use sessions::SessionRules;
 pub(crate) use snapshot::upgrade_header;

@@ -6,7 +6,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use gridlog_protocol::wire::record::Record;
-use gridlog_protocol::wire::value::{Common, Value};
+use gridlog_protocol::wire::value::{Broadcast, Value};
 use gridlog_protocol::{ClientId, Principal, Seq, ShardId, codec};
 use serde::{Deserialize, Serialize};
 
@@ -73,12 +73,14 @@ impl SessionRules {
 /// The session of each command that `shard` sees in a slot.
 fn writers(value: &Value, shard: ShardId) -> impl Iterator<Item = ClientId> {
     value.batches().iter().flat_map(move |batch| {
-        let broadcast = codec::decode_each(&batch.common).filter_map(|record| match record {
-            Ok(Common::Spanning { command, .. } | Common::Moving { command, .. }) => Some(command),
+        let broadcast = codec::decode_each(&batch.broadcast).filter_map(|record| match record {
+            Ok(Broadcast::Transaction { command, .. } | Broadcast::Moving { command, .. }) => {
+                Some(command)
+            }
             _ => None,
         });
         let own =
-            batch.slices_for(shard).flat_map(|it| Record::commands(Record::each(&it.commands)));
+            batch.records_for(shard).flat_map(|it| Record::commands(Record::each(&it.commands)));
         broadcast.chain(own.map(|placed| placed.command)).map(|command| command.client)
     })
 }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::feed::Changes;
 use crate::partition::Point;
 use crate::session::window::ResultLimit;
-use crate::transaction::vote::Span;
+use crate::transaction::vote::Participation;
 
 /// Gives the same header in the present encoding.
 pub(crate) fn upgrade_header(header: &[u8]) -> Result<Vec<u8>, Malformed> {
@@ -23,7 +23,7 @@ pub(crate) fn upgrade_header(header: &[u8]) -> Result<Vec<u8>, Malformed> {
 #[derive(Serialize, Deserialize)]
 struct Ledger {
     results: BTreeMap<ClientId, Window>,
-    queue: Vec<(Arrival, Vec<u8>, Option<Span>)>,
+    queue: Vec<(Arrival, Vec<u8>, Option<Participation>)>,
     queue_bytes: usize,
     outbox: BTreeMap<Position, Vec<u8>>,
     changes: Option<Changes>,

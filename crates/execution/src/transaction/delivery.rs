@@ -2,18 +2,18 @@
 
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::value::Command;
-use gridlog_protocol::{NodeId, PartitionId, Position, Side, StateMachine};
+use gridlog_protocol::{NodeId, Participant, PartitionId, Position, StateMachine};
 
-use super::vote::Span;
+use super::vote::Participation;
 use crate::lane::Lane;
 use crate::migration::pending::Record;
 use crate::output::Sink;
 
-const SIDES: [Side; 2] = [Side::First, Side::Second];
+const PARTICIPANTS: [Participant; 2] = [Participant::First, Participant::Second];
 
 impl<S: StateMachine> Lane<S> {
     /// Both sides judge the command from the common state, so they agree without a word.
-    pub(crate) fn apply_spanning(
+    pub(crate) fn apply_transaction(
         &mut self,
         partitions: [PartitionId; 2],
         command: &Command<'_>,
@@ -21,10 +21,10 @@ impl<S: StateMachine> Lane<S> {
         responder: NodeId,
         sink: &mut Sink<'_>,
     ) {
-        let admitted = self.admit_spanning(partitions, command, position);
-        for (id, side) in partitions.into_iter().zip(SIDES) {
+        let admitted = self.admit_transaction(partitions, command, position);
+        for (id, participant) in partitions.into_iter().zip(PARTICIPANTS) {
             // Only the first side answers.
-            let me = sink.me.filter(|_| side == Side::First);
+            let me = sink.me.filter(|_| participant == Participant::First);
             let voice = &mut Sink { me, out: sink.out, scratch: sink.scratch };
             if !self.runs(id) {
                 continue;
@@ -33,14 +33,14 @@ impl<S: StateMachine> Lane<S> {
             } else if let Some(arrival) =
                 self.receive(id, partitions[0], command, position, responder, voice)
             {
-                let span = Span::new(partitions, side);
-                self.deliver(id, Record::Spanning(arrival, command.bytes, span), sink);
+                let participation = Participation::new(partitions, participant);
+                self.deliver(id, Record::Transaction(arrival, command.bytes, participation), sink);
             }
         }
     }
 
     /// Every lane does this, whether or not it runs a side. What it lets in, both sides will take.
-    fn admit_spanning(
+    fn admit_transaction(
         &mut self,
         [first, second]: [PartitionId; 2],
         command: &Command<'_>,
@@ -49,25 +49,25 @@ impl<S: StateMachine> Lane<S> {
         if first == second || command.width == 0 {
             return Err(Refusal::Invalid);
         }
-        self.common.sessions.judge(command, first, self.common.log_ms())?;
-        self.common.unsettled.begin(position).then_some(()).ok_or(Refusal::Again)
+        self.global.sessions.judge(command, first, self.global.log_ms())?;
+        self.global.undecided.begin(position).then_some(()).ok_or(Refusal::Again)
     }
 
-    pub(crate) fn apply_half(
+    pub(crate) fn apply_vote(
         &mut self,
         partitions: [PartitionId; 2],
         position: Position,
-        author: Side,
-        statement: &[u8],
+        author: Participant,
+        vote: &[u8],
         sink: &mut Sink<'_>,
     ) {
-        self.common.unsettled.on_half(position, author, statement);
-        let slot = self.common.slot();
-        for (id, side) in partitions.into_iter().zip(SIDES) {
-            if self.runs(id) && self.common.placement().sees(self.config.shard, id) {
-                let record = match side == author {
-                    true => Record::OwnHalf(slot, position),
-                    false => Record::OtherHalf(slot, position, statement),
+        self.global.undecided.on_vote(position, author, vote);
+        let slot = self.global.slot();
+        for (id, participant) in partitions.into_iter().zip(PARTICIPANTS) {
+            if self.runs(id) && self.global.placement().sees(self.config.shard, id) {
+                let record = match participant == author {
+                    true => Record::OwnVote(slot, position),
+                    false => Record::OtherVote(slot, position, vote),
                 };
                 self.deliver(id, record, sink);
             }

@@ -3,69 +3,71 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use gridlog_protocol::log_format::{MAX_HELD_BYTES, MAX_HELD_COMMANDS};
+use gridlog_protocol::log_format::{MAX_LOCK_QUEUE_BYTES, MAX_LOCK_QUEUE_COMMANDS};
 use gridlog_protocol::{Position, Principal};
 use serde::{Deserialize, Serialize};
 
-use super::vote::Span;
+use super::vote::Participation;
 use crate::partition::Arrival;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Held {
+pub(crate) struct Queued {
     pub arrival: Arrival,
     #[serde(with = "serde_bytes")]
     pub command: Vec<u8>,
-    pub span: Option<Span>,
+    pub participation: Option<Participation>,
 }
 
 /// In log order, so the oldest spanning command anywhere is at the front of both its queues, and
 /// holds cannot form a cycle.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Queue {
-    commands: VecDeque<Held>,
+pub(crate) struct LockQueue {
+    commands: VecDeque<Queued>,
     bytes: usize,
 }
 
-impl Held {
+impl Queued {
     fn size_bytes(&self) -> usize {
-        size_of::<Held>() + self.command.len() + self.span.as_ref().map_or(0, Span::facts_bytes)
+        size_of::<Queued>()
+            + self.command.len()
+            + self.participation.as_ref().map_or(0, Participation::read_set_bytes)
     }
 }
 
-impl Queue {
+impl LockQueue {
     pub fn front(&self) -> Option<&Arrival> {
-        self.commands.front().map(|held| &held.arrival)
+        self.commands.front().map(|queued| &queued.arrival)
     }
 
     pub fn arrivals(&self) -> impl Iterator<Item = &Arrival> {
-        self.commands.iter().map(|held| &held.arrival)
+        self.commands.iter().map(|queued| &queued.arrival)
     }
 
     /// The log time between the first command and the last.
     pub fn length(&self) -> Duration {
-        let ends = self.front().zip(self.commands.back().map(|held| &held.arrival));
+        let ends = self.front().zip(self.commands.back().map(|queued| &queued.arrival));
         Duration::from_millis(
             ends.map_or(0, |(first, last)| last.at.log_ms.saturating_sub(first.at.log_ms)),
         )
     }
 
     pub fn is_full(&self) -> bool {
-        self.commands.len() >= MAX_HELD_COMMANDS || self.bytes >= MAX_HELD_BYTES
+        self.commands.len() >= MAX_LOCK_QUEUE_COMMANDS || self.bytes >= MAX_LOCK_QUEUE_BYTES
     }
 
-    pub fn push_back(&mut self, held: Held) {
-        self.bytes += held.command.len();
-        self.commands.push_back(held);
+    pub fn push_back(&mut self, queued: Queued) {
+        self.bytes += queued.command.len();
+        self.commands.push_back(queued);
     }
 
-    pub fn push_front(&mut self, held: Held) {
-        self.bytes += held.command.len();
-        self.commands.push_front(held);
+    pub fn push_front(&mut self, queued: Queued) {
+        self.bytes += queued.command.len();
+        self.commands.push_front(queued);
     }
 
-    pub fn pop_front(&mut self) -> Option<Held> {
-        let held = self.commands.pop_front();
-        held.inspect(|held| self.bytes -= held.command.len())
+    pub fn pop_front(&mut self) -> Option<Queued> {
+        let queued = self.commands.pop_front();
+        queued.inspect(|queued| self.bytes -= queued.command.len())
     }
 
     pub fn shrink(&mut self) {
@@ -73,24 +75,26 @@ impl Queue {
     }
 
     /// The commands that can run without waiting for a half.
-    pub fn runnable(&self) -> impl Iterator<Item = &Held> {
-        self.commands.iter().take_while(|it| it.span.as_ref().is_none_or(|it| it.theirs.is_some()))
+    pub fn runnable(&self) -> impl Iterator<Item = &Queued> {
+        self.commands
+            .iter()
+            .take_while(|it| it.participation.as_ref().is_none_or(|it| it.theirs.is_some()))
     }
 
     /// The spanning command at `position`, if it is still here.
-    pub fn span_at(&mut self, position: Position) -> Option<&mut Span> {
-        let index = self.commands.partition_point(|held| held.arrival.at.position < position);
-        let held = self.commands.get_mut(index)?;
-        held.span.as_mut().filter(|_| held.arrival.at.position == position)
+    pub fn participation_at(&mut self, position: Position) -> Option<&mut Participation> {
+        let index = self.commands.partition_point(|queued| queued.arrival.at.position < position);
+        let queued = self.commands.get_mut(index)?;
+        queued.participation.as_mut().filter(|_| queued.arrival.at.position == position)
     }
 
     /// The memory of each command, with the tenant that sent it.
     pub fn holdings(&self) -> impl Iterator<Item = (Principal, u64)> {
-        self.commands.iter().map(|held| (held.arrival.tenant, held.size_bytes() as u64))
+        self.commands.iter().map(|queued| (queued.arrival.tenant, queued.size_bytes() as u64))
     }
 
     pub fn size_bytes(&self) -> u64 {
-        let spare = (self.commands.capacity() - self.commands.len()) * size_of::<Held>();
-        (spare + self.commands.iter().map(Held::size_bytes).sum::<usize>()) as u64
+        let spare = (self.commands.capacity() - self.commands.len()) * size_of::<Queued>();
+        (spare + self.commands.iter().map(Queued::size_bytes).sum::<usize>()) as u64
     }
 }

@@ -1,53 +1,58 @@
 //! What one partition does in a cross-partition transaction: it locks, votes and commits.
 
 use gridlog_protocol::wire::frontend::Refusal;
-use gridlog_protocol::{Position, Side, StateMachine, codec};
+use gridlog_protocol::{Participant, Position, StateMachine, codec};
 
-use super::lock_queue::Held;
-use super::vote::{Span, Statement};
+use super::lock_queue::Queued;
+use super::vote::{Participation, Vote};
 use crate::output::Sink;
 use crate::partition::{Arrival, PREFETCH_GROUP, Partition};
 use crate::session::window::Verdict;
 
 impl<S: StateMachine> Partition<S> {
-    pub fn on_spanning(
+    pub fn on_transaction(
         &mut self,
         arrival: Arrival,
         command: &[u8],
-        span: Span,
+        participation: Participation,
         sink: &mut Sink<'_>,
     ) {
         if self.ledger.queue.is_full() {
-            if span.side == Side::First {
+            if participation.participant == Participant::First {
                 sink.answer(&arrival, Err(Refusal::Again));
             }
-            return self.state(&arrival, &span, &Statement::Pass, sink);
+            return self.cast_vote(&arrival, &participation, &Vote::Abort, sink);
         }
-        self.ledger.queue.push_back(Held { arrival, command: command.to_vec(), span: Some(span) });
+        self.ledger.queue.push_back(Queued {
+            arrival,
+            command: command.to_vec(),
+            participation: Some(participation),
+        });
         self.drain(sink);
     }
 
-    pub fn on_own_half(&mut self, position: Position) {
+    pub fn on_own_vote(&mut self, position: Position) {
         self.ledger.outbox.remove(&position);
     }
 
-    pub fn on_other_half(&mut self, position: Position, statement: &[u8], sink: &mut Sink<'_>) {
-        if Statement::is_pass(statement) {
+    pub fn on_other_vote(&mut self, position: Position, vote: &[u8], sink: &mut Sink<'_>) {
+        if Vote::is_abort(vote) {
             self.ledger.outbox.remove(&position);
         }
-        if let Some(span) = self.ledger.queue.span_at(position)
-            && span.theirs.is_none()
+        if let Some(participation) = self.ledger.queue.participation_at(position)
+            && participation.theirs.is_none()
         {
-            span.theirs = codec::decode(statement).ok();
-            let is_first = self.held_by().is_some_and(|first| first.at.position == position);
+            participation.theirs = codec::decode(vote).ok();
+            let is_first = self.lock_holder().is_some_and(|first| first.at.position == position);
             self.drain(sink);
             if is_first {
-                sink.out.longest_line = sink.out.longest_line.max(self.ledger.queue.length());
+                sink.out.longest_lock_queue =
+                    sink.out.longest_lock_queue.max(self.ledger.queue.length());
             }
         }
     }
 
-    pub fn unconfirmed_halves(&self) -> impl Iterator<Item = &[u8]> {
+    pub fn unconfirmed_votes(&self) -> impl Iterator<Item = &[u8]> {
         self.ledger.outbox.values().map(Vec::as_slice)
     }
 
@@ -56,32 +61,33 @@ impl<S: StateMachine> Partition<S> {
         let mut announced = 0;
         loop {
             if announced == 0 {
-                announced = self.prefetch_held();
+                announced = self.prefetch_queued();
             }
             announced = announced.saturating_sub(1);
-            let Some(mut held) = self.ledger.queue.pop_front() else { return };
-            match &mut held.span {
-                None => self.run(&held.arrival, &held.command, sink),
-                Some(span) => {
-                    if span.ours.is_none() && !self.begin(&held.arrival, &held.command, span, sink)
+            let Some(mut queued) = self.ledger.queue.pop_front() else { return };
+            match &mut queued.participation {
+                None => self.run(&queued.arrival, &queued.command, sink),
+                Some(participation) => {
+                    if participation.ours.is_none()
+                        && !self.begin(&queued.arrival, &queued.command, participation, sink)
                     {
                         continue;
                     }
-                    if span.theirs.is_none() {
-                        return self.ledger.queue.push_front(held);
+                    if participation.theirs.is_none() {
+                        return self.ledger.queue.push_front(queued);
                     }
-                    self.conclude(&held.arrival, &held.command, span, sink);
+                    self.commit(&queued.arrival, &queued.command, participation, sink);
                 }
             }
         }
     }
 
     /// Announces the next few held commands to the state machine, and says how many.
-    fn prefetch_held(&self) -> usize {
+    fn prefetch_queued(&self) -> usize {
         let next = self.ledger.queue.runnable().take(PREFETCH_GROUP);
         let upcoming: Vec<_> = next
-            .inspect(|held| self.prefetch_results(held.arrival.client))
-            .map(|held| (&self.machine, &held.command[..]))
+            .inspect(|queued| self.prefetch_results(queued.arrival.client))
+            .map(|queued| (&self.machine, &queued.command[..]))
             .collect();
         S::prefetch(&upcoming);
         upcoming.len()
@@ -93,16 +99,18 @@ impl<S: StateMachine> Partition<S> {
         &mut self,
         arrival: &Arrival,
         command: &[u8],
-        span: &mut Span,
+        participation: &mut Participation,
         sink: &mut Sink<'_>,
     ) -> bool {
-        if span.side == Side::First && self.answer_without_running(arrival, sink) {
-            self.state(arrival, span, &Statement::Pass, sink);
+        if participation.participant == Participant::First
+            && self.answer_without_running(arrival, sink)
+        {
+            self.cast_vote(arrival, participation, &Vote::Abort, sink);
             return false;
         }
-        let facts = self.machine.facts(arrival.at, span.side, command);
-        self.state(arrival, span, &Statement::Facts(facts.clone()), sink);
-        span.ours = Some(facts);
+        let read_set = self.machine.read_set(arrival.at, participation.participant, command);
+        self.cast_vote(arrival, participation, &Vote::ReadSet(read_set.clone()), sink);
+        participation.ours = Some(read_set);
         true
     }
 
@@ -118,33 +126,50 @@ impl<S: StateMachine> Partition<S> {
         true
     }
 
-    fn state(
+    fn cast_vote(
         &mut self,
         arrival: &Arrival,
-        span: &Span,
-        statement: &Statement,
+        participation: &Participation,
+        vote: &Vote,
         sink: &mut Sink<'_>,
     ) {
-        if !matches!(span.theirs, Some(Statement::Pass)) {
-            let half = span.half(arrival.at.position, statement);
-            sink.submit(&half);
-            self.ledger.outbox.insert(arrival.at.position, half);
+        if !matches!(participation.theirs, Some(Vote::Abort)) {
+            let vote_record = participation.vote_record(arrival.at.position, vote);
+            sink.submit(&vote_record);
+            self.ledger.outbox.insert(arrival.at.position, vote_record);
         }
     }
 
-    fn conclude(&mut self, arrival: &Arrival, command: &[u8], span: &Span, sink: &mut Sink<'_>) {
-        let (Some(ours), Some(Statement::Facts(theirs))) = (&span.ours, &span.theirs) else {
-            if span.side == Side::First {
+    fn commit(
+        &mut self,
+        arrival: &Arrival,
+        command: &[u8],
+        participation: &Participation,
+        sink: &mut Sink<'_>,
+    ) {
+        let (Some(ours), Some(Vote::ReadSet(theirs))) =
+            (&participation.ours, &participation.theirs)
+        else {
+            if participation.participant == Participant::First {
                 sink.answer(arrival, Err(Refusal::Again));
             }
             return;
         };
-        let facts: [&[u8]; 2] =
-            if span.side == Side::First { [ours, theirs] } else { [theirs, ours] };
+        let read_sets: [&[u8]; 2] = if participation.participant == Participant::First {
+            [ours, theirs]
+        } else {
+            [theirs, ours]
+        };
         sink.scratch.clear();
-        self.machine.conclude(arrival.at, span.side, command, facts, sink.scratch);
+        self.machine.commit(
+            arrival.at,
+            participation.participant,
+            command,
+            read_sets,
+            sink.scratch,
+        );
         self.record(arrival, command, sink);
-        if span.side == Side::First {
+        if participation.participant == Participant::First {
             let mut window = self.ledger.results.window(arrival.client, arrival.tenant);
             sink.answer(arrival, Ok(window.keep(arrival.seq, arrival.floor, sink.scratch)));
         }

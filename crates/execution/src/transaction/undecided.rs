@@ -6,23 +6,23 @@
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 
-use gridlog_protocol::log_format::MAX_UNSETTLED;
-use gridlog_protocol::{Position, Side};
+use gridlog_protocol::log_format::MAX_UNDECIDED;
+use gridlog_protocol::{Participant, Position};
 use serde::{Deserialize, Serialize};
 
-use super::vote::Statement;
+use super::vote::Vote;
 use crate::Hasher;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Unsettled {
+pub(crate) struct Undecided {
     /// Each with the side whose facts are in the log, if any.
-    commands: HashMap<Position, Option<Side>, Hasher>,
+    commands: HashMap<Position, Option<Participant>, Hasher>,
 }
 
-impl Unsettled {
+impl Undecided {
     /// Returns false if there are too many.
     pub fn begin(&mut self, command: Position) -> bool {
-        let has_room = self.commands.len() < MAX_UNSETTLED;
+        let has_room = self.commands.len() < MAX_UNDECIDED;
         if has_room {
             self.commands.insert(command, None);
         }
@@ -30,10 +30,10 @@ impl Unsettled {
     }
 
     /// Nobody waits once both sides have spoken, or either has passed.
-    pub fn on_half(&mut self, command: Position, side: Side, statement: &[u8]) {
+    pub fn on_vote(&mut self, command: Position, participant: Participant, vote: &[u8]) {
         let Entry::Occupied(mut spoken) = self.commands.entry(command) else { return };
-        let is_second = spoken.insert(Some(side)).is_some_and(|first| first != side);
-        if is_second || Statement::is_pass(statement) {
+        let is_second = spoken.insert(Some(participant)).is_some_and(|first| first != participant);
+        if is_second || Vote::is_abort(vote) {
             spoken.remove();
         }
     }

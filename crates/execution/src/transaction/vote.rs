@@ -1,76 +1,78 @@
 //! A participant's vote, and its progress through one transaction.
 
-use gridlog_protocol::wire::value::{Batch, Common};
-use gridlog_protocol::{PartitionId, Position, Side, codec};
+use gridlog_protocol::wire::value::{Batch, Broadcast};
+use gridlog_protocol::{Participant, PartitionId, Position, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::output::MESSAGE_BYTES;
 
 /// How far one side of a spanning command has come.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Span {
+pub(crate) struct Participation {
     pub partitions: [PartitionId; 2],
-    pub side: Side,
+    pub participant: Participant,
     /// Stated once the command is at the front of the queue.
     pub ours: Option<Vec<u8>>,
     /// May arrive before that.
-    pub theirs: Option<Statement>,
+    pub theirs: Option<Vote>,
 }
 
-/// What a [`Common::Half`] says.
+/// What a [`Broadcast::TransactionVote`] says.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Statement {
-    Facts(#[serde(with = "serde_bytes")] Vec<u8>),
+pub(crate) enum Vote {
+    ReadSet(#[serde(with = "serde_bytes")] Vec<u8>),
     /// This side will not run the command, and is not waiting for the other's half.
-    Pass,
+    Abort,
 }
 
-impl Statement {
+impl Vote {
     /// Looks at an encoded one, without copying any facts.
-    pub fn is_pass(encoded: &[u8]) -> bool {
-        encoded.len() == 1 && matches!(codec::decode(encoded), Ok(Statement::Pass))
+    pub fn is_abort(encoded: &[u8]) -> bool {
+        encoded.len() == 1 && matches!(codec::decode(encoded), Ok(Vote::Abort))
     }
 }
 
-impl Span {
-    pub fn new(partitions: [PartitionId; 2], side: Side) -> Span {
-        Span { partitions, side, ours: None, theirs: None }
+impl Participation {
+    pub fn new(partitions: [PartitionId; 2], participant: Participant) -> Participation {
+        Participation { partitions, participant, ours: None, theirs: None }
     }
 
-    pub fn facts_bytes(&self) -> usize {
+    pub fn read_set_bytes(&self) -> usize {
         let theirs = match &self.theirs {
-            Some(Statement::Facts(facts)) => facts.len(),
-            Some(Statement::Pass) | None => 0,
+            Some(Vote::ReadSet(read_set)) => read_set.len(),
+            Some(Vote::Abort) | None => 0,
         };
         self.ours.as_ref().map_or(0, Vec::len) + theirs
     }
 
-    /// The record that carries this side's `statement` through the log.
-    pub fn half(&self, position: Position, statement: &Statement) -> Vec<u8> {
-        let (partitions, side) = (self.partitions, self.side);
-        codec::encode(&Common::Half {
+    /// The record that carries this side's `vote` through the log.
+    pub fn vote_record(&self, position: Position, vote: &Vote) -> Vec<u8> {
+        let (partitions, participant) = (self.partitions, self.participant);
+        codec::encode(&Broadcast::TransactionVote {
             partitions,
             position,
-            side,
-            statement: &codec::encode(statement),
+            participant,
+            vote: &codec::encode(vote),
         })
     }
 }
 
 /// Encoded halves, packed into batches of bounded size.
 #[derive(Debug, Default)]
-pub(crate) struct Halves(Vec<Vec<u8>>);
+pub(crate) struct TransactionVotes(Vec<Vec<u8>>);
 
-impl Halves {
-    pub fn push(&mut self, half: &[u8]) {
+impl TransactionVotes {
+    pub fn push(&mut self, vote_record: &[u8]) {
         match self.0.last_mut() {
-            Some(records) if records.len() < MESSAGE_BYTES => records.extend_from_slice(half),
-            _ => self.0.push(half.to_vec()),
+            Some(records) if records.len() < MESSAGE_BYTES => {
+                records.extend_from_slice(vote_record)
+            }
+            _ => self.0.push(vote_record.to_vec()),
         }
     }
 
     pub fn into_batches(self) -> Vec<Batch> {
-        let batch = |records: Vec<u8>| Batch { common: records.into(), ..Batch::default() };
+        let batch = |records: Vec<u8>| Batch { broadcast: records.into(), ..Batch::default() };
         self.0.into_iter().map(batch).collect()
     }
 }

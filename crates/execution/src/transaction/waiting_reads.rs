@@ -18,7 +18,7 @@ pub(crate) struct WaitingReads {
 
 struct Queue {
     /// The slot of the command that held the lock when the queue was last looked at.
-    held_at: Slot,
+    locked_at: Slot,
     reads: Vec<WaitingRead>,
     bytes: usize,
 }
@@ -37,14 +37,14 @@ impl WaitingReads {
     }
 
     /// Returns false if the query's tenant has used up its share of the room.
-    pub fn push(&mut self, query: &Query<'_>, watermark: Slot, held_at: Slot) -> bool {
+    pub fn push(&mut self, query: &Query<'_>, watermark: Slot, locked_at: Slot) -> bool {
         let Query { partition, principal, reply_to, bytes } = *query;
         let queue = self.queues.get(&(partition, principal));
         let (count, queue_bytes) = queue.map_or((0, 0), |it| (it.reads.len(), it.bytes));
         if count >= MAX_WAITING_READS || !self.shares.has_room(principal, queue_bytes) {
             return false;
         }
-        let empty = Queue { held_at, reads: Vec::new(), bytes: 0 };
+        let empty = Queue { locked_at, reads: Vec::new(), bytes: 0 };
         let queue = self.queues.entry((partition, principal)).or_insert(empty);
         let read = WaitingRead { watermark, partition, principal, reply_to, bytes: bytes.to_vec() };
         queue.bytes += read.size_bytes();
@@ -56,14 +56,14 @@ impl WaitingReads {
     /// Removes the reads whose partitions have now run everything up to their watermarks.
     pub fn take_ready(
         &mut self,
-        held_at: impl Fn(PartitionId) -> Option<Slot>,
+        locked_at: impl Fn(PartitionId) -> Option<Slot>,
     ) -> Vec<WaitingRead> {
         let mut ready = Vec::new();
         self.queues.retain(|&(partition, principal), queue| {
-            let held_at = held_at(partition).unwrap_or(Slot::MAX);
-            if held_at != queue.held_at {
-                queue.held_at = held_at;
-                for read in queue.reads.extract_if(.., |read| read.watermark < held_at) {
+            let locked_at = locked_at(partition).unwrap_or(Slot::MAX);
+            if locked_at != queue.locked_at {
+                queue.locked_at = locked_at;
+                for read in queue.reads.extract_if(.., |read| read.watermark < locked_at) {
                     queue.bytes -= read.size_bytes();
                     self.shares.remove(principal, read.size_bytes());
                     ready.push(read);

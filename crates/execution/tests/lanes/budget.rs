@@ -13,7 +13,7 @@ use gridlog_metadata::api::{Op, partition_of};
 use gridlog_protocol::wire::feed::{Question, Scope};
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::receipt::Channel;
-use gridlog_protocol::wire::value::{Common, Query, ReplyTo};
+use gridlog_protocol::wire::value::{Broadcast, Query, ReplyTo};
 use gridlog_protocol::*;
 
 use crate::harness::{Cluster, OWNER, Reply, Write, one, replies, two};
@@ -284,7 +284,7 @@ fn a_deep_path_costs_more_than_a_shallow_one_of_the_same_length() {
 fn feed_questions_are_charged_for_the_changes_that_they_scan() {
     let (mut cluster, scope) = (Cluster::<Filler>::new(1, 1), Scope::One(PartitionId(1)));
     let client = cluster.open();
-    cluster.add_common(Common::Watch(scope));
+    cluster.add_broadcast(Broadcast::Watch(scope));
     (1..=16_000)
         .for_each(|seq| _ = cluster.add(&Write { floor: seq, ..Write::new(client, seq, one(1)) }));
     cluster.tick(0);
@@ -335,7 +335,7 @@ fn repeating_a_write_fetches_its_long_result_only_within_the_budget() {
 fn a_partition_with_deferred_reads_is_not_handed_to_another_lane() {
     let mut rounds = Rounds::new();
     rounds.ask_for(NOISY, 1, 300 * KIB, 2);
-    let mut other = crate::harness::lanes(ShardId(0), 1, rounds.cluster.lanes[0].common());
+    let mut other = crate::harness::lanes(ShardId(0), 1, rounds.cluster.lanes[0].global());
     for is_free in [false, true] {
         rounds.run();
         assert_eq!(rounds.cluster.lanes[0].hand_over(PartitionId(1), &mut other[0]), is_free);

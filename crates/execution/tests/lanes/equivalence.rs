@@ -9,7 +9,7 @@ fn sharding_does_not_show<S: Service>() {
     for seed in 0..8 {
         let mut whole = Cluster::<S>::new(1, 1);
         play(&mut whole, seed, |_| {});
-        assert!(whole.digests().len() > 5 && whole.marks.len() > 5);
+        assert!(whole.digests().len() > 5 && whole.state_hashes.len() > 5);
         assert!(whole.replies.values().any(|r| *r == Reply::Refused(Refusal::SessionExpired)));
         let last = whole.replies.last_key_value().unwrap().0;
         assert_eq!(whole.replies.len() as u64, last.0, "every request is answered");
@@ -20,7 +20,7 @@ fn sharding_does_not_show<S: Service>() {
             let case = format!("seed {seed}, {shards} shards of {lanes} lanes");
             assert!(split.replies == whole.replies, "answers differ: {case}");
             assert_eq!(split.digests(), whole.digests(), "{case}");
-            assert_eq!(split.marks, whole.marks, "{case}");
+            assert_eq!(split.state_hashes, whole.state_hashes, "{case}");
         }
     }
 }

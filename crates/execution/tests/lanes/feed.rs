@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use gridlog_execution::{Image, lane_of};
+use gridlog_execution::{Snapshot, lane_of};
 use gridlog_protocol::wire::feed::{self, Entry, LINGER, Miss, Question, Scope};
-use gridlog_protocol::wire::value::Common;
+use gridlog_protocol::wire::value::Broadcast;
 use gridlog_protocol::{ClientId, NodeId, PartitionId, Position, Route, ShardId, codec};
 
 use crate::harness::{Cluster, Reply, Write, lanes, one, two};
@@ -42,7 +42,7 @@ fn ask(cluster: &mut Cluster<Probe>, at: u16, scope: Scope, after: u64) -> Resul
 fn watched(shards: u16, lanes: usize, scope: Scope) -> (Cluster<Probe>, ClientId) {
     let mut cluster = Cluster::new(shards, lanes);
     let client = cluster.open();
-    cluster.add_common(Common::Watch(scope));
+    cluster.add_broadcast(Broadcast::Watch(scope));
     cluster.tick(0);
     (cluster, client)
 }
@@ -60,7 +60,7 @@ fn only_watched_partitions_record_and_only_from_then_on() {
     assert!(matches!(ask(&mut cluster, 1, FIRST, 0), Err(Miss::KeptAfter(Position(1), _))));
     assert_eq!(ask(&mut cluster, 1, FIRST, 4), Err(Miss::EndsAt(Position(3))));
     assert_eq!(ask(&mut cluster, 2, FIRST, 1), Err(Miss::NotRecording));
-    cluster.add_common(Common::Watch(Scope::All));
+    cluster.add_broadcast(Broadcast::Watch(Scope::All));
     cluster.tick(0);
     assert!(matches!(ask(&mut cluster, 1, Scope::All, 1), Err(Miss::KeptAfter(Position(3), _))));
 }
@@ -77,7 +77,7 @@ fn a_command_that_is_logged_twice_is_one_change() {
 }
 
 #[test]
-fn a_page_stops_short_of_a_command_that_is_held() {
+fn a_page_stops_short_of_a_command_in_the_lock_queue() {
     let (mut cluster, client) = watched(2, 1, Scope::All);
     for (seq, route) in [(1, one(1)), (2, two(1, 2)), (3, one(1)), (4, one(3))] {
         write(&mut cluster, client, seq, route);
@@ -92,13 +92,13 @@ fn a_page_stops_short_of_a_command_that_is_held() {
 }
 
 #[test]
-fn changes_go_with_the_image() {
+fn changes_go_with_the_snapshot() {
     let (mut cluster, client) = watched(1, 1, FIRST);
     (1..=500).for_each(|seq| write(&mut cluster, client, seq, one(1)));
     let mut bytes = Vec::new();
-    cluster.lanes[0].image(PartitionId(1)).unwrap().write_to(&mut bytes).unwrap();
-    cluster.lanes = lanes(ShardId(0), 1, cluster.lanes[0].common());
-    cluster.lanes[0].install(Image::read_from(&mut &bytes[..]).unwrap());
+    cluster.lanes[0].snapshot(PartitionId(1)).unwrap().write_to(&mut bytes).unwrap();
+    cluster.lanes = lanes(ShardId(0), 1, cluster.lanes[0].global());
+    cluster.lanes[0].install(Snapshot::read_from(&mut &bytes[..]).unwrap());
     assert_eq!(ask(&mut cluster, 1, FIRST, 300).unwrap().changes, Vec::from_iter(301..=501));
 }
 
@@ -141,14 +141,14 @@ fn recording_ends_when_nobody_has_asked_for_long_enough() {
     write(&mut cluster, client, 1, one(1));
     let linger_ms = LINGER.as_millis() as u64;
     cluster.tick(linger_ms);
-    cluster.add_common(Common::Watch(FIRST));
+    cluster.add_broadcast(Broadcast::Watch(FIRST));
     cluster.tick(0);
     cluster.tick(linger_ms);
     assert_eq!(ask(&mut cluster, 1, FIRST, 1).unwrap().changes, [2]);
     cluster.tick(500);
     assert_eq!(ask(&mut cluster, 1, FIRST, 1), Err(Miss::NotRecording));
     assert_eq!(cluster.lanes[0].size_bytes(), 0);
-    cluster.add_common(Common::Watch(FIRST));
+    cluster.add_broadcast(Broadcast::Watch(FIRST));
     cluster.tick(0);
     assert!(matches!(ask(&mut cluster, 1, FIRST, 1), Err(Miss::KeptAfter(Position(2), _))));
 }

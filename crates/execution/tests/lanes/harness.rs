@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use gridlog_execution::budget::{Budget, Deferred};
-use gridlog_execution::{CommonState, Lane, LaneConfig, Output};
+use gridlog_execution::{GlobalState, Lane, LaneConfig, Output};
 use gridlog_protocol::wire::frontend::{Refusal, Response};
 use gridlog_protocol::wire::value::*;
 use gridlog_protocol::*;
@@ -35,13 +35,13 @@ pub struct Cluster<S> {
     pub lanes: Vec<Lane<S>>,
     pub log: Vec<Value>,
     /// Halves that the lanes have submitted, and that the test has yet to log.
-    pub halves: Vec<Vec<u8>>,
+    pub votes: Vec<Vec<u8>>,
     pub replies: BTreeMap<Tag, Reply>,
     /// The sum of every lane's state digest at each mark.
-    pub marks: BTreeMap<Slot, u64>,
+    pub state_hashes: BTreeMap<Slot, u64>,
     /// The records for the next slot.
     pub batch: Batch,
-    slices: BTreeMap<ShardId, Vec<u8>>,
+    by_shard: BTreeMap<ShardId, Vec<u8>>,
     clock_ms: u64,
     last_tag: Tag,
 }
@@ -72,10 +72,10 @@ pub fn replica_of(shard: ShardId) -> NodeId {
     NodeId(shard.0.into())
 }
 
-pub fn lanes<S: StateMachine>(shard: ShardId, count: usize, common: &CommonState) -> Vec<Lane<S>> {
+pub fn lanes<S: StateMachine>(shard: ShardId, count: usize, global: &GlobalState) -> Vec<Lane<S>> {
     let me = replica_of(shard);
     let config = |index| LaneConfig { me, shard, index, count };
-    (0..count).map(|index| Lane::new(config(index), common.clone())).collect()
+    (0..count).map(|index| Lane::new(config(index), global.clone())).collect()
 }
 
 pub fn stamp(round: u64, clock_ms: Option<u64>) -> Stamp {
@@ -100,16 +100,16 @@ impl Write {
 impl<S: StateMachine> Cluster<S> {
     pub fn new(shards: u16, lanes_each: usize) -> Self {
         let membership = membership(shards);
-        let genesis = CommonState::genesis(&membership);
+        let genesis = GlobalState::genesis(&membership);
         Cluster {
             lanes: (0..shards).flat_map(|s| lanes(ShardId(s), lanes_each, &genesis)).collect(),
             membership,
             log: Vec::new(),
-            halves: Vec::new(),
+            votes: Vec::new(),
             replies: BTreeMap::new(),
-            marks: BTreeMap::new(),
+            state_hashes: BTreeMap::new(),
             batch: Batch::default(),
-            slices: BTreeMap::new(),
+            by_shard: BTreeMap::new(),
             clock_ms: 0,
             last_tag: Tag(0),
         }
@@ -127,7 +127,7 @@ impl<S: StateMachine> Cluster<S> {
     }
 
     pub fn add_open_as(&mut self, principal: Principal) -> Tag {
-        self.add_request(|reply_to, responder| Common::OpenSession {
+        self.add_request(|reply_to, responder| Broadcast::OpenSession {
             reply_to,
             responder,
             principal,
@@ -135,7 +135,7 @@ impl<S: StateMachine> Cluster<S> {
     }
 
     pub fn add_close(&mut self, principal: Principal, client: ClientId) -> Tag {
-        self.add_request(|reply_to, responder| Common::CloseSession {
+        self.add_request(|reply_to, responder| Broadcast::CloseSession {
             reply_to,
             responder,
             principal,
@@ -144,9 +144,9 @@ impl<S: StateMachine> Cluster<S> {
     }
 
     /// Adds a common record that is answered.
-    pub fn add_request(&mut self, make: impl FnOnce(ReplyTo, NodeId) -> Common<'static>) -> Tag {
+    pub fn add_request(&mut self, make: impl FnOnce(ReplyTo, NodeId) -> Broadcast<'static>) -> Tag {
         let reply_to = self.reply_to();
-        self.add_common(make(reply_to, NodeId(0)));
+        self.add_broadcast(make(reply_to, NodeId(0)));
         reply_to.tag
     }
 
@@ -159,19 +159,19 @@ impl<S: StateMachine> Cluster<S> {
     }
 
     pub fn add_renew(&mut self, client: ClientId, floor: u64) {
-        self.add_common(Common::Renew { principal: OWNER, client, floor: Seq(floor) });
+        self.add_broadcast(Broadcast::Renew { principal: OWNER, client, floor: Seq(floor) });
     }
 
-    pub fn add_common(&mut self, record: Common<'_>) {
+    pub fn add_broadcast(&mut self, record: Broadcast<'_>) {
         self.batch.width += record.width();
-        self.batch.common_width += record.width();
-        self.add_common_bytes(&codec::encode(&record));
+        self.batch.broadcast_width += record.width();
+        self.add_broadcast_bytes(&codec::encode(&record));
     }
 
-    pub fn add_common_bytes(&mut self, bytes: &[u8]) {
-        let mut common = Vec::from(std::mem::take(&mut self.batch.common));
-        common.extend_from_slice(bytes);
-        self.batch.common = common.into();
+    pub fn add_broadcast_bytes(&mut self, bytes: &[u8]) {
+        let mut global = Vec::from(std::mem::take(&mut self.batch.broadcast));
+        global.extend_from_slice(bytes);
+        self.batch.broadcast = global.into();
     }
 
     pub fn add(&mut self, write: &Write) -> Tag {
@@ -182,13 +182,20 @@ impl<S: StateMachine> Cluster<S> {
         let shard = self.membership.placement.shard_of(partition);
         if let Route::Two(_, second) = route {
             let (partitions, responder) = ([partition, second], replica_of(shard));
-            self.add_common(Common::Spanning { partitions, responder, command });
+            self.add_broadcast(Broadcast::Transaction { partitions, responder, command });
         } else if self.membership.placement.is_moving(partition) {
-            self.add_common(Common::Moving { partition, responder: replica_of(shard), command });
+            self.add_broadcast(Broadcast::Moving {
+                partition,
+                responder: replica_of(shard),
+                command,
+            });
         } else {
-            let placed =
-                Placed { partition, offset: self.batch.width - self.batch.common_width, command };
-            codec::append(&placed, self.slices.entry(shard).or_default());
+            let placed = Placed {
+                partition,
+                offset: self.batch.width - self.batch.broadcast_width,
+                command,
+            };
+            codec::append(&placed, self.by_shard.entry(shard).or_default());
             self.batch.width += 1;
         }
         reply_to.tag
@@ -205,8 +212,8 @@ impl<S: StateMachine> Cluster<S> {
     pub fn tick(&mut self, ms: u64) {
         self.clock_ms += ms;
         let mut batch = std::mem::take(&mut self.batch);
-        for (shard, commands) in std::mem::take(&mut self.slices) {
-            batch.slices.push(Slice {
+        for (shard, commands) in std::mem::take(&mut self.by_shard) {
+            batch.by_shard.push(ShardRecords {
                 shard,
                 responder: replica_of(shard),
                 commands: commands.into(),
@@ -229,9 +236,9 @@ impl<S: StateMachine> Cluster<S> {
 
     /// Logs halves until there are no more.
     pub fn settle(&mut self) {
-        while !self.halves.is_empty() {
-            for half in std::mem::take(&mut self.halves) {
-                self.add_common_bytes(&half);
+        while !self.votes.is_empty() {
+            for vote_record in std::mem::take(&mut self.votes) {
+                self.add_broadcast_bytes(&vote_record);
             }
             self.tick(0);
         }
@@ -305,13 +312,13 @@ impl<S: StateMachine> Cluster<S> {
         for (tag, reply) in replies(&mut out) {
             assert_eq!(self.replies.insert(tag, reply), None, "{tag} was answered twice");
         }
-        for mark in out.take_marks() {
-            let sum = self.marks.entry(mark.slot).or_default();
-            *sum = sum.wrapping_add(mark.state);
+        for state_hash in out.take_state_hashes() {
+            let sum = self.state_hashes.entry(state_hash.slot).or_default();
+            *sum = sum.wrapping_add(state_hash.state);
         }
         // Sorted, so that the log is the same whichever lanes they came from.
-        self.halves.extend(records(out.take_halves()));
-        self.halves.sort();
+        self.votes.extend(records(out.take_votes()));
+        self.votes.sort();
     }
 }
 
@@ -337,6 +344,6 @@ pub fn replies(out: &mut Output) -> Vec<(Tag, Reply)> {
 
 /// The common records of `batches`, each encoded by itself.
 pub fn records(batches: Vec<Batch>) -> Vec<Vec<u8>> {
-    let each = batches.iter().flat_map(|batch| codec::decode_each::<Common>(&batch.common));
+    let each = batches.iter().flat_map(|batch| codec::decode_each::<Broadcast>(&batch.broadcast));
     each.map(|record| codec::encode(&record.unwrap())).collect()
 }

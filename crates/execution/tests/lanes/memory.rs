@@ -2,9 +2,9 @@
 
 use std::io;
 
-use gridlog_execution::{Image, Lane, MAX_KEPT_RESULT_BYTES};
+use gridlog_execution::{Lane, MAX_KEPT_RESULT_BYTES, Snapshot};
 use gridlog_protocol::wire::frontend::{NO_FLOOR, REMEMBERED_WRITES, Refusal};
-use gridlog_protocol::wire::value::Common;
+use gridlog_protocol::wire::value::Broadcast;
 use gridlog_protocol::{Moment, PartitionId, Principal, Seq, ShardId, StateMachine, client_memory};
 
 use crate::harness::{Cluster, OWNER, Reply, SESSION_TTL_MS, Write, lanes, one, two};
@@ -33,15 +33,15 @@ fn every_stored_result_counts_in_the_state_size_before_and_after_a_restart() {
     assert!(size(&cluster) >= 10_000 * RESULT_BYTES, "{}", size(&cluster));
 
     let mut saved = Vec::new();
-    cluster.lanes[0].image(PartitionId(1)).unwrap().write_to(&mut saved).unwrap();
-    cluster.lanes = lanes(ShardId(0), 1, cluster.lanes[0].common());
-    cluster.lanes[0].install(Image::read_from(&mut &saved[..]).unwrap());
+    cluster.lanes[0].snapshot(PartitionId(1)).unwrap().write_to(&mut saved).unwrap();
+    cluster.lanes = lanes(ShardId(0), 1, cluster.lanes[0].global());
+    cluster.lanes[0].install(Snapshot::read_from(&mut &saved[..]).unwrap());
     assert!(size(&cluster) >= 10_000 * RESULT_BYTES, "{}", size(&cluster));
     assert!(charge(&cluster, OWNER) >= 10_000 * RESULT_BYTES);
 }
 
 #[test]
-fn a_dead_sessions_results_are_freed_while_the_partition_holds_anothers_command() {
+fn a_dead_sessions_results_are_freed_while_anothers_command_is_queued() {
     let mut cluster = Cluster::<Probe>::new(1, 1);
     let (dead, renamer) = (cluster.open(), cluster.open());
     for seq in 2..=10_001 {
@@ -88,7 +88,12 @@ fn a_session_that_sends_only_reserved_writes_stores_one_result_at_a_time() {
     let client = cluster.open();
     let mut write_reserved = |seq, at| {
         let partition = PartitionId(at);
-        cluster.add_common(Common::Reserve { principal: OWNER, client, seq: Seq(seq), partition });
+        cluster.add_broadcast(Broadcast::Reserve {
+            principal: OWNER,
+            client,
+            seq: Seq(seq),
+            partition,
+        });
         let tag = cluster.write(&Write { floor: seq, ..Write::new(client, seq, one(at)) });
         cluster.refusal(tag)
     };
@@ -105,7 +110,7 @@ fn a_session_that_sends_only_reserved_writes_stores_one_result_at_a_time() {
 fn a_reserved_write_for_two_partitions_runs_on_both() {
     let mut cluster = Cluster::<Probe>::new(2, 2);
     let (client, seq, partition) = (cluster.open(), Seq(1), PartitionId(1));
-    cluster.add_common(Common::Reserve { principal: OWNER, client, seq, partition });
+    cluster.add_broadcast(Broadcast::Reserve { principal: OWNER, client, seq, partition });
     cluster.write(&Write { floor: 1, ..Write::new(client, 1, two(1, 2)) });
     cluster.settle();
     assert_eq!([cluster.runs(1), cluster.runs(2)], [1, 1]);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gridlog_execution::{Allowance, Image, lane_of};
+use gridlog_execution::{MemoryBudget, Snapshot, lane_of};
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::value::{Body, Value};
 use gridlog_protocol::{ClientId, PartitionId, Placement, ShardId};
@@ -35,25 +35,25 @@ fn finish(cluster: &mut Cluster<Probe>) {
     place(cluster, placement);
 }
 
-fn image(cluster: &Cluster<Probe>) -> Image<Probe> {
-    cluster.lanes[1].image(MOVING).unwrap()
+fn snapshot(cluster: &Cluster<Probe>) -> Snapshot<Probe> {
+    cluster.lanes[1].snapshot(MOVING).unwrap()
 }
 
-fn admit(cluster: &mut Cluster<Probe>, image: Image<Probe>) {
+fn admit(cluster: &mut Cluster<Probe>, snapshot: Snapshot<Probe>) {
     let lane = &mut cluster.lanes[0];
-    assert!(lane.can_admit(image.slot(), image.slot()));
-    let awaited = lane.awaited().unwrap().0.clone();
-    lane.admit(image);
-    lane.admit_rest(&awaited);
+    assert!(lane.can_admit(snapshot.slot(), snapshot.slot()));
+    let pending = lane.pending().unwrap().0.clone();
+    lane.admit(snapshot);
+    lane.admit_rest(&pending);
 }
 
 #[test]
 fn writes_before_during_and_after_the_copy_run_once_however_they_are_retried() {
     let (mut cluster, client) = begun();
     cluster.write(&Write::new(client, 2, one(1)));
-    let image = image(&cluster);
+    let snapshot = snapshot(&cluster);
     cluster.write(&Write::new(client, 3, one(1)));
-    admit(&mut cluster, image);
+    admit(&mut cluster, snapshot);
     cluster.write(&Write::new(client, 4, one(1)));
     let digests = cluster.digests();
     assert_eq!(cluster.lanes[0].digest(), 0, "a follower's mark leaves the partition out");
@@ -74,48 +74,48 @@ fn a_write_that_only_the_old_shard_was_sent_does_not_run() {
 }
 
 #[test]
-fn a_command_that_is_held_as_the_move_ends_concludes_on_the_new_shard() {
+fn a_command_that_is_queued_as_the_move_ends_commits_on_the_new_shard() {
     let (mut cluster, client) = begun();
-    let image = image(&cluster);
-    let spanning = Write::new(client, 2, two(1, 3));
-    let first = cluster.write(&spanning);
-    admit(&mut cluster, image);
-    cluster.halves.clear();
+    let snapshot = snapshot(&cluster);
+    let transaction = Write::new(client, 2, two(1, 3));
+    let first = cluster.write(&transaction);
+    admit(&mut cluster, snapshot);
+    cluster.votes.clear();
     finish(&mut cluster);
     assert_eq!(cluster.refusal(first), Some(Refusal::Again));
 
-    let unconfirmed = cluster.lanes.iter().flat_map(|lane| lane.unconfirmed_halves()).collect();
-    cluster.halves = crate::harness::records(unconfirmed);
-    let retry = cluster.write(&spanning);
+    let unconfirmed = cluster.lanes.iter().flat_map(|lane| lane.unconfirmed_votes()).collect();
+    cluster.votes = crate::harness::records(unconfirmed);
+    let retry = cluster.write(&transaction);
     cluster.settle();
     assert_eq!((cluster.seen(retry).runs, cluster.runs(1), cluster.runs(3)), (2, 2, 1));
 }
 
 #[test]
-fn a_replica_that_the_move_left_behind_neither_answers_nor_marks_until_it_has_the_partition() {
+fn a_replica_that_the_move_left_behind_neither_answers_nor_hashes_until_it_has_the_partition() {
     let (mut cluster, client) = begun();
-    let image = image(&cluster);
+    let snapshot = snapshot(&cluster);
     finish(&mut cluster);
     let requests = [cluster.write(&Write::new(client, 2, one(1))), cluster.read(1)];
     assert_eq!(requests.map(|tag| cluster.refusal(tag)), [Some(Refusal::Again); 2]);
     cluster.write(&Write::new(client, 3, one(2)));
     cluster.tick(1000);
-    assert_eq!(cluster.marks[&cluster.slot()], 0, "only the empty shard may take a mark");
+    assert_eq!(cluster.state_hashes[&cluster.slot()], 0, "only the empty shard may take a mark");
 
-    admit(&mut cluster, image);
+    admit(&mut cluster, snapshot);
     assert_eq!(cluster.runs(1), 2);
 }
 
 #[test]
-fn a_backlog_that_outgrows_its_limit_calls_for_a_later_image() {
+fn a_backlog_that_outgrows_its_limit_calls_for_a_later_snapshot() {
     let (mut cluster, client) = begun();
-    let follower = cluster.lanes.remove(0).with_backlog_limit(Allowance::new(0));
+    let follower = cluster.lanes.remove(0).with_backlog_limit(MemoryBudget::new(0));
     cluster.lanes.insert(0, follower);
-    let early = image(&cluster).slot();
+    let early = snapshot(&cluster).slot();
     cluster.write(&Write::new(client, 2, one(1)));
     assert!(!cluster.lanes[0].can_admit(early, early));
 
-    let later = image(&cluster);
+    let later = snapshot(&cluster);
     admit(&mut cluster, later);
     finish(&mut cluster);
     assert_eq!(cluster.runs(1), 2);
@@ -125,9 +125,9 @@ fn a_backlog_that_outgrows_its_limit_calls_for_a_later_image() {
 fn the_backlogs_of_all_lanes_share_one_limit_and_any_one_may_take_most_of_it() {
     const LIMIT_BYTES: u64 = 1000;
     let mut cluster = Cluster::<Probe>::new(2, 2);
-    let allowance = Allowance::new(LIMIT_BYTES as usize);
+    let budget = MemoryBudget::new(LIMIT_BYTES as usize);
     let lanes = std::mem::take(&mut cluster.lanes).into_iter();
-    cluster.lanes = lanes.map(|lane| lane.with_backlog_limit(allowance.share())).collect();
+    cluster.lanes = lanes.map(|lane| lane.with_backlog_limit(budget.share())).collect();
     let client = cluster.open();
     let of_lane = |lane| (1..).step_by(2).find(|&id| lane_of(PartitionId(id), 2) == lane).unwrap();
     let (moving, mut placement) = ([0, 1].map(of_lane), cluster.membership.placement.clone());

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use gridlog_protocol::{Moment, PartitionId, Side, StateMachine, codec};
+use gridlog_protocol::{Moment, Participant, PartitionId, StateMachine, codec};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone)]
@@ -32,7 +32,14 @@ impl StateMachine for Probe {
         codec::append(&Seen { runs: self.runs, log_ms: at.log_ms, at: Some(at) }, result);
     }
 
-    fn conclude(&mut self, at: Moment, _: Side, _: &[u8], _: [&[u8]; 2], result: &mut Vec<u8>) {
+    fn commit(
+        &mut self,
+        at: Moment,
+        _: Participant,
+        _: &[u8],
+        _: [&[u8]; 2],
+        result: &mut Vec<u8>,
+    ) {
         self.apply(at, &[], result);
     }
 

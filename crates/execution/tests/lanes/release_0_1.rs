@@ -3,7 +3,7 @@
 use gridlog_execution::MAX_KEPT_RESULT_BYTES;
 use gridlog_execution::release_0_1::{self, MAX_SESSIONS};
 use gridlog_protocol::wire::frontend::Refusal;
-use gridlog_protocol::wire::value::Common;
+use gridlog_protocol::wire::value::Broadcast;
 use gridlog_protocol::{ClientId, ShardId};
 
 use crate::harness::{Cluster, Reply, SESSION_TTL_MS, Write, lanes, one, two};
@@ -30,7 +30,8 @@ fn results_are_not_limited_by_their_bytes() {
 fn bulk_commands_are_never_held_back() {
     let mut cluster = old_cluster();
     let client = cluster.open();
-    cluster.add_common(Common::MemoryInRelease01 { shard: ShardId(0), may_grow: true });
+    cluster
+        .add_broadcast(Broadcast::MemoryInRelease01 { shard: ShardId(0), has_free_memory: true });
     for seq in 1..100 {
         let bytes = vec![0; 256 << 10];
         let tag = cluster.write(&Write { floor: seq, bytes, ..Write::new(client, seq, one(1)) });
@@ -55,7 +56,7 @@ fn a_session_that_the_full_table_refused_takes_no_later_ones_place() {
 #[test]
 fn commands_that_the_ttl_refuses_are_counted_and_others_are_not() {
     let mut cluster = old_cluster();
-    let late = |cluster: &Cluster<Echo>| release_0_1::late_commands(cluster.lanes[0].common());
+    let late = |cluster: &Cluster<Echo>| release_0_1::late_commands(cluster.lanes[0].global());
     let client = cluster.open();
     cluster.write(&Write::new(client, 1, one(1)));
     let never_opened = cluster.write(&Write::new(ClientId(999), 1, one(1)));

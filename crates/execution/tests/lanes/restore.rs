@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use gridlog_execution::{CommonState, Image, Lane, Output, lane_of};
+use gridlog_execution::{GlobalState, Lane, Output, Snapshot, lane_of};
 use gridlog_protocol::{PartitionId, ShardId, Slot, StateMachine, codec};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -14,40 +14,44 @@ use crate::workload::{SLOTS, Service, play};
 /// What a replica of one shard has on disk.
 #[derive(Default)]
 struct Disk {
-    common: Vec<u8>,
-    images: BTreeMap<PartitionId, Vec<u8>>,
+    global: Vec<u8>,
+    snapshots: BTreeMap<PartitionId, Vec<u8>>,
 }
 
 impl Disk {
-    fn save_images<S: StateMachine>(&mut self, lanes: &[Lane<S>], mut pick: impl FnMut() -> bool) {
+    fn save_snapshots<S: StateMachine>(
+        &mut self,
+        lanes: &[Lane<S>],
+        mut pick: impl FnMut() -> bool,
+    ) {
         let since =
-            codec::decode(&self.common).map_or(Slot(0), |common: CommonState| common.slot());
+            codec::decode(&self.global).map_or(Slot(0), |global: GlobalState| global.slot());
         for lane in lanes {
             for id in lane.changed_since(since).into_iter().filter(|_| pick()) {
                 let mut bytes = Vec::new();
-                lane.image(id).unwrap().write_to(&mut bytes).unwrap();
-                self.images.insert(id, bytes);
+                lane.snapshot(id).unwrap().write_to(&mut bytes).unwrap();
+                self.snapshots.insert(id, bytes);
             }
         }
     }
 
     fn save<S: StateMachine>(&mut self, lanes: &[Lane<S>]) {
-        self.save_images(lanes, || true);
-        self.common = codec::encode(lanes[0].common());
+        self.save_snapshots(lanes, || true);
+        self.global = codec::encode(lanes[0].global());
     }
 
     fn load<S: StateMachine>(&self, count: usize) -> Vec<Lane<S>> {
-        let mut lanes = lanes(ShardId(0), count, &codec::decode(&self.common).unwrap());
-        for (&id, bytes) in &self.images {
+        let mut lanes = lanes(ShardId(0), count, &codec::decode(&self.global).unwrap());
+        for (&id, bytes) in &self.snapshots {
             let mut rest = bytes.as_slice();
-            lanes[lane_of(id, count)].install(Image::read_from(&mut rest).unwrap());
+            lanes[lane_of(id, count)].install(Snapshot::read_from(&mut rest).unwrap());
             assert!(rest.is_empty());
         }
         lanes
     }
 }
 
-fn staggered_images_restore_exactly<S: Service>() {
+fn staggered_snapshots_restore_exactly<S: Service>() {
     for seed in 0..24 {
         let mut rng = StdRng::seed_from_u64(seed);
         let (mut cluster, mut disk) = (Cluster::<S>::new(1, 2), Disk::default());
@@ -58,20 +62,21 @@ fn staggered_images_restore_exactly<S: Service>() {
             if turn == last_whole / 2 || turn == last_whole {
                 disk.save(&cluster.lanes);
             } else if (last_whole..last_whole + 100).contains(&turn) {
-                disk.save_images(&cluster.lanes, || rng.random_bool(0.01));
+                disk.save_snapshots(&cluster.lanes, || rng.random_bool(0.01));
             }
         });
 
         let (mut restored, mut out) = (disk.load::<S>(3), Output::default());
-        for slot in restored[0].common().slot().0 + 1..=cluster.slot().0 {
+        for slot in restored[0].global().slot().0 + 1..=cluster.slot().0 {
             let value = &cluster.log[slot as usize - 1];
             restored
                 .iter_mut()
                 .for_each(|lane| lane.apply(&[(Slot(slot), value.clone())], &mut out));
-            let parts: Vec<u64> = out.take_marks().iter().map(|mark| mark.state).collect();
+            let parts: Vec<u64> =
+                out.take_state_hashes().iter().map(|state_hash| state_hash.state).collect();
             if parts.len() == restored.len() {
                 let sum = parts.into_iter().fold(0, u64::wrapping_add);
-                assert_eq!(sum, cluster.marks[&Slot(slot)], "seed {seed}");
+                assert_eq!(sum, cluster.state_hashes[&Slot(slot)], "seed {seed}");
             }
         }
 
@@ -82,43 +87,43 @@ fn staggered_images_restore_exactly<S: Service>() {
         }
         let digests: BTreeMap<_, _> = restored.iter().flat_map(Lane::digests).collect();
         assert_eq!(digests, cluster.digests(), "seed {seed}");
-        assert_eq!(restored[0].common(), cluster.lanes[1].common());
-        assert!(restored.iter().all(|lane| lane.unconfirmed_halves().is_empty()));
+        assert_eq!(restored[0].global(), cluster.lanes[1].global());
+        assert!(restored.iter().all(|lane| lane.unconfirmed_votes().is_empty()));
     }
 }
 
 #[test]
-fn keys_restored_from_staggered_images_match_an_uninterrupted_run() {
-    staggered_images_restore_exactly::<gridlog_kv::Store>();
+fn keys_restored_from_staggered_snapshots_match_an_uninterrupted_run() {
+    staggered_snapshots_restore_exactly::<gridlog_kv::Store>();
 }
 
 #[test]
-fn volumes_restored_from_staggered_images_match_an_uninterrupted_run() {
-    staggered_images_restore_exactly::<gridlog_metadata::Namespace>();
+fn volumes_restored_from_staggered_snapshots_match_an_uninterrupted_run() {
+    staggered_snapshots_restore_exactly::<gridlog_metadata::Namespace>();
 }
 
 #[test]
-fn halves_that_were_never_logged_are_offered_again_after_a_restore() {
+fn votes_that_were_never_logged_are_offered_again_after_a_restore() {
     let (mut cluster, mut disk) = (Cluster::<Probe>::new(1, 1), Disk::default());
     let client = cluster.open();
     let tag = cluster.write(&Write::new(client, 1, two(1, 2)));
-    cluster.halves.clear();
+    cluster.votes.clear();
     disk.save(&cluster.lanes);
 
     cluster.lanes = disk.load(2);
-    cluster.halves = cluster.lanes.iter().flat_map(|l| records(l.unconfirmed_halves())).collect();
+    cluster.votes = cluster.lanes.iter().flat_map(|l| records(l.unconfirmed_votes())).collect();
     cluster.settle();
     assert_eq!((cluster.seen(tag).runs, cluster.runs(2)), (1, 1));
 }
 
 #[test]
-fn a_read_of_an_image_that_is_ahead_has_the_images_time() {
+fn a_read_of_a_snapshot_that_is_ahead_has_the_snapshots_time() {
     let (mut cluster, mut disk) = (Cluster::<Probe>::new(1, 1), Disk::default());
     let client = cluster.open();
     disk.save(&cluster.lanes);
     cluster.add(&Write::new(client, 1, one(1)));
     cluster.tick(700);
-    disk.save_images(&cluster.lanes, || true);
+    disk.save_snapshots(&cluster.lanes, || true);
 
     cluster.lanes = disk.load(1);
     let tag = cluster.read_at(Slot(1), PartitionId(1), &[]);
@@ -126,27 +131,27 @@ fn a_read_of_an_image_that_is_ahead_has_the_images_time() {
 }
 
 #[test]
-fn a_replay_answers_nobody_but_keeps_its_halves() {
+fn a_replay_answers_nobody_but_keeps_its_votes() {
     let mut cluster = Cluster::<Probe>::new(1, 1);
-    let mut lane = lanes::<Probe>(ShardId(0), 1, cluster.lanes[0].common()).remove(0);
+    let mut lane = lanes::<Probe>(ShardId(0), 1, cluster.lanes[0].global()).remove(0);
     let client = cluster.open();
     cluster.write(&Write::new(client, 1, one(1)));
     cluster.write(&Write::new(client, 2, two(1, 2)));
 
     let mut out = Output::default();
     lane.replay(&(1..).map(Slot).zip(cluster.log.clone()).collect::<Vec<_>>(), &mut out);
-    assert!(out.take_replies().is_empty() && out.take_halves().is_empty());
-    assert_eq!(records(lane.unconfirmed_halves()), cluster.halves);
+    assert!(out.take_replies().is_empty() && out.take_votes().is_empty());
+    assert_eq!(records(lane.unconfirmed_votes()), cluster.votes);
 }
 
 #[test]
-fn a_truncated_image_is_an_error() {
+fn a_truncated_snapshot_is_an_error() {
     let (mut cluster, mut disk) = (Cluster::<gridlog_kv::Store>::new(1, 1), Disk::default());
     play(&mut cluster, 0, |_| {});
     disk.save(&cluster.lanes);
-    for image in disk.images.values() {
-        for length in 0..image.len() {
-            assert!(Image::<gridlog_kv::Store>::read_from(&mut &image[..length]).is_err());
+    for snapshot in disk.snapshots.values() {
+        for length in 0..snapshot.len() {
+            assert!(Snapshot::<gridlog_kv::Store>::read_from(&mut &snapshot[..length]).is_err());
         }
     }
 }

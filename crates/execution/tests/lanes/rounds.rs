@@ -1,6 +1,6 @@
 //! However slots and reads are cut into rounds, the answers are the same.
 
-use gridlog_execution::{CommonState, Output};
+use gridlog_execution::{GlobalState, Output};
 use gridlog_metadata::Namespace;
 use gridlog_protocol::wire::value::{Query, ReplyTo};
 use gridlog_protocol::{ConnId, NodeId, PartitionId, ShardId, Slot, StateMachine, Tag, codec};
@@ -13,7 +13,7 @@ use crate::workload::play;
 fn assert_rounds_do_not_show<S: StateMachine>(cluster: &Cluster<S>) {
     let log: Vec<_> = (1..).map(Slot).zip(cluster.log.clone()).collect();
     let answers = |length| {
-        let (genesis, mut out) = (CommonState::genesis(&cluster.membership), Output::default());
+        let (genesis, mut out) = (GlobalState::genesis(&cluster.membership), Output::default());
         let mut digests = Vec::new();
         for mut lane in lanes::<S>(ShardId(0), cluster.lanes.len(), &genesis) {
             log.chunks(length).for_each(|round| lane.apply(round, &mut out));
@@ -35,7 +35,7 @@ fn slots_may_be_given_many_at_a_time() {
 }
 
 #[test]
-fn a_slice_may_end_anywhere_in_a_group_that_is_fetched_together() {
+fn a_shards_records_may_end_anywhere_in_a_group_that_is_fetched_together() {
     let mut cluster = Cluster::<Probe>::new(1, 1);
     let (client, mut seqs) = (cluster.open(), 1..);
     for length in 0..140 {

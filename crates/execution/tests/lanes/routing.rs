@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use gridlog_execution::{CommonState, Lane, Output, lane_of};
+use gridlog_execution::{GlobalState, Lane, Output, lane_of};
 use gridlog_kv::Store;
 use gridlog_protocol::memory::{MemoryReport, Restriction};
 use gridlog_protocol::wire::frontend::Refusal;
-use gridlog_protocol::wire::value::{Body, Common, Value};
+use gridlog_protocol::wire::value::{Body, Broadcast, Value};
 use gridlog_protocol::{Epoch, Membership, NodeId, PartitionId, ShardId, Slot, codec};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -16,7 +16,7 @@ use crate::probe::Probe;
 use crate::workload::play;
 
 #[test]
-fn common_records_take_their_positions_before_the_slices() {
+fn broadcast_records_take_their_positions_before_the_shards_records() {
     let mut cluster = Cluster::<Probe>::new(3, 1);
     let client = cluster.open();
     let tags = [(1, one(1)), (2, two(4, 5)), (3, one(2))]
@@ -45,17 +45,17 @@ fn a_request_routed_by_an_old_placement_leaves_no_trace() {
 
     cluster.membership = next;
     let retry = cluster.write(&Write::new(client, 1, one(1)));
-    assert_eq!((cluster.seen(retry).runs, cluster.lanes[0].common().epoch()), (1, Epoch(1)));
+    assert_eq!((cluster.seen(retry).runs, cluster.lanes[0].global().epoch()), (1, Epoch(1)));
 }
 
 #[test]
 fn only_the_named_replica_answers() {
     let mut cluster = Cluster::<Probe>::new(1, 1);
-    let mut other = lanes::<Probe>(ShardId(0), 1, cluster.lanes[0].common()).remove(0);
+    let mut other = lanes::<Probe>(ShardId(0), 1, cluster.lanes[0].global()).remove(0);
     let client = cluster.open();
     cluster.write(&Write::new(client, 1, one(1)));
     let Body::Batches(batches) = &mut cluster.log[1].body else { unreachable!() };
-    batches[0].slices[0].responder = NodeId(50);
+    batches[0].by_shard[0].responder = NodeId(50);
 
     let mut out = Output::default();
     other.replay(&[(Slot(1), cluster.log[0].clone())], &mut out);
@@ -71,32 +71,32 @@ fn a_shard_that_is_short_of_memory_tells_only_its_own_commands() {
     let (shard, restriction) = (ShardId(1), Restriction::All);
     let replica = replica_of(shard);
     let report = MemoryReport { shard, replica, measured_ms: 0, limit_bytes: 0, restriction };
-    cluster.add_common(Common::Memory(&codec::encode(&report)));
+    cluster.add_broadcast(Broadcast::Memory(&codec::encode(&report)));
     let tags = [1, 2].map(|seq| cluster.write(&Write::new(client, seq, one(seq as u16))));
-    assert_eq!(tags.map(|tag| cluster.seen(tag).at.unwrap().may_grow), [false, true]);
+    assert_eq!(tags.map(|tag| cluster.seen(tag).at.unwrap().has_free_memory), [false, true]);
 }
 
 #[test]
 fn reading_a_partition_does_not_create_it() {
     let mut cluster = Cluster::<Probe>::new(1, 1);
     assert_eq!(cluster.runs(9), 0);
-    assert!(cluster.lanes[0].image(PartitionId(9)).is_none());
+    assert!(cluster.lanes[0].snapshot(PartitionId(9)).is_none());
 }
 
 #[test]
-fn the_log_digest_covers_a_shards_own_slices_and_no_others() {
+fn the_log_digest_covers_a_shards_own_records_and_no_others() {
     let mut cluster = Cluster::<Store>::new(2, 1);
     play(&mut cluster, 0, |_| {});
-    let digest_with = |slices_of| {
-        let genesis = CommonState::genesis(&cluster.membership);
+    let digest_with = |shard_records_of| {
+        let genesis = GlobalState::genesis(&cluster.membership);
         let mut lane = lanes::<Store>(ShardId(0), 1, &genesis).remove(0);
         for (slot, value) in (1..).zip(&cluster.log) {
-            lane.replay(&[(Slot(slot), value.for_shard(slices_of))], &mut Output::default());
+            lane.replay(&[(Slot(slot), value.for_shard(shard_records_of))], &mut Output::default());
         }
-        lane.common().log_digest()
+        lane.global().log_digest()
     };
-    assert_eq!(digest_with(ShardId(0)), cluster.lanes[0].common().log_digest());
-    assert_ne!(digest_with(ShardId(1)), cluster.lanes[0].common().log_digest());
+    assert_eq!(digest_with(ShardId(0)), cluster.lanes[0].global().log_digest());
+    assert_ne!(digest_with(ShardId(1)), cluster.lanes[0].global().log_digest());
 }
 
 #[test]
@@ -114,14 +114,14 @@ fn garbled_records_are_passed_over_alike_by_any_number_of_lanes() {
     play(&mut source, 0, |_| {});
     for seed in 0..50 {
         let rng = &mut StdRng::seed_from_u64(seed);
-        let genesis = CommonState::genesis(&source.membership);
+        let genesis = GlobalState::genesis(&source.membership);
         let mut replicas = [1, 3].map(|count| lanes::<Store>(ShardId(0), count, &genesis));
         for (slot, value) in (1..).zip(&source.log) {
             let value = if slot > 4 { garble(value, rng) } else { value.clone() };
             for lane in replicas.iter_mut().flatten() {
                 lane.apply(&[(Slot(slot), value.clone())], &mut Output::default());
                 lane.read(
-                    &[(Slot(slot), value.batches()[0].common.clone())],
+                    &[(Slot(slot), value.batches()[0].broadcast.clone())],
                     &mut Output::default(),
                 );
             }
@@ -135,10 +135,10 @@ fn garbled_records_are_passed_over_alike_by_any_number_of_lanes() {
 fn garble(value: &Value, rng: &mut StdRng) -> Value {
     let mut batch = value.batches()[0].clone();
     if rng.random_bool(0.05) {
-        (batch.width, batch.common_width) = (rng.random_range(0..9), rng.random_range(0..9));
+        (batch.width, batch.broadcast_width) = (rng.random_range(0..9), rng.random_range(0..9));
     }
-    let slices = batch.slices.iter_mut().map(|slice| &mut slice.commands);
-    for records in slices.chain([&mut batch.common]) {
+    let by_shard = batch.by_shard.iter_mut().map(|shard_records| &mut shard_records.commands);
+    for records in by_shard.chain([&mut batch.broadcast]) {
         let maybe_flip = |&byte: &u8| if rng.random_bool(0.005) { rng.random() } else { byte };
         *records = records.iter().map(maybe_flip).collect();
     }

@@ -2,7 +2,7 @@
 
 use gridlog_protocol::log_format::MAX_SESSIONS;
 use gridlog_protocol::wire::frontend::{PROVISIONAL_TTL_MS, Refusal};
-use gridlog_protocol::wire::value::{Common, Value};
+use gridlog_protocol::wire::value::{Broadcast, Value};
 use gridlog_protocol::{ClusterSettings, NodeId, Principal};
 
 use crate::harness::{Cluster, OWNER, SESSION_TTL_MS, Write, membership, one, two};
@@ -10,7 +10,7 @@ use crate::probe::Probe;
 
 fn with_capacity(sessions: u32) -> Cluster<Probe> {
     let mut cluster = Cluster::new(2, 2);
-    cluster.add_common(Common::SessionCapacity { replica: NodeId(1), sessions });
+    cluster.add_broadcast(Broadcast::SessionCapacity { replica: NodeId(1), sessions });
     cluster
 }
 
@@ -24,7 +24,7 @@ fn open_many(cluster: &mut Cluster<Probe>, tenant: Principal, count: u32) -> u32
 }
 
 fn session_count(cluster: &Cluster<Probe>) -> usize {
-    cluster.lanes[0].common().session_count()
+    cluster.lanes[0].global().session_count()
 }
 
 #[test]
@@ -86,14 +86,14 @@ fn no_number_of_tenants_overfills_the_table() {
 #[test]
 fn the_replica_with_the_least_memory_sets_the_capacity_until_it_is_removed() {
     let mut cluster = with_capacity(256);
-    cluster.add_common(Common::SessionCapacity { replica: NodeId(0), sessions: 1024 });
+    cluster.add_broadcast(Broadcast::SessionCapacity { replica: NodeId(0), sessions: 1024 });
     assert_eq!(open_many(&mut cluster, OWNER, 1000), 120);
 
     let mut next = cluster.membership.clone();
     let member = next.nodes.remove(&NodeId(1)).unwrap();
     next.nodes.insert(NodeId(2), member);
     cluster.apply(Value::reconfigure(next.into()));
-    cluster.add_common(Common::SessionCapacity { replica: NodeId(1), sessions: 256 });
+    cluster.add_broadcast(Broadcast::SessionCapacity { replica: NodeId(1), sessions: 256 });
     assert_eq!(open_many(&mut cluster, OWNER, 1000), 480 - 120);
 }
 
@@ -103,7 +103,7 @@ fn a_provisional_session_that_nobody_uses_ends_early() {
     let mut next = membership(1);
     next.settings = ClusterSettings::INITIAL;
     cluster.apply(Value::reconfigure(next.into()));
-    let open = |reply_to, responder| Common::OpenProvisionalSession {
+    let open = |reply_to, responder| Broadcast::OpenProvisionalSession {
         reply_to,
         responder,
         principal: OWNER,

@@ -1,8 +1,8 @@
 //! A command runs at most once.
 
-use gridlog_execution::{MAX_HELD_COMMANDS, MAX_KEPT_RESULTS};
+use gridlog_execution::{MAX_KEPT_RESULTS, MAX_LOCK_QUEUE_COMMANDS};
 use gridlog_protocol::wire::frontend::{REMEMBERED_WRITES, Refusal};
-use gridlog_protocol::wire::value::Common;
+use gridlog_protocol::wire::value::Broadcast;
 use gridlog_protocol::{ClientId, Principal, Seq};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -67,8 +67,8 @@ fn sweeping_keeps_a_floor_that_only_the_partition_knows() {
     cluster.write(&Write::new(client, 1, one(1)));
     // This raises the floor of partition 1 and leaves no result, for partition 2 is full.
     cluster.write(&Write::new(client, 2, two(2, 3)));
-    cluster.halves.clear();
-    for _ in 0..MAX_HELD_COMMANDS {
+    cluster.votes.clear();
+    for _ in 0..MAX_LOCK_QUEUE_COMMANDS {
         cluster.add(&Write::new(client, 3, one(2)));
     }
     cluster.tick(0);
@@ -103,7 +103,7 @@ fn a_lowered_ttl_is_for_new_sessions_which_leave_the_table_before_the_older_ones
     cluster.add_renew(older, 0);
     cluster.tick(1);
     cluster.tick(SESSION_TTL_MS / 3);
-    assert_eq!(cluster.lanes[0].common().session_count(), 1);
+    assert_eq!(cluster.lanes[0].global().session_count(), 1);
     let late = cluster.write(&Write::new(newer, 1, one(1)));
     assert_eq!(cluster.refusal(late), Some(Refusal::SessionExpired));
 
@@ -132,7 +132,7 @@ fn another_principal_can_neither_use_nor_renew_a_session() {
     let theft = cluster.write(&Write { principal, ..Write::new(client, 1, one(1)) });
     assert_eq!(cluster.refusal(theft), Some(Refusal::Denied));
 
-    cluster.add_common(Common::Renew { principal, client, floor: Seq(50) });
+    cluster.add_broadcast(Broadcast::Renew { principal, client, floor: Seq(50) });
     let own = cluster.write(&Write::new(client, 1, one(1)));
     assert_eq!(cluster.seen(own).runs, 1);
 }

@@ -11,7 +11,7 @@ fn times<const N: usize>(stamps: [(u64, Option<u64>); N]) -> [u64; N] {
     let mut cluster = Cluster::<Probe>::new(1, 1);
     stamps.map(|(round, clock_ms)| {
         cluster.apply(Value::no_op(stamp(round, clock_ms)));
-        cluster.lanes[0].common().log_ms()
+        cluster.lanes[0].global().log_ms()
     })
 }
 
@@ -50,6 +50,6 @@ fn fractions_of_a_millisecond_add_up_and_are_never_rounded_up() {
     let mut cluster = Cluster::<Probe>::new(1, 1);
     for micros in (0..5000).step_by(300) {
         cluster.apply(Value::no_op(Stamp { clock: Some(Time(micros)), ..stamp(1, None) }));
-        assert_eq!(cluster.lanes[0].common().log_ms(), micros / 1000);
+        assert_eq!(cluster.lanes[0].global().log_ms(), micros / 1000);
     }
 }

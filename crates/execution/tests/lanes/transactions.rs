@@ -1,6 +1,6 @@
 //! Commands for two partitions.
 
-use gridlog_execution::{MAX_HELD_COMMANDS, MAX_UNSETTLED, MAX_WAITING_READS};
+use gridlog_execution::{MAX_LOCK_QUEUE_COMMANDS, MAX_UNDECIDED, MAX_WAITING_READS};
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::{ClientId, PartitionId, Tag};
 
@@ -12,25 +12,25 @@ fn held() -> (Cluster<Probe>, ClientId, Tag) {
     let mut cluster = Cluster::new(2, 2);
     let client = cluster.open();
     let tag = cluster.write(&Write::new(client, 1, two(1, 2)));
-    assert_eq!(cluster.halves.len(), 2);
+    assert_eq!(cluster.votes.len(), 2);
     (cluster, client, tag)
 }
 
 #[test]
-fn held_commands_keep_their_order_their_time_and_their_session() {
-    let (mut cluster, client, spanning) = held();
+fn queued_commands_keep_their_order_their_time_and_their_session() {
+    let (mut cluster, client, transaction) = held();
     let behind = cluster.add(&Write::new(client, 2, one(2)));
     cluster.tick(10);
     cluster.tick(2 * SESSION_TTL_MS);
-    assert!(!cluster.replies.contains_key(&spanning) && !cluster.replies.contains_key(&behind));
+    assert!(!cluster.replies.contains_key(&transaction) && !cluster.replies.contains_key(&behind));
 
     cluster.settle();
-    let seen = [spanning, behind].map(|tag| cluster.seen(tag));
+    let seen = [transaction, behind].map(|tag| cluster.seen(tag));
     assert_eq!(seen.map(|seen| (seen.runs, seen.log_ms)), [(1, 0), (2, 10)]);
 }
 
 #[test]
-fn a_held_retry_finds_its_result_though_the_session_has_since_ended() {
+fn a_queued_retry_finds_its_result_though_the_session_has_since_ended() {
     let mut cluster = Cluster::<Probe>::new(2, 2);
     let client = cluster.open();
     cluster.write(&Write::new(client, 1, one(1)));
@@ -42,7 +42,7 @@ fn a_held_retry_finds_its_result_though_the_session_has_since_ended() {
 }
 
 #[test]
-fn a_repeated_command_runs_once_on_each_side() {
+fn a_repeated_command_runs_once_on_each_participant() {
     let (mut cluster, client, first) = held();
     let during = cluster.write(&Write::new(client, 1, two(1, 2)));
     cluster.settle();
@@ -53,38 +53,38 @@ fn a_repeated_command_runs_once_on_each_side() {
 }
 
 #[test]
-fn a_half_is_kept_until_it_is_logged_and_a_second_copy_is_dropped() {
+fn a_vote_is_kept_until_it_is_logged_and_a_second_copy_is_dropped() {
     let (mut cluster, _, _) = held();
     let unconfirmed =
-        |c: &Cluster<Probe>| c.lanes.iter().flat_map(|l| l.unconfirmed_halves()).count();
-    let copies = cluster.halves.clone();
+        |c: &Cluster<Probe>| c.lanes.iter().flat_map(|l| l.unconfirmed_votes()).count();
+    let copies = cluster.votes.clone();
     assert_eq!(unconfirmed(&cluster), 2);
     cluster.settle();
     assert_eq!(unconfirmed(&cluster), 0);
 
-    cluster.halves = copies;
+    cluster.votes = copies;
     cluster.settle();
     assert_eq!([cluster.runs(1), cluster.runs(2)], [1, 1]);
 }
 
 #[test]
-fn a_half_that_comes_early_waits_with_its_command() {
+fn a_vote_that_comes_early_waits_with_its_command() {
     let (mut cluster, client, _) = held();
-    let late = std::mem::take(&mut cluster.halves);
+    let late = std::mem::take(&mut cluster.votes);
     let second = cluster.write(&Write::new(client, 2, two(2, 3)));
     cluster.settle();
     assert!(!cluster.replies.contains_key(&second));
 
-    cluster.halves = late;
+    cluster.votes = late;
     cluster.settle();
     assert_eq!((cluster.seen(second).runs, cluster.runs(3)), (2, 1));
 }
 
 #[test]
-fn a_full_queue_refuses_commands_on_both_sides_and_still_takes_halves() {
+fn a_full_queue_refuses_commands_on_both_participants_and_still_takes_votes() {
     let (mut cluster, client, _) = held();
-    let late = std::mem::take(&mut cluster.halves);
-    let full = MAX_HELD_COMMANDS as u64;
+    let late = std::mem::take(&mut cluster.votes);
+    let full = MAX_LOCK_QUEUE_COMMANDS as u64;
     for seq in 2..=full {
         cluster.add(&Write::new(client, seq, one(1)));
     }
@@ -95,7 +95,7 @@ fn a_full_queue_refuses_commands_on_both_sides_and_still_takes_halves() {
     assert_eq!(refused.map(|tag| cluster.refusal(tag)), [Some(Refusal::Again); 3]);
     assert_eq!([cluster.runs(3), cluster.runs(4)], [0, 0]);
 
-    cluster.halves = late;
+    cluster.votes = late;
     cluster.settle();
     let retry = cluster.write(&Write::new(client, full + 3, two(4, 1)));
     cluster.settle();
@@ -103,7 +103,7 @@ fn a_full_queue_refuses_commands_on_both_sides_and_still_takes_halves() {
 }
 
 #[test]
-fn halves_that_cannot_reach_the_log_are_bounded_and_commands_go_on_once_they_can() {
+fn votes_that_cannot_reach_the_log_are_bounded_and_commands_go_on_once_they_can() {
     let mut cluster = Cluster::<Probe>::new(2, 1);
     let client = cluster.open();
     let flood = |cluster: &mut Cluster<Probe>, seqs: std::ops::Range<usize>| {
@@ -111,46 +111,46 @@ fn halves_that_cannot_reach_the_log_are_bounded_and_commands_go_on_once_they_can
             cluster.add(&Write::new(client, seq as u64, two(1, 2)));
         }
         cluster.tick(0);
-        cluster.lanes.iter().flat_map(|lane| lane.unconfirmed_halves()).count()
+        cluster.lanes.iter().flat_map(|lane| lane.unconfirmed_votes()).count()
     };
-    let owed = flood(&mut cluster, 1..MAX_UNSETTLED + 1);
-    assert_eq!(flood(&mut cluster, MAX_UNSETTLED + 1..MAX_UNSETTLED + 100), owed);
+    let owed = flood(&mut cluster, 1..MAX_UNDECIDED + 1);
+    assert_eq!(flood(&mut cluster, MAX_UNDECIDED + 1..MAX_UNDECIDED + 100), owed);
     let refused = cluster.write(&Write::new(client, 1 << 30, two(3, 4)));
     assert_eq!((cluster.refusal(refused), cluster.runs(4)), (Some(Refusal::Again), 0));
 
     cluster.settle();
-    assert_eq!([cluster.runs(1), cluster.runs(2)], [MAX_HELD_COMMANDS as u64; 2]);
+    assert_eq!([cluster.runs(1), cluster.runs(2)], [MAX_LOCK_QUEUE_COMMANDS as u64; 2]);
     // Every place has come back, those of commands that ran as well as of those that were passed.
-    assert_eq!(flood(&mut cluster, 1 << 20..(1 << 20) + MAX_UNSETTLED), owed);
+    assert_eq!(flood(&mut cluster, 1 << 20..(1 << 20) + MAX_UNDECIDED), owed);
 }
 
 #[test]
-fn a_half_is_not_kept_for_a_side_that_has_passed() {
+fn a_vote_is_not_kept_for_a_participant_that_has_aborted() {
     let (mut cluster, client, _) = held();
     cluster.settle();
     cluster.write(&Write::new(client, 1, two(1, 2)));
-    let pass = cluster.halves.remove(0);
-    cluster.add_common_bytes(&pass);
+    let pass = cluster.votes.remove(0);
+    cluster.add_broadcast_bytes(&pass);
     cluster.tick(0);
-    assert_eq!(cluster.lanes.iter().flat_map(|lane| lane.unconfirmed_halves()).count(), 0);
+    assert_eq!(cluster.lanes.iter().flat_map(|lane| lane.unconfirmed_votes()).count(), 0);
 }
 
 #[test]
-fn a_read_waits_for_a_command_that_the_other_side_has_answered() {
-    let (mut cluster, _, spanning) = held();
-    let first_sides_half = cluster.halves.remove(0);
+fn a_read_waits_for_a_command_that_the_other_participant_has_answered() {
+    let (mut cluster, _, transaction) = held();
+    let first_participants_vote = cluster.votes.remove(0);
     cluster.settle();
-    assert_eq!(cluster.seen(spanning).runs, 1);
+    assert_eq!(cluster.seen(transaction).runs, 1);
 
     let read = cluster.read(2);
     assert!(!cluster.replies.contains_key(&read));
-    cluster.halves.push(first_sides_half);
+    cluster.votes.push(first_participants_vote);
     cluster.settle();
     assert_eq!(cluster.seen(read).runs, 1);
 }
 
 #[test]
-fn a_read_from_before_a_held_command_goes_ahead_at_that_commands_time() {
+fn a_read_from_before_a_queued_command_goes_ahead_at_that_commands_time() {
     let (mut cluster, _, _) = held();
     let watermark = cluster.slot().previous();
     cluster.tick(500);
@@ -159,12 +159,12 @@ fn a_read_from_before_a_held_command_goes_ahead_at_that_commands_time() {
 }
 
 #[test]
-fn a_read_is_not_starved_by_later_holds() {
+fn a_read_is_not_starved_by_later_locks() {
     let (mut cluster, client, _) = held();
     let read = cluster.read(1);
     cluster.write(&Write::new(client, 2, two(1, 2)));
-    for half in std::mem::take(&mut cluster.halves) {
-        cluster.add_common_bytes(&half);
+    for vote_record in std::mem::take(&mut cluster.votes) {
+        cluster.add_broadcast_bytes(&vote_record);
     }
     cluster.tick(0);
     assert_eq!(cluster.seen(read).runs, 1);

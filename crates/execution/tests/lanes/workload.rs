@@ -90,14 +90,14 @@ pub fn play<S: Service>(
         for &(client, seq) in clients.iter().filter(|_| rng.random_bool(0.2)) {
             cluster.add_renew(client, seq.saturating_sub(60));
         }
-        for half in std::mem::take(&mut cluster.halves) {
+        for vote_record in std::mem::take(&mut cluster.votes) {
             if rng.random_bool(0.7) {
-                cluster.add_common_bytes(&half);
+                cluster.add_broadcast_bytes(&vote_record);
                 if rng.random_bool(0.8) {
                     continue;
                 }
             }
-            cluster.halves.push(half);
+            cluster.votes.push(vote_record);
         }
         cluster.tick(rng.random_range(0..100));
         after_slot(cluster);

@@ -10,7 +10,7 @@ mod harness;
 
 use std::time::{Duration, Instant};
 
-use gridlog_machine::{Moment, PartitionId, Position, Route, Side, StateMachine};
+use gridlog_machine::{Moment, Participant, PartitionId, Position, Route, StateMachine};
 use gridlog_metadata::Namespace;
 use harness::{Harness, Request, Subject};
 
@@ -55,10 +55,11 @@ impl Partitions {
             Route::One(id) if *is_read => self.get(id).read(at.log_ms, bytes, &mut result),
             Route::One(id) => self.get(id).apply(at, bytes, &mut result),
             Route::Two(first, second) => {
-                let sides = [(first, Side::First), (second, Side::Second)];
-                let [a, b] = sides.map(|(id, side)| self.get(id).facts(at, side, bytes));
-                for (id, side) in sides {
-                    self.get(id).conclude(at, side, bytes, [&a, &b], &mut result);
+                let participants = [(first, Participant::First), (second, Participant::Second)];
+                let [a, b] = participants
+                    .map(|(id, participant)| self.get(id).read_set(at, participant, bytes));
+                for (id, participant) in participants {
+                    self.get(id).commit(at, participant, bytes, [&a, &b], &mut result);
                 }
             }
         }
@@ -105,7 +106,7 @@ fn main() {
             width: 1,
             log_ms: 1 << 30,
             wall_ms: 1_800_000_000_000,
-            may_grow: true,
+            has_free_memory: true,
         },
         prefetches: false,
         result: Vec::new(),

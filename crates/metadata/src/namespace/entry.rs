@@ -79,7 +79,7 @@ impl Namespace {
 pub fn new_record(at: Moment, entry: NewEntry<'_>, room: Usage) -> Result<Record, Error> {
     let NewEntry { name: _, kind, size, mode, owner, mtime_ms } = entry;
     Usage { names: 1, bytes: size }.within(room)?;
-    if !at.may_grow {
+    if !at.has_free_memory {
         return Err(Error::NoSpace);
     }
     let mode = mode.unwrap_or(match kind {

@@ -3,11 +3,11 @@
 use serde::Deserialize;
 
 use crate::search::last_slash;
-use crate::store::{Errand, Reach, Store};
+use crate::store::{PrefetchRequest, Reach, Store};
 
 /// How each [`Op`](crate::api::Op) begins, variant for variant. Nothing is checked.
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
-pub enum Glimpse<'a> {
+pub enum OperationHeader<'a> {
     Mkdir(&'a [u8]),
     Create(&'a [u8]),
     SetAttr(&'a [u8]),
@@ -22,7 +22,7 @@ pub enum Glimpse<'a> {
     QuotaGet(&'a [u8]),
 }
 
-impl<'a> Glimpse<'a> {
+impl<'a> OperationHeader<'a> {
     /// Also gives the bytes that follow.
     #[inline]
     pub fn of(op: &'a [u8]) -> Option<(Self, &'a [u8])> {
@@ -30,14 +30,19 @@ impl<'a> Glimpse<'a> {
     }
 
     #[inline]
-    pub fn add_errands(self, store: &'a Store, errands: &mut Vec<Errand<'a>>) {
-        use Glimpse::*;
+    pub fn add_prefetch_requests(self, store: &'a Store, requests: &mut Vec<PrefetchRequest<'a>>) {
+        use OperationHeader::*;
         let (path, reach) = match self {
             List(path, after) => {
-                return errands.push(Errand::new(store, path, after.unwrap_or(&[]), Reach::Page));
+                return requests.push(PrefetchRequest::new(
+                    store,
+                    path,
+                    after.unwrap_or(&[]),
+                    Reach::Page,
+                ));
             }
             QuotaGet(path) | QuotaSet(path) => {
-                return errands.push(Errand::new(store, path, &[], Reach::Entry));
+                return requests.push(PrefetchRequest::new(store, path, &[], Reach::Entry));
             }
             Stat(path) => (path, Reach::Entry),
             SetAttr(path) | LeaseAcquire(path) | LeaseRenew(path) | LeaseRelease(path) => {
@@ -45,9 +50,9 @@ impl<'a> Glimpse<'a> {
             }
             Mkdir(path) | Create(path) | Delete(path) | Rename(path, _) => (path, Reach::Change),
         };
-        add_for_entry(store, path, reach, errands);
+        add_for_entry(store, path, reach, requests);
         if let Rename(_, to) = self {
-            add_for_entry(store, to, reach, errands);
+            add_for_entry(store, to, reach, requests);
         }
     }
 }
@@ -57,10 +62,10 @@ fn add_for_entry<'a>(
     store: &'a Store,
     path: &'a [u8],
     reach: Reach,
-    errands: &mut Vec<Errand<'a>>,
+    requests: &mut Vec<PrefetchRequest<'a>>,
 ) {
     if let Some(slash) = last_slash(path) {
-        errands.push(Errand::new(store, &path[..slash], &path[slash + 1..], reach));
+        requests.push(PrefetchRequest::new(store, &path[..slash], &path[slash + 1..], reach));
     }
 }
 
@@ -75,14 +80,17 @@ mod tests {
     fn operations_are_seen_for_what_they_are() {
         let (path, seen, token) = ("/a/b", &b"/a/b"[..], None);
         let rename = Op::Rename { from: path, to: "/c", replace: true, token, to_token: token };
-        for (op, glimpse) in [
-            (Op::Mkdir { path, mode: None, owner: None }, Glimpse::Mkdir(seen)),
-            (rename, Glimpse::Rename(seen, b"/c")),
-            (Op::Stat { path }, Glimpse::Stat(seen)),
-            (Op::List { path, after: Some("x"), limit: None }, Glimpse::List(seen, Some(b"x"))),
-            (Op::QuotaGet { path }, Glimpse::QuotaGet(seen)),
+        for (op, header) in [
+            (Op::Mkdir { path, mode: None, owner: None }, OperationHeader::Mkdir(seen)),
+            (rename, OperationHeader::Rename(seen, b"/c")),
+            (Op::Stat { path }, OperationHeader::Stat(seen)),
+            (
+                Op::List { path, after: Some("x"), limit: None },
+                OperationHeader::List(seen, Some(b"x")),
+            ),
+            (Op::QuotaGet { path }, OperationHeader::QuotaGet(seen)),
         ] {
-            assert_eq!(Glimpse::of(&codec::encode(&op)).unwrap().0, glimpse);
+            assert_eq!(OperationHeader::of(&codec::encode(&op)).unwrap().0, header);
         }
     }
 }

@@ -13,9 +13,9 @@ mod transaction;
 use std::io;
 use std::ops::ControlFlow;
 
-use gridlog_machine::{Moment, PartitionId, Reading, Route, Side, StateMachine, codec};
+use gridlog_machine::{Moment, Participant, PartitionId, Reading, Route, StateMachine, codec};
 
-use self::header::Glimpse;
+use self::header::OperationHeader;
 use crate::api::{Answer, Error, MAX_NAME_BYTES, MAX_NUMBER, Op, Outcome};
 use crate::change::{self, Change};
 use crate::path::Path;
@@ -42,19 +42,19 @@ impl StateMachine for Namespace {
         codec::append(&outcome, result);
     }
 
-    fn facts(&self, at: Moment, side: Side, command: &[u8]) -> Vec<u8> {
-        codec::encode(&self.state_half(at, side, command))
+    fn read_set(&self, at: Moment, participant: Participant, command: &[u8]) -> Vec<u8> {
+        codec::encode(&self.gather_read_set(at, participant, command))
     }
 
-    fn conclude(
+    fn commit(
         &mut self,
         _at: Moment,
-        side: Side,
+        participant: Participant,
         command: &[u8],
-        facts: [&[u8]; 2],
+        read_sets: [&[u8]; 2],
         result: &mut Vec<u8>,
     ) {
-        codec::append(&self.join_halves(side, command, facts), result);
+        codec::append(&self.commit_transaction(participant, command, read_sets), result);
     }
 
     fn read(&self, log_ms: u64, query: &[u8], result: &mut Vec<u8>) {
@@ -91,13 +91,13 @@ impl StateMachine for Namespace {
     }
 
     fn prefetch(upcoming: &[(&Self, &[u8])]) {
-        let mut errands = Vec::with_capacity(upcoming.len() + upcoming.len() / 4);
+        let mut requests = Vec::with_capacity(upcoming.len() + upcoming.len() / 4);
         for (Namespace { store, .. }, command) in upcoming {
-            if let Some((glimpse, _)) = Glimpse::of(command) {
-                glimpse.add_errands(store, &mut errands);
+            if let Some((header, _)) = OperationHeader::of(command) {
+                header.add_prefetch_requests(store, &mut requests);
             }
         }
-        store::prefetch(&mut errands);
+        store::prefetch(&mut requests);
     }
 
     fn digest(&self) -> u64 {

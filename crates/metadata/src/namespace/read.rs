@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 
 use gridlog_machine::{Reading, StateMachine, codec};
 
-use super::{Glimpse, Namespace};
+use super::{Namespace, OperationHeader};
 use crate::api::{
     Answer, Attributes, DEFAULT_DIRECTORY_MODE, Error, Kind, MAX_PAGE_ENTRIES, MAX_PATH_BYTES, Op,
     Outcome, Quota, ROOT_PARTITION,
@@ -39,22 +39,21 @@ pub(super) fn read_all(
     readings: &[Reading<'_, Namespace>],
     mut answer: impl FnMut(usize, &[u8]) -> ControlFlow<()>,
 ) {
-    let mut errands = Vec::with_capacity(readings.len());
+    let mut requests = Vec::with_capacity(readings.len());
     let mut start = |&Reading { machine, query, .. }| {
-        let (Namespace { store, partition }, before): (&Namespace, _) = (machine, errands.len());
-        let (glimpse, rest) = Glimpse::of(query)?;
-        glimpse.add_errands(store, &mut errands);
-        let is_stat =
-            matches!((glimpse, rest), (Glimpse::Stat(path), []) if path.len() <= MAX_PATH_BYTES);
-        (is_stat && *partition != ROOT_PARTITION && errands.len() > before).then_some(before)
+        let (Namespace { store, partition }, before): (&Namespace, _) = (machine, requests.len());
+        let (header, rest) = OperationHeader::of(query)?;
+        header.add_prefetch_requests(store, &mut requests);
+        let is_stat = matches!((header, rest), (OperationHeader::Stat(path), []) if path.len() <= MAX_PATH_BYTES);
+        (is_stat && *partition != ROOT_PARTITION && requests.len() > before).then_some(before)
     };
     let stats: Vec<Option<usize>> = readings.iter().map(&mut start).collect();
-    store::prefetch(&mut errands);
+    store::prefetch(&mut requests);
 
     let mut result = Vec::with_capacity(USUAL_PAGE_BYTES);
     for (index, (reading, stat)) in readings.iter().zip(stats).enumerate() {
         result.clear();
-        match stat.and_then(|errand| errands[errand].found()) {
+        match stat.and_then(|request| requests[request].found()) {
             Some(found) => append_stat(found, reading.log_ms, &mut result),
             None => reading.machine.read(reading.log_ms, reading.query, &mut result),
         }

@@ -31,7 +31,7 @@ pub struct Target {
     occupant: Option<End>,
     /// What the quotas that the move enters will take.
     room: Usage,
-    may_grow: bool,
+    has_free_memory: bool,
 }
 
 impl End {
@@ -77,7 +77,7 @@ impl<'a> Rename<'a> {
         check_token(target.occupant.and_then(|end| end.live_grant), self.to_token)?;
         let freed = target.occupant.map_or(Usage::ZERO, |end| end.weight);
         (source.weight - freed).within(target.room)?;
-        if crosses && target.occupant.is_none() && !target.may_grow {
+        if crosses && target.occupant.is_none() && !target.has_free_memory {
             return Err(Error::NoSpace);
         }
         Ok(source.record)
@@ -124,6 +124,6 @@ impl Namespace {
     /// `common` is the lowest directory above both ends: from there up, use cannot rise.
     pub(super) fn target(&self, at: Moment, place: &Place<'_>, common: DirectoryId) -> Target {
         let room = self.store.room(place.parent, common);
-        Target { occupant: End::at(place, at.log_ms), room, may_grow: at.may_grow }
+        Target { occupant: End::at(place, at.log_ms), room, has_free_memory: at.has_free_memory }
     }
 }

@@ -4,7 +4,7 @@
 //! Everything that can differ between the sides, such as memory, is settled in the halves. The
 //! verdict is then a function of the command and the two halves alone.
 
-use gridlog_machine::{Moment, Route, Side, codec};
+use gridlog_machine::{Moment, Participant, Route, codec};
 use serde::{Deserialize, Serialize};
 
 use super::rename::{End, Rename, Target};
@@ -15,7 +15,7 @@ use crate::store::{DirectoryId, Record};
 
 /// One side's facts.
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Half {
+pub enum ReadSet {
     /// The command is malformed, or this is not its partition.
     Stray,
     Refused(Error),
@@ -27,58 +27,80 @@ pub enum Half {
 }
 
 impl Namespace {
-    pub(super) fn state_half(&self, at: Moment, side: Side, command: &[u8]) -> Half {
-        let Ok((op, path)) = self.admit_side(side, command) else { return Half::Stray };
+    pub(super) fn gather_read_set(
+        &self,
+        at: Moment,
+        participant: Participant,
+        command: &[u8],
+    ) -> ReadSet {
+        let Ok((op, path)) = self.admit_participant(participant, command) else {
+            return ReadSet::Stray;
+        };
         let place = match self.store.locate(path) {
             Ok(place) => place,
-            Err(error) => return Half::Refused(error),
+            Err(error) => return ReadSet::Refused(error),
         };
-        match (op, side) {
-            (Op::Rename { .. }, Side::First) => Half::Source(End::at(&place, at.log_ms)),
-            (Op::Rename { .. }, Side::Second) => {
-                Half::Target(self.target(at, &place, DirectoryId::ROOT))
+        match (op, participant) {
+            (Op::Rename { .. }, Participant::First) => ReadSet::Source(End::at(&place, at.log_ms)),
+            (Op::Rename { .. }, Participant::Second) => {
+                ReadSet::Target(self.target(at, &place, DirectoryId::ROOT))
             }
-            (_, Side::First) => {
-                self.decide(at, op, &place).map_or_else(Half::Refused, Half::Volume)
+            (_, Participant::First) => {
+                self.decide(at, op, &place).map_or_else(ReadSet::Refused, ReadSet::Volume)
             }
-            (Op::Mkdir { .. }, Side::Second) if !at.may_grow => Half::Refused(Error::NoSpace),
-            (_, Side::Second) => Half::CatalogueAgrees,
+            (Op::Mkdir { .. }, Participant::Second) if !at.has_free_memory => {
+                ReadSet::Refused(Error::NoSpace)
+            }
+            (_, Participant::Second) => ReadSet::CatalogueAgrees,
         }
     }
 
-    pub(super) fn join_halves(&mut self, side: Side, command: &[u8], facts: [&[u8]; 2]) -> Outcome {
-        let (op, path) = self.admit_side(side, command)?;
-        let (record, answer) = match facts.map(|half| codec::decode(half).unwrap_or(Half::Stray)) {
-            [Half::Stray, _] | [_, Half::Stray] => return Err(Error::Invalid),
-            [Half::Refused(error), _] | [_, Half::Refused(error)] => return Err(error),
-            [Half::Source(source), Half::Target(target)] => {
+    pub(super) fn commit_transaction(
+        &mut self,
+        participant: Participant,
+        command: &[u8],
+        read_sets: [&[u8]; 2],
+    ) -> Outcome {
+        let (op, path) = self.admit_participant(participant, command)?;
+        let (record, answer) = match read_sets
+            .map(|read_set| codec::decode(read_set).unwrap_or(ReadSet::Stray))
+        {
+            [ReadSet::Stray, _] | [_, ReadSet::Stray] => return Err(Error::Invalid),
+            [ReadSet::Refused(error), _] | [_, ReadSet::Refused(error)] => return Err(error),
+            [ReadSet::Source(source), ReadSet::Target(target)] => {
                 let moved = Rename::parse(op, Path::parse(op.path())?)?.judge(source, &target)?;
-                ((side == Side::Second).then_some(moved), Answer::Done)
+                ((participant == Participant::Second).then_some(moved), Answer::Done)
             }
-            [Half::Volume(record), Half::CatalogueAgrees] => (record, entry::answer(op, record)),
+            [ReadSet::Volume(record), ReadSet::CatalogueAgrees] => {
+                (record, entry::answer(op, record))
+            }
             _ => return Err(Error::Invalid),
         };
-        self.commit_half(path, record).map(|()| answer)
+        self.commit_share(path, record).map(|()| answer)
     }
 
     /// The operation, and the path that is this side's.
-    fn admit_side<'a>(&self, side: Side, command: &'a [u8]) -> Result<(Op<'a>, Path<'a>), Error> {
+    fn admit_participant<'a>(
+        &self,
+        participant: Participant,
+        command: &'a [u8],
+    ) -> Result<(Op<'a>, Path<'a>), Error> {
         let (op, path) = parse(command)?;
         let Route::Two(first, second) = op.route() else { return Err(Error::Invalid) };
         let second_path = match op {
             Op::Rename { .. } => Rename::parse(op, path)?.to,
             _ => path,
         };
-        match side {
-            Side::First if first == self.partition => Ok((op, path)),
-            Side::Second if second == self.partition => Ok((op, second_path)),
+        match participant {
+            Participant::First if first == self.partition => Ok((op, path)),
+            Participant::Second if second == self.partition => Ok((op, second_path)),
             _ => Err(Error::Invalid),
         }
     }
 
     /// Halves that partitions really stated always pass these checks. Forged ones must not be able
     /// to break the store.
-    fn commit_half(&mut self, path: Path<'_>, record: Option<Record>) -> Result<(), Error> {
+    fn commit_share(&mut self, path: Path<'_>, record: Option<Record>) -> Result<(), Error> {
         let place = self.store.locate(path).map_err(|_| Error::Invalid)?;
         let kind = if place.parent == DirectoryId::ROOT { Kind::Directory } else { Kind::File };
         let is_possible = record.is_none_or(|new| new.is_sound() && new.kind == kind)

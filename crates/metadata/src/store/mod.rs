@@ -19,7 +19,7 @@ use crate::path::Path;
 use crate::tree::ENTRY_OVERHEAD_BYTES;
 pub use directory::Directory;
 use hints::{Hints, PathHash};
-pub use prefetch::{Errand, Reach, prefetch};
+pub use prefetch::{PrefetchRequest, Reach, prefetch};
 use record::PackBuffer;
 pub use record::{Grant, Packed, Record};
 use table::Table;

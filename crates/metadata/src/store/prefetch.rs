@@ -32,7 +32,7 @@ pub enum Reach {
 }
 
 /// Two chains start from the directory: down its tree, and up through its ancestors.
-pub struct Errand<'a> {
+pub struct PrefetchRequest<'a> {
     store: &'a Store,
     hash: PathHash,
     name: &'a [u8],
@@ -48,46 +48,55 @@ pub struct Errand<'a> {
 /// The errands that have more to do in one direction, by index.
 type Busy = SmallVec<[usize; 96]>;
 
-pub fn prefetch(errands: &mut [Errand<'_>]) {
-    errands.iter_mut().for_each(Errand::guess_directory);
-    let mut climbing: Busy = (0..errands.len()).collect();
+pub fn prefetch(requests: &mut [PrefetchRequest<'_>]) {
+    requests.iter_mut().for_each(PrefetchRequest::guess_directory);
+    let mut climbing: Busy = (0..requests.len()).collect();
     let mut descending = climbing.clone();
     for _ in 0..MOST_LEVELS {
-        advance(&mut descending, errands, Errand::fetch_node);
-        advance(&mut climbing, errands, Errand::climb);
+        advance(&mut descending, requests, PrefetchRequest::fetch_node);
+        advance(&mut climbing, requests, PrefetchRequest::climb);
         if descending.is_empty() && climbing.is_empty() {
             break;
         }
-        descending.iter().for_each(|&index| errands[index].fetch_keys());
-        advance(&mut climbing, errands, Errand::climb);
-        descending.iter().for_each(|&index| errands[index].choose_child());
+        descending.iter().for_each(|&index| requests[index].fetch_keys());
+        advance(&mut climbing, requests, PrefetchRequest::climb);
+        descending.iter().for_each(|&index| requests[index].choose_child());
     }
-    errands.iter_mut().for_each(Errand::fetch_cell);
+    requests.iter_mut().for_each(PrefetchRequest::fetch_cell);
 }
 
 /// Takes a step of each, and keeps those for which it says that there is more.
 #[inline]
 fn advance<'a>(
     busy: &mut Busy,
-    errands: &mut [Errand<'a>],
-    step: impl Fn(&mut Errand<'a>) -> bool,
+    requests: &mut [PrefetchRequest<'a>],
+    step: impl Fn(&mut PrefetchRequest<'a>) -> bool,
 ) {
     let (indices, mut kept) = (&mut busy[..], 0);
     for turn in 0..indices.len() {
         let index = indices[turn];
         indices[kept] = index;
-        kept += usize::from(step(&mut errands[index]));
+        kept += usize::from(step(&mut requests[index]));
     }
     busy.truncate(kept);
 }
 
-impl<'a> Errand<'a> {
+impl<'a> PrefetchRequest<'a> {
     /// For `name` in the directory at `path`. Neither need be valid.
     #[inline]
     pub fn new(store: &'a Store, path: &'a [u8], name: &'a [u8], reach: Reach) -> Self {
         let hash = PathHash::of(path);
         store.hints.prefetch(hash);
-        Errand { store, hash, name, reach, down: None, cell: None, up: None, path: Some(path) }
+        PrefetchRequest {
+            store,
+            hash,
+            name,
+            reach,
+            down: None,
+            cell: None,
+            up: None,
+            path: Some(path),
+        }
     }
 
     /// The entry at exactly that path, if [`prefetch`] came upon it. `None` says nothing.

@@ -1,6 +1,6 @@
 //! Input that no honest client or replica would send.
 
-use gridlog_machine::{PartitionId, Route, Side, StateMachine, codec};
+use gridlog_machine::{Participant, PartitionId, Route, StateMachine, codec};
 use gridlog_metadata::api::{Error, MAX_NUMBER, Op, ROOT_PARTITION, partition_of};
 use gridlog_metadata::{ImportBatch, NewEntry};
 use rand::prelude::*;
@@ -101,7 +101,7 @@ fn garbled_commands_get_answers_and_leave_the_books_right() {
 }
 
 #[test]
-fn forged_facts_cannot_break_a_partition() {
+fn forged_read_sets_cannot_break_a_partition() {
     for seed in 0..20 {
         let mut chooser = Chooser::new(seed);
         let mut service = chooser.busy_service();
@@ -113,12 +113,13 @@ fn forged_facts_cannot_break_a_partition() {
             else {
                 continue;
             };
-            let (at, sides) = (service.at, [(first, Side::First), (second, Side::Second)]);
-            let [a, b] = sides.map(|(id, side)| {
-                garble(stranger.partition(id).facts(at, side, &command), &mut chooser.rng)
+            let (at, participants) =
+                (service.at, [(first, Participant::First), (second, Participant::Second)]);
+            let [a, b] = participants.map(|(id, participant)| {
+                garble(stranger.partition(id).read_set(at, participant, &command), &mut chooser.rng)
             });
-            for (id, side) in sides {
-                service.partition(id).conclude(at, side, &command, [&a, &b], &mut Vec::new());
+            for (id, participant) in participants {
+                service.partition(id).commit(at, participant, &command, [&a, &b], &mut Vec::new());
             }
         }
         round_trip(&service);

@@ -36,9 +36,9 @@ fn an_import_stops_at_a_quota_or_for_memory_and_resumes() {
     assert_eq!(service.run(small_tree().op()), imported(2, 0, Some(Error::QuotaExceeded)));
     assert_eq!(service.audit("/v"), (2, 10));
     service.limit("/v", None, None);
-    service.at.may_grow = false;
+    service.at.has_free_memory = false;
     assert_eq!(service.run(small_tree().op()), imported(0, 2, Some(Error::NoSpace)));
-    service.at.may_grow = true;
+    service.at.has_free_memory = true;
     assert_eq!(service.run(small_tree().op()), imported(2, 2, None));
 }
 

@@ -1,4 +1,4 @@
-use gridlog_machine::{Moment, Route, Side, StateMachine, codec};
+use gridlog_machine::{Moment, Participant, Route, StateMachine, codec};
 use gridlog_metadata::api::{Answer, Error, MAX_NUMBER, Op};
 
 use crate::random::Chooser;
@@ -72,7 +72,7 @@ fn use_stays_exact_through_random_operations() {
 #[test]
 fn a_shard_short_of_memory_refuses_new_names_only() {
     let mut service = Service::with(&["/v/", "/v/f", "/v/g", "/w/", "/w/f"]);
-    service.at.may_grow = false;
+    service.at.has_free_memory = false;
     for op in [mkdir("/x"), mkdir("/v/d"), create("/v/h", 0), rename("/w/f", "/v/h")] {
         assert_eq!(service.run(op), Err(Error::NoSpace), "{op:?}");
     }
@@ -84,17 +84,19 @@ fn a_shard_short_of_memory_refuses_new_names_only() {
 }
 
 #[test]
-fn both_sides_agree_when_only_the_second_is_short_of_memory() {
+fn both_participants_agree_when_only_the_second_is_short_of_memory() {
     for op in [rename("/v/f", "/w/f"), mkdir("/x")] {
         let mut service = Service::with(&["/v/", "/v/f", "/w/"]);
         let (command, digest) = (codec::encode(&op), service.digest());
         let Route::Two(first, second) = op.route() else { panic!() };
-        let short = Moment { may_grow: false, ..service.at };
-        let sides = [(first, Side::First, service.at), (second, Side::Second, short)];
-        let [a, b] = sides.map(|(id, side, at)| service.partition(id).facts(at, side, &command));
-        for (id, side, at) in sides {
+        let short = Moment { has_free_memory: false, ..service.at };
+        let participants =
+            [(first, Participant::First, service.at), (second, Participant::Second, short)];
+        let [a, b] = participants
+            .map(|(id, participant, at)| service.partition(id).read_set(at, participant, &command));
+        for (id, participant, at) in participants {
             let mut result = Vec::new();
-            service.partition(id).conclude(at, side, &command, [&a, &b], &mut result);
+            service.partition(id).commit(at, participant, &command, [&a, &b], &mut result);
             assert_eq!(codec::decode(&result), Ok(Err::<Answer, _>(Error::NoSpace)));
         }
         assert_eq!(service.digest(), digest);

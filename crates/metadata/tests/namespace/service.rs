@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use gridlog_machine::{Moment, PartitionId, Position, Reading, Route, Side, StateMachine, codec};
+use gridlog_machine::{
+    Moment, Participant, PartitionId, Position, Reading, Route, StateMachine, codec,
+};
 use gridlog_metadata::Namespace;
 use gridlog_metadata::api::*;
 
@@ -29,7 +31,13 @@ fn read(machine: &Namespace, log_ms: u64, query: &[u8]) -> Vec<u8> {
 
 impl Service {
     pub fn new() -> Service {
-        let at = Moment { position: Position(1), width: 1, log_ms: 0, wall_ms: 7, may_grow: true };
+        let at = Moment {
+            position: Position(1),
+            width: 1,
+            log_ms: 0,
+            wall_ms: 7,
+            has_free_memory: true,
+        };
         Service { partitions: BTreeMap::new(), at }
     }
 
@@ -59,11 +67,11 @@ impl Service {
             Route::One(id) if as_read => result = read(self.partition(id), at.log_ms, bytes),
             Route::One(id) => self.partition(id).apply(at, bytes, &mut result),
             Route::Two(first, second) => {
-                let a = self.partition(first).facts(at, Side::First, bytes);
-                let b = self.partition(second).facts(at, Side::Second, bytes);
+                let a = self.partition(first).read_set(at, Participant::First, bytes);
+                let b = self.partition(second).read_set(at, Participant::Second, bytes);
                 let mut echo = Vec::new();
-                self.partition(first).conclude(at, Side::First, bytes, [&a, &b], &mut result);
-                self.partition(second).conclude(at, Side::Second, bytes, [&a, &b], &mut echo);
+                self.partition(first).commit(at, Participant::First, bytes, [&a, &b], &mut result);
+                self.partition(second).commit(at, Participant::Second, bytes, [&a, &b], &mut echo);
                 assert_eq!(result, echo, "the two sides disagree");
             }
         }

@@ -122,6 +122,6 @@ impl NodeView {
 fn abridged(mut status: Status) -> Status {
     status.counts.retain(|_, count| *count > 0);
     status.latencies.retain(|_, histogram| histogram.count() > 0);
-    status.replica.iter_mut().for_each(|replica| replica.marks.clear());
+    status.replica.iter_mut().for_each(|replica| replica.state_hashes.clear());
     status
 }

@@ -29,7 +29,7 @@ use self::writes::Writes;
 use crate::tenants::{Admitted, Paths};
 use crate::wire::frontend::{Refusal, Request};
 use crate::wire::message::ToBatcher;
-use crate::wire::value::{Common, ReplyTo};
+use crate::wire::value::{Broadcast, ReplyTo};
 use crate::{ClientId, ConnId, Context, Epoch, NodeId, Note, Principal, Role, Seq, Tag, Time};
 
 /// A busy session is renewed in the log this many times within the session TTL.
@@ -71,17 +71,19 @@ impl Client {
         request: &Request,
         responder: NodeId,
         cx: &Context,
-    ) -> Result<Common<'static>, Refusal> {
+    ) -> Result<Broadcast<'static>, Refusal> {
         let (principal, reply_to) =
             (self.principal, self.reply_to(request.tag().ok_or(Refusal::Invalid)?));
         if let Request::CloseSession { client, .. } = *request {
             self.sessions.admit_close(cx)?;
-            return Ok(Common::CloseSession { reply_to, responder, principal, client });
+            return Ok(Broadcast::CloseSession { reply_to, responder, principal, client });
         }
         self.sessions.admit_open(cx)?;
         Ok(match request {
-            Request::OpenSession { .. } => Common::OpenSession { reply_to, responder, principal },
-            _ => Common::OpenProvisionalSession { reply_to, responder, principal },
+            Request::OpenSession { .. } => {
+                Broadcast::OpenSession { reply_to, responder, principal }
+            }
+            _ => Broadcast::OpenProvisionalSession { reply_to, responder, principal },
         })
     }
 
@@ -97,7 +99,7 @@ impl Client {
         if self.renewed.0 != client || self.renewed.1 <= cx.now {
             let period = cx.membership.settings.session_ttl() / RENEWALS_PER_TTL;
             self.renewed = (client, cx.now + period);
-            writes.push_common(&Common::Renew { principal: self.principal, client, floor });
+            writes.push_broadcast(&Broadcast::Renew { principal: self.principal, client, floor });
             admitted.add_broadcast();
         }
     }

@@ -5,7 +5,7 @@
 //! keeps their writes out of the log. That also makes the refusal definite, which no replica's is.
 //!
 //! A client frees its results by raising its floor, which it cannot do until its oldest write is
-//! done. So that write is let through, after a [`Common::Reserve`] record
+//! done. So that write is let through, after a [`Broadcast::Reserve`] record
 //! which limits each session to one such result.
 
 use std::collections::BTreeMap;
@@ -14,7 +14,7 @@ use std::time::Duration;
 use super::writes::Writes;
 use crate::tenants::Admitted;
 use crate::wire::frontend::Refusal;
-use crate::wire::value::{Command, Common};
+use crate::wire::value::{Broadcast, Command};
 use crate::{Context, Membership, NodeId, Note, Principal, Route, ShardId, Time};
 
 /// A silent replica's report lapses once a peer has answered this much later. While the whole shard
@@ -71,7 +71,7 @@ impl OverBudget {
         let units = 1 + bytes.len() / SMALL_WRITE_BYTES;
         *paid_until = cx.now.max(*paid_until) + OLDEST_WRITE_INTERVAL * units as u32;
         cx.note(Note::OldestWritesReserved);
-        writes.push_common(&Common::Reserve { principal, client, seq, partition });
+        writes.push_broadcast(&Broadcast::Reserve { principal, client, seq, partition });
         admitted.add_broadcast();
         Ok(())
     }

@@ -120,7 +120,7 @@ impl Batcher {
             sender.renew(client, floor, writes, &mut from.admitted, cx);
         } else {
             let responder = shards.any_replica(cx).ok_or(Refusal::Unavailable)?;
-            writes.push_common(&sender.session_record(request, responder, cx)?);
+            writes.push_broadcast(&sender.session_record(request, responder, cx)?);
             from.admitted.add_broadcast();
         }
         writes.seal_if_full(shards, cx);

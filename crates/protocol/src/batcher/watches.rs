@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::writes::Writes;
 use crate::wire::feed::{LINGER, Question, Scope};
-use crate::wire::value::Common;
+use crate::wire::value::Broadcast;
 use crate::{Context, Time};
 
 /// Every lane of every shard sees each reminder, so there are few.
@@ -30,7 +30,7 @@ impl Watches {
         let due = self.next_reminder.entry(scope).or_default();
         if *due <= cx.now {
             *due = cx.now + renewal_period(cx.settings.patience);
-            writes.push_common(&Common::Watch(scope));
+            writes.push_broadcast(&Broadcast::Watch(scope));
         }
     }
 }

@@ -10,7 +10,7 @@ use crate::flow::Flow;
 use crate::pace::Pace;
 use crate::peers::Pool;
 use crate::wire::message::{Message, ToProxy};
-use crate::wire::value::{Batch, Command, Common, Placed, Slice};
+use crate::wire::value::{Batch, Broadcast, Command, Placed, ShardRecords};
 use crate::{Context, NodeId, Note, Role, Route, ShardId, Stage, Ticket, Time, codec};
 
 const MAX_BATCH_BYTES: usize = 512 << 10;
@@ -25,10 +25,10 @@ pub(super) struct Writes {
     /// How often it has given up on its few proxies and taken the next few.
     moves: usize,
     last_move: Time,
-    common: Vec<u8>,
-    common_width: u32,
-    slices: Outbox,
-    slices_width: u32,
+    broadcast: Vec<u8>,
+    broadcast_width: u32,
+    by_shard: Outbox,
+    by_shard_width: u32,
     pace: Pace,
     unlogged: BTreeMap<Ticket, Unlogged>,
     unlogged_bytes: usize,
@@ -56,10 +56,10 @@ impl Writes {
             queueing: QueueDetector::default(),
             moves: 0,
             last_move: cx.now,
-            common: Vec::new(),
-            common_width: 0,
-            slices: Outbox::default(),
-            slices_width: 0,
+            broadcast: Vec::new(),
+            broadcast_width: 0,
+            by_shard: Outbox::default(),
+            by_shard_width: 0,
             pace: Pace::default(),
             unlogged: BTreeMap::new(),
             unlogged_bytes: 0,
@@ -74,7 +74,7 @@ impl Writes {
 
     #[inline]
     pub fn pressure(&self) -> Pressure {
-        let bytes = self.unlogged_bytes + self.common.len();
+        let bytes = self.unlogged_bytes + self.broadcast.len();
         self.pressure.max(Pressure::of_buffer(bytes, MAX_UNLOGGED_BYTES))
     }
 
@@ -91,16 +91,18 @@ impl Writes {
         match route {
             Route::One(partition) if cx.membership.placement.is_moving(partition) => {
                 let responder = shards.pick(shard, cx).unwrap_or(cx.me);
-                self.push_common(&Common::Moving { partition, responder, command });
+                self.push_broadcast(&Broadcast::Moving { partition, responder, command });
             }
             Route::One(partition) => {
-                self.slices
-                    .push_command(shard, Placed { partition, offset: self.slices_width, command });
-                self.slices_width += command.width;
+                self.by_shard.push_command(
+                    shard,
+                    Placed { partition, offset: self.by_shard_width, command },
+                );
+                self.by_shard_width += command.width;
             }
             Route::Two(first, second) => {
                 let responder = shards.pick(shard, cx).unwrap_or(cx.me);
-                self.push_common(&Common::Spanning {
+                self.push_broadcast(&Broadcast::Transaction {
                     partitions: [first, second],
                     responder,
                     command,
@@ -118,29 +120,29 @@ impl Writes {
         }
     }
 
-    pub fn push_common(&mut self, record: &Common) {
-        codec::append(record, &mut self.common);
-        self.common_width += record.width();
+    pub fn push_broadcast(&mut self, record: &Broadcast) {
+        codec::append(record, &mut self.broadcast);
+        self.broadcast_width += record.width();
     }
 
     fn open_bytes(&self) -> usize {
-        self.common.len() + self.slices.size_bytes()
+        self.broadcast.len() + self.by_shard.size_bytes()
     }
 
     fn seal(&mut self, shards: &mut Shards, cx: &mut Context) {
-        let slices = self.slices.take().into_iter().filter_map(|(shard, commands)| {
-            Some(Slice { shard, responder: shards.pick(shard, cx)?, commands })
+        let by_shard = self.by_shard.take().into_iter().filter_map(|(shard, commands)| {
+            Some(ShardRecords { shard, responder: shards.pick(shard, cx)?, commands })
         });
-        let common_width = std::mem::take(&mut self.common_width);
+        let broadcast_width = std::mem::take(&mut self.broadcast_width);
         let batch = Batch {
-            width: common_width + std::mem::take(&mut self.slices_width),
-            common_width,
-            common: std::mem::take(&mut self.common).into(),
-            slices: slices.collect(),
+            width: broadcast_width + std::mem::take(&mut self.by_shard_width),
+            broadcast_width,
+            broadcast: std::mem::take(&mut self.broadcast).into(),
+            by_shard: by_shard.collect(),
         };
         let (ticket, proxy) = (cx.ticket(), self.proxies.pick(cx));
         cx.send(proxy, Message::Proxy(ToProxy::Submit { ticket, batch: batch.clone() }));
-        let messages = (2 + 2 * batch.slices.len()).max(shards.fan_in);
+        let messages = (2 + 2 * batch.by_shard.len()).max(shards.fan_in);
         self.pace.spend(messages, self.proxies.round_trip(), cx);
         self.unlogged_bytes += batch.size_bytes();
         self.unlogged.insert(ticket, Unlogged { batch, sealed: cx.now, proxy, sent: cx.now });

@@ -164,7 +164,7 @@ impl<R: ReplicaRole> Host<R> {
                 let status = Box::new(self.status());
                 return self.cx.answer(conn, &Response::Status { tag, status });
             }
-            (Admin::Lend(question), ..) => match &mut self.replica {
+            (Admin::AskReplica(question), ..) => match &mut self.replica {
                 Some(replica) => {
                     return replica.call(&mut self.cx, |it, cx| {
                         it.on_operator_question((conn, tag), question, cx)

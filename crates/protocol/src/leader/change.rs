@@ -117,7 +117,7 @@ impl Change {
             }
             let quiet = self.pauses_log() && committed == term.last();
             if quiet && (self.heirs.is_empty() || committed == self.target) {
-                return self.conclude(term, checkpoints, cx);
+                return self.commit(term, checkpoints, cx);
             }
             if quiet || !close {
                 (self.target, self.resend) = (committed, cx.now);
@@ -151,7 +151,7 @@ impl Change {
     }
 
     /// Proposes the entry, once the replicas that stay hold every slot before it.
-    fn conclude(&mut self, term: &Term, checkpoints: &Checkpoints, cx: &mut Context) -> Step {
+    fn commit(&mut self, term: &Term, checkpoints: &Checkpoints, cx: &mut Context) -> Step {
         let holds = |node: &NodeId| checkpoints.durable(*node, cx) >= Some(term.committed());
         let is_short =
             |&(shard, needed): &_| self.next.replicas_of(shard).filter(holds).count() < needed;

@@ -74,8 +74,8 @@ impl ShardMemory {
     }
 
     /// Applies the log of release 0.1, which stopped a whole shard or none of it.
-    pub fn set_as_in_release_0_1(&mut self, may_grow: bool) {
-        self.in_force = if may_grow { Restriction::None } else { Restriction::All };
+    pub fn set_as_in_release_0_1(&mut self, has_free_memory: bool) {
+        self.in_force = if has_free_memory { Restriction::None } else { Restriction::All };
     }
 
     fn add_up(&mut self) {

@@ -38,7 +38,7 @@ pub(crate) struct Proxy {
     leader: Option<NodeId>,
     pace: Pace,
     /// Whether a replica's batch has come since the last ask. Partitions are held until it is logged.
-    has_halves: bool,
+    has_transaction_votes: bool,
     rounds: BTreeMap<Slot, Round>,
     chosen: Flow,
     recoveries: BTreeMap<Slot, Recovery>,
@@ -75,7 +75,7 @@ impl Proxy {
             ask_again: None,
             leader: None,
             pace: Pace::default(),
-            has_halves: false,
+            has_transaction_votes: false,
             rounds: BTreeMap::new(),
             chosen: Flow::default(),
             recoveries: BTreeMap::new(),
@@ -119,7 +119,8 @@ impl Proxy {
         let is_repeat = held.any(|other| (other.from, other.ticket) == (from, ticket));
         if !is_repeat && self.queued_bytes < MAX_QUEUED_BYTES {
             self.queued_bytes += batch.size_bytes();
-            self.has_halves |= batch.width == 0 && cx.membership.has_role(from, Role::Replica);
+            self.has_transaction_votes |=
+                batch.width == 0 && cx.membership.has_role(from, Role::Replica);
             let (order, arrived) = (cx.ticket(), cx.now);
             self.queue.push_back(Submission { from, ticket, batch, order, arrived });
         }
@@ -322,8 +323,8 @@ impl Proxy {
     }
 
     fn ask(&mut self, cx: &mut Context) {
-        let is_ready =
-            self.pace.is_ready(cx) || self.has_halves && self.pace.is_ready_for_urgent(cx);
+        let is_ready = self.pace.is_ready(cx)
+            || self.has_transaction_votes && self.pace.is_ready_for_urgent(cx);
         if !is_ready || self.ask_again.is_some_and(|at| !cx.due(at)) {
             return;
         }
@@ -336,7 +337,7 @@ impl Proxy {
             self.asks.pop_front();
         }
         self.asks.push_back(ticket);
-        self.has_halves = false;
+        self.has_transaction_votes = false;
         cx.every(self.ask_again.insert(cx.now), cx.patience() / 2);
         let replicas: usize = self.shards.values().map(Vec::len).sum();
         self.pace.spend(

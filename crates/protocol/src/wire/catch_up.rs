@@ -47,14 +47,19 @@ pub enum Answer {
 }
 
 /// One of the files of a checkpoint. They sort in the order in which they may be replaced.
+///
+/// A backup's `manifest.json` spells these out, so they keep the names that release 0.1 wrote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum FileId {
     /// The image of one large partition.
-    Image(PartitionId),
+    #[serde(rename = "Image")]
+    Snapshot(PartitionId),
     /// The images of the small partitions in one range.
-    Pack(u16),
+    #[serde(rename = "Pack")]
+    Bundle(u16),
     /// The common state. The journal carries on from its slot.
-    Base,
+    #[serde(rename = "Base")]
+    Manifest,
 }
 
 /// One version of a file.

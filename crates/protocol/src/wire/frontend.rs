@@ -120,7 +120,7 @@ pub enum Admin {
     /// To an acceptor: your disk was not rolled back.
     Vouch,
     /// To a replica: answer as you would a peer that is copying you. This is how backups are made.
-    Lend(Question),
+    AskReplica(Question),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -158,7 +158,7 @@ pub enum Response<'a> {
         tag: Tag,
         outcome: Result<(), String>,
     },
-    Lent {
+    ReplicaAnswer {
         tag: Tag,
         answer: Answer,
     },

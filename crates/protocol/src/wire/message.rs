@@ -7,9 +7,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::catch_up::{Answer, Question};
-use super::migration::Freight;
+use super::migration::Migration;
 use super::receipt::Receipt;
-use super::status::Mark;
+use super::status::StateHash;
 use super::value::{Batch, Stamp, Value};
 use super::vote::{Vote, VoteHeader};
 use crate::disk_history::DiskHistory;
@@ -233,7 +233,7 @@ pub enum ToReplica {
     /// From a batcher.
     Ping { sent: Time },
     /// From a peer of the same shard: its recent marks.
-    Marks(Vec<Mark>),
+    StateHashes(Vec<StateHash>),
     /// From a peer that the log has left behind.
     Question { ticket: Ticket, question: Question },
     /// From the peer that was asked.
@@ -241,7 +241,7 @@ pub enum ToReplica {
     /// From a peer that is loading the checkpoint that it copied, and will want the journal next.
     StillCopying,
     /// From a replica of any shard.
-    Freight(Freight),
+    Migration(Migration),
     /// From an unbatcher that was sent [`Message::AskReceipt`].
     Receipt(Receipt),
 }

@@ -11,12 +11,12 @@ pub enum Wanted {
     /// Some or all of these, as of `since` or later.
     Partitions { partitions: PartitionSet, since: Slot },
     /// The common state, as this shard would have it while it is vacant.
-    Common(ShardId),
+    GlobalState(ShardId),
 }
 
 /// Between the replica that orders, which chose `order`, and the one that supplies.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Freight {
+pub enum Migration {
     /// Repeated until the first piece comes.
     Order {
         order: Ticket,
@@ -27,7 +27,7 @@ pub enum Freight {
         order: Ticket,
         offset: u64,
     },
-    Packing {
+    Exporting {
         order: Ticket,
     },
     Piece {

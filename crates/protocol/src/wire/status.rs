@@ -71,7 +71,8 @@ pub struct ReplicaStatus {
     pub state_bytes: u64,
     pub state_limit_bytes: u64,
     /// The most recent marks, oldest first.
-    pub marks: Vec<Mark>,
+    #[serde(rename = "marks")]
+    pub state_hashes: Vec<StateHash>,
     pub weights: Weights,
     pub tenants: TenantUsage,
 }
@@ -115,7 +116,7 @@ impl std::iter::Sum for Weight {
 
 /// A replica's digests at a slot. All replicas of all shards take marks at the same slots.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mark {
+pub struct StateHash {
     pub slot: Slot,
     /// Of everything that the shard has been sent.
     pub log: u64,

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use super::feed::Scope;
 use super::receipt::Channel;
 use crate::{
-    Ballot, ClientId, ConnId, Membership, NodeId, PartitionId, Position, Principal, Seq, ShardId,
-    Side, Tag, Time,
+    Ballot, ClientId, ConnId, Membership, NodeId, Participant, PartitionId, Position, Principal,
+    Seq, ShardId, Tag, Time,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,15 +45,15 @@ pub struct Batch {
     /// How many positions the whole batch takes.
     pub width: u32,
     /// How many of them the common records take.
-    pub common_width: u32,
-    /// [`Common`] records, which every shard sees.
-    pub common: Bytes,
-    pub slices: Vec<Slice>,
+    pub broadcast_width: u32,
+    /// [`Broadcast`] records, which every shard sees.
+    pub broadcast: Bytes,
+    pub by_shard: Vec<ShardRecords>,
 }
 
 /// The part of a batch that only one shard sees.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Slice {
+pub struct ShardRecords {
     pub shard: ShardId,
     /// The one replica that answers.
     pub responder: NodeId,
@@ -93,7 +93,7 @@ pub struct ReplyTo {
 
 /// A record that every shard sees, and that therefore cannot be misrouted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Common<'a> {
+pub enum Broadcast<'a> {
     OpenSession {
         reply_to: ReplyTo,
         responder: NodeId,
@@ -106,25 +106,25 @@ pub enum Common<'a> {
         floor: Seq,
     },
     /// A command for two partitions. `responder` holds the first.
-    Spanning {
+    Transaction {
         partitions: [PartitionId; 2],
         responder: NodeId,
         #[serde(borrow)]
         command: Command<'a>,
     },
     /// What one side of the spanning command at `position` has to tell the other.
-    Half {
+    TransactionVote {
         partitions: [PartitionId; 2],
         position: Position,
-        side: Side,
+        participant: Participant,
         #[serde(borrow, with = "serde_bytes")]
-        statement: &'a [u8],
+        vote: &'a [u8],
     },
     /// How release 0.1 said that a shard was out of memory, or no longer was. Nothing writes it
     /// now, but the journals in that release's backups are replayed.
     MemoryInRelease01 {
         shard: ShardId,
-        may_grow: bool,
+        has_free_memory: bool,
     },
     /// A command for a partition that is moving, which two shards must therefore run.
     Moving {
@@ -164,20 +164,22 @@ pub enum Common<'a> {
     },
 }
 
-impl Common<'_> {
+impl Broadcast<'_> {
     /// How many positions the record takes.
     pub fn width(&self) -> u32 {
         match self {
-            Common::OpenSession { .. } | Common::OpenProvisionalSession { .. } => 1,
-            Common::Spanning { command, .. } | Common::Moving { command, .. } => command.width,
-            Common::Renew { .. }
-            | Common::CloseSession { .. }
-            | Common::Reserve { .. }
-            | Common::SessionCapacity { .. }
-            | Common::Half { .. }
-            | Common::MemoryInRelease01 { .. }
-            | Common::Memory(_)
-            | Common::Watch(_) => 0,
+            Broadcast::OpenSession { .. } | Broadcast::OpenProvisionalSession { .. } => 1,
+            Broadcast::Transaction { command, .. } | Broadcast::Moving { command, .. } => {
+                command.width
+            }
+            Broadcast::Renew { .. }
+            | Broadcast::CloseSession { .. }
+            | Broadcast::Reserve { .. }
+            | Broadcast::SessionCapacity { .. }
+            | Broadcast::TransactionVote { .. }
+            | Broadcast::MemoryInRelease01 { .. }
+            | Broadcast::Memory(_)
+            | Broadcast::Watch(_) => 0,
         }
     }
 }
@@ -213,8 +215,8 @@ impl Value {
     /// The same value without the other shards' slices.
     pub fn for_shard(&self, shard: ShardId) -> Value {
         let narrow = |batch: &Batch| Batch {
-            common: batch.common.clone(),
-            slices: batch.slices_for(shard).cloned().collect(),
+            broadcast: batch.broadcast.clone(),
+            by_shard: batch.records_for(shard).cloned().collect(),
             ..*batch
         };
         let body = match &self.body {
@@ -245,11 +247,12 @@ impl Value {
 }
 
 impl Batch {
-    pub fn slices_for(&self, shard: ShardId) -> impl Iterator<Item = &Slice> {
-        self.slices.iter().filter(move |slice| slice.shard == shard)
+    pub fn records_for(&self, shard: ShardId) -> impl Iterator<Item = &ShardRecords> {
+        self.by_shard.iter().filter(move |shard_records| shard_records.shard == shard)
     }
 
     pub fn size_bytes(&self) -> usize {
-        16 + self.common.len() + self.slices.iter().map(|s| 8 + s.commands.len()).sum::<usize>()
+        16 + self.broadcast.len()
+            + self.by_shard.iter().map(|s| 8 + s.commands.len()).sum::<usize>()
     }
 }

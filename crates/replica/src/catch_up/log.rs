@@ -18,7 +18,7 @@ const STRETCH_BYTES: usize = 512 << 10;
 /// Slots of an idle log are tiny, and say nothing of those that follow.
 const MOST_SLOTS: usize = 1024;
 
-pub(crate) struct Recital {
+pub(crate) struct LogCatchUp {
     /// In order, and with no gaps.
     stretches: VecDeque<Stretch>,
     /// Where the next stretch begins, and how long it should be.
@@ -52,10 +52,10 @@ impl Page {
     }
 }
 
-impl Recital {
-    pub fn following(first: &Page) -> Recital {
+impl LogCatchUp {
+    pub fn following(first: &Page) -> LogCatchUp {
         let (after, slots) = (first.last(), first.slots_per_stretch());
-        Recital { stretches: VecDeque::new(), after, slots }
+        LogCatchUp { stretches: VecDeque::new(), after, slots }
     }
 
     pub fn fill_window(&mut self, asker: &mut Asker, cx: &mut Context) {

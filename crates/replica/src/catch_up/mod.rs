@@ -14,7 +14,7 @@ use gridlog_protocol::wire::message::{Message, ToReplica};
 use gridlog_protocol::{Context, NodeId, Note, Ticket};
 
 use self::download::{Asker, Download};
-use self::log::{Page, Recital};
+use self::log::{LogCatchUp, Page};
 use super::job::{Job, Unstored};
 use crate::role::{JobContext, Replica, State};
 
@@ -23,7 +23,7 @@ use crate::role::{JobContext, Replica, State};
 const SHORTCUT_PAUSE_IN_PATIENCES: u32 = 50;
 
 /// One attempt, with one peer.
-pub(crate) struct Rescue {
+pub(crate) struct CatchUp {
     id: Ticket,
     asker: Asker,
     stage: Stage,
@@ -33,15 +33,15 @@ enum Stage {
     /// Nothing has come from the peer yet.
     Asking,
     /// Reading its journal.
-    Reciting(Recital),
+    LogCatchUp(LogCatchUp),
     /// The disk is working out which of its files are needed.
     Planning {
         chunk_bytes: u32,
     },
-    Copying(Download),
+    StateTransfer(Download),
 }
 
-impl Rescue {
+impl CatchUp {
     pub fn peer(&self) -> NodeId {
         self.asker.peer
     }
@@ -58,9 +58,9 @@ impl Rescue {
                 format!("the log is trimmed past this replica; asking {peer} for help")
             }
             Stage::Asking => format!("far behind the log; asking {peer} for help"),
-            Stage::Reciting(_) => format!("catching up from the journal of {peer}"),
+            Stage::LogCatchUp(_) => format!("catching up from the journal of {peer}"),
             Stage::Planning { .. } => format!("copying the checkpoint of {peer}"),
-            Stage::Copying(download) => {
+            Stage::StateTransfer(download) => {
                 let mebibytes = download.bytes_left().div_ceil(1 << 20);
                 format!("copying the checkpoint of {peer}: {mebibytes} MiB to go")
             }
@@ -69,36 +69,36 @@ impl Rescue {
 }
 
 impl Replica {
-    pub(crate) fn poll_rescue(&mut self, cx: &mut JobContext) {
-        if self.rescue.is_none() && self.wants_help(cx) && cx.due(self.next_rescue) {
-            self.rescue = self.donor(cx).map(|peer| Rescue {
+    pub(crate) fn poll_catch_up(&mut self, cx: &mut JobContext) {
+        if self.catch_up.is_none() && self.wants_help(cx) && cx.due(self.next_catch_up) {
+            self.catch_up = self.next_source(cx).map(|peer| CatchUp {
                 id: cx.ticket(),
                 asker: Asker::new(peer),
                 stage: Stage::Asking,
             });
         }
-        let Some(Rescue { asker, stage, .. }) = &mut self.rescue else { return };
+        let Some(CatchUp { asker, stage, .. }) = &mut self.catch_up else { return };
         self.next_shortcut = cx.now + cx.settings.patience * SHORTCUT_PAUSE_IN_PATIENCES;
         match stage {
             Stage::Asking if !self.learner.is_trimmed_past() && !self.learner.is_far_behind() => {
-                return self.rescue = None;
+                return self.catch_up = None;
             }
-            Stage::Reciting(recital) => recital.fill_window(asker, cx),
+            Stage::LogCatchUp(log) => log.fill_window(asker, cx),
             Stage::Asking => {
                 if !asker.is_waiting() {
                     asker.ask(Question::After(self.learner.delivered()), cx);
                 }
             }
             Stage::Planning { .. } => {}
-            Stage::Copying(download) if download.is_done() => {
+            Stage::StateTransfer(download) if download.is_done() => {
                 cx.note(Note::Rebuilds);
                 let source = asker.peer;
                 return self.load(Some(source), cx);
             }
-            Stage::Copying(download) => download.fill_window(asker, cx),
+            Stage::StateTransfer(download) => download.fill_window(asker, cx),
         }
         if !asker.poll(cx) {
-            self.give_up_on_donor(cx);
+            self.give_up_on_source(cx);
         }
     }
 
@@ -119,86 +119,86 @@ impl Replica {
     }
 
     pub(crate) fn on_answer(&mut self, ticket: Ticket, answer: Answer, cx: &mut JobContext) {
-        let Some(rescue) = &mut self.rescue else { return };
-        let Some(question) = rescue.asker.settle(ticket, cx) else { return };
-        match (question, answer, &mut rescue.stage) {
+        let Some(catch_up) = &mut self.catch_up else { return };
+        let Some(question) = catch_up.asker.settle(ticket, cx) else { return };
+        match (question, answer, &mut catch_up.stage) {
             (Question::After(after), Answer::Slots { values, more }, _) => {
                 let page = Page { after, values, more };
-                rescue.stage = Stage::Reciting(Recital::following(&page));
-                self.on_recited(page, cx);
+                catch_up.stage = Stage::LogCatchUp(LogCatchUp::following(&page));
+                self.on_log_page(page, cx);
             }
-            (Question::Between { after, .. }, answer, Stage::Reciting(recital)) => {
+            (Question::Between { after, .. }, answer, Stage::LogCatchUp(log)) => {
                 // The peer's journal may end anywhere in the window, and what is before that is good.
-                recital.on_page(match answer {
+                log.on_page(match answer {
                     Answer::Slots { values, more } => Page { after, values, more },
                     _ => Page { after, values: Vec::new(), more: false },
                 });
             }
-            (Question::After(slot), ..) if slot != self.learner.delivered() => self.rescue = None,
+            (Question::After(slot), ..) if slot != self.learner.delivered() => self.catch_up = None,
             // No shortcut is worth giving up the state for.
-            (_, Answer::Files { .. }, _) if !self.learner.is_trimmed_past() => self.rescue = None,
+            (_, Answer::Files { .. }, _) if !self.learner.is_trimmed_past() => self.catch_up = None,
             (Question::After(_), Answer::Files { files, chunk_bytes, placed_at }, _) => {
                 // The disk may be changed only once the lanes are idle. The question is repeated.
-                if self.progress.is_idle() && self.recited.is_empty() {
-                    rescue.stage = Stage::Planning { chunk_bytes };
-                    let attempt = rescue.id;
+                if self.progress.is_idle() && self.from_peer.is_empty() {
+                    catch_up.stage = Stage::Planning { chunk_bytes };
+                    let attempt = catch_up.id;
                     self.on_offer(Job::Plan { attempt, files, placed_at }, cx);
                 }
             }
-            (_, Answer::Chunk(bytes), Stage::Copying(download)) => {
+            (_, Answer::Chunk(bytes), Stage::StateTransfer(download)) => {
                 download.on_chunk(ticket, bytes, cx);
             }
             (_, Answer::Replaced, _) => {
                 cx.note(Note::CopiesRestarted);
-                self.rescue = None;
+                self.catch_up = None;
             }
-            _ => self.give_up_on_donor(cx),
+            _ => self.give_up_on_source(cx),
         }
     }
 
     /// Takes a page only when the lanes have had the last, so that the window bounds what waits.
     pub(crate) fn turn_page(&mut self, cx: &mut JobContext) {
-        while self.recited.is_empty()
-            && let Some(Rescue { asker, stage: Stage::Reciting(recital), .. }) = &mut self.rescue
-            && let Some(page) = recital.pop(asker, cx)
+        while self.from_peer.is_empty()
+            && let Some(CatchUp { asker, stage: Stage::LogCatchUp(log), .. }) = &mut self.catch_up
+            && let Some(page) = log.pop(asker, cx)
         {
-            self.on_recited(page, cx);
+            self.on_log_page(page, cx);
         }
     }
 
     /// The acceptors may have supplied some of the page meanwhile.
-    fn on_recited(&mut self, Page { after, values, more }: Page, cx: &mut JobContext) {
+    fn on_log_page(&mut self, Page { after, values, more }: Page, cx: &mut JobContext) {
         if !matches!(self.state, State::Loaded) {
             return self.load(None, cx);
         }
         let delivered = self.learner.delivered();
         let slots = (1..).map(|step| after.plus(step)).zip(values);
         for (slot, value) in slots.filter(|&(slot, _)| slot > delivered) {
-            cx.note(Note::SlotsRecited);
+            cx.note(Note::SlotsFromPeers);
             self.epoch = value.membership().map_or(self.epoch, |membership| membership.epoch);
-            self.recited.push_back((slot, value));
+            self.from_peer.push_back((slot, value));
         }
-        if let Some(&(last, _)) = self.recited.back() {
+        if let Some(&(last, _)) = self.from_peer.back() {
             self.restart_learner(last);
         }
         if !more {
-            self.rescue = None;
+            self.catch_up = None;
         }
     }
 
     fn on_offer(&mut self, plan: Job, cx: &mut JobContext) {
         if matches!(self.state, State::Damaged(_)) {
-            cx.assign(Job::WipeImages);
+            cx.assign(Job::WipeSnapshots);
         }
         self.state = State::Overtaken;
         cx.assign(plan);
     }
 
     pub(crate) fn on_planned(&mut self, attempt: Ticket, files: Vec<FileInfo>) {
-        if let Some(rescue) = self.rescue.as_mut().filter(|rescue| rescue.id == attempt)
-            && let Stage::Planning { chunk_bytes } = rescue.stage
+        if let Some(catch_up) = self.catch_up.as_mut().filter(|catch_up| catch_up.id == attempt)
+            && let Stage::Planning { chunk_bytes } = catch_up.stage
         {
-            rescue.stage = Stage::Copying(Download::new(attempt, files, chunk_bytes));
+            catch_up.stage = Stage::StateTransfer(Download::new(attempt, files, chunk_bytes));
         }
     }
 
@@ -208,38 +208,39 @@ impl Replica {
         result: Result<(), Unstored>,
         cx: &mut JobContext,
     ) {
-        let Some(rescue) = self.rescue.as_mut().filter(|rescue| rescue.id == attempt) else {
+        let Some(catch_up) = self.catch_up.as_mut().filter(|catch_up| catch_up.id == attempt)
+        else {
             return;
         };
-        match (result, &mut rescue.stage) {
-            (Ok(()), Stage::Copying(download)) => download.on_stored(),
+        match (result, &mut catch_up.stage) {
+            (Ok(()), Stage::StateTransfer(download)) => download.on_stored(),
             (Ok(()), _) => {}
             (Err(Unstored::Spoiled), _) => {
-                tracing::warn!(peer = %rescue.peer(), "a peer's checkpoint file is damaged");
-                rescue.asker.ask(Question::Spoiled, cx);
-                self.give_up_on_donor(cx);
+                tracing::warn!(peer = %catch_up.peer(), "a peer's checkpoint file is damaged");
+                catch_up.asker.ask(Question::Spoiled, cx);
+                self.give_up_on_source(cx);
             }
             (Err(Unstored::DiskFull), _) => {
                 // What is here is older than the trimmed log, so no promise rests on it.
                 tracing::warn!("no room for a peer's checkpoint; emptying the disk to try again");
                 self.wipe(cx);
-                self.rescue = None;
-                self.next_rescue = cx.now + cx.settings.patience * 10;
-                cx.due(self.next_rescue);
+                self.catch_up = None;
+                self.next_catch_up = cx.now + cx.settings.patience * 10;
+                cx.due(self.next_catch_up);
             }
         }
     }
 
-    pub(crate) fn give_up_on_donor(&mut self, cx: &mut Context) {
-        self.rescue = None;
-        self.donors_tried += 1;
-        self.next_rescue = cx.now + cx.patience();
-        cx.due(self.next_rescue);
+    pub(crate) fn give_up_on_source(&mut self, cx: &mut Context) {
+        self.catch_up = None;
+        self.sources_tried += 1;
+        self.next_catch_up = cx.now + cx.patience();
+        cx.due(self.next_catch_up);
     }
 
-    fn donor(&self, cx: &Context) -> Option<NodeId> {
+    fn next_source(&self, cx: &Context) -> Option<NodeId> {
         let peers = crate::role::peers(self.shard, cx);
-        let turn = (cx.me.0 as usize + self.donors_tried).checked_rem(peers.len())?;
+        let turn = (cx.me.0 as usize + self.sources_tried).checked_rem(peers.len())?;
         Some(peers[turn])
     }
 }

@@ -24,16 +24,16 @@ pub(crate) fn hold_renewal_period(cx: &Context) -> Duration {
 }
 
 #[derive(Default)]
-pub(crate) struct Lender {
+pub(crate) struct CatchUpSource {
     unanswered: usize,
     /// Questions that this node has put to its own disk, and for whom.
     orders: BTreeMap<Ticket, (ConnId, Tag)>,
     /// Until when the journal is kept for peers, and the images too.
     journal_until: Option<Time>,
-    images_until: Option<Time>,
+    snapshots_until: Option<Time>,
 }
 
-impl Lender {
+impl CatchUpSource {
     pub fn on_question(
         &mut self,
         to: NodeId,
@@ -59,7 +59,8 @@ impl Lender {
         cx: &mut JobContext,
     ) {
         let Some(question) = question.filter(|_| self.unanswered < MAX_UNANSWERED) else {
-            return cx.answer(from.0, &Response::Lent { tag: from.1, answer: Answer::Unable });
+            return cx
+                .answer(from.0, &Response::ReplicaAnswer { tag: from.1, answer: Answer::Unable });
         };
         let ticket = cx.ticket();
         self.orders.insert(ticket, from);
@@ -81,7 +82,7 @@ impl Lender {
         if to == cx.me
             && let Some((conn, tag)) = self.orders.remove(&ticket)
         {
-            return cx.answer(conn, &Response::Lent { tag, answer });
+            return cx.answer(conn, &Response::ReplicaAnswer { tag, answer });
         }
         cx.send(to, Message::Replica(ToReplica::Answer { ticket, answer, log }));
     }
@@ -90,21 +91,21 @@ impl Lender {
         let before = self.held();
         self.journal_until = Some(cx.now + cx.settings.patience * HOLD_IN_PATIENCES);
         if what == Hold::Everything {
-            self.images_until = self.journal_until;
+            self.snapshots_until = self.journal_until;
         }
         self.tell_disk(before, cx);
     }
 
     pub fn poll(&mut self, cx: &mut JobContext) {
         let before = self.held();
-        for until in [&mut self.journal_until, &mut self.images_until] {
+        for until in [&mut self.journal_until, &mut self.snapshots_until] {
             until.take_if(|until| cx.due(*until));
         }
         self.tell_disk(before, cx);
     }
 
     fn held(&self) -> Hold {
-        match (self.journal_until, self.images_until) {
+        match (self.journal_until, self.snapshots_until) {
             (_, Some(_)) => Hold::Everything,
             (Some(_), None) => Hold::Journal,
             (None, None) => Hold::Nothing,

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use gridlog_protocol::Slot;
 use gridlog_protocol::wire::catch_up::{Answer, Question};
-use gridlog_protocol::wire::status::Mark;
+use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::wire::value::Value;
 use gridlog_storage::Fs;
 use gridlog_storage::checkpoint::{Files, Journal, Pace, Page, is_damage, state_hash};
@@ -20,11 +20,11 @@ use crate::sync::Mutex;
 use crate::sync::atomic::{AtomicBool, AtomicU64};
 
 /// One thread replays a byte of commands in about the time that four load this many bytes of images.
-const IMAGE_BYTES_PER_REPLAY_BYTE: u64 = 6;
+const SNAPSHOT_BYTES_PER_REPLAY_BYTE: u64 = 6;
 /// Whoever else syncs on this disk waits while blocks are freed.
 const SAVES_TO_FREE_A_SEGMENT: u64 = 32;
 
-pub(crate) struct Scribe<F: Fs> {
+pub(crate) struct JournalWriter<F: Fs> {
     pub fs: F,
     pub files: Files<F>,
     pub tuning: Tuning,
@@ -36,7 +36,7 @@ pub(crate) struct Scribe<F: Fs> {
     pub placed_at: AtomicU64,
     /// As of the last save.
     lapsed: AtomicBool,
-    compactions: AtomicU64,
+    checkpoints: AtomicU64,
     backlog: Mutex<Backlog>,
     /// `None` while the disk and the lanes do not belong together.
     open: Mutex<Option<Open<F>>>,
@@ -49,7 +49,7 @@ struct Backlog {
     /// The last slot applied, whether or not there was room for it here.
     through: Slot,
     /// The latest state hash that was taken in those slots.
-    hash: Option<Mark>,
+    hash: Option<StateHash>,
 }
 
 struct Open<F: Fs> {
@@ -67,9 +67,9 @@ pub(crate) enum Need {
     Urgent,
 }
 
-impl<F: Fs> Scribe<F> {
+impl<F: Fs> JournalWriter<F> {
     pub fn new(fs: F, tuning: Tuning) -> Self {
-        Scribe {
+        JournalWriter {
             files: Files::new(fs.clone()),
             fs,
             tuning,
@@ -78,7 +78,7 @@ impl<F: Fs> Scribe<F> {
             spoiled: AtomicBool::new(false),
             placed_at: AtomicU64::new(0),
             lapsed: AtomicBool::new(false),
-            compactions: AtomicU64::new(0),
+            checkpoints: AtomicU64::new(0),
             backlog: Mutex::default(),
             open: Mutex::new(None),
         }
@@ -95,7 +95,7 @@ impl<F: Fs> Scribe<F> {
 
     /// Takes slots that have been applied, and the state hashes that were taken in them. It does
     /// not touch the disk.
-    pub fn offer(&self, slots: &[(Slot, Value)], hashes: &[Mark]) {
+    pub fn offer(&self, slots: &[(Slot, Value)], hashes: &[StateHash]) {
         let Some(&(last, _)) = slots.last() else { return };
         let mut backlog = self.backlog.lock();
         backlog.through = last;
@@ -119,13 +119,18 @@ impl<F: Fs> Scribe<F> {
             open.journal.append(&backlog.slots)?;
         }
         open.through = open.through.max(backlog.through);
-        let (durable, compactions) = (open.journal.durable(), self.compactions.load(Relaxed));
+        let (durable, checkpoints) = (open.journal.durable(), self.checkpoints.load(Relaxed));
         if let Some(hash) = backlog.hash.filter(|hash| hash.slot <= durable) {
             state_hash::record(&self.fs, hash)?;
         }
         let lapsed = durable < open.through;
         self.lapsed.store(lapsed, Relaxed);
-        Ok(Some(Saved { durable, base: open.journal.base(), lapsed, compactions }))
+        Ok(Some(Saved {
+            durable,
+            manifest_slot: open.journal.manifest_slot(),
+            lapsed,
+            checkpoints,
+        }))
     }
 
     /// Spent segments go before their room could make the disk seem to be filling. There may be
@@ -134,7 +139,7 @@ impl<F: Fs> Scribe<F> {
         self.keep_for_peers(journal)?;
         let wanted = 2 * (journal.bytes() + journal.spent_bytes() + coming_bytes);
         let room = self.room_bytes()?;
-        let has_plenty = room > wanted + self.image_bytes();
+        let has_plenty = room > wanted + self.snapshot_bytes();
         journal.set_recycling(has_plenty);
         if has_plenty {
             return Ok(());
@@ -150,15 +155,16 @@ impl<F: Fs> Scribe<F> {
         Ok(())
     }
 
-    pub fn are_images_held(&self) -> bool {
+    pub fn are_snapshots_held(&self) -> bool {
         *self.hold.lock() == Hold::Everything
     }
 
     /// Whether every file may keep a spare, with plenty left for the journal.
     pub fn has_room_for_spares(&self) -> io::Result<bool> {
         let journal = self.journal_bytes().max(self.tuning.journal_floor_bytes);
-        let images = self.image_bytes();
-        Ok(self.room_bytes()? + self.files.spare_bytes() > 2 * images + 2 * journal.max(images))
+        let snapshots = self.snapshot_bytes();
+        Ok(self.room_bytes()? + self.files.spare_bytes()
+            > 2 * snapshots + 2 * journal.max(snapshots))
     }
 
     /// How much the journal may still take, without leaving a compaction too little to finish.
@@ -175,17 +181,18 @@ impl<F: Fs> Scribe<F> {
             Some(open) => (open.journal.durable() < open.through, open.journal.bytes()),
             None => return Ok(Need::None),
         };
-        let images = self.image_bytes();
-        let (room, held) = (self.room_bytes()?, self.are_images_held());
+        let snapshots = self.snapshot_bytes();
+        let (room, held) = (self.room_bytes()?, self.are_snapshots_held());
         // Until a compaction ends, the images may grow by as much as the journal holds, and the
         // journal goes on growing too.
         let filling = |margin: u64| journal > self.tuning.segment_bytes && journal * margin > room;
-        let is_slow = journal >= images || replay_bytes >= images / IMAGE_BYTES_PER_REPLAY_BYTE;
+        let is_slow =
+            journal >= snapshots || replay_bytes >= snapshots / SNAPSHOT_BYTES_PER_REPLAY_BYTE;
         let large = is_slow && journal >= self.tuning.journal_floor_bytes;
         Ok(if lapsed || filling(1) {
             Need::Urgent
         } else if self.spoiled.load(Relaxed)
-            || !held && (large || filling(2) || self.base() < reshuffled_at)
+            || !held && (large || filling(2) || self.manifest_slot() < reshuffled_at)
         {
             Need::Due
         } else {
@@ -196,7 +203,7 @@ impl<F: Fs> Scribe<F> {
     /// Whether a restart would have twice as much to replay as makes a compaction due. It takes an
     /// import to get so far ahead.
     pub fn is_overdue(&self, replay_bytes: u64) -> bool {
-        let due = self.image_bytes() / IMAGE_BYTES_PER_REPLAY_BYTE;
+        let due = self.snapshot_bytes() / SNAPSHOT_BYTES_PER_REPLAY_BYTE;
         replay_bytes > 2 * due.max(self.tuning.journal_floor_bytes)
     }
 
@@ -209,20 +216,20 @@ impl<F: Fs> Scribe<F> {
         self.open.lock().as_ref().map_or(0, |open| open.journal.bytes())
     }
 
-    pub fn image_bytes(&self) -> u64 {
+    pub fn snapshot_bytes(&self) -> u64 {
         self.files.list().iter().map(|file| file.bytes).sum()
     }
 
-    pub fn base(&self) -> Slot {
-        self.open.lock().as_ref().map(|open| open.journal.base()).unwrap_or_default()
+    pub fn manifest_slot(&self) -> Slot {
+        self.open.lock().as_ref().map(|open| open.journal.manifest_slot()).unwrap_or_default()
     }
 
-    pub fn on_compacted(&self, base: Slot, pace: Pace) -> io::Result<()> {
-        self.compactions.fetch_add(1, Relaxed);
+    pub fn on_checkpointed(&self, manifest_slot: Slot, pace: Pace) -> io::Result<()> {
+        self.checkpoints.fetch_add(1, Relaxed);
         let remove = match &mut *self.open.lock() {
             Some(Open { journal, .. }) => {
                 self.keep_for_peers(journal)?;
-                journal.advance_base(base)
+                journal.advance_manifest_slot(manifest_slot)
             }
             None => return Ok(()),
         };
@@ -240,7 +247,7 @@ impl<F: Fs> Scribe<F> {
             Question::Checkpoint => checkpoint(),
             Question::After(slot) => match journal.read_after(slot, page_bytes) {
                 Ok(Some(Page { values, more })) => Answer::Slots { values, more },
-                Ok(None) if slot < journal.base() => checkpoint(),
+                Ok(None) if slot < journal.manifest_slot() => checkpoint(),
                 Ok(None) => Answer::Unable,
                 Err(error) if is_damage(&error) => self.on_spoiled(),
                 Err(error) => return Err(error),

@@ -9,18 +9,18 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use gridlog_execution::{CommonState, Image};
+use gridlog_execution::{GlobalState, Snapshot};
 use gridlog_protocol::wire::catch_up::FileId;
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{PartitionId, Slot, StateMachine};
 use gridlog_storage::Fs;
 use gridlog_storage::checkpoint::{Files, Journal};
 
-use super::journal_writer::Scribe;
+use super::journal_writer::JournalWriter;
 use super::outgrown::check_outgrown;
 use super::replay_check::ReplayCheck;
 use crate::job::Loaded;
-use crate::lanes::{Lanes, intake};
+use crate::lanes::{Lanes, pending_imports};
 use crate::sync::{Barrier, Mutex, mpsc, thread};
 
 /// The lanes meet after this many pages, to even out their work.
@@ -32,8 +32,8 @@ type Page = Arc<[(Slot, Value)]>;
 
 pub(crate) struct Loader<'a, S, F: Fs> {
     pub lanes: &'a Lanes<S>,
-    pub scribe: &'a Scribe<F>,
-    pub genesis: &'a CommonState,
+    pub journal_writer: &'a JournalWriter<F>,
+    pub genesis: &'a GlobalState,
     /// Whether to use threads.
     pub parallel: bool,
 }
@@ -51,38 +51,46 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
     }
 
     fn read_disk(&self) -> io::Result<(Loaded, Vec<PartitionId>)> {
-        let files = &self.scribe.files;
+        let files = &self.journal_writer.files;
         let present = files.scan()?;
-        let base = files.read_base(&present)?.unwrap_or_else(|| self.genesis.clone());
-        self.lanes.reset(&base);
-        self.scribe.placed_at.store(base.placed_at().0, Relaxed);
+        let manifest = files.read_manifest(&present)?.unwrap_or_else(|| self.genesis.clone());
+        self.lanes.reset(&manifest);
+        self.journal_writer.placed_at.store(manifest.placed_at().0, Relaxed);
 
-        let (mut whole_at, mut outdated) = (base.slot(), Vec::new());
-        for image in self.newest_images(present, base.slot())? {
-            let partition = image.partition();
-            whole_at = whole_at.max(image.slot());
-            if files.get(FileId::Image(partition)).is_some_and(|own| own.slot < image.slot()) {
+        let (mut whole_at, mut outdated) = (manifest.slot(), Vec::new());
+        for snapshot in self.newest_snapshots(present, manifest.slot())? {
+            let partition = snapshot.partition();
+            whole_at = whole_at.max(snapshot.slot());
+            if files.get(FileId::Snapshot(partition)).is_some_and(|own| own.slot < snapshot.slot())
+            {
                 outdated.push(partition);
             }
-            self.lanes.install(image);
+            self.lanes.install(snapshot);
         }
 
-        tracing::info!(base = %base.slot(), "read the images; replaying the journal");
-        let check = ReplayCheck::new(&self.scribe.fs, whole_at)?;
-        let journal = self.replay(base.slot(), &check)?;
+        tracing::info!(manifest_slot = %manifest.slot(), "read the snapshots; replaying the journal");
+        let check = ReplayCheck::new(&self.journal_writer.fs, whole_at)?;
+        let journal = self.replay(manifest.slot(), &check)?;
         check.finish(self.lanes.count())?;
-        self.scribe.open(journal);
-        let common = self.lanes.common();
-        let (epoch, intake) = (common.epoch(), intake(&self.lanes.lock(0)));
-        let (slot, log) = (common.slot(), common.log());
-        Ok((Loaded { slot, epoch, log, whole_at, base: base.slot(), intake }, outdated))
+        self.journal_writer.open(journal);
+        let global = self.lanes.global();
+        let (epoch, pending_imports) = (global.epoch(), pending_imports(&self.lanes.lock(0)));
+        let (slot, log) = (global.slot(), global.log());
+        Ok((
+            Loaded { slot, epoch, log, whole_at, manifest_slot: manifest.slot(), pending_imports },
+            outdated,
+        ))
     }
 
-    fn newest_images(&self, mut ids: Vec<FileId>, base: Slot) -> io::Result<Vec<Image<S>>> {
+    fn newest_snapshots(
+        &self,
+        mut ids: Vec<FileId>,
+        manifest_slot: Slot,
+    ) -> io::Result<Vec<Snapshot<S>>> {
         let present: BTreeSet<_> = ids.iter().copied().collect();
         // With no base the whole log is replayed, so no file is needed.
-        let is_missing = |id| base > Slot::default() && !present.contains(&id);
-        let size_of = |id| self.scribe.files.size_on_disk(id).unwrap_or(0);
+        let is_missing = |id| manifest_slot > Slot::default() && !present.contains(&id);
+        let size_of = |id| self.journal_writer.files.size_on_disk(id).unwrap_or(0);
         // A large file that came last would leave one thread working alone.
         ids.sort_by_cached_key(|&id| Reverse(size_of(id)));
         let (queue, read) = (Mutex::new(ids.into_iter()), Mutex::new(Vec::new()));
@@ -90,28 +98,29 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
         self.on_each_core(|| {
             while let Some(id) = next() {
                 let reads_ahead = self.parallel && size_of(id) >= READ_AHEAD_BYTES;
-                let images = read_images::<S, F>(&self.scribe.files, id, reads_ahead, is_missing);
-                read.lock().push(images);
+                let snapshots =
+                    read_snapshots::<S, F>(&self.journal_writer.files, id, reads_ahead, is_missing);
+                read.lock().push(snapshots);
             }
         });
         let files: Vec<_> = read.into_inner().into_iter().collect::<io::Result<_>>()?;
-        let mut images: Vec<_> = files.into_iter().flatten().collect();
-        images.sort_by_key(|image| (image.partition(), Reverse(image.slot())));
-        images.dedup_by_key(|image| image.partition());
-        Ok(images)
+        let mut snapshots: Vec<_> = files.into_iter().flatten().collect();
+        snapshots.sort_by_key(|snapshot| (snapshot.partition(), Reverse(snapshot.slot())));
+        snapshots.dedup_by_key(|snapshot| snapshot.partition());
+        Ok(snapshots)
     }
 
-    fn replay(&self, base: Slot, check: &ReplayCheck) -> io::Result<Journal<F>> {
+    fn replay(&self, manifest_slot: Slot, check: &ReplayCheck) -> io::Result<Journal<F>> {
         let lanes = 0..self.lanes.count();
         if !self.parallel {
-            return self.read_journal(base, |page| {
+            return self.read_journal(manifest_slot, |page| {
                 lanes.clone().for_each(|lane| check.on_replayed(self.lanes.replay(lane, &page)));
                 self.lanes.balance();
             });
         }
         let meeting = &Barrier::new(lanes.len());
         // Reading runs ahead of the slowest lane, in memory that the journal does not need yet.
-        let tuning = &self.scribe.tuning;
+        let tuning = &self.journal_writer.tuning;
         let pages_ahead = tuning.backlog_bytes / 2 / tuning.page_bytes as usize;
         thread::scope(|scope| {
             let start = |lane| {
@@ -120,7 +129,9 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
                 queue
             };
             let queues: Vec<_> = lanes.map(start).collect();
-            self.read_journal(base, |page| queues.iter().for_each(|to| _ = to.send(page.clone())))
+            self.read_journal(manifest_slot, |page| {
+                queues.iter().for_each(|to| _ = to.send(page.clone()))
+            })
         })
     }
 
@@ -139,17 +150,18 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
         }
     }
 
-    fn read_journal(&self, base: Slot, apply: impl Fn(Page)) -> io::Result<Journal<F>> {
-        let Scribe { fs, tuning, .. } = self.scribe;
+    fn read_journal(&self, manifest_slot: Slot, apply: impl Fn(Page)) -> io::Result<Journal<F>> {
+        let JournalWriter { fs, tuning, .. } = self.journal_writer;
         let (mut page, mut bytes) = (Vec::new(), 0);
-        let journal = Journal::open(fs.clone(), base, tuning.segment_bytes, |slot, value| {
-            bytes += value.size_bytes() as u64;
-            page.push((slot, value));
-            if bytes >= tuning.page_bytes {
-                apply(std::mem::take(&mut page).into());
-                bytes = 0;
-            }
-        })?;
+        let journal =
+            Journal::open(fs.clone(), manifest_slot, tuning.segment_bytes, |slot, value| {
+                bytes += value.size_bytes() as u64;
+                page.push((slot, value));
+                if bytes >= tuning.page_bytes {
+                    apply(std::mem::take(&mut page).into());
+                    bytes = 0;
+                }
+            })?;
         apply(page.into());
         Ok(journal)
     }
@@ -162,26 +174,26 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
     }
 }
 
-fn read_images<S: StateMachine, F: Fs>(
+fn read_snapshots<S: StateMachine, F: Fs>(
     files: &Files<F>,
     id: FileId,
     reads_ahead: bool,
     is_missing: impl Fn(FileId) -> bool,
-) -> io::Result<Vec<Image<S>>> {
+) -> io::Result<Vec<Snapshot<S>>> {
     files.read(id, |reader| {
-        if let FileId::Pack(_) = id {
+        if let FileId::Bundle(_) = id {
             check_outgrown(reader, is_missing)?;
         }
-        let images =
-            if reads_ahead { reader.read_ahead(parse_images) } else { parse_images(reader) }?;
-        Ok((images.iter().map(Image::slot).max().unwrap_or_default(), images))
+        let snapshots =
+            if reads_ahead { reader.read_ahead(parse_snapshots) } else { parse_snapshots(reader) }?;
+        Ok((snapshots.iter().map(Snapshot::slot).max().unwrap_or_default(), snapshots))
     })
 }
 
-fn parse_images<S: StateMachine>(from: &mut dyn io::BufRead) -> io::Result<Vec<Image<S>>> {
-    let mut images = Vec::new();
+fn parse_snapshots<S: StateMachine>(from: &mut dyn io::BufRead) -> io::Result<Vec<Snapshot<S>>> {
+    let mut snapshots = Vec::new();
     while !from.fill_buf()?.is_empty() {
-        images.push(Image::read_from(from)?);
+        snapshots.push(Snapshot::read_from(from)?);
     }
-    Ok(images)
+    Ok(snapshots)
 }

@@ -12,16 +12,16 @@ pub(crate) fn write_outgrown(partitions: &[PartitionId], to: &mut dyn Write) -> 
 }
 
 pub(crate) fn check_outgrown(
-    pack: &mut impl io::Read,
+    bundle: &mut impl io::Read,
     is_missing: impl Fn(FileId) -> bool,
 ) -> io::Result<()> {
     let mut next = || {
         let mut bytes = [0; 2];
-        pack.read_exact(&mut bytes).map(|()| u16::from_le_bytes(bytes))
+        bundle.read_exact(&mut bytes).map(|()| u16::from_le_bytes(bytes))
     };
     for _ in 0..next()? {
         let partition = PartitionId(next()?);
-        if is_missing(FileId::Image(partition)) {
+        if is_missing(FileId::Snapshot(partition)) {
             let complaint = format!("the image of partition {partition} is missing");
             return Err(io::Error::new(io::ErrorKind::InvalidData, complaint));
         }

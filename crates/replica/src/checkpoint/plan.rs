@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, Write};
 use std::sync::atomic::Ordering::Relaxed;
 
-use gridlog_execution::CommonState;
+use gridlog_execution::GlobalState;
 use gridlog_protocol::wire::catch_up::FileId;
 use gridlog_protocol::{PartitionId, Slot, StateMachine};
 use gridlog_storage::Fs;
-use gridlog_storage::checkpoint::{Pace, pack_of};
+use gridlog_storage::checkpoint::{Pace, bundle_of};
 
-use super::journal_writer::Scribe;
+use super::journal_writer::JournalWriter;
 use super::outgrown::write_outgrown;
 use crate::lanes::{Lanes, Survey};
 
@@ -26,9 +26,9 @@ pub(crate) enum Haste {
     Utmost,
 }
 
-pub(crate) struct Compaction {
+pub(crate) struct Checkpoint {
     /// The next base. Every image is cloned after it was, and so has all changes up to it.
-    common: CommonState,
+    global: GlobalState,
     all: Vec<PartitionId>,
     /// What remains to be written, and how much memory that is. A file leaves only once it has
     /// been, so a step can be retried.
@@ -41,27 +41,28 @@ pub(crate) struct Compaction {
     is_late: bool,
 }
 
-impl Compaction {
+impl Checkpoint {
     /// Covers what the survey found changed, and `also`.
     pub fn plan<S: StateMachine, F: Fs>(
         lanes: &Lanes<S>,
-        scribe: &Scribe<F>,
-        Survey { common, mut all, changed, state_bytes }: Survey,
+        journal_writer: &JournalWriter<F>,
+        Survey { global, mut all, changed, state_bytes }: Survey,
         also: Vec<PartitionId>,
-    ) -> Compaction {
-        scribe.placed_at.store(common.placed_at().0, Relaxed);
+    ) -> Checkpoint {
+        journal_writer.placed_at.store(global.placed_at().0, Relaxed);
         all.sort();
-        let mut files = BTreeMap::from([(FileId::Base, 0)]);
+        let mut files = BTreeMap::from([(FileId::Manifest, 0)]);
         for partition in changed.into_iter().chain(also) {
-            let (own, bytes) = (FileId::Image(partition), lanes.image(partition).size_bytes());
-            let is_large =
-                scribe.files.get(own).is_some() || bytes >= scribe.tuning.large_partition_bytes;
-            *files.entry(if is_large { own } else { pack_of(partition) }).or_default() += bytes;
+            let (own, bytes) =
+                (FileId::Snapshot(partition), lanes.snapshot(partition).size_bytes());
+            let is_large = journal_writer.files.get(own).is_some()
+                || bytes >= journal_writer.tuning.large_partition_bytes;
+            *files.entry(if is_large { own } else { bundle_of(partition) }).or_default() += bytes;
         }
-        let journal_bytes = scribe.journal_bytes();
-        let files = in_order(files, scribe);
-        Compaction {
-            common,
+        let journal_bytes = journal_writer.journal_bytes();
+        let files = in_order(files, journal_writer);
+        Checkpoint {
+            global,
             all,
             files,
             state_bytes,
@@ -74,49 +75,49 @@ impl Compaction {
     /// Covers every file, since any may be damaged.
     pub fn repair<S: StateMachine, F: Fs>(
         lanes: &Lanes<S>,
-        scribe: &Scribe<F>,
+        journal_writer: &JournalWriter<F>,
         survey: Survey,
-    ) -> Compaction {
-        let compaction = Compaction::plan(
+    ) -> Checkpoint {
+        let checkpoint = Checkpoint::plan(
             lanes,
-            scribe,
+            journal_writer,
             Survey { changed: survey.all.clone(), ..survey },
             Vec::new(),
         );
         // A pack that all its partitions have outgrown is still read, and so must be sound.
-        let mut files: BTreeMap<_, _> = compaction.files.iter().copied().collect();
-        for file in scribe.files.list() {
+        let mut files: BTreeMap<_, _> = checkpoint.files.iter().copied().collect();
+        for file in journal_writer.files.list() {
             files.entry(file.id).or_insert(file.bytes);
         }
-        Compaction { files: in_order(files, scribe), is_repair: true, ..compaction }
+        Checkpoint { files: in_order(files, journal_writer), is_repair: true, ..checkpoint }
     }
 
-    pub fn late(self, is_late: bool) -> Compaction {
-        Compaction { is_late, ..self }
+    pub fn late(self, is_late: bool) -> Checkpoint {
+        Checkpoint { is_late, ..self }
     }
 
     pub fn is_repair(&self) -> bool {
         self.is_repair
     }
 
-    pub fn haste<F: Fs>(&self, scribe: &Scribe<F>) -> io::Result<Haste> {
+    pub fn haste<F: Fs>(&self, journal_writer: &JournalWriter<F>) -> io::Result<Haste> {
         // Until a page has been written, a change to it makes a copy. So the longer a partition
         // takes to write, the nearer it comes to taking its memory twice.
         let next = self.files.front().map_or(0, |&(_, bytes)| bytes);
         let is_bulky = next > self.state_bytes / 8;
         let could_pass_limit =
-            is_bulky && self.state_bytes + next > scribe.tuning.state_limit_bytes;
+            is_bulky && self.state_bytes + next > journal_writer.tuning.state_limit_bytes;
         // The acceptors keep the whole log until what has been moved here is saved.
-        if could_pass_limit || scribe.base() < self.common.gained_at() {
+        if could_pass_limit || journal_writer.manifest_slot() < self.global.gained_at() {
             return Ok(Haste::Utmost);
         }
         // It should be over when the next is about half due, and before the journal is out of room.
-        let in_time = 2 * scribe.image_bytes() / self.journal_bytes.max(1);
+        let in_time = 2 * journal_writer.snapshot_bytes() / self.journal_bytes.max(1);
         let in_time = if self.is_late { MOST_LEAD } else { in_time };
         let remaining: u64 = self.files.iter().map(|&(_, bytes)| bytes).sum();
-        let room = scribe.room_bytes()?.max(1);
+        let room = journal_writer.room_bytes()?.max(1);
         // The journal that grows meanwhile stays until the next one ends, so it may take only half.
-        let in_half = (self.state_bytes * 7 / 2).div_ceil(room + scribe.journal_bytes());
+        let in_half = (self.state_bytes * 7 / 2).div_ceil(room + journal_writer.journal_bytes());
         let in_room = in_half.max((remaining * 3 / 2).div_ceil(room));
         Ok(match in_time.clamp(LEAST_LEAD, MOST_LEAD).max(in_room) {
             lead if lead > MOST_LEAD => Haste::Utmost,
@@ -132,27 +133,29 @@ impl Compaction {
     pub fn step<S: StateMachine, F: Fs>(
         &mut self,
         lanes: &Lanes<S>,
-        scribe: &Scribe<F>,
+        journal_writer: &JournalWriter<F>,
         pace: Pace,
     ) -> io::Result<()> {
         let Some(&(id, bytes)) = self.files.front() else { return Ok(()) };
-        let files = &scribe.files;
-        let _armed = scribe.copy_guard.arm(bytes, self.state_bytes);
+        let files = &journal_writer.files;
+        let _armed = journal_writer.copy_guard.arm(bytes, self.state_bytes);
         match id {
-            FileId::Image(only) => files.write(id, pace, |to| write_images(lanes, [only], to))?,
-            FileId::Pack(_) => {
-                let in_range = self.all.iter().copied().filter(|&it| pack_of(it) == id);
+            FileId::Snapshot(only) => {
+                files.write(id, pace, |to| write_snapshots(lanes, [only], to))?
+            }
+            FileId::Bundle(_) => {
+                let in_range = self.all.iter().copied().filter(|&it| bundle_of(it) == id);
                 let (members, outgrown): (Vec<_>, Vec<_>) =
-                    in_range.partition(|&it| files.get(FileId::Image(it)).is_none());
+                    in_range.partition(|&it| files.get(FileId::Snapshot(it)).is_none());
                 files.write(id, pace, |to| {
                     write_outgrown(&outgrown, to)?;
-                    write_images(lanes, members, to)
+                    write_snapshots(lanes, members, to)
                 })?;
             }
-            FileId::Base => {
-                files.write_base(self.common.slot(), &self.common, pace)?;
-                tracing::debug!(base = %self.common.slot(), "compacted");
-                scribe.on_compacted(self.common.slot(), pace)?;
+            FileId::Manifest => {
+                files.write_manifest(self.global.slot(), &self.global, pace)?;
+                tracing::debug!(manifest_slot = %self.global.slot(), "compacted");
+                journal_writer.on_checkpointed(self.global.slot(), pace)?;
             }
         }
         self.files.pop_front();
@@ -162,22 +165,26 @@ impl Compaction {
 
 /// The oldest images go first, so that a compaction which a restart cut short is taken up where it
 /// stopped. Packs still follow all images, and the base all packs.
-fn in_order<F: Fs>(files: BTreeMap<FileId, u64>, scribe: &Scribe<F>) -> VecDeque<(FileId, u64)> {
+fn in_order<F: Fs>(
+    files: BTreeMap<FileId, u64>,
+    journal_writer: &JournalWriter<F>,
+) -> VecDeque<(FileId, u64)> {
     let mut files = Vec::from_iter(files);
-    let images = files.partition_point(|(id, _)| matches!(id, FileId::Image(_)));
-    files[..images].sort_by_cached_key(|&(id, _)| scribe.files.get(id).map(|file| file.slot));
+    let snapshots = files.partition_point(|(id, _)| matches!(id, FileId::Snapshot(_)));
+    files[..snapshots]
+        .sort_by_cached_key(|&(id, _)| journal_writer.files.get(id).map(|file| file.slot));
     files.into()
 }
 
 /// Holds one clone at a time, which bounds the memory that copying on write can take.
-fn write_images<S: StateMachine>(
+fn write_snapshots<S: StateMachine>(
     lanes: &Lanes<S>,
     partitions: impl IntoIterator<Item = PartitionId>,
     to: &mut dyn Write,
 ) -> io::Result<Slot> {
     partitions.into_iter().try_fold(Slot::default(), |latest, partition| {
-        let image = lanes.image(partition);
-        let slot = latest.max(image.slot());
-        image.write_to(to).map(|()| slot)
+        let snapshot = lanes.snapshot(partition);
+        let slot = latest.max(snapshot.slot());
+        snapshot.write_to(to).map(|()| slot)
     })
 }

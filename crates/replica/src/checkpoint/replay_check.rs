@@ -7,16 +7,16 @@
 use std::io;
 
 use gridlog_protocol::Slot;
-use gridlog_protocol::wire::status::Mark;
+use gridlog_protocol::wire::status::StateHash;
 use gridlog_storage::Fs;
 use gridlog_storage::checkpoint::state_hash;
 
 use crate::sync::Mutex;
 
 pub(crate) struct ReplayCheck {
-    recorded: Option<Mark>,
+    recorded: Option<StateHash>,
     /// Each lane's part of the hash at the recorded slot.
-    parts: Mutex<Vec<Mark>>,
+    parts: Mutex<Vec<StateHash>>,
 }
 
 impl ReplayCheck {
@@ -27,8 +27,8 @@ impl ReplayCheck {
     }
 
     /// Takes the hashes that one lane computed while it replayed some slots.
-    pub fn on_replayed(&self, hashes: Vec<Mark>) {
-        let is_recorded = |hash: &Mark| self.recorded.is_some_and(|it| it.slot == hash.slot);
+    pub fn on_replayed(&self, hashes: Vec<StateHash>) {
+        let is_recorded = |hash: &StateHash| self.recorded.is_some_and(|it| it.slot == hash.slot);
         self.parts.lock().extend(hashes.into_iter().filter(is_recorded));
     }
 
@@ -37,7 +37,7 @@ impl ReplayCheck {
         let parts = self.parts.into_inner();
         let Some(recorded) = self.recorded.filter(|_| parts.len() == lanes) else { return Ok(()) };
         let state = parts.iter().fold(0, |sum, part| part.state.wrapping_add(sum));
-        if (Mark { state, ..parts[0] }) == recorded {
+        if (StateHash { state, ..parts[0] }) == recorded {
             return Ok(());
         }
         Err(io::Error::other(format!(

@@ -5,87 +5,94 @@ use std::io::{self, Write};
 use std::sync::Arc;
 use std::thread;
 
-use gridlog_execution::{CommonState, Image};
+use gridlog_execution::{GlobalState, Snapshot};
 use gridlog_protocol::wire::catch_up::{FileId, FileInfo};
-use gridlog_protocol::wire::status::Mark;
+use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{Membership, ShardId, Slot, StateMachine};
-use gridlog_storage::checkpoint::{Files, Incoming, pack_of};
+use gridlog_storage::checkpoint::{Files, Incoming, bundle_of};
 use gridlog_storage::fs::Reader;
 use gridlog_storage::{File, Fs};
 use serde::de::DeserializeOwned;
 
-use super::checkpointer::Keeper;
+use super::checkpointer::Checkpointer;
 use super::outgrown::write_outgrown;
 use crate::job::{Event, Job};
 use crate::{Setup, Tuning};
 
 /// An old shard: give it a checkpoint's files, load them, and replay the slots that follow.
-pub struct Donor<S, F: Fs> {
+pub struct SourceShard<S, F: Fs> {
     shard: ShardId,
-    keeper: Keeper<S, F>,
+    checkpointer: Checkpointer<S, F>,
     incoming: Incoming<F>,
 }
 
-impl<S: StateMachine, F: Fs> Donor<S, F> {
+impl<S: StateMachine, F: Fs> SourceShard<S, F> {
     /// `scratch` must be empty.
     pub fn new(scratch: F, setup: &Setup, files: Vec<FileInfo>) -> Self {
-        let keeper = Keeper::new(scratch, setup, true);
-        Donor { shard: setup.shard, incoming: keeper.scribe.files.expect(files), keeper }
+        let checkpointer = Checkpointer::new(scratch, setup, true);
+        SourceShard {
+            shard: setup.shard,
+            incoming: checkpointer.journal_writer.files.expect(files),
+            checkpointer,
+        }
     }
 
     /// Takes the next bytes of the files, in the order of their IDs.
     pub fn receive(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.keeper.scribe.files.receive(&mut self.incoming, bytes)
+        self.checkpointer.journal_writer.files.receive(&mut self.incoming, bytes)
     }
 
     /// Rewrites the common state among the files, which an earlier release encoded as `Old`. If
     /// there is none, the replay begins from `genesis`.
-    pub fn upgrade_base<Old: DeserializeOwned>(
+    pub fn upgrade_manifest<Old: DeserializeOwned>(
         &mut self,
-        genesis: CommonState,
-        upgrade: impl FnOnce(Old) -> CommonState,
+        genesis: GlobalState,
+        upgrade: impl FnOnce(Old) -> GlobalState,
     ) -> io::Result<()> {
-        let files = &self.keeper.scribe.files;
-        let common = files.read_base(&files.scan()?)?.map_or(genesis, upgrade);
-        files.write_base(common.slot(), &common, &mut |_| Ok(()))
+        let files = &self.checkpointer.journal_writer.files;
+        let global = files.read_manifest(&files.scan()?)?.map_or(genesis, upgrade);
+        files.write_manifest(global.slot(), &global, &mut |_| Ok(()))
     }
 
     pub fn load(&mut self) -> io::Result<()> {
-        match self.keeper.run(Job::Load)? {
+        match self.checkpointer.run(Job::Load)? {
             Some(Event::Damaged(why)) => Err(io::Error::new(io::ErrorKind::InvalidData, why)),
             _ => Ok(()),
         }
     }
 
     /// Returns the state hashes that fell due in those slots.
-    pub fn replay(&mut self, values: Vec<Value>) -> Vec<Mark> {
-        let (lanes, last) = (&self.keeper.lanes, self.common().slot());
+    pub fn replay(&mut self, values: Vec<Value>) -> Vec<StateHash> {
+        let (lanes, last) = (&self.checkpointer.lanes, self.global().slot());
         let slots: &Vec<_> = &(1..).map(|step| last.plus(step)).zip(values).collect();
-        let mut parts: Vec<Mark> = thread::scope(|scope| {
+        let mut parts: Vec<StateHash> = thread::scope(|scope| {
             let spawn = |lane| scope.spawn(move || lanes.replay(lane, slots));
             let threads: Vec<_> = (0..lanes.count()).map(spawn).collect();
             threads.into_iter().flat_map(|it| it.join().expect("a lane has panicked")).collect()
         });
         parts.sort_by_key(|part| part.slot);
-        let sum = |parts: &[Mark]| parts.iter().fold(0, |sum, part| part.state.wrapping_add(sum));
+        let sum =
+            |parts: &[StateHash]| parts.iter().fold(0, |sum, part| part.state.wrapping_add(sum));
         let complete =
             parts.chunk_by(|a, b| a.slot == b.slot).filter(|it| it.len() == lanes.count());
-        complete.map(|parts| Mark { state: sum(parts), ..parts[0] }).collect()
+        complete.map(|parts| StateHash { state: sum(parts), ..parts[0] }).collect()
     }
 
-    pub fn common(&self) -> CommonState {
-        self.keeper.lanes.common()
+    pub fn global(&self) -> GlobalState {
+        self.checkpointer.lanes.global()
     }
 
     /// The partitions that the shard holds now, unless some were moved to it and are not here.
-    pub fn images(&self) -> Option<impl Iterator<Item = Image<S>> + '_> {
-        let lanes = self.keeper.lanes.lock_all();
-        let held = lanes[0].common().placement().map.held_by(self.shard);
+    pub fn snapshots(&self) -> Option<impl Iterator<Item = Snapshot<S>> + '_> {
+        let lanes = self.checkpointer.lanes.lock_all();
+        let held = lanes[0].global().placement().map.held_by(self.shard);
         let all = lanes.iter().flat_map(|lane| lane.changed_since(Slot::default()));
         let partitions: Vec<_> = all.filter(|&partition| held.contains(partition)).collect();
         let is_whole = !lanes.iter().any(|lane| lane.is_lacking());
-        is_whole.then(|| partitions.into_iter().map(|partition| self.keeper.lanes.image(partition)))
+        is_whole.then(|| {
+            partitions.into_iter().map(|partition| self.checkpointer.lanes.snapshot(partition))
+        })
     }
 }
 
@@ -95,7 +102,7 @@ pub struct Recipients<F> {
     replicas: BTreeMap<ShardId, Vec<Files<F>>>,
     /// A pack takes partitions from every old shard, so it is gathered here first.
     scratch: F,
-    packs: BTreeSet<(ShardId, FileId)>,
+    bundles: BTreeSet<(ShardId, FileId)>,
 }
 
 impl<F: Fs> Recipients<F> {
@@ -105,35 +112,35 @@ impl<F: Fs> Recipients<F> {
         for (shard, folder) in folders {
             replicas.entry(shard).or_default().push(Files::new(folder));
         }
-        Recipients { first, replicas, scratch, packs: BTreeSet::new() }
+        Recipients { first, replicas, scratch, bundles: BTreeSet::new() }
     }
 
     /// Gives a partition to those of its new shard's replicas that are here.
-    pub fn give<S: StateMachine>(&mut self, image: &Image<S>) -> io::Result<()> {
-        let shard = self.first.placement.shard_of(image.partition());
+    pub fn give<S: StateMachine>(&mut self, snapshot: &Snapshot<S>) -> io::Result<()> {
+        let shard = self.first.placement.shard_of(snapshot.partition());
         let Some(replicas) = self.replicas.get(&shard) else { return Ok(()) };
-        if image.size_bytes() >= Tuning::default().large_partition_bytes {
-            let fill = |to: &mut dyn Write| image.clone().write_to(to).map(|()| image.slot());
-            let own = FileId::Image(image.partition());
+        if snapshot.size_bytes() >= Tuning::default().large_partition_bytes {
+            let fill = |to: &mut dyn Write| snapshot.clone().write_to(to).map(|()| snapshot.slot());
+            let own = FileId::Snapshot(snapshot.partition());
             return replicas.iter().try_for_each(|files| files.write(own, &mut |_| Ok(()), fill));
         }
-        let pack = (shard, pack_of(image.partition()));
-        let name = scratch_name(pack);
-        let file = if self.packs.insert(pack) {
+        let bundle = (shard, bundle_of(snapshot.partition()));
+        let name = scratch_name(bundle);
+        let file = if self.bundles.insert(bundle) {
             self.scratch.create(&name)
         } else {
             self.scratch.open(&name)
         }?;
         let mut bytes = Vec::new();
-        image.clone().write_to(&mut bytes)?;
+        snapshot.clone().write_to(&mut bytes)?;
         file.append(&bytes)
     }
 
-    /// `common` is that of any old shard, at the slot that all the images are of.
-    pub fn finish(self, common: CommonState) -> io::Result<()> {
-        let (slot, common) = (common.slot(), common.reborn(&self.first));
-        for &(shard, pack) in &self.packs {
-            let name = scratch_name((shard, pack));
+    /// `global` is that of any old shard, at the slot that all the images are of.
+    pub fn finish(self, global: GlobalState) -> io::Result<()> {
+        let (slot, global) = (global.slot(), global.reborn(&self.first));
+        for &(shard, bundle) in &self.bundles {
+            let name = scratch_name((shard, bundle));
             let file = self.scratch.open(&name)?;
             let fill = |to: &mut dyn Write| {
                 // The base is written before the folder is used, and names every file.
@@ -141,15 +148,15 @@ impl<F: Fs> Recipients<F> {
                 io::copy(&mut Reader { file: &file, offset: 0 }, to).map(|_| slot)
             };
             for files in &self.replicas[&shard] {
-                files.write(pack, &mut |_| Ok(()), fill)?;
+                files.write(bundle, &mut |_| Ok(()), fill)?;
             }
             self.scratch.remove(&name)?;
         }
         let mut all = self.replicas.values().flatten();
-        all.try_for_each(|files| files.write_base(slot, &common, &mut |_| Ok(())))
+        all.try_for_each(|files| files.write_manifest(slot, &global, &mut |_| Ok(())))
     }
 }
 
-fn scratch_name((shard, pack): (ShardId, FileId)) -> String {
-    format!("{shard}-{pack:?}")
+fn scratch_name((shard, bundle): (ShardId, FileId)) -> String {
+    format!("{shard}-{bundle:?}")
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use gridlog_execution::measurement::Measurement;
 use gridlog_protocol::NodeId;
 use gridlog_protocol::wire::message::Replies;
-use gridlog_protocol::wire::status::Mark;
+use gridlog_protocol::wire::status::StateHash;
 
 use crate::job::Outcome;
 
@@ -18,28 +18,30 @@ pub(crate) fn merge(parts: Vec<Outcome>) -> Outcome {
     let lanes = parts.len();
     let mut whole = Outcome::default();
     let mut replies = BTreeMap::<NodeId, Vec<Replies>>::new();
-    let (mut marks, mut measurements) = (Vec::new(), Vec::new());
+    let (mut state_hashes, mut measurements) = (Vec::new(), Vec::new());
     for part in parts {
         part.replies.into_iter().for_each(|(to, some)| replies.entry(to).or_default().push(some));
-        marks.extend(part.marks);
-        whole.halves.extend(part.halves);
-        whole.longest_line = whole.longest_line.max(part.longest_line);
+        state_hashes.extend(part.state_hashes);
+        whole.votes.extend(part.votes);
+        whole.longest_lock_queue = whole.longest_lock_queue.max(part.longest_lock_queue);
         measurements.extend(part.measurement);
         whole.charges.add(part.charges);
-        whole.intake.began = part.intake.began;
-        whole.intake.is_awaiting |= part.intake.is_awaiting;
-        whole.intake.is_lacking |= part.intake.is_lacking;
+        whole.pending_imports.began = part.pending_imports.began;
+        whole.pending_imports.has_pending |= part.pending_imports.has_pending;
+        whole.pending_imports.is_lacking |= part.pending_imports.is_lacking;
     }
     for (unbatcher, replies) in replies {
         whole.replies.extend(join(replies).into_iter().map(|message| (unbatcher, message)));
     }
     assert!([0, lanes].contains(&measurements.len()), "all lanes measure in the same rounds");
     whole.measurement = measurements.into_iter().reduce(add_measurements);
-    marks.sort_by_key(|mark| mark.slot);
+    state_hashes.sort_by_key(|state_hash| state_hash.slot);
     // A lane that holds an image from the future takes no marks.
-    let complete = marks.chunk_by(|a, b| a.slot == b.slot).filter(|parts| parts.len() == lanes);
-    let sum = |parts: &[Mark]| parts.iter().fold(0, |sum, part| part.state.wrapping_add(sum));
-    whole.marks = complete.map(|parts| Mark { state: sum(parts), ..parts[0] }).collect();
+    let complete =
+        state_hashes.chunk_by(|a, b| a.slot == b.slot).filter(|parts| parts.len() == lanes);
+    let sum = |parts: &[StateHash]| parts.iter().fold(0, |sum, part| part.state.wrapping_add(sum));
+    whole.state_hashes =
+        complete.map(|parts| StateHash { state: sum(parts), ..parts[0] }).collect();
     whole
 }
 

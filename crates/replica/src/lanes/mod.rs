@@ -8,8 +8,8 @@ pub(crate) mod shared_reads;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use gridlog_execution::{Allowance, CommonState, Image, Lane, LaneConfig, Output, lane_of};
-use gridlog_protocol::wire::status::Mark;
+use gridlog_execution::{GlobalState, Lane, LaneConfig, MemoryBudget, Output, Snapshot, lane_of};
+use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{PartitionId, Slot, StateMachine};
 
@@ -19,7 +19,7 @@ use self::merge::merge;
 use self::shared_reads::{Done, Helpers, Nobody, SharedReads, take_piece};
 use crate::Setup;
 use crate::job::{Outcome, Round};
-use crate::migration::Intake;
+use crate::migration::PendingImports;
 use crate::sync::{
     Barrier, MappedRwLockWriteGuard, Mutex, RwLock, RwLockUpgradableReadGuard, RwLockWriteGuard,
 };
@@ -29,7 +29,7 @@ use crate::sync::{
 /// Only lanes that help with another's reads lock for reading.
 pub(crate) struct Lanes<S> {
     setup: Setup,
-    backlogs: Allowance,
+    backlogs: MemoryBudget,
     cells: Vec<RwLock<Cell<S>>>,
     /// The lanes of the partitions that have been handed over. Locked before any cell, by whoever
     /// needs them to stay put.
@@ -47,7 +47,7 @@ struct Cell<S> {
 /// What a compaction starts from.
 pub(crate) struct Survey {
     /// Every lane has come at least this far.
-    pub common: CommonState,
+    pub global: GlobalState,
     pub all: Vec<PartitionId>,
     pub changed: Vec<PartitionId>,
     pub state_bytes: u64,
@@ -55,8 +55,8 @@ pub(crate) struct Survey {
 
 impl<S: StateMachine> Lanes<S> {
     pub fn new(setup: &Setup) -> Self {
-        let genesis = CommonState::genesis(&setup.first);
-        let backlogs = Allowance::new(setup.tuning.awaited_backlog_bytes);
+        let genesis = GlobalState::genesis(&setup.first);
+        let backlogs = MemoryBudget::new(setup.tuning.pending_backlog_bytes);
         let cell = |index| RwLock::new(Cell::new(setup, index, &genesis, &backlogs));
         let cells = (0..setup.lanes).map(cell).collect();
         Lanes { setup: setup.clone(), backlogs, cells, moved: Mutex::default() }
@@ -82,10 +82,10 @@ impl<S: StateMachine> Lanes<S> {
     }
 
     /// Drops every partition.
-    pub fn reset(&self, common: &CommonState) {
+    pub fn reset(&self, global: &GlobalState) {
         self.moved.lock().clear();
         for (index, cell) in self.cells.iter().enumerate() {
-            *cell.write() = Cell::new(&self.setup, index, common, &self.backlogs);
+            *cell.write() = Cell::new(&self.setup, index, global, &self.backlogs);
         }
     }
 
@@ -97,7 +97,7 @@ impl<S: StateMachine> Lanes<S> {
 
     /// Takes over all that other lanes have loaded and replayed.
     pub fn inherit(&self, loaded: Self) {
-        self.reset(&loaded.common());
+        self.reset(&loaded.global());
         for mut from in loaded.cells.into_iter().map(RwLock::into_inner) {
             (0..self.count()).for_each(|index| self.lock(index).inherit(&mut from.lane));
         }
@@ -114,8 +114,8 @@ impl<S: StateMachine> Lanes<S> {
         most.max(total / self.setup.tuning.load_threads as u64)
     }
 
-    pub fn install(&self, image: Image<S>) {
-        self.lock_for(image.partition()).install(image);
+    pub fn install(&self, snapshot: Snapshot<S>) {
+        self.lock_for(snapshot.partition()).install(snapshot);
     }
 
     /// Moves partitions from busy lanes to idle ones. All must be between the same two rounds.
@@ -139,10 +139,10 @@ impl<S: StateMachine> Lanes<S> {
     }
 
     /// Returns the lane's part of the state hashes that fell due in those slots.
-    pub fn replay(&self, index: usize, slots: &[(Slot, Value)]) -> Vec<Mark> {
+    pub fn replay(&self, index: usize, slots: &[(Slot, Value)]) -> Vec<StateHash> {
         let mut output = Output::default();
         self.lock(index).replay(slots, &mut output);
-        output.take_marks()
+        output.take_state_hashes()
     }
 
     /// Does one lane's part of a round.
@@ -166,15 +166,15 @@ impl<S: StateMachine> Lanes<S> {
         done.leftovers.into_iter().for_each(|leftovers| lane.settle(leftovers, output));
         done.replies.extend(output.take_replies());
         done.charges.add(lane.charges(output));
-        let (fresh, marks) = (output.take_halves(), output.take_marks());
-        let is_measured = gauge.is_due_after(&round.slots, lane.common().log_ms());
+        let (fresh, state_hashes) = (output.take_votes(), output.take_state_hashes());
+        let is_measured = gauge.is_due_after(&round.slots, lane.global().log_ms());
         Outcome {
             replies: done.replies,
-            halves: if round.repeat_halves { lane.unconfirmed_halves() } else { fresh },
-            longest_line: output.take_longest_line(),
-            marks,
+            votes: if round.repeat_votes { lane.unconfirmed_votes() } else { fresh },
+            longest_lock_queue: output.take_longest_lock_queue(),
+            state_hashes,
             measurement: is_measured.then(|| lane.measure()),
-            intake: intake(lane),
+            pending_imports: pending_imports(lane),
             charges: done.charges,
         }
     }
@@ -193,22 +193,22 @@ impl<S: StateMachine> Lanes<S> {
         merge((0..self.count()).map(|index| self.run(index, round, &Nobody)).collect())
     }
 
-    pub fn common(&self) -> CommonState {
-        self.cells[0].write().lane.common().clone()
+    pub fn global(&self) -> GlobalState {
+        self.cells[0].write().lane.global().clone()
     }
 
     /// `None` while partitions have yet to arrive: a base must have all that its placement says.
     pub fn survey(&self, since: Slot) -> Option<Survey> {
         let _staying_put = self.moved.lock();
         let mut survey =
-            Survey { common: self.common(), all: Vec::new(), changed: Vec::new(), state_bytes: 0 };
+            Survey { global: self.global(), all: Vec::new(), changed: Vec::new(), state_bytes: 0 };
         for cell in &self.cells {
             let lane = &cell.write().lane;
-            if lane.is_awaiting() || lane.common().placed_at() != survey.common.placed_at() {
+            if lane.has_pending() || lane.global().placed_at() != survey.global.placed_at() {
                 return None;
             }
-            if lane.common().slot() < survey.common.slot() {
-                survey.common = lane.common().clone();
+            if lane.global().slot() < survey.global.slot() {
+                survey.global = lane.global().clone();
             }
             survey.all.extend(lane.changed_since(Slot::default()));
             survey.changed.extend(lane.changed_since(since));
@@ -217,16 +217,16 @@ impl<S: StateMachine> Lanes<S> {
         Some(survey)
     }
 
-    pub fn image(&self, partition: PartitionId) -> Image<S> {
-        let image = self.lock_for(partition).image(partition);
-        image.expect("a lane never forgets a partition")
+    pub fn snapshot(&self, partition: PartitionId) -> Snapshot<S> {
+        let snapshot = self.lock_for(partition).snapshot(partition);
+        snapshot.expect("a lane never forgets a partition")
     }
 }
 
 impl<S: StateMachine> Cell<S> {
-    fn new(setup: &Setup, index: usize, common: &CommonState, backlogs: &Allowance) -> Self {
+    fn new(setup: &Setup, index: usize, global: &GlobalState, backlogs: &MemoryBudget) -> Self {
         let &Setup { me, shard, lanes: count, .. } = setup;
-        let lane = Lane::new(LaneConfig { me, shard, index, count }, common.clone());
+        let lane = Lane::new(LaneConfig { me, shard, index, count }, global.clone());
         let lane = lane.with_backlog_limit(backlogs.share());
         let lane = lane
             .with_feed_limit(setup.tuning.feed_bytes)
@@ -251,7 +251,7 @@ fn share<'a, S: StateMachine>(
     (cell, reads.take_done())
 }
 
-pub(crate) fn intake<S: StateMachine>(lane: &Lane<S>) -> Intake {
-    let began = lane.common().gained_at();
-    Intake { began, is_awaiting: lane.is_awaiting(), is_lacking: lane.is_lacking() }
+pub(crate) fn pending_imports<S: StateMachine>(lane: &Lane<S>) -> PendingImports {
+    let began = lane.global().gained_at();
+    PendingImports { began, has_pending: lane.has_pending(), is_lacking: lane.is_lacking() }
 }

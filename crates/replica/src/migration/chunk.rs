@@ -1,18 +1,18 @@
 //! Packing partitions for another shard's replica, and taking in those that come.
 //!
-//! It runs on the keeper's thread. A lane stops only to have a partition cloned, or to run the
+//! It runs on the checkpointer's thread. A lane stops only to have a partition cloned, or to run the
 //! last few records that one has missed.
 
 use std::cmp::Reverse;
 use std::io::{self, BufRead};
 
-use gridlog_execution::Image;
+use gridlog_execution::Snapshot;
 use gridlog_protocol::wire::migration::Wanted;
 use gridlog_protocol::wire::status::Weight;
 use gridlog_protocol::{PartitionId, PartitionSet, ShardId, Slot, StateMachine, codec};
 use serde::{Deserialize, Serialize};
 
-use super::{Parcel, Report};
+use super::{Chunk, Report};
 use crate::Tuning;
 use crate::lanes::Lanes;
 
@@ -25,7 +25,7 @@ const HEAVIEST: usize = 128;
 
 /// A parcel is this, and then images.
 #[derive(Serialize, Deserialize)]
-struct Manifest {
+struct ChunkHeader {
     /// Those with no image had never been used.
     partitions: PartitionSet,
     from: Slot,
@@ -37,98 +37,98 @@ impl<S: StateMachine> Lanes<S> {
     pub fn needs(&self, own: ShardId) -> Option<(ShardId, Wanted)> {
         (0..self.count()).find_map(|index| {
             let lane = self.lock(index);
-            let ((awaited, _), map) = (lane.awaited()?, &lane.common().placement().map);
-            let from = |shard| (shard, awaited.intersection(&map.held_by(shard)));
-            let others = lane.common().placement().shards();
+            let ((pending, _), map) = (lane.pending()?, &lane.global().placement().map);
+            let from = |shard| (shard, pending.intersection(&map.held_by(shard)));
+            let others = lane.global().placement().shards();
             let (shard, partitions) =
                 [own].into_iter().chain(others).map(from).find(|(_, some)| !some.is_empty())?;
             drop(lane);
-            let sinces = (0..self.count()).filter_map(|index| Some(self.lock(index).awaited()?.1));
+            let sinces = (0..self.count()).filter_map(|index| Some(self.lock(index).pending()?.1));
             Some((shard, Wanted::Partitions { partitions, since: sinces.max()? }))
         })
     }
 
-    pub fn pack(&self, wanted: Wanted, tuning: &Tuning) -> io::Result<Option<Parcel>> {
-        let parcel = |through, bytes: Vec<u8>| Parcel {
+    pub fn export(&self, wanted: Wanted, tuning: &Tuning) -> io::Result<Option<Chunk>> {
+        let chunk = |through, bytes: Vec<u8>| Chunk {
             through,
             bytes: bytes.into(),
             piece_bytes: tuning.chunk_bytes.saturating_mul(4),
         };
         let (partitions, since) = match wanted {
             Wanted::Partitions { partitions, since } => (partitions, since),
-            Wanted::Common(shard) => {
-                let common = self.common().for_vacant(shard);
-                return Ok(common.map(|common| parcel(common.slot(), codec::encode(&common))));
+            Wanted::GlobalState(shard) => {
+                let global = self.global().for_vacant(shard);
+                return Ok(global.map(|global| chunk(global.slot(), codec::encode(&global))));
             }
         };
-        let (manifest, images) = self.gather(partitions, tuning.parcel_bytes);
-        if manifest.partitions.is_empty() || manifest.from < since {
+        let (header, snapshots) = self.gather(partitions, tuning.migration_chunk_bytes);
+        if header.partitions.is_empty() || header.from < since {
             return Ok(None);
         }
-        let head = codec::encode(&manifest);
+        let head = codec::encode(&header);
         let mut bytes = [&(head.len() as u32).to_le_bytes()[..], &head].concat();
         // Growing would hold two copies. What is not filled takes no memory.
-        bytes.reserve(images.iter().map(|image| image.size_bytes() as usize).sum());
-        images.into_iter().try_for_each(|image| image.write_to(&mut bytes))?;
-        Ok(Some(parcel(manifest.through, bytes)))
+        bytes.reserve(snapshots.iter().map(|snapshot| snapshot.size_bytes() as usize).sum());
+        snapshots.into_iter().try_for_each(|snapshot| snapshot.write_to(&mut bytes))?;
+        Ok(Some(chunk(header.through, bytes)))
     }
 
     /// Clones as many of `wanted` as make a parcel, and one at least.
-    fn gather(&self, wanted: PartitionSet, most_bytes: u64) -> (Manifest, Vec<Image<S>>) {
+    fn gather(&self, wanted: PartitionSet, most_bytes: u64) -> (ChunkHeader, Vec<Snapshot<S>>) {
         let lanes = self.lock_all();
         let mut partitions = lanes.iter().fold(wanted, |wanted, lane| lane.in_stock(&wanted));
-        let (mut images, mut bytes) = (Vec::new(), 0);
+        let (mut snapshots, mut bytes) = (Vec::new(), 0);
         for lane in &lanes {
             for id in lane.changed_since(Slot::default()) {
                 if bytes >= most_bytes {
                     partitions.set(id, false);
-                } else if let Some(image) =
-                    partitions.contains(id).then(|| lane.image(id)).flatten()
+                } else if let Some(snapshot) =
+                    partitions.contains(id).then(|| lane.snapshot(id)).flatten()
                 {
-                    bytes += image.size_bytes();
-                    images.push(image);
+                    bytes += snapshot.size_bytes();
+                    snapshots.push(snapshot);
                 }
             }
         }
-        let slots = || lanes.iter().map(|lane| lane.common().slot());
+        let slots = || lanes.iter().map(|lane| lane.global().slot());
         let (from, through) =
             (slots().min().unwrap_or_default(), slots().max().unwrap_or_default());
-        (Manifest { partitions, from, through }, images)
+        (ChunkHeader { partitions, from, through }, snapshots)
     }
 
     /// If the lanes move on to need later images, the rest of the parcel is dropped.
-    pub fn unpack(&self, mut parcel: &[u8]) -> io::Result<()> {
-        let manifest = read_manifest(&mut parcel)?;
-        while !parcel.is_empty() {
-            if !self.admit(Image::read_from(&mut parcel)?, &manifest) {
+    pub fn import(&self, mut chunk: &[u8]) -> io::Result<()> {
+        let header = read_header(&mut chunk)?;
+        while !chunk.is_empty() {
+            if !self.admit(Snapshot::read_from(&mut chunk)?, &header) {
                 return Ok(());
             }
         }
         for index in 0..self.count() {
             let mut lane = self.lock(index);
-            if lane.can_admit(manifest.from, manifest.through) {
-                lane.admit_rest(&manifest.partitions);
+            if lane.can_admit(header.from, header.through) {
+                lane.admit_rest(&header.partitions);
             }
         }
         Ok(())
     }
 
     /// False if the image's lane awaits partitions, and cannot use this parcel.
-    fn admit(&self, mut image: Image<S>, manifest: &Manifest) -> bool {
-        let id = image.partition();
+    fn admit(&self, mut snapshot: Snapshot<S>, header: &ChunkHeader) -> bool {
+        let id = snapshot.partition();
         for round in 1.. {
             let mut lane = self.lock_for(id);
-            if !lane.can_admit(manifest.from, manifest.through) {
-                return !lane.is_awaiting();
+            if !lane.can_admit(header.from, header.through) {
+                return !lane.has_pending();
             }
             let backlog = lane.take_backlog(id);
             if backlog.size_bytes() <= SHORT_BACKLOG_BYTES || round == MAX_CATCH_UP_ROUNDS {
-                image.catch_up(backlog);
-                lane.admit(image);
+                snapshot.catch_up(backlog);
+                lane.admit(snapshot);
                 break;
             }
             drop(lane);
-            image.catch_up(backlog);
+            snapshot.catch_up(backlog);
         }
         true
     }
@@ -155,11 +155,11 @@ impl<S: StateMachine> Lanes<S> {
     }
 }
 
-fn read_manifest(parcel: &mut &[u8]) -> io::Result<Manifest> {
-    let garbled = || io::Error::new(io::ErrorKind::InvalidData, "a parcel is garbled");
-    let (length, rest) = parcel.split_first_chunk().ok_or_else(garbled)?;
+fn read_header(chunk: &mut &[u8]) -> io::Result<ChunkHeader> {
+    let garbled = || io::Error::new(io::ErrorKind::InvalidData, "a migration chunk is garbled");
+    let (length, rest) = chunk.split_first_chunk().ok_or_else(garbled)?;
     let head = rest.get(..u32::from_le_bytes(*length) as usize).ok_or_else(garbled)?;
-    let manifest = codec::decode(head).map_err(|_| garbled())?;
-    parcel.consume(length.len() + head.len());
-    Ok(manifest)
+    let header = codec::decode(head).map_err(|_| garbled())?;
+    chunk.consume(length.len() + head.len());
+    Ok(header)
 }

@@ -1,7 +1,7 @@
 //! Ordering what this replica lacks, one parcel at a time.
 
 use bytes::Bytes;
-use gridlog_protocol::wire::migration::{Freight, Label, Wanted};
+use gridlog_protocol::wire::migration::{Label, Migration, Wanted};
 use gridlog_protocol::{Context, NodeId, Note, ShardId, Slot, Ticket, Time};
 
 use super::{Task, send};
@@ -14,7 +14,7 @@ const MAX_SILENCE: u32 = 15;
 #[derive(Default)]
 pub(crate) struct Importer {
     stage: Stage,
-    suppliers_tried: usize,
+    sources_tried: usize,
     next_order: Time,
 }
 
@@ -33,7 +33,7 @@ enum Stage {
 }
 
 struct Fetch {
-    supplier: NodeId,
+    source: NodeId,
     order: Ticket,
     wanted: Wanted,
     label: Option<Label>,
@@ -45,16 +45,16 @@ struct Fetch {
 impl Replica {
     pub(crate) fn poll_imports(&mut self, cx: &mut JobContext) {
         let is_adrift = self.is_adrift(cx);
-        let is_awaiting = self.intake.is_awaiting && matches!(self.state, State::Loaded);
+        let has_pending = self.pending_imports.has_pending && matches!(self.state, State::Loaded);
         let applied = self.progress.applied;
         let importer = &mut self.importer;
         match &mut importer.stage {
             Stage::Idle if is_adrift && cx.due(importer.next_order) => {
                 let shards = cx.membership.placement.shards();
-                importer.order(shards, Wanted::Common(self.shard), cx);
+                importer.order(shards, Wanted::GlobalState(self.shard), cx);
             }
             // What a replica far behind awaits may long since have moved on.
-            Stage::Idle if is_awaiting && self.epoch >= cx.membership.epoch => {
+            Stage::Idle if has_pending && self.epoch >= cx.membership.epoch => {
                 if applied >= self.whole_at && cx.due(importer.next_order) {
                     importer.work(Task::Review, cx);
                 }
@@ -65,22 +65,22 @@ impl Replica {
                     importer.give_up(cx);
                 }
             }
-            Stage::Fetched { wanted: Wanted::Common(_), through, bytes } => {
+            Stage::Fetched { wanted: Wanted::GlobalState(_), through, bytes } => {
                 if !is_adrift || *through <= self.learner.delivered() {
                     importer.give_up(cx);
-                } else if self.progress.is_idle() && self.recited.is_empty() {
-                    cx.assign(Job::Freight(Task::StartFrom(std::mem::take(bytes))));
+                } else if self.progress.is_idle() && self.from_peer.is_empty() {
+                    cx.assign(Job::Migration(Task::StartFrom(std::mem::take(bytes))));
                     importer.stage = Stage::Idle;
                     cx.note(Note::VacantStarts);
                     self.state = State::Overtaken;
                     self.load(None, cx);
                 }
             }
-            Stage::Fetched { .. } if !is_awaiting || is_adrift => importer.give_up(cx),
+            Stage::Fetched { .. } if !has_pending || is_adrift => importer.give_up(cx),
             // So that no partition is ever ahead of the rest.
             Stage::Fetched { through, .. } if applied < *through => {}
             Stage::Fetched { bytes, .. } => {
-                let task = Task::Unpack(std::mem::take(bytes));
+                let task = Task::Import(std::mem::take(bytes));
                 importer.work(task, cx);
             }
         }
@@ -89,7 +89,7 @@ impl Replica {
     /// The log is not kept for a vacant shard, and its other replicas may be no further on.
     fn is_adrift(&self, cx: &Context) -> bool {
         self.learner.is_trimmed_past()
-            && self.rescue.is_none()
+            && self.catch_up.is_none()
             && !self.is_loading()
             && cx.membership.placement.is_vacant(self.shard)
     }
@@ -103,12 +103,12 @@ impl Importer {
         }
     }
 
-    pub fn on_answer(&mut self, answer: Freight, cx: &mut Context) {
+    pub fn on_answer(&mut self, answer: Migration, cx: &mut Context) {
         let Stage::Fetching(fetch) = &mut self.stage else { return };
         match answer {
-            Freight::Packing { order } if order == fetch.order => fetch.last_heard = cx.now,
-            Freight::Unable { order } if order == fetch.order => self.give_up(cx),
-            Freight::Piece { order, label, offset, bytes }
+            Migration::Exporting { order } if order == fetch.order => fetch.last_heard = cx.now,
+            Migration::Unable { order } if order == fetch.order => self.give_up(cx),
+            Migration::Piece { order, label, offset, bytes }
                 if order == fetch.order && offset == fetch.bytes.len() as u64 =>
             {
                 if *fetch.label.get_or_insert(label) != label {
@@ -128,31 +128,31 @@ impl Importer {
         }
     }
 
-    pub fn on_unpacked(&mut self, cx: &mut Context) {
-        cx.note(Note::ParcelsUnpacked);
+    pub fn on_imported(&mut self, cx: &mut Context) {
+        cx.note(Note::MigrationChunksImported);
         self.stage = Stage::Idle;
     }
 
     pub fn on_link_down(&mut self, peer: NodeId, cx: &mut Context) {
-        if matches!(&self.stage, Stage::Fetching(fetch) if fetch.supplier == peer) {
+        if matches!(&self.stage, Stage::Fetching(fetch) if fetch.source == peer) {
             self.give_up(cx);
         }
     }
 
     fn work(&mut self, task: Task, cx: &mut JobContext) {
         self.stage = Stage::Working;
-        cx.assign(Job::Freight(task));
+        cx.assign(Job::Migration(task));
     }
 
     fn order(&mut self, from: impl IntoIterator<Item = ShardId>, wanted: Wanted, cx: &mut Context) {
         let replicas = from.into_iter().flat_map(|shard| cx.membership.replicas_of(shard));
         let suppliers: Vec<_> = replicas.filter(|&node| node != cx.me).collect();
-        let Some(turn) = (cx.me.0 as usize + self.suppliers_tried).checked_rem(suppliers.len())
+        let Some(turn) = (cx.me.0 as usize + self.sources_tried).checked_rem(suppliers.len())
         else {
             return self.give_up(cx);
         };
         let mut fetch = Fetch {
-            supplier: suppliers[turn],
+            source: suppliers[turn],
             order: cx.ticket(),
             wanted,
             label: None,
@@ -166,7 +166,7 @@ impl Importer {
 
     fn give_up(&mut self, cx: &mut Context) {
         self.stage = Stage::Idle;
-        self.suppliers_tried += 1;
+        self.sources_tried += 1;
         self.next_order = cx.now + cx.patience() / 2;
         cx.due(self.next_order);
     }
@@ -184,10 +184,10 @@ impl Fetch {
     fn request(&mut self, cx: &mut Context) {
         let order = self.order;
         let request = match self.label {
-            None => Freight::Order { order, wanted: self.wanted.clone() },
-            Some(_) => Freight::Pull { order, offset: self.bytes.len() as u64 },
+            None => Migration::Order { order, wanted: self.wanted.clone() },
+            Some(_) => Migration::Pull { order, offset: self.bytes.len() as u64 },
         };
-        send(self.supplier, request, cx);
+        send(self.source, request, cx);
         self.next_request = cx.now + cx.patience() * 2;
         cx.due(self.next_request);
     }

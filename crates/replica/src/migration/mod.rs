@@ -12,7 +12,7 @@ pub(crate) mod statistics;
 
 use bytes::Bytes;
 use gridlog_protocol::wire::message::{Message, ToReplica};
-use gridlog_protocol::wire::migration::{Freight, Wanted};
+use gridlog_protocol::wire::migration::{Migration, Wanted};
 use gridlog_protocol::wire::status::Weight;
 use gridlog_protocol::{Context, NodeId, PartitionId, ShardId, Slot, Ticket};
 
@@ -21,7 +21,7 @@ pub(crate) use self::import::Importer;
 use crate::role::{JobContext, Replica};
 
 #[derive(Clone, Debug)]
-pub struct Parcel {
+pub struct Chunk {
     /// Nothing in it is as of a later slot.
     pub through: Slot,
     pub bytes: Bytes,
@@ -33,10 +33,10 @@ pub struct Parcel {
 pub enum Task {
     /// Ends in `Needs`.
     Review,
-    /// Ends in `Packed`.
-    Pack { id: Ticket, wanted: Wanted },
-    /// Takes in whatever part of a parcel of partitions is still of use. Ends in `Unpacked`.
-    Unpack(Bytes),
+    /// Ends in `Exported`.
+    Export { id: Ticket, wanted: Wanted },
+    /// Takes in whatever part of a parcel of partitions is still of use. Ends in `Imported`.
+    Import(Bytes),
     /// Replaces the whole checkpoint with a parcel of the common state. A load must follow.
     StartFrom(Bytes),
     /// Ends in `Weighed`.
@@ -47,11 +47,11 @@ pub enum Task {
 pub enum Report {
     /// What to order next, and from which shard.
     Needs(Option<(ShardId, Wanted)>),
-    Packed {
+    Exported {
         id: Ticket,
-        parcel: Option<Parcel>,
+        chunk: Option<Chunk>,
     },
-    Unpacked,
+    Imported,
     /// The heaviest partitions, and the sum of the rest, with the work done since the last report.
     Weighed {
         heaviest: Vec<(PartitionId, Weight)>,
@@ -61,23 +61,25 @@ pub enum Report {
 
 /// How the lanes stand to the partitions that have been moved to their shard.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Intake {
+pub struct PendingImports {
     /// The last slot at which the shard began to follow partitions.
     pub began: Slot,
     /// Some have yet to arrive...
-    pub is_awaiting: bool,
+    pub has_pending: bool,
     /// ...and the shard holds some of those by now.
     pub is_lacking: bool,
 }
 
 impl Replica {
-    pub(crate) fn on_freight(&mut self, from: NodeId, freight: Freight, cx: &mut JobContext) {
-        match freight {
-            Freight::Order { order, .. } | Freight::Pull { order, .. } if !self.may_be_copied() => {
-                send(from, Freight::Unable { order }, cx);
+    pub(crate) fn on_migration(&mut self, from: NodeId, migration: Migration, cx: &mut JobContext) {
+        match migration {
+            Migration::Order { order, .. } | Migration::Pull { order, .. }
+                if !self.may_be_copied() =>
+            {
+                send(from, Migration::Unable { order }, cx);
             }
-            Freight::Order { order, wanted } => self.exporter.on_order(from, order, wanted, cx),
-            Freight::Pull { order, offset } => self.exporter.on_pull(from, order, offset, cx),
+            Migration::Order { order, wanted } => self.exporter.on_order(from, order, wanted, cx),
+            Migration::Pull { order, offset } => self.exporter.on_pull(from, order, offset, cx),
             answer => self.importer.on_answer(answer, cx),
         }
     }
@@ -85,16 +87,16 @@ impl Replica {
     pub(crate) fn on_report(&mut self, report: Report, cx: &mut Context) {
         match report {
             Report::Needs(needs) => self.importer.on_needs(needs, cx),
-            Report::Packed { id, parcel } => self.exporter.on_packed(id, parcel, cx),
-            Report::Unpacked => {
-                self.importer.on_unpacked(cx);
+            Report::Exported { id, chunk } => self.exporter.on_exported(id, chunk, cx),
+            Report::Imported => {
+                self.importer.on_imported(cx);
                 self.submitter.on_loaded();
             }
-            Report::Weighed { heaviest, rest } => self.scales.on_weighed(heaviest, rest, cx),
+            Report::Weighed { heaviest, rest } => self.statistics.on_weighed(heaviest, rest, cx),
         }
     }
 }
 
-fn send(to: NodeId, freight: Freight, cx: &mut Context) {
-    cx.send(to, Message::Replica(ToReplica::Freight(freight)));
+fn send(to: NodeId, migration: Migration, cx: &mut Context) {
+    cx.send(to, Message::Replica(ToReplica::Migration(migration)));
 }

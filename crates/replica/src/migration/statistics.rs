@@ -8,21 +8,21 @@ use crate::job::Job;
 use crate::role::JobContext;
 
 #[derive(Default)]
-pub(crate) struct Scales {
+pub(crate) struct PartitionStatistics {
     pub weights: Weights,
     last_weighed: Option<Time>,
     /// `None` while the lanes are at it.
     next: Option<Time>,
 }
 
-impl Scales {
-    pub fn new(cx: &Context) -> Scales {
-        Scales { next: Some(cx.now), ..Scales::default() }
+impl PartitionStatistics {
+    pub fn new(cx: &Context) -> PartitionStatistics {
+        PartitionStatistics { next: Some(cx.now), ..PartitionStatistics::default() }
     }
 
     pub fn poll(&mut self, cx: &mut JobContext) {
         if self.next.take_if(|next| cx.due(*next)).is_some() {
-            cx.assign(Job::Freight(Task::Weigh));
+            cx.assign(Job::Migration(Task::Weigh));
         }
     }
 

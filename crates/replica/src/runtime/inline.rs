@@ -6,32 +6,32 @@ use gridlog_protocol::StateMachine;
 use gridlog_storage::Fs;
 
 use crate::Setup;
-use crate::checkpoint::checkpointer::{Keeper, Step};
+use crate::checkpoint::checkpointer::{Checkpointer, Step};
 use crate::job::{Event, Job};
 
 /// After any error the process must stop: drop this, and make another.
 pub struct Inline<S, F: Fs> {
-    keeper: Keeper<S, F>,
+    checkpointer: Checkpointer<S, F>,
 }
 
 impl<S: StateMachine, F: Fs> Inline<S, F> {
     pub fn new(fs: F, setup: Setup) -> Self {
-        Inline { keeper: Keeper::new(fs, &setup, false) }
+        Inline { checkpointer: Checkpointer::new(fs, &setup, false) }
     }
 
     pub fn run(&mut self, job: Job) -> io::Result<Vec<Event>> {
-        Ok(self.keeper.run(job)?.into_iter().collect())
+        Ok(self.checkpointer.run(job)?.into_iter().collect())
     }
 
     /// Writes and syncs the journal, and balances the lanes. A node does both several times a
     /// second.
     pub fn save(&mut self) -> io::Result<Vec<Event>> {
-        self.keeper.lanes.balance();
-        Ok(self.keeper.scribe.save()?.map(Event::Saved).into_iter().collect())
+        self.checkpointer.lanes.balance();
+        Ok(self.checkpointer.journal_writer.save()?.map(Event::Saved).into_iter().collect())
     }
 
     /// Writes one file of a compaction, if one is under way or due, and says whether it did.
-    pub fn compact(&mut self) -> io::Result<bool> {
-        Ok(self.keeper.compact(&mut |_, _| Ok(()))? == Step::Wrote)
+    pub fn checkpoint(&mut self) -> io::Result<bool> {
+        Ok(self.checkpointer.checkpoint(&mut |_, _| Ok(()))? == Step::Wrote)
     }
 }

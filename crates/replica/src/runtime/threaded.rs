@@ -1,4 +1,4 @@
-//! An executor with a thread for each lane, one for the scribe and one for the keeper.
+//! An executor with a thread for each lane, one for the journal writer and one for the checkpointer.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -13,14 +13,14 @@ use gridlog_protocol::{NodeId, StateMachine, Ticket};
 use gridlog_storage::Fs;
 
 use crate::Setup;
-use crate::checkpoint::checkpointer::{Keeper, Step};
-use crate::checkpoint::journal_writer::Scribe;
+use crate::checkpoint::checkpointer::{Checkpointer, Step};
+use crate::checkpoint::journal_writer::JournalWriter;
 use crate::checkpoint::plan::Haste;
 use crate::job::{Event, Job, Outcome, Round};
 use crate::lanes::Lanes;
 use crate::lanes::merge::merge;
 use crate::lanes::shared_reads::{Helpers, SharedReads};
-use crate::migration::Task as Freight;
+use crate::migration::Task as Migration;
 use crate::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use crate::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use crate::sync::thread::{self, JoinHandle};
@@ -33,8 +33,8 @@ const SHORTEST_SAVE_INTERVAL: Duration = Duration::from_millis(5);
 const LONGEST_SAVE_INTERVAL: Duration = Duration::from_millis(100);
 /// On a slow disk a save is always due, and a peer must get more than one page for each.
 const ANSWERS_BETWEEN_SAVES: usize = 8;
-/// How often the keeper looks whether a compaction is due.
-const KEEPER_INTERVAL: Duration = Duration::from_millis(250);
+/// How often the checkpointer looks whether a compaction is due.
+const CHECKPOINTER_INTERVAL: Duration = Duration::from_millis(250);
 /// How long to wait before trying a checkpoint again on a disk that was full.
 const FULL_DISK_RETRY: Duration = Duration::from_secs(2);
 /// The most jobs that are done before a checkpoint step that is due.
@@ -59,7 +59,7 @@ struct Board {
     unfinished_rounds: AtomicUsize,
     busy_nanos: Vec<AtomicU64>,
     journal_bytes_per_second: AtomicU64,
-    /// A move waits for the keeper, and the log is not trimmed meanwhile.
+    /// A move waits for the checkpointer, and the log is not trimmed meanwhile.
     is_move_waiting: AtomicBool,
     stopping: AtomicBool,
 }
@@ -99,7 +99,7 @@ impl Helpers for Running {
 
 struct Crew<S, F: Fs> {
     lanes: Arc<Lanes<S>>,
-    scribe: Arc<Scribe<F>>,
+    journal_writer: Arc<JournalWriter<F>>,
     board: Arc<Board>,
 }
 
@@ -111,7 +111,7 @@ impl Threaded {
         setup: Setup,
         sink: impl Fn(io::Result<Event>) + Send + Sync + 'static,
     ) -> io::Result<Threaded> {
-        let keeper = Keeper::<S, F>::new(fs, &setup, true);
+        let checkpointer = Checkpointer::<S, F>::new(fs, &setup, true);
         let board = Arc::new(Board {
             sink: Box::new(sink),
             unfinished_rounds: AtomicUsize::new(0),
@@ -120,8 +120,9 @@ impl Threaded {
             is_move_waiting: AtomicBool::new(false),
             stopping: AtomicBool::new(false),
         });
-        let (lanes, scribe) = (keeper.lanes.clone(), keeper.scribe.clone());
-        let crew = Arc::new(Crew { lanes, scribe, board: board.clone() });
+        let (lanes, journal_writer) =
+            (checkpointer.lanes.clone(), checkpointer.journal_writer.clone());
+        let crew = Arc::new(Crew { lanes, journal_writer, board: board.clone() });
 
         let mut threads = Vec::new();
         let mut lanes = Vec::new();
@@ -130,24 +131,26 @@ impl Threaded {
             lanes.push(crew.hire(format!("lane-{index}"), &mut threads, work)?);
         }
         let lanes = Queues::from(lanes);
-        let scribe = crew.hire("journal".to_owned(), &mut threads, Crew::run_scribe)?;
-        let work = move |crew: &Crew<S, F>, jobs| crew.run_keeper(keeper, jobs);
-        let keeper = crew.hire("compaction".to_owned(), &mut threads, work)?;
+        let journal_writer =
+            crew.hire("journal".to_owned(), &mut threads, Crew::run_journal_writer)?;
+        let work = move |crew: &Crew<S, F>, jobs| crew.run_checkpointer(checkpointer, jobs);
+        let checkpointer = crew.hire("compaction".to_owned(), &mut threads, work)?;
 
         // A send fails only if its thread has ended with an error, which the sink has been given.
         let next_balance = Cell::new(Instant::now());
         let route = move |job| match job {
             Job::Run(round) => crew.start(round, &lanes, &next_balance),
-            Job::Answer { to, ticket, question } => _ = scribe.send((to, ticket, question)),
-            Job::Hold(hold) => *crew.scribe.hold.lock() = hold,
+            Job::Answer { to, ticket, question } => _ = journal_writer.send((to, ticket, question)),
+            Job::Hold(hold) => *crew.journal_writer.hold.lock() = hold,
             Job::Load
             | Job::Wipe
-            | Job::WipeImages
+            | Job::WipeSnapshots
             | Job::Plan { .. }
             | Job::Store { .. }
-            | Job::Freight(_) => {
-                let is_move = matches!(&job, Job::Freight(task) if !matches!(task, Freight::Weigh));
-                _ = keeper.send(job);
+            | Job::Migration(_) => {
+                let is_move =
+                    matches!(&job, Job::Migration(task) if !matches!(task, Migration::Weigh));
+                _ = checkpointer.send(job);
                 crew.board.is_move_waiting.fetch_or(is_move, Relaxed);
             }
         };
@@ -198,10 +201,10 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
 
     fn start(&self, round: Arc<Round>, lanes: &Queues, next_balance: &Cell<Instant>) {
         let alone = self.board.unfinished_rounds.fetch_add(1, AcqRel) == 0;
-        let has_hidden_work = round.repeat_halves || round.has_deferred_reads;
+        let has_hidden_work = round.repeat_votes || round.has_deferred_reads;
         let is_small = !has_hidden_work && round.size_bytes() <= SMALL_ROUND_BYTES;
         // The calling thread must never be the one to wait for a checkpoint.
-        if alone && is_small && !self.scribe.copy_guard.is_armed() {
+        if alone && is_small && !self.journal_writer.copy_guard.is_armed() {
             return self.finish(&round, self.lanes.run_all(&round));
         }
         let parts = Mutex::new(Vec::with_capacity(lanes.len()));
@@ -216,7 +219,7 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
 
     /// Rounds get here in order, because whoever finishes one has its part of the next still to do.
     fn finish(&self, round: &Round, outcome: Outcome) {
-        self.scribe.offer(&round.slots, &outcome.marks);
+        self.journal_writer.offer(&round.slots, &outcome.state_hashes);
         self.emit(Event::Ran(outcome));
         self.board.unfinished_rounds.fetch_sub(1, AcqRel);
     }
@@ -248,7 +251,7 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
 
     /// See [`crate::checkpoint::copy_guard`]. The lane holds no lock meanwhile, so the checkpoint can go on.
     fn wait_for_memory(&self, ahead: &mut Ahead) {
-        while self.scribe.copy_guard.is_tripped() {
+        while self.journal_writer.copy_guard.is_tripped() {
             self.reply_early(ahead);
             thread::sleep(MEMORY_POLL);
         }
@@ -260,7 +263,7 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
         loop {
             while ahead.pop_front_if(|(_, running)| running.strong_count() == 0).is_some() {}
             let Some((since, _)) = ahead.front() else { return tasks.recv().ok() };
-            match self.scribe.tuning.reply_wait.checked_sub(since.elapsed()) {
+            match self.journal_writer.tuning.reply_wait.checked_sub(since.elapsed()) {
                 Some(left) => match tasks.recv_timeout(left) {
                     Err(RecvTimeoutError::Timeout) => {}
                     received => return received.ok(),
@@ -290,31 +293,37 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
         }
     }
 
-    fn run_scribe(&self, questions: Receiver<(NodeId, Ticket, Question)>) -> io::Result<()> {
+    fn run_journal_writer(
+        &self,
+        questions: Receiver<(NodeId, Ticket, Question)>,
+    ) -> io::Result<()> {
         let (mut last_save, mut next_save) = (Instant::now(), Instant::now());
         loop {
             if Instant::now() >= next_save {
                 let elapsed = std::mem::replace(&mut last_save, Instant::now()).elapsed();
                 next_save = last_save + self.save_interval(elapsed);
-                self.scribe.save()?.into_iter().for_each(|saved| self.emit(Event::Saved(saved)));
+                self.journal_writer
+                    .save()?
+                    .into_iter()
+                    .for_each(|saved| self.emit(Event::Saved(saved)));
             }
             match questions.recv_timeout(next_save.saturating_duration_since(Instant::now())) {
                 Ok(first) => {
                     let waiting = questions.try_iter().take(ANSWERS_BETWEEN_SAVES - 1);
                     for (to, ticket, question) in std::iter::once(first).chain(waiting) {
-                        let answer = self.scribe.answer(question)?;
+                        let answer = self.journal_writer.answer(question)?;
                         self.emit(Event::Answered { to, ticket, answer });
                     }
                 }
                 Err(RecvTimeoutError::Timeout) => {}
-                Err(RecvTimeoutError::Disconnected) => return self.scribe.save().map(drop),
+                Err(RecvTimeoutError::Disconnected) => return self.journal_writer.save().map(drop),
             }
         }
     }
 
     /// Takes note of how much was applied in the time `elapsed` since the last save.
     fn save_interval(&self, elapsed: Duration) -> Duration {
-        let latest = self.scribe.backlog_bytes() as f64 / elapsed.as_secs_f64().max(1e-3);
+        let latest = self.journal_writer.backlog_bytes() as f64 / elapsed.as_secs_f64().max(1e-3);
         let rate = (self.board.journal_bytes_per_second.load(Relaxed) * 3 + latest as u64) / 4;
         self.board.journal_bytes_per_second.store(rate, Relaxed);
         Duration::from_secs_f64(SAVE_BYTES / rate.max(1) as f64)
@@ -323,35 +332,43 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
 
     /// Alternates between jobs and checkpointing, so that neither can starve the other. The next
     /// checkpoint step has a deadline of its own, which the arrival of a job does not move.
-    fn run_keeper(&self, mut keeper: Keeper<S, F>, jobs: Receiver<Job>) -> io::Result<()> {
-        let mut next_step = Instant::now() + KEEPER_INTERVAL;
+    fn run_checkpointer(
+        &self,
+        mut checkpointer: Checkpointer<S, F>,
+        jobs: Receiver<Job>,
+    ) -> io::Result<()> {
+        let mut next_step = Instant::now() + CHECKPOINTER_INTERVAL;
         loop {
             self.board.is_move_waiting.store(false, Relaxed);
             match jobs.recv_timeout(next_step.saturating_duration_since(Instant::now())) {
                 Ok(first) => {
                     let waiting = jobs.try_iter().take(JOBS_BETWEEN_STEPS - 1);
                     for job in std::iter::once(first).chain(waiting) {
-                        keeper.run(job)?.into_iter().for_each(|event| self.emit(event));
+                        checkpointer.run(job)?.into_iter().for_each(|event| self.emit(event));
                     }
                 }
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
             }
             if Instant::now() >= next_step {
-                let pause = self.checkpoint_step(&mut keeper)?;
+                let pause = self.checkpoint_step(&mut checkpointer)?;
                 next_step = Instant::now() + pause;
             }
         }
     }
 
     /// Writes one file of a checkpoint, if one is due, and returns the pause before the next step.
-    fn checkpoint_step(&self, keeper: &mut Keeper<S, F>) -> io::Result<Duration> {
+    fn checkpoint_step(&self, checkpointer: &mut Checkpointer<S, F>) -> io::Result<Duration> {
         let mut since = Instant::now();
-        Ok(match keeper.compact(&mut |bytes, haste| self.pace(bytes, haste, &mut since))? {
-            Step::Wrote => Duration::ZERO,
-            Step::Idle => KEEPER_INTERVAL,
-            Step::DiskFull => FULL_DISK_RETRY,
-        })
+        Ok(
+            match checkpointer
+                .checkpoint(&mut |bytes, haste| self.pace(bytes, haste, &mut since))?
+            {
+                Step::Wrote => Duration::ZERO,
+                Step::Idle => CHECKPOINTER_INTERVAL,
+                Step::DiskFull => FULL_DISK_RETRY,
+            },
+        )
     }
 
     /// Waits until `bytes`, written `since` then, have taken as long as they should.
@@ -361,10 +378,10 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
         }
         if let Haste::Leading(lead) = haste
             && !self.board.is_move_waiting.load(Relaxed)
-            && !self.scribe.copy_guard.is_tripped()
+            && !self.journal_writer.copy_guard.is_tripped()
         {
             let leading = self.board.journal_bytes_per_second.load(Relaxed) * lead;
-            let rate = self.scribe.tuning.compaction_bytes_per_second.max(leading) as f64;
+            let rate = self.journal_writer.tuning.checkpoint_bytes_per_second.max(leading) as f64;
             let share = Duration::from_secs_f64(bytes as f64 / rate);
             thread::sleep(share.saturating_sub(since.elapsed()));
         }

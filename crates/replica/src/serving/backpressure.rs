@@ -8,7 +8,7 @@ use std::time::Duration;
 use gridlog_protocol::{Context, Time};
 
 #[derive(Default)]
-pub(crate) struct Holds {
+pub(crate) struct Backpressure {
     /// The first and the last of a series of long lines, with no lull between them.
     began: Time,
     latest: Time,
@@ -21,9 +21,9 @@ pub(crate) struct Holds {
 /// A queue that has stood still for this many timeouts has stopped, however slow the log is.
 const LONGEST_LULL_IN_TIMEOUTS: u32 = 4;
 
-impl Holds {
+impl Backpressure {
     /// A line has moved, whose last command came `length` after its first.
-    pub fn on_line_moved(&mut self, length: Duration, cx: &Context) {
+    pub fn on_lock_queue_moved(&mut self, length: Duration, cx: &Context) {
         if length > cx.patience() / 2 {
             if self.is_lull(cx) {
                 self.began = cx.now;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use gridlog_execution::measurement::ClientMemory;
 use gridlog_protocol::wire::status::TenantUsage;
-use gridlog_protocol::wire::value::{Batch, Common};
+use gridlog_protocol::wire::value::{Batch, Broadcast};
 use gridlog_protocol::{Context, Note, Time, client_memory, codec};
 
 use super::submit::Turn;
@@ -40,9 +40,9 @@ impl TenantMemory {
         if is_wrong && cx.now >= self.next_report {
             self.next_report = cx.now + CAPACITY_REPORT_INTERVAL;
             cx.note(Note::SessionCapacitiesReported);
-            let common =
-                codec::encode(&Common::SessionCapacity { replica: cx.me, sessions }).into();
-            self.reports.advance().submit(Batch { common, ..Batch::default() }, cx);
+            let broadcast =
+                codec::encode(&Broadcast::SessionCapacity { replica: cx.me, sessions }).into();
+            self.reports.advance().submit(Batch { broadcast, ..Batch::default() }, cx);
         }
     }
 }

@@ -34,7 +34,7 @@ const MAX_LAG_IN_PATIENCES: u32 = 20;
 
 impl Replica {
     pub(crate) fn backlog(&self, cx: &Context) -> Duration {
-        self.delay(cx.now).max(self.progress.lag(cx.now)).max(self.holds.backlog(cx))
+        self.delay(cx.now).max(self.progress.lag(cx.now)).max(self.backpressure.backlog(cx))
     }
 
     pub(crate) fn is_serving(&self, cx: &Context) -> bool {
@@ -52,8 +52,8 @@ impl Replica {
     pub(crate) fn is_current(&self, cx: &Context) -> bool {
         let applied = self.progress.applied;
         self.has_caught_up()
-            && !self.intake.is_lacking
-            && self.rescue.is_none()
+            && !self.pending_imports.is_lacking
+            && self.catch_up.is_none()
             && self.learner.known().since(applied) <= MAX_SLOTS_BEHIND
             && self.progress.lag(cx.now) <= cx.patience() * MAX_LAG_IN_PATIENCES
     }
@@ -96,14 +96,14 @@ impl Replica {
             let mut round = Round::default();
             self.take_slots(&mut round, cx);
             self.take_reads(&mut round, cx);
-            round.repeat_halves = self.submitter.should_repeat(cx);
-            let is_empty = round.slots.is_empty() && round.reads.is_empty() && !round.repeat_halves;
+            round.repeat_votes = self.submitter.should_repeat(cx);
+            let is_empty = round.slots.is_empty() && round.reads.is_empty() && !round.repeat_votes;
             if is_empty && !self.should_resume_reads(cx) {
                 return;
             }
             round.budget = self.budgets.for_round(cx);
             round.has_deferred_reads = self.budgets.has_deferred_reads();
-            self.progress.start_round(cx.now, round.repeat_halves);
+            self.progress.start_round(cx.now, round.repeat_votes);
             cx.assign(Job::Run(Arc::new(round)));
         }
     }
@@ -117,18 +117,20 @@ impl Replica {
         let before = self.progress.applied;
         let round = self.progress.finish_round(cx.now);
         cx.note_many(Note::SlotsApplied, self.progress.applied.since(before));
-        self.intake = outcome.intake;
-        self.holds.on_line_moved(outcome.longest_line, cx);
-        for mark in outcome.marks.into_iter().filter(|mark| mark.slot >= self.whole_at) {
-            self.marks.on_own(mark, self.shard, cx);
+        self.pending_imports = outcome.pending_imports;
+        self.backpressure.on_lock_queue_moved(outcome.longest_lock_queue, cx);
+        for state_hash in
+            outcome.state_hashes.into_iter().filter(|state_hash| state_hash.slot >= self.whole_at)
+        {
+            self.state_hashes.on_own(state_hash, self.shard, cx);
         }
         self.send_replies(outcome.replies, cx);
         self.budgets.on_charges(outcome.charges, cx.now.since(round.first_since), cx);
         // Far behind, most halves have long been in the log. Any that are not get repeated.
         let serving = self.is_serving(cx);
-        let send =
-            serving || round.repeats_halves && self.marks.is_sound() && self.log.is_following();
-        self.submitter.on_halves(outcome.halves, round.repeats_halves, send, cx);
+        let send = serving
+            || round.repeats_votes && self.state_hashes.is_sound() && self.log.is_following();
+        self.submitter.on_votes(outcome.votes, round.repeats_votes, send, cx);
         if let Some(measurement) = outcome.measurement {
             self.on_measured(&measurement, cx);
         }
@@ -137,7 +139,7 @@ impl Replica {
     /// A replica that lags under load still reports, since that is when its shard grows fastest.
     fn on_measured(&mut self, measurement: &Measurement, cx: &mut Context) {
         self.state_bytes = measurement.usage.state_bytes;
-        let is_whole = self.is_sound() && self.has_caught_up() && !self.intake.is_lacking;
+        let is_whole = self.is_sound() && self.has_caught_up() && !self.pending_imports.is_lacking;
         self.tenants.on_measured(&measurement.clients, cx);
         if is_whole {
             self.tenants.report_capacity(&measurement.clients, cx);
@@ -174,7 +176,7 @@ impl Replica {
 
     fn next_slot(&mut self, cx: &mut JobContext) -> Option<(Slot, Value)> {
         self.turn_page(cx);
-        self.recited.pop_front().or_else(|| self.learner.pop())
+        self.from_peer.pop_front().or_else(|| self.learner.pop())
     }
 
     fn take_reads(&mut self, round: &mut Round, cx: &mut Context) {

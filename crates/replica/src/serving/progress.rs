@@ -27,7 +27,7 @@ pub(crate) struct Running {
     since: Time,
     /// Since when no earlier round has been unfinished.
     pub first_since: Time,
-    pub repeats_halves: bool,
+    pub repeats_votes: bool,
 }
 
 impl Progress {
@@ -43,12 +43,12 @@ impl Progress {
         self.rounds.is_empty()
     }
 
-    pub fn start_round(&mut self, now: Time, repeats_halves: bool) {
+    pub fn start_round(&mut self, now: Time, repeats_votes: bool) {
         if self.is_idle() {
             self.busy_since = now;
         }
         let through = self.dispatched;
-        self.rounds.push_back(Running { through, since: now, first_since: now, repeats_halves });
+        self.rounds.push_back(Running { through, since: now, first_since: now, repeats_votes });
     }
 
     pub fn finish_round(&mut self, now: Time) -> Running {

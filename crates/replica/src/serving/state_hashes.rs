@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use gridlog_protocol::wire::message::{Message, ToReplica};
-use gridlog_protocol::wire::status::Mark;
+use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::{Context, NodeId, Note, ShardId, Slot, Time};
 
 const KEPT: usize = 32;
@@ -19,31 +19,37 @@ pub(crate) enum Verdict {
 }
 
 #[derive(Default)]
-pub(crate) struct Marks {
-    pub own: VecDeque<Mark>,
+pub(crate) struct StateHashes {
+    pub own: VecDeque<StateHash>,
     pub verdict: Verdict,
-    theirs: BTreeMap<NodeId, Vec<Mark>>,
+    theirs: BTreeMap<NodeId, Vec<StateHash>>,
     next_send: Time,
 }
 
-impl Marks {
+impl StateHashes {
     pub fn is_sound(&self) -> bool {
         self.verdict == Verdict::Sound
     }
 
-    pub fn on_own(&mut self, mark: Mark, shard: ShardId, cx: &mut Context) {
+    pub fn on_own(&mut self, state_hash: StateHash, shard: ShardId, cx: &mut Context) {
         // A reload may take the replica back over slots that it has marked before.
-        self.own.retain(|old| old.slot < mark.slot);
+        self.own.retain(|old| old.slot < state_hash.slot);
         if self.own.len() == KEPT {
             self.own.pop_front();
         }
-        self.own.push_back(mark);
+        self.own.push_back(state_hash);
         self.next_send = cx.now;
         self.judge(shard, cx);
     }
 
-    pub fn on_theirs(&mut self, peer: NodeId, marks: Vec<Mark>, shard: ShardId, cx: &mut Context) {
-        self.theirs.insert(peer, marks);
+    pub fn on_theirs(
+        &mut self,
+        peer: NodeId,
+        state_hashes: Vec<StateHash>,
+        shard: ShardId,
+        cx: &mut Context,
+    ) {
+        self.theirs.insert(peer, state_hashes);
         self.judge(shard, cx);
     }
 
@@ -62,16 +68,18 @@ impl Marks {
         }
         // One that is known to be wrong withdraws its marks, so that they silence nobody else.
         let outvoted = matches!(self.verdict, Verdict::Outvoted(_));
-        let marks: Vec<Mark> = self.own.iter().copied().filter(|_| !outvoted).collect();
+        let state_hashes: Vec<StateHash> = self.own.iter().copied().filter(|_| !outvoted).collect();
         for peer in crate::role::peers(shard, cx) {
-            cx.send(peer, Message::Replica(ToReplica::Marks(marks.clone())));
+            cx.send(peer, Message::Replica(ToReplica::StateHashes(state_hashes.clone())));
         }
     }
 
     fn judge(&mut self, shard: ShardId, cx: &mut Context) {
         let majority = cx.membership.replicas_of(shard).count() / 2 + 1;
-        let verdict =
-            self.own.iter().fold(self.verdict, |so_far, &mark| self.weigh(so_far, mark, majority));
+        let verdict = self
+            .own
+            .iter()
+            .fold(self.verdict, |so_far, &state_hash| self.weigh(so_far, state_hash, majority));
         if verdict != self.verdict {
             self.verdict = verdict;
             match self.complaint(cx) {
@@ -86,12 +94,17 @@ impl Marks {
         }
     }
 
-    fn weigh(&self, so_far: Verdict, own: Mark, majority: usize) -> Verdict {
+    fn weigh(&self, so_far: Verdict, own: StateHash, majority: usize) -> Verdict {
         let votes = || {
-            let at_slot = |marks: &[Mark]| marks.iter().copied().find(|mark| mark.slot == own.slot);
-            self.theirs.iter().filter_map(move |(&peer, marks)| Some((peer, at_slot(marks)?)))
+            let at_slot = |state_hashes: &[StateHash]| {
+                state_hashes.iter().copied().find(|state_hash| state_hash.slot == own.slot)
+            };
+            self.theirs
+                .iter()
+                .filter_map(move |(&peer, state_hashes)| Some((peer, at_slot(state_hashes)?)))
         };
-        let backers = |mark: Mark| votes().filter(|&(_, vote)| vote == mark).count();
+        let backers =
+            |state_hash: StateHash| votes().filter(|&(_, vote)| vote == state_hash).count();
         let mut dissent = votes().filter(|&(_, vote)| vote != own);
         match so_far {
             Verdict::Outvoted(_) => so_far,

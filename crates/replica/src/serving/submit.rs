@@ -4,7 +4,7 @@
 use gridlog_execution::budget::MAX_ROUNDS;
 use gridlog_protocol::memory::MemoryReport;
 use gridlog_protocol::wire::message::{Message, ToProxy};
-use gridlog_protocol::wire::value::{Batch, Common};
+use gridlog_protocol::wire::value::{Batch, Broadcast};
 use gridlog_protocol::{Context, NodeId, Note, Role, Time, codec};
 
 #[derive(Default)]
@@ -16,7 +16,7 @@ pub(crate) struct Submitter {
     repeats: Turn,
     reports: Turn,
     /// Some halves may not have come back through the log.
-    halves_pending: bool,
+    votes_pending: bool,
     /// How many more rounds that repeat halves may have begun before the latest were added.
     stale_repeats: usize,
     next_repeat: Time,
@@ -29,39 +29,39 @@ pub(crate) struct Turn(usize);
 impl Submitter {
     /// A restored partition may be waiting for a half that was never sent.
     pub fn on_loaded(&mut self) {
-        (self.halves_pending, self.stale_repeats) = (true, MAX_ROUNDS);
+        (self.votes_pending, self.stale_repeats) = (true, MAX_ROUNDS);
     }
 
     /// Whether the next round should give all unconfirmed halves again.
     pub fn should_repeat(&mut self, cx: &mut Context) -> bool {
-        self.halves_pending && cx.every(&mut self.next_repeat, cx.patience())
+        self.votes_pending && cx.every(&mut self.next_repeat, cx.patience())
     }
 
     /// Takes the halves of one round, which are all that are unconfirmed if it `repeated` them.
-    pub fn on_halves(&mut self, halves: Vec<Batch>, repeated: bool, send: bool, cx: &mut Context) {
-        if halves.is_empty() {
-            self.halves_pending &= !repeated || self.stale_repeats > 0;
+    pub fn on_votes(&mut self, votes: Vec<Batch>, repeated: bool, send: bool, cx: &mut Context) {
+        if votes.is_empty() {
+            self.votes_pending &= !repeated || self.stale_repeats > 0;
             self.stale_repeats = self.stale_repeats.saturating_sub(repeated.into());
             return;
         }
-        if !std::mem::replace(&mut self.halves_pending, true) {
+        if !std::mem::replace(&mut self.votes_pending, true) {
             self.next_repeat = cx.now + cx.patience();
         }
         if repeated {
-            cx.note(Note::HalvesRepeated);
+            cx.note(Note::TransactionVotesRepeated);
         }
         if send {
             let turn = if repeated { self.repeats.advance() } else { self.fresh };
-            halves.into_iter().for_each(|batch| turn.submit(batch, cx));
+            votes.into_iter().for_each(|batch| turn.submit(batch, cx));
             self.fresh = turn;
         }
     }
 
     /// Each report goes through the next proxy, so that retries get past any that are dead.
     pub fn report_memory(&mut self, report: &MemoryReport, cx: &mut Context) {
-        cx.note(Note::RoomReported);
-        let common = codec::encode(&Common::Memory(&codec::encode(report))).into();
-        self.reports.advance().submit(Batch { common, ..Batch::default() }, cx);
+        cx.note(Note::MemoryReported);
+        let broadcast = codec::encode(&Broadcast::Memory(&codec::encode(report))).into();
+        self.reports.advance().submit(Batch { broadcast, ..Batch::default() }, cx);
     }
 
     pub fn on_link_down(&mut self, peer: NodeId, cx: &Context) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use gridlog_kv::Op;
 use gridlog_protocol::{Note, PartitionId, Slot};
 use gridlog_storage::Fs;
-use gridlog_storage::checkpoint::pack_of;
+use gridlog_storage::checkpoint::bundle_of;
 
 use crate::shard::Shard;
 
@@ -18,22 +18,22 @@ fn a_restart_needs_nothing_that_was_reported_durable() {
     let mut shard = Shard::new(1);
     shard.churn(300);
     wait_until_durable(&mut shard);
-    assert!(shard.count(0, Note::Compactions) > 1);
+    assert!(shard.count(0, Note::Checkpoints) > 1);
     shard.trimmed = shard.log.end();
     shard.restart(0);
     shard.assert_catches_up(0);
 }
 
 #[test]
-fn power_may_fail_at_any_step_of_the_journal_or_of_a_compaction() {
-    let mut compactions = 0;
+fn power_may_fail_at_any_step_of_the_journal_or_of_a_checkpoint() {
+    let mut checkpoints = 0;
     for steps in 0..400 {
         let mut shard = Shard::new(1);
         shard.reseed(steps);
         shard.churn(20);
         shard.nodes[0].fs.fail_after(Some(steps));
         while shard.is_up(0) {
-            compactions = compactions.max(shard.count(0, Note::Compactions));
+            checkpoints = checkpoints.max(shard.count(0, Note::Checkpoints));
             shard.trimmed = shard.replica(0).durable;
             shard.churn(1);
         }
@@ -41,19 +41,19 @@ fn power_may_fail_at_any_step_of_the_journal_or_of_a_compaction() {
         shard.assert_catches_up(0);
         assert_eq!(shard.count(0, Note::CheckpointsDamaged), 0, "after {steps} steps");
     }
-    assert!(compactions >= 3, "the steps must span whole compactions");
+    assert!(checkpoints >= 3, "the steps must span whole compactions");
 }
 
 #[test]
-fn images_ahead_of_the_journal_are_not_served_until_the_log_reaches_them() {
+fn snapshots_ahead_of_the_journal_are_not_served_until_the_log_reaches_them() {
     let mut shard = Shard::new(1);
-    shard.nodes[0].compacts = false;
+    shard.nodes[0].checkpoints = false;
     shard.churn(40);
     wait_until_durable(&mut shard);
     let durable = shard.log.end();
     shard.nodes[0].saves = false;
     shard.churn(40);
-    shard.nodes[0].compacts = true;
+    shard.nodes[0].checkpoints = true;
     shard.tick();
 
     // Nothing tells the replica that the log goes any further.
@@ -75,13 +75,13 @@ fn the_disk_stays_bounded_while_the_log_grows() {
 }
 
 #[test]
-fn a_compaction_leaves_unchanged_partitions_alone() {
+fn a_checkpoint_leaves_unchanged_partitions_alone() {
     let mut shard = Shard::new(1);
     shard.log.write(Op::Put { key: b"cold", value: &[1; 4000] });
     let name = format!("image-{:05}", gridlog_kv::partition_of(b"cold").0);
     let mut versions = Vec::new();
-    for compactions in [1, 4] {
-        while shard.count(0, Note::Compactions) < compactions {
+    for checkpoints in [1, 4] {
+        while shard.count(0, Note::Checkpoints) < checkpoints {
             shard.log.write(Op::Put { key: b"hot", value: &[2; 300] });
             shard.tick();
         }
@@ -91,13 +91,13 @@ fn a_compaction_leaves_unchanged_partitions_alone() {
 }
 
 #[test]
-fn a_journal_that_one_thread_would_have_to_replay_is_compacted_sooner() {
-    let slots_between_compactions = |keys: u8| {
+fn a_journal_that_one_thread_would_have_to_replay_is_checkpointed_sooner() {
+    let slots_between_checkpoints = |keys: u8| {
         let mut shard = Shard::new(1);
         (0..50).for_each(|key| shard.log.write(Op::Put { key: &[key], value: &[1; 4000] }));
-        shard.run_until(|shard| shard.count(0, Note::Compactions) == 1);
+        shard.run_until(|shard| shard.count(0, Note::Checkpoints) == 1);
         let start = shard.log.end();
-        while shard.count(0, Note::Compactions) == 1 {
+        while shard.count(0, Note::Checkpoints) == 1 {
             (0..8).for_each(|n| {
                 shard.log.write(Op::Put { key: &[100 + n % keys], value: &[2; 300] })
             });
@@ -105,7 +105,7 @@ fn a_journal_that_one_thread_would_have_to_replay_is_compacted_sooner() {
         }
         shard.log.end().since(start)
     };
-    let (hot, spread) = (slots_between_compactions(1), slots_between_compactions(8));
+    let (hot, spread) = (slots_between_checkpoints(1), slots_between_checkpoints(8));
     assert!(hot * 3 < spread * 2, "{hot} slots on one partition, and {spread} on several");
 }
 
@@ -116,7 +116,7 @@ fn a_full_disk_stops_the_checkpoint_but_not_the_replica() {
     wait_until_durable(&mut shard);
     // Full even once the replica has let go of its spent segments.
     shard.nodes[0].fs.set_capacity(Some(0));
-    shard.nodes[0].compacts = false;
+    shard.nodes[0].checkpoints = false;
     let stuck_at = shard.log.end();
     shard.churn(100);
     shard.assert_catches_up(0);
@@ -124,7 +124,7 @@ fn a_full_disk_stops_the_checkpoint_but_not_the_replica() {
     assert!(shard.status(0).waiting[0].contains("too full"));
 
     shard.nodes[0].fs.set_capacity(None);
-    shard.nodes[0].compacts = true;
+    shard.nodes[0].checkpoints = true;
     wait_until_durable(&mut shard);
     shard.trimmed = shard.log.end();
     shard.restart(0);
@@ -144,17 +144,17 @@ fn whatever_the_capacity_of_the_disk_what_is_called_durable_is() {
 }
 
 #[test]
-fn slots_that_a_slow_disk_missed_are_covered_by_a_compaction() {
+fn slots_that_a_slow_disk_missed_are_covered_by_a_checkpoint() {
     let mut shard = Shard::new(1);
     shard.nodes[0].saves = false;
     shard.churn(400);
     shard.nodes[0].saves = true;
-    shard.nodes[0].compacts = false;
+    shard.nodes[0].checkpoints = false;
     shard.churn(20);
     assert_eq!(shard.count(0, Note::JournalLapses), 1);
     assert!(shard.replica(0).durable < Slot(400));
 
-    shard.nodes[0].compacts = true;
+    shard.nodes[0].checkpoints = true;
     wait_until_durable(&mut shard);
     shard.trimmed = shard.log.end();
     shard.restart(0);
@@ -191,7 +191,7 @@ fn a_damaged_checkpoint_is_kept_while_nothing_can_replace_it() {
 }
 
 #[test]
-fn an_image_that_goes_missing_before_any_base_names_it_is_noticed() {
+fn a_snapshot_that_goes_missing_before_any_manifest_names_it_is_noticed() {
     let name = format!("image-{:05}", gridlog_kv::partition_of(b"key").0);
     let home = gridlog_kv::partition_of(b"key");
     let find = |wanted: &dyn Fn(u16) -> bool| {
@@ -200,13 +200,13 @@ fn an_image_that_goes_missing_before_any_base_names_it_is_noticed() {
     };
     // One makes the partition outgrow its pack, and the other has the pack rewritten without it.
     let big = find(&|it| it == home.0);
-    let small = find(&|it| it != home.0 && pack_of(PartitionId(it)) == pack_of(home));
+    let small = find(&|it| it != home.0 && bundle_of(PartitionId(it)) == bundle_of(home));
     let mut lost = 0;
     for steps in 0..200 {
         let mut shard = Shard::new(1);
         shard.reseed(steps);
         shard.log.write(Op::Put { key: b"key", value: b"only an image holds this" });
-        while shard.count(0, Note::Compactions) == 0 {
+        while shard.count(0, Note::Checkpoints) == 0 {
             shard.log.write(Op::Put { key: b"other", value: &[1; 300] });
             shard.tick();
         }
@@ -226,29 +226,29 @@ fn an_image_that_goes_missing_before_any_base_names_it_is_noticed() {
 }
 
 #[test]
-fn compactions_that_restarts_keep_cutting_short_still_reach_every_image() {
+fn checkpoints_that_restarts_keep_cutting_short_still_reach_every_snapshot() {
     let mut shard = Shard::new(1);
     let write_all = |shard: &mut Shard, fill| {
         (0..12).for_each(|key| shard.log.write(Op::Put { key: &[key], value: &[fill; 2000] }));
     };
-    let image = |shard: &Shard, key| {
+    let snapshot = |shard: &Shard, key| {
         let name = format!("image-{:05}", gridlog_kv::partition_of(&[key]).0);
         shard.nodes[0].fs.read_file(&name).unwrap().unwrap()
     };
     write_all(&mut shard, 1);
-    shard.run_until(|shard| shard.count(0, Note::Compactions) == 1);
-    let before: Vec<_> = (0..12).map(|key| image(&shard, key)).collect();
-    shard.nodes[0].compacts = false;
+    shard.run_until(|shard| shard.count(0, Note::Checkpoints) == 1);
+    let before: Vec<_> = (0..12).map(|key| snapshot(&shard, key)).collect();
+    shard.nodes[0].checkpoints = false;
     for fill in 2..8 {
         (0..2).for_each(|_| write_all(&mut shard, fill));
         wait_until_durable(&mut shard);
-        shard.nodes[0].compacts = true;
+        shard.nodes[0].checkpoints = true;
         (0..4).for_each(|_| shard.tick());
-        shard.nodes[0].compacts = false;
-        assert!(shard.count(0, Note::Compactions) <= u64::from(fill == 2), "it was not cut short");
+        shard.nodes[0].checkpoints = false;
+        assert!(shard.count(0, Note::Checkpoints) <= u64::from(fill == 2), "it was not cut short");
         shard.trimmed = shard.log.end();
         shard.restart(0);
         shard.assert_catches_up(0);
     }
-    assert!((0..12).all(|key| image(&shard, key) != before[usize::from(key)]));
+    assert!((0..12).all(|key| snapshot(&shard, key) != before[usize::from(key)]));
 }

@@ -23,11 +23,11 @@ fn ask_for_statistics_until(driver: &Driver, period: Duration, wanted: impl Fn(S
     loop {
         assert!(began.elapsed() < GIVE_UP_AFTER, "starved by a job every {period:?}");
         if next.take_if(|next| *next <= Instant::now()).is_some() {
-            driver.executor.submit(Job::Freight(Task::Weigh));
+            driver.executor.submit(Job::Migration(Task::Weigh));
         }
         match driver.events.recv_timeout(Duration::from_millis(1)).map(Result::unwrap) {
             Ok(Event::Saved(saved)) if wanted(saved) => return,
-            Ok(Event::Freight(_)) => next = Some(Instant::now() + period),
+            Ok(Event::Migration(_)) => next = Some(Instant::now() + period),
             _ => {}
         }
     }
@@ -52,7 +52,7 @@ fn a_checkpoint_is_taken_however_often_other_jobs_arrive() {
     at_each_period(|period| {
         let mut driver = Driver::load(MemFs::new(), NodeId(0));
         apply_enough_for_a_checkpoint(&mut driver);
-        ask_for_statistics_until(&driver, period, |saved| saved.compactions > 0);
+        ask_for_statistics_until(&driver, period, |saved| saved.checkpoints > 0);
     });
 }
 
@@ -67,6 +67,6 @@ fn checkpoints_resume_after_a_full_disk_however_often_other_jobs_arrive() {
         // Nothing reports an attempt that failed, so the disk stays full for several of them.
         thread::sleep(Duration::from_secs(1));
         fs.set_capacity(None);
-        ask_for_statistics_until(&driver, period, |saved| saved.compactions > 0);
+        ask_for_statistics_until(&driver, period, |saved| saved.checkpoints > 0);
     });
 }

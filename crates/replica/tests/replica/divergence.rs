@@ -72,7 +72,7 @@ fn nobody_is_rebuilt_from_a_replica_that_has_diverged() {
     shard.nodes[2].fs.wipe();
     shard.start(2);
     shard.run_for(Duration::from_secs(10));
-    assert_eq!(shard.count(2, Note::ChunksCopied) + shard.count(2, Note::SlotsRecited), 0);
+    assert_eq!(shard.count(2, Note::ChunksCopied) + shard.count(2, Note::SlotsFromPeers), 0);
     shard.start(1);
     shard.assert_catches_up(2);
 }
@@ -81,7 +81,7 @@ fn nobody_is_rebuilt_from_a_replica_that_has_diverged() {
 #[test]
 fn a_replica_whose_replay_gives_another_state_than_it_had_refuses_to_start() {
     let mut shard = Shard::new(1);
-    shard.nodes[0].compacts = false;
+    shard.nodes[0].checkpoints = false;
     shard.churn(50);
     shard.run_for(Duration::from_secs(1));
     let (fs, mut edited) = (shard.nodes[0].fs.clone(), Membership::clone(&shard.first));

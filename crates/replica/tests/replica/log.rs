@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use gridlog_execution::{CommonState, Lane, LaneConfig, Output};
+use gridlog_execution::{GlobalState, Lane, LaneConfig, Output};
 use gridlog_kv::{Op, Store, partition_of};
-use gridlog_protocol::wire::status::Mark;
+use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::wire::value::*;
 use gridlog_protocol::*;
 use gridlog_replica::{Setup, Tuning};
@@ -62,7 +62,7 @@ pub fn get(tag: u64, key: &[u8]) -> Bytes {
 pub struct Log {
     /// Slot 1 first.
     pub values: Vec<Value>,
-    pub marks: Vec<Mark>,
+    pub state_hashes: Vec<StateHash>,
     reference: Lane<Store>,
     seq: u64,
     /// The slot whose time all later ones share, if time is being held.
@@ -73,11 +73,11 @@ impl Log {
     pub fn new(first: &Arc<Membership>) -> Log {
         let Setup { me, shard, .. } = setup(HUB, first, Tuning::tiny());
         let config = LaneConfig { me, shard, index: 0, count: 1 };
-        let reference = Lane::new(config, CommonState::genesis(first));
+        let reference = Lane::new(config, GlobalState::genesis(first));
         let mut log =
-            Log { values: Vec::new(), marks: Vec::new(), reference, seq: 0, held_at: None };
+            Log { values: Vec::new(), state_hashes: Vec::new(), reference, seq: 0, held_at: None };
         let (reply_to, principal) = (reply_to(0), Principal(0));
-        log.common(&Common::OpenSession { reply_to, responder: HUB, principal });
+        log.broadcast(&Broadcast::OpenSession { reply_to, responder: HUB, principal });
         log
     }
 
@@ -100,13 +100,13 @@ impl Log {
         let value = Value { stamp: Stamp { clock, ..Stamp::default() }, body };
         let mut output = Output::default();
         self.reference.apply(&[(slot, value.clone())], &mut output);
-        self.marks.extend(output.take_marks());
+        self.state_hashes.extend(output.take_state_hashes());
         self.values.push(value);
     }
 
-    pub fn common(&mut self, record: &Common) {
-        let (width, common) = (record.width(), codec::encode(record).into());
-        let batch = Batch { width, common_width: width, common, slices: Vec::new() };
+    pub fn broadcast(&mut self, record: &Broadcast) {
+        let (width, broadcast) = (record.width(), codec::encode(record).into());
+        let batch = Batch { width, broadcast_width: width, broadcast, by_shard: Vec::new() };
         self.push(Body::Batches(vec![batch]));
     }
 
@@ -120,11 +120,11 @@ impl Log {
         match op.route() {
             Route::One(partition) => {
                 let commands = codec::encode(&Placed { partition, offset: 0, command }).into();
-                let slices = vec![Slice { shard: SHARD, responder, commands }];
-                self.push(Body::Batches(vec![Batch { width: 1, slices, ..Batch::default() }]));
+                let by_shard = vec![ShardRecords { shard: SHARD, responder, commands }];
+                self.push(Body::Batches(vec![Batch { width: 1, by_shard, ..Batch::default() }]));
             }
             Route::Two(a, b) => {
-                self.common(&Common::Spanning { partitions: [a, b], responder, command });
+                self.broadcast(&Broadcast::Transaction { partitions: [a, b], responder, command });
             }
         }
     }

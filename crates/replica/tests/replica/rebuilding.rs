@@ -27,13 +27,13 @@ fn is_copying(shard: &Shard) -> bool {
 fn a_short_absence_is_made_up_from_the_journal_of_a_peer() {
     let mut shard = Shard::new(2);
     shard.churn(20);
-    shard.nodes[1].compacts = false;
+    shard.nodes[1].checkpoints = false;
     shard.crash(0);
     shard.churn(100);
     shard.trimmed = shard.replica(1).durable;
     shard.start(0);
     shard.assert_catches_up(0);
-    assert!(shard.count(0, Note::SlotsRecited) > 50);
+    assert!(shard.count(0, Note::SlotsFromPeers) > 50);
     assert_eq!(shard.count(0, Note::ChunksCopied), 0);
 }
 
@@ -74,32 +74,32 @@ fn power_may_fail_at_any_step_of_a_rebuild() {
 }
 
 #[test]
-fn a_stale_file_of_its_own_does_not_outlive_the_pack_that_supersedes_it() {
+fn a_stale_file_of_its_own_does_not_outlive_the_bundle_that_supersedes_it() {
     let mut shard = Shard::new(2);
     shard.nodes[0].tuning.large_partition_bytes = 1;
     shard.restart(0);
     shard.churn(100);
     shard.crash(0);
     shard.churn(100);
-    let compact_twice = |shard: &mut Shard, index, op: Op| {
-        let goal = shard.count(index, Note::Compactions) + 2;
-        while shard.count(index, Note::Compactions) < goal {
+    let checkpoint_twice = |shard: &mut Shard, index, op: Op| {
+        let goal = shard.count(index, Note::Checkpoints) + 2;
+        while shard.count(index, Note::Checkpoints) < goal {
             shard.log.write(op);
             shard.tick();
         }
         shard.trimmed = shard.replica(index).durable;
     };
     // The peer's pack is now older than its base, so nothing in it looks changed.
-    compact_twice(&mut shard, 1, Op::Put { key: b"large", value: &[0; 2000] });
-    compact_twice(&mut shard, 1, Op::Put { key: b"large", value: &[0; 2000] });
+    checkpoint_twice(&mut shard, 1, Op::Put { key: b"large", value: &[0; 2000] });
+    checkpoint_twice(&mut shard, 1, Op::Put { key: b"large", value: &[0; 2000] });
     shard.nodes[0].tuning = shard.nodes[1].tuning;
     shard.start(0);
     shard.run_until(|shard| shard.replica(0).applied == shard.log.end());
 
     let names = shard.nodes[0].fs.list().unwrap();
-    let is_packed = |key: &[u8; 1]| !names.contains(&format!("image-{:05}", partition_of(key).0));
-    let key = (0..=u8::MAX).map(|byte| [byte]).find(is_packed).unwrap();
-    compact_twice(&mut shard, 0, Op::Put { key: &key, value: &[0; 200] });
+    let is_bundled = |key: &[u8; 1]| !names.contains(&format!("image-{:05}", partition_of(key).0));
+    let key = (0..=u8::MAX).map(|byte| [byte]).find(is_bundled).unwrap();
+    checkpoint_twice(&mut shard, 0, Op::Put { key: &key, value: &[0; 200] });
     shard.crash(1);
     shard.restart(0);
     shard.assert_catches_up(0);
@@ -117,13 +117,13 @@ fn a_rebuild_turns_to_another_peer_when_the_first_dies() {
 }
 
 #[test]
-fn a_rebuild_survives_a_peer_that_has_to_compact() {
+fn a_rebuild_survives_a_peer_that_has_to_checkpoint() {
     let mut shard = left_behind(2);
     shard.start(0);
     shard.run_until(is_copying);
     shard.nodes[0].stalled = true;
-    let before = shard.count(1, Note::Compactions);
-    while shard.count(1, Note::Compactions) < before + 2 {
+    let before = shard.count(1, Note::Checkpoints);
+    while shard.count(1, Note::Checkpoints) < before + 2 {
         shard.churn(1);
     }
     shard.nodes[0].stalled = false;
@@ -132,39 +132,39 @@ fn a_rebuild_survives_a_peer_that_has_to_compact() {
 }
 
 #[test]
-fn a_peer_sets_aside_a_compaction_under_way_so_that_one_copy_is_enough() {
+fn a_peer_sets_aside_a_checkpoint_under_way_so_that_one_copy_is_enough() {
     let mut shard = left_behind(2);
     shard.run_for(Duration::from_secs(1));
-    shard.nodes[1].compacts = false;
+    shard.nodes[1].checkpoints = false;
     shard.churn(100);
-    shard.nodes[1].compacts = true;
+    shard.nodes[1].checkpoints = true;
     shard.tick();
-    shard.nodes[1].compacts = false;
+    shard.nodes[1].checkpoints = false;
     shard.trimmed = shard.replica(1).durable;
     shard.start(0);
     shard.run_until(is_copying);
-    shard.nodes[1].compacts = true;
+    shard.nodes[1].checkpoints = true;
     shard.assert_catches_up(0);
     assert_eq!((shard.count(0, Note::Rebuilds), shard.count(0, Note::CopiesRestarted)), (1, 0));
 }
 
 #[test]
-fn a_peer_goes_on_compacting_while_its_journal_is_read_and_keeps_what_is_still_wanted() {
+fn a_peer_goes_on_checkpointing_while_its_journal_is_read_and_keeps_what_is_still_wanted() {
     let mut shard = Shard::new(2);
     shard.churn(20);
-    shard.nodes[1].compacts = false;
+    shard.nodes[1].checkpoints = false;
     shard.crash(0);
     shard.churn(600);
     shard.trimmed = shard.replica(1).durable;
     shard.start(0);
-    shard.run_until(|shard| shard.count(0, Note::SlotsRecited) > 0);
+    shard.run_until(|shard| shard.count(0, Note::SlotsFromPeers) > 0);
 
     shard.nodes[0].stalled = true;
-    shard.nodes[1].compacts = true;
-    let (before, kept) = (shard.count(1, Note::Compactions), shard.nodes[1].fs.list().unwrap());
+    shard.nodes[1].checkpoints = true;
+    let (before, kept) = (shard.count(1, Note::Checkpoints), shard.nodes[1].fs.list().unwrap());
     shard.churn(150);
-    assert!(shard.count(1, Note::Compactions) > before);
-    assert!(shard.count(0, Note::SlotsRecited) < 500);
+    assert!(shard.count(1, Note::Checkpoints) > before);
+    assert!(shard.count(0, Note::SlotsFromPeers) < 500);
 
     shard.nodes[0].stalled = false;
     shard.assert_catches_up(0);
@@ -255,7 +255,7 @@ fn several_pages_of_a_journal_come_in_one_round_trip() {
     let mut shard = far_behind(1000, 20_000);
     shard.trimmed = shard.log.end();
     shard.start(0);
-    shard.run_until(|shard| shard.count(0, Note::SlotsRecited) > 0);
+    shard.run_until(|shard| shard.count(0, Note::SlotsFromPeers) > 0);
     // A round trip is two ticks, and there are 20 pages.
     (0..20).for_each(|_| shard.tick());
     assert_eq!(shard.replica(0).applied, shard.log.end());
@@ -271,7 +271,7 @@ fn a_long_absence_is_made_up_from_a_peer_though_the_acceptors_have_it_all() {
         shard.start(0);
         shard.churn(50);
         shard.assert_catches_up(0);
-        assert!(seed > 0 || shard.count(0, Note::SlotsRecited) > 9000);
+        assert!(seed > 0 || shard.count(0, Note::SlotsFromPeers) > 9000);
     }
 }
 
@@ -279,7 +279,7 @@ fn a_long_absence_is_made_up_from_a_peer_though_the_acceptors_have_it_all() {
 fn a_shortcut_that_fails_leaves_the_acceptors_to_supply_the_rest() {
     let mut shard = far_behind(30_000, 10);
     shard.start(0);
-    shard.run_until(|shard| shard.count(0, Note::SlotsRecited) > 0);
+    shard.run_until(|shard| shard.count(0, Note::SlotsFromPeers) > 0);
     shard.crash(1);
     shard.assert_catches_up(0);
     assert!(shard.count(0, Note::SlotsFetched) > 0);
@@ -290,7 +290,7 @@ fn no_checkpoint_is_copied_while_the_acceptors_have_the_log() {
     let mut shard = far_behind(10_000, 10);
     shard.nodes[1].tuning.journal_floor_bytes = 0;
     shard.restart(1);
-    shard.run_until(|shard| shard.count(1, Note::Compactions) > 0);
+    shard.run_until(|shard| shard.count(1, Note::Checkpoints) > 0);
     shard.start(0);
     shard.assert_catches_up(0);
     assert_eq!(shard.count(0, Note::ChunksCopied), 0);
@@ -299,14 +299,14 @@ fn no_checkpoint_is_copied_while_the_acceptors_have_the_log() {
 /// The first replica has lost a file. Only journals have the latest slots, and the log is trimmed.
 fn damaged_with_a_journal() -> Shard {
     let mut shard = Shard::new(2);
-    shard.nodes[0].compacts = false;
+    shard.nodes[0].checkpoints = false;
     shard.churn(30);
-    shard.nodes.iter_mut().for_each(|node| node.compacts = true);
+    shard.nodes.iter_mut().for_each(|node| node.checkpoints = true);
     shard.run_for(Duration::from_secs(1));
-    shard.nodes[0].compacts = false;
+    shard.nodes[0].checkpoints = false;
     shard.churn(100);
     shard.run_for(Duration::from_secs(1));
-    shard.nodes[1].compacts = false;
+    shard.nodes[1].checkpoints = false;
     shard.churn(30);
     shard.run_until(|shard| (0..2).all(|index| shard.replica(index).durable == shard.log.end()));
     shard.trimmed = shard.log.end();
@@ -316,13 +316,13 @@ fn damaged_with_a_journal() -> Shard {
 }
 
 #[test]
-fn a_damaged_replica_keeps_its_journal_and_so_needs_only_the_images_of_its_peer() {
+fn a_damaged_replica_keeps_its_journal_and_so_needs_only_the_snapshots_of_its_peer() {
     let mut shard = damaged_with_a_journal();
     shard.start(0);
     shard.run_until(|shard| shard.count(0, Note::Rebuilds) == 1);
     shard.crash(1);
     shard.assert_catches_up(0);
-    assert_eq!(shard.count(0, Note::SlotsRecited), 0);
+    assert_eq!(shard.count(0, Note::SlotsFromPeers), 0);
 }
 
 #[test]

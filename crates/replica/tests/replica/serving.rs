@@ -129,7 +129,7 @@ fn a_replica_that_is_loading_answers_neither_pings_nor_reads() {
 }
 
 #[test]
-fn halves_go_to_one_proxy_after_another_until_they_are_logged_even_across_a_restart() {
+fn votes_go_to_one_proxy_after_another_until_they_are_logged_even_across_a_restart() {
     let mut shard = Shard::new(1);
     shard.log.write(Op::Swap { first: b"key", second: b"other" });
     shard.run_for(PATIENCE * 10);
@@ -147,7 +147,7 @@ fn halves_go_to_one_proxy_after_another_until_they_are_logged_even_across_a_rest
 }
 
 #[test]
-fn held_commands_are_a_backlog_only_while_their_line_moves() {
+fn queued_commands_are_a_backlog_only_while_their_lock_queue_moves() {
     let mut shard = Shard::new(1);
     (0..40).for_each(|_| shard.log.write(Op::Swap { first: b"a", second: b"b" }));
     shard.run_for(PATIENCE * 3);

@@ -42,7 +42,7 @@ pub struct Node {
     /// Keeps its jobs waiting, as lanes do that cannot keep up.
     pub stalled: bool,
     pub saves: bool,
-    pub compacts: bool,
+    pub checkpoints: bool,
     /// What it last told the leader was durable.
     pub reported: Slot,
     process: Option<Process>,
@@ -62,7 +62,7 @@ impl Shard {
             tuning: Tuning::tiny(),
             stalled: false,
             saves: true,
-            compacts: true,
+            checkpoints: true,
             reported: Slot(0),
             process: None,
         };
@@ -163,9 +163,9 @@ impl Shard {
         self.run_until(is_current);
         self.churn(6);
         self.run_until(is_current);
-        let marks = self.replica(index).marks;
-        assert_eq!(marks.last(), self.log.marks.last());
-        assert!(marks.iter().all(|mark| self.log.marks.contains(mark)));
+        let state_hashes = self.replica(index).state_hashes;
+        assert_eq!(state_hashes.last(), self.log.state_hashes.last());
+        assert!(state_hashes.iter().all(|state_hash| self.log.state_hashes.contains(state_hash)));
     }
 
     pub fn tick(&mut self) {
@@ -256,8 +256,8 @@ impl Shard {
         if node.saves && self.rng.random_ratio(1, 3) {
             executor.save()?.into_iter().for_each(|event| host.on_replica(event));
         }
-        if node.compacts {
-            executor.compact()?;
+        if node.checkpoints {
+            executor.checkpoint()?;
         }
         Ok(())
     }

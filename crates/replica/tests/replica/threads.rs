@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use gridlog_kv::{Answer, Op, Store};
 use gridlog_protocol::wire::frontend::Response;
-use gridlog_protocol::wire::status::Mark;
+use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::{NodeId, Slot, codec};
 use gridlog_replica::{Event, Job, Round, Threaded, Tuning};
 use gridlog_storage::{Fs, MemFs, RealFs};
@@ -20,7 +20,7 @@ pub struct Driver {
     pub executor: Threaded,
     pub events: Receiver<io::Result<Event>>,
     dispatched: Slot,
-    marks: Vec<Mark>,
+    state_hashes: Vec<StateHash>,
 }
 
 impl Driver {
@@ -35,7 +35,7 @@ impl Driver {
         let sink = move |event| _ = sink.send(event);
         let executor = Threaded::spawn::<Store, _>(fs, setup, sink).unwrap();
         executor.submit(Job::Load);
-        let mut driver = Driver { executor, events, dispatched: Slot(0), marks: Vec::new() };
+        let mut driver = Driver { executor, events, dispatched: Slot(0), state_hashes: Vec::new() };
         driver.dispatched = driver.wait_for(|event| match event {
             Ok(Event::Loaded(loaded)) => Some(loaded.slot),
             _ => None,
@@ -73,7 +73,7 @@ impl Driver {
         loop {
             let event = self.events.recv_timeout(Duration::from_secs(120)).unwrap();
             if let Ok(Event::Ran(outcome)) = &event {
-                self.marks.extend(&outcome.marks);
+                self.state_hashes.extend(&outcome.state_hashes);
             }
             if let Some(found) = wanted(&event) {
                 return found;
@@ -84,27 +84,28 @@ impl Driver {
 }
 
 #[test]
-fn threads_reach_the_same_marks_through_compactions_and_restarts_with_other_numbers_of_lanes() {
+fn threads_reach_the_same_state_hashes_through_checkpoints_and_restarts_with_other_numbers_of_lanes()
+ {
     let folder = tempfile::tempdir().unwrap();
     let mut log = Log::new(&Arc::new(membership(1)));
-    let mut marks = Vec::new();
+    let mut state_hashes = Vec::new();
     for me in [0, 3, 1] {
         let mut driver = Driver::load(RealFs::new(folder.path()).unwrap(), NodeId(me));
         log.churn(500);
         driver.apply(&log);
         driver.wait_for(|event| match event {
-            Ok(Event::Saved(it)) => (it.durable == log.end() && it.compactions > 0).then_some(()),
+            Ok(Event::Saved(it)) => (it.durable == log.end() && it.checkpoints > 0).then_some(()),
             _ => None,
         });
         drop(driver.executor);
-        marks.extend(driver.marks);
+        state_hashes.extend(driver.state_hashes);
         for event in driver.events {
             if let Event::Ran(outcome) = event.unwrap() {
-                marks.extend(outcome.marks);
+                state_hashes.extend(outcome.state_hashes);
             }
         }
     }
-    assert_eq!(marks, log.marks);
+    assert_eq!(state_hashes, log.state_hashes);
 }
 
 /// One lane alone answers in order, so answers that are out of order show that it had help.

@@ -82,8 +82,12 @@ impl Executor {
                     self.whole_at = loaded.whole_at;
                 }
                 Event::Ran(outcome) => {
-                    for mark in outcome.marks.iter().filter(|mark| mark.slot >= self.whole_at) {
-                        env.oracle.log.on_mark(self.shard, *mark)?;
+                    for state_hash in outcome
+                        .state_hashes
+                        .iter()
+                        .filter(|state_hash| state_hash.slot >= self.whole_at)
+                    {
+                        env.oracle.log.on_state_hash(self.shard, *state_hash)?;
                     }
                 }
                 _ => {}
@@ -94,7 +98,7 @@ impl Executor {
 
     /// Takes a compaction a few steps on, so that crashes and copies find one half done.
     pub fn checkpoint(&mut self, env: &mut Env) -> Result<Vec<Event>, Exit> {
-        while env.rng.random_bool(0.7) && self.inline.compact()? {}
+        while env.rng.random_bool(0.7) && self.inline.checkpoint()? {}
         Ok(self.inline.save()?)
     }
 }

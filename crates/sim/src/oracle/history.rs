@@ -109,7 +109,7 @@ impl History {
             self.attempts.iter().filter(|it| !it.is_forbidden).map(|attempt| {
                 match attempt.request {
                     Request::Read(_) => [None, None],
-                    Request::Write(route) => sides(route),
+                    Request::Write(route) => participants(route),
                 }
             });
         routes.flatten().flatten()
@@ -138,17 +138,17 @@ impl History {
             &mut self.attempts[run.id as usize];
         require!(Authorization, !*is_forbidden, "{run:?} was forbidden");
         let Request::Write(route) = *request else { unreachable!("a read carries no command") };
-        let side = sides(route).iter().position(|&it| it == Some(run.partition));
-        require!(Agreement, side.is_some(), "{run:?} was meant for {route:?}");
-        let side = side.unwrap_or_default();
-        let earlier = runs[side].replace(run);
+        let participant = participants(route).iter().position(|&it| it == Some(run.partition));
+        require!(Agreement, participant.is_some(), "{run:?} was meant for {route:?}");
+        let participant = participant.unwrap_or_default();
+        let earlier = runs[participant].replace(run);
         require!(AtMostOnce, earlier.is_none(), "{run:?} has run before: {earlier:?}");
         require!(DefiniteRefusal, !*is_refused, "{run:?} was refused");
         require!(Linearizability, run.at.position > after.position, "{run:?} precedes {after:?}");
         require!(LogTime, run.at.log_ms >= after.log_ms, "{run:?} is earlier than {after:?}");
-        let essence = |it: Execution| (it.at.position, it.at.log_ms, it.facts);
-        let agrees = runs[1 - side].is_none_or(|other| essence(other) == essence(run))
-            && run.facts.is_none_or(|facts| facts[side] == run.before);
+        let essence = |it: Execution| (it.at.position, it.at.log_ms, it.read_sets);
+        let agrees = runs[1 - participant].is_none_or(|other| essence(other) == essence(run))
+            && run.read_sets.is_none_or(|read_sets| read_sets[participant] == run.before);
         require!(Atomicity, agrees, "the sides differ: {runs:?}");
         self.lag_us = self.lag_us.max(made.0 as i64 - run.at.log_ms as i64 * 1000);
         self.check_log_time(run.at.log_ms, now)
@@ -238,7 +238,7 @@ impl History {
     }
 }
 
-fn sides(route: Route) -> [Option<PartitionId>; 2] {
+fn participants(route: Route) -> [Option<PartitionId>; 2] {
     match route {
         Route::One(only) => [Some(only), None],
         Route::Two(first, second) => [Some(first), Some(second)],

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use gridlog_protocol::wire::message::Progress;
-use gridlog_protocol::wire::status::Mark;
+use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::wire::value::{Stamp, Value};
 use gridlog_protocol::wire::vote::Vote;
 use gridlog_protocol::{Ballot, Epoch, LogId, Membership, NodeId, Position, ShardId, Slot};
@@ -22,7 +22,7 @@ pub struct Log {
     decided: Vec<(Epoch, Value)>,
     /// The slots that each acceptor's votes helped to choose.
     backed: BTreeMap<(NodeId, Epoch), BTreeSet<Slot>>,
-    marks: BTreeMap<(ShardId, Slot), Mark>,
+    state_hashes: BTreeMap<(ShardId, Slot), StateHash>,
     /// The highest to have chosen anything.
     pub ballot: Ballot,
 }
@@ -43,7 +43,7 @@ impl Log {
             restored_at,
             decided: vec![inherited; restored_at.0 as usize],
             backed: BTreeMap::new(),
-            marks: BTreeMap::new(),
+            state_hashes: BTreeMap::new(),
             ballot: Ballot::default(),
         }
     }
@@ -178,9 +178,13 @@ impl Log {
         Ok(())
     }
 
-    pub fn on_mark(&mut self, shard: ShardId, mark: Mark) -> Verdict {
-        let first = *self.marks.entry((shard, mark.slot)).or_insert(mark);
-        require!(Agreement, first == mark, "shard {shard} has both {first:?} and {mark:?}");
+    pub fn on_state_hash(&mut self, shard: ShardId, state_hash: StateHash) -> Verdict {
+        let first = *self.state_hashes.entry((shard, state_hash.slot)).or_insert(state_hash);
+        require!(
+            Agreement,
+            first == state_hash,
+            "shard {shard} has both {first:?} and {state_hash:?}"
+        );
         Ok(())
     }
 }

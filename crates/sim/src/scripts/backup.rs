@@ -167,8 +167,8 @@ impl Source for Simulated<'_> {
         if self.io.env(|env| env.rng.random_bool(env.scenario.slow_upload_chance)).await {
             self.io.idle(SLOW_UPLOAD).await;
         }
-        match line::decode(&exchange(replica, order(Admin::Lend(question))).await?) {
-            Response::Lent { answer, .. } => {
+        match line::decode(&exchange(replica, order(Admin::AskReplica(question))).await?) {
+            Response::ReplicaAnswer { answer, .. } => {
                 self.io.count("backup_chunks", matches!(answer, Answer::Chunk(_)).into());
                 self.io.count("backup_files_replaced", matches!(answer, Answer::Replaced).into());
                 Ok(answer)

@@ -169,7 +169,7 @@ impl Tenant {
         let order = match self.rng.random_range(0..4) {
             0 => Admin::Status,
             1 => Admin::Vouch,
-            2 => Admin::Lend(Question::Checkpoint),
+            2 => Admin::AskReplica(Question::Checkpoint),
             _ => {
                 let mut next = present;
                 Arc::make_mut(&mut next).epoch.0 += 1;

@@ -16,15 +16,15 @@ use super::{fatal, is_damage, journal, label};
 use crate::frame::BadFrame;
 use crate::{File, Fs};
 
-const PARTITIONS_PER_PACK: u16 = 512;
+const PARTITIONS_PER_BUNDLE: u16 = 512;
 /// Begins the name of a file's earlier version, over which its next is written.
 const SPARE: &str = "spare-";
 /// The one file that is being written, unless that is a spare.
 const DRAFT: &str = "draft";
 
 /// Where a partition is kept unless it has a file of its own.
-pub fn pack_of(partition: PartitionId) -> FileId {
-    FileId::Pack(partition.0 / PARTITIONS_PER_PACK)
+pub fn bundle_of(partition: PartitionId) -> FileId {
+    FileId::Bundle(partition.0 / PARTITIONS_PER_BUNDLE)
 }
 
 /// Any number of threads may read, while one writes.
@@ -74,7 +74,11 @@ impl<F: Fs> Files<F> {
             names.iter().filter_map(|name| Some((parse(name.strip_prefix(SPARE)?)?, name)));
         let sizes = spares.map(|(id, name)| Ok((id, self.fs.open(name)?.size()?)));
         *self.spares() = sizes.collect::<io::Result<_>>()?;
-        Ok(names.iter().filter_map(|name| parse(name)).filter(|&id| id != FileId::Base).collect())
+        Ok(names
+            .iter()
+            .filter_map(|name| parse(name))
+            .filter(|&id| id != FileId::Manifest)
+            .collect())
     }
 
     pub fn size_on_disk(&self, id: FileId) -> io::Result<u64> {
@@ -105,20 +109,20 @@ impl<F: Fs> Files<F> {
     }
 
     /// Reads the common state, and checks that the files that it rests on are all `present`.
-    pub fn read_base<T: DeserializeOwned>(&self, present: &[FileId]) -> io::Result<Option<T>> {
-        let read = self.read(FileId::Base, |reader| {
+    pub fn read_manifest<T: DeserializeOwned>(&self, present: &[FileId]) -> io::Result<Option<T>> {
+        let read = self.read(FileId::Manifest, |reader| {
             let mut bytes = Vec::new();
             reader.read_to_end(&mut bytes)?;
-            let (slot, needed, common): (Slot, Vec<FileId>, T) =
+            let (slot, needed, global): (Slot, Vec<FileId>, T) =
                 codec::decode(&bytes).map_err(|_| BadFrame::Damaged)?;
-            Ok((slot, (needed, common)))
+            Ok((slot, (needed, global)))
         });
-        let (needed, common) = match read {
+        let (needed, global) = match read {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             other => other?,
         };
         match needed.into_iter().find(|id| present.binary_search(id).is_err()) {
-            None => Ok(Some(common)),
+            None => Ok(Some(global)),
             Some(id) => {
                 let complaint = format!("the file {} is missing", name(id));
                 Err(io::Error::new(io::ErrorKind::InvalidData, complaint))
@@ -206,11 +210,16 @@ impl<F: Fs> Files<F> {
     }
 
     /// Moves the base on. Every change up to `slot` must be in the images and packs by now.
-    pub fn write_base<T: Serialize>(&self, slot: Slot, common: &T, pace: Pace) -> io::Result<()> {
+    pub fn write_manifest<T: Serialize>(
+        &self,
+        slot: Slot,
+        global: &T,
+        pace: Pace,
+    ) -> io::Result<()> {
         let needed: Vec<_> =
-            self.catalog().keys().copied().filter(|&id| id != FileId::Base).collect();
-        let bytes = codec::encode(&(slot, needed, common));
-        self.write(FileId::Base, pace, |to| to.write_all(&bytes).map(|()| slot))
+            self.catalog().keys().copied().filter(|&id| id != FileId::Manifest).collect();
+        let bytes = codec::encode(&(slot, needed, global));
+        self.write(FileId::Manifest, pace, |to| to.write_all(&bytes).map(|()| slot))
     }
 
     pub fn get(&self, id: FileId) -> Option<FileInfo> {
@@ -240,7 +249,7 @@ impl<F: Fs> Files<F> {
     pub fn expect(&self, mut files: Vec<FileInfo>) -> Incoming<F> {
         files.sort_by_key(|file| file.id);
         files.retain(|theirs| match (theirs.id, self.get(theirs.id)) {
-            (FileId::Image(_), Some(ours)) => ours.slot < theirs.slot,
+            (FileId::Snapshot(_), Some(ours)) => ours.slot < theirs.slot,
             // Two replicas need not agree on which partitions are small, so a later pack may lack some.
             (_, ours) => ours != Some(*theirs),
         });
@@ -280,14 +289,14 @@ impl<F: Fs> Files<F> {
     }
 
     /// Leaves only the journal. The next load replays it if it follows the base that is there then.
-    pub fn wipe_images(&self) -> io::Result<()> {
+    pub fn wipe_snapshots(&self) -> io::Result<()> {
         self.remove_all_but(|name| name.starts_with(journal::PREFIX))
     }
 
     fn remove_all_but(&self, stays: impl Fn(&str) -> bool) -> io::Result<()> {
         self.catalog().clear();
         self.spares().clear();
-        self.remove_if_present(&name(FileId::Base))?;
+        self.remove_if_present(&name(FileId::Manifest))?;
         self.fs.sync_dir().map_err(fatal)?;
         self.fs
             .list()?
@@ -335,9 +344,9 @@ impl<F: Fs> Files<F> {
 /// The names of images and packs sort as their IDs do.
 fn name(id: FileId) -> String {
     match id {
-        FileId::Image(partition) => format!("image-{:05}", partition.0),
-        FileId::Pack(range) => format!("pack-{range:03}"),
-        FileId::Base => "base".to_owned(),
+        FileId::Snapshot(partition) => format!("image-{:05}", partition.0),
+        FileId::Bundle(range) => format!("pack-{range:03}"),
+        FileId::Manifest => "base".to_owned(),
     }
 }
 
@@ -347,9 +356,9 @@ fn spare_name(id: FileId) -> String {
 
 fn parse(name: &str) -> Option<FileId> {
     match name.split_once('-').unwrap_or((name, "")) {
-        ("base", "") => Some(FileId::Base),
-        ("image", partition) => partition.parse().ok().map(PartitionId).map(FileId::Image),
-        ("pack", range) => range.parse().ok().map(FileId::Pack),
+        ("base", "") => Some(FileId::Manifest),
+        ("image", partition) => partition.parse().ok().map(PartitionId).map(FileId::Snapshot),
+        ("pack", range) => range.parse().ok().map(FileId::Bundle),
         _ => None,
     }
 }

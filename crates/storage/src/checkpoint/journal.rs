@@ -28,7 +28,7 @@ const WRITE_BUFFER_BYTES: usize = 192 << 10;
 pub struct Journal<F: Fs> {
     fs: F,
     segment_bytes: u64,
-    base: Slot,
+    manifest_slot: Slot,
     /// In order, and all synced. There may be gaps between them.
     segments: VecDeque<Segment>,
     /// The last segment, if it may still grow.
@@ -61,7 +61,7 @@ impl<F: Fs> Journal<F> {
     /// Hands `replay` each slot after `base`, in order, as far as there is no gap.
     pub fn open(
         fs: F,
-        base: Slot,
+        manifest_slot: Slot,
         segment_bytes: u64,
         mut replay: impl FnMut(Slot, Value),
     ) -> io::Result<Self> {
@@ -69,11 +69,20 @@ impl<F: Fs> Journal<F> {
         let firsts: Vec<Slot> = fs.list()?.iter().filter_map(first_of).collect();
         let (segments, spent) = (VecDeque::new(), Vec::new());
         let (recycles, keeps_past) = (false, false);
-        let mut journal =
-            Journal { fs, segment_bytes, base, segments, open: None, spent, recycles, keeps_past };
-        let mut through = base;
+        let mut journal = Journal {
+            fs,
+            segment_bytes,
+            manifest_slot,
+            segments,
+            open: None,
+            spent,
+            recycles,
+            keeps_past,
+        };
+        let mut through = manifest_slot;
         for (index, &first) in firsts.iter().enumerate() {
-            let superseded = firsts.get(index + 1).is_some_and(|&next| next <= base.next());
+            let superseded =
+                firsts.get(index + 1).is_some_and(|&next| next <= manifest_slot.next());
             let mut segment = Segment::new(first);
             if first <= through.next() && !superseded {
                 journal.recover(&mut segment, |slot, value| {
@@ -83,7 +92,7 @@ impl<F: Fs> Journal<F> {
                     }
                 })?;
             }
-            if segment.last >= first && segment.last > base {
+            if segment.last >= first && segment.last > manifest_slot {
                 journal.segments.push_back(segment);
             } else {
                 journal.fs.remove(&name(first))?;
@@ -118,19 +127,24 @@ impl<F: Fs> Journal<F> {
 
     /// A restart would get this far.
     pub fn durable(&self) -> Slot {
-        self.segments.iter().fold(self.base, |through, segment| {
+        self.segments.iter().fold(self.manifest_slot, |through, segment| {
             if segment.first <= through.next() { through.max(segment.last) } else { through }
         })
     }
 
-    pub fn base(&self) -> Slot {
-        self.base
+    pub fn manifest_slot(&self) -> Slot {
+        self.manifest_slot
     }
 
     /// About how much has been written since the base.
     pub fn bytes(&self) -> u64 {
-        let after_base = |segment: &Segment| segment.bytes - segment.landmark(self.base.next()).1;
-        self.segments.iter().filter(|segment| segment.last > self.base).map(after_base).sum()
+        let after_manifest =
+            |segment: &Segment| segment.bytes - segment.landmark(self.manifest_slot.next()).1;
+        self.segments
+            .iter()
+            .filter(|segment| segment.last > self.manifest_slot)
+            .map(after_manifest)
+            .sum()
     }
 
     /// How much can be read, whether before the base or after it.
@@ -141,7 +155,7 @@ impl<F: Fs> Journal<F> {
     /// Writes and syncs slots, which must rise but may skip. What the disk has no room for is
     /// skipped too.
     pub fn append(&mut self, slots: &[(Slot, Value)]) -> io::Result<()> {
-        let mut rest = &slots[slots.partition_point(|(slot, _)| *slot <= self.base)..];
+        let mut rest = &slots[slots.partition_point(|(slot, _)| *slot <= self.manifest_slot)..];
         while !rest.is_empty() {
             match self.append_run(rest) {
                 Ok(taken) => rest = &rest[taken..],
@@ -205,7 +219,8 @@ impl<F: Fs> Journal<F> {
     }
 
     fn spend_past(&mut self) {
-        let is_spent = |segment: &mut Segment| !self.keeps_past && segment.last <= self.base;
+        let is_spent =
+            |segment: &mut Segment| !self.keeps_past && segment.last <= self.manifest_slot;
         self.spent.extend(std::iter::from_fn(|| self.segments.pop_front_if(is_spent)));
         if self.segments.is_empty() {
             self.open = None;
@@ -227,10 +242,13 @@ impl<F: Fs> Journal<F> {
 
     /// Forgets the segments that a new, durable base has made needless. Removing files is slow, so
     /// that is left to the returned closure.
-    pub fn advance_base(&mut self, base: Slot) -> impl FnOnce(Pace) -> io::Result<()> + use<F> {
-        let passed = self.base.next()..=base;
+    pub fn advance_manifest_slot(
+        &mut self,
+        manifest_slot: Slot,
+    ) -> impl FnOnce(Pace) -> io::Result<()> + use<F> {
+        let passed = self.manifest_slot.next()..=manifest_slot;
         let needless = self.segments.iter().filter(|it| passed.contains(&it.last)).count();
-        self.base = base;
+        self.manifest_slot = manifest_slot;
         self.spend_past();
         // Until the next compaction, about as many will be wanted as since the last.
         let kept = if self.recycles { self.spent.len().min(needless + needless / 4) } else { 0 };

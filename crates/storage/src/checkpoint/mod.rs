@@ -29,10 +29,10 @@ mod stream;
 
 use std::io;
 
-pub use files::{Files, Incoming, pack_of};
+pub use files::{Files, Incoming, bundle_of};
 pub use journal::{Journal, Page};
 pub use label::claim_for;
-pub use stream::{FileReader, IMAGE_FORMAT, Pace, Stride};
+pub use stream::{FileReader, Pace, SNAPSHOT_FORMAT, Stride};
 
 use crate::frame::BadFrame;
 

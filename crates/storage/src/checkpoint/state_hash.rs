@@ -6,7 +6,7 @@
 
 use std::io;
 
-use gridlog_protocol::wire::status::Mark;
+use gridlog_protocol::wire::status::StateHash;
 
 use crate::frame::{self, Format, Salt};
 use crate::fs::is_out_of_space;
@@ -16,7 +16,7 @@ pub const NAME: &str = "state-hash";
 const FORMAT: Format = Format { kind: *b"statehsh", version: 1 };
 
 /// Replaces the record. On a full disk it may be lost.
-pub fn record(folder: &impl Fs, hash: Mark) -> io::Result<()> {
+pub fn record(folder: &impl Fs, hash: StateHash) -> io::Result<()> {
     let file = match folder.open(NAME) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => folder.create(NAME),
         opened => opened,
@@ -28,7 +28,7 @@ pub fn record(folder: &impl Fs, hash: Mark) -> io::Result<()> {
 }
 
 /// The record, if there is one that can be read.
-pub fn recorded(folder: &impl Fs) -> io::Result<Option<Mark>> {
+pub fn recorded(folder: &impl Fs) -> io::Result<Option<StateHash>> {
     // The end of a longer record that was written over may follow this one.
     let decode = |file: Vec<u8>| {
         let (salt, rest): (Salt, _) = FORMAT.split(&file).ok()?;

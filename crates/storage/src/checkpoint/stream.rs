@@ -12,7 +12,7 @@ use crate::frame::{self, BadFrame, Format, Salt};
 use crate::fs::Reader;
 
 /// Of the base, the images and the packs.
-pub const IMAGE_FORMAT: Format = Format { kind: *b"glimages", version: 2 };
+pub const SNAPSHOT_FORMAT: Format = Format { kind: *b"glimages", version: 2 };
 const BLOCK_BYTES: usize = 256 << 10;
 
 /// How much of a checkpoint is written for each sync. Twice as much is freed for one.
@@ -100,9 +100,9 @@ pub(super) struct FileWriter<'a, D> {
 impl<'a, D: File> FileWriter<'a, D> {
     /// Whatever the file holds is written over, with a new salt so that none of it can pass for new.
     pub(super) fn new(file: D, stride: Stride, pace: Pace<'a>) -> Self {
-        let earlier = IMAGE_FORMAT.read(&mut Reader { file: &file, offset: 0 });
+        let earlier = SNAPSHOT_FORMAT.read(&mut Reader { file: &file, offset: 0 });
         let salt = earlier.map_or(Salt::default(), |salt| Salt(salt.0.wrapping_add(1)));
-        let framed = IMAGE_FORMAT.preamble(salt);
+        let framed = SNAPSHOT_FORMAT.preamble(salt);
         FileWriter { draft: Draft::new(file, stride), pace, salt, block: Vec::new(), framed }
     }
 
@@ -158,7 +158,7 @@ struct Hashed<D> {
 impl<D: File> FileReader<D> {
     pub(super) fn new(file: D) -> io::Result<Self> {
         let mut raw = Hashed { file, offset: 0, hash: Xxh3::new() };
-        let salt = IMAGE_FORMAT.read(&mut raw)?;
+        let salt = SNAPSHOT_FORMAT.read(&mut raw)?;
         Ok(FileReader { raw, salt, block: Vec::new(), consumed: 0, ended: false })
     }
 

@@ -72,7 +72,8 @@ impl Oracle {
 
     /// The model's time stands still, which is sound because no lease is short enough to end.
     fn execute(&mut self, op: Op<'_>, number: u64) -> Result<Answer, Error> {
-        self.model.execute(op, Circumstances { number, log_ms: 0, wall_ms: 0, may_grow: true })
+        self.model
+            .execute(op, Circumstances { number, log_ms: 0, wall_ms: 0, has_free_memory: true })
     }
 }
 

@@ -173,7 +173,13 @@ fn a_key_value_store_passes_and_one_that_forgets_does_not() {
     let wrong_answers = |forgets: bool| {
         let mut traffic = KeyTraffic::new(&Keys { count: 1, reads: 0.5, ..Keys::default() }, 1);
         let mut kept = None;
-        let at = Moment { position: Position(1), width: 1, log_ms: 0, wall_ms: 0, may_grow: true };
+        let at = Moment {
+            position: Position(1),
+            width: 1,
+            log_ms: 0,
+            wall_ms: 0,
+            has_free_memory: true,
+        };
         let judge_one = |_: &u32| {
             let (mut command, mut result) = (Vec::new(), Vec::new());
             let request = traffic.next(0, &mut command);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use gridlog_machine::{Moment, Side, StateMachine};
+use gridlog_machine::{Moment, Participant, StateMachine};
 use gridlog_metadata::Namespace;
 use gridlog_metadata::api::{Answer, Error, Op, Outcome, decode_outcome};
 use gridlog_protocol::{PartitionId, Position, Route, codec};
@@ -189,8 +189,13 @@ impl Service {
         let op: Op = codec::decode(bytes).unwrap();
         assert_eq!(route, op.route());
         let (log_ms, width, mut result) = (self.log_ms(), op.width(), Vec::new());
-        let at =
-            Moment { position: Position(self.position), width, log_ms, wall_ms: 0, may_grow: true };
+        let at = Moment {
+            position: Position(self.position),
+            width,
+            log_ms,
+            wall_ms: 0,
+            has_free_memory: true,
+        };
         self.position += u64::from(width);
         match route {
             Route::One(home) if op.is_read() => {
@@ -198,11 +203,17 @@ impl Service {
             }
             Route::One(home) => self.partition(home).apply(at, bytes, &mut result),
             Route::Two(home, other) => {
-                let first = self.partition(home).facts(at, Side::First, bytes);
-                let second = self.partition(other).facts(at, Side::Second, bytes);
-                let facts = [&first[..], &second[..]];
-                self.partition(home).conclude(at, Side::First, bytes, facts, &mut result);
-                self.partition(other).conclude(at, Side::Second, bytes, facts, &mut Vec::new());
+                let first = self.partition(home).read_set(at, Participant::First, bytes);
+                let second = self.partition(other).read_set(at, Participant::Second, bytes);
+                let read_sets = [&first[..], &second[..]];
+                self.partition(home).commit(at, Participant::First, bytes, read_sets, &mut result);
+                self.partition(other).commit(
+                    at,
+                    Participant::Second,
+                    bytes,
+                    read_sets,
+                    &mut Vec::new(),
+                );
             }
         }
         result

@@ -80,10 +80,10 @@ fn details(status: &Status) -> Value {
             "applied": replica.applied,
             "durable": replica.durable,
             "state_bytes": replica.state_bytes,
-            "mark": replica.marks.last().map(|mark| json!({
-                "slot": mark.slot,
-                "log": format!("{:016x}", mark.log),
-                "state": format!("{:016x}", mark.state),
+            "mark": replica.state_hashes.last().map(|state_hash| json!({
+                "slot": state_hash.slot,
+                "log": format!("{:016x}", state_hash.log),
+                "state": format!("{:016x}", state_hash.state),
             })),
         })),
     })

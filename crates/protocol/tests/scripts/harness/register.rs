@@ -25,7 +25,7 @@ impl Register {
                 let slot = Slot(self.log.len() as u64);
                 Some(Event::Loaded(Loaded { slot, log, ..Loaded::default() }))
             }
-            Job::Wipe | Job::WipeImages | Job::Plan { .. } if self.is_durable => {
+            Job::Wipe | Job::WipeSnapshots | Job::Plan { .. } if self.is_durable => {
                 panic!("the replica gave up its disk")
             }
             Job::Load => {
@@ -74,7 +74,8 @@ pub fn writes(value: &Value) -> Vec<String> {
 }
 
 fn commands(value: &Value) -> impl Iterator<Item = (NodeId, Placed<'_>)> {
-    value.batches().iter().flat_map(|batch| &batch.slices).flat_map(|slice| {
-        Record::commands(Record::each(&slice.commands)).map(|placed| (slice.responder, placed))
+    value.batches().iter().flat_map(|batch| &batch.by_shard).flat_map(|shard_records| {
+        Record::commands(Record::each(&shard_records.commands))
+            .map(|placed| (shard_records.responder, placed))
     })
 }

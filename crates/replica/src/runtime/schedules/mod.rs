@@ -140,18 +140,18 @@ fn partitions_that_move_between_running_shards_arrive_whole_and_durable() {
         run_rounds(workload, &mut [&mut source, &mut target], 1);
         let began = target.end();
         migrate(&mut [&mut source, &mut target], |replicas, index, task| {
-            match replicas[index].oracle.run(Job::Freight(task)).unwrap().pop() {
-                Some(Event::Freight(report)) => report,
+            match replicas[index].oracle.run(Job::Migration(task)).unwrap().pop() {
+                Some(Event::Migration(report)) => report,
                 other => panic!("{other:?} is not a report"),
             }
         });
         target.finish_rounds();
         migrate(&mut [&mut source, &mut target], |replicas, index, task| {
-            replicas[index].submit(Job::Freight(task));
+            replicas[index].submit(Job::Migration(task));
             run_rounds(workload, replicas, 1);
             replicas[index].next_report()
         });
-        while target.saved.base < began {
+        while target.saved.manifest_slot < began {
             run_rounds(workload, &mut [&mut source, &mut target], 1);
         }
         target.finish_rounds();
@@ -177,9 +177,9 @@ fn migrate(
     const SOURCE: usize = 0;
     const TARGET: usize = 1;
     while let Report::Needs(Some((_, wanted))) = perform(replicas, TARGET, Task::Review) {
-        let pack = Task::Pack { id: Ticket(0), wanted };
-        if let Report::Packed { parcel: Some(parcel), .. } = perform(replicas, SOURCE, pack) {
-            perform(replicas, TARGET, Task::Unpack(parcel.bytes));
+        let pack = Task::Export { id: Ticket(0), wanted };
+        if let Report::Exported { chunk: Some(chunk), .. } = perform(replicas, SOURCE, pack) {
+            perform(replicas, TARGET, Task::Import(chunk.bytes));
         }
     }
 }

@@ -11,8 +11,8 @@ use gridlog_kv::Store;
 use gridlog_protocol::wire::catch_up::{Answer, Question};
 use gridlog_protocol::wire::frontend::Response;
 use gridlog_protocol::wire::message::Replies;
-use gridlog_protocol::wire::status::Mark;
-use gridlog_protocol::wire::value::{Batch, Common, Value};
+use gridlog_protocol::wire::status::StateHash;
+use gridlog_protocol::wire::value::{Batch, Broadcast, Value};
 use gridlog_protocol::{NodeId, ShardId, Slot, Tag, Ticket, codec};
 use gridlog_storage::MemFs;
 use rand::Rng;
@@ -38,7 +38,7 @@ pub struct Replica {
     /// Every slot that has been submitted, from the first.
     log: Vec<(Slot, Value)>,
     /// The oracle's state hashes.
-    marks: Vec<Mark>,
+    state_hashes: Vec<StateHash>,
     /// Every vote that the oracle has cast.
     votes: BTreeSet<Vec<u8>>,
     /// The highest slot that any process has reported as durable.
@@ -70,7 +70,7 @@ impl Replica {
             setup,
             process: None,
             log: Vec::new(),
-            marks: Vec::new(),
+            state_hashes: Vec::new(),
             votes: BTreeSet::new(),
             durable: Slot(0),
             unfinished: VecDeque::new(),
@@ -99,8 +99,8 @@ impl Replica {
             self.unanswered.entry(tag).or_default().push((self.rounds, reply));
         }
         self.log.extend(round.slots.iter().cloned());
-        self.marks.extend(&expected.marks);
-        let votes = expected.halves.clone();
+        self.state_hashes.extend(&expected.state_hashes);
+        let votes = expected.votes.clone();
         self.votes.extend(sorted(&votes));
         self.unfinished.push_back(expected);
         self.submit(Job::Run(round.clone()));
@@ -165,12 +165,15 @@ impl Replica {
         assert!(loaded >= self.durable, "{} was durable, but {loaded} was loaded", self.durable);
         let slots = self.log[loaded.0 as usize..].to_vec();
         self.submit(Job::Run(Arc::new(Round { slots, ..Round::default() })));
-        let marks = loop {
+        let state_hashes = loop {
             if let Event::Ran(outcome) = self.receive() {
-                break outcome.marks;
+                break outcome.state_hashes;
             }
         };
-        assert!(marks.iter().all(|mark| self.marks.contains(mark)), "the loaded state differs");
+        assert!(
+            state_hashes.iter().all(|state_hash| self.state_hashes.contains(state_hash)),
+            "the loaded state differs"
+        );
     }
 
     fn load(&mut self, rng: &mut SmallRng) -> Slot {
@@ -206,7 +209,7 @@ impl Replica {
                 let logged = self.log[ticket.0 as usize..].iter().map(|(_, value)| value);
                 assert!(values.iter().eq(logged.take(values.len())), "a peer got other slots");
             }
-            Event::Freight(report) => self.report = Some(report.clone()),
+            Event::Migration(report) => self.report = Some(report.clone()),
             _ => {}
         }
     }
@@ -217,8 +220,8 @@ impl Replica {
         let ended = self.rounds - self.unfinished.len() as u64;
         let missing = self.unanswered.values().flatten().find(|&&(round, _)| round <= ended);
         assert_eq!(missing, None, "a round ended without one of its replies");
-        assert_eq!(outcome.marks, expected.marks, "the state hashes differ");
-        let votes = sorted(&outcome.halves);
+        assert_eq!(outcome.state_hashes, expected.state_hashes, "the state hashes differ");
+        let votes = sorted(&outcome.votes);
         if self.is_receiving_partitions {
             // When it votes depends on timing, but what it votes does not.
             assert!(
@@ -226,7 +229,7 @@ impl Replica {
                 "the oracle cast no such vote"
             );
         } else {
-            assert_eq!(votes, sorted(&expected.halves), "the votes differ");
+            assert_eq!(votes, sorted(&expected.votes), "the votes differ");
         }
     }
 
@@ -253,7 +256,8 @@ fn by_tag(replies: &[(NodeId, Replies)]) -> impl Iterator<Item = (Tag, Vec<u8>)>
 
 /// Each lane makes batches of its own, so only their records can be compared.
 fn sorted(batches: &[Batch]) -> Vec<Vec<u8>> {
-    let records = batches.iter().flat_map(|batch| codec::decode_each::<Common>(&batch.common));
+    let records =
+        batches.iter().flat_map(|batch| codec::decode_each::<Broadcast>(&batch.broadcast));
     let mut encoded: Vec<_> = records.map(|record| codec::encode(&record.unwrap())).collect();
     encoded.sort();
     encoded

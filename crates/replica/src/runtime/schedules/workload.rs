@@ -45,7 +45,7 @@ impl Workload {
         let mut workload =
             Workload { rng, membership, slots: Vec::new(), end: Slot(0), last_tag: 0 };
         let (reply_to, responder) = (workload.reply_to(), NodeId(0));
-        workload.common(&Common::OpenSession { reply_to, responder, principal: Principal(0) });
+        workload.global(&Broadcast::OpenSession { reply_to, responder, principal: Principal(0) });
         workload
     }
 
@@ -117,22 +117,22 @@ impl Workload {
         let responder = replica_of(shard);
         match op.route() {
             Route::Two(a, b) => {
-                self.common(&Common::Spanning { partitions: [a, b], responder, command });
+                self.global(&Broadcast::Transaction { partitions: [a, b], responder, command });
             }
             Route::One(_) if self.membership.placement.is_moving(partition) => {
-                self.common(&Common::Moving { partition, responder, command });
+                self.global(&Broadcast::Moving { partition, responder, command });
             }
             Route::One(_) => {
                 let commands = codec::encode(&Placed { partition, offset: 0, command }).into();
-                let slices = vec![Slice { shard, responder, commands }];
-                self.append(vec![Batch { width: 1, slices, ..Batch::default() }]);
+                let by_shard = vec![ShardRecords { shard, responder, commands }];
+                self.append(vec![Batch { width: 1, by_shard, ..Batch::default() }]);
             }
         }
     }
 
-    fn common(&mut self, record: &Common) {
-        let (width, common) = (record.width(), codec::encode(record).into());
-        self.append(vec![Batch { width, common_width: width, common, slices: Vec::new() }]);
+    fn global(&mut self, record: &Broadcast) {
+        let (width, broadcast) = (record.width(), codec::encode(record).into());
+        self.append(vec![Batch { width, broadcast_width: width, broadcast, by_shard: Vec::new() }]);
     }
 
     fn push(&mut self, body: Body) {

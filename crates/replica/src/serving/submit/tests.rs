@@ -8,12 +8,12 @@ use gridlog_protocol::{Context, Effect, NodeId, ShardId};
 use super::Submitter;
 
 #[test]
-fn a_repeated_half_reaches_the_live_one_of_two_proxies() {
+fn a_repeated_vote_reaches_the_live_one_of_two_proxies() {
     for dead in [NodeId(1), NodeId(2)] {
         let (mut submitter, mut cx) = (Submitter::default(), two_proxies());
         submitter.on_link_down(dead, &cx);
         for _ in 0..2 {
-            submitter.on_halves(vec![Batch::default()], true, true, &mut cx);
+            submitter.on_votes(vec![Batch::default()], true, true, &mut cx);
             submitter.on_link_down(dead, &cx);
         }
         assert!(cx.effects.iter().any(|it| matches!(it, Effect::Send(to, _) if *to != dead)));
@@ -21,13 +21,13 @@ fn a_repeated_half_reaches_the_live_one_of_two_proxies() {
 }
 
 #[test]
-fn a_repeated_half_reaches_the_live_proxy_though_fresh_ones_go_there_between_the_repeats() {
+fn a_repeated_vote_reaches_the_live_proxy_though_fresh_ones_go_there_between_the_repeats() {
     for dead in [NodeId(1), NodeId(2)] {
         let (mut submitter, mut cx) = (Submitter::default(), two_proxies());
         let mut repeat_reaches_it = || {
             submitter.on_link_down(dead, &cx);
-            submitter.on_halves(vec![Batch::default()], false, true, &mut cx);
-            submitter.on_halves(vec![Batch::default()], true, true, &mut cx);
+            submitter.on_votes(vec![Batch::default()], false, true, &mut cx);
+            submitter.on_votes(vec![Batch::default()], true, true, &mut cx);
             matches!(cx.effects.pop(), Some(Effect::Send(to, _)) if to != dead)
         };
         assert!(repeat_reaches_it() || repeat_reaches_it());
@@ -35,20 +35,20 @@ fn a_repeated_half_reaches_the_live_proxy_though_fresh_ones_go_there_between_the
 }
 
 #[test]
-fn a_repeat_does_not_stay_with_a_dead_proxy_that_a_report_of_room_has_turned_to() {
+fn a_repeat_does_not_stay_with_a_dead_proxy_that_a_memory_report_has_turned_to() {
     let (mut submitter, mut cx) = (Submitter::default(), two_proxies());
     let dead = submitter.fresh.proxy(&cx);
     submitter.on_link_down(dead, &cx);
-    submitter.on_halves(vec![Batch::default()], false, true, &mut cx);
+    submitter.on_votes(vec![Batch::default()], false, true, &mut cx);
     REPORT(&mut submitter, &mut cx);
-    submitter.on_halves(vec![Batch::default()], true, true, &mut cx);
+    submitter.on_votes(vec![Batch::default()], true, true, &mut cx);
     assert!(matches!(cx.effects.pop(), Some(Effect::Send(to, _)) if to != dead));
 }
 
 type Event = fn(&mut Submitter, &mut Context);
 
-const FRESH: Event = |it, cx| it.on_halves(vec![Batch::default()], false, true, cx);
-const REPEAT: Event = |it, cx| it.on_halves(vec![Batch::default()], true, true, cx);
+const FRESH: Event = |it, cx| it.on_votes(vec![Batch::default()], false, true, cx);
+const REPEAT: Event = |it, cx| it.on_votes(vec![Batch::default()], true, true, cx);
 const REPORT: Event = |it, cx| {
     let (shard, replica, restriction) = (ShardId(0), cx.me, Restriction::All);
     let report = MemoryReport { shard, replica, measured_ms: 0, limit_bytes: 0, restriction };
