@@ -197,15 +197,27 @@ impl Change {
         next
     }
 
+    /// The epoch has changed, so this tells the operator what became of the change. Only the
+    /// membership of the change's own epoch shows that: a later one may have undone it.
+    pub fn on_membership(self, cx: &mut Context) {
+        if cx.membership.epoch != self.next.epoch {
+            self.abandon(cx);
+        } else if self.became(&cx.membership) {
+            self.finish(Ok(()), cx);
+        } else {
+            self.finish(Err("another change came first; retry".into()), cx);
+        }
+    }
+
     /// Whether `membership` is what the operator asked for.
-    pub fn became(&self, membership: &Membership) -> bool {
+    fn became(&self, membership: &Membership) -> bool {
         let mut asked = Membership { since: membership.since, ..Membership::clone(&self.next) };
         asked.grid.seated = membership.grid.seated.clone();
         asked.grid.known_runs = membership.grid.known_runs.clone();
         asked == *membership
     }
 
-    /// The leader has lost its ballot. The next one may yet find the entry and have it chosen.
+    /// The leader cannot know the outcome. Another leader may find the entry and have it chosen.
     pub fn abandon(self, cx: &mut Context) {
         let (conn, tag) = self.operator;
         cx.answer(conn, &Response::InDoubt { tag });

@@ -214,8 +214,7 @@ impl Leader {
 
     pub fn on_membership(&mut self, cx: &mut Context) {
         if let Some(change) = self.change.take() {
-            let outcome = change.became(&cx.membership).then_some(());
-            change.finish(outcome.ok_or_else(|| "another change came first; retry".into()), cx);
+            change.on_membership(cx);
         }
         let was_in_office = self.is_in_office();
         (self.term, self.election, self.proxies) = (None, None, all_proxies(cx));
