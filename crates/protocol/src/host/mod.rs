@@ -1,11 +1,13 @@
 //! The roles of one node, behind one door.
 
 mod clients;
+mod gossip;
 mod replica;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use self::gossip::Gossip;
 use self::replica::Hosted;
 pub use self::replica::{ReplicaContext, ReplicaRole};
 use crate::acceptor::Acceptor;
@@ -33,8 +35,7 @@ pub struct Host<R: ReplicaRole> {
     clients: BTreeMap<ConnId, Credentials>,
     gate: Gate,
     tenants: Tenants,
-    /// When each node of another epoch may next be told of this one's.
-    next_gossip: BTreeMap<NodeId, Time>,
+    gossip: Gossip,
     next_hello: Time,
     draining_since: Option<Time>,
 }
@@ -67,7 +68,7 @@ impl<R: ReplicaRole> Host<R> {
             clients: BTreeMap::new(),
             gate: |_, _, _| false,
             tenants: Tenants::new(&cx),
-            next_gossip: BTreeMap::new(),
+            gossip: Gossip::default(),
             next_hello: cx.now,
             draining_since: None,
             cx,
@@ -83,10 +84,11 @@ impl<R: ReplicaRole> Host<R> {
         self.cx.note(Note::MessagesReceived);
         self.unbatcher.iter_mut().for_each(|unbatcher| unbatcher.on_word_from(from, &self.cx));
         if let Message::Membership(membership) = message {
-            return self.adopt(membership);
+            self.adopt(membership);
+            return self.gossip.on_membership_from(from, epoch, &mut self.cx);
         }
+        self.gossip.on_message(from, epoch, &mut self.cx);
         if epoch != self.cx.membership.epoch {
-            self.gossip(from, epoch < self.cx.membership.epoch);
             self.batcher.iter_mut().for_each(|batcher| batcher.hear_of(epoch));
             self.cx.hear_of(epoch);
             // So whatever counts towards a quorum comes from the grid that it is counted in.
@@ -133,16 +135,6 @@ impl<R: ReplicaRole> Host<R> {
         Some(())
     }
 
-    /// Tells a node that is behind, or prompts one that is ahead to tell this one.
-    fn gossip(&mut self, peer: NodeId, is_behind: bool) {
-        let next = self.next_gossip.entry(peer).or_default();
-        if *next <= self.cx.now {
-            *next = self.cx.now + self.cx.patience() / 2;
-            let news = Message::Membership(self.cx.membership.clone());
-            self.cx.send(peer, if is_behind { news } else { Message::Hello });
-        }
-    }
-
     fn adopt(&mut self, membership: Arc<Membership>) {
         let (before, cx) = (self.cx.membership.epoch, &mut self.cx);
         if membership.epoch <= before || membership.check().is_err() {
@@ -152,7 +144,7 @@ impl<R: ReplicaRole> Host<R> {
         cx.note(Note::MembershipsLearned);
         cx.membership = membership.clone();
         cx.effects.push(Effect::Membership(membership));
-        self.next_gossip.clear();
+        self.gossip = Gossip::default();
         self.batcher.iter_mut().for_each(|batcher| batcher.on_membership(cx));
         self.leader.iter_mut().for_each(|leader| leader.on_membership(cx));
         self.proxy.iter_mut().for_each(|proxy| proxy.on_membership(cx));
@@ -210,6 +202,7 @@ impl<R: ReplicaRole> Host<R> {
             self.replica.iter_mut().for_each(|replica| replica.call(cx, |it, cx| it.poll(cx)));
             self.unbatcher.iter_mut().for_each(|unbatcher| unbatcher.poll(cx));
             if cx.to_self.is_empty() {
+                self.gossip.push(cx);
                 return cx.take_wake();
             }
         }

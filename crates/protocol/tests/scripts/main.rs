@@ -8,6 +8,7 @@ mod harness;
 mod holes;
 mod log_identity;
 mod membership;
+mod missed_epochs;
 mod over_budget;
 mod reads;
 mod session_limits;
