@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use gridlog_protocol::{Member, Membership, NodeId, Role, ShardId};
+use gridlog_protocol::{Member, Membership, NodeId, Placement, Role, ShardId};
 
 use crate::Shape;
 
@@ -20,6 +20,10 @@ pub enum Stale {
     ShardTaken(ShardId),
     #[error("a node is named {0} already; choose another --name")]
     NameTaken(String),
+    #[error("the move has finished meanwhile, so it was not cancelled")]
+    MoveFinished,
+    #[error("the move has ended meanwhile, and another has been begun; see `gridlog shard list`")]
+    OtherMove,
 }
 
 /// Why nodes are being added.
@@ -104,6 +108,19 @@ pub fn pass_seat(
 pub fn retire(membership: &mut Membership, old: NodeId, successor: NodeId) -> Result<(), Stale> {
     require_node(membership, successor)?;
     membership.nodes.remove(&old);
+    Ok(())
+}
+
+/// Drops the move that was under way in the placement `seen`, and no other.
+pub fn cancel_move(membership: &mut Membership, seen: &Placement) -> Result<(), Stale> {
+    let now = &mut membership.placement;
+    if seen.target.as_ref() == Some(&now.map) {
+        return Err(Stale::MoveFinished);
+    }
+    if now.map != seen.map || now.target.is_some() && now.target != seen.target {
+        return Err(Stale::OtherMove);
+    }
+    now.target = None;
     Ok(())
 }
 

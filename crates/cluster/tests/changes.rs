@@ -119,3 +119,20 @@ fn a_node_is_not_given_up_for_a_successor_that_has_gone() {
     assert_eq!(edit::pass_seat(&mut membership, old, gone), Err(Stale::NodeRemoved));
     assert_eq!(edit::retire(&mut membership, old, gone), Err(Stale::NodeRemoved));
 }
+
+#[test]
+fn only_the_move_that_the_operator_saw_is_cancelled() {
+    let placement = |from, to: Option<_>| Placement {
+        target: to.map(|shards| Placement::even(shards).map),
+        ..Placement::even(from)
+    };
+    let cancel_in = |now| {
+        let mut membership = Membership { placement: now, ..nearly_drained() };
+        edit::cancel_move(&mut membership, &placement(1, Some(2))).map(|()| membership.placement)
+    };
+    assert_eq!(cancel_in(placement(1, Some(2))), Ok(placement(1, None)));
+    assert_eq!(cancel_in(placement(1, None)), Ok(placement(1, None)));
+    assert_eq!(cancel_in(placement(2, None)), Err(Stale::MoveFinished));
+    assert_eq!(cancel_in(placement(2, Some(1))), Err(Stale::MoveFinished));
+    assert_eq!(cancel_in(placement(1, Some(3))), Err(Stale::OtherMove));
+}

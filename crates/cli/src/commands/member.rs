@@ -11,8 +11,11 @@ use crate::operator::{Operator, Patience, id_of, report};
 
 /// Add, remove, replace or move a node of a serving cluster
 ///
-/// The leader refuses a change that would be unsafe, and says why. One that is cut short has been
-/// made or has not: `gridlog status` shows which. A running `gridlog up` starts and stops the nodes.
+/// The leader refuses a change that would be unsafe, and says why. A running `gridlog up` starts
+/// and stops the nodes.
+///
+/// Interrupting the command does not withdraw the step that it has asked for. The leader may still
+/// make that step later, for example once votes have been copied. `gridlog status` shows the result.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]

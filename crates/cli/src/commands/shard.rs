@@ -51,7 +51,7 @@ enum Order {
     },
     /// See through the move that is under way
     Finish,
-    /// Drop the move that is under way, leaving its volumes where they were
+    /// Drop the move that is under way, leaving its volumes where they were. Fails if there is none
     Cancel,
 }
 
@@ -91,15 +91,15 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
                 Some(target) => operator.finish_move(target).await,
                 None => Ok(say!("nothing is moving")?),
             },
-            Order::Cancel => {
-                let cancel = |next: &mut Membership| {
-                    next.placement.target = None;
-                    Ok(())
-                };
-                operator.change(cancel).await.map(drop)
-            }
+            Order::Cancel => cancel(&operator).await,
         }
     })
+}
+
+async fn cancel(operator: &Operator) -> anyhow::Result<()> {
+    let seen = operator.membership().await?.placement.clone();
+    ensure!(seen.target.is_some(), "nothing is moving; the move may have finished already");
+    operator.change(|next| Ok(edit::cancel_move(next, &seen)?)).await.map(drop)
 }
 
 fn list(survey: &Survey) -> anyhow::Result<()> {

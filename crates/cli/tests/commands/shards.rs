@@ -89,6 +89,7 @@ fn a_move_that_is_cut_short_can_be_cancelled_or_finished() {
         shell.run(&format!("shard {ending}"));
         assert_eq!(shard_of(&shell, "v"), home);
     }
+    shell.fail("shard cancel", "nothing is moving");
     assert_eq!(shell.run("ls /v"), "before-cancel\nbefore-finish\nkept");
     shell.run("verify");
 }
