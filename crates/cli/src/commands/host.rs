@@ -8,13 +8,16 @@ use anstream::{eprintln, println};
 use anyhow::{Context, bail, ensure};
 use gridlog_cluster::hosts::split_address;
 use gridlog_cluster::{Config, Process, terminate};
-use gridlog_node::Options;
+use gridlog_node::{NodeError, Options};
 use gridlog_protocol::{Member, Role};
 
 use crate::built_in::BuiltIn;
 use crate::common::{ConfigPath, EXIT_REMOVED, block_on, interrupted};
 
 const POLL: Duration = Duration::from_secs(1);
+/// This file is in the machine's folder from when `--format` begins until the nodes first start.
+/// While it is, the command may be repeated, and formats the acceptors that are left.
+const UNFINISHED_FORMAT: &str = "format-unfinished";
 
 /// Run every node that the configuration places on one machine
 ///
@@ -49,6 +52,7 @@ pub fn run(args: Args, path: &ConfigPath) -> anyhow::Result<()> {
     if args.format {
         format_acceptors(&config, &members, &args.data)?;
     }
+    end_formatting(&args.data)?;
     let launcher = Launcher { program: std::env::current_exe()?, config: path.path(), args: &args };
     block_on(launcher.keep_running(members.iter().map(|member| member.name.as_str())))
 }
@@ -61,16 +65,38 @@ fn format_acceptors(config: &Config, members: &[&Member], data: &Path) -> anyhow
         eprintln!("this machine has no acceptor, so --format does nothing; leave it out");
         return Ok(());
     }
+    let marker = data.join(UNFINISHED_FORMAT);
     // A machine's nodes start together, so one that has started shows that all have.
-    if let Some(node) = members.iter().map(options_of).find(|it| gridlog_node::is_claimed(&it.data))
-    {
+    let claimed = members.iter().map(options_of).find(|it| gridlog_node::is_claimed(&it.data));
+    if let Some(node) = claimed.filter(|_| !marker.exists()) {
         bail!(
             "will not format: {} shows that this machine has been in a cluster before. \
              Leave out --format, and a node whose folder is empty will copy what it needs",
             node.data.display()
         );
     }
-    acceptors.iter().try_for_each(|acceptor| super::node::format_node(config, acceptor))
+    fs::write(&marker, "").with_context(|| format!("cannot write {}", marker.display()))?;
+    for acceptor in acceptors.iter().filter(|it| !gridlog_node::is_claimed(&it.data)) {
+        let formatted = super::node::format_node(config, acceptor);
+        // This refusal is final, or a retry would format the others once the peers were down.
+        if let Err(error) = &formatted
+            && let Some(NodeError::HasRun { .. }) = error.downcast_ref()
+        {
+            end_formatting(data)?;
+        }
+        formatted?;
+    }
+    Ok(())
+}
+
+/// From now on, `--format` is refused if any of the machine's folders is in use.
+fn end_formatting(data: &Path) -> anyhow::Result<()> {
+    let marker = data.join(UNFINISHED_FORMAT);
+    if marker.exists() {
+        let removed = fs::remove_file(&marker).and_then(|()| File::open(data)?.sync_all());
+        removed.with_context(|| format!("cannot remove {}", marker.display()))?;
+    }
+    Ok(())
 }
 
 /// The first members that are on `host`, or else on this machine.

@@ -118,6 +118,23 @@ async fn a_host_may_format_late_but_only_once() {
 }
 
 #[tokio::test]
+async fn a_format_that_failed_at_a_hosts_second_acceptor_can_be_repeated() {
+    let mut machines = Machines::new("--lanes 1 --grid 3x2");
+    let mut acceptors = machines.config.first.nodes.values().filter(|member| {
+        member.roles.contains(&Role::Acceptor) && member.address.starts_with(HOSTS[0])
+    });
+    let second = format!("disk-0/{}", acceptors.next_back().unwrap().name);
+    fs::create_dir_all(machines.dir.path().join(&second).join("stray")).unwrap();
+    machines.refuses(0, "host --format", "formatted acceptor").await;
+
+    machines.wipe(&second);
+    (0..3).for_each(|host| machines.start(host, "host --format"));
+    machines.wait_for_voters(6).await;
+    machines.stop(0);
+    machines.refuses(0, "host --format", "has been in a cluster before").await;
+}
+
+#[tokio::test]
 async fn a_host_may_restore_late_but_only_once() {
     let backup = concat!(env!("CARGO_MANIFEST_DIR"), "/../backup/samples/0.1.0/backup");
     let mut machines = Machines::new(&format!("--plain --lanes 1 --restore {backup}"));
