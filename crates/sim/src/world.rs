@@ -119,6 +119,7 @@ impl World {
             return Ok(Run { counts: env.counts, fingerprint: env.fingerprint });
         }
         env.oracle.history.check_pairs()?;
+        env.oracle.changes.check(&env.oracle.log)?;
         env.oracle.check_watches()?;
         for backup in std::mem::take(&mut env.backups) {
             check_restore(&backup, &mut env)?;

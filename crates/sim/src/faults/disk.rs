@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gridlog_protocol::Membership;
+use gridlog_protocol::{Membership, NodeId};
 use gridlog_storage::fs::Snapshot;
 use gridlog_storage::{File, Fs, MemFs};
 use rand::Rng;
@@ -49,6 +49,19 @@ impl Nemesis {
             (Fault::Damage, _) if damage(node, env) => self.on_harmed(node, env),
             _ => return false,
         }
+        true
+    }
+
+    /// Says whether the fault happened.
+    pub(super) fn reformat(&mut self, victim: NodeId, nodes: &mut Nodes, env: &mut Env) -> bool {
+        let remembers = |peer| nodes.get(&peer).is_some_and(|peer| peer.remembers(victim));
+        if !self.budget.allows_second_format(victim, remembers, &env.oracle.log) {
+            return false;
+        }
+        let node = nodes.get_mut(&victim).expect("a first member has a machine");
+        self.replace_disk(node, None, env);
+        node.format_again(env);
+        self.budget.on_second_format(victim);
         true
     }
 

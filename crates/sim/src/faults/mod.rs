@@ -55,13 +55,15 @@ pub enum Fault {
     /// The operator changes one of the settings in the log.
     ChangeSetting,
     Vouch,
+    /// An acceptor's disk is wiped, and then formatted as if it had never run.
+    Reformat,
 }
 
 impl Fault {
     /// Whether it takes several of these together to break anything, so that they need more seeds.
     pub fn is_subtle(self) -> bool {
         use Fault::*;
-        matches!(self, Partition | Censor | Wipe | RollBack | Reconfigure | Reshard)
+        matches!(self, Partition | Censor | Wipe | RollBack | Reformat | Reconfigure | Reshard)
     }
 }
 
@@ -96,6 +98,7 @@ impl Nemesis {
                 let next = operator::draw_change(env.oracle.log.membership(), &mut env.rng);
                 self.reconfigure(next, env)
             }
+            Fault::Reformat => self.reformat(victim, nodes, env),
             Fault::Reshard => self.reshard(env),
             Fault::ChangeSetting => self.change_setting(env),
             _ => nodes.get_mut(&victim).is_some_and(|node| self.strike_node(fault, node, env)),
@@ -130,7 +133,7 @@ impl Nemesis {
                 let until = env.fault_end().max(env.fault_end());
                 env.agenda.add(until, Event::FreeSpace(node.id));
             }
-            Fault::Vouch if !self.budget.has_bad_votes(node.id) && node.is_up() => {
+            Fault::Vouch if self.budget.allows_vouching(node.id) && node.is_up() => {
                 env.agenda.add(env.now, Event::Arrival(node.id, Packet::Order(Admin::Vouch)));
             }
             Fault::Weather => env.network.weather = Weather::draw(&mut env.rng),
@@ -178,7 +181,7 @@ impl Nemesis {
 /// Picks a role first, so that the few leaders get their share.
 fn victim(fault: Fault, nodes: &Nodes, env: &mut Env) -> NodeId {
     let roles = match fault {
-        Fault::Vouch => &[Role::Acceptor][..],
+        Fault::Vouch | Fault::Reformat => &[Role::Acceptor][..],
         Fault::DiskFailure | Fault::FillDisk | Fault::Wipe | Fault::Damage | Fault::RollBack => {
             &[Role::Acceptor, Role::Acceptor, Role::Replica]
         }

@@ -66,8 +66,7 @@ impl Node {
     pub fn new(id: NodeId, configured: Arc<Membership>, env: &mut Env) -> Node {
         let fs = MemFs::new();
         if env.scenario.first.has_role(id, Role::Acceptor) {
-            VoteLog::format_after(env.scenario.restored_at, FormatId::default(), &fs, VOTE_LOG)
-                .expect("a new disk takes a format");
+            format(&fs, FormatId::default(), env);
         }
         let start = env.soon(PATIENCE * 2);
         env.agenda.add(start, Event::Start(id));
@@ -88,6 +87,17 @@ impl Node {
             process: None,
             last_ending: Ending::Killed,
         }
+    }
+
+    /// Formats the empty disk of an acceptor that has run before, as an operator might by mistake.
+    pub fn format_again(&mut self, env: &mut Env) {
+        self.disk.fs.set_capacity(None);
+        format(&self.disk.fs, FormatId(env.rng.random()), env);
+        self.disk.is_old = true;
+    }
+
+    pub fn remembers(&self, acceptor: NodeId) -> bool {
+        self.disk.audit.remembers(acceptor)
     }
 
     pub fn is_up(&self) -> bool {
@@ -193,4 +203,9 @@ impl Node {
         self.stop(self.doom.unwrap_or(Ending::Killed), env);
         Ok(())
     }
+}
+
+fn format(fs: &MemFs, id: FormatId, env: &Env) {
+    VoteLog::format_after(env.scenario.restored_at, id, fs, VOTE_LOG)
+        .expect("an empty disk takes a format");
 }

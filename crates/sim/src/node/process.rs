@@ -7,7 +7,7 @@ use std::time::Duration;
 use gridlog_protocol::access::Credentials;
 use gridlog_protocol::disk::{DiskEvent, DiskJob};
 use gridlog_protocol::tenants::price;
-use gridlog_protocol::wire::frontend::{MAX_REQUEST_FRAME_BYTES, Request, Response};
+use gridlog_protocol::wire::frontend::{Admin, MAX_REQUEST_FRAME_BYTES, Request, Response};
 use gridlog_protocol::wire::message::{Envelope, Message, ToReplica};
 use gridlog_protocol::{ConnId, Context, Effect, MachineId, NodeId, Role, Tag, Time, codec};
 use gridlog_replica::Host;
@@ -28,6 +28,8 @@ use crate::settings::draw_settings;
 
 /// The operator's orders skip the network.
 const OPERATOR: ConnId = ConnId(0);
+/// The tag of an order that is not a change of membership.
+const OTHER_ORDER: Tag = Tag(u64::MAX);
 /// Simulated clients send few requests, so each is charged as this many, and tenants get into debt.
 const COST_SCALE: usize = 100;
 
@@ -244,8 +246,12 @@ impl Process {
                 }
             }
             Input::Packet(Packet::Order(order)) => {
+                let tag = match &order {
+                    Admin::Reconfigure(next) => env.oracle.changes.on_asked(next.clone()),
+                    _ => OTHER_ORDER,
+                };
                 self.host.on_client_open(OPERATOR, Credentials::UNAUTHENTICATED);
-                self.host.on_request(OPERATOR, Request::Admin { tag: Tag(0), order });
+                self.host.on_request(OPERATOR, Request::Admin { tag, order });
                 self.host.on_client_close(OPERATOR);
             }
             Input::Disk(event) => {
@@ -354,6 +360,11 @@ impl Process {
         if conn == OPERATOR {
             let response = codec::decode::<Response>(payload);
             env.trace(format_args!("{} tells the operator {response:?}", self.me()));
+            if let Ok(Response::Done { tag, outcome: Err(_) }) = response
+                && tag != OTHER_ORDER
+            {
+                env.oracle.changes.on_refused(tag);
+            }
         } else if self.clients.contains(&conn) {
             let mut bytes = Vec::new();
             frame::append(payload, &mut bytes);

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use gridlog_protocol::disk::{Record, Recovered};
+use gridlog_protocol::disk_history::DiskHistory;
 use gridlog_protocol::wire::message::{Envelope, Message, ToBatcher, ToLeader, ToProxy};
 use gridlog_protocol::wire::vote::Vote;
 use gridlog_protocol::{Ballot, Epoch, NodeId, Slot, Ticket};
@@ -25,6 +26,7 @@ struct Disk {
     promised: Ballot,
     trimmed: Slot,
     votes: BTreeMap<Slot, Ballot>,
+    history: DiskHistory,
 }
 
 impl Disk {
@@ -49,7 +51,8 @@ impl AcceptorAudit {
     ) -> Verdict {
         let Recovered { whole, promised, progress, ref votes, .. } = *found;
         let votes = votes.iter().map(|vote| (vote.slot, vote.ballot)).collect();
-        let (node, now) = (self.node, Disk { whole, promised, trimmed: progress.trimmed, votes });
+        let (node, history) = (self.node, found.history.clone());
+        let now = Disk { whole, promised, trimmed: progress.trimmed, votes, history };
         let before = &self.synced;
         let remembers = now.whole >= before.whole
             && now.promised >= before.promised
@@ -102,10 +105,16 @@ impl AcceptorAudit {
                 }
                 Record::Progress(progress) => disk.trimmed = disk.trimmed.max(progress.trimmed),
                 Record::Whole | Record::Formatted(_) => disk.whole = true,
-                Record::Membership(_) | Record::Inherited(_) | Record::History(_) => {}
+                Record::History(history) => disk.history = history,
+                Record::Membership(_) | Record::Inherited(_) => {}
             }
         }
         Ok(())
+    }
+
+    /// Whether this disk durably records that `peer` has been in an election.
+    pub fn remembers(&self, peer: NodeId) -> bool {
+        self.synced.history.acceptors().any(|seen| seen == peer)
     }
 
     /// How the acceptor stands towards the change in `slot`, counting what it has yet to sync.

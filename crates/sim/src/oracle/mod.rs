@@ -4,6 +4,7 @@
 //! reach each disk, and holds every message, applied slot and answer against that.
 
 mod acceptor;
+mod changes;
 mod feed;
 mod history;
 mod log;
@@ -14,6 +15,7 @@ use std::sync::Arc;
 use gridlog_protocol::{Membership, Slot};
 
 pub use self::acceptor::AcceptorAudit;
+pub use self::changes::Changes;
 pub use self::feed::Subject;
 use self::feed::Watched;
 pub use self::history::{History, Request};
@@ -29,7 +31,7 @@ pub enum Promise {
     Agreement,
     Linearizability,
     AtMostOnce,
-    /// A write that definitely failed has no effect.
+    /// A write or a change of membership that definitely failed has no effect.
     DefiniteRefusal,
     /// A command for two partitions runs on both or on neither.
     Atomicity,
@@ -61,6 +63,7 @@ pub type Verdict = Result<(), Violation>;
 pub struct Oracle {
     pub log: Log,
     pub history: History,
+    pub changes: Changes,
     pub revivals: Revivals,
     watches: Vec<Watched>,
 }
@@ -70,6 +73,7 @@ impl Oracle {
         Oracle {
             log: Log::new(first, restored_at),
             history: History::default(),
+            changes: Changes::default(),
             revivals: Revivals::default(),
             watches: Vec::new(),
         }

@@ -1,0 +1,49 @@
+//! Holds the leader to its answers about changes of membership.
+
+use std::sync::Arc;
+
+use gridlog_protocol::{Membership, Tag};
+
+use super::{Log, Verdict, require};
+
+/// Every change that an operator has asked for, indexed by the tag of the request.
+#[derive(Default)]
+pub struct Changes(Vec<Asked>);
+
+struct Asked {
+    next: Arc<Membership>,
+    is_refused: bool,
+}
+
+impl Changes {
+    pub fn on_asked(&mut self, next: Arc<Membership>) -> Tag {
+        self.0.push(Asked { next, is_refused: false });
+        Tag(self.0.len() as u64 - 1)
+    }
+
+    /// The leader has said that the change was not made and never will be.
+    pub fn on_refused(&mut self, tag: Tag) {
+        self.0[tag.0 as usize].is_refused = true;
+    }
+
+    /// The same change may be asked for twice. So each one in the log needs some request that was
+    /// not refused.
+    pub fn check(&self, log: &Log) -> Verdict {
+        for made in &log.memberships()[1..] {
+            let is_allowed = self.0.iter().any(|it| !it.is_refused && asks_for(&it.next, made));
+            require!(DefiniteRefusal, is_allowed, "epoch {} was refused, but made", made.epoch);
+        }
+        Ok(())
+    }
+}
+
+/// Compares all but what the leader fills in.
+fn asks_for(asked: &Membership, made: &Membership) -> bool {
+    let filled_in = || {
+        let mut filled = Membership { since: made.since, ..asked.clone() };
+        filled.grid.seated = made.grid.seated.clone();
+        filled.grid.known_runs = made.grid.known_runs.clone();
+        filled
+    };
+    asked.epoch == made.epoch && filled_in() == *made
+}
