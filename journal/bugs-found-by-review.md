@@ -193,6 +193,25 @@ rate of reading, which a flood spent on refused ones. Broadcast records now earn
 
 **The upgrade steps did not work from 0.1.0,** whose folders are refused. The guide now goes through a backup.
 
+**A replica of an earlier log served beside a log that had begun again,** after all acceptors had lost their
+disks, and reads gave two different answers. [The log now has an identity](log-identity.md).
+
+**A change of membership that had been made was reported as definitely refused.** A leader that was cut off
+compared its change with whatever membership it learned next, even two epochs later, when another operator had
+undone it. The command would then make it again. Only the change's own epoch now gives a definite answer. The
+simulator had ignored the answers to its operator, and now checks that no refused change is in the log. That
+found the bug in 1 seed of 3,000 before the fix. Planted again later, it passed 2,000, so the script is its guard.
+
+**One node that could send but not receive blocked every election.** This came from our own fix for revived
+grids: word of a later epoch keeps an acceptor out of elections, and the deaf node never got the request for
+its membership. Letting that word lapse sooner would have broken the guarantee again. Pushing the membership to
+every peer, as the review suggested, would never end for peers that have no reason to reply. So it is pushed only
+to the acceptors and leaders that a node is sending to, and they acknowledge it.
+
+**Three faults in commands.** `shard cancel` succeeded when the move had finished, and a retry could cancel a
+later move. A `host --format` that failed at a machine's second acceptor could never be repeated. And the help
+of `member` said that an interrupted change had been made or not, although the leader may make it later.
+
 **Found on the way, by the simulator: backpressure was blind on a slow log.** These fixes shifted its
 schedules, and one seed of 2,000 stopped making progress. Its only proxy leader took 52 ms a slot. A lock
 queue moves at most once a slot, and any gap of over 50 ms counted as a lull, so replicas reported no backlog

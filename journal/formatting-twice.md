@@ -47,9 +47,27 @@ acceptor in two messages of each election, and nothing on the path of a request.
 - A refusal is not enough against a supervisor, which retries every second until no peer is up to
   object. So a refused folder is claimed as an empty disk, and the service file cannot format at all.
 
+## In the simulator
+
+The fault `Reformat` wipes and formats a seated acceptor. The guide promises to catch that if the first
+election hears somebody who remembers the old disk. So the fault strikes only when all of the acceptor's
+peers have that on disk, and until it has caught up no other disk is harmed and no seat changes. The
+operator may vouch for it. It strikes in about a quarter of the seeds. One such disk does harm only where
+disks are trusted or vouched for, which is why few seeds catch the first three of these planted bugs:
+
+| Planted bug | Seeds that fail, of 2,000 |
+| --- | --- |
+| `second-format-trusted` | 8 |
+| `second-format-not-judged` | 6 |
+| `histories-not-gathered` | 4 |
+| `late-format-distrusted` | 497 |
+
+A whole write quorum of reformatted disks stops the log by design, so that is left to the scripts.
+
 ## What remains
 
 If every acceptor is formatted again while all else is down, nobody remembers. Replicas would still
 hold the old log's state, and could notice if each log had an ID of its own that every slot carried.
 That is a change to the path of every request for a case in which a backup is needed anyway, and it
-was not made. docs/operating.md lists the cases that cannot be known.
+was not made at first. A review then showed wrong answers, and [it has been made](log-identity.md).
+docs/operating.md lists the cases that cannot be known.

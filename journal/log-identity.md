@@ -1,0 +1,57 @@
+# Giving the log an identity
+
+## The problem
+
+An independent review wiped all three acceptors, formatted two and left the third empty. That is an
+election quorum in which nobody remembers anything, so the log began again. One replica had kept its
+disk. It served beside the new ones, and successive listings of `/` gave `[w]`, `[v]`, `[w]`, `[w]`.
+`verify` called it "behind". The data was lost beyond what we promise to survive, but the wrong answers
+were avoidable: the replica held the evidence.
+
+[We had considered this](formatting-twice.md#what-remains) and judged it a change to the path of every
+request. That was wrong. It is one comparison for each slot and each batch of reads.
+
+## Options
+
+These were compared on paper. Only the last was built.
+
+**Let a candidate draw the ID, and acceptors store it with their promises.** A probe is not a promise.
+A candidate with an old probe could put a second ID on one acceptor under a higher ballot, and the next
+leader could not tell which one the replicas have. A false mismatch stops every replica at once, so the
+ID needs real agreement.
+
+**Use the set of format IDs.** It only grows from one winning ballot to the next, but it does not pass
+to a wholly new grid, and it has no fixed size.
+
+**Put the ID in the membership.** That is agreed, but every new cluster would begin with a change of epoch.
+
+**Put the ID in every stamp.** Each value then proves itself, but the format of the log changes, and a
+leader must still learn the ID from somewhere once the log is trimmed.
+
+**Take it from the first slot.** Paxos already agrees on that slot, and its stamp holds the random
+incarnation of the leader that gave it out. A replica notes it when it applies its first slot. A restored
+state has none, so a restored cluster gets a new one, and backups of 0.1.0 need nothing. The leader
+announces it beside the committed slot, so an acceptor that has trimmed the first slot has the ID on
+disk. If no acceptor has it, Phase 1 starts from the first slot, and finds it there. It costs 9 bytes in
+each message that carries it, and 16 bytes of memory for each untrimmed vote.
+
+## Details that mattered
+
+- A read carries the ID from the acceptors that gave its watermark. Otherwise a replica that stayed up,
+  and heard only from batchers, would answer it.
+- A replica's reports to the leader carry its ID. Otherwise its old checkpoint would let the new log be
+  trimmed, and its first question would make the leader fill the new log with no-ops up to the old one's end.
+- Until it has heard from its own log, a replica that has just started sends no votes on transactions, and
+  gives nothing to a backup or to another shard.
+- The simulator checks every ID that an acceptor stores or a replica loads against the true first slot.
+  A leader that renames the log when it recovers that slot fails 241 seeds of 2,000. The simulator never
+  begins a log again, so the refusal itself is covered by scripts (`log_identity.rs`).
+
+## What remains
+
+- No command turns a stopped replica's folder into a backup, so writes after the last backup are kept
+  but cannot yet be restored from there.
+- Memberships carry no ID. An old replica can pass the old log's later membership to the new log's nodes.
+- A replica that stays up throughout, and hears from no leader, proxy, acceptor or batcher of the new log,
+  could still give partitions to another shard or files to a backup. Peers of its own shard check the ID.
+- A replica whose checkpoint is damaged cannot know its log, and is rebuilt as usual.
