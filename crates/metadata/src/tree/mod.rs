@@ -23,6 +23,9 @@ const MAX_FANOUT: usize = crate::search::WINDOW_BYTES;
 /// near a half so that churn leaves pages of the sizes that loading did: the allocator cannot make
 /// small ones of the holes that large ones leave.
 const MIN_FANOUT: usize = MAX_FANOUT * 3 / 8;
+/// A separator that is longer than this is shortened when a name that made it so long is removed.
+/// Otherwise a few long names, moved about, could leave a long separator beside every leaf.
+const LONG_SEPARATOR_BYTES: usize = 32;
 
 #[derive(Clone)]
 pub enum Tree {
@@ -78,6 +81,19 @@ impl Tree {
                 page.remove(index);
             }
         });
+        // A separator is at most one byte longer than the shorter of the names beside it.
+        if name.len() >= LONG_SEPARATOR_BYTES {
+            self.shorten_separators_near(name);
+        }
+    }
+
+    fn shorten_separators_near(&mut self, removed: &[u8]) {
+        let Tree::Branch(branch) = self else { return };
+        let branch = Arc::make_mut(branch);
+        let index = branch.separators.rank(removed);
+        branch.children[index].shorten_separators_near(removed);
+        let beside = index.saturating_sub(1)..(index + 1).min(branch.children.len() - 1);
+        beside.for_each(|separator| branch.shorten_separator(separator));
     }
 
     /// Visits the leaves in order, from the one where `after` would be. Each comes with the index
@@ -126,6 +142,13 @@ impl Tree {
             self.mend_root();
         }
         Ok(())
+    }
+
+    fn first_name(&self) -> Option<&[u8]> {
+        match self {
+            Tree::Leaf(page) => page.all().next().map(|(name, _)| name),
+            Tree::Branch(branch) => branch.children.first()?.first_name(),
+        }
     }
 
     fn last_name(&self) -> Option<&[u8]> {
@@ -254,6 +277,19 @@ impl Branch {
         }
         if let Some(Split { separator, right }) = self.children[index].split_if_full() {
             self.adopt(index, &separator, right);
+        }
+    }
+
+    fn shorten_separator(&mut self, index: usize) {
+        let bytes = self.separators.get(index).len();
+        if bytes > LONG_SEPARATOR_BYTES
+            && let Some(left) = self.children[index].last_name()
+            && let Some(right) = self.children[index + 1].first_name()
+            && let shortest = separator_between(left, right)
+            && shortest.len() < bytes
+        {
+            self.separators.remove(index);
+            self.separators.insert(index, shortest);
         }
     }
 

@@ -114,3 +114,48 @@ fn the_builder_refuses_names_out_of_order() {
     assert_eq!(tree.append(leaf.clone()), Ok(()));
     assert_eq!(tree.append(leaf), Err(OutOfOrder));
 }
+
+/// What the tree has asked of the allocator.
+fn heap_bytes(tree: &Tree) -> usize {
+    const HEADER_BYTES: usize = 16;
+    match tree {
+        Tree::Leaf(page) => HEADER_BYTES + page.as_bytes().len(),
+        Tree::Branch(branch) => {
+            let names: usize = branch.separators.all().map(|name| 4 + name.len()).sum();
+            let own = spares::capacity_for(2 + names)
+                + size_of_val(branch.keys())
+                + branch.children.capacity() * size_of::<Tree>();
+            2 * HEADER_BYTES
+                + size_of::<Branch>()
+                + own
+                + branch.children.iter().map(heap_bytes).sum::<usize>()
+        }
+    }
+}
+
+/// A few long names are moved through the tree, so that leaves split between two of them. Then
+/// random removals leave the leaves as sparse as they can be.
+#[test]
+fn neither_names_that_have_gone_nor_sparse_leaves_waste_much_memory() {
+    let (rng, value) = (&mut StdRng::seed_from_u64(3), [0; 16]);
+    let mut names: Vec<_> = (0..20_000u32).map(u32::to_be_bytes).collect();
+    let check = |tree: &Tree, count: usize| {
+        let (heap, packed) = (heap_bytes(tree), count * (ENTRY_OVERHEAD_BYTES + 4 + value.len()));
+        assert!(heap <= packed * 4 / 3, "{heap} bytes hold {packed}");
+    };
+    let mut tree = Tree::default();
+    for leaf in names.chunks(2 * MIN_FANOUT) {
+        tree.append(leaf.iter().map(|name| (&name[..], &value[..])).collect()).unwrap();
+    }
+    for middle in names.iter().skip(MIN_FANOUT - 1).step_by(2 * MIN_FANOUT) {
+        let long: Vec<_> = (0..20).map(|last| [&middle[..], &[0; 250], &[last]].concat()).collect();
+        long.iter().for_each(|long| tree.put(long, &value));
+        long.iter().for_each(|long| tree.remove(long));
+    }
+    assert!(names.iter().all(|name| tree.get(name).is_some()));
+    names.shuffle(rng);
+    while names.len() > 1000 {
+        check(&tree, names.len());
+        names.drain(..500).for_each(|name| tree.remove(&name));
+    }
+}
