@@ -93,8 +93,7 @@ impl Page {
 
     fn insert(&mut self, entry: Entry) {
         if (self.len + 1) * 3 > self.cells.len() * 2 {
-            let mut old = std::mem::replace(self, Page::with_cells(self.cells.len() * 2));
-            old.cells_mut().iter_mut().filter_map(Option::take).for_each(|it| self.insert(it));
+            self.resize(self.cells.len() * 2);
         }
         let at = self.find(entry.hash, &entry.key);
         self.cells_mut()[at] = Some(entry);
@@ -111,7 +110,16 @@ impl Page {
             self.cells_mut()[nearer] = Some(entry);
             next = self.wrap(next + 1);
         }
+        // Free cells are not counted in the store's size, so deletes must not leave many.
+        if self.len * 5 < self.cells.len() {
+            self.resize(self.cells.len() / 2);
+        }
         Some(removed.value)
+    }
+
+    fn resize(&mut self, cells: usize) {
+        let mut old = std::mem::replace(self, Page::with_cells(cells));
+        old.cells_mut().iter_mut().filter_map(Option::take).for_each(|it| self.insert(it));
     }
 
     fn wrap(&self, index: usize) -> usize {
@@ -159,5 +167,13 @@ mod tests {
             assert_eq!((table.len(), table.iter().count()), (plain.len(), plain.len()));
             assert!(plain.iter().all(|(key, value)| table.get(key) == Some(value)));
         }
+    }
+
+    #[test]
+    fn deletes_give_cells_back() {
+        let (mut table, keys) = (Table::new(), (0..20_000u32).map(u32::to_le_bytes));
+        keys.clone().for_each(|key| _ = table.replace(&key, Some(b"")));
+        keys.skip(500).for_each(|key| assert!(table.replace(&key, None).is_some()));
+        assert!(table.pages.iter().all(|page| page.cells.len() <= 5 * page.len.max(1)));
     }
 }
