@@ -7,7 +7,7 @@ use gridlog_check::history::OwnedOp;
 use gridlog_check::model::{self, Circumstances};
 use gridlog_metadata::Namespace;
 use gridlog_metadata::api::{Answer, MAX_NUMBER, Op, Outcome, decode_outcome};
-use gridlog_protocol::{Moment, Participant, PartitionId, Position, Route, StateMachine};
+use gridlog_protocol::{Growth, Moment, Participant, PartitionId, Position, Route, StateMachine};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -19,7 +19,8 @@ struct Partitions(BTreeMap<PartitionId, Namespace>);
 impl Partitions {
     fn execute(&mut self, op: &OwnedOp, at: Circumstances) -> Outcome {
         let Circumstances { number, log_ms, wall_ms, has_free_memory } = at;
-        let at = Moment { position: Position(number), width: 1, log_ms, wall_ms, has_free_memory };
+        let growth = if has_free_memory { Growth::Allowed } else { Growth::Stopped };
+        let at = Moment { position: Position(number), width: 1, log_ms, wall_ms, growth };
         let (command, mut result) = (op.bytes(), Vec::new());
         match op.get().route() {
             Route::One(id) if op.get().is_read() => self.get(id).read(log_ms, command, &mut result),

@@ -7,7 +7,7 @@ use gridlog_protocol::memory::{MemoryReport, ShardMemory};
 use gridlog_protocol::wire::frontend::{NO_FLOOR, Refusal};
 use gridlog_protocol::wire::value::{Batch, Body, Value};
 use gridlog_protocol::{
-    ClientId, ClusterSettings, Epoch, LogId, Membership, Moment, PartitionId, PartitionSet,
+    ClientId, ClusterSettings, Epoch, Growth, LogId, Membership, Moment, PartitionId, PartitionSet,
     Placement, Position, Principal, Seq, ShardId, Slot, codec,
 };
 use serde::{Deserialize, Serialize};
@@ -273,12 +273,15 @@ impl GlobalState {
         width: u32,
     ) -> Moment {
         let (log_ms, wall_ms) = (self.log_ms(), self.wall_ms);
-        Moment {
-            position,
-            width,
-            log_ms,
-            wall_ms,
-            has_free_memory: self.has_free_memory(shard, partition),
+        Moment { position, width, log_ms, wall_ms, growth: self.growth(shard, partition) }
+    }
+
+    #[inline]
+    fn growth(&self, shard: ShardId, partition: PartitionId) -> Growth {
+        match (self.has_free_memory(shard, partition), &self.release_0_1) {
+            (true, _) => Growth::Allowed,
+            (false, None) => Growth::Stopped,
+            (false, Some(_)) => Growth::StoppedInRelease01,
         }
     }
 }

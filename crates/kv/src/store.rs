@@ -2,7 +2,7 @@
 
 use std::io;
 
-use gridlog_machine::{Moment, Participant, PartitionId, Route, StateMachine, codec};
+use gridlog_machine::{Growth, Moment, Participant, PartitionId, Route, StateMachine, codec};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -27,10 +27,33 @@ struct Totals {
 }
 
 /// What one side of a swap tells the other.
-#[derive(Serialize, Deserialize)]
-struct Offer<'a> {
-    #[serde(borrow, with = "serde_bytes")]
-    value: Option<&'a [u8]>,
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Offer<'a> {
+    Nothing,
+    Value(#[serde(borrow, with = "serde_bytes")] &'a [u8]),
+    /// This participant is out of memory, and takes nothing larger than it gives.
+    Stopped(#[serde(borrow, with = "serde_bytes")] Option<&'a [u8]>),
+}
+
+impl<'a> Offer<'a> {
+    fn new(value: Option<&'a [u8]>, growth: Growth) -> Self {
+        match growth {
+            Growth::Stopped => Offer::Stopped(value),
+            _ => value.map_or(Offer::Nothing, Offer::Value),
+        }
+    }
+
+    fn value(self) -> Option<&'a [u8]> {
+        match self {
+            Offer::Nothing => None,
+            Offer::Value(value) => Some(value),
+            Offer::Stopped(value) => value,
+        }
+    }
+
+    fn refuses(self, other: Offer<'_>) -> bool {
+        matches!(self, Offer::Stopped(own) if other.value().map(<[u8]>::len) > own.map(<[u8]>::len))
+    }
 }
 
 impl StateMachine for Store {
@@ -42,15 +65,14 @@ impl StateMachine for Store {
     }
 
     fn apply(&mut self, at: Moment, command: &[u8], result: &mut Vec<u8>) {
-        let answer =
-            self.own(command).map_or(Answer::Invalid, |op| self.write(op, at.has_free_memory));
+        let answer = self.own(command).map_or(Answer::Invalid, |op| self.write(op, at.growth));
         codec::append(&answer, result);
     }
 
     /// A side that finds the command invalid states nothing, and so vetoes it.
-    fn read_set(&self, _: Moment, participant: Participant, command: &[u8]) -> Vec<u8> {
+    fn read_set(&self, at: Moment, participant: Participant, command: &[u8]) -> Vec<u8> {
         let offer =
-            self.swapped_key(participant, command).map(|key| Offer { value: self.get(key) });
+            self.swapped_key(participant, command).map(|key| Offer::new(self.get(key), at.growth));
         offer.map_or(Vec::new(), |offer| codec::encode(&offer))
     }
 
@@ -64,10 +86,13 @@ impl StateMachine for Store {
     ) {
         let answer =
             match (self.swapped_key(participant, command), read_sets.map(codec::decode::<Offer>)) {
+                (Some(_), [Ok(one), Ok(other)]) if one.refuses(other) || other.refuses(one) => {
+                    Answer::NoRoom
+                }
                 (Some(key), [Ok(first), Ok(second)]) => {
                     self.set(
                         key,
-                        if participant == Participant::First { second.value } else { first.value },
+                        if participant == Participant::First { second } else { first }.value(),
                     );
                     Answer::Done
                 }
@@ -136,15 +161,25 @@ impl Store {
         (partition == self.partition).then_some(key)
     }
 
-    fn write(&mut self, op: Op<'_>, has_free_memory: bool) -> Answer<'static> {
+    fn write(&mut self, op: Op<'_>, growth: Growth) -> Answer<'static> {
         match op {
             Op::Get { .. } => return Answer::Invalid,
-            Op::Put { .. } | Op::Increment { .. } if !has_free_memory => return Answer::NoRoom,
+            Op::Put { .. } | Op::Increment { .. } if growth != Growth::Allowed => {
+                return Answer::NoRoom;
+            }
             Op::Put { key, value } => self.set(key, Some(value)),
             Op::Delete { key } => self.set(key, None),
             Op::Increment { key, by } => return self.increment(key, by),
             Op::Swap { first, second } => {
                 let [one, other] = [first, second].map(|key| self.entries.get(key).cloned());
+                let moves_to_longer_key = match (&one, &other) {
+                    (Some(_), None) => second.len() > first.len(),
+                    (None, Some(_)) => first.len() > second.len(),
+                    _ => false,
+                };
+                if moves_to_longer_key && growth == Growth::Stopped {
+                    return Answer::NoRoom;
+                }
                 self.set(first, other.as_deref());
                 self.set(second, one.as_deref());
             }

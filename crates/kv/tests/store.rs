@@ -1,8 +1,8 @@
 use gridlog_kv::{Answer, Op, PARTITIONS, Store, partition_of};
-use gridlog_machine::{Moment, Participant, PartitionId, Position, Route, StateMachine};
+use gridlog_machine::{Growth, Moment, Participant, PartitionId, Position, Route, StateMachine};
 
 const NOW: Moment =
-    Moment { position: Position(1), width: 1, log_ms: 0, wall_ms: 0, has_free_memory: true };
+    Moment { position: Position(1), width: 1, log_ms: 0, wall_ms: 0, growth: Growth::Allowed };
 
 /// Every partition, driven as a lane would drive them.
 #[derive(Clone)]
@@ -100,10 +100,36 @@ fn a_lie_about_the_route_changes_nothing() {
 
 #[test]
 fn a_shard_short_of_memory_refuses_puts_but_not_deletes() {
-    let (mut stores, key, full) = (Stores::new(), b"key", Moment { has_free_memory: false, ..NOW });
+    let (mut stores, key, full) =
+        (Stores::new(), b"key", Moment { growth: Growth::Stopped, ..NOW });
     let route = Route::One(partition_of(key));
     stores.expect_routed(full, route, Op::Put { key, value: b"" }, Answer::NoRoom);
     stores.expect_routed(full, route, Op::Delete { key }, Answer::Done);
+}
+
+/// Every swap of two keys of many lengths, in one partition or two, with and without values.
+#[test]
+fn no_swap_grows_a_stopped_partition() {
+    let keys: Vec<Vec<u8>> = (1..60).map(|length| vec![b'k'; length]).collect();
+    let (mut stores, full) = (Stores::new(), Moment { growth: Growth::Stopped, ..NOW });
+    for (index, key) in keys.iter().enumerate().filter(|(index, _)| index % 3 != 0) {
+        stores.expect(Op::Put { key, value: &vec![0; index % 4] }, Answer::Done);
+    }
+    let mut seen = std::collections::BTreeSet::new();
+    for (first, second) in keys.iter().flat_map(|one| keys.iter().map(move |other| (one, other))) {
+        let (op, mut after) = (Op::Swap { first, second }, stores.clone());
+        after.expect(op, Answer::Done);
+        let grows = after.0.iter().zip(&stores.0).any(|(a, b)| a.size_bytes() > b.size_bytes());
+        let in_release_0_1 = Moment { growth: Growth::StoppedInRelease01, ..NOW };
+        stores.clone().expect_routed(in_release_0_1, op.route(), op, Answer::Done);
+
+        let answer = if grows { Answer::NoRoom } else { Answer::Done };
+        let expected = if grows { stores.clone() } else { after };
+        stores.expect_routed(full, op.route(), op, answer);
+        assert!(stores.0.iter().zip(&expected.0).all(|(a, b)| a.digest() == b.digest()));
+        seen.insert((matches!(op.route(), Route::One(_)), grows));
+    }
+    assert_eq!(seen.len(), 4);
 }
 
 #[test]

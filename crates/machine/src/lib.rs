@@ -12,4 +12,6 @@ mod state_machine;
 
 pub use ids::{NodeId, PartitionId, Position};
 pub use machine_id::{BadMachineName, MachineId, MachineMismatch};
-pub use state_machine::{MAX_COMMAND_BYTES, Moment, Participant, Reading, Route, StateMachine};
+pub use state_machine::{
+    Growth, MAX_COMMAND_BYTES, Moment, Participant, Reading, Route, StateMachine,
+};

@@ -43,8 +43,24 @@ pub struct Moment {
     pub log_ms: u64,
     /// The leader's wall clock since 1970. For showing to people; it may jump.
     pub wall_ms: u64,
-    /// False when this partition is out of memory, and commands that add state should be refused.
-    pub has_free_memory: bool,
+    /// Whether this partition may take more memory.
+    pub growth: Growth,
+}
+
+/// Whether a partition may take more memory. It comes from the log, so every replica sees the same.
+///
+/// The first two variants are encoded as the `false` and `true` that release 0.1 had in this place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Growth {
+    /// The partition is out of memory in a journal of release 0.1, which a restore is replaying.
+    /// A state machine that was part of that release must refuse exactly what it refused then.
+    StoppedInRelease01,
+    Allowed,
+    /// The partition is out of memory. Refuse every command that would raise
+    /// [`size_bytes`](StateMachine::size_bytes), even if it only changes or moves what is there:
+    /// a client can repeat it for every entry. Decide from the logical contents alone, and never
+    /// from their layout in memory, which differs between replicas.
+    Stopped,
 }
 
 /// A query, with all else that [`StateMachine::read`] needs.
@@ -146,7 +162,8 @@ pub trait StateMachine: Clone + Send + Sync + 'static {
     /// A hash of the contents, in constant time. Zero for an empty partition.
     fn digest(&self) -> u64;
 
-    /// Roughly how much memory the contents take.
+    /// Roughly how much memory the contents take. Count in advance whatever may be added while
+    /// the partition is [stopped](Growth::Stopped). Replicas need not agree on this number.
     fn size_bytes(&self) -> u64;
 
     fn checkpoint(&self, to: &mut dyn io::Write) -> io::Result<()>;

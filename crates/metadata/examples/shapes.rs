@@ -6,7 +6,7 @@
 
 use std::time::Instant;
 
-use gridlog_machine::{Moment, Participant, Position, Route, StateMachine, codec};
+use gridlog_machine::{Growth, Moment, Participant, Position, Route, StateMachine, codec};
 use gridlog_metadata::Namespace;
 use gridlog_metadata::api::{Op, partition_of};
 
@@ -29,7 +29,7 @@ impl Volume {
             width: 1,
             log_ms: 0,
             wall_ms: 0,
-            has_free_memory: true,
+            growth: Growth::Allowed,
         };
         let op = Op::Mkdir { path, mode: None, owner: None };
         let Route::Two(first, second) = op.route() else { unreachable!("it has two sides") };

@@ -51,8 +51,8 @@ pub use context::{Context, Effect};
 pub use genesis::GenesisHash;
 pub use grid::Grid;
 pub use gridlog_machine::{
-    MachineId, MachineMismatch, Moment, NodeId, Participant, PartitionId, Position, Reading, Route,
-    StateMachine, codec,
+    Growth, MachineId, MachineMismatch, Moment, NodeId, Participant, PartitionId, Position,
+    Reading, Route, StateMachine, codec,
 };
 pub use host::{Host, ReplicaContext, ReplicaRole};
 pub use ids::*;

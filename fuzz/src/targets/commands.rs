@@ -2,7 +2,7 @@
 
 use gridlog_metadata::api::{Op, partition_of};
 use gridlog_protocol::{
-    Moment, Participant, PartitionId, Position, Reading, Route, StateMachine, codec,
+    Growth, Moment, Participant, PartitionId, Position, Reading, Route, StateMachine, codec,
 };
 
 fn run<S: StateMachine>(partitions: [PartitionId; 2], input: &[u8], spans: fn(&[u8]) -> bool) {
@@ -14,7 +14,7 @@ fn run<S: StateMachine>(partitions: [PartitionId; 2], input: &[u8], spans: fn(&[
             width,
             log_ms,
             wall_ms: 0,
-            has_free_memory: true,
+            growth: Growth::Allowed,
         };
         position += u64::from(width);
         if spans(command) {

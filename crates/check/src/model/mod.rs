@@ -76,9 +76,7 @@ impl Namespace {
                 let answer = next.write(op, at)?;
                 let target = if let Op::Rename { to, .. } = op { to } else { op.path() };
                 self.check_quotas(&next, target)?;
-                if !at.has_free_memory
-                    && self.names_in_volume(target) < next.names_in_volume(target)
-                {
+                if !at.has_free_memory && self.space(op, target) < next.space(op, target) {
                     return Err(Error::NoSpace);
                 }
                 *self = next;
@@ -152,8 +150,21 @@ impl Namespace {
     }
 
     /// The names in the volume of `path`, its own included.
-    fn names_in_volume(&self, path: &str) -> usize {
-        self.nodes.keys().filter(|other| paths::volume(other) == paths::volume(path)).count()
+    /// The space that the volume of `path` takes, as far as it can refuse `op`.
+    fn space(&self, op: Op<'_>, path: &str) -> usize {
+        let length = |number: u64| number.max(1).ilog2() as usize / 7 + 1;
+        let of_entry = |(path, node): (&String, &Node)| {
+            let numbers = [node.id, node.size, node.mode.into(), node.owner.into()].map(length);
+            let stamps = match op {
+                Op::SetAttr { .. } => 0,
+                _ => length(node.mtime_ms).max(6) + length(node.version),
+            };
+            let has_quota = node.most_names.or(node.most_bytes).is_some() && !is_volume(path);
+            let extras = 26 * usize::from(node.lease.is_some()) + 32 * usize::from(has_quota);
+            name(path).len() + numbers.iter().sum::<usize>() + stamps + extras
+        };
+        let is_inside = |other: &str| other != "/" && paths::volume(other) == paths::volume(path);
+        self.nodes.iter().filter(|(other, _)| is_inside(other)).map(of_entry).sum()
     }
 
     fn below<'a>(&'a self, path: &'a str) -> impl Iterator<Item = (&'a String, &'a Node)> {

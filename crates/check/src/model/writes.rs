@@ -37,6 +37,7 @@ impl Namespace {
                 node.owner = owner.unwrap_or(node.owner);
                 node.mtime_ms = at.wall_ms;
                 node.version += 1;
+                node.lease.take_if(|lease| lease.ends_ms < at.log_ms);
                 Ok(Answer::Changed { version: node.version })
             }
             Op::Delete { path, if_version, token } => {

@@ -123,6 +123,17 @@ async fn reports_that_a_frozen_proxy_leader_logs_late_do_not_stop_an_empty_shard
     }
 }
 
+#[tokio::test]
+async fn renames_to_longer_names_do_not_grow_a_stopped_volume() {
+    let site = Site::with_memory_limit(&sharded(1), 16).await;
+    site.run("mkdir /v0");
+    site.run("create /v0/a");
+    fill(&site, 0).await;
+    assert_eq!(site.files.rename("/v0/a", "/v0/longer").await, Err(Rejected(NoSpace)));
+    site.files.rename("/v0/a", "/v0/b").await.unwrap();
+    site.check_replicas_agree().await;
+}
+
 /// Imports files into a directory of the writer's own until one is refused, and says how many fit.
 async fn fill(site: &Site, writer: usize) -> u64 {
     let (directory, mut count) = (directory(writer), 0);

@@ -4,10 +4,11 @@ use gridlog_execution::MAX_KEPT_RESULT_BYTES;
 use gridlog_execution::release_0_1::{self, MAX_SESSIONS};
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::value::Broadcast;
-use gridlog_protocol::{ClientId, ShardId};
+use gridlog_protocol::{ClientId, Growth, ShardId};
 
 use crate::harness::{Cluster, Reply, SESSION_TTL_MS, Write, lanes, one, two};
 use crate::memory::Echo;
+use crate::probe::Probe;
 
 fn old_cluster() -> Cluster<Echo> {
     let mut cluster = Cluster::new(1, 1);
@@ -24,6 +25,17 @@ fn results_are_not_limited_by_their_bytes() {
         let tag = cluster.write(&write);
         assert_eq!(cluster.refusal(tag), None, "write {seq}");
     }
+}
+
+#[test]
+fn the_state_machine_is_told_that_a_stop_is_of_that_release() {
+    let mut cluster = Cluster::<Probe>::new(1, 1);
+    cluster.lanes = lanes(ShardId(0), 1, &release_0_1::genesis(&cluster.membership));
+    let client = cluster.open();
+    cluster
+        .add_broadcast(Broadcast::MemoryInRelease01 { shard: ShardId(0), has_free_memory: false });
+    let tag = cluster.write(&Write::new(client, 1, one(1)));
+    assert_eq!(cluster.seen(tag).at.unwrap().growth, Growth::StoppedInRelease01);
 }
 
 #[test]

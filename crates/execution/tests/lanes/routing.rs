@@ -7,7 +7,7 @@ use gridlog_kv::Store;
 use gridlog_protocol::memory::{MemoryReport, Restriction};
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::value::{Body, Broadcast, Value};
-use gridlog_protocol::{Epoch, Membership, NodeId, PartitionId, ShardId, Slot, codec};
+use gridlog_protocol::{Epoch, Growth, Membership, NodeId, PartitionId, ShardId, Slot, codec};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -73,7 +73,10 @@ fn a_shard_that_is_short_of_memory_tells_only_its_own_commands() {
     let report = MemoryReport { shard, replica, measured_ms: 0, limit_bytes: 0, restriction };
     cluster.add_broadcast(Broadcast::Memory(&codec::encode(&report)));
     let tags = [1, 2].map(|seq| cluster.write(&Write::new(client, seq, one(seq as u16))));
-    assert_eq!(tags.map(|tag| cluster.seen(tag).at.unwrap().has_free_memory), [false, true]);
+    assert_eq!(
+        tags.map(|tag| cluster.seen(tag).at.unwrap().growth),
+        [Growth::Stopped, Growth::Allowed]
+    );
 }
 
 #[test]

@@ -10,7 +10,7 @@ mod harness;
 
 use std::time::{Duration, Instant};
 
-use gridlog_machine::{Moment, Participant, PartitionId, Position, Route, StateMachine};
+use gridlog_machine::{Growth, Moment, Participant, PartitionId, Position, Route, StateMachine};
 use gridlog_metadata::Namespace;
 use harness::{Harness, Request, Subject};
 
@@ -106,7 +106,7 @@ fn main() {
             width: 1,
             log_ms: 1 << 30,
             wall_ms: 1_800_000_000_000,
-            has_free_memory: true,
+            growth: Growth::Allowed,
         },
         prefetches: false,
         result: Vec::new(),

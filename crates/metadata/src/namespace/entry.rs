@@ -1,6 +1,6 @@
 //! The writes that concern one entry: making, changing, deleting and leasing it.
 
-use gridlog_machine::Moment;
+use gridlog_machine::{Growth, Moment};
 
 use super::Namespace;
 use crate::NewEntry;
@@ -34,15 +34,18 @@ impl Namespace {
                 if size > old.size {
                     self.check_room(place, Usage { names: 0, bytes: size - old.size })?;
                 }
-                Ok(Some(Record {
+                let changed = Record {
                     size,
                     mode: mode.unwrap_or(old.mode),
                     owner: owner.unwrap_or(old.owner),
-                    mtime_ms: at.wall_ms.min(MAX_NUMBER),
-                    version: (old.version + 1).min(MAX_NUMBER),
                     grant: old.live_grant(at.log_ms),
                     ..old
-                }))
+                };
+                // Judged before the date and version change, so that a size can always be lowered.
+                check_growth(at.growth, &old, &changed)?;
+                let (mtime_ms, version) =
+                    (at.wall_ms.min(MAX_NUMBER), (old.version + 1).min(MAX_NUMBER));
+                Ok(Some(Record { mtime_ms, version, ..changed }))
             }
             Op::Delete { if_version, token, .. } => match occupant()? {
                 old if old.has_entries() => Err(Error::NotEmpty),
@@ -50,7 +53,8 @@ impl Namespace {
             },
             _ => {
                 let old = occupant()?.record;
-                Ok(Some(Record { grant: next_grant(at, op, &old)?, ..old }))
+                let changed = Record { grant: next_grant(at, op, &old)?, ..old };
+                check_growth(at.growth, &old, &changed).map(|()| Some(changed))
             }
         }
     }
@@ -79,7 +83,7 @@ impl Namespace {
 pub fn new_record(at: Moment, entry: NewEntry<'_>, room: Usage) -> Result<Record, Error> {
     let NewEntry { name: _, kind, size, mode, owner, mtime_ms } = entry;
     Usage { names: 1, bytes: size }.within(room)?;
-    if !at.has_free_memory {
+    if at.growth != Growth::Allowed {
         return Err(Error::NoSpace);
     }
     let mode = mode.unwrap_or(match kind {
@@ -89,6 +93,12 @@ pub fn new_record(at: Moment, entry: NewEntry<'_>, room: Usage) -> Result<Record
     let mtime_ms = mtime_ms.unwrap_or(at.wall_ms.min(MAX_NUMBER));
     let owner = owner.unwrap_or(0);
     Ok(Record { kind, id: at.position.0, size, mode, owner, mtime_ms, version: 1, grant: None })
+}
+
+/// Refuses to replace a record by a larger one in a partition that is out of memory.
+pub fn check_growth(growth: Growth, old: &Record, new: &Record) -> Result<(), Error> {
+    let is_refused = growth == Growth::Stopped && new.charged_bytes() > old.charged_bytes();
+    if is_refused { Err(Error::NoSpace) } else { Ok(()) }
 }
 
 fn next_grant(at: Moment, op: Op<'_>, file: &Record) -> Result<Option<Grant>, Error> {

@@ -13,7 +13,9 @@ mod transaction;
 use std::io;
 use std::ops::ControlFlow;
 
-use gridlog_machine::{Moment, Participant, PartitionId, Reading, Route, StateMachine, codec};
+use gridlog_machine::{
+    Growth, Moment, Participant, PartitionId, Reading, Route, StateMachine, codec,
+};
 
 use self::header::OperationHeader;
 use crate::api::{Answer, Error, MAX_NAME_BYTES, MAX_NUMBER, Op, Outcome};
@@ -134,8 +136,7 @@ impl Namespace {
             Op::Rename { .. } => self.rename(at, &rename::Rename::parse(op, path)?),
             Op::Import { count, items, .. } => self.import(at, path, count, items),
             Op::QuotaSet { names, bytes, .. } => {
-                self.store.set_limits(self.quota_holder(path)?, Usage::limited_to(names, bytes));
-                Ok(Answer::Done)
+                self.set_quota(at, path, Usage::limited_to(names, bytes))
             }
             _ if path.is_root() => Err(entry::refusal_at_root(op)),
             _ => {
@@ -145,6 +146,19 @@ impl Namespace {
                 Ok(entry::answer(op, record))
             }
         }
+    }
+
+    /// A directory's first limit takes memory. A volume may have one even when it is out of
+    /// memory, since that is when an operator wants to set it.
+    fn set_quota(&mut self, at: Moment, path: Path<'_>, limits: Usage) -> Outcome {
+        let holder = self.quota_holder(path)?;
+        let is_first =
+            limits != Usage::UNLIMITED && self.store.directory(holder).limits() == Usage::UNLIMITED;
+        if at.growth == Growth::Stopped && is_first && path.depth() > 1 {
+            return Err(Error::NoSpace);
+        }
+        self.store.set_limits(holder, limits);
+        Ok(Answer::Done)
     }
 
     /// `/` is spread over every partition, so it has no quota.

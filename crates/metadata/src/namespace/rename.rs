@@ -1,11 +1,11 @@
 //! Renames. Each end is described on its own and one function judges the two descriptions, so the
 //! outcome cannot depend on whether the ends share a partition.
 
-use gridlog_machine::Moment;
+use gridlog_machine::{Growth, Moment};
 use serde::{Deserialize, Serialize};
 
 use super::Namespace;
-use super::entry::check_token;
+use super::entry::{check_growth, check_token};
 use crate::api::{Answer, Error, Kind, Op, Outcome};
 use crate::path::Path;
 use crate::store::{DirectoryId, Grant, Place, Record, Usage};
@@ -31,7 +31,7 @@ pub struct Target {
     occupant: Option<End>,
     /// What the quotas that the move enters will take.
     room: Usage,
-    has_free_memory: bool,
+    growth: Growth,
 }
 
 impl End {
@@ -77,10 +77,23 @@ impl<'a> Rename<'a> {
         check_token(target.occupant.and_then(|end| end.live_grant), self.to_token)?;
         let freed = target.occupant.map_or(Usage::ZERO, |end| end.weight);
         (source.weight - freed).within(target.room)?;
-        if crosses && target.occupant.is_none() && !target.has_free_memory {
-            return Err(Error::NoSpace);
-        }
+        self.check_space(&source, target, crosses)?;
         Ok(source.record)
+    }
+
+    /// Refuses what would make the target's volume larger while it is out of memory.
+    fn check_space(&self, source: &End, target: &Target, crosses: bool) -> Result<(), Error> {
+        let name_bytes = |path: Path<'_>| path.split_last().map_or(0, |(_, name)| name.len());
+        let is_refused = match (target.occupant, crosses) {
+            (Some(old), true) => return check_growth(target.growth, &old.record, &source.record),
+            (None, true) => target.growth != Growth::Allowed,
+            // The volume loses one name and one record, and gains nothing.
+            (Some(_), false) => false,
+            (None, false) => {
+                target.growth == Growth::Stopped && name_bytes(self.to) > name_bytes(self.from)
+            }
+        };
+        if is_refused { Err(Error::NoSpace) } else { Ok(()) }
     }
 
     /// What rename(2) refuses.
@@ -124,6 +137,6 @@ impl Namespace {
     /// `common` is the lowest directory above both ends: from there up, use cannot rise.
     pub(super) fn target(&self, at: Moment, place: &Place<'_>, common: DirectoryId) -> Target {
         let room = self.store.room(place.parent, common);
-        Target { occupant: End::at(place, at.log_ms), room, has_free_memory: at.has_free_memory }
+        Target { occupant: End::at(place, at.log_ms), room, growth: at.growth }
     }
 }

@@ -4,7 +4,7 @@
 //! Everything that can differ between the sides, such as memory, is settled in the halves. The
 //! verdict is then a function of the command and the two halves alone.
 
-use gridlog_machine::{Moment, Participant, Route, codec};
+use gridlog_machine::{Growth, Moment, Participant, Route, codec};
 use serde::{Deserialize, Serialize};
 
 use super::rename::{End, Rename, Target};
@@ -48,7 +48,7 @@ impl Namespace {
             (_, Participant::First) => {
                 self.decide(at, op, &place).map_or_else(ReadSet::Refused, ReadSet::Volume)
             }
-            (Op::Mkdir { .. }, Participant::Second) if !at.has_free_memory => {
+            (Op::Mkdir { .. }, Participant::Second) if at.growth != Growth::Allowed => {
                 ReadSet::Refused(Error::NoSpace)
             }
             (_, Participant::Second) => ReadSet::CatalogueAgrees,

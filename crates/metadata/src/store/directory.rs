@@ -35,6 +35,16 @@ struct Extras {
 const _: () = assert!(size_of::<Directory>() == 96 && std::mem::offset_of!(Directory, used) == 64);
 
 impl Directory {
+    /// A place in the table and the smallest page. A free place takes as much.
+    pub(super) const BYTES: usize = size_of::<Directory>() + 32;
+    pub(super) const LIMITS_BYTES: usize = size_of::<Extras>();
+
+    /// What a directory of this name takes, without its entries and limits.
+    pub(super) fn bytes_with(name: &[u8]) -> usize {
+        let is_long = name.len() > SHORT_NAME_BYTES;
+        Directory::BYTES + if is_long { size_of::<Extras>() + name.len() } else { 0 }
+    }
+
     pub(super) fn new(id: u64, parent: DirectoryId, name: &str) -> Self {
         let mut directory = Directory {
             entries: Tree::default(),

@@ -68,8 +68,8 @@ struct Summary {
 impl Summary {
     fn of_entry(parent_id: u64, name: &[u8], packed: Packed<'_>) -> Summary {
         let digest = xxh3_64_with_seed(packed.logical(), xxh3_64_with_seed(name, parent_id));
-        let directory_bytes = packed.contents().map_or(0, |_| size_of::<Directory>() + 32);
-        let bytes = ENTRY_OVERHEAD_BYTES + name.len() + packed.0.len() + directory_bytes;
+        let directory_bytes = packed.contents().map_or(0, |_| Directory::bytes_with(name));
+        let bytes = ENTRY_OVERHEAD_BYTES + name.len() + packed.charged_bytes() + directory_bytes;
         Summary { digest, bytes: bytes as u64 }
     }
 
@@ -79,7 +79,8 @@ impl Summary {
             return Summary::default();
         }
         let limits = [limits.names.to_le_bytes(), limits.bytes.to_le_bytes()];
-        Summary { digest: xxh3_64_with_seed(limits.as_flattened(), directory.id), bytes: 0 }
+        let digest = xxh3_64_with_seed(limits.as_flattened(), directory.id);
+        Summary { digest, bytes: Directory::LIMITS_BYTES as u64 }
     }
 
     fn add(&mut self, other: Summary) {
@@ -98,6 +99,8 @@ pub struct Store {
     directories: Table<Directory>,
     /// The first free place in the table, or the root if there is none.
     free: DirectoryId,
+    /// How many places are free. It differs between replicas, as a restored table has none.
+    free_count: usize,
     summary: Summary,
     hints: Hints,
 }
@@ -107,6 +110,7 @@ impl Store {
         Store {
             directories: Table::of(Directory::new(0, DirectoryId::ROOT, "")),
             free: DirectoryId::ROOT,
+            free_count: 0,
             summary: Summary::default(),
             hints: Hints::default(),
         }
@@ -116,9 +120,10 @@ impl Store {
         self.summary.digest
     }
 
-    /// The packed contents, and a quarter more for what the allocator holds beside them.
+    /// The packed contents, and a quarter more for what the allocator holds beside them. The table
+    /// never shrinks, so the places of deleted directories count too.
     pub fn size_bytes(&self) -> u64 {
-        self.summary.bytes + self.summary.bytes / 4
+        self.summary.bytes + self.summary.bytes / 4 + (self.free_count * Directory::BYTES) as u64
     }
 
     #[inline]
@@ -194,6 +199,10 @@ impl Store {
     pub fn set(&mut self, place: &Place<'_>, record: Option<&Record>) {
         let (before, after) = self.set_uncharged(place, record);
         self.charge(place.parent, DirectoryId::ROOT, before, after);
+        if self.summary.bytes == 0 {
+            // The last entry has gone, so the table of directories can be freed.
+            *self = Store::new();
+        }
     }
 
     /// As [`set`](Self::set), but returns the weights before and after for the caller to
@@ -279,6 +288,7 @@ impl Store {
             self.hints.make_room(self.directories.len());
             return DirectoryId(place);
         }
+        self.free_count -= 1;
         self.free = std::mem::replace(self.directory_mut(place), directory).parent;
         place
     }
@@ -288,6 +298,7 @@ impl Store {
         self.set_limits(id, Usage::UNLIMITED);
         *self.directory_mut(id) = Directory::new(0, self.free, "");
         self.free = id;
+        self.free_count += 1;
     }
 
     fn directory_mut(&mut self, id: DirectoryId) -> &mut Directory {

@@ -13,6 +13,10 @@ use crate::api::{Attributes, Kind, Lease, MAX_NUMBER};
 /// Two flags, two 32-bit numbers and seven 64-bit ones, as varints.
 const MAX_PACKED_BYTES: usize = 2 + 2 * 5 + 7 * 10;
 const DIRECTORY_ID_BYTES: usize = size_of::<u32>();
+/// What a date takes until the year 2109. An import may give a shorter one.
+const DATE_BYTES: usize = 6;
+/// The most that a grant takes: a token and a term below 2^53, and any end.
+const GRANT_BYTES: usize = 8 + 8 + 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
@@ -48,6 +52,12 @@ impl Record {
             remaining_ms: (grant.ends_ms - log_ms).min(grant.term_ms),
         });
         Attributes { kind, id, size, mode, owner, mtime_ms, version, lease }
+    }
+
+    /// See [`Packed::charged_bytes`].
+    pub fn charged_bytes(&self) -> usize {
+        let contents = (self.kind == Kind::Directory).then_some(DirectoryId::ROOT);
+        self.pack(contents, &mut PackBuffer::default()).charged_bytes()
     }
 
     /// Whether one that came from outside could have been made here.
@@ -140,6 +150,22 @@ impl<'a> Packed<'a> {
     pub fn logical(self) -> &'a [u8] {
         let tail = if self.is_directory() { DIRECTORY_ID_BYTES } else { 0 };
         &self.0[..self.0.len() - tail]
+    }
+
+    /// The memory that the record is counted as taking: its length, with room for a present date
+    /// and for its grant at the longest. A partition that is out of memory still lets sizes be
+    /// lowered and leases be renewed, and those then add nothing that has not been counted.
+    #[inline]
+    pub fn charged_bytes(self) -> usize {
+        const FIELDS_BEFORE_MTIME: u32 = 5;
+        const FIELDS_BEFORE_GRANT: u32 = 8;
+        let end_of = |fields| skip_numbers(fields, self.0).expect("only whole records are packed");
+        let mtime_bytes = end_of(FIELDS_BEFORE_MTIME + 1) - end_of(FIELDS_BEFORE_MTIME);
+        let bytes = match self.logical() {
+            [.., 0] => self.0.len(),
+            _ => end_of(FIELDS_BEFORE_GRANT) + GRANT_BYTES,
+        };
+        bytes + DATE_BYTES.saturating_sub(mtime_bytes)
     }
 
     /// Whether these bytes are the encoded [`Attributes`], at any time.

@@ -1,4 +1,4 @@
-use gridlog_machine::{MAX_COMMAND_BYTES, codec};
+use gridlog_machine::{Growth, MAX_COMMAND_BYTES, codec};
 use gridlog_metadata::api::{Answer, Error, Imported, Op};
 use gridlog_metadata::{ImportBatch, NewEntry};
 
@@ -36,9 +36,9 @@ fn an_import_stops_at_a_quota_or_for_memory_and_resumes() {
     assert_eq!(service.run(small_tree().op()), imported(2, 0, Some(Error::QuotaExceeded)));
     assert_eq!(service.audit("/v"), (2, 10));
     service.limit("/v", None, None);
-    service.at.has_free_memory = false;
+    service.at.growth = Growth::Stopped;
     assert_eq!(service.run(small_tree().op()), imported(0, 2, Some(Error::NoSpace)));
-    service.at.has_free_memory = true;
+    service.at.growth = Growth::Allowed;
     assert_eq!(service.run(small_tree().op()), imported(2, 2, None));
 }
 

@@ -6,6 +6,7 @@ mod imports;
 mod leases;
 #[cfg(target_os = "linux")]
 mod like_linux;
+mod out_of_memory;
 mod quotas;
 mod random;
 mod service;

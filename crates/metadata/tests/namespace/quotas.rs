@@ -1,5 +1,5 @@
-use gridlog_machine::{Moment, Participant, Route, StateMachine, codec};
-use gridlog_metadata::api::{Answer, Error, MAX_NUMBER, Op};
+use gridlog_machine::{Growth, Moment, Participant, Route, StateMachine, codec};
+use gridlog_metadata::api::{Answer, Error, MAX_NUMBER};
 
 use crate::random::Chooser;
 use crate::service::*;
@@ -70,15 +70,13 @@ fn use_stays_exact_through_random_operations() {
 }
 
 #[test]
-fn a_shard_short_of_memory_refuses_new_names_only() {
+fn a_shard_short_of_memory_refuses_new_names() {
     let mut service = Service::with(&["/v/", "/v/f", "/v/g", "/w/", "/w/f"]);
-    service.at.has_free_memory = false;
+    service.at.growth = Growth::Stopped;
     for op in [mkdir("/x"), mkdir("/v/d"), create("/v/h", 0), rename("/w/f", "/v/h")] {
         assert_eq!(service.run(op), Err(Error::NoSpace), "{op:?}");
     }
-    let lease = Op::LeaseAcquire { path: "/v/h", ttl_ms: 1 };
-    for op in [rename("/v/f", "/v/h"), rename("/w/f", "/v/g"), delete("/v/g"), delete("/w"), lease]
-    {
+    for op in [rename("/v/f", "/v/h"), rename("/w/f", "/v/g"), delete("/v/g"), delete("/w")] {
         assert!(service.run(op).is_ok(), "{op:?}");
     }
 }
@@ -89,7 +87,7 @@ fn both_participants_agree_when_only_the_second_is_short_of_memory() {
         let mut service = Service::with(&["/v/", "/v/f", "/w/"]);
         let (command, digest) = (codec::encode(&op), service.digest());
         let Route::Two(first, second) = op.route() else { panic!() };
-        let short = Moment { has_free_memory: false, ..service.at };
+        let short = Moment { growth: Growth::Stopped, ..service.at };
         let participants =
             [(first, Participant::First, service.at), (second, Participant::Second, short)];
         let [a, b] = participants

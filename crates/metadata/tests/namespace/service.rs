@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use gridlog_machine::{
-    Moment, Participant, PartitionId, Position, Reading, Route, StateMachine, codec,
+    Growth, Moment, Participant, PartitionId, Position, Reading, Route, StateMachine, codec,
 };
 use gridlog_metadata::Namespace;
 use gridlog_metadata::api::*;
@@ -36,7 +36,7 @@ impl Service {
             width: 1,
             log_ms: 0,
             wall_ms: 7,
-            has_free_memory: true,
+            growth: Growth::Allowed,
         };
         Service { partitions: BTreeMap::new(), at }
     }

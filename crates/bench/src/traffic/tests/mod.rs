@@ -6,7 +6,7 @@ mod unchanged;
 
 use std::path::Path;
 
-use gridlog_machine::{Moment, StateMachine};
+use gridlog_machine::{Growth, Moment, StateMachine};
 use gridlog_metadata::api::{Answer, Kind, Op, volume_of};
 use gridlog_protocol::{Position, Route};
 use service::{Fault, Service};
@@ -178,7 +178,7 @@ fn a_key_value_store_passes_and_one_that_forgets_does_not() {
             width: 1,
             log_ms: 0,
             wall_ms: 0,
-            has_free_memory: true,
+            growth: Growth::Allowed,
         };
         let judge_one = |_: &u32| {
             let (mut command, mut result) = (Vec::new(), Vec::new());

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use gridlog_machine::{Moment, Participant, StateMachine};
+use gridlog_machine::{Growth, Moment, Participant, StateMachine};
 use gridlog_metadata::Namespace;
 use gridlog_metadata::api::{Answer, Error, Op, Outcome, decode_outcome};
 use gridlog_protocol::{PartitionId, Position, Route, codec};
@@ -85,8 +85,14 @@ impl Service {
         decode_outcome(&self.answer(op.route(), &codec::encode(&op))).unwrap()
     }
 
+    /// The size of the contents alone. A restored copy has no free places of deleted directories.
     pub fn size_bytes(&self) -> u64 {
-        self.partitions.values().map(Namespace::size_bytes).sum()
+        let of_contents = |(&id, partition): (_, &Namespace)| {
+            let mut bytes = Vec::new();
+            partition.checkpoint(&mut bytes).unwrap();
+            Namespace::restore(id, &mut &bytes[..]).unwrap().size_bytes()
+        };
+        self.partitions.iter().map(of_contents).sum()
     }
 
     /// Sends `requests` from new clients, calling `observe` on each.
@@ -194,7 +200,7 @@ impl Service {
             width,
             log_ms,
             wall_ms: 0,
-            has_free_memory: true,
+            growth: Growth::Allowed,
         };
         self.position += u64::from(width);
         match route {

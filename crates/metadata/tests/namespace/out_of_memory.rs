@@ -1,0 +1,170 @@
+//! A partition that has been stopped for memory does not grow, and can still be emptied.
+
+use gridlog_machine::{Growth, StateMachine, codec};
+use gridlog_metadata::api::*;
+use gridlog_metadata::{ImportBatch, NewEntry};
+use rand::prelude::*;
+
+use crate::random::Chooser;
+use crate::service::*;
+
+/// A date in this century, which takes six bytes.
+const WALL_MS: u64 = 1_800_000_000_000;
+
+fn size_of_volume(service: &mut Service, volume: &str) -> u64 {
+    service.partition(partition_of(volume)).size_bytes()
+}
+
+fn checkpoint_bytes(service: &mut Service, volume: &str) -> u64 {
+    let mut bytes = Vec::new();
+    service.partition(partition_of(volume)).checkpoint(&mut bytes).unwrap();
+    bytes.len() as u64
+}
+
+/// Each of these makes `/v` larger, and adds no name to it.
+fn growing_ops() -> [Op<'static>; 6] {
+    let (owner, mode, if_version) = (Some(u32::MAX), None, None);
+    [
+        rename("/v/f", "/v/longer"),
+        rename("/w/large", "/v/g"),
+        resize("/v/h", MAX_NUMBER / 2, None),
+        Op::SetAttr { path: "/v/d", size: None, mode, owner, if_version, token: None },
+        Op::LeaseAcquire { path: "/v/h", ttl_ms: 1 },
+        Op::QuotaSet { path: "/v/d", names: Some(1), bytes: None },
+    ]
+}
+
+fn service_for_growing_ops(growth: Growth) -> Service {
+    let mut service = Service::with(&["/v/", "/v/d/", "/v/f", "/v/g", "/v/h", "/w/"]);
+    service.run(create("/w/large", 1 << 40)).unwrap();
+    service.at.growth = growth;
+    service
+}
+
+#[test]
+fn whatever_would_make_an_entry_larger_is_refused() {
+    let mut service = service_for_growing_ops(Growth::Stopped);
+    for op in growing_ops() {
+        assert_eq!(service.run(op), Err(Error::NoSpace), "{op:?}");
+    }
+}
+
+#[test]
+fn a_journal_of_release_0_1_is_refused_new_names_only() {
+    let mut service = service_for_growing_ops(Growth::StoppedInRelease01);
+    for op in growing_ops() {
+        assert!(service.run(op).is_ok(), "{op:?}");
+    }
+    for op in [mkdir("/x"), create("/v/new", 0), rename("/v/g", "/w/new")] {
+        assert_eq!(service.run(op), Err(Error::NoSpace), "{op:?}");
+    }
+    let encoded = [Growth::StoppedInRelease01, Growth::Allowed].map(|it| codec::encode(&it));
+    assert_eq!(encoded, [false, true].map(|has_free_memory| codec::encode(&has_free_memory)));
+}
+
+#[test]
+fn a_stopped_volume_can_be_tidied_and_its_leases_kept() {
+    let mut service = Service::with(&["/v/", "/v/d/", "/v/file", "/v/longest", "/w/"]);
+    let token = service.acquire("/v/file", 1).unwrap();
+    service.limit("/v/d", Some(5), None);
+    (service.at.growth, service.at.wall_ms) = (Growth::Stopped, WALL_MS);
+    let ops = [
+        Op::LeaseRenew { path: "/v/file", token, ttl_ms: Some(MAX_NUMBER) },
+        resize("/v/file", 9, Some(token)),
+        Op::LeaseRelease { path: "/v/file", token },
+        rename("/v/file", "/v/d/same"),
+        rename("/v/d/same", "/v/longest"),
+        Op::QuotaSet { path: "/v/d", names: Some(MAX_NUMBER), bytes: Some(1) },
+        Op::QuotaSet { path: "/v", names: Some(1), bytes: None },
+        delete("/v/longest"),
+    ];
+    for op in ops {
+        assert!(service.run(op).is_ok(), "{op:?}");
+    }
+}
+
+/// These cannot be refused, and each stores a longer number than was there.
+#[test]
+fn room_for_new_dates_and_longer_terms_is_counted_in_advance() {
+    let mut service = Service::with(&["/v/"]);
+    let paths: Vec<_> = (0..100).map(|file| format!("/v/{file}")).collect();
+    let mut batch = ImportBatch::new("/v");
+    for path in &paths {
+        assert!(batch.push("/v", NewEntry { mtime_ms: Some(0), ..NewEntry::file(&path[3..], 1) }));
+    }
+    service.run(batch.op()).unwrap();
+    let tokens: Vec<_> = paths.iter().map(|path| service.acquire(path, 1).unwrap()).collect();
+    let size = size_of_volume(&mut service, "/v");
+
+    (service.at.growth, service.at.wall_ms) = (Growth::Stopped, WALL_MS);
+    for (path, token) in paths.iter().zip(tokens) {
+        service.run(Op::LeaseRenew { path, token, ttl_ms: Some(MAX_NUMBER) }).unwrap();
+        service.run(resize(path, 0, Some(token))).unwrap();
+    }
+    assert_eq!(size_of_volume(&mut service, "/v"), size);
+    assert!(checkpoint_bytes(&mut service, "/v") < size);
+}
+
+#[test]
+fn the_places_of_deleted_directories_count_until_they_are_used_again() {
+    let mut service = Service::with(&["/v/"]);
+    let paths: Vec<_> = (1000..2000).map(|directory| format!("/v/{directory}")).collect();
+    service.at.position.0 = 1 << 20;
+    let sizes = [mkdir, delete, mkdir].map(|op| {
+        paths.iter().for_each(|path| _ = service.run(op(path)).unwrap());
+        size_of_volume(&mut service, "/v")
+    });
+    assert!((1000 * 96..sizes[0]).contains(&sizes[1]) && sizes[2] == sizes[0], "{sizes:?}");
+}
+
+/// Makes a random operation's numbers, or the name that it gives, as large as they may be.
+fn enlarge<'a>(op: Op<'a>, rng: &mut StdRng, longer: &'a mut String) -> Op<'a> {
+    let large = MAX_NUMBER >> rng.random_range(8..53);
+    match op {
+        Op::Rename { from, to, replace, token, to_token } => {
+            *longer = format!("{to}{}", "x".repeat(rng.random_range(1..250)));
+            Op::Rename { from, to: longer, replace, token, to_token }
+        }
+        Op::SetAttr { path, size, mode, if_version, token, .. } => {
+            let (size, owner) = (size.map(|_| large), Some(large as u32));
+            Op::SetAttr { path, size, mode, owner, if_version, token }
+        }
+        Op::LeaseRenew { path, token, .. } => Op::LeaseRenew { path, token, ttl_ms: Some(large) },
+        other => other,
+    }
+}
+
+/// What `docs/operating.md` allows this operation to add, before the allocator's quarter.
+fn allowance(op: Op<'_>, outcome: &Outcome) -> u64 {
+    match (op, outcome) {
+        (_, Ok(Answer::Changed { version: 128 | 16_384 })) => 1,
+        (Op::QuotaSet { path, .. }, Ok(_)) if path.rfind('/') == Some(0) => 32,
+        _ => 0,
+    }
+}
+
+#[test]
+fn no_sequence_of_operations_grows_a_stopped_partition() {
+    let mut succeeded = 0;
+    for seed in 0..60 {
+        let mut chooser = Chooser::new(seed);
+        let mut service = chooser.busy_service();
+        (service.at.growth, service.at.wall_ms) = (Growth::Stopped, WALL_MS);
+        for _ in 0..500 {
+            let (command, mut longer) = (chooser.command(), String::new());
+            let mut op = codec::decode(&command).unwrap();
+            if chooser.rng.random() {
+                op = enlarge(op, &mut chooser.rng, &mut longer);
+            }
+            let before = ["/v", "/w"].map(|volume| size_of_volume(&mut service, volume));
+            service.at.log_ms += 1;
+            let outcome = service.run(op);
+            succeeded += u32::from(outcome.is_ok() && !op.is_read());
+            for (volume, before) in ["/v", "/w"].into_iter().zip(before) {
+                let most = before + (allowance(op, &outcome) * 5).div_ceil(4);
+                assert!(size_of_volume(&mut service, volume) <= most, "seed {seed}: {op:?}");
+            }
+        }
+    }
+    assert!(succeeded > 500, "only {succeeded} writes succeeded");
+}
