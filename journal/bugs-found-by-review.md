@@ -219,6 +219,11 @@ while the queue grew to 7.5 s. A lull is now three times the last gap, up to fou
 switched on only once the queue had passed 2 s, so that the run was the same until then, the queue peaked at
 4.4 s and drained.
 
+**Renames grew a stopped volume to 624 MiB under a limit of 64.** It refused new names, but not longer ones. It now
+refuses [whatever makes it larger](out-of-memory.md#what-a-stopped-partition-refuses), and a test of random operations
+measures it after each. Three older tests changed with that. One had asserted that a full volume grants a lease. Two
+had taken `size_bytes` for a function of the contents, and it now counts the places of deleted directories too.
+
 ## Seen and left
 
 - A proxy looks through its whole queue to tell whether a batch is a repeat. That is quadratic during

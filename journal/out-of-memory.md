@@ -54,3 +54,40 @@ are also [limited in rate](memory.md#holding-the-process-to-its-limit).
 
 Our first rule for resuming was the old one alone: when the volume could grow under a limit a tenth lower. Beside a
 volume that stays at 94%, a small one would then have stayed stopped even after deleting everything.
+
+## What a stopped partition refuses
+
+At first it refused new names and nothing else. An independent review filled a volume with names of 6 bytes and then
+renamed each to 255. Under a limit of 64 MiB, replicas reached 624. Leases, attributes, quotas and the key-value
+store's swaps could grow a stopped partition too. We had listed the operations that add an entry, and our test
+asserted that the others go on. Nothing measured a partition after its stop.
+
+| Option | Why not |
+| --- | --- |
+| Count every entry at its largest | A record may take 82 bytes and a name 255, so most of the memory would be reserved and never used |
+| Two stops: new entries first, and all growth at a higher threshold | The second stop needs the rule below anyway. Before it, a stopped volume takes the reserve that was left for the others, and each stop overshoots by the time that its report takes |
+| An allowance, counted from the size at the stop | It is new state in every checkpoint. When it is spent, renewals must still work, so it too needs the rule below |
+| **Refuse what makes the entries larger, and count in advance what cannot be refused** | Chosen. It needs no state and no new report |
+
+The [rule](../docs/namespace.md#space) compares names and packed records, which are the same on every replica. A lease
+is counted at its longest, 26 bytes, and a date at 6 bytes or more. So renewing a lease or lowering a size adds nothing
+that was not counted. Versions are the exception. Reserving their 8 bytes would cost every file 7, to guard against
+one byte after 127 writes to each file and a second after 16,383.
+
+The price is that a full volume grants no new leases, and that raising a size fails when it needs another byte.
+
+Looking for memory that `size_bytes` did not see, we found four more kinds:
+
+- **Quotas, and the second copy of a directory's long name,** are now counted.
+- **Deleted directories** keep their places in the table. A volume that had made and deleted 1,000 was counted at 182
+  bytes, and held 128,000. Free places now count. Their number differs between replicas, so it affects only reports.
+- **Separators** outlived the long names that had needed them. Twenty long names, moved through a directory, made
+  480,000 bytes of entries take 688,000. A removal now shortens the separators beside it, and the test holds the tree
+  to a third more than its entries. Our first attack showed nothing, because its leaves were joined again and lost
+  their separators. Sparse leaves were no problem: a page's allocation follows its contents.
+- **The key-value store's table** never shrank. A page now halves when it is under a fifth full.
+
+These are bytes asked of the allocator. We did not measure what the allocator itself keeps after such churn.
+
+A journal of release 0.1 must be replayed under the old rule, so the flag that commands are given became an enum with a
+value for that release's stop. It is encoded as the flag was, because that release's logged votes contain it.

@@ -82,7 +82,7 @@ Earlier entries in this journal use the old ones.
 | compaction | checkpoint |
 | image, pack, base | snapshot, bundle, manifest |
 | mark | state hash |
-| `may_grow` | `has_free_memory` |
+| `may_grow` | `has_free_memory`, and since then `growth` in a `Moment` |
 | allowance | budget |
 | scales | partition statistics |
 | glimpse, errand | operation header, prefetch request |
