@@ -1,7 +1,9 @@
-//! Tells when commands that span partitions come faster than the log can carry their halves.
+//! Backpressure from cross-partition transactions.
 //!
-//! The lanes are idle then, so nothing else would tell the batchers to let in less. Only lines that
-//! keep moving count: one that waits for a dead shard must not shut out requests for other partitions.
+//! Commands wait in a partition's lock queue until a transaction's votes come back through the log.
+//! The lanes are idle meanwhile, so their own delay does not show this overload. Only queues that
+//! keep advancing count: one that waits for a dead shard must not make the batchers refuse requests
+//! for other partitions.
 
 use std::time::Duration;
 
@@ -9,12 +11,12 @@ use gridlog_protocol::{Context, Time};
 
 #[derive(Default)]
 pub(crate) struct Backpressure {
-    /// The first and the last of a series of long lines, with no lull between them.
+    /// When the current overload was first and last observed. A lull ends an overload.
     began: Time,
     latest: Time,
     length: Duration,
-    /// The time between the last two of those, unless it was a pause by any measure. A queue moves
-    /// at most once a slot, so on a slow log this is long, and must not be taken for a lull.
+    /// The time between the last two observations, or zero if it exceeded the longest lull. A queue
+    /// advances at most once a slot, so on a slow log a long spacing is normal and is not a lull.
     spacing: Duration,
 }
 
@@ -22,7 +24,8 @@ pub(crate) struct Backpressure {
 const LONGEST_LULL_IN_TIMEOUTS: u32 = 4;
 
 impl Backpressure {
-    /// A line has moved, whose last command came `length` after its first.
+    /// Records that a lock queue advanced. `length` is the log time between its first and last
+    /// commands.
     pub fn on_lock_queue_moved(&mut self, length: Duration, cx: &Context) {
         if length > cx.patience() / 2 {
             if self.is_lull(cx) {
@@ -35,8 +38,9 @@ impl Backpressure {
         }
     }
 
-    /// Never so long that quiet clients are refused. The line that a failover leaves is gone
-    /// before it counts.
+    /// The queueing delay to report to batchers. It is zero until the overload has lasted a
+    /// timeout, since a failover causes a brief spike. It is capped, so that batchers shed only
+    /// their heaviest clients.
     pub fn backlog(&self, cx: &Context) -> Duration {
         let is_lasting = self.latest.since(self.began) > cx.patience() && !self.is_lull(cx);
         if is_lasting { self.length.min(cx.patience() * 2) } else { Duration::ZERO }

@@ -7,29 +7,32 @@ use gridlog_protocol::{Context, Note, Time};
 
 use super::windows::{self, Windows};
 
-/// The least budget while there are other tenants. Three rounds can be ahead of a request.
+/// The smallest budget for a tenant while other tenants are active. It is small because a request
+/// can wait behind three rounds.
 const COST_CONTENDED: Cost = 150_000;
-/// The budget grows by this fraction of the time that rounds have taken. Otherwise a tenant would
-/// starve when writes, other tenants or a busy machine make rounds long. It is well under one, so
-/// that a tenant's own reads cannot keep lengthening the rounds.
+/// The budget grows by this fraction of the average duration of a round. Otherwise a tenant would
+/// starve when writes, other tenants or a busy machine make rounds long. The fraction is well under
+/// one, so that a tenant's own reads cannot keep lengthening the rounds.
 const ROUND_TIME_DIVISOR: u32 = 2;
 const ROUNDS_AVERAGED: u32 = 4;
-/// So that one pause does not lift the budget for many rounds.
+/// A longer round counts as this long, so that one pause does not raise many later budgets.
 const LONGEST_COUNTED_ROUND: Duration = Duration::from_millis(16);
 /// A replica counts as contended for this long after it last served two tenants.
 const CONTENTION_LASTS: Duration = Duration::from_secs(60);
-/// The smallest amount of answers that is reported is this fraction of a window.
+/// Lanes do not report answers that total less than this fraction of a flow-control window.
 const REPORTS_PER_WINDOW: u64 = 512;
-/// How often the lanes look at reads that wait for a congested channel, to refuse the old ones.
+/// How many times per timeout the lanes check reads that wait for a congested channel, in order to
+/// refuse those that have waited too long.
 const EXPIRY_CHECKS_PER_PATIENCE: u32 = 4;
 
-/// The role's side: it sets each round's budget from the charges of earlier rounds.
+/// The recent history from which the role computes read budgets. The lanes enforce them.
 #[derive(Default)]
 pub(crate) struct Budgets {
     pub windows: Windows,
     last_tenant: Tenants,
     contended_until: Time,
-    /// A moving average. Rounds often end in bunches, of which all but the first seem to take no time.
+    /// A moving average of the duration of rounds. Single samples mislead, because rounds are often
+    /// reported in bursts, in which all but the first seem to take no time.
     round_time: Duration,
     deferred: Deferred,
     next_expiry_check: Time,

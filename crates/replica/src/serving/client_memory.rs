@@ -1,4 +1,5 @@
-//! What a replica does about the memory that tenants hold on it. See [`gridlog_protocol::client_memory`].
+//! Tracks the memory that tenants hold on this replica, and reports its session capacity to the
+//! log. See [`gridlog_protocol::client_memory`].
 
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use gridlog_protocol::{Context, Note, Time, client_memory, codec};
 
 use super::submit::Turn;
 
-/// Between reports of the session capacity, for as long as the log has another.
+/// How often the session capacity is reported while the log records a different one.
 const CAPACITY_REPORT_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Default)]

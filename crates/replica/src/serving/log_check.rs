@@ -2,10 +2,13 @@
 
 use gridlog_protocol::LogId;
 
-/// Only a replica that is `Following` may give anything to other nodes.
+/// Whether the replica's state belongs to the cluster's log.
+///
+/// The replica's own log ID never changes once it is set, and `Mismatch` is final. Only a replica
+/// that is `Following` may give anything to other nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum LogCheck {
-    /// There has been no news of the log since the process started. Holds the log of the disk.
+    /// No slot or read has confirmed the log since the process started. Holds the ID seen so far.
     Unconfirmed(Option<LogId>),
     /// The ID is `None` only while a new log's first slot is not known to be chosen.
     Following(Option<LogId>),
@@ -15,7 +18,7 @@ pub(crate) enum LogCheck {
 }
 
 impl LogCheck {
-    /// The log that the replica's state belongs to, unless it has applied and heard nothing.
+    /// The log that the replica's state belongs to, or `None` if it knows of no log yet.
     pub fn own(self) -> Option<LogId> {
         match self {
             LogCheck::Unconfirmed(own) | LogCheck::Following(own) => own,

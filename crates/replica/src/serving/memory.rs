@@ -6,8 +6,8 @@ use gridlog_protocol::memory::{
 };
 use gridlog_protocol::{Context, ShardId, Time};
 
-/// While anything is stopped, each replica repeats its report this often, in log time. That keeps
-/// the report current, and in time displaces those of dead peers.
+/// While writes are restricted, each replica repeats its report this often, in log time. That keeps
+/// the report from expiring, while those of dead peers do expire.
 const RENEWAL_MS: u64 = REPORT_LIFETIME_MS / 5;
 
 #[derive(Default)]
@@ -19,11 +19,11 @@ pub(crate) struct MemoryReporter {
 
 #[derive(Default)]
 enum State {
-    /// No report that this process has sent can still change the log's mind.
+    /// No report that this process has sent can still change what the log records.
     #[default]
     Settled,
-    /// This report has been sent, and the log has none from this replica that is as new. It may
-    /// yet arrive, so if it has become wrong it must be superseded, even though it is not logged.
+    /// This report has been sent, and the log has none from this replica that is as recent. It may
+    /// still arrive, so if it has become wrong it must be superseded even though it is not logged.
     Sent(MemoryReport),
 }
 
@@ -55,7 +55,8 @@ impl MemoryReporter {
         Some(current)
     }
 
-    /// Any copy of a repeated report will do, so a retry does not move the goal.
+    /// Records the report to wait for. A retry keeps the earlier one, since logging either is
+    /// enough.
     fn await_in_log(&mut self, report: &MemoryReport) {
         if !matches!(&self.state, State::Sent(sent) if sent.restriction == report.restriction) {
             self.state = State::Sent(report.clone());
@@ -63,7 +64,7 @@ impl MemoryReporter {
     }
 }
 
-/// What this replica would report now. It goes by the smallest limit known in the shard.
+/// The report that this replica would make now, judged by the smallest limit in the shard.
 fn assess(shard: ShardId, measurement: &Measurement, cx: &Context) -> MemoryReport {
     let Measurement { log_ms, usage, logged, .. } = measurement;
     let limit_bytes = cx.settings.state_limit_bytes;
@@ -73,12 +74,12 @@ fn assess(shard: ShardId, measurement: &Measurement, cx: &Context) -> MemoryRepo
     MemoryReport { shard, replica: cx.me, measured_ms: *log_ms, limit_bytes, restriction }
 }
 
-/// Whether the log lacks anything that `current` would tell it.
+/// Whether `current` must be submitted, because the logged report is missing, wrong or getting old.
 fn is_news(current: &MemoryReport, logged: &ShardMemory) -> bool {
     let is_anything_stopped =
         current.restriction != Restriction::None || *logged.in_force() != Restriction::None;
     let Some(own) = logged.report_of(current.replica) else {
-        // A small limit must be known beforehand, since one burst of imports could pass it.
+        // A small limit must be logged in advance, since one burst of imports could exceed it.
         return is_anything_stopped || Budget { state_bytes: current.limit_bytes }.is_small();
     };
     own.restriction != current.restriction

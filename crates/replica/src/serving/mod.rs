@@ -1,4 +1,18 @@
-//! The replica's everyday work: slots and reads go to the lanes, and replies come back.
+//! Normal operation: the role groups slots and reads into rounds for the lanes, and sends out the
+//! results.
+//!
+//! This file builds the rounds and handles their outcomes. The others each keep one part of the
+//! role's state:
+//!
+//! - [`reads`] queues reads until their watermark is reached, and [`progress`] tracks the rounds in
+//!   flight.
+//! - [`budget`] limits each tenant's read work in a round, and [`windows`] limits its answers in
+//!   flight to each unbatcher.
+//! - [`backpressure`] detects overload from cross-partition transactions.
+//! - [`submit`] sends the replica's own records to the log: transaction votes, and the reports that
+//!   [`memory`] and [`client_memory`] decide on.
+//! - [`state_hashes`] and [`log_check`] stop a replica whose state differs from its peers' or comes
+//!   from another log.
 
 pub(crate) mod backpressure;
 pub(crate) mod budget;
@@ -24,15 +38,16 @@ use self::reads::Read;
 use super::job::{Job, Outcome, Round};
 use crate::role::{JobContext, Replica};
 
-/// A round closes once it has this much of slots, or this much of reads. Each has a limit of
-/// its own, so that neither starves the other.
+/// A round takes slots and reads up to these sizes. The limits are separate, so that neither kind
+/// of work starves the other.
 const ROUND_SLOT_BYTES: usize = 512 << 10;
 const ROUND_READ_BYTES: usize = 256 << 10;
-/// A replica further behind than this leaves the clients to its peers.
+/// A replica that is further behind than this stops serving, and leaves reads to its peers.
 const MAX_SLOTS_BEHIND: u64 = 20_000;
 const MAX_LAG_IN_PATIENCES: u32 = 20;
 
 impl Replica {
+    /// The queueing delay that batchers use for admission control.
     pub(crate) fn backlog(&self, cx: &Context) -> Duration {
         self.delay(cx.now).max(self.progress.lag(cx.now)).max(self.backpressure.backlog(cx))
     }
@@ -41,7 +56,8 @@ impl Replica {
         self.is_sound() && self.is_current(cx)
     }
 
-    /// Whether it has all that was in the log when it started, and can get the rest.
+    /// Whether the replica has applied all that was committed when it started, and the acceptors
+    /// still have the slots that follow.
     pub(crate) fn has_caught_up(&self) -> bool {
         let applied = self.progress.applied;
         applied >= self.whole_at
@@ -49,6 +65,8 @@ impl Replica {
             && !self.learner.is_trimmed_past()
     }
 
+    /// Whether the replica has all its partitions and is close enough to the end of the log to
+    /// serve.
     pub(crate) fn is_current(&self, cx: &Context) -> bool {
         let applied = self.progress.applied;
         self.has_caught_up()
@@ -90,6 +108,7 @@ impl Replica {
         }
     }
 
+    /// Starts rounds for as long as there is work and the pipeline has room.
     pub(crate) fn dispatch(&mut self, cx: &mut JobContext) {
         self.progress.observe(self.learner.committed(), cx.now);
         while self.progress.has_room() {
@@ -108,7 +127,8 @@ impl Replica {
         }
     }
 
-    /// Only idle lanes get a round for deferred reads alone, so new work waits behind at most one.
+    /// Whether to start a round only for deferred reads. The lanes must be idle, so that new work
+    /// waits behind at most one such round.
     fn should_resume_reads(&mut self, cx: &mut Context) -> bool {
         self.progress.is_idle() && self.budgets.needs_round(cx) && self.is_serving(cx)
     }
@@ -126,7 +146,8 @@ impl Replica {
         }
         self.send_replies(outcome.replies, cx);
         self.budgets.on_charges(outcome.charges, cx.now.since(round.first_since), cx);
-        // Far behind, most halves have long been in the log. Any that are not get repeated.
+        // A replica that is far behind produces votes that were mostly logged long ago, so it sends
+        // only those that a repeat shows to be still missing.
         let serving = self.is_serving(cx);
         let send = serving
             || round.repeats_votes && self.state_hashes.is_sound() && self.log.is_following();
@@ -136,7 +157,8 @@ impl Replica {
         }
     }
 
-    /// A replica that lags under load still reports, since that is when its shard grows fastest.
+    /// Reports on memory if that is due. A replica that lags under load still reports, since that
+    /// is when its shard grows fastest.
     fn on_measured(&mut self, measurement: &Measurement, cx: &mut Context) {
         self.state_bytes = measurement.usage.state_bytes;
         let is_whole = self.is_sound() && self.has_caught_up() && !self.pending_imports.is_lacking;
@@ -194,12 +216,14 @@ impl Replica {
         }
     }
 
-    /// The log may have told this role of an epoch that the rest of the node has yet to hear of.
+    /// Whether the read's watermark comes from an earlier epoch. The replica may have learned of a
+    /// new epoch from the log before the rest of the node has.
     fn is_outdated(&self, read: &Read, cx: &Context) -> bool {
         read.epoch < self.epoch.max(cx.membership.epoch)
     }
 
-    /// How long the lanes are keeping work waiting.
+    /// How long work is waiting for the lanes. It leaves out reads that still wait for their
+    /// watermark.
     fn delay(&self, now: Time) -> Duration {
         let reads = self.reads.delay(self.progress.dispatched, now);
         self.progress.delay(now).max(reads.min(self.progress.busy_for(now)))

@@ -9,23 +9,26 @@ use gridlog_protocol::{Slot, Time};
 const MAX_SAMPLES: usize = 1024;
 const SAMPLE_GAP: Duration = Duration::from_millis(2);
 
+/// The pipeline of rounds. `applied` never exceeds `dispatched`, at most `MAX_ROUNDS` rounds are in
+/// flight, and they finish in the order in which they started.
 #[derive(Default)]
 pub(crate) struct Progress {
     /// The last slot handed to the lanes.
     pub dispatched: Slot,
-    /// The last slot that all lanes are done with.
+    /// The last slot that every lane has applied.
     pub applied: Slot,
     rounds: VecDeque<Running>,
-    /// When the lanes were last given a round with none before it.
+    /// When the lanes last went from idle to busy.
     busy_since: Time,
-    /// When some of the slots that are not yet applied were first known to be committed.
+    /// A sample of the committed slots that are not yet applied, each with when it was seen
+    /// committed.
     samples: VecDeque<(Slot, Time)>,
 }
 
 pub(crate) struct Running {
     through: Slot,
     since: Time,
-    /// Since when no earlier round has been unfinished.
+    /// When this became the oldest unfinished round.
     pub first_since: Time,
     pub repeats_votes: bool,
 }
@@ -61,8 +64,8 @@ impl Progress {
         round
     }
 
-    /// Slots chosen beyond a hole do not count. No replica can apply them, so they tell of a
-    /// failover, which clients should wait out, and not of load.
+    /// Samples the committed slot, to measure lag. Slots chosen beyond a hole in the log do not
+    /// count. No replica can apply them, so they indicate a failover and not overload.
     pub fn observe(&mut self, committed: Slot, now: Time) {
         let new = |&(slot, at): &(Slot, Time)| committed > slot && now.since(at) >= SAMPLE_GAP;
         if committed > self.applied && self.samples.back().is_none_or(new) {
@@ -79,12 +82,13 @@ impl Progress {
         self.rounds.front().map_or(Duration::ZERO, |round| now.since(round.since))
     }
 
-    /// Nothing can have waited for the lanes longer than this.
+    /// How long the lanes have been continuously busy, which bounds how long anything has waited
+    /// for them.
     pub fn busy_for(&self, now: Time) -> Duration {
         if self.is_idle() { Duration::ZERO } else { now.since(self.busy_since) }
     }
 
-    /// How long it has been since everything known to be committed was applied.
+    /// How long the oldest unapplied slot has been known to be committed.
     pub fn lag(&self, now: Time) -> Duration {
         self.samples.front().map_or(Duration::ZERO, |&(_, at)| now.since(at))
     }

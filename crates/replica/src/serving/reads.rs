@@ -12,9 +12,10 @@ use gridlog_protocol::{Context, Epoch, NodeId, Note, Principal, Slot, Time, code
 
 /// The waiting reads may take this fraction of the replica's buffer limit.
 const QUEUES_PER_BUFFER: usize = 2;
-/// What a waiting batch takes beyond its queries.
+/// The memory that a waiting batch takes in addition to its queries.
 const OVERHEAD_BYTES: usize = 128;
 
+/// A batch of queries from one batcher, which may be answered once `watermark` has been applied.
 pub(crate) struct Read {
     pub batcher: NodeId,
     pub epoch: Epoch,
@@ -23,9 +24,10 @@ pub(crate) struct Read {
     pub arrived: Time,
 }
 
+/// The bounded queue of waiting reads. `bytes` is always the total size of `waiting`.
 #[derive(Default)]
 pub(crate) struct Reads {
-    /// By watermark, then by arrival.
+    /// Ordered by watermark, and then by arrival.
     waiting: BTreeMap<(Slot, u64), Read>,
     arrivals: u64,
     bytes: usize,
@@ -75,7 +77,7 @@ impl Reads {
         Some(read)
     }
 
-    /// How long the next read in line has been here, if only the lanes keep it waiting.
+    /// How long the first read has waited, or zero if its watermark has not been dispatched yet.
     pub fn delay(&self, dispatched: Slot, now: Time) -> Duration {
         let ready = self.waiting.values().next().filter(|read| read.watermark <= dispatched);
         ready.map_or(Duration::ZERO, |read| now.since(read.arrived))
@@ -99,7 +101,8 @@ impl Read {
         OVERHEAD_BYTES + self.queries.len()
     }
 
-    /// Acceptors of a past epoch may go on giving old watermarks, so the batcher must ask again.
+    /// Returns the read to its batcher for a new watermark. One from the acceptors of a past epoch
+    /// may miss writes that were chosen in a later epoch.
     pub fn send_back(self, cx: &mut Context) {
         cx.send(self.batcher, Message::Batcher(ToBatcher::Returned { queries: self.queries }));
     }

@@ -1,4 +1,7 @@
-//! Comparing digests with the other replicas of the shard.
+//! Detects divergence by comparing state hashes with the other replicas of the shard.
+//!
+//! All replicas hash their state at the same slots and exchange their recent hashes. A replica
+//! stops answering if a peer disagrees with it, unless a majority of the shard agrees with it.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -14,10 +17,12 @@ pub(crate) enum Verdict {
     Sound,
     /// A peer differs at this slot, and no majority has said which of the two is right.
     Disputed(Slot, NodeId),
-    /// A majority differs at this slot. Nothing but a restart lifts this.
+    /// A majority agrees on another hash at this slot. Only a restart clears this verdict.
     Outvoted(Slot),
 }
 
+/// The recent hashes of this replica and its peers. `own` is in slot order, with at most `KEPT`
+/// entries.
 #[derive(Default)]
 pub(crate) struct StateHashes {
     pub own: VecDeque<StateHash>,
@@ -32,7 +37,7 @@ impl StateHashes {
     }
 
     pub fn on_own(&mut self, state_hash: StateHash, shard: ShardId, cx: &mut Context) {
-        // A reload may take the replica back over slots that it has marked before.
+        // After a reload, the replica may apply slots again that it has already hashed.
         self.own.retain(|old| old.slot < state_hash.slot);
         if self.own.len() == KEPT {
             self.own.pop_front();
@@ -66,7 +71,8 @@ impl StateHashes {
         if !cx.every(&mut self.next_send, cx.settings.patience * 10) {
             return;
         }
-        // One that is known to be wrong withdraws its marks, so that they silence nobody else.
+        // A replica that is known to be wrong withdraws its hashes, so that they stop no other
+        // replica.
         let outvoted = matches!(self.verdict, Verdict::Outvoted(_));
         let state_hashes: Vec<StateHash> = self.own.iter().copied().filter(|_| !outvoted).collect();
         for peer in crate::role::peers(shard, cx) {

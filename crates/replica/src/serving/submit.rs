@@ -1,5 +1,5 @@
 //! Sends the records that a replica itself puts in the log: its votes on cross-partition
-//! transactions ("halves"), and reports of its memory. Either may be logged late, or twice.
+//! transactions, and reports of its memory. Either may be logged late, or twice.
 
 use gridlog_execution::budget::MAX_ROUNDS;
 use gridlog_protocol::memory::MemoryReport;
@@ -9,35 +9,38 @@ use gridlog_protocol::{Context, NodeId, Note, Role, Time, codec};
 
 #[derive(Default)]
 pub(crate) struct Submitter {
-    /// Where fresh halves go: to the proxy of the last repeat, or past it if its link has failed.
+    /// The proxy for new votes: the one that took the last repeat, or the next if its link failed.
     fresh: Turn,
-    /// Whatever is sent until it is logged takes the proxies in a turn of its own, which nothing
-    /// else moves. So it comes to every one of them, whichever are dead.
+    /// The proxy for repeated votes. Repeats and reports each have a cursor that nothing else
+    /// advances, so that their retries visit every proxy, whichever ones are dead.
     repeats: Turn,
     reports: Turn,
-    /// Some halves may not have come back through the log.
+    /// Some votes may not have appeared in the log yet.
     votes_pending: bool,
-    /// How many more rounds that repeat halves may have begun before the latest were added.
+    /// How many more repeats must find no votes before `votes_pending` can be cleared. Rounds that
+    /// were in flight during a load or an import may not have seen the new partitions.
     stale_repeats: usize,
     next_repeat: Time,
 }
 
-/// A place in the ring of proxies. Replicas start from different ones.
+/// A round-robin cursor over the proxies. It is offset by the node's ID, to spread the load.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Turn(usize);
 
 impl Submitter {
-    /// A restored partition may be waiting for a half that was never sent.
+    /// Schedules a repeat, since a loaded or imported partition may wait for a vote that was never
+    /// sent.
     pub fn on_loaded(&mut self) {
         (self.votes_pending, self.stale_repeats) = (true, MAX_ROUNDS);
     }
 
-    /// Whether the next round should give all unconfirmed halves again.
+    /// Whether the next round should output all unconfirmed votes again.
     pub fn should_repeat(&mut self, cx: &mut Context) -> bool {
         self.votes_pending && cx.every(&mut self.next_repeat, cx.patience())
     }
 
-    /// Takes the halves of one round, which are all that are unconfirmed if it `repeated` them.
+    /// Handles the votes of one round, and submits them if `send` is set. If `repeated` is set,
+    /// they are all the votes that are still unconfirmed.
     pub fn on_votes(&mut self, votes: Vec<Batch>, repeated: bool, send: bool, cx: &mut Context) {
         if votes.is_empty() {
             self.votes_pending &= !repeated || self.stale_repeats > 0;

@@ -16,7 +16,7 @@ use gridlog_protocol::wire::message::Message;
 use gridlog_protocol::wire::receipt::{Channel, Receipt};
 use gridlog_protocol::{Context, NodeId, Note, Time};
 
-/// A tenant that is alone gets the configured window once for each of this much in the replica's
+/// A tenant that is alone gets one configured window for each this many bytes of the replica's
 /// buffer limit. By default that makes its window an eighth of the limit.
 const BUFFER_BYTES_PER_WINDOW: u64 = 4 << 20;
 /// A receipt is asked for this many times a window.
@@ -31,12 +31,13 @@ pub(crate) struct Windows {
     all: BTreeMap<Channel, Window>,
     /// When each channel that is or has lately been congested was last seen to be full.
     last_full: BTreeMap<Channel, Time>,
-    /// A receipt has come for one of those since the lanes were last told of them.
+    /// A receipt has arrived for a channel in `last_full` since the lanes were last told of
+    /// congestion.
     has_cleared: bool,
     next_sweep: Time,
 }
 
-/// Counts of bytes. Neither `confirmed` nor `asked` is ever above `sent`.
+/// Cumulative byte counts for one channel. Neither `confirmed` nor `asked` ever exceeds `sent`.
 #[derive(Default)]
 struct Window {
     sent: u64,
@@ -46,9 +47,10 @@ struct Window {
 }
 
 impl Windows {
-    /// Call this after the answers themselves have been sent.
+    /// Charges answers to a channel's window. Call it after sending them, so that a request for a
+    /// receipt follows the answers that it covers.
     pub fn on_sent(&mut self, channel: Channel, bytes: u64, is_contended: bool, cx: &mut Context) {
-        // Clients name their own unbatchers, and answers to an unknown node take no link.
+        // Clients name their own unbatchers, and answers to an unknown node use no link.
         if !cx.membership.nodes.contains_key(&channel.unbatcher) {
             return;
         }
@@ -76,7 +78,7 @@ impl Windows {
         self.has_cleared
     }
 
-    /// What the lanes should know for their next round.
+    /// The channels that are full or were recently full, for the budget of the next round.
     pub fn take_congestion(
         &mut self,
         is_contended: bool,
