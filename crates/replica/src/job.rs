@@ -1,4 +1,5 @@
-//! What the replica role asks of whatever holds its state and its disk, and what it hears back.
+//! The interface between the replica role and its executor, which holds the state and the disk. The
+//! role assigns [`Job`]s, and the executor reports [`Event`]s.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,31 +15,34 @@ use gridlog_protocol::{Epoch, LogId, NodeId, Slot, Ticket};
 
 use crate::migration::{PendingImports, Report, Task};
 
-/// Rounds are done in order, and so are the jobs that change the disk: `Load`, the wipes, `Plan`
-/// and `Store`. The role sends none of those while a round is unfinished.
+/// Work that the role gives to its executor.
+///
+/// Rounds run in order. So do the jobs that change the disk: `Load`, the two wipes, `Plan` and
+/// `Store`. The role never assigns one of those while a round is unfinished.
 #[derive(Clone, Debug)]
 pub enum Job {
-    /// Forget the state in memory and read the disk. Ends in `Loaded` or `Damaged`.
+    /// Discards the state in memory and loads it from the disk. Reports `Loaded` or `Damaged`.
     Load,
-    /// Ends in `Ran`.
+    /// Runs a round on every lane. Reports `Ran`.
     Run(Arc<Round>),
-    /// Empty the disk.
+    /// Deletes the checkpoint and the journal.
     Wipe,
-    /// The same, but for the journal, which may reach further than a peer's checkpoint.
+    /// Deletes the checkpoint but keeps the journal, which may reach further than a peer's
+    /// checkpoint.
     WipeSnapshots,
-    /// Stop checkpointing until the next load, and prepare to take these files from a peer. Ends
-    /// in `Planned`.
+    /// Begins a state transfer: stops checkpointing until the next load, and works out which of a
+    /// peer's files are needed. Reports `Planned`.
     Plan {
         attempt: Ticket,
         files: Vec<FileInfo>,
         placed_at: Slot,
     },
-    /// The next bytes of the planned files. Ends in `Stored`.
+    /// Writes the next bytes of the planned files. Reports `Stored`.
     Store {
         attempt: Ticket,
         bytes: Bytes,
     },
-    /// Ends in `Answered`.
+    /// Answers a catch-up or backup question from the disk. Reports `Answered`.
     Answer {
         to: NodeId,
         ticket: Ticket,
@@ -48,26 +52,28 @@ pub enum Job {
     Migration(Task),
 }
 
-/// What the disk should keep as it is, if it has the room, because a peer is reading it.
+/// The files that must stay readable, disk space permitting, because a peer is copying them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Hold {
     Nothing,
-    /// Compaction goes on, so that a slow peer cannot lengthen this replica's own restart.
+    /// Keep the journal. Checkpoints continue, so that a slow peer cannot lengthen this replica's
+    /// own restart.
     Journal,
-    /// The images too, so compaction waits.
+    /// Keep the snapshots too, which postpones checkpoints that are not urgent.
     Everything,
 }
 
-/// Slots to apply, and then reads to answer.
+/// The unit of work for the lanes: consecutive slots to apply, and then reads to answer.
 #[derive(Clone, Debug, Default)]
 pub struct Round {
     pub slots: Vec<(Slot, Value)>,
-    /// Each with its watermark, which this round or an earlier one reaches.
+    /// Batches of reads, each with its watermark. This round or an earlier one applies that slot.
     pub reads: Vec<(Slot, Bytes)>,
-    /// Also give again every half that has not yet come back through the log.
+    /// Whether to output again every transaction vote that has not yet appeared in the log.
     pub repeat_votes: bool,
     pub budget: Budget,
-    /// The lanes have deferred reads to go on with, so the round is more work than its size says.
+    /// The lanes have reads deferred from earlier rounds, so this one is more work than its size
+    /// suggests.
     pub has_deferred_reads: bool,
 }
 
@@ -78,12 +84,13 @@ impl Round {
     }
 }
 
+/// What an executor reports to the role.
 #[derive(Clone, Debug)]
 pub enum Event {
     Loaded(Loaded),
     /// The disk cannot be loaded, for the reason given.
     Damaged(String),
-    /// Some replies of an unfinished round, which its `Ran` will not repeat.
+    /// Replies sent ahead of an unfinished round's `Ran`, which will not include them again.
     Replied(Vec<(NodeId, Replies)>),
     Ran(Outcome),
     Saved(Saved),
@@ -104,28 +111,30 @@ pub enum Event {
     Migration(Report),
 }
 
+/// The position of a replica that has just loaded its checkpoint and replayed its journal.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Loaded {
-    /// Applied, and durable.
+    /// The last slot that was applied. It is also durable.
     pub slot: Slot,
     pub epoch: Epoch,
-    /// The log that the state comes from, unless no slot has been applied.
+    /// The log that the state comes from, or `None` if no slot has been applied.
     pub log: Option<LogId>,
-    /// Some partitions are already as of this slot. Until the rest get there, the state is not
-    /// that of any one slot, and may be neither read nor compared.
+    /// The slot of the newest snapshot that was loaded. Until it has been applied, some partitions
+    /// are ahead of others, so the state must not be read and its hash must not be compared.
     pub whole_at: Slot,
     /// See [`Saved::manifest_slot`].
     pub manifest_slot: Slot,
     pub pending_imports: PendingImports,
 }
 
-/// What came of a round, over all lanes.
+/// The result of a round, from one lane or merged over all lanes.
 #[derive(Clone, Debug, Default)]
 pub struct Outcome {
     pub replies: Vec<(NodeId, Replies)>,
     /// Batches of [`Broadcast::TransactionVote`](gridlog_protocol::wire::value::Broadcast::TransactionVote) records.
     pub votes: Vec<Batch>,
-    /// Of the lines of held commands that moved, the most log time between first and last.
+    /// Among the lock queues that advanced, the longest log time between a queue's first and last
+    /// commands.
     pub longest_lock_queue: Duration,
     pub state_hashes: Vec<StateHash>,
     /// The state is measured only in some rounds.
@@ -134,23 +143,25 @@ pub struct Outcome {
     pub charges: Charges,
 }
 
-/// How the checkpoint stands.
+/// How much of the replica's state is safe on its disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Saved {
-    /// A restart would get this far from the disk alone.
+    /// The last slot that a restart would recover from this disk alone.
     pub durable: Slot,
-    /// The slot of the last compaction, which saved all that the shard then held or followed.
+    /// The slot of the last complete checkpoint, which covers every partition that the shard held
+    /// or was importing at that slot.
     pub manifest_slot: Slot,
-    /// The disk was too slow or too full to take some applied slots. `durable` stays put until a
-    /// compaction covers them.
+    /// The journal has a gap, because the disk was too slow or too full to take some applied slots.
+    /// `durable` cannot advance until a checkpoint covers the gap.
     pub lapsed: bool,
-    /// How many compactions have finished since the process started.
+    /// How many checkpoints have finished since the process started.
     pub checkpoints: u64,
 }
 
+/// Why bytes of a state transfer could not be stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Unstored {
     DiskFull,
-    /// A file did not match its hash.
+    /// A file did not match its hash, or the attempt is no longer the current one.
     Spoiled,
 }

@@ -9,7 +9,7 @@
 //! the state and the disk, does the role's [`Job`]s, and reports [`Event`]s. Each feature has one
 //! module, which has both what the role decides and what the executor does for it:
 //!
-//! - `serving`: gives slots and reads to the lanes in rounds, and sends what comes of them.
+//! - `serving`: gives slots and reads to the lanes in rounds, and sends out the results.
 //! - `lanes`: runs a round on each [`Lane`](gridlog_execution::Lane), and balances them.
 //! - `checkpoint`: the journal, the snapshots, and loading them.
 //! - `catch_up`: log catch-up and state transfer between the replicas of a shard.

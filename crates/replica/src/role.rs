@@ -1,7 +1,8 @@
-//! The replica: applies slots in order, answers reads, and keeps a checkpoint.
+//! The replica role, which applies slots in order, answers reads and keeps a checkpoint.
 //!
-//! This role decides what is applied and answered, and when. The state and the disk belong to its
-//! driver, which does the [`Job`]s and reports [`Event`]s.
+//! The role decides what is applied and answered, and when. The state and the disk belong to an
+//! executor, which does the [`Job`]s and reports [`Event`]s. This file holds the role's fields and
+//! dispatches its inputs to the feature modules.
 
 use std::collections::VecDeque;
 
@@ -33,6 +34,10 @@ pub type Host = gridlog_protocol::Host<Replica>;
 
 pub(crate) type JobContext<'a> = gridlog_protocol::ReplicaContext<'a, Job>;
 
+/// One replica of one shard.
+///
+/// Slots reach the lanes in order and without gaps, whether they come from the learner or from a
+/// peer's journal. A read reaches them only after the slot of its watermark has.
 pub struct Replica {
     pub(crate) shard: ShardId,
     pub(crate) state: State,
@@ -40,7 +45,7 @@ pub struct Replica {
     pub(crate) learner: Learner,
     /// Slots from a peer's journal. They come before any that `learner` delivers.
     pub(crate) from_peer: VecDeque<(Slot, Value)>,
-    /// As of the last slot delivered or recited.
+    /// The epoch after the last slot that was taken from the learner or from a peer's journal.
     pub(crate) epoch: Epoch,
     pub(crate) progress: Progress,
     /// See [`Loaded::whole_at`].
@@ -62,23 +67,24 @@ pub struct Replica {
     pub(crate) catch_up: Option<CatchUp>,
     pub(crate) sources_tried: usize,
     pub(crate) next_catch_up: Time,
-    /// When a peer may next be asked for slots that the acceptors still have.
+    /// The earliest time to ask a peer for slots that the acceptors could also supply.
     pub(crate) next_shortcut: Time,
     pub(crate) next_reminder: Time,
     pub(crate) next_report: Time,
     pub(crate) next_sweep: Time,
 }
 
-/// How the state in memory stands to the disk.
+/// Whether the state in memory corresponds to the files on disk.
 pub(crate) enum State {
-    /// `source` is the peer that the checkpoint was just copied from.
+    /// A load is running. `source` is set if the checkpoint was just copied from that peer.
     Loading {
         source: Option<NodeId>,
     },
     Loaded,
-    /// The disk cannot be loaded. It is kept as it is until there is a way to replace it.
+    /// The disk cannot be loaded. It is left untouched until the log or a peer can replace it.
     Damaged(String),
-    /// A peer's files have begun to replace this replica's own, so it must load before it goes on.
+    /// A state transfer has begun to replace the files on disk. The replica must load them before
+    /// it applies another slot.
     Overtaken,
 }
 
@@ -124,7 +130,8 @@ impl ReplicaRole for Replica {
 
     fn on_message(&mut self, from: NodeId, message: ToReplica, cx: &mut JobContext) {
         let is_peer = cx.membership.nodes.get(&from).is_some_and(|n| n.shard == Some(self.shard));
-        // A borrower gives up its own files, and they may hold the only copy of what this one lacks.
+        // A peer may overwrite its own files with ours, and those may be the only copy of slots
+        // that we lack. So only a replica that has caught up may act as a source.
         let may_be_source = is_peer && self.is_sound() && self.has_caught_up();
         match message {
             ToReplica::Chosen { .. } | ToReplica::Committed { .. } if self.is_loading() => {}
@@ -222,7 +229,7 @@ impl ReplicaRole for Replica {
 
     fn poll(&mut self, cx: &mut JobContext) {
         if self.log.is_mismatch() {
-            // These would stop the replicas of the other log, by disputing their state.
+            // Sending these hashes would make the replicas of the other log stop as diverged.
             self.state_hashes.own.clear();
             self.catch_up = None;
         } else {
@@ -274,7 +281,7 @@ impl ReplicaRole for Replica {
 }
 
 impl Replica {
-    /// Whether its state may be shown to anybody.
+    /// Whether the state is loaded and not known to be wrong. Only then may it be read.
     pub(crate) fn is_sound(&self) -> bool {
         matches!(self.state, State::Loaded) && self.is_trusted()
     }
@@ -289,7 +296,7 @@ impl Replica {
         self.state_hashes.is_sound() && !self.log.is_mismatch()
     }
 
-    /// Does all that may change the state or the disk.
+    /// Advances everything that can change the state or the disk: rounds, catch-up and imports.
     fn follow_log(&mut self, cx: &mut JobContext) {
         match self.state {
             State::Loading { source: Some(source) } => self.keep_source(source, cx),
@@ -313,7 +320,7 @@ impl Replica {
         }
     }
 
-    /// What keeps a sound replica from serving.
+    /// Explains to an operator why the replica is not up to date, or returns `None` if it is.
     fn hindrance(&self, cx: &Context) -> Option<String> {
         let applied = self.progress.applied;
         Some(match (&self.state, &self.catch_up) {
@@ -337,15 +344,18 @@ impl Replica {
         })
     }
 
-    /// The log must not be trimmed on the strength of a checkpoint that may be wrong, or that
-    /// lacks partitions which have been moved here. The journal alone cannot bring those back.
+    /// The slot that is reported to the leader as durable, which lets it trim the log.
+    ///
+    /// A state that may be wrong counts for nothing. After a migration to this shard, only the last
+    /// checkpoint counts until a new one includes the imported partitions, because replaying the
+    /// journal cannot recreate them.
     fn durable(&self) -> Slot {
         match self.is_trusted() {
             false => Slot::default(),
             true if self.saved.manifest_slot < self.pending_imports.began => {
                 self.saved.durable.min(self.saved.manifest_slot)
             }
-            // Until a round is reported, nobody knows whether a move began in it.
+            // A round that has not been reported yet may contain the start of a migration.
             true => self.saved.durable.min(self.progress.applied),
         }
     }
@@ -391,7 +401,7 @@ impl Replica {
     }
 
     fn on_saved(&mut self, saved: Saved, cx: &mut Context) {
-        // In any other state it is news of a checkpoint that is being replaced.
+        // In any other state, the report describes a checkpoint that is being replaced.
         if matches!(self.state, State::Loaded) {
             if saved.lapsed && !self.saved.lapsed {
                 tracing::warn!("the disk is too slow or too full to journal every slot");

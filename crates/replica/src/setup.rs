@@ -1,4 +1,4 @@
-//! What an executor needs to know.
+//! The configuration of an executor.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,15 +17,16 @@ pub struct Setup {
     pub tuning: Tuning,
 }
 
-/// Sizes and rates. Any are safe, and they may differ between replicas.
+/// Sizes and rates. They affect performance but not safety, and may differ between replicas.
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
-    /// However slow it would be to replay, a journal smaller than this starts no compaction.
+    /// A journal smaller than this never triggers a checkpoint merely for being slow to replay.
     pub journal_floor_bytes: u64,
     pub segment_bytes: u64,
-    /// How much may wait for a slow disk before slots are left out of the journal.
+    /// How many bytes of slots may wait for a slow disk before further slots are left out of the
+    /// journal.
     pub backlog_bytes: usize,
-    /// The journal leaves this much of the disk free, and room for the largest file besides.
+    /// The journal leaves this much of the disk free, plus room to rewrite the largest file.
     pub reserve_bytes: u64,
     /// A partition that takes this much memory gets a file of its own.
     pub large_partition_bytes: u64,
@@ -35,13 +36,14 @@ pub struct Tuning {
     pub load_threads: usize,
     /// How much of a file is sent to a peer at a time.
     pub chunk_bytes: u32,
-    /// Partitions are sent to another shard in parcels of about this much memory, or one at a time.
+    /// The target size of a migration chunk, in memory. A chunk has at least one partition.
     pub migration_chunk_bytes: u64,
-    /// How much of the log all the lanes together keep for partitions that have yet to arrive.
+    /// How much of the log the lanes may buffer, in total, for partitions that are being imported.
     pub pending_backlog_bytes: usize,
-    /// How fast a compaction writes, unless the journal grows fast or the disk is filling up.
+    /// How fast a checkpoint writes, unless the journal is growing fast or the disk is filling up.
     pub checkpoint_bytes_per_second: u64,
-    /// How much memory the state may take. A compaction hurries if its copies could pass that.
+    /// How much memory the state may take. A checkpoint writes at full speed if copy-on-write could
+    /// exceed it.
     pub state_limit_bytes: u64,
     /// Measures the process, so that copies made during a checkpoint can be bounded.
     pub resident_bytes: fn() -> u64,
@@ -51,7 +53,8 @@ pub struct Tuning {
     pub feed_page_cost: Cost,
     /// How much memory answers and waiting reads may take.
     pub reads: ReadLimits,
-    /// How long one lane's replies wait for the other lanes', with which they could share packets.
+    /// How long a lane's replies wait for those of the other lanes, so that they can share
+    /// messages.
     pub reply_wait: Duration,
 }
 
@@ -80,7 +83,7 @@ impl Default for Tuning {
 }
 
 impl Tuning {
-    /// So small that a few hundred commands reach every path.
+    /// Limits for tests, so small that a few hundred commands exercise every code path.
     pub fn tiny() -> Tuning {
         Tuning {
             journal_floor_bytes: 2048,

@@ -1,9 +1,10 @@
-//! Evens out the work of the lanes. A few partitions make most of it, so hashing alone does not.
+//! Load balancing between lanes. A few partitions cause most of the work, so assigning them by hash
+//! is not enough.
 
 use gridlog_protocol::PartitionId;
 
-/// Lanes that differ by less than one part in this many of the busier's work are left alone, so
-/// that chance does not keep partitions moving from cache to cache.
+/// Lanes whose work differs by less than this fraction of the busier one's are left alone, so that
+/// noise does not keep moving partitions between processor caches.
 const TOLERANCE: u64 = 10;
 const MOST_MOVES: usize = 256;
 
@@ -14,9 +15,9 @@ pub(crate) struct Move {
     pub to: usize,
 }
 
-/// Takes the work of each partition of each lane. Again and again, the idlest lane takes from the
-/// busiest the partition that brings the two closest. One that outweighs a fair share thus ends up
-/// with a lane to itself.
+/// Plans moves from the recent work of each partition in each lane. It greedily moves, from the
+/// busiest lane to the idlest, the partition that best evens out the two. A partition with more
+/// than a fair share of the work therefore ends up with a lane to itself.
 pub(crate) fn plan(mut lanes: Vec<Vec<(PartitionId, u64)>>) -> Vec<Move> {
     let mut totals: Vec<u64> = lanes.iter().map(|lane| lane.iter().map(|it| it.1).sum()).collect();
     let next = || {

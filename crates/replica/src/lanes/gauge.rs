@@ -1,6 +1,7 @@
-//! When a lane's size is measured. That visits every partition, so it is not done every round.
+//! Decides when a lane measures its memory. Measuring visits every partition, so it is not done in
+//! every round.
 //!
-//! It depends only on the log, so all of a replica's lanes measure in the same rounds.
+//! The decision depends only on the slots of each round, so all lanes measure in the same rounds.
 
 use gridlog_protocol::Slot;
 use gridlog_protocol::wire::value::Value;

@@ -1,4 +1,4 @@
-//! How the lanes' parts of a round add up.
+//! Merges the lanes' outcomes of a round into one.
 
 use std::collections::BTreeMap;
 
@@ -13,7 +13,8 @@ use crate::job::Outcome;
 /// another message does.
 const MESSAGE_BYTES: usize = 4 << 10;
 
-/// Adds up the parts of all lanes, so that the messages of a round do not grow with their number.
+/// Combines one outcome from each lane. Small replies to the same unbatcher are joined, so that
+/// more lanes do not mean more messages.
 pub(crate) fn merge(parts: Vec<Outcome>) -> Outcome {
     let lanes = parts.len();
     let mut whole = Outcome::default();
@@ -36,7 +37,8 @@ pub(crate) fn merge(parts: Vec<Outcome>) -> Outcome {
     assert!([0, lanes].contains(&measurements.len()), "all lanes measure in the same rounds");
     whole.measurement = measurements.into_iter().reduce(add_measurements);
     state_hashes.sort_by_key(|state_hash| state_hash.slot);
-    // A lane that holds an image from the future takes no marks.
+    // A lane takes no hash while one of its snapshots is ahead of the slot being applied. A hash is
+    // usable only if every lane contributed to it.
     let complete =
         state_hashes.chunk_by(|a, b| a.slot == b.slot).filter(|parts| parts.len() == lanes);
     let sum = |parts: &[StateHash]| parts.iter().fold(0, |sum, part| part.state.wrapping_add(sum));

@@ -1,4 +1,10 @@
-//! A replica's lanes, and the locks by which threads take turns at them.
+//! A replica's lanes, and the locks through which threads share them.
+//!
+//! A lane executes the commands and reads of some of the shard's partitions. Every lane is given
+//! every round and picks out its own records, so lanes run in parallel. [`Lanes::run`] does one
+//! lane's part of a round, and [`merge`](mod@merge) combines the parts. [`shared_reads`] lets lanes
+//! that finish early help with the reads of another, [`balance`] moves partitions from busy lanes
+//! to idle ones, and [`gauge`] decides in which rounds memory is measured.
 
 mod balance;
 mod gauge;
@@ -24,15 +30,17 @@ use crate::sync::{
     Barrier, MappedRwLockWriteGuard, Mutex, RwLock, RwLockUpgradableReadGuard, RwLockWriteGuard,
 };
 
-/// Each lane is locked by its own thread for a round at a time, and by a compaction for as long as
-/// it takes to clone one partition. The locks are fair, so a busy lane cannot starve that.
-/// Only lanes that help with another's reads lock for reading.
+/// All the lanes of a replica. Each partition belongs to exactly one lane at a time.
+///
+/// A lane is locked by its own thread for a round at a time, and by a checkpoint for as long as it
+/// takes to clone one partition. The locks are fair, so a busy lane cannot starve a checkpoint.
+/// Read locks are used only to share a lane's reads with helpers.
 pub(crate) struct Lanes<S> {
     setup: Setup,
     backlogs: MemoryBudget,
     cells: Vec<RwLock<Cell<S>>>,
-    /// The lanes of the partitions that have been handed over. Locked before any cell, by whoever
-    /// needs them to stay put.
+    /// The current lane of each partition that balancing has moved. Holding this lock keeps
+    /// partitions from moving. It must be taken before any lane's lock.
     moved: Mutex<BTreeMap<PartitionId, usize>>,
 }
 
@@ -44,9 +52,9 @@ struct Cell<S> {
     gauge: Gauge,
 }
 
-/// What a compaction starts from.
+/// The view of the lanes from which a checkpoint is planned.
 pub(crate) struct Survey {
-    /// Every lane has come at least this far.
+    /// The global state of the slowest lane. Every lane has applied at least its slot.
     pub global: GlobalState,
     pub all: Vec<PartitionId>,
     pub changed: Vec<PartitionId>,
@@ -66,7 +74,7 @@ impl<S: StateMachine> Lanes<S> {
         self.cells.len()
     }
 
-    /// Hold no other lane's lock meanwhile.
+    /// Locks one lane. The caller must not hold another lane's lock.
     pub fn lock(&self, index: usize) -> MappedRwLockWriteGuard<'_, Lane<S>> {
         RwLockWriteGuard::map(self.cells[index].write(), |cell| &mut cell.lane)
     }
@@ -89,13 +97,13 @@ impl<S: StateMachine> Lanes<S> {
         }
     }
 
-    /// Empty lanes for the same replica, as many as a load should use.
+    /// Creates empty lanes for the same replica, one for each thread that a load should use.
     pub fn for_loading(&self) -> Self {
         let lanes = self.count().max(self.setup.tuning.load_threads);
         Lanes::new(&Setup { lanes, ..self.setup.clone() })
     }
 
-    /// Takes over all that other lanes have loaded and replayed.
+    /// Replaces the state with that of `loaded`, which may have a different number of lanes.
     pub fn inherit(&self, loaded: Self) {
         self.reset(&loaded.global());
         for mut from in loaded.cells.into_iter().map(RwLock::into_inner) {
@@ -103,7 +111,8 @@ impl<S: StateMachine> Lanes<S> {
         }
     }
 
-    /// How much of the commands run since the last call would fall to the busiest thread of a load.
+    /// Estimates how many bytes of the commands run since the last call the busiest thread of a
+    /// load would replay. One partition's commands cannot be split between threads.
     pub fn take_replay_bytes(&self) -> u64 {
         let (mut total, mut most) = (0, 0);
         for index in 0..self.count() {
@@ -118,7 +127,7 @@ impl<S: StateMachine> Lanes<S> {
         self.lock_for(snapshot.partition()).install(snapshot);
     }
 
-    /// Moves partitions from busy lanes to idle ones. All must be between the same two rounds.
+    /// Moves partitions from busy lanes to idle ones. All lanes must have applied the same slots.
     pub fn balance(&self) {
         let mut moved = self.moved.lock();
         let work = self.cells.iter().map(|cell| cell.write().lane.take_work());
@@ -130,7 +139,8 @@ impl<S: StateMachine> Lanes<S> {
         }
     }
 
-    /// Every lane's thread calls this between the same two slots.
+    /// Waits for all lanes, and balances them. Every lane's thread must call it after the same
+    /// slot.
     pub fn meet_to_balance(&self, meeting: &Barrier) {
         if meeting.wait().is_leader() {
             self.balance();
@@ -138,7 +148,7 @@ impl<S: StateMachine> Lanes<S> {
         meeting.wait();
     }
 
-    /// Returns the lane's part of the state hashes that fell due in those slots.
+    /// Replays slots on one lane, and returns its part of the state hashes that were due in them.
     pub fn replay(&self, index: usize, slots: &[(Slot, Value)]) -> Vec<StateHash> {
         let mut output = Output::default();
         self.lock(index).replay(slots, &mut output);
@@ -197,7 +207,9 @@ impl<S: StateMachine> Lanes<S> {
         self.cells[0].write().lane.global().clone()
     }
 
-    /// `None` while partitions have yet to arrive: a base must have all that its placement says.
+    /// Lists the partitions, and those that changed after `since`. Returns `None` while imports are
+    /// pending or lanes disagree on the placement, because a checkpoint must contain every
+    /// partition that its placement gives to the shard.
     pub fn survey(&self, since: Slot) -> Option<Survey> {
         let _staying_put = self.moved.lock();
         let mut survey =
@@ -236,7 +248,8 @@ impl<S: StateMachine> Cell<S> {
     }
 }
 
-/// The lock is never given up, so the lane holds still until every read has been answered.
+/// Answers `reads` together with helpers. The lock is downgraded but never released, so the lane
+/// cannot change until every read has been answered.
 fn share<'a, S: StateMachine>(
     mut cell: RwLockWriteGuard<'a, Cell<S>>,
     reads: Arc<SharedReads>,

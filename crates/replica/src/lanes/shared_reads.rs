@@ -1,7 +1,8 @@
-//! Lets lanes that are done with a round answer the reads of one that is not.
+//! Work stealing for reads: lanes that have finished a round answer the reads of one that has not.
 //!
-//! One partition's commands run on one thread, but between them its state holds still, and any
-//! number can read it. A helper that comes late finds nothing left, and nobody has waited for it.
+//! A partition's commands run on one thread, but between commands its state is fixed and any number
+//! of threads can read it. The owner never waits for a helper to start. One that starts late finds
+//! no work left.
 
 use std::sync::Arc;
 use std::vec;
@@ -36,10 +37,10 @@ impl Helpers for Nobody {
     fn call(&self, _: &Arc<SharedReads>) {}
 }
 
-/// The reads that one lane has left of a round.
+/// The reads of a round that one lane has not answered yet, divided into pieces.
 pub(crate) struct SharedReads {
     pub lane: usize,
-    /// Each thread that helps gets this afresh.
+    /// The round's budget. Each helper gets a full copy.
     budget: Budget,
     waiting: Mutex<vec::IntoIter<Vec<(Slot, Bytes)>>>,
     done: Mutex<Done>,
@@ -49,7 +50,7 @@ pub(crate) struct SharedReads {
 pub(crate) struct Done {
     pub replies: Vec<(NodeId, Replies)>,
     pub leftovers: Vec<Leftovers>,
-    /// That of the helpers only.
+    /// The helpers' charges. The owning lane keeps its own.
     pub charges: Charges,
 }
 
@@ -77,8 +78,8 @@ impl SharedReads {
         self.waiting.lock().len()
     }
 
-    /// Answers pieces until none is left. The results are in before `lane` is let go, so its
-    /// owner has them all once it can change the lane again.
+    /// Answers pieces until none is left. The results are stored while the caller still holds its
+    /// read lock, so the owner has them all once it regains the write lock.
     pub fn work<S: StateMachine>(&self, lane: &Lane<S>, output: &mut Output) {
         let pieces = std::iter::from_fn(|| self.waiting.lock().next());
         let leftovers: Vec<_> = pieces.map(|piece| lane.read_shared(&piece, output)).collect();
@@ -111,7 +112,8 @@ pub(crate) fn take_piece<'a>(reads: &mut &'a [(Slot, Bytes)]) -> &'a [(Slot, Byt
     piece
 }
 
-/// A record ends where its `bytes` do.
+/// The length of the first piece of `queries`, which ends at a record boundary. It relies on
+/// `bytes` being the last field of a record.
 fn piece_bytes(queries: &[u8]) -> usize {
     let end = |record: Record<'_>| record.bytes.as_ptr_range().end.addr() - queries.as_ptr().addr();
     Record::each(queries).map(end).find(|&end| end >= PIECE_BYTES).unwrap_or(queries.len())

@@ -9,7 +9,8 @@ use crate::Setup;
 use crate::checkpoint::checkpointer::{Checkpointer, Step};
 use crate::job::{Event, Job};
 
-/// After any error the process must stop: drop this, and make another.
+/// An executor that does each job on the calling thread. An error is fatal: drop the executor and
+/// create another, as a restart would.
 pub struct Inline<S, F: Fs> {
     checkpointer: Checkpointer<S, F>,
 }
@@ -30,7 +31,7 @@ impl<S: StateMachine, F: Fs> Inline<S, F> {
         Ok(self.checkpointer.journal_writer.save()?.map(Event::Saved).into_iter().collect())
     }
 
-    /// Writes one file of a compaction, if one is under way or due, and says whether it did.
+    /// Writes one file of a checkpoint, if one is under way or due, and returns whether it did.
     pub fn checkpoint(&mut self) -> io::Result<bool> {
         Ok(self.checkpointer.checkpoint(&mut |_, _| Ok(()))? == Step::Wrote)
     }

@@ -26,14 +26,15 @@ use crate::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use crate::sync::thread::{self, JoinHandle};
 use crate::sync::{Barrier, Instant, Mutex};
 
-/// The journal is saved about whenever this much has been applied, within these intervals. Votes
-/// that share the disk wait behind it, so it goes in small pieces.
+/// The journal is saved after about this many bytes of slots, within the two intervals below. The
+/// writes are kept small because an acceptor on the same disk waits behind them to sync its votes.
 const SAVE_BYTES: f64 = (384 << 10) as f64;
 const SHORTEST_SAVE_INTERVAL: Duration = Duration::from_millis(5);
 const LONGEST_SAVE_INTERVAL: Duration = Duration::from_millis(100);
-/// On a slow disk a save is always due, and a peer must get more than one page for each.
+/// How many of the peers' questions are answered between two saves. On a slow disk a save is always
+/// due, and one page for each save would be too slow for a peer to catch up.
 const ANSWERS_BETWEEN_SAVES: usize = 8;
-/// How often the checkpointer looks whether a compaction is due.
+/// How often the checkpointer checks whether a checkpoint is due.
 const CHECKPOINTER_INTERVAL: Duration = Duration::from_millis(250);
 /// How long to wait before trying a checkpoint again on a disk that was full.
 const FULL_DISK_RETRY: Duration = Duration::from_secs(2);
@@ -42,35 +43,37 @@ const JOBS_BETWEEN_STEPS: usize = 64;
 /// How often a lane that is waiting for a checkpoint looks whether it may go on.
 const MEMORY_POLL: Duration = Duration::from_millis(2);
 const BALANCE_INTERVAL: Duration = Duration::from_millis(500);
-/// Doing a round this small takes less time than waking the lanes for it.
+/// A round this small runs on the calling thread, which is faster than waking the lanes.
 const SMALL_ROUND_BYTES: usize = 2 << 10;
 
-/// The role bounds the jobs that it has outstanding, so the queues here need no bounds of their own.
+/// The executor that a node uses. Its queues are unbounded, because the role bounds the number of
+/// jobs that it has outstanding.
 pub struct Threaded {
-    /// Owns the queues: dropping it ends the threads.
+    /// Sends each job to its thread. It owns the queues, so dropping it ends the threads.
     route: Option<Box<dyn Fn(Job) + Send>>,
     board: Arc<Board>,
     threads: Vec<JoinHandle<()>>,
 }
 
-/// What all the threads see.
+/// State that all the executor's threads share.
 struct Board {
     sink: Box<dyn Fn(io::Result<Event>) + Send + Sync>,
     unfinished_rounds: AtomicUsize,
     busy_nanos: Vec<AtomicU64>,
     journal_bytes_per_second: AtomicU64,
-    /// A move waits for the checkpointer, and the log is not trimmed meanwhile.
+    /// A migration task is waiting for the checkpointer. The log is not trimmed during a migration,
+    /// so the checkpoint stops pacing itself.
     is_move_waiting: AtomicBool,
     stopping: AtomicBool,
 }
 
-/// A round on its way through the lanes. The last to finish reports for all.
+/// A round that the lanes are running. The last lane to finish merges and reports the outcome.
 struct Running {
     round: Arc<Round>,
     queues: Queues,
-    /// Each with the lane that made it.
+    /// The outcomes so far, each with the index of its lane.
     parts: Mutex<Vec<(usize, Outcome)>>,
-    /// Now and then, the lanes meet before a round to even out their work.
+    /// Set if the lanes must wait for each other and be balanced before this round.
     meeting: Option<Barrier>,
 }
 
@@ -79,10 +82,10 @@ enum Task {
     Help(Arc<SharedReads>),
 }
 
-/// One for each lane.
+/// The task queue of each lane.
 type Queues = Arc<[Sender<Task>]>;
 
-/// The rounds that a lane is done with, and since when. Each lasts only until all lanes are.
+/// The rounds that one lane has finished, and when. An entry expires once all lanes have finished.
 type Ahead = VecDeque<(Instant, Weak<Running>)>;
 
 impl Helpers for Running {
@@ -104,8 +107,8 @@ struct Crew<S, F: Fs> {
 }
 
 impl Threaded {
-    /// `sink` is called from any thread, even within [`submit`](Self::submit), and must not block.
-    /// After an error the process must stop.
+    /// Starts the threads. `sink` receives every event. It may be called from any thread, even
+    /// within [`submit`](Self::submit), and must not block. After an error the process must stop.
     pub fn spawn<S: StateMachine, F: Fs>(
         fs: F,
         setup: Setup,
@@ -157,8 +160,8 @@ impl Threaded {
         Ok(Threaded { route: Some(Box::new(route)), board, threads })
     }
 
-    /// Never waits for the disk, or for earlier rounds. With none under way, a small round is done
-    /// on the calling thread.
+    /// Starts a job without waiting for the disk or for earlier rounds. If no round is in flight, a
+    /// small one runs on the calling thread.
     pub fn submit(&self, job: Job) {
         if let Some(route) = &self.route {
             route(job);
@@ -180,7 +183,7 @@ impl Drop for Threaded {
 }
 
 impl<S: StateMachine, F: Fs> Crew<S, F> {
-    /// Starts a thread, and gives its queue.
+    /// Spawns a thread that runs `work`, and returns the sending end of its queue.
     fn hire<T: Send + 'static>(
         self: &Arc<Self>,
         name: String,
@@ -203,7 +206,8 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
         let alone = self.board.unfinished_rounds.fetch_add(1, AcqRel) == 0;
         let has_hidden_work = round.repeat_votes || round.has_deferred_reads;
         let is_small = !has_hidden_work && round.size_bytes() <= SMALL_ROUND_BYTES;
-        // The calling thread must never be the one to wait for a checkpoint.
+        // While the copy guard is armed a round may have to wait, which the calling thread must
+        // not.
         if alone && is_small && !self.journal_writer.copy_guard.is_armed() {
             return self.finish(&round, self.lanes.run_all(&round));
         }
@@ -217,7 +221,8 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
         lanes.iter().for_each(|lane| _ = lane.send(Task::Run(running.clone())));
     }
 
-    /// Rounds get here in order, because whoever finishes one has its part of the next still to do.
+    /// Journals and reports a finished round. Rounds arrive here in order, because the lane that
+    /// finishes one last has not yet run its part of the next.
     fn finish(&self, round: &Round, outcome: Outcome) {
         self.journal_writer.offer(&round.slots, &outcome.state_hashes);
         self.emit(Event::Ran(outcome));
@@ -257,8 +262,8 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
         }
     }
 
-    /// Lanes that finish a round at about the same time share packets. But while this lane waits
-    /// for work or takes it up, it sees to it that no reply waits long for a slower one.
+    /// Waits for a lane's next task. Replies are held so that those of several lanes can share
+    /// messages, but this sends them early if a slower lane delays them by more than `reply_wait`.
     fn next_task(&self, tasks: &Receiver<Task>, ahead: &mut Ahead) -> Option<Task> {
         loop {
             while ahead.pop_front_if(|(_, running)| running.strong_count() == 0).is_some() {}
@@ -273,7 +278,8 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
         }
     }
 
-    /// Under the round's lock, so that the replies come before its report.
+    /// Sends the replies collected so far for the rounds in `ahead`. It holds each round's lock, so
+    /// that they are reported before the round's outcome.
     fn reply_early(&self, ahead: &mut Ahead) {
         for running in ahead.drain(..).filter_map(|(_, running)| running.upgrade()) {
             let mut parts = running.parts.lock();
@@ -321,7 +327,7 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
         }
     }
 
-    /// Takes note of how much was applied in the time `elapsed` since the last save.
+    /// Updates the estimate of the journal's growth rate, and returns the time until the next save.
     fn save_interval(&self, elapsed: Duration) -> Duration {
         let latest = self.journal_writer.backlog_bytes() as f64 / elapsed.as_secs_f64().max(1e-3);
         let rate = (self.board.journal_bytes_per_second.load(Relaxed) * 3 + latest as u64) / 4;
@@ -371,7 +377,8 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
         )
     }
 
-    /// Waits until `bytes`, written `since` then, have taken as long as they should.
+    /// Limits a checkpoint's write rate, by sleeping until `bytes` have taken their share of time.
+    /// It does not sleep while a migration or the lanes are waiting for the checkpoint.
     fn pace(&self, bytes: u64, haste: Haste, since: &mut Instant) -> io::Result<()> {
         if self.board.stopping.load(Relaxed) {
             return Err(io::Error::other("the replica is stopping"));
