@@ -1,4 +1,4 @@
-//! Questions to one peer, repeated until they are answered, and a window of chunks built on them.
+//! Requests to a catch-up source, with retries, and the pipelined download of its checkpoint files.
 
 use std::collections::VecDeque;
 
@@ -10,15 +10,16 @@ use gridlog_protocol::{Context, NodeId, Note, Ticket, Time};
 use crate::job::Job;
 use crate::role::JobContext;
 
-/// How many chunks may be between the peer's disk and this one.
+/// How many chunks may have been requested and not yet stored.
 const WINDOW: usize = 16;
-/// After this many ever longer silences in a row, the peer is taken for dead.
+/// The peer is presumed dead after this many consecutive timeouts, each twice as long as the last.
 const MAX_SILENCES: u32 = 4;
 
+/// The unanswered questions to one peer, which are repeated with exponential backoff.
 pub(crate) struct Asker {
     pub peer: NodeId,
     open: Vec<(Ticket, Question)>,
-    /// When the peer was last asked, or last answered.
+    /// When the current timeout began.
     since: Time,
     silences: u32,
 }
@@ -42,14 +43,14 @@ impl Asker {
         !self.open.is_empty()
     }
 
-    /// The question behind `ticket`, unless it has been answered before.
+    /// Marks a question as answered and returns it, or `None` if `ticket` is not outstanding.
     pub fn settle(&mut self, ticket: Ticket, cx: &Context) -> Option<Question> {
         let index = self.open.iter().position(|&(open, _)| open == ticket)?;
         (self.silences, self.since) = (0, cx.now);
         Some(self.open.remove(index).1)
     }
 
-    /// Repeats what is overdue. False once the peer is taken for dead.
+    /// Repeats the questions if they are overdue. Returns false once the peer is presumed dead.
     pub fn poll(&mut self, cx: &mut Context) -> bool {
         if self.is_waiting() && cx.due(self.deadline(cx)) {
             self.silences += 1;
@@ -65,13 +66,13 @@ impl Asker {
         true
     }
 
-    /// Worked out afresh, so that it does not outlast a moment in which the patience was stretched.
+    /// Computed each time, so that the deadline shortens again when the adaptive timeout does.
     fn deadline(&self, cx: &Context) -> Time {
         self.since + cx.patience() * (2 << self.silences)
     }
 }
 
-/// Brings the bytes of some files to the disk, in order.
+/// Downloads files. Chunks may arrive in any order, but are given to the disk in order.
 pub(crate) struct Download {
     attempt: Ticket,
     chunk_bytes: u64,

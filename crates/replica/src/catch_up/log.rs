@@ -1,8 +1,8 @@
-//! Reading a peer's journal several pages at a time. One page a round trip is no faster than a
-//! busy shard's log grows.
+//! Log catch-up: reads a peer's journal with several requests in flight, since one page per round
+//! trip is no faster than a busy shard's log grows.
 //!
-//! Nobody knows where a page will end until it has been read. So each question names a stretch of
-//! slots that should fill half of one, judging by the last.
+//! A page is limited in bytes, so its last slot is not known until it has been read. Each request
+//! therefore names a *stretch* of slots that should fill half a page, judging by the latest page.
 
 use std::collections::VecDeque;
 
@@ -12,14 +12,14 @@ use gridlog_protocol::{Context, Slot};
 
 use super::download::Asker;
 
-/// How many stretches may be between the peer's disk and the lanes.
+/// How many stretches may have been requested and not yet taken for the lanes.
 const WINDOW: usize = 16;
 const STRETCH_BYTES: usize = 512 << 10;
-/// Slots of an idle log are tiny, and say nothing of those that follow.
+/// The longest stretch. An idle log's slots are tiny, and do not predict the size of later ones.
 const MOST_SLOTS: usize = 1024;
 
 pub(crate) struct LogCatchUp {
-    /// In order, and with no gaps.
+    /// The requested stretches, in slot order and with no gaps between them.
     stretches: VecDeque<Stretch>,
     /// Where the next stretch begins, and how long it should be.
     after: Slot,
@@ -36,7 +36,7 @@ struct Stretch {
 pub(crate) struct Page {
     pub after: Slot,
     pub values: Vec<Value>,
-    /// The peer has the next one too.
+    /// Whether the peer also has the slot that follows these.
     pub more: bool,
 }
 
@@ -76,8 +76,8 @@ impl LogCatchUp {
         }
     }
 
-    /// The next page, if it has come. The rest of a stretch that did not fit is asked for only now,
-    /// so that no stretch ever holds more than a page.
+    /// Takes the next page, if it has arrived. If its stretch did not fit in one page, the rest is
+    /// requested only now, so that no stretch ever holds more than a page.
     pub fn pop(&mut self, asker: &mut Asker, cx: &mut Context) -> Option<Page> {
         let first = self.stretches.front_mut()?;
         let page = first.page.take()?;

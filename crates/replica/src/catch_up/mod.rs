@@ -1,9 +1,16 @@
-//! Catching up from a peer, once the acceptors have trimmed the next slot, or as a shortcut when
-//! much is missing: they would have to read every shard's slices, on the thread that writes votes.
+//! Catching up from another replica of the same shard.
 //!
-//! If the peer's journal reaches back far enough, its slots stand in for the log. Otherwise a
-//! replica that has no other way first copies the peer's checkpoint and loads that. Any attempt may
-//! be dropped at any point: the disk stays loadable, and the next keeps the files that have arrived.
+//! This is necessary once the acceptors have trimmed the next slot. It is also a shortcut for a
+//! replica that is far behind, because acceptors would have to read every shard's records, on the
+//! thread that writes their votes.
+//!
+//! If the peer's journal reaches back far enough, the replica reads the slots from it ([`log`]).
+//! Otherwise, if the log has been trimmed, it does a state transfer: it copies the peer's
+//! checkpoint ([`download`]), loads it, and continues from there. This file drives an attempt
+//! through those stages, and [`source`] is the peer's side.
+//!
+//! An attempt may be abandoned at any point. The disk stays loadable, and the next attempt keeps
+//! the files that have already arrived.
 
 mod download;
 mod log;
@@ -18,11 +25,11 @@ use self::log::{LogCatchUp, Page};
 use super::job::{Job, Unstored};
 use crate::role::{JobContext, Replica, State};
 
-/// After any attempt, the acceptors have this long to supply the few slots that the peer had yet
-/// to save. Another recital would only leave a new gap.
+/// After an attempt, the acceptors get this many timeouts to supply the few slots that the peer had
+/// not saved yet. Another log catch-up would only end with a new gap of the same kind.
 const SHORTCUT_PAUSE_IN_PATIENCES: u32 = 50;
 
-/// One attempt, with one peer.
+/// One attempt to catch up from one peer. A replica has at most one at a time.
 pub(crate) struct CatchUp {
     id: Ticket,
     asker: Asker,
@@ -32,9 +39,9 @@ pub(crate) struct CatchUp {
 enum Stage {
     /// Nothing has come from the peer yet.
     Asking,
-    /// Reading its journal.
+    /// Reading the peer's journal.
     LogCatchUp(LogCatchUp),
-    /// The disk is working out which of its files are needed.
+    /// The executor is working out which of the peer's files are needed.
     Planning {
         chunk_bytes: u32,
     },
@@ -128,17 +135,19 @@ impl Replica {
                 self.on_log_page(page, cx);
             }
             (Question::Between { after, .. }, answer, Stage::LogCatchUp(log)) => {
-                // The peer's journal may end anywhere in the window, and what is before that is good.
+                // The peer's journal may end within the window. The pages before its end are still
+                // valid.
                 log.on_page(match answer {
                     Answer::Slots { values, more } => Page { after, values, more },
                     _ => Page { after, values: Vec::new(), more: false },
                 });
             }
             (Question::After(slot), ..) if slot != self.learner.delivered() => self.catch_up = None,
-            // No shortcut is worth giving up the state for.
+            // The acceptors still have the slots, so a shortcut is not worth discarding the state.
             (_, Answer::Files { .. }, _) if !self.learner.is_trimmed_past() => self.catch_up = None,
             (Question::After(_), Answer::Files { files, chunk_bytes, placed_at }, _) => {
-                // The disk may be changed only once the lanes are idle. The question is repeated.
+                // The disk may change only while the lanes are idle. Otherwise the question is
+                // asked again.
                 if self.progress.is_idle() && self.from_peer.is_empty() {
                     catch_up.stage = Stage::Planning { chunk_bytes };
                     let attempt = catch_up.id;
@@ -156,7 +165,8 @@ impl Replica {
         }
     }
 
-    /// Takes a page only when the lanes have had the last, so that the window bounds what waits.
+    /// Takes the next page once the lanes have been given the last, so that the window bounds
+    /// memory.
     pub(crate) fn turn_page(&mut self, cx: &mut JobContext) {
         while self.from_peer.is_empty()
             && let Some(CatchUp { asker, stage: Stage::LogCatchUp(log), .. }) = &mut self.catch_up
@@ -166,7 +176,7 @@ impl Replica {
         }
     }
 
-    /// The acceptors may have supplied some of the page meanwhile.
+    /// Queues a page's slots for the lanes, except those that the learner has delivered meanwhile.
     fn on_log_page(&mut self, Page { after, values, more }: Page, cx: &mut JobContext) {
         if !matches!(self.state, State::Loaded) {
             return self.load(None, cx);
@@ -221,7 +231,8 @@ impl Replica {
                 self.give_up_on_source(cx);
             }
             (Err(Unstored::DiskFull), _) => {
-                // What is here is older than the trimmed log, so no promise rests on it.
+                // Our own files are older than the trimmed log, so no durability promise depends on
+                // them.
                 tracing::warn!("no room for a peer's checkpoint; emptying the disk to try again");
                 self.wipe(cx);
                 self.catch_up = None;

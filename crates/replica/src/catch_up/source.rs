@@ -1,4 +1,7 @@
-//! Serving a peer that the log has left behind, or an operator who is taking a backup.
+//! The source's side of catch-up: answers a lagging peer, or an operator who is taking a backup.
+//!
+//! Each question renews a *hold*, which keeps the files being read from being replaced or deleted
+//! for a limited time.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,7 +16,7 @@ use crate::role::JobContext;
 
 /// Questions beyond this many are dropped, and will be asked again.
 const MAX_UNANSWERED: usize = 64;
-/// A peer that has been silent for this long has no more need of anything.
+/// A hold expires after this many configured timeouts without renewal.
 const HOLD_IN_PATIENCES: u32 = 30;
 const RENEWALS_PER_HOLD: u32 = 10;
 
@@ -26,9 +29,9 @@ pub(crate) fn hold_renewal_period(cx: &Context) -> Duration {
 #[derive(Default)]
 pub(crate) struct CatchUpSource {
     unanswered: usize,
-    /// Questions that this node has put to its own disk, and for whom.
+    /// Operators' questions that the disk has not answered yet, each with where to send the answer.
     orders: BTreeMap<Ticket, (ConnId, Tag)>,
-    /// Until when the journal is kept for peers, and the images too.
+    /// When the hold on the journal expires, and when the hold on the snapshots does.
     journal_until: Option<Time>,
     snapshots_until: Option<Time>,
 }
@@ -51,7 +54,7 @@ impl CatchUpSource {
         }
     }
 
-    /// `question` is `None` if the replica is in no state to answer.
+    /// Handles an operator's question. `question` is `None` if the replica is not fit to be copied.
     pub fn on_order(
         &mut self,
         from: (ConnId, Tag),

@@ -1,4 +1,5 @@
-//! Everything that replaces checkpoint files. Having one owner is what keeps those jobs apart.
+//! The checkpointer does every job that replaces checkpoint files: checkpoints, loads, wipes and
+//! state transfers. Because they have a single owner, those jobs never overlap.
 
 use std::io;
 use std::sync::Arc;
@@ -20,6 +21,8 @@ use crate::lanes::Lanes;
 use crate::migration::release_memory::Release;
 use crate::migration::{Report, Task};
 
+/// At most one of `checkpoint` and `incoming` makes progress: a state transfer cancels the
+/// checkpoint and closes the journal, and no checkpoint starts until a load reopens it.
 pub(crate) struct Checkpointer<S, F: Fs> {
     pub lanes: Arc<Lanes<S>>,
     pub journal_writer: Arc<JournalWriter<F>>,
@@ -29,17 +32,18 @@ pub(crate) struct Checkpointer<S, F: Fs> {
     /// See [`Loader::load`].
     outdated: Vec<PartitionId>,
     checkpoint: Option<Checkpoint>,
-    /// What the busiest thread of a load would replay, of all since the last compaction began.
+    /// How many bytes the busiest thread of a load would replay, of the commands applied since the
+    /// last checkpoint began.
     replay_bytes: u64,
-    /// The same, of what that compaction was begun for.
+    /// The same measure for the commands that the last checkpoint was started to cover.
     earlier_replay_bytes: u64,
-    /// Nothing has asked whether a compaction is due since the last load.
+    /// No checkpoint step has run since the last load.
     is_fresh: bool,
     incoming: Option<(Ticket, Incoming<F>)>,
     release: Release,
 }
 
-/// What came of a call to [`Checkpointer::checkpoint`].
+/// The result of a call to [`Checkpointer::checkpoint`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Step {
     Idle,
@@ -108,7 +112,8 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         }))
     }
 
-    /// On a full disk it leaves nothing, and the replica asks again.
+    /// Replaces everything on disk with a manifest of the global state in `chunk`. If the disk is
+    /// full it is left empty, and the replica will ask again.
     fn start_from(&mut self, chunk: &[u8]) -> io::Result<()> {
         let global: GlobalState = codec::decode(chunk).map_err(io::Error::other)?;
         self.wipe()?;
@@ -124,7 +129,8 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         match (Loader { lanes, journal_writer, genesis, parallel: self.parallel }).load() {
             Ok((loaded, outdated)) => {
                 tracing::info!(slot = %loaded.slot, "loaded the checkpoint");
-                // What images already had was not run, but the next load must read it all again.
+                // Replay skipped the commands that snapshots already included, but the next load
+                // must still read the whole journal.
                 let share =
                     journal_writer.journal_bytes() / journal_writer.tuning.load_threads as u64;
                 self.replay_bytes = share.max(lanes.take_replay_bytes());
@@ -148,7 +154,8 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         placed_at: Slot,
     ) -> io::Result<Event> {
         self.stop();
-        // The peer's packs need not have the partitions that a base of another placement rests on.
+        // If our manifest is from an earlier placement, it needs partitions that the peer's bundles
+        // may lack. Replacing files one at a time would then leave an incomplete checkpoint.
         if self
             .journal_writer
             .files
@@ -177,7 +184,7 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         Ok(Event::Stored { attempt, result })
     }
 
-    /// Writes one file of a compaction, if one is under way or due.
+    /// Writes one file of a checkpoint, if one is under way or due.
     pub fn checkpoint(
         &mut self,
         pace: &mut dyn FnMut(u64, Haste) -> io::Result<()>,
@@ -201,7 +208,8 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         let stride = if haste == Haste::Utmost { Stride::LONG } else { Stride::SHORT };
         self.journal_writer.files.set_stride(stride);
         let pace: Pace = &mut |bytes| {
-            // The log is not trimmed past a lapse, which may come in the middle of a long file.
+            // A gap in the journal blocks trimming of the log, and may open while a file is
+            // written.
             pace(bytes, if self.journal_writer.has_lapsed() { Haste::Utmost } else { haste })
         };
         let step = match checkpoint.step(&self.lanes, &self.journal_writer, pace) {
@@ -213,13 +221,13 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         Ok(step)
     }
 
-    /// The compaction under way or a new one, unless none is needed or it should wait.
+    /// Returns the checkpoint under way or starts one, unless none is needed or it must wait.
     fn take_due_checkpoint(&mut self) -> io::Result<Option<Checkpoint>> {
         let reshuffled_at = self.lanes.lock(0).global().reshuffled_at();
         self.replay_bytes += self.lanes.take_replay_bytes();
         let need = self.journal_writer.need(reshuffled_at, self.replay_bytes)?;
         let is_late = std::mem::take(&mut self.is_fresh);
-        // Going on would replace the files that a peer is copying.
+        // Continuing would replace files that a peer is copying.
         let may_wait = need == Need::None && self.journal_writer.are_snapshots_held();
         if may_wait && !self.checkpoint.as_ref().is_some_and(Checkpoint::is_repair) {
             return Ok(None);

@@ -12,14 +12,14 @@ use gridlog_protocol::memory::Budget;
 use crate::Tuning;
 use crate::sync::atomic::AtomicU64;
 
-/// A file smaller than this fraction of the limit is not worth waiting for.
+/// A file smaller than this fraction of the limit never arms the guard.
 const NEGLIGIBLE_DIVISOR: u64 = 32;
 const NO_CEILING: u64 = u64::MAX;
 
 pub(crate) struct CopyGuard {
     limit_bytes: u64,
     resident_bytes: fn() -> u64,
-    /// Set only while a file is being written, so nobody waits for anything else.
+    /// `NO_CEILING` except while a file is being written, so a wait always ends with that file.
     ceiling_bytes: AtomicU64,
 }
 

@@ -1,7 +1,8 @@
-//! Writes applied slots to the journal, and answers peers from the disk.
+//! Writes applied slots to the journal, and answers peers' catch-up questions from the disk.
 //!
-//! The lanes never wait for it. When the disk is too slow or too full, slots are left out: the
-//! durable slot then stays before the gap, until a compaction has moved the base past it.
+//! The lanes never wait for the journal. When the disk is too slow or too full, slots are left out,
+//! which is called a *lapse*. The durable slot then stays before the gap until a checkpoint has
+//! moved the manifest past it.
 
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
@@ -19,29 +20,34 @@ use crate::job::{Hold, Saved};
 use crate::sync::Mutex;
 use crate::sync::atomic::{AtomicBool, AtomicU64};
 
-/// One thread replays a byte of commands in about the time that four load this many bytes of images.
+/// One thread replays a byte of commands in about the time that four threads take to load this many
+/// bytes of snapshots.
 const SNAPSHOT_BYTES_PER_REPLAY_BYTE: u64 = 6;
-/// Whoever else syncs on this disk waits while blocks are freed.
+/// A segment is freed over this many saves, because freeing blocks stalls other syncs on the disk.
 const SAVES_TO_FREE_A_SEGMENT: u64 = 32;
 
+/// The replica's disk, shared by the lanes, the journal's thread and the checkpointer. The durable
+/// slot that it reports is never past a gap in the journal, or past a write that was not synced.
 pub(crate) struct JournalWriter<F: Fs> {
     pub fs: F,
     pub files: Files<F>,
     pub tuning: Tuning,
     pub copy_guard: CopyGuard,
     pub hold: Mutex<Hold>,
-    /// Something on the disk has been found damaged, so the next compaction rewrites it all.
+    /// Damage has been found on the disk, so the next checkpoint must rewrite every file.
     pub spoiled: AtomicBool,
-    /// No earlier than the last change of placement that the files reflect.
+    /// A slot at or after the last change of placement that the files reflect.
     pub placed_at: AtomicU64,
-    /// As of the last save.
+    /// Whether the journal had a gap at the last save.
     lapsed: AtomicBool,
     checkpoints: AtomicU64,
     backlog: Mutex<Backlog>,
-    /// `None` while the disk and the lanes do not belong together.
+    /// `None` while the disk does not correspond to the lanes, as during a load or a state
+    /// transfer.
     open: Mutex<Option<Open<F>>>,
 }
 
+/// Applied slots that wait to be written.
 #[derive(Default)]
 struct Backlog {
     slots: Vec<(Slot, Value)>,
@@ -58,12 +64,12 @@ struct Open<F: Fs> {
     through: Slot,
 }
 
-/// How much a compaction is needed.
+/// How urgently a checkpoint is needed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Need {
     None,
     Due,
-    /// Even if a peer is copying.
+    /// Needed even if it replaces files that a peer is copying.
     Urgent,
 }
 
@@ -93,8 +99,8 @@ impl<F: Fs> JournalWriter<F> {
         *self.backlog.lock() = Backlog::default();
     }
 
-    /// Takes slots that have been applied, and the state hashes that were taken in them. It does
-    /// not touch the disk.
+    /// Queues applied slots for the next save, with the state hashes taken in them. If the queue is
+    /// full, the slots are dropped. It does not touch the disk.
     pub fn offer(&self, slots: &[(Slot, Value)], hashes: &[StateHash]) {
         let Some(&(last, _)) = slots.last() else { return };
         let mut backlog = self.backlog.lock();
@@ -133,8 +139,8 @@ impl<F: Fs> JournalWriter<F> {
         }))
     }
 
-    /// Spent segments go before their room could make the disk seem to be filling. There may be
-    /// gigabytes of them, so they begin to go early, and a little at a time.
+    /// Frees spent segments before the space that they take could make the disk seem to be filling.
+    /// There may be gigabytes of them, so this starts early and frees a little at a time.
     fn make_room(&self, journal: &mut Journal<F>, coming_bytes: u64) -> io::Result<()> {
         self.keep_for_peers(journal)?;
         let wanted = 2 * (journal.bytes() + journal.spent_bytes() + coming_bytes);
@@ -148,7 +154,8 @@ impl<F: Fs> JournalWriter<F> {
         journal.free_spent(step.max(wanted.saturating_sub(room)))
     }
 
-    /// A peer that has to wait longer than the disk allows must copy the images instead.
+    /// Keeps old segments readable while a peer holds them and the disk has room. If it has none,
+    /// the peer must fall back to copying the snapshots.
     fn keep_for_peers(&self, journal: &mut Journal<F>) -> io::Result<()> {
         let is_held = *self.hold.lock() != Hold::Nothing;
         journal.set_keeping_past(is_held && journal.readable_bytes() <= self.room_bytes()?);
@@ -159,7 +166,7 @@ impl<F: Fs> JournalWriter<F> {
         *self.hold.lock() == Hold::Everything
     }
 
-    /// Whether every file may keep a spare, with plenty left for the journal.
+    /// Whether the disk can keep a spare of every file and still leave plenty for the journal.
     pub fn has_room_for_spares(&self) -> io::Result<bool> {
         let journal = self.journal_bytes().max(self.tuning.journal_floor_bytes);
         let snapshots = self.snapshot_bytes();
@@ -167,15 +174,18 @@ impl<F: Fs> JournalWriter<F> {
             > 2 * snapshots + 2 * journal.max(snapshots))
     }
 
-    /// How much the journal may still take, without leaving a compaction too little to finish.
+    /// How much the journal may still grow without leaving a checkpoint too little room to finish.
     pub fn room_bytes(&self) -> io::Result<u64> {
         let largest = self.files.list().iter().map(|file| file.bytes).max().unwrap_or(0);
         let wanted = largest.saturating_sub(self.files.surplus_bytes()) + self.tuning.reserve_bytes;
         Ok(self.fs.free_bytes()?.saturating_sub(wanted))
     }
 
-    /// Only a compaction saves the partitions that came at `reshuffled_at`, or frees those that went.
-    /// `replay_bytes` is what the busiest thread of a restart would have to replay.
+    /// Decides whether a checkpoint is needed.
+    ///
+    /// `reshuffled_at` is the last slot at which the shard gained or lost partitions. Only a
+    /// checkpoint saves the former and frees the disk space of the latter. `replay_bytes` is what
+    /// the busiest thread of a restart would have to replay.
     pub fn need(&self, reshuffled_at: Slot, replay_bytes: u64) -> io::Result<Need> {
         let (lapsed, journal) = match &*self.open.lock() {
             Some(open) => (open.journal.durable() < open.through, open.journal.bytes()),
@@ -183,8 +193,8 @@ impl<F: Fs> JournalWriter<F> {
         };
         let snapshots = self.snapshot_bytes();
         let (room, held) = (self.room_bytes()?, self.are_snapshots_held());
-        // Until a compaction ends, the images may grow by as much as the journal holds, and the
-        // journal goes on growing too.
+        // Before a checkpoint ends, the snapshots may grow by as much as the journal holds, and the
+        // journal keeps growing too.
         let filling = |margin: u64| journal > self.tuning.segment_bytes && journal * margin > room;
         let is_slow =
             journal >= snapshots || replay_bytes >= snapshots / SNAPSHOT_BYTES_PER_REPLAY_BYTE;
@@ -200,14 +210,14 @@ impl<F: Fs> JournalWriter<F> {
         })
     }
 
-    /// Whether a restart would have twice as much to replay as makes a compaction due. It takes an
-    /// import to get so far ahead.
+    /// Whether a restart would have to replay twice the amount that makes a checkpoint due. It
+    /// takes a bulk import to outrun checkpoints by that much.
     pub fn is_overdue(&self, replay_bytes: u64) -> bool {
         let due = self.snapshot_bytes() / SNAPSHOT_BYTES_PER_REPLAY_BYTE;
         replay_bytes > 2 * due.max(self.tuning.journal_floor_bytes)
     }
 
-    /// Whether slots have been left out of the journal, and no compaction has covered them yet.
+    /// Whether slots have been left out of the journal, and no checkpoint has covered them yet.
     pub fn has_lapsed(&self) -> bool {
         self.lapsed.load(Relaxed)
     }

@@ -1,7 +1,7 @@
-//! From the disk to the lanes: the base, then the images, then the journal.
+//! Recovery: reads the manifest, then the snapshots, and then replays the journal.
 //!
 //! A replica that shares its machine has few lanes, but is of no use until it has loaded. So the
-//! work is done on lanes of its own, which then hand over their partitions.
+//! load runs on a temporary set of lanes, which may be larger, and then hands over the partitions.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -23,7 +23,7 @@ use crate::job::Loaded;
 use crate::lanes::{Lanes, pending_imports};
 use crate::sync::{Barrier, Mutex, mpsc, thread};
 
-/// The lanes meet after this many pages, to even out their work.
+/// The lanes are balanced once in this many pages of the journal.
 const PAGES_PER_BALANCE: usize = 32;
 /// A file this large is read by one thread and parsed by another.
 const READ_AHEAD_BYTES: u64 = 256 << 20;
@@ -39,10 +39,11 @@ pub(crate) struct Loader<'a, S, F: Fs> {
 }
 
 impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
-    /// Also names the partitions whose own file is older than their image in a pack, as can be
-    /// after a copy from a peer. They must be written again before that pack is.
+    /// Loads the disk into the lanes. Also returns the partitions whose own file is older than
+    /// their snapshot in a bundle, which can happen after a state transfer. Those files must be
+    /// rewritten before the bundle is, or the newer snapshot would be lost.
     pub fn load(&self) -> io::Result<(Loaded, Vec<PartitionId>)> {
-        // First, so that the old state and the new are never in memory together.
+        // Drop the old state first, so that the old and the new are never in memory together.
         self.lanes.reset(self.genesis);
         let lanes = self.lanes.for_loading();
         let loaded = Loader { lanes: &lanes, ..*self }.read_disk()?;
@@ -88,10 +89,10 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
         manifest_slot: Slot,
     ) -> io::Result<Vec<Snapshot<S>>> {
         let present: BTreeSet<_> = ids.iter().copied().collect();
-        // With no base the whole log is replayed, so no file is needed.
+        // With no manifest, replay starts from the first slot, so no snapshot is required.
         let is_missing = |id| manifest_slot > Slot::default() && !present.contains(&id);
         let size_of = |id| self.journal_writer.files.size_on_disk(id).unwrap_or(0);
-        // A large file that came last would leave one thread working alone.
+        // Largest first, since a large file at the end would leave one thread working alone.
         ids.sort_by_cached_key(|&id| Reverse(size_of(id)));
         let (queue, read) = (Mutex::new(ids.into_iter()), Mutex::new(Vec::new()));
         let next = || queue.lock().next();
@@ -119,7 +120,8 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
             });
         }
         let meeting = &Barrier::new(lanes.len());
-        // Reading runs ahead of the slowest lane, in memory that the journal does not need yet.
+        // The reader runs ahead of the slowest lane, using memory that is meant for the journal's
+        // backlog and is idle during a load.
         let tuning = &self.journal_writer.tuning;
         let pages_ahead = tuning.backlog_bytes / 2 / tuning.page_bytes as usize;
         thread::scope(|scope| {

@@ -1,9 +1,17 @@
-//! What a replica keeps on its disk, and how it starts from that.
+//! What a replica keeps on its disk, and how it recovers from that.
 //!
-//! The [`journal_writer`] appends every applied slot to a journal. Now and then the
-//! [`checkpointer`] saves a snapshot of each partition that has changed, so that the older journal
-//! can go. A restart loads the snapshots and replays the journal. The files themselves are
-//! [`gridlog_storage::checkpoint`]'s.
+//! The [`journal_writer`] appends every applied slot to a journal. From time to time the
+//! [`checkpointer`] saves a snapshot of each partition that has changed and then a new manifest, so
+//! that the older journal can be deleted. [`plan`] chooses the files, their order and the write
+//! rate. The lanes keep running meanwhile, because snapshots are copy-on-write clones, and
+//! [`copy_guard`] bounds the memory that the copies take.
+//!
+//! On a restart, [`load`] reads the snapshots and replays the journal. [`outgrown`] detects a
+//! missing snapshot file, and [`replay_check`] detects a replay that gives a different state.
+//! [`transplant`] uses the same code offline, to restore a backup into a new cluster.
+//!
+//! The file formats, and the invariant that makes a crash safe at any point, are described in
+//! [`gridlog_storage::checkpoint`].
 
 pub(crate) mod checkpointer;
 mod copy_guard;

@@ -1,5 +1,5 @@
-//! A pack begins with the partitions that it leaves to files of their own. Until the base names
-//! those files, nothing else would show that one is missing.
+//! The header of a bundle, which lists the partitions in its range that have grown into files of
+//! their own. Until a manifest names those files, only this list can show that one is missing.
 
 use std::io::{self, Write};
 

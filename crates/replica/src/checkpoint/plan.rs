@@ -1,4 +1,5 @@
-//! Rewriting the images of what has changed, one file at a time, so that the journal can go.
+//! One checkpoint: rewrites the snapshots of the partitions that changed, a file at a time, and
+//! then the manifest, so that the older journal can be deleted.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, Write};
@@ -15,10 +16,10 @@ use super::outgrown::write_outgrown;
 use crate::lanes::{Lanes, Survey};
 
 const LEAST_LEAD: u64 = 2;
-/// A compaction that needs more than this is not paced at all.
+/// A checkpoint that must outpace the journal by more than this factor is not paced at all.
 const MOST_LEAD: u64 = 6;
 
-/// How fast a compaction should write.
+/// How fast a checkpoint should write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Haste {
     /// At least this many times as fast as the journal grows.
@@ -26,23 +27,26 @@ pub(crate) enum Haste {
     Utmost,
 }
 
+/// A checkpoint in progress. The manifest is always its last file, so the previous manifest stays
+/// in force until every snapshot is durable.
 pub(crate) struct Checkpoint {
-    /// The next base. Every image is cloned after it was, and so has all changes up to it.
+    /// The contents of the new manifest. Every snapshot is cloned later, and so includes all
+    /// changes up to its slot.
     global: GlobalState,
     all: Vec<PartitionId>,
-    /// What remains to be written, and how much memory that is. A file leaves only once it has
-    /// been, so a step can be retried.
+    /// The files that remain to be written, each with the memory size of its contents. A file is
+    /// removed only once it has been written, so a failed step can be retried.
     files: VecDeque<(FileId, u64)>,
     state_bytes: u64,
-    /// How much journal it was begun for.
+    /// The size of the journal when this checkpoint began.
     journal_bytes: u64,
     is_repair: bool,
-    /// A restart found it due already, and so has probably cut one short.
+    /// It was already due when the replica loaded, so a restart has probably interrupted one.
     is_late: bool,
 }
 
 impl Checkpoint {
-    /// Covers what the survey found changed, and `also`.
+    /// Plans to write the partitions that the survey found changed, and those in `also`.
     pub fn plan<S: StateMachine, F: Fs>(
         lanes: &Lanes<S>,
         journal_writer: &JournalWriter<F>,
@@ -72,7 +76,7 @@ impl Checkpoint {
         }
     }
 
-    /// Covers every file, since any may be damaged.
+    /// Plans to rewrite every file, since any of them may be damaged.
     pub fn repair<S: StateMachine, F: Fs>(
         lanes: &Lanes<S>,
         journal_writer: &JournalWriter<F>,
@@ -84,7 +88,8 @@ impl Checkpoint {
             Survey { changed: survey.all.clone(), ..survey },
             Vec::new(),
         );
-        // A pack that all its partitions have outgrown is still read, and so must be sound.
+        // A bundle is read on a load even if all its partitions have left it, so it is rewritten
+        // too.
         let mut files: BTreeMap<_, _> = checkpoint.files.iter().copied().collect();
         for file in journal_writer.files.list() {
             files.entry(file.id).or_insert(file.bytes);
@@ -101,22 +106,23 @@ impl Checkpoint {
     }
 
     pub fn haste<F: Fs>(&self, journal_writer: &JournalWriter<F>) -> io::Result<Haste> {
-        // Until a page has been written, a change to it makes a copy. So the longer a partition
-        // takes to write, the nearer it comes to taking its memory twice.
+        // Changing a page that has not been written yet copies it. So the longer a partition takes
+        // to write, the closer it comes to taking twice its memory.
         let next = self.files.front().map_or(0, |&(_, bytes)| bytes);
         let is_bulky = next > self.state_bytes / 8;
         let could_pass_limit =
             is_bulky && self.state_bytes + next > journal_writer.tuning.state_limit_bytes;
-        // The acceptors keep the whole log until what has been moved here is saved.
+        // The log also cannot be trimmed until partitions that migrated here have been saved.
         if could_pass_limit || journal_writer.manifest_slot() < self.global.gained_at() {
             return Ok(Haste::Utmost);
         }
-        // It should be over when the next is about half due, and before the journal is out of room.
+        // Aim to finish when the next checkpoint is about half due, and before the disk fills.
         let in_time = 2 * journal_writer.snapshot_bytes() / self.journal_bytes.max(1);
         let in_time = if self.is_late { MOST_LEAD } else { in_time };
         let remaining: u64 = self.files.iter().map(|&(_, bytes)| bytes).sum();
         let room = journal_writer.room_bytes()?.max(1);
-        // The journal that grows meanwhile stays until the next one ends, so it may take only half.
+        // The journal that is written meanwhile stays until the next checkpoint ends, so it may
+        // take only half of the room.
         let in_half = (self.state_bytes * 7 / 2).div_ceil(room + journal_writer.journal_bytes());
         let in_room = in_half.max((remaining * 3 / 2).div_ceil(room));
         Ok(match in_time.clamp(LEAST_LEAD, MOST_LEAD).max(in_room) {
@@ -163,8 +169,8 @@ impl Checkpoint {
     }
 }
 
-/// The oldest images go first, so that a compaction which a restart cut short is taken up where it
-/// stopped. Packs still follow all images, and the base all packs.
+/// Orders the files: snapshots, then bundles, then the manifest. The oldest snapshots go first, so
+/// that a checkpoint interrupted by a restart resumes where it stopped.
 fn in_order<F: Fs>(
     files: BTreeMap<FileId, u64>,
     journal_writer: &JournalWriter<F>,
@@ -176,7 +182,8 @@ fn in_order<F: Fs>(
     files.into()
 }
 
-/// Holds one clone at a time, which bounds the memory that copying on write can take.
+/// Writes snapshots and returns the latest of their slots. It holds one clone at a time, which
+/// bounds the memory that copy-on-write can take.
 fn write_snapshots<S: StateMachine>(
     lanes: &Lanes<S>,
     partitions: impl IntoIterator<Item = PartitionId>,

@@ -1,4 +1,5 @@
-//! Moves the state of one cluster's shards into the checkpoints of another's, with neither running.
+//! Offline restore: turns the state of one cluster's shards into checkpoints for a new cluster,
+//! which may have a different placement.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
@@ -20,7 +21,8 @@ use super::outgrown::write_outgrown;
 use crate::job::{Event, Job};
 use crate::{Setup, Tuning};
 
-/// An old shard: give it a checkpoint's files, load them, and replay the slots that follow.
+/// A shard of the old cluster. The caller supplies a checkpoint's files, loads them, and replays
+/// the slots that follow.
 pub struct SourceShard<S, F: Fs> {
     shard: ShardId,
     checkpointer: Checkpointer<S, F>,
@@ -43,8 +45,8 @@ impl<S: StateMachine, F: Fs> SourceShard<S, F> {
         self.checkpointer.journal_writer.files.receive(&mut self.incoming, bytes)
     }
 
-    /// Rewrites the common state among the files, which an earlier release encoded as `Old`. If
-    /// there is none, the replay begins from `genesis`.
+    /// Rewrites the manifest, whose global state an earlier release encoded as `Old`. If there is
+    /// no manifest, the replay begins from `genesis`.
     pub fn upgrade_manifest<Old: DeserializeOwned>(
         &mut self,
         genesis: GlobalState,
@@ -62,7 +64,7 @@ impl<S: StateMachine, F: Fs> SourceShard<S, F> {
         }
     }
 
-    /// Returns the state hashes that fell due in those slots.
+    /// Applies the next slots, and returns the state hashes that were due in them.
     pub fn replay(&mut self, values: Vec<Value>) -> Vec<StateHash> {
         let (lanes, last) = (&self.checkpointer.lanes, self.global().slot());
         let slots: &Vec<_> = &(1..).map(|step| last.plus(step)).zip(values).collect();
@@ -83,7 +85,8 @@ impl<S: StateMachine, F: Fs> SourceShard<S, F> {
         self.checkpointer.lanes.global()
     }
 
-    /// The partitions that the shard holds now, unless some were moved to it and are not here.
+    /// The partitions that the shard now holds, or `None` if some migrated to it and are missing
+    /// here.
     pub fn snapshots(&self) -> Option<impl Iterator<Item = Snapshot<S>> + '_> {
         let lanes = self.checkpointer.lanes.lock_all();
         let held = lanes[0].global().placement().map.held_by(self.shard);
@@ -100,7 +103,7 @@ impl<S: StateMachine, F: Fs> SourceShard<S, F> {
 pub struct Recipients<F> {
     first: Arc<Membership>,
     replicas: BTreeMap<ShardId, Vec<Files<F>>>,
-    /// A pack takes partitions from every old shard, so it is gathered here first.
+    /// Where bundles are assembled, since one may take partitions from every old shard.
     scratch: F,
     bundles: BTreeSet<(ShardId, FileId)>,
 }
@@ -115,7 +118,7 @@ impl<F: Fs> Recipients<F> {
         Recipients { first, replicas, scratch, bundles: BTreeSet::new() }
     }
 
-    /// Gives a partition to those of its new shard's replicas that are here.
+    /// Writes a partition for those replicas of its new shard that are among the recipients.
     pub fn give<S: StateMachine>(&mut self, snapshot: &Snapshot<S>) -> io::Result<()> {
         let shard = self.first.placement.shard_of(snapshot.partition());
         let Some(replicas) = self.replicas.get(&shard) else { return Ok(()) };
@@ -136,14 +139,15 @@ impl<F: Fs> Recipients<F> {
         file.append(&bytes)
     }
 
-    /// `global` is that of any old shard, at the slot that all the images are of.
+    /// Writes the bundles and manifests. `global` is the global state of any old shard, at the slot
+    /// at which all the snapshots were taken.
     pub fn finish(self, global: GlobalState) -> io::Result<()> {
         let (slot, global) = (global.slot(), global.reborn(&self.first));
         for &(shard, bundle) in &self.bundles {
             let name = scratch_name((shard, bundle));
             let file = self.scratch.open(&name)?;
             let fill = |to: &mut dyn Write| {
-                // The base is written before the folder is used, and names every file.
+                // No list is needed: the manifest names every file before the folder is first used.
                 write_outgrown(&[], to)?;
                 io::copy(&mut Reader { file: &file, offset: 0 }, to).map(|_| slot)
             };

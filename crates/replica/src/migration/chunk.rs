@@ -1,7 +1,8 @@
-//! Packing partitions for another shard's replica, and taking in those that come.
+//! The executor's side of migration: builds chunks of partitions for other replicas, and installs
+//! the chunks that arrive.
 //!
-//! It runs on the checkpointer's thread. A lane stops only to have a partition cloned, or to run the
-//! last few records that one has missed.
+//! This runs on the checkpointer's thread. A lane pauses only to have partitions cloned, or to
+//! apply the last few records that an imported partition has missed.
 
 use std::cmp::Reverse;
 use std::io::{self, BufRead};
@@ -16,24 +17,28 @@ use super::{Chunk, Report};
 use crate::Tuning;
 use crate::lanes::Lanes;
 
-/// A backlog this short is run by the lane itself, which then has the partition up to date.
+/// A backlog this short is applied while holding the lane's lock, so that nothing is added to it
+/// before the partition is installed.
 const SHORT_BACKLOG_BYTES: usize = 32 << 10;
-/// If the backlog has not become short by now, it is growing as fast as it can be run.
+/// After this many passes the backlog is taken to grow as fast as it can be applied, and the rest
+/// is applied under the lock.
 const MAX_CATCH_UP_ROUNDS: usize = 32;
 /// How many partitions are reported by size, and how many more by load.
 const HEAVIEST: usize = 128;
 
-/// A parcel is this, and then images.
+/// The start of a chunk, which snapshots follow. The source's lanes were between the slots `from`
+/// and `through` when the snapshots were taken.
 #[derive(Serialize, Deserialize)]
 struct ChunkHeader {
-    /// Those with no image had never been used.
+    /// The partitions that the chunk covers. One that has no snapshot has never been used.
     partitions: PartitionSet,
     from: Slot,
     through: Slot,
 }
 
 impl<S: StateMachine> Lanes<S> {
-    /// What to order next. The shard's own partitions come first, since it cannot serve without.
+    /// Which partitions to request next, and from which shard. Those that the shard already holds
+    /// come first, since the replica cannot serve without them.
     pub fn needs(&self, own: ShardId) -> Option<(ShardId, Wanted)> {
         (0..self.count()).find_map(|index| {
             let lane = self.lock(index);
@@ -67,13 +72,13 @@ impl<S: StateMachine> Lanes<S> {
         }
         let head = codec::encode(&header);
         let mut bytes = [&(head.len() as u32).to_le_bytes()[..], &head].concat();
-        // Growing would hold two copies. What is not filled takes no memory.
+        // Reserve once, since reallocating would hold two copies. Untouched pages take no memory.
         bytes.reserve(snapshots.iter().map(|snapshot| snapshot.size_bytes() as usize).sum());
         snapshots.into_iter().try_for_each(|snapshot| snapshot.write_to(&mut bytes))?;
         Ok(Some(chunk(header.through, bytes)))
     }
 
-    /// Clones as many of `wanted` as make a parcel, and one at least.
+    /// Clones partitions of `wanted` until they amount to `most_bytes`.
     fn gather(&self, wanted: PartitionSet, most_bytes: u64) -> (ChunkHeader, Vec<Snapshot<S>>) {
         let lanes = self.lock_all();
         let mut partitions = lanes.iter().fold(wanted, |wanted, lane| lane.in_stock(&wanted));
@@ -96,7 +101,7 @@ impl<S: StateMachine> Lanes<S> {
         (ChunkHeader { partitions, from, through }, snapshots)
     }
 
-    /// If the lanes move on to need later images, the rest of the parcel is dropped.
+    /// Installs a chunk. If the lanes have come to need later snapshots, the rest of it is dropped.
     pub fn import(&self, mut chunk: &[u8]) -> io::Result<()> {
         let header = read_header(&mut chunk)?;
         while !chunk.is_empty() {
@@ -113,7 +118,8 @@ impl<S: StateMachine> Lanes<S> {
         Ok(())
     }
 
-    /// False if the image's lane awaits partitions, and cannot use this parcel.
+    /// Brings a snapshot up to date from its partition's backlog, and installs it. Returns false if
+    /// its lane has pending partitions but cannot use this chunk.
     fn admit(&self, mut snapshot: Snapshot<S>, header: &ChunkHeader) -> bool {
         let id = snapshot.partition();
         for round in 1.. {
@@ -147,7 +153,7 @@ impl<S: StateMachine> Lanes<S> {
         Report::Weighed { heaviest, rest: all.into_iter().map(|(_, weight)| weight).sum() }
     }
 
-    /// Says whether there were any.
+    /// Frees the partitions that have left the shard, and returns whether there were any.
     pub fn free_departed(&self) -> bool {
         let departed: Vec<_> =
             (0..self.count()).flat_map(|index| self.lock(index).take_departed()).collect();

@@ -1,4 +1,4 @@
-//! Packing parcels for other replicas, and handing them out a piece at a time.
+//! The source's side of a migration: has chunks built, and sends them a piece at a time.
 
 use gridlog_protocol::wire::migration::{Label, Migration, Wanted};
 use gridlog_protocol::{Context, NodeId, Note, Ticket, Time};
@@ -7,7 +7,7 @@ use super::{Chunk, Task, send};
 use crate::job::Job;
 use crate::role::JobContext;
 
-/// Each takes memory until it has been fetched.
+/// How many chunks may exist at once. Each takes memory until it has been fetched.
 const MAX_EXPORTS: usize = 2;
 
 #[derive(Default)]
@@ -19,7 +19,7 @@ struct Export {
     id: Ticket,
     destination: NodeId,
     order: Ticket,
-    /// `None` while it is being packed.
+    /// `None` while the executor is building it.
     chunk: Option<Chunk>,
     last_asked: Time,
 }
@@ -32,7 +32,7 @@ impl Exporter {
         wanted: Wanted,
         cx: &mut JobContext,
     ) {
-        // A replica has one order out at a time.
+        // A destination has one request open at a time, so its earlier chunks can be dropped.
         self.exports
             .retain(|it| it.destination != destination || it.order == order || it.chunk.is_none());
         if self.find(destination, order).is_none() && self.exports.len() < MAX_EXPORTS {

@@ -1,4 +1,4 @@
-//! Ordering what this replica lacks, one parcel at a time.
+//! The destination's side of a migration: fetches missing state, one chunk at a time.
 
 use bytes::Bytes;
 use gridlog_protocol::wire::migration::{Label, Migration, Wanted};
@@ -8,7 +8,7 @@ use super::{Task, send};
 use crate::job::Job;
 use crate::role::{JobContext, Replica, State};
 
-/// A supplier is taken for dead after this many patiences without a word.
+/// A source is presumed dead after this many timeouts without an answer.
 const MAX_SILENCE: u32 = 15;
 
 #[derive(Default)]
@@ -22,7 +22,7 @@ pub(crate) struct Importer {
 enum Stage {
     #[default]
     Idle,
-    /// The lanes are working out what they need, or taking in a parcel.
+    /// The executor is working out which partitions are needed, or installing a chunk.
     Working,
     Fetching(Fetch),
     Fetched {
@@ -53,7 +53,7 @@ impl Replica {
                 let shards = cx.membership.placement.shards();
                 importer.order(shards, Wanted::GlobalState(self.shard), cx);
             }
-            // What a replica far behind awaits may long since have moved on.
+            // Only in the current epoch: partitions that were pending earlier may have moved again.
             Stage::Idle if has_pending && self.epoch >= cx.membership.epoch => {
                 if applied >= self.whole_at && cx.due(importer.next_order) {
                     importer.work(Task::Review, cx);
@@ -77,7 +77,8 @@ impl Replica {
                 }
             }
             Stage::Fetched { .. } if !has_pending || is_adrift => importer.give_up(cx),
-            // So that no partition is ever ahead of the rest.
+            // Wait for the lanes to reach the chunk's slot, so that no partition is ahead of the
+            // rest.
             Stage::Fetched { through, .. } if applied < *through => {}
             Stage::Fetched { bytes, .. } => {
                 let task = Task::Import(std::mem::take(bytes));
@@ -86,7 +87,8 @@ impl Replica {
         }
     }
 
-    /// The log is not kept for a vacant shard, and its other replicas may be no further on.
+    /// Whether the replica must start from another replica's global state. The log is not retained
+    /// for a vacant shard, and the shard's other replicas may be just as far behind.
     fn is_adrift(&self, cx: &Context) -> bool {
         self.learner.is_trimmed_past()
             && self.catch_up.is_none()
@@ -173,7 +175,7 @@ impl Importer {
 }
 
 impl Fetch {
-    /// Repeats a request that is overdue. False once the supplier is taken for dead.
+    /// Repeats a request that is overdue. Returns false once the source is presumed dead.
     fn poll(&mut self, cx: &mut Context) -> bool {
         if cx.due(self.next_request) {
             self.request(cx);

@@ -1,8 +1,12 @@
-//! State that passes between shards: partitions on the move, and the common state for a new shard.
+//! Migration: the transfer of partitions between shards, and of the global state to a new shard.
 //!
-//! A replica that awaits partitions orders them from a replica that holds them, which packs a
-//! *parcel* of images from memory. Nothing here is durable or needs to be: an order that is cut
-//! short is placed again, and a replica counts as a copy only once a compaction has saved it all.
+//! The destination pulls. Its [`import`] side requests pending partitions from a replica that holds
+//! them, whose [`export`] side sends a *chunk* of snapshots taken from memory. [`chunk`] builds and
+//! installs chunks in the executor. [`statistics`] measures partitions so that migrations can be
+//! planned, and [`release_memory`] returns memory to the system afterwards.
+//!
+//! A transfer keeps no durable state. An interrupted request is made again, and a replica counts as
+//! a copy of the partitions only once a checkpoint has saved them all.
 
 mod chunk;
 mod export;
@@ -20,32 +24,33 @@ pub(crate) use self::export::Exporter;
 pub(crate) use self::import::Importer;
 use crate::role::{JobContext, Replica};
 
+/// Encoded state for another replica: some partitions, or the global state.
 #[derive(Clone, Debug)]
 pub struct Chunk {
-    /// Nothing in it is as of a later slot.
+    /// Nothing in the chunk reflects a later slot than this.
     pub through: Slot,
     pub bytes: Bytes,
     pub piece_bytes: u32,
 }
 
-/// Work on the lanes' partitions, done in order with the jobs that change the disk.
+/// Migration work for the executor. It runs in order with the jobs that change the disk.
 #[derive(Clone, Debug)]
 pub enum Task {
-    /// Ends in `Needs`.
+    /// Works out which partitions are pending. Reports `Needs`.
     Review,
-    /// Ends in `Exported`.
+    /// Builds a chunk. Reports `Exported`.
     Export { id: Ticket, wanted: Wanted },
-    /// Takes in whatever part of a parcel of partitions is still of use. Ends in `Imported`.
+    /// Installs whatever part of a chunk of partitions is still useful. Reports `Imported`.
     Import(Bytes),
-    /// Replaces the whole checkpoint with a parcel of the common state. A load must follow.
+    /// Replaces the whole checkpoint with a chunk that holds the global state. A load must follow.
     StartFrom(Bytes),
-    /// Ends in `Weighed`.
+    /// Measures the partitions. Reports `Weighed`.
     Weigh,
 }
 
 #[derive(Clone, Debug)]
 pub enum Report {
-    /// What to order next, and from which shard.
+    /// What to request next, and from which shard.
     Needs(Option<(ShardId, Wanted)>),
     Exported {
         id: Ticket,
@@ -59,14 +64,14 @@ pub enum Report {
     },
 }
 
-/// How the lanes stand to the partitions that have been moved to their shard.
+/// The progress of importing the partitions that are migrating to this shard.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct PendingImports {
-    /// The last slot at which the shard began to follow partitions.
+    /// The last slot at which the shard began to receive the records of new partitions.
     pub began: Slot,
-    /// Some have yet to arrive...
+    /// Some of those partitions have not arrived yet.
     pub has_pending: bool,
-    /// ...and the shard holds some of those by now.
+    /// The shard already holds a partition that has not arrived, so this replica cannot serve.
     pub is_lacking: bool,
 }
 

@@ -1,13 +1,13 @@
-//! Giving memory back to the system after a move.
+//! Returns freed memory to the operating system after a migration.
 //!
-//! The allocator does that only in the course of further work, of which a replica that has just
-//! lost its volumes may have none.
+//! The allocator does that only during further work, and a replica that has just lost its
+//! partitions may have none.
 
 use std::time::Duration;
 
 use crate::sync::Instant;
 
-/// Some of what a move used is freed later and by other threads, so once is not enough.
+/// Some of a migration's memory is freed later and by other threads, so one release is not enough.
 const RELEASES_PER_MOVE: u32 = 5;
 const RELEASE_INTERVAL: Duration = Duration::from_secs(2);
 

@@ -1,4 +1,4 @@
-//! Weighing the partitions now and then, for whoever plans where they should go.
+//! Periodically measures the size and load of the partitions, for planning their placement.
 
 use gridlog_protocol::wire::status::{Weight, Weights};
 use gridlog_protocol::{Context, PartitionId, Time};
@@ -11,7 +11,7 @@ use crate::role::JobContext;
 pub(crate) struct PartitionStatistics {
     pub weights: Weights,
     last_weighed: Option<Time>,
-    /// `None` while the lanes are at it.
+    /// When to measure next, or `None` while a measurement is running.
     next: Option<Time>,
 }
 
@@ -26,7 +26,7 @@ impl PartitionStatistics {
         }
     }
 
-    /// The `ops` given are counts, and those kept are rates.
+    /// Stores a measurement, converting its operation counts to rates per second.
     pub fn on_weighed(
         &mut self,
         mut heaviest: Vec<(PartitionId, Weight)>,
