@@ -10,7 +10,7 @@ use crate::File;
 const BLOCKS_AHEAD: usize = 8;
 
 impl<D: File> FileReader<D> {
-    /// Lends the rest of the file to `parse`, which must read it to its end.
+    /// Passes the rest of the file to `parse`, which must read it to its end.
     pub fn read_ahead<T>(&mut self, parse: impl FnOnce(&mut dyn BufRead) -> T) -> T {
         let (queue, blocks) = mpsc::sync_channel(BLOCKS_AHEAD);
         thread::scope(|scope| {

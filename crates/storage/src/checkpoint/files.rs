@@ -1,4 +1,4 @@
-//! The base, the images and the packs: writing and reading them, and copying them between disks.
+//! Writes and reads the manifest, snapshots and bundles, and copies them between replicas.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, Read, Write};
@@ -17,17 +17,20 @@ use crate::frame::BadFrame;
 use crate::{File, Fs};
 
 const PARTITIONS_PER_BUNDLE: u16 = 512;
-/// Begins the name of a file's earlier version, over which its next is written.
+/// The name prefix of a *spare*: a file's previous version, kept so that the next version can
+/// overwrite it and no blocks need to be freed.
 const SPARE: &str = "spare-";
-/// The one file that is being written, unless that is a spare.
+/// The temporary name of the file being written, unless a spare is being overwritten.
 const DRAFT: &str = "draft";
 
-/// Where a partition is kept unless it has a file of its own.
+/// The bundle that holds a partition, unless the partition has a file of its own.
 pub fn bundle_of(partition: PartitionId) -> FileId {
     FileId::Bundle(partition.0 / PARTITIONS_PER_BUNDLE)
 }
 
-/// Any number of threads may read, while one writes.
+/// The files of a checkpoint. Any number of threads may read them, while one writes.
+///
+/// A file is replaced atomically: its new version is synced under another name and then renamed.
 pub struct Files<F> {
     fs: F,
     /// The files that have been written, received or read in full since [`scan`](Self::scan).
@@ -39,7 +42,7 @@ pub struct Files<F> {
     surplus_bytes: AtomicU64,
 }
 
-/// A peer's files, on their way in.
+/// The files that a state transfer has yet to receive, in order.
 pub struct Incoming<F: Fs> {
     files: VecDeque<FileInfo>,
     draft: Option<Draft<F::File>>,
@@ -63,7 +66,8 @@ impl<F: Fs> Files<F> {
         }
     }
 
-    /// Starts afresh from the disk, and names its images and packs.
+    /// Forgets what was known of the disk, removes any unfinished draft, and lists the snapshots
+    /// and bundles.
     pub fn scan(&self) -> io::Result<Vec<FileId>> {
         self.catalog().clear();
         self.discard_draft()?;
@@ -85,7 +89,8 @@ impl<F: Fs> Files<F> {
         self.fs.open(&name(id))?.size()
     }
 
-    /// Reads a whole file. `parse` gives the slot that the contents are as of, and the contents.
+    /// Reads a whole file. `parse` returns the latest slot that the contents reflect, and the
+    /// contents.
     pub fn read<T>(
         &self,
         id: FileId,
@@ -108,7 +113,8 @@ impl<F: Fs> Files<F> {
         })
     }
 
-    /// Reads the common state, and checks that the files that it rests on are all `present`.
+    /// Reads the global state from the manifest, if there is one, and checks that every file that
+    /// it names is in `present`, which must be sorted.
     pub fn read_manifest<T: DeserializeOwned>(&self, present: &[FileId]) -> io::Result<Option<T>> {
         let read = self.read(FileId::Manifest, |reader| {
             let mut bytes = Vec::new();
@@ -130,7 +136,8 @@ impl<F: Fs> Files<F> {
         }
     }
 
-    /// Durably replaces a file with what `fill` writes, which is as of the slot that it gives.
+    /// Durably replaces a file with what `fill` writes. `fill` returns the latest slot that it
+    /// reflects.
     pub fn write(
         &self,
         id: FileId,
@@ -142,8 +149,8 @@ impl<F: Fs> Files<F> {
         written
     }
 
-    /// How much of the disk a [`write`](Self::write) is taking for now: first for its draft, and
-    /// then for the file that it has replaced.
+    /// The extra disk space that a [`write`](Self::write) in progress is using: first for its
+    /// draft, and then for the replaced file until that is freed.
     pub fn surplus_bytes(&self) -> u64 {
         self.surplus_bytes.load(Relaxed)
     }
@@ -181,7 +188,7 @@ impl<F: Fs> Files<F> {
         })
     }
 
-    /// For the files that are written from now on.
+    /// Sets how often the files written from now on are synced.
     pub fn set_stride(&self, stride: Stride) {
         self.stride_bytes.store(stride.0, Relaxed);
     }
@@ -190,13 +197,13 @@ impl<F: Fs> Files<F> {
         Stride(self.stride_bytes.load(Relaxed))
     }
 
-    /// How much of the disk earlier versions are keeping.
+    /// The disk space that spares take.
     pub fn spare_bytes(&self) -> u64 {
         self.spares().values().sum()
     }
 
-    /// Says whether the disk has room for two versions of every file, so that nothing need ever be
-    /// freed. If not, the earlier ones go now. Only the thread that writes may call this.
+    /// Sets whether the disk has room to keep a spare of every file. If not, the spares are freed
+    /// now. Only the thread that writes may call this.
     pub fn set_recycling(&self, has_room: bool, pace: Pace) -> io::Result<()> {
         self.recycles.store(has_room, Relaxed);
         let surplus = if has_room { BTreeMap::new() } else { std::mem::take(&mut *self.spares()) };
@@ -209,7 +216,8 @@ impl<F: Fs> Files<F> {
         Ok(())
     }
 
-    /// Moves the base on. Every change up to `slot` must be in the images and packs by now.
+    /// Writes a new manifest. The snapshots and bundles must already hold every change up to
+    /// `slot`.
     pub fn write_manifest<T: Serialize>(
         &self,
         slot: Slot,
@@ -226,12 +234,12 @@ impl<F: Fs> Files<F> {
         self.catalog().get(&id).copied()
     }
 
-    /// A consistent checkpoint, even in the middle of a compaction.
+    /// The current files. They form a loadable checkpoint even while a new one is being written.
     pub fn list(&self) -> Vec<FileInfo> {
         self.catalog().values().copied().collect()
     }
 
-    /// Part of a file as it lies on the disk, or `None` if this version has been replaced.
+    /// Reads raw bytes of a file, or returns `None` if this version of it has been replaced.
     pub fn chunk(&self, info: FileInfo, offset: u64, bytes: u32) -> io::Result<Option<Vec<u8>>> {
         let file = match self.catalog() {
             catalog if catalog.get(&info.id) == Some(&info) => self.fs.open(&name(info.id))?,
@@ -241,23 +249,26 @@ impl<F: Fs> Files<F> {
         let mut chunk = vec![0; info.bytes.saturating_sub(offset).min(bytes.into()) as usize];
         file.read_sparingly();
         file.read_at(offset, &mut chunk)?;
-        // If it was replaced meanwhile, it may have been shrinking.
+        // If the file was replaced during the read, it may have been truncated or overwritten.
         Ok((self.get(info.id) == Some(info)).then_some(chunk))
     }
 
-    /// Prepares to take over a peer's checkpoint, whose base must be later than any on this disk.
+    /// Prepares to receive those of a peer's files that are needed. The peer's manifest must be
+    /// later than any on this disk.
     pub fn expect(&self, mut files: Vec<FileInfo>) -> Incoming<F> {
         files.sort_by_key(|file| file.id);
         files.retain(|theirs| match (theirs.id, self.get(theirs.id)) {
             (FileId::Snapshot(_), Some(ours)) => ours.slot < theirs.slot,
-            // Two replicas need not agree on which partitions are small, so a later pack may lack some.
+            // Replicas may disagree on which partitions are small, so even a later bundle of ours
+            // may lack some that the peer's has.
             (_, ours) => ours != Some(*theirs),
         });
         Incoming { files: files.into(), draft: None }
     }
 
-    /// Takes the next chunk of the expected files, and installs each once it is complete. After an
-    /// error, which [`is_damage`] if a file did not match its hash, it takes no more.
+    /// Takes the next chunk of the expected files, and installs each file once it is complete. Any
+    /// error ends the transfer. A file that does not match its hash gives one for which
+    /// [`is_damage`] holds.
     pub fn receive(&self, incoming: &mut Incoming<F>, chunk: &[u8]) -> io::Result<()> {
         self.try_receive(incoming, chunk).or_else(|error| {
             *incoming = Incoming { files: VecDeque::new(), draft: None };
@@ -283,12 +294,14 @@ impl<F: Fs> Files<F> {
         self.install(DRAFT, expected)
     }
 
-    /// Removes all data, the journal too. The base goes first: without it, nothing is needed.
+    /// Removes all data, including the journal. The manifest goes first, so that a crash cannot
+    /// leave one that names missing files.
     pub fn wipe(&self) -> io::Result<()> {
         self.remove_all_but(|_| false)
     }
 
-    /// Leaves only the journal. The next load replays it if it follows the base that is there then.
+    /// Removes all data but the journal. The next load replays the journal if it continues from the
+    /// manifest that is there by then.
     pub fn wipe_snapshots(&self) -> io::Result<()> {
         self.remove_all_but(|name| name.starts_with(journal::PREFIX))
     }
@@ -306,7 +319,8 @@ impl<F: Fs> Files<F> {
         self.fs.sync_dir().map_err(fatal)
     }
 
-    /// A spare takes the place of the file by an exchange, if the file system has that.
+    /// Makes a draft the current version. If the draft is a spare and the file system can exchange
+    /// two names, the old version becomes the next spare.
     fn install(&self, draft: &str, info: FileInfo) -> io::Result<()> {
         let mut catalog = self.catalog();
         let old = catalog.get(&info.id).filter(|_| draft != DRAFT);
@@ -341,7 +355,7 @@ impl<F: Fs> Files<F> {
     }
 }
 
-/// The names of images and packs sort as their IDs do.
+/// The file names of snapshots and bundles sort in the same order as their IDs.
 fn name(id: FileId) -> String {
     match id {
         FileId::Snapshot(partition) => format!("image-{:05}", partition.0),

@@ -1,10 +1,12 @@
-//! The slots that have been applied since the base.
+//! The journal: the slots that have been applied since the manifest's slot, in segment files.
 //!
-//! Unlike a vote, a slot here can be had again from the acceptors or from a peer. So a torn tail,
-//! damage and slots that were never written are all one thing: the place where the journal ends.
+//! Unlike an acceptor's vote, a slot here can be fetched again from the acceptors or from a peer.
+//! So a torn tail, damage and slots that were never written are all treated alike: the journal ends
+//! there.
 //!
-//! Freeing a large file can stall a disk for all who use it, so while there is room, new segments
-//! are written over spent ones. Until then those keep their names, and a restart removes them.
+//! A segment is *spent* once the manifest covers all its slots. Freeing a large file can stall a
+//! disk for all its users, so while there is room, new segments overwrite spent ones. Until then
+//! spent segments keep their names, and a restart removes them.
 
 use std::collections::VecDeque;
 use std::io::{self, BufReader};
@@ -19,12 +21,14 @@ use crate::{File, Fs};
 
 const FORMAT: Format = Format { kind: *b"gljournl", version: log_format::VERSION };
 pub(super) const PREFIX: &str = "journal-";
-/// A segment is indexed at about this many places.
+/// The index of a segment has about this many entries.
 const LANDMARKS: u64 = 256;
 const READ_BUFFER_BYTES: usize = 256 << 10;
 /// Small enough to stay in the processor's cache.
 const WRITE_BUFFER_BYTES: usize = 192 << 10;
 
+/// An open journal. It may have gaps, and only the slots before the first gap after the manifest
+/// count as [`durable`](Self::durable).
 pub struct Journal<F: Fs> {
     fs: F,
     segment_bytes: u64,
@@ -33,10 +37,11 @@ pub struct Journal<F: Fs> {
     segments: VecDeque<Segment>,
     /// The last segment, if it may still grow.
     open: Option<F::File>,
-    /// Segments that the base has passed.
+    /// Segments that the manifest covers, waiting to be reused or freed.
     spent: Vec<Segment>,
     recycles: bool,
-    /// Segments that the base has passed stay in `segments`, where they can still be read.
+    /// Whether segments that the manifest covers stay in `segments`, where peers can still read
+    /// them.
     keeps_past: bool,
 }
 
@@ -45,7 +50,7 @@ struct Segment {
     first: Slot,
     last: Slot,
     bytes: u64,
-    /// The offsets of some of its slots, the first among them.
+    /// A sparse index from slots to file offsets. It always includes the first slot.
     landmarks: Vec<(Slot, u64)>,
 }
 
@@ -58,7 +63,8 @@ pub struct Page {
 }
 
 impl<F: Fs> Journal<F> {
-    /// Hands `replay` each slot after `base`, in order, as far as there is no gap.
+    /// Opens the journal, and passes `replay` each slot after `manifest_slot`, in order, up to the
+    /// first gap. Segments beyond the gap are removed.
     pub fn open(
         fs: F,
         manifest_slot: Slot,
@@ -102,7 +108,7 @@ impl<F: Fs> Journal<F> {
         Ok(journal)
     }
 
-    /// Reads as much of a segment as is sound.
+    /// Reads a segment up to its end or its first damaged record.
     fn recover(&self, segment: &mut Segment, mut each: impl FnMut(Slot, Value)) -> io::Result<()> {
         let file = self.fs.open(&name(segment.first))?;
         // If only the process died, some of what is about to be read may not be durable yet.
@@ -119,13 +125,13 @@ impl<F: Fs> Journal<F> {
             if !is_damage(&error) {
                 return Err(error);
             }
-            // So ends every segment that was written over a longer one.
+            // This is normal for a segment that overwrote a longer one.
             tracing::debug!("{} ends after slot {}: {error}", name(segment.first), segment.last);
             Ok(())
         })
     }
 
-    /// A restart would get this far.
+    /// The last slot that a restart would recover.
     pub fn durable(&self) -> Slot {
         self.segments.iter().fold(self.manifest_slot, |through, segment| {
             if segment.first <= through.next() { through.max(segment.last) } else { through }
@@ -136,7 +142,7 @@ impl<F: Fs> Journal<F> {
         self.manifest_slot
     }
 
-    /// About how much has been written since the base.
+    /// About how many bytes hold slots after the manifest's.
     pub fn bytes(&self) -> u64 {
         let after_manifest =
             |segment: &Segment| segment.bytes - segment.landmark(self.manifest_slot.next()).1;
@@ -147,13 +153,13 @@ impl<F: Fs> Journal<F> {
             .sum()
     }
 
-    /// How much can be read, whether before the base or after it.
+    /// How many bytes can be read, including slots that the manifest already covers.
     pub fn readable_bytes(&self) -> u64 {
         self.segments.iter().map(|segment| segment.bytes).sum()
     }
 
-    /// Writes and syncs slots, which must rise but may skip. What the disk has no room for is
-    /// skipped too.
+    /// Writes and syncs slots, which must be in increasing order but may have gaps. Slots for which
+    /// the disk has no room are left out, without an error.
     pub fn append(&mut self, slots: &[(Slot, Value)]) -> io::Result<()> {
         let mut rest = &slots[slots.partition_point(|(slot, _)| *slot <= self.manifest_slot)..];
         while !rest.is_empty() {
@@ -193,7 +199,8 @@ impl<F: Fs> Journal<F> {
         Ok(ends.len())
     }
 
-    /// Records are salted with their slots, so none from a file's earlier use can pass for new.
+    /// Creates a segment file, or reuses a spent one. Checksums are salted with the slot, so a
+    /// record from the file's earlier use cannot be mistaken for a new one.
     fn begin_segment(&mut self, first: Slot) -> io::Result<F::File> {
         let Some(spent) = self.spent.pop() else { return self.fs.create(&name(first)) };
         match self.fs.rename(&name(spent.first), &name(first)) {
@@ -202,17 +209,18 @@ impl<F: Fs> Journal<F> {
         }
     }
 
-    /// How much of the disk spent segments are keeping.
+    /// The disk space that spent segments take.
     pub fn spent_bytes(&self) -> u64 {
         self.spent.iter().map(|segment| segment.bytes).sum()
     }
 
-    /// Says whether the disk has room to keep the segments that the next base will pass.
+    /// Sets whether the disk has room to keep spent segments for reuse.
     pub fn set_recycling(&mut self, has_room: bool) {
         self.recycles = has_room;
     }
 
-    /// Says whether slots should stay readable once the base has passed them. A restart drops them.
+    /// Sets whether slots stay readable after the manifest covers them. A restart drops them
+    /// anyway.
     pub fn set_keeping_past(&mut self, is_wanted: bool) {
         self.keeps_past = is_wanted;
         self.spend_past();
@@ -227,7 +235,7 @@ impl<F: Fs> Journal<F> {
         }
     }
 
-    /// Gives back about `bytes` of the spent segments, or all if they are less.
+    /// Frees about `bytes` of the spent segments, or all of them if they are smaller.
     pub fn free_spent(&mut self, mut bytes: u64) -> io::Result<()> {
         while let Some(whole) = self.spent.pop_if(|last| last.bytes <= bytes) {
             bytes -= whole.bytes;
@@ -240,8 +248,8 @@ impl<F: Fs> Journal<F> {
         file.sync().map_err(fatal)
     }
 
-    /// Forgets the segments that a new, durable base has made needless. Removing files is slow, so
-    /// that is left to the returned closure.
+    /// Records that a new manifest is durable, and drops the segments that it covers. Removing
+    /// files is slow, so that is left to the returned closure, which does not borrow the journal.
     pub fn advance_manifest_slot(
         &mut self,
         manifest_slot: Slot,
@@ -250,7 +258,7 @@ impl<F: Fs> Journal<F> {
         let needless = self.segments.iter().filter(|it| passed.contains(&it.last)).count();
         self.manifest_slot = manifest_slot;
         self.spend_past();
-        // Until the next compaction, about as many will be wanted as since the last.
+        // Keep about as many segments for reuse as were filled since the last checkpoint.
         let kept = if self.recycles { self.spent.len().min(needless + needless / 4) } else { 0 };
         let surplus: Vec<_> = self.spent.drain(kept..).collect();
         let fs = self.fs.clone();
@@ -269,7 +277,7 @@ impl<F: Fs> Journal<F> {
         self.read_between(after, Slot(u64::MAX), max_bytes)
     }
 
-    /// The same, but no further than `through`.
+    /// Like [`read_after`](Self::read_after), but stops at `through`.
     pub fn read_between(
         &self,
         after: Slot,
@@ -298,8 +306,8 @@ impl<F: Fs> Journal<F> {
     }
 }
 
-/// Writes from `offset` until the slots skip one or the file has `limit` bytes, and notes where each
-/// ends.
+/// Writes slots from `offset` until they have a gap or the file has `limit` bytes, and appends the
+/// end offset of each to `ends`.
 fn write_run(
     file: &impl File,
     mut offset: u64,
@@ -320,7 +328,8 @@ fn write_run(
         frame::append_value(Salt(slot.0), &mut bytes, value);
         ends.push(offset + bytes.len() as u64);
     }
-    // A restart must not look at what a file held before: a command there could imitate a record.
+    // Mark the end, so that recovery does not read on into the file's old contents, where a
+    // client's command could imitate a record.
     if file.size()? > offset + bytes.len() as u64 {
         bytes.extend_from_slice(&[0; HEADER_BYTES]);
     }
@@ -342,16 +351,17 @@ impl Segment {
         self.bytes = end;
     }
 
-    /// The best place from which to read on to `slot`.
+    /// The last indexed slot at or before `slot`, and its offset.
     fn landmark(&self, slot: Slot) -> (Slot, u64) {
         self.landmarks[self.landmarks.partition_point(|&(at, _)| at <= slot).saturating_sub(1)]
     }
 }
 
-/// Reads a segment's records. Each is salted with its slot, so none can pass for another.
+/// Reads a segment's records. Each checksum is salted with its slot, so a misplaced record fails
+/// it.
 struct Records<'a, D> {
     reader: BufReader<Reader<'a, D>>,
-    /// Of the next record.
+    /// The slot and the offset of the next record.
     slot: Slot,
     offset: u64,
     payload: Vec<u8>,

@@ -1,22 +1,25 @@
-//! A replica's checkpoint: images of its partitions, and a journal of the slots since.
+//! A replica's checkpoint: snapshots of its partitions, and a journal of the slots applied since.
 //!
 //! ```text
 //! machine              the name and version of the state machine
-//! base                 the common state at some slot B, and the names of the files below
-//! image-PARTITION      one large partition
-//! pack-RANGE           the small partitions of one range
+//! base                 the manifest: the global state at some slot B, and the files it needs
+//! image-PARTITION      the snapshot of one large partition
+//! pack-RANGE           a bundle: the snapshots of the small partitions of one range
 //! journal-FIRST_SLOT   the slots after B
 //! state-hash           a hash of the state at a recent slot, to check a replay against
-//! spare-NAME           nothing of use: the room in which NAME's next version will be written
+//! spare-NAME           an old version of NAME, which its next version will overwrite
 //! ```
 //!
-//! One invariant holds at every instant: **the newest image of each partition has every change up
-//! to B.** An image may be of any later slot, because a replay skips what it already has. So any
-//! file may be replaced by a later version, this replica's or a peer's, one at a time and with no
-//! other bookkeeping, provided that the kinds of [`FileId`] go in their order: a partition enters
-//! a file of its own before it leaves its pack, and `base` moves last. With no `base`, B is zero.
+//! One invariant holds at every instant: **the newest snapshot of each partition has every change
+//! up to B.** A snapshot may be of any later slot, because replay skips what it already includes.
+//! So files may be replaced one at a time by later versions, this replica's or a peer's, with no
+//! other bookkeeping. They need only follow the order of [`FileId`]: a partition gets a file of its
+//! own before it leaves its bundle, and the manifest is replaced last. With no manifest, B is zero.
 //!
-//! What an image holds is the caller's business.
+//! [`Files`] manages the manifest, snapshots and bundles, whose contents are up to the caller.
+//! `stream` encodes them as checksummed blocks, and `ahead` reads large ones on a second thread.
+//! [`Journal`] manages the journal's segments. `label` and [`state_hash`] each keep one small file
+//! that guards against loading the data with the wrong program.
 //!
 //! [`FileId`]: gridlog_protocol::wire::catch_up::FileId
 

@@ -1,4 +1,4 @@
-//! A checkpoint file as a stream of bytes: checksummed blocks, and an empty one to end it.
+//! The encoding of a checkpoint file: a stream of checksummed blocks, ended by an empty block.
 
 use std::io::{self, BufRead, Read, Write};
 
@@ -11,22 +11,23 @@ use crate::File;
 use crate::frame::{self, BadFrame, Format, Salt};
 use crate::fs::Reader;
 
-/// Of the base, the images and the packs.
+/// The format of the manifest, the snapshots and the bundles.
 pub const SNAPSHOT_FORMAT: Format = Format { kind: *b"glimages", version: 2 };
 const BLOCK_BYTES: usize = 256 << 10;
 
-/// How much of a checkpoint is written for each sync. Twice as much is freed for one.
+/// How many bytes of a checkpoint are written between syncs. Twice as many are freed between syncs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stride(pub(super) u64);
 
 impl Stride {
-    /// Whoever else syncs on this disk waits for at most this much.
+    /// The usual stride. Other syncs on the same disk wait behind at most this much.
     pub const SHORT: Stride = Stride(512 << 10);
-    /// For when the syncs themselves would make a compaction too slow.
+    /// For when frequent syncs would make a checkpoint too slow.
     pub const LONG: Stride = Stride(4 << 20);
 }
 
-/// Is told of each stretch of bytes that has reached the disk. It may wait, or fail the write.
+/// A callback that is given the number of bytes after each sync. It may sleep to limit the write
+/// rate, or return an error to cancel the write.
 pub type Pace<'a> = &'a mut dyn FnMut(u64) -> io::Result<()>;
 
 /// A file that is written from start to end, and hashed and synced as it goes.
@@ -36,7 +37,7 @@ pub(super) struct Draft<D> {
     pub bytes: u64,
     unsynced: u64,
     stride: Stride,
-    /// Whether it is about to be read, and so should stay in memory.
+    /// Whether the file is about to be loaded, and so should stay in the page cache.
     is_wanted: bool,
 }
 
@@ -71,8 +72,9 @@ impl<D: File> Draft<D> {
     }
 }
 
-/// On a disk that is told of freed blocks, freeing takes longer than writing, and all who sync wait.
-/// So it goes in steps, and `between` is told how much is left. The last step is not synced.
+/// Truncates a file in steps, and tells `between` the remaining size after each. On a disk that
+/// discards freed blocks, freeing is slower than writing and stalls every sync. The last step is
+/// not synced.
 pub(super) fn shrink(
     file: &impl File,
     to_bytes: u64,
@@ -98,7 +100,8 @@ pub(super) struct FileWriter<'a, D> {
 }
 
 impl<'a, D: File> FileWriter<'a, D> {
-    /// Whatever the file holds is written over, with a new salt so that none of it can pass for new.
+    /// Overwrites `file`. The checksums get a new salt, so that old blocks cannot pass for new
+    /// ones.
     pub(super) fn new(file: D, stride: Stride, pace: Pace<'a>) -> Self {
         let earlier = SNAPSHOT_FORMAT.read(&mut Reader { file: &file, offset: 0 });
         let salt = earlier.map_or(Salt::default(), |salt| Salt(salt.0.wrapping_add(1)));
@@ -140,7 +143,7 @@ impl<D: File> Write for FileWriter<'_, D> {
     }
 }
 
-/// Gives only bytes whose checksum it has verified.
+/// Reads a checkpoint file, and returns only bytes whose checksum it has verified.
 pub struct FileReader<D> {
     raw: Hashed<D>,
     salt: Salt,
