@@ -1,7 +1,9 @@
-//! The learner puts chosen slots in order, and goes after the ones that never arrive.
+//! The learner puts chosen slots in order, and fetches those that never arrive.
 //!
 //! Acceptors hold votes, not decisions. So a missing slot is fetched only once the leader has said
-//! that it is chosen, and then the highest vote in a read quorum is the chosen value.
+//! that it is chosen, and then the highest vote in a read quorum is the chosen value. A repair has
+//! two steps: a *survey* lists the vote headers of a read quorum, and a download fetches the
+//! values.
 
 use std::collections::BTreeMap;
 
@@ -12,6 +14,10 @@ use crate::{Context, Epoch, LogId, NodeId, Note, Role, ShardId, Slot, Time};
 
 const SLOTS_PER_SURVEY: u64 = 4096;
 
+/// The learner of one replica.
+///
+/// It delivers each slot once, in order and without gaps. Every buffered slot is after `delivered`
+/// and was chosen in `epoch` or a later one.
 pub struct Learner {
     shard: ShardId,
     delivered: Slot,
@@ -21,11 +27,11 @@ pub struct Learner {
     buffered_bytes: usize,
     committed: Slot,
     highest_chosen: Slot,
-    /// How far the log was committed when the first news of it came.
+    /// The committed slot in the first report that this learner received.
     first_heard: Option<Slot>,
     next_inquiry: Time,
     wanted: Slot,
-    /// The slot that is missing, and when to do something about it.
+    /// The next slot while it is missing, and when to try to repair the gap.
     stall: Option<(Slot, Time)>,
     repair: Option<Repair>,
     /// Where the last survey began.
@@ -72,23 +78,25 @@ impl Learner {
         self.committed.max(self.highest_chosen)
     }
 
-    /// Whether `applied` is as far as the log had got when this began. Until there is news of the
-    /// log, an old disk looks just like a current one.
+    /// Whether `applied` has reached the first committed slot that this learner heard of. It is
+    /// false until one is heard of, since an old disk looks just like a current one.
     pub fn is_caught_up(&self, applied: Slot) -> bool {
         self.first_heard.is_some_and(|committed| applied >= committed)
     }
 
-    /// The acceptors no longer have the next slot. Only another replica can help.
+    /// Whether the acceptors have trimmed the next slot, so that only another replica can supply
+    /// it.
     pub fn is_trimmed_past(&self) -> bool {
         self.trimmed > self.delivered && !self.has_next()
     }
 
-    /// More is left to deliver than one survey covers.
+    /// Whether more slots are left to deliver than one survey covers.
     pub fn is_far_behind(&self) -> bool {
         self.committed.since(self.delivered) > SLOTS_PER_SURVEY
     }
 
-    /// A read is waiting for `slot`.
+    /// Records that a read is waiting for `slot`, so that the leader is asked for it if it does not
+    /// come.
     pub fn want(&mut self, slot: Slot) {
         self.wanted = self.wanted.max(slot);
     }
@@ -146,7 +154,8 @@ impl Learner {
         self.buffer.contains_key(&self.delivered.next())
     }
 
-    /// What an epoch chose beyond its own end is void, so a later epoch's value always wins.
+    /// Buffers a chosen value. Values that an epoch chose after the reconfiguration that ended it
+    /// are void, so a later epoch's value always wins.
     fn insert(&mut self, epoch: Epoch, slot: Slot, value: Value, cx: &Context) {
         let superseded = self.buffer.get(&slot).is_some_and(|(held, _)| *held >= epoch);
         if slot <= self.delivered || epoch < self.epoch || superseded {
@@ -179,7 +188,7 @@ impl Learner {
         let grace = cx.patience() / 5;
         let deadline = self.stall.filter(|&(slot, _)| slot == next).map(|(_, at)| at);
         let mut deadline = deadline.unwrap_or(cx.now + grace);
-        // Waiting would only slow a long catch-up, unless the last survey got nowhere.
+        // When far behind, start the next survey at once, unless the last one made no progress.
         let far_behind = self.committed.since(next) > SLOTS_PER_SURVEY / 4 && self.surveyed != next;
         let overdue = cx.every(&mut deadline, grace);
         self.stall = Some((next, deadline));

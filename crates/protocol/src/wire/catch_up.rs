@@ -1,4 +1,5 @@
-//! What a replica that the log has left behind asks of another of its shard.
+//! The messages of log catch-up and state transfer between replicas of one shard. Backups use them
+//! too.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -8,17 +9,18 @@ use crate::{PartitionId, Slot};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Question {
-    /// What follows this slot? The answer is `Slots`, or `Files` if they are no longer kept.
+    /// Asks for the slots after this one. The answer is `Slots`, or `Files` if the journal no
+    /// longer has them.
     After(Slot),
     Chunk {
         file: FileInfo,
         offset: u64,
     },
-    /// A file did not match its hash, so write your checkpoint afresh.
+    /// Reports that a file did not match its hash, so that the source rewrites its checkpoint.
     Spoiled,
-    /// What would you restart from? The answer is `Files`, however far back the journal goes.
+    /// Asks for the current checkpoint. The answer is `Files`, however far back the journal goes.
     Checkpoint,
-    /// What follows `after`, no further than `through`? The answer is `Slots`, or `Unable`.
+    /// Asks for the slots after `after`, up to `through`. The answer is `Slots` or `Unable`.
     Between {
         after: Slot,
         through: Slot,
@@ -27,22 +29,22 @@ pub enum Question {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Answer {
-    /// The slots that follow, in order, and whether there are more where they came from.
+    /// The requested slots, in order, and whether the source also has the next one.
     Slots {
         values: Vec<Value>,
         more: bool,
     },
-    /// A checkpoint of a later slot, which is handed out in chunks of this size.
+    /// The files of the source's checkpoint, which it sends in chunks of `chunk_bytes`.
     Files {
         files: Vec<FileInfo>,
         chunk_bytes: u32,
-        /// No earlier than the last change of placement that the files reflect.
+        /// A slot at or after the last change of placement that the files reflect.
         placed_at: Slot,
     },
     Chunk(Bytes),
-    /// A compaction has replaced the file.
+    /// A newer checkpoint has replaced the requested file.
     Replaced,
-    /// Ask somebody else.
+    /// This replica cannot help, so another should be asked.
     Unable,
 }
 
@@ -51,13 +53,13 @@ pub enum Answer {
 /// A backup's `manifest.json` spells these out, so they keep the names that release 0.1 wrote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum FileId {
-    /// The image of one large partition.
+    /// The snapshot of one large partition.
     #[serde(rename = "Image")]
     Snapshot(PartitionId),
-    /// The images of the small partitions in one range.
+    /// The snapshots of the small partitions in one range.
     #[serde(rename = "Pack")]
     Bundle(u16),
-    /// The common state. The journal carries on from its slot.
+    /// The global state and the list of the other files. The journal continues from its slot.
     #[serde(rename = "Base")]
     Manifest,
 }
@@ -66,7 +68,7 @@ pub enum FileId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileInfo {
     pub id: FileId,
-    /// The latest slot that anything in it is as of.
+    /// The latest slot that anything in the file reflects.
     pub slot: Slot,
     pub bytes: u64,
     pub hash: u64,

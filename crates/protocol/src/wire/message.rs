@@ -158,7 +158,8 @@ pub struct Report {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToProxy {
-    /// From a batcher, or from a replica with common records of its own, which ignores the answer.
+    /// From a batcher, or from a replica with broadcast records of its own, which ignores the
+    /// answer.
     Submit { ticket: Ticket, batch: Batch },
     /// From the leader: the slot is for the payload behind `ticket` and no other.
     Grant { ticket: Ticket, slot: Slot, stamp: Stamp, progress: Progress },
@@ -223,7 +224,8 @@ pub struct Listing {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToReplica {
-    /// From a proxy: the value, cut down to this shard, was chosen by the acceptors of `epoch`.
+    /// From a proxy: the acceptors of `epoch` chose this value. It has only the broadcast records
+    /// and this shard's records.
     Chosen { epoch: Epoch, slot: Slot, value: Value, committed: Slot, log: Option<LogId> },
     /// From the leader, in answer to [`ToLeader::Need`] or to ask for [`ToLeader::Checkpointed`].
     Committed { slot: Slot, log: Option<LogId> },
@@ -232,9 +234,9 @@ pub enum ToReplica {
     Read { epoch: Epoch, watermark: Slot, queries: Bytes, log: Option<LogId> },
     /// From a batcher.
     Ping { sent: Time },
-    /// From a peer of the same shard: its recent marks.
+    /// From a peer of the same shard: its recent state hashes.
     StateHashes(Vec<StateHash>),
-    /// From a peer that the log has left behind.
+    /// From a peer of the same shard that is catching up.
     Question { ticket: Ticket, question: Question },
     /// From the peer that was asked.
     Answer { ticket: Ticket, answer: Answer, log: Option<LogId> },

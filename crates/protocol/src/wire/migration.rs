@@ -1,28 +1,28 @@
-//! What replicas of different shards say to each other while partitions migrate.
+//! The messages with which a replica fetches migrating partitions from another.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{PartitionSet, ShardId, Slot, Ticket};
 
-/// What one replica wants of another.
+/// The state that a destination requests.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Wanted {
-    /// Some or all of these, as of `since` or later.
+    /// Some or all of these partitions, as of slot `since` or later.
     Partitions { partitions: PartitionSet, since: Slot },
-    /// The common state, as this shard would have it while it is vacant.
+    /// The global state, as this shard would have it while it has no partitions.
     GlobalState(ShardId),
 }
 
-/// Between the replica that orders, which chose `order`, and the one that supplies.
+/// A message between a destination and a source. `order` is the destination's ID for its request.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Migration {
-    /// Repeated until the first piece comes.
+    /// Asks the source to build a chunk. It is repeated until the first piece arrives.
     Order {
         order: Ticket,
         wanted: Wanted,
     },
-    /// Asks for the next piece. At the end of the parcel, it lets the supplier drop it.
+    /// Asks for the piece at `offset`. An offset at the end of the chunk lets the source drop it.
     Pull {
         order: Ticket,
         offset: u64,
@@ -36,13 +36,14 @@ pub enum Migration {
         offset: u64,
         bytes: Bytes,
     },
-    /// Ask somebody else.
+    /// The source cannot help, so another should be asked.
     Unable {
         order: Ticket,
     },
 }
 
-/// Tells parcels apart, since a repeated order may be packed twice.
+/// Identifies a chunk. A repeated request may build a second one, whose pieces must not be mixed
+/// with those of the first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Label {
     pub id: Ticket,

@@ -66,11 +66,11 @@ pub struct ReplicaStatus {
     pub known: Slot,
     pub applied: Slot,
     pub durable: Slot,
-    /// How far behind its work it is, as it tells batchers.
+    /// Its queueing delay, as it reports it to batchers.
     pub backlog: Duration,
     pub state_bytes: u64,
     pub state_limit_bytes: u64,
-    /// The most recent marks, oldest first.
+    /// The most recent state hashes, oldest first.
     #[serde(rename = "marks")]
     pub state_hashes: Vec<StateHash>,
     pub weights: Weights,
@@ -90,20 +90,20 @@ pub struct TenantUsage {
     pub over_budget: Vec<Principal>,
 }
 
-/// What the partitions that a replica holds cost it.
+/// The size and load of a replica's partitions.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Weights {
-    /// The largest and the busiest.
+    /// The largest and the busiest partitions.
     pub heaviest: Vec<(PartitionId, Weight)>,
     pub rest: Weight,
-    /// Counts the weighings of this process.
+    /// How many measurements this process has taken.
     pub serial: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Weight {
     pub bytes: u64,
-    /// Commands and reads, lately, in a second.
+    /// The recent rate of commands and reads, per second.
     pub ops: u64,
 }
 
@@ -114,12 +114,13 @@ impl std::iter::Sum for Weight {
     }
 }
 
-/// A replica's digests at a slot. All replicas of all shards take marks at the same slots.
+/// A replica's hashes at a slot. All replicas of all shards take them at the same slots.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StateHash {
     pub slot: Slot,
-    /// Of everything that the shard has been sent.
+    /// The hash of all the records that the shard has been sent.
     pub log: u64,
-    /// The wrapping sum over its partitions, so that the sum over shards ignores placement.
+    /// The wrapping sum of its partitions' hashes. The sum over all shards is therefore independent
+    /// of the placement.
     pub state: u64,
 }
