@@ -254,7 +254,8 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
         Ok(())
     }
 
-    /// See [`crate::checkpoint::copy_guard`]. The lane holds no lock meanwhile, so the checkpoint can go on.
+    /// Blocks while the checkpoint's copy guard is tripped (see `checkpoint::copy_guard`). The lane
+    /// holds no lock meanwhile, so the checkpoint can continue.
     fn wait_for_memory(&self, ahead: &mut Ahead) {
         while self.journal_writer.copy_guard.is_tripped() {
             self.reply_early(ahead);
