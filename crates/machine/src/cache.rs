@@ -1,8 +1,9 @@
-//! Asks the processor for memory ahead of its use, so that many cache misses can overlap.
+//! Software prefetching: hints that load memory into the cache before it is used, so that many
+//! cache misses can overlap.
 
 pub const LINE_BYTES: usize = 64;
 
-/// Asks for something of up to two lines' length, which may lie across three.
+/// Prefetches a value of up to two cache lines in size, which may straddle three lines.
 #[inline]
 pub fn fetch<T: ?Sized>(value: &T) {
     let (start, length) = (std::ptr::from_ref(value).cast::<u8>(), size_of_val(value));
@@ -11,7 +12,7 @@ pub fn fetch<T: ?Sized>(value: &T) {
     }
 }
 
-/// Asks for `length` bytes from `start`, which may be any address.
+/// Prefetches `length` bytes from `start`, which need not be a valid address.
 #[inline]
 pub fn fetch_span<T>(start: *const T, length: usize) {
     let start = start.cast::<u8>();

@@ -1,7 +1,9 @@
-//! The change feed's questions. A service reads them to decide who may ask them.
+//! The queries that clients send to the change feed. They are defined here because a service
+//! decodes them to authorize them.
 //!
-//! A question travels as a read, so it has a read's failover, admission and watermark. It begins
-//! with [`PREFIX`], and a lane answers it in place of the state machine.
+//! A question travels as an ordinary read, so it gets the same failover, admission control and
+//! watermark. It begins with [`PREFIX`], and the replica answers it without calling the state
+//! machine's `read`.
 
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +15,7 @@ pub const PREFIX: &[u8] = b"\xff\0feed";
 /// The limit on a question with its filter. Several nodes decode each, so it bounds their work.
 pub const MAX_QUESTION_BYTES: usize = 5 << 10;
 
+/// The partitions whose changes a watcher wants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Scope {
     One(PartitionId),
@@ -21,16 +24,18 @@ pub enum Scope {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Question<'a> {
-    /// The answer is a slot that covers every write acknowledged before the question.
+    /// Asks for a slot at or after that of every write that was acknowledged before the question.
     Now,
-    /// The answer is a page of changes, or why there is none. Asking is what has changes recorded.
+    /// Asks for a page of changes. The answer is the page, or the reason that there is none.
+    /// Changes are recorded only while somebody keeps asking for them.
     Changes {
         /// For [`Scope::All`], the lane that is asked answers for all of its own partitions.
         scope: Scope,
         /// See [`StateMachine::show_change`](crate::StateMachine::show_change).
         #[serde(borrow, with = "serde_bytes")]
         filter: &'a [u8],
-        /// With `None`, the page is empty and ends at the present.
+        /// The page begins after this position. With `None`, it is empty and ends at the latest
+        /// position.
         after: Option<Position>,
         until: Position,
         /// Replicas that have said that they no longer keep these changes. One of them is asked

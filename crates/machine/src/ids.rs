@@ -23,7 +23,8 @@ id! {
     NodeId(u32)
 }
 id! {
-    /// A command's rank among all the commands in the log, whatever their shard. The first is 1.
+    /// A command's sequence number among all the commands in the log, across shards. One slot holds
+    /// many positions. The first is 1.
     Position(u64)
 }
 id! {

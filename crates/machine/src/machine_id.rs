@@ -26,7 +26,7 @@ pub struct MachineId {
 #[error("a state machine's name is 1 to {MAX_NAME_BYTES} ASCII letters, digits, `-`, `_` or `.`")]
 pub struct BadMachineName;
 
-/// Something belongs to one state machine, and was about to be used with another.
+/// The error for data or a peer that belongs to a different state machine than the one expected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
 #[error("is for the state machine {found}, not {wanted}")]
 pub struct MachineMismatch {

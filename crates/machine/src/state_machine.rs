@@ -1,4 +1,4 @@
-//! What the log asks of the service that it replicates.
+//! The [`StateMachine`] trait, which a replicated service implements, and the types that it uses.
 
 use std::io;
 use std::ops::ControlFlow;
@@ -7,19 +7,22 @@ use serde::{Deserialize, Serialize};
 
 use crate::{PartitionId, Position};
 
-/// No command or query is larger.
+/// The largest command or query that the log accepts.
 pub const MAX_COMMAND_BYTES: usize = 256 << 10;
 
-/// The partitions that a command touches. Clients work it out, so that batchers need not parse.
+/// The partitions that a command touches. The client computes the route and sends it with the
+/// command, so that batchers need not parse commands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Route {
     One(PartitionId),
-    /// Two different partitions. The first keeps the result and answers.
+    /// A cross-partition transaction on two different partitions. The first stores the result and
+    /// answers the client.
     Two(PartitionId, PartitionId),
 }
 
 impl PartitionId {
-    /// Spreads keys over every partition but 0, which a service may keep for a catalogue.
+    /// Hashes a key to a partition. It never gives partition 0, which a service may keep for a
+    /// catalogue.
     pub fn of(key: &[u8]) -> PartitionId {
         PartitionId(1 + (xxhash_rust::xxh3::xxh3_64(key) % u64::from(u16::MAX)) as u16)
     }
@@ -32,16 +35,19 @@ pub enum Participant {
     Second,
 }
 
-/// All that a command may know of its surroundings. Every replica sees the same.
+/// The context in which a command runs: its position in the log, the time, and whether it may take
+/// memory. All of it comes from the log, so it is the same on every replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Moment {
-    /// Unique, rising in log order, and below 2^53: good for identifiers and fencing tokens.
+    /// The command's position in the log. Positions are unique, rise in log order and stay below
+    /// 2^53, so they can serve as identifiers and fencing tokens.
     pub position: Position,
     /// The command owns this many positions, from `position` up. At least 1.
     pub width: u32,
     /// Log time. It never runs backwards or faster than real time, so it can end a lease.
     pub log_ms: u64,
-    /// The leader's wall clock since 1970. For showing to people; it may jump.
+    /// The leader's wall clock, in milliseconds since 1970. It may jump, so use it only for
+    /// display.
     pub wall_ms: u64,
     /// Whether this partition may take more memory.
     pub growth: Growth,
@@ -63,7 +69,7 @@ pub enum Growth {
     Stopped,
 }
 
-/// A query, with all else that [`StateMachine::read`] needs.
+/// The arguments of one call to [`StateMachine::read`], for answering queries in groups.
 pub struct Reading<'a, S> {
     pub machine: &'a S,
     pub log_ms: u64,
@@ -101,14 +107,16 @@ pub trait StateMachine: Clone + Send + Sync + 'static {
     /// Executes a [`Route::One`] command, and appends its result to `result`.
     fn apply(&mut self, at: Moment, command: &[u8], result: &mut Vec<u8>);
 
-    /// States what the other side of a [`Route::Two`] command needs to know. Nothing else touches
-    /// this partition until [`commit`](Self::commit).
+    /// The first phase of a [`Route::Two`] command. Returns this participant's read set: whatever
+    /// the other participant needs to know about this partition to decide the outcome. The
+    /// partition stays locked until the transaction [commits](Self::commit) or aborts.
     fn read_set(&self, _at: Moment, _participant: Participant, _command: &[u8]) -> Vec<u8> {
         Vec::new()
     }
 
-    /// Executes this side's part of a [`Route::Two`] command. Both sides get the same `read_sets`,
-    /// the first's and then the second's, and must reach the same verdict from them alone.
+    /// The second phase of a [`Route::Two`] command, which applies this participant's part of it.
+    /// Both participants get the same `read_sets`, the first's and then the second's. They must
+    /// reach the same outcome from those and the command alone.
     fn commit(
         &mut self,
         _at: Moment,
@@ -129,8 +137,9 @@ pub trait StateMachine: Clone + Send + Sync + 'static {
         1
     }
 
-    /// Gives `answer` each index in turn, with exactly what [`read`](Self::read) would answer, until
-    /// it breaks. Worth replacing where [`prefetch`](Self::prefetch) does most of the work of a read.
+    /// Answers a group of queries in order. It calls `answer` with each query's index and exactly
+    /// what [`read`](Self::read) would give, and stops when `answer` breaks. Override it if
+    /// [`prefetch`](Self::prefetch) already does most of the work of a read.
     fn read_all(
         readings: &[Reading<'_, Self>],
         mut answer: impl FnMut(usize, &[u8]) -> ControlFlow<()>,
@@ -147,7 +156,8 @@ pub trait StateMachine: Clone + Send + Sync + 'static {
     }
 
     /// Appends what the change feed should say of a command that gave `result`, or nothing if it
-    /// changed nothing. Called only while somebody watches, and for both sides of a [`Route::Two`].
+    /// changed nothing. Called only while somebody watches, and for both participants of a
+    /// [`Route::Two`].
     fn describe_change(_command: &[u8], _result: &[u8], _change: &mut Vec<u8>) {}
 
     /// Appends as much of a change as a watcher with this `filter` should see, which may be nothing.
@@ -166,10 +176,12 @@ pub trait StateMachine: Clone + Send + Sync + 'static {
     /// the partition is [stopped](Growth::Stopped). Replicas need not agree on this number.
     fn size_bytes(&self) -> u64;
 
+    /// Writes the contents in a form that [`restore`](Self::restore) can read.
     fn checkpoint(&self, to: &mut dyn io::Write) -> io::Result<()>;
 
-    /// Writes the same bytes as [`checkpoint`](Self::checkpoint). A large state machine should let
-    /// go of each part once it is written, so that its original need no longer copy it to change it.
+    /// Writes the same bytes as [`checkpoint`](Self::checkpoint). A large state machine should drop
+    /// each part once it is written. The live copy then no longer shares that part, and can change
+    /// it without copying it.
     fn into_checkpoint(self, to: &mut dyn io::Write) -> io::Result<()> {
         self.checkpoint(to)
     }
