@@ -8,7 +8,8 @@ use crate::api::{Answer, DEFAULT_DIRECTORY_MODE, DEFAULT_FILE_MODE, Error, Kind,
 use crate::store::{DirectoryId, Grant, Place, Record, Usage};
 
 impl Namespace {
-    /// The record that `place` should hold after `op`, or `None` if it should be deleted.
+    /// Decides a write without changing anything. Returns the record that `place` should hold after
+    /// `op`, or `None` if the entry should be deleted.
     pub(super) fn decide(
         &self,
         at: Moment,
@@ -41,7 +42,8 @@ impl Namespace {
                     grant: old.live_grant(at.log_ms),
                     ..old
                 };
-                // Judged before the date and version change, so that a size can always be lowered.
+                // Check growth before the time and version change. Those may lengthen the record,
+                // and a client must be able to lower a size even when memory has run out.
                 check_growth(at.growth, &old, &changed)?;
                 let (mtime_ms, version) =
                     (at.wall_ms.min(MAX_NUMBER), (old.version + 1).min(MAX_NUMBER));
@@ -79,7 +81,8 @@ impl Namespace {
     }
 }
 
-/// The record for `entry`, if there is `room` for it and memory to hold it.
+/// Builds the record for a new entry. Fails if it exceeds `room`, which is what the quotas above it
+/// have left, or if the partition is out of memory.
 pub fn new_record(at: Moment, entry: NewEntry<'_>, room: Usage) -> Result<Record, Error> {
     let NewEntry { name: _, kind, size, mode, owner, mtime_ms } = entry;
     Usage { names: 1, bytes: size }.within(room)?;
@@ -101,6 +104,8 @@ pub fn check_growth(growth: Growth, old: &Record, new: &Record) -> Result<(), Er
     if is_refused { Err(Error::NoSpace) } else { Ok(()) }
 }
 
+/// The lease that `file` has after a lease operation. A new lease's token is the command's
+/// position.
 fn next_grant(at: Moment, op: Op<'_>, file: &Record) -> Result<Option<Grant>, Error> {
     if file.kind == Kind::Directory {
         return Err(Error::IsADirectory);
@@ -132,7 +137,8 @@ fn check_guards(
     check_token(record.live_grant(log_ms), token)
 }
 
-/// A token fails even when no lease lives: its holder believes in a lease that has ended.
+/// Checks a write's fencing token against the live lease. A token fails even when there is no live
+/// lease, because its sender is relying on a lease that has ended.
 pub fn check_token(live: Option<Grant>, token: Option<u64>) -> Result<(), Error> {
     match token {
         _ if token == live.map(|grant| grant.token) => Ok(()),
@@ -141,7 +147,7 @@ pub fn check_token(live: Option<Grant>, token: Option<u64>) -> Result<(), Error>
     }
 }
 
-/// What to tell the client, now that `op` has left `record` behind.
+/// The answer to a successful `op`, given the record that it produced.
 pub fn answer(op: Op<'_>, record: Option<Record>) -> Answer {
     match (op, record) {
         (Op::Mkdir { .. } | Op::Create { .. }, Some(Record { id, .. })) => Answer::Created { id },

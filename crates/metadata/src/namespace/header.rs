@@ -1,11 +1,13 @@
-//! A quick look at an operation that is about to run, to see what memory it will need.
+//! Decodes just the start of an operation, to prefetch the memory that it will need.
 
 use serde::Deserialize;
 
 use crate::search::last_slash;
 use crate::store::{PrefetchRequest, Reach, Store};
 
-/// How each [`Op`](crate::api::Op) begins, variant for variant. Nothing is checked.
+/// The leading fields of an [`Op`](crate::api::Op). Nothing in them is validated.
+///
+/// Invariant: the variants are in the same order as `Op`'s, since both decode the same bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
 pub enum OperationHeader<'a> {
     Mkdir(&'a [u8]),
@@ -23,7 +25,7 @@ pub enum OperationHeader<'a> {
 }
 
 impl<'a> OperationHeader<'a> {
-    /// Also gives the bytes that follow.
+    /// Decodes the header of `op`, and returns it with the bytes that follow.
     #[inline]
     pub fn of(op: &'a [u8]) -> Option<(Self, &'a [u8])> {
         postcard::take_from_bytes(op).ok()

@@ -1,4 +1,5 @@
-//! Many new entries in one command.
+//! Imports, which create many entries in one command. Each entry takes one of the command's
+//! positions as its ID. Names that exist are skipped, and the import stops at the first error.
 
 use gridlog_machine::{Moment, Position, codec};
 
@@ -9,7 +10,8 @@ use crate::path::Path;
 use crate::store::{DirectoryId, Usage};
 use crate::{ImportItem, NewEntry};
 
-/// Consecutive entries for one directory, which share one walk down and one climb back.
+/// Consecutive entries for one directory. Its path is resolved, and its ancestors' usage is
+/// updated, once for all of them.
 struct Run<'a> {
     directory: Path<'a>,
     entries: Vec<NewEntry<'a>>,
@@ -50,7 +52,7 @@ impl Namespace {
     }
 }
 
-/// Checks the whole command before any of it is done.
+/// Decodes and validates the whole command, so that a malformed one changes nothing.
 fn parse_runs<'a>(volume: Path<'a>, items: &'a [u8]) -> Result<Vec<Run<'a>>, Error> {
     if volume.depth() != 1 {
         return Err(Error::Invalid);

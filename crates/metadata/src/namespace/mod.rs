@@ -1,7 +1,13 @@
-//! The rules of the namespace, as `docs/namespace.md` states them.
+//! The namespace as a state machine, with the rules that `docs/namespace.md` states.
 //!
-//! Every write first decides, changing nothing, and then commits, which cannot fail. A command for
-//! two partitions is the same two steps with the log between them.
+//! This file decodes and validates each operation, and dispatches it. [`entry`] has the writes to
+//! one entry, [`rename`] and [`import`] the writes to several, and [`read`] the queries.
+//! [`transaction`] has the commands for two partitions, and [`header`] prefetches for operations
+//! that are about to run. The data itself is in the [`Store`].
+//!
+//! A write first decides its outcome without changing anything, and then commits, which cannot
+//! fail. A cross-partition transaction takes the same two steps, and exchanges read sets through
+//! the log between them. An import takes them for each entry, so it can stop partway.
 
 mod entry;
 mod header;
@@ -24,7 +30,8 @@ use crate::path::Path;
 use crate::search::count_slashes;
 use crate::store::{self, DirectoryId, Store, Usage};
 
-/// One partition: the volumes whose names hash to it or, in partition 0, the catalogue of all.
+/// One partition of the namespace. It holds the volumes, or top-level directories, whose names hash
+/// to it. Partition 0 instead holds the catalogue, which lists all volumes.
 #[derive(Clone)]
 pub struct Namespace {
     partition: PartitionId,
@@ -148,8 +155,8 @@ impl Namespace {
         }
     }
 
-    /// A directory's first limit takes memory. A volume may have one even when it is out of
-    /// memory, since that is when an operator wants to set it.
+    /// Sets a directory's quota. Its first quota takes memory, and so is refused when memory has
+    /// run out. A volume is exempt, since that is just when an operator wants to limit it.
     fn set_quota(&mut self, at: Moment, path: Path<'_>, limits: Usage) -> Outcome {
         let holder = self.quota_holder(path)?;
         let is_first =
@@ -161,7 +168,7 @@ impl Namespace {
         Ok(Answer::Done)
     }
 
-    /// `/` is spread over every partition, so it has no quota.
+    /// The directory whose quota `path` names. `/` is spread over every partition, so it has none.
     fn quota_holder(&self, path: Path<'_>) -> Result<DirectoryId, Error> {
         if path.is_root() { Err(Error::Invalid) } else { self.store.resolve(path) }
     }

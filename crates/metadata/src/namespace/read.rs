@@ -14,8 +14,8 @@ use crate::path::Path;
 use crate::store::{self, Packed};
 use crate::tree::{Tree, split_cell};
 
-/// How `Ok(Answer::Stat(..))` and `Ok(Answer::Page { .. })` begin. Every test that decodes one
-/// of these answers checks them.
+/// The encoded prefixes of `Ok(Answer::Stat(..))` and `Ok(Answer::Page { .. })`. Every test that
+/// decodes one of these answers checks them.
 const OK_STAT: [u8; 2] = [0, 4];
 const OK_PAGE: [u8; 2] = [0, 5];
 
@@ -32,9 +32,12 @@ const ROOT: Attributes = Attributes {
     lease: None,
 };
 
-/// Most `stat`s are answered by the errand that fetches for them, and never parsed. A path that
-/// leads to an entry is made of names that were checked when they were stored, and is in a volume
-/// of this partition, unless this is the catalogue. So only its length can be wrong.
+/// Answers a group of queries, with their cache misses overlapped.
+///
+/// Prefetching for a `stat` already finds its entry, so most are answered from that without
+/// validating the path. This is safe because a path that leads to an entry consists of names that
+/// were validated when they were stored. It is also in a volume of this partition, unless this is
+/// the catalogue. So only its length remains to be checked.
 pub(super) fn read_all(
     readings: &[Reading<'_, Namespace>],
     mut answer: impl FnMut(usize, &[u8]) -> ControlFlow<()>,
@@ -64,7 +67,7 @@ pub(super) fn read_all(
 }
 
 impl Namespace {
-    /// Appends nothing if it fails.
+    /// Appends the answer to a query to `result`, or appends nothing and returns an error.
     pub(super) fn query(
         &self,
         log_ms: u64,
@@ -116,7 +119,8 @@ fn append_page(entries: &Tree, after: &str, limit: u32, log_ms: u64, result: &mu
     });
     codec::append(&scanned.is_break(), result);
 
-    // The count goes first but is known last. One byte was kept, which is usually enough.
+    // The count precedes the entries but is known only now. One byte was reserved for it, which is
+    // usually enough.
     let mut buffer = [0; 5];
     match postcard::to_slice(&count, &mut buffer).expect("a count fits in five bytes") {
         &mut [byte] => result[count_at] = byte,
@@ -124,7 +128,8 @@ fn append_page(entries: &Tree, after: &str, limit: u32, log_ms: u64, result: &mu
     }
 }
 
-/// A cell is usually the very encoding of its entry, so whole stretches of them are copied at once.
+/// Appends entries from one page of the tree. A stored cell is usually byte for byte the encoding
+/// of its entry in the answer, so consecutive cells are copied at once.
 fn append_entries(
     (cells, ends): (&[u8], impl Iterator<Item = usize>),
     log_ms: u64,

@@ -1,5 +1,5 @@
-//! Renames. Each end is described on its own and one function judges the two descriptions, so the
-//! outcome cannot depend on whether the ends share a partition.
+//! Renames. The source and the target are each summarized on their own, and [`Rename::judge`]
+//! decides from the two summaries. So the rules are the same whether or not they share a partition.
 
 use gridlog_machine::{Growth, Moment};
 use serde::{Deserialize, Serialize};
@@ -18,7 +18,7 @@ pub struct Rename<'a> {
     to_token: Option<u64>,
 }
 
-/// What has the name at one end.
+/// A summary of the existing entry at the source or the target of a rename.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct End {
     pub record: Record,
@@ -26,10 +26,12 @@ pub struct End {
     weight: Usage,
 }
 
+/// A summary of a rename's target: the entry that it would replace, and the limits that apply
+/// there.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Target {
     occupant: Option<End>,
-    /// What the quotas that the move enters will take.
+    /// What is left of the quotas that the entry would newly count against.
     room: Usage,
     growth: Growth,
 }
@@ -56,7 +58,7 @@ impl<'a> Rename<'a> {
         Ok(Rename { from, to, replace, token, to_token })
     }
 
-    /// The record that is to move, if it may.
+    /// Decides whether the rename is allowed, and returns the record that is to move.
     pub fn judge(&self, source: Option<End>, target: &Target) -> Result<Record, Error> {
         let source = source.ok_or(Error::NotFound)?;
         if target.occupant.is_some() && !self.replace {
@@ -96,7 +98,8 @@ impl<'a> Rename<'a> {
         if is_refused { Err(Error::NoSpace) } else { Ok(()) }
     }
 
-    /// What rename(2) refuses.
+    /// Refuses what rename(2) refuses, such as moving a directory into itself or replacing one that
+    /// is not empty.
     fn check_shape(&self, source: &End, replaced: Option<End>) -> Result<(), Error> {
         if self.to.is_below(self.from) {
             return Err(Error::Invalid);
@@ -134,7 +137,8 @@ impl Namespace {
         Ok(Answer::Done)
     }
 
-    /// `common` is the lowest directory above both ends: from there up, use cannot rise.
+    /// Summarizes the target. `common` is the lowest common ancestor of the source and the target.
+    /// Usage cannot rise there or above, so those quotas are not checked.
     pub(super) fn target(&self, at: Moment, place: &Place<'_>, common: DirectoryId) -> Target {
         let room = self.store.room(place.parent, common);
         Target { occupant: End::at(place, at.log_ms), room, growth: at.growth }

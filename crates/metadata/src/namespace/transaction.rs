@@ -1,8 +1,9 @@
-//! Commands for two partitions: a rename between them, or a change to a volume itself, which the
-//! catalogue in partition 0 must copy.
+//! Cross-partition transactions: a rename between two partitions, or a change to a volume's own
+//! entry, which the catalogue in partition 0 must copy.
 //!
-//! Everything that can differ between the sides, such as memory, is settled in the halves. The
-//! verdict is then a function of the command and the two halves alone.
+//! Everything that can differ between the participants, such as free memory, is captured in their
+//! read sets. The outcome is then a function of the command and the two read sets alone, so both
+//! participants reach the same one.
 
 use gridlog_machine::{Growth, Moment, Participant, Route, codec};
 use serde::{Deserialize, Serialize};
@@ -13,7 +14,7 @@ use crate::api::{Answer, Error, Kind, Op, Outcome};
 use crate::path::Path;
 use crate::store::{DirectoryId, Record};
 
-/// One side's facts.
+/// What one participant tells the other in its vote.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ReadSet {
     /// The command is malformed, or this is not its partition.
@@ -79,7 +80,8 @@ impl Namespace {
         self.commit_share(path, record).map(|()| answer)
     }
 
-    /// The operation, and the path that is this side's.
+    /// Checks that this partition is the given participant of the command. Returns the operation,
+    /// and the path that this participant is responsible for.
     fn admit_participant<'a>(
         &self,
         participant: Participant,
@@ -98,8 +100,9 @@ impl Namespace {
         }
     }
 
-    /// Halves that partitions really stated always pass these checks. Forged ones must not be able
-    /// to break the store.
+    /// Applies this participant's part of a transaction: it sets or deletes the entry at `path`.
+    /// Genuine read sets always pass the checks here, which keep forged ones from corrupting the
+    /// store.
     fn commit_share(&mut self, path: Path<'_>, record: Option<Record>) -> Result<(), Error> {
         let place = self.store.locate(path).map_err(|_| Error::Invalid)?;
         let kind = if place.parent == DirectoryId::ROOT { Kind::Directory } else { Kind::File };
