@@ -5,8 +5,14 @@
 //!  restore:  Place ──▶ one old shard in memory, replayed to S ──partitions──▶ new checkpoints
 //! ```
 //!
-//! A backup borrows what a replica would lend to a peer, so the cluster holds nothing in memory for
-//! it. The files are of many slots; it is the replay that makes them of one.
+//! A backup reads a replica's files as a peer does when it catches up, so the cluster keeps no
+//! snapshot in memory for it. The files were written at different slots, and the restore's replay
+//! of the journal brings them all to the same one.
+//!
+//! To take a backup, `take` runs a copier from `shard` for each shard. They read from a [`Source`]
+//! and write to a [`Place`], and the [`Manifest`] is written last. To restore one, `restore`
+//! verifies and replays it, and `nodes` makes the new data folders. `release_0_1` converts the
+//! formats of that release.
 
 mod manifest;
 mod nodes;

@@ -17,14 +17,18 @@ use crate::{Error, Place, release_0_1};
 
 const NAME: &str = "manifest.json";
 const VERSION: u32 = 2;
-/// That of release 0.1.
+/// The manifest version of release 0.1.
 const OLDEST_VERSION: u32 = 1;
-/// A part of a journal: one list of values.
+/// The format of a journal part, which is one list of log values.
 pub(crate) const JOURNAL: Format = Format { kind: *b"glbackup", version: log_format::VERSION };
 
+/// The description of a finished backup, stored as `manifest.json`. It is distinct from the
+/// manifest of a replica's checkpoint, which is one of the files that a backup copies.
+///
+/// Invariant: `config` is valid, and each of `shards` can be replayed to exactly `slot`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Manifest {
-    /// Drawn at random.
+    /// The backup's random ID.
     pub id: String,
     /// The backup has every slot up to this one, and none after.
     pub slot: Slot,
@@ -43,11 +47,12 @@ pub struct Manifest {
     pub(crate) is_ttl_confirmed: bool,
 }
 
+/// One shard's checkpoint files, and the journal that brings them to the backup's slot.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ShardCopy {
     pub shard: ShardId,
     pub files: Vec<FileCopy>,
-    /// The slots after the base among the files.
+    /// The slots after that of the checkpoint's manifest, in order.
     pub journal: Vec<Part>,
     /// The newest hash that a replica had of its own state, at or before the backup's slot.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -60,6 +65,7 @@ pub(crate) struct FileCopy {
     pub parts: Vec<Part>,
 }
 
+/// The outer form of `manifest.json`, which adds a version and a checksum.
 #[derive(Serialize, Deserialize)]
 struct Sealed<T> {
     version: u32,
@@ -67,7 +73,8 @@ struct Sealed<T> {
     backup: T,
 }
 
-/// All that is asked of a manifest of any version.
+/// The one field that every version of the manifest has. It is read first, so that an unknown
+/// version is reported as such and not as damage.
 #[derive(Deserialize)]
 struct Versioned {
     version: u32,

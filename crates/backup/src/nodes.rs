@@ -11,7 +11,8 @@ use indicatif::ProgressBar;
 use crate::restore::{Target, verify, write_checkpoints};
 use crate::{Error, Manifest, Place};
 
-/// Checkpoints are made in here, and move to their nodes' folders only once all are whole.
+/// The folder in which checkpoints are built. They move to their nodes' folders only once all are
+/// complete.
 const WORK_FOLDER: &str = ".restoring";
 
 /// Makes a folder `dir/NAME` for each of `members`, which are nodes in `config`. That must be the

@@ -1,4 +1,5 @@
-//! A folder or a bucket, holding small objects that are each put and got whole.
+//! Where a backup is stored: a folder or an S3 bucket. It holds small objects, each of which is
+//! written and read whole.
 
 use std::fmt;
 use std::sync::Arc;
@@ -22,7 +23,7 @@ pub struct Place {
     store: Arc<dyn ObjectStore>,
 }
 
-/// An object, and how to tell that it is whole.
+/// A reference to one object of a backup, with the size and checksum by which to verify it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Part {
     pub name: String,
@@ -57,7 +58,7 @@ impl Place {
         Ok(Place { name, store })
     }
 
-    /// A place that lasts as long as its clones do.
+    /// An in-memory place, which lasts until its last clone is dropped.
     pub fn in_memory() -> Place {
         Place { name: "memory".into(), store: Arc::new(InMemory::new()) }
     }
@@ -92,7 +93,7 @@ impl Place {
         self.put(&part.name, bytes).await.map(|()| part)
     }
 
-    /// Gives only what was put.
+    /// Reads a part, and fails unless its size and checksum match.
     pub(crate) async fn get_part(&self, part: &Part) -> Result<Bytes, Error> {
         let name = self.name_of(&part.name);
         let fault = match self.get(&part.name).await? {
@@ -108,7 +109,8 @@ impl Place {
         Err(Error::Damaged { name, fault })
     }
 
-    /// An object that stays is only clutter, and credentials for backups often may not delete.
+    /// Deletes an object and ignores failure. A leftover object is harmless, and credentials for
+    /// backups often lack permission to delete.
     pub(crate) async fn discard(&self, object: &str) {
         _ = self.store.delete(&object.into()).await;
     }
@@ -122,11 +124,12 @@ impl fmt::Display for Place {
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange; docs/security.md says so")]
 fn choose_cryptography() {
-    // It fails only if the choice has been made.
+    // This fails only if a provider has already been installed.
     _ = rustls::crypto::ring::default_provider().install_default();
 }
 
-/// Resolves as much of the path as exists, since the store takes no `..`.
+/// Converts a folder's path for the object store, which rejects `..`. It canonicalizes as much of
+/// the path as exists.
 fn folder(path: &std::path::Path) -> Option<Path> {
     let path = std::path::absolute(path).ok()?;
     let existing = path.ancestors().find(|folder| folder.exists())?;

@@ -56,7 +56,7 @@ impl Upgrade {
         shard.upgrade_manifest(genesis(first), |old: GlobalState| old.upgrade(self.settings))
     }
 
-    /// Fails if a longer TTL would have let more of the shard's journal run.
+    /// Fails if the replay refused commands that a longer session TTL might have let run.
     pub fn check_ttl_refused_nothing(
         self,
         shard: ShardId,
@@ -111,7 +111,7 @@ impl Value {
 impl Membership {
     fn upgrade(self, settings: ClusterSettings) -> gridlog_protocol::Membership {
         let Membership { epoch, since, nodes, next_id, grid, placement, plain } = self;
-        // Only a leader looks at this, and a restore has none.
+        // Only a leader uses this field, and a replay has no leader.
         let next_shard = ShardId::default();
         gridlog_protocol::Membership {
             epoch,

@@ -1,4 +1,5 @@
-//! Checks a backup, and deals its partitions out to the replicas of a new cluster.
+//! Verifies a backup, replays each of its shards, and distributes their partitions to the replicas
+//! of a new cluster.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -147,8 +148,9 @@ async fn load<S: StateMachine, F: Fs>(
     Ok(source_shard)
 }
 
-/// Compares the hash that the backup recorded, if it is among those that were `replayed`. There is
-/// no one state to compare before the slot of the newest checkpoint file.
+/// Compares the state hash that the backup recorded with the replay's hash at the same slot, if
+/// there is one. A hash from before the newest checkpoint file is ignored, because the replayed
+/// partitions are not all at the same slot until then.
 fn check_state(copy: &ShardCopy, replayed: &[StateHash]) -> Result<(), Error> {
     let is_whole = |hash: &StateHash| copy.files.iter().all(|file| file.info.slot <= hash.slot);
     let Some(StateHash { slot, state, .. }) = copy.state_hash.filter(is_whole) else {

@@ -1,4 +1,5 @@
-//! Copies one shard, as a replica with an empty disk would: a checkpoint, then the slots after it.
+//! Copies one shard in the way that a replica with an empty disk catches up: first a checkpoint,
+//! then the journal after it.
 
 use std::cell::Cell;
 use std::io;
@@ -15,34 +16,41 @@ use crate::manifest::{FileCopy, JOURNAL, ShardCopy};
 use crate::place::Part;
 use crate::{Error, Place, Source};
 
-/// About the most that a copier holds in memory.
+/// The size at which a file is split into parts, and so about the most that a copier holds in
+/// memory.
 const PART_BYTES: usize = 8 << 20;
 const PAUSE: Duration = Duration::from_millis(50);
 /// A replica writes its journal several times a second, so the last slots take a few tries.
 const TRIES_PER_REPLICA: u32 = 20;
-/// A cluster that replaces its files this often is faster than the way to the backup's place.
+/// How many checkpoints a copier tries before it gives up. Reaching this means that the replicas
+/// replace their files faster than the backup can store them.
 const MAX_CHECKPOINTS: u32 = 32;
 
 /// What the copiers of one backup share.
 pub(crate) struct Shared<'a, S> {
     pub id: &'a str,
-    /// The epoch in which the backup began, and its first slot.
+    /// The epoch in which the backup began. `since` is the slot at which that epoch began.
     pub epoch: Epoch,
     pub since: Slot,
     pub source: &'a S,
     pub place: &'a Place,
     pub patience: Duration,
     pub progress: &'a ProgressBar,
-    /// The slot that the backup will be of. It only rises.
+    /// The slot that every shard must be copied up to. It only rises.
     pub goal: &'a Cell<Slot>,
 }
 
+/// Copies one shard up to the shared goal, and moves on to another replica when one fails.
+///
+/// Invariant: once `through` is set, `copy` is a complete checkpoint with the journal from there to
+/// `through`, which is never beyond the goal.
 pub(crate) struct Copier<'a, S: Source> {
     shared: &'a Shared<'a, S>,
-    /// Once it has a checkpoint, it is always loadable, and good up to `through`.
+    /// What will go into the manifest for this shard.
     copy: ShardCopy,
     through: Option<Slot>,
-    /// Every file copied whole so far. A later checkpoint may have the same.
+    /// Every file that has been copied in full. A later checkpoint may include the same files,
+    /// which then need not be copied again.
     copied: Vec<FileCopy>,
     parts_put: u64,
     checkpoints: u32,
@@ -51,9 +59,9 @@ pub(crate) struct Copier<'a, S: Source> {
     last_progress: Instant,
 }
 
-/// Why a step came to nothing.
+/// Why a step made no progress.
 enum Setback {
-    /// The same replica may do better in a moment.
+    /// The replica does not have the data yet. It is worth asking the same one again shortly.
     NotYet,
     Replica(String),
     Fatal(Error),
@@ -119,7 +127,7 @@ impl<'a, S: Source> Copier<'a, S> {
         Ok(())
     }
 
-    /// Removes the parts of checkpoints that were given up.
+    /// Deletes the parts of abandoned checkpoints, and returns the shard's entry for the manifest.
     pub async fn finish(self) -> ShardCopy {
         let mut kept: Vec<_> = self.copy.parts().map(|part| &part.name).collect();
         kept.sort();
@@ -132,11 +140,13 @@ impl<'a, S: Source> Copier<'a, S> {
     }
 
     async fn step(&mut self) -> Result<(), Setback> {
-        // A journal may reach back to the first slot, and still lack what was moved to the shard.
+        // Always begin with a checkpoint. Even a journal that reaches back to the first slot lacks
+        // the partitions that migrated to the shard.
         let question = self.through.map_or(Question::Checkpoint, Question::After);
         match self.ask(question).await? {
             Answer::Slots { values, .. } if !values.is_empty() => self.keep_slots(values).await,
-            // The goal may fall within a move that a checkpoint has passed over.
+            // The placement has changed since the backup began, so the goal may fall in the middle
+            // of a migration.
             Answer::Files { placed_at, .. } if placed_at > self.shared.since => {
                 Err(Error::Moving.into())
             }
@@ -148,7 +158,8 @@ impl<'a, S: Source> Copier<'a, S> {
     async fn keep_slots(&mut self, mut values: Vec<Value>) -> Result<(), Setback> {
         let through = self.through.ok_or(Setback::NotYet)?;
         values.truncate(self.shared.goal.get().since(through) as usize);
-        // Partitions that come to a shard are not in its journal.
+        // The journal lacks the snapshots of partitions that migrate to the shard, so it cannot be
+        // replayed across the start of a migration.
         let mut changes = values.iter().filter_map(Value::membership);
         if changes.any(|it| it.epoch > self.shared.epoch && it.placement.target.is_some()) {
             return Err(Error::Moving.into());
@@ -161,7 +172,8 @@ impl<'a, S: Source> Copier<'a, S> {
         Ok(())
     }
 
-    /// Replaces all that has been copied, or else nothing.
+    /// Copies a checkpoint, which replaces the files and journal copied so far. If it fails, the
+    /// earlier copy stays valid.
     async fn copy_checkpoint(&mut self, listed: Vec<FileInfo>) -> Result<(), Setback> {
         self.checkpoints += 1;
         if self.checkpoints > MAX_CHECKPOINTS {
@@ -169,7 +181,8 @@ impl<'a, S: Source> Copier<'a, S> {
             return Err(Error::Stalled { shard: self.copy.shard, why }.into());
         }
         let base = listed.iter().find(|file| file.id == FileId::Manifest).map(|file| file.slot);
-        // Without a base, the journal is the whole story.
+        // A replica without a checkpoint manifest has everything in its journal, from the first
+        // slot.
         let (base, listed) = base.map(|base| (base, listed)).unwrap_or_default();
         let goal = self.shared.goal;
         goal.set(listed.iter().map(|file| file.slot).fold(goal.get(), Slot::max));
@@ -219,7 +232,8 @@ impl<'a, S: Source> Copier<'a, S> {
         Ok(part)
     }
 
-    /// With the backup's own ID in it, so that two that were given one place cannot mix.
+    /// The name of a part. It includes the backup's ID, so that two backups that were given the
+    /// same place cannot overwrite each other's parts.
     fn part_name(&self, number: u64) -> String {
         format!("{}/shard-{}/{number:06}", self.shared.id, self.copy.shard)
     }
@@ -238,7 +252,8 @@ impl<'a, S: Source> Copier<'a, S> {
         let turn = self.replicas_tried.checked_rem(replicas.len());
         self.replicas_tried += 1;
         let replica = replicas[turn.ok_or(admin::Error::Unreachable)?];
-        // One that has yet to save what was moved to it does not count its journal as durable.
+        // Skip a replica that may not have checkpointed the partitions that migrated to it. Such a
+        // replica does not report the current epoch as durable.
         let status = self.shared.source.status(&membership, replica).await?;
         let Some(status) = status.replica.filter(|it| it.durable >= membership.since) else {
             return Err(io::Error::other("its replicas' checkpoints are behind").into());

@@ -15,7 +15,7 @@ pub trait Source {
 
     fn reader(&self) -> &impl Reader;
 
-    /// The membership that some node has, or a later one if that was known before.
+    /// Fetches the membership from some node. If a later one is already known, it returns that.
     fn membership(&self) -> impl Future<Output = Result<Arc<Membership>, admin::Error>>;
 
     fn status(

@@ -1,4 +1,5 @@
-//! Brings the copies of all shards to one slot.
+//! Takes a backup: runs a copier for each shard until all have reached the same slot, and then
+//! writes the manifest.
 
 use std::cell::Cell;
 use std::time::{Duration, SystemTime};
@@ -16,7 +17,7 @@ use crate::{Error, Manifest, Place, Source};
 
 /// What backup to take, and where to put it.
 pub struct Plan<'a> {
-    /// No other backup may have the same.
+    /// The backup's ID, which must be unique.
     pub id: u64,
     pub began: SystemTime,
     pub config: &'a Config,
@@ -46,21 +47,24 @@ pub async fn take_from(source: &impl Source, plan: Plan<'_>) -> Result<Manifest,
     let Plan { id, began, config, place, patience, progress } = plan;
     place.check_empty().await?;
     let taken = began.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-    // A cluster restored at slot 0 would have nothing trimmed to keep an empty replica from serving.
+    // The slot must be at least 1. A cluster restored at slot 0 would have no trimmed prefix, so a
+    // replica with an empty disk would think itself up to date and serve an empty state.
     let present = present(source.reader()).await?.max(Slot(1));
     let membership = source.membership().await?;
     if membership.placement.target.is_some() {
         return Err(Error::Moving);
     }
     let (epoch, since) = (membership.epoch, membership.since);
-    // A move may have only just ended, and before that other shards were needed.
+    // Go no earlier than the current epoch. A migration may have just ended, and an earlier slot
+    // could need shards that are no longer in the placement.
     let goal = Cell::new(present.max(since));
     let id = format!("{id:016x}");
     let shared = Shared { id: &id, epoch, since, source, place, patience, progress, goal: &goal };
 
     let shards = membership.placement.shards().into_iter();
     let mut copiers: Vec<_> = shards.map(|shard| Copier::new(shard, &shared)).collect();
-    // A copier that is handed a file from beyond the goal moves the goal for all.
+    // A copier that gets a file from beyond the goal raises the goal, so the others may have to go
+    // on.
     while !copiers.iter().all(Copier::is_at_goal) {
         try_join_all(copiers.iter_mut().map(Copier::reach_goal)).await?;
     }
