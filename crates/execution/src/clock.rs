@@ -4,23 +4,31 @@ use gridlog_protocol::wire::value::Stamp;
 use gridlog_protocol::{Ballot, Time};
 use serde::{Deserialize, Serialize};
 
+/// Computes log time from the stamps that leaders put on slots.
+///
+/// Different leaders' clocks cannot be compared, so time advances only by the difference between
+/// two readings from the same ballot. Invariant: `now` never decreases, and `highest` is the
+/// highest ballot observed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct LogClock {
-    /// Kept finer than it is shown, so that rounding does not add up.
+    /// In microseconds, although it is shown in milliseconds, so that rounding errors do not add
+    /// up.
     now: Time,
     highest: Ballot,
     pace: Pace,
 }
 
+/// Whether the next clock reading can advance log time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 enum Pace {
-    /// The highest ballot has opened, and has given no reading yet.
+    /// There is no earlier reading from the highest ballot to measure from.
     #[default]
     Unanchored,
-    /// The highest ballot's last reading.
+    /// The next reading is measured from this one, which is the highest ballot's latest.
     Anchored(Time),
-    /// An older ballot's value came after the highest ballot's. It may have been stamped later than
-    /// the readings that follow it, so those cannot be trusted to measure time since it.
+    /// A value from an older ballot followed one from the highest. It may have been stamped later
+    /// than the readings that follow it, so those cannot be trusted to measure time since it. Time
+    /// stands still until a higher ballot or a stamp without a reading.
     Frozen,
 }
 
@@ -31,7 +39,7 @@ impl LogClock {
         self.now.0 / 1000
     }
 
-    /// The same time, for a log whose ballots start again.
+    /// Keeps the time and forgets the ballots, for a restored cluster whose ballots start again.
     pub fn reborn(self) -> LogClock {
         LogClock { now: self.now, ..LogClock::default() }
     }

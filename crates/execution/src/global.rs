@@ -1,4 +1,5 @@
-//! The state of which every lane keeps its own copy.
+//! The global state: the replicated state that belongs to no one partition, such as log time,
+//! sessions, placement and settings. Every lane keeps its own copy.
 
 use std::collections::BTreeMap;
 
@@ -21,8 +22,10 @@ use crate::session::window::ResultLimit;
 use crate::session::{Sessions, Term};
 use crate::transaction::undecided::Undecided;
 
-/// At one slot, this is the same on every lane of every replica of a shard. Between shards, only
-/// the digest of the log, the count of bulk commands and the slots of their own moves differ.
+/// One lane's copy of the global state.
+///
+/// Invariant: at a given slot it is the same on every lane of every replica of a shard. Between
+/// shards, only `log_digest`, `bulk`, `gained_at` and `lost_at` differ.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GlobalState {
     /// Set by the first slot that is applied after genesis or a restore.
@@ -80,8 +83,9 @@ impl GlobalState {
         }
     }
 
-    /// The state of a new cluster that takes over from this one at this slot. Log time goes on and
-    /// positions leap ahead; sessions and watches end.
+    /// The initial state of a new cluster that is restored from this one at this slot. Log time
+    /// continues, and sessions and watches end. Positions skip ahead, so that IDs and fencing
+    /// tokens which the old cluster issued after the backup are not issued again.
     pub fn reborn(self, first: &Membership) -> GlobalState {
         GlobalState {
             slot: self.slot,
@@ -93,7 +97,8 @@ impl GlobalState {
         }
     }
 
-    /// The same for another shard, if that is vacant and so has no state but this.
+    /// Converts this state for use by `shard`, if that shard is vacant. A vacant shard has no
+    /// partitions, so its replicas can start from the global state of any other.
     pub fn for_vacant(self, shard: ShardId) -> Option<GlobalState> {
         let (gained_at, lost_at, log_digest, bulk) = Default::default();
         let is_vacant = self.placement.is_vacant(shard);
@@ -164,7 +169,8 @@ impl GlobalState {
         self.sessions.len()
     }
 
-    /// Does all that a slot means apart from its records.
+    /// Advances to `slot`, and applies everything in it but its batches: the stamp, session expiry
+    /// and any new membership. Returns what the shard gained and lost, if the placement changed.
     pub(crate) fn enter(&mut self, slot: Slot, value: &Value, shard: ShardId) -> Option<Reshuffle> {
         assert_eq!(slot, self.slot.next(), "slots are applied in order");
         self.slot = slot;
@@ -299,7 +305,8 @@ fn memory_under(
     membership.shards().into_iter().map(carry_over).collect()
 }
 
-/// Leaves out other shards' slices, which a replica may or may not have been sent.
+/// Extends the log digest with one slot. It leaves out other shards' records, which a replica may
+/// or may not have been sent.
 fn digest(before: u64, value: &Value, shard: ShardId) -> u64 {
     let mut digest = before;
     let mut absorb = |bytes: &[u8]| digest = xxh3_64_with_seed(bytes, digest);

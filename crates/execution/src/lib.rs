@@ -9,8 +9,17 @@
 //! ```
 //!
 //! A [`Lane`] has no threads, clock or files. What a partition holds and answers is a function of
-//! the log alone: not of the shard or lane that it is on, nor of when it was last restored from an
+//! the log alone: not of the shard or lane that it is on, nor of when it was last restored from a
 //! [`Snapshot`].
+//!
+//! Start with `lane`, which applies slots and answers reads. It keeps the state that all partitions
+//! share in `global`, and runs commands in each `partition`. Each feature has a module of its own:
+//!
+//! - `session` makes a retried command run at most once.
+//! - `transaction` runs commands that touch two partitions.
+//! - `migration` moves partitions between shards.
+//! - `feed` records changes for watchers.
+//! - [`budget`] limits each tenant's reads, and `bulk` limits how fast imports grow a shard.
 
 pub mod budget;
 mod bulk;

@@ -9,11 +9,11 @@ pub struct Measurement {
     pub log_ms: u64,
     pub usage: Usage,
     pub clients: Box<ClientMemory>,
-    /// What the log had said of this shard's memory by then.
+    /// The memory reports for this shard that were in the log at that point.
     pub logged: ShardMemory,
 }
 
-/// What some lanes hold for clients.
+/// The memory that one or more lanes hold on behalf of clients.
 #[derive(Clone, Debug, Default)]
 pub struct ClientMemory {
     pub lanes: usize,
@@ -33,9 +33,9 @@ impl ClientMemory {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SessionTable {
     pub open: u32,
-    /// The least that any replica has room for, which is the limit in force.
+    /// The limit in force, which is the smallest capacity that any replica has logged.
     pub capacity: u32,
-    /// What the log says that this replica has room for, if it knows of this replica.
+    /// The capacity that the log records for this replica, if it is a member.
     pub own_capacity: Option<u32>,
     /// How many opens have been refused since the log began.
     pub refused: u64,

@@ -1,4 +1,5 @@
-//! What a lane has to say.
+//! What a lane produces: replies for clients, transaction votes for the log, state hashes and
+//! charges to the read budget.
 
 use std::mem::take;
 use std::time::Duration;
@@ -19,7 +20,8 @@ use crate::transaction::vote::TransactionVotes;
 
 /// A message is closed once it is this large.
 pub(crate) const MESSAGE_BYTES: usize = 512 << 10;
-/// Drafts get room in advance only up to this in all, since clients say who their unbatchers are.
+/// The most memory that is preallocated for all drafts together. Clients name their own unbatchers,
+/// so they control how many drafts there are.
 const MOST_RESERVED_BYTES: usize = 8 << 20;
 /// About what a response takes beyond its result.
 const RESPONSE_OVERHEAD_BYTES: usize = 8;
@@ -27,13 +29,16 @@ const RESPONSE_OVERHEAD_BYTES: usize = 8;
 /// large as the command, for which the batcher has charged.
 const LONG_RESULT_BYTES: usize = 256;
 
-/// Collects over any number of calls, so that replies share messages. Keep one and reuse it.
+/// The buffer that a lane writes its output to. It accumulates over any number of calls, so that
+/// many replies share one message. Each thread should keep one and reuse it.
 #[derive(Debug, Default)]
 pub struct Output {
-    /// Clients choose these keys, so the hasher is random. The order does not depend on it.
+    /// The message being built for each unbatcher. Clients choose these keys, so the hasher is
+    /// seeded at random. Iteration follows insertion order, and so stays deterministic.
     open: IndexMap<NodeId, Draft, RandomState>,
     closed: Vec<(NodeId, Replies)>,
-    /// A draft starts with this much room, so that it is seldom copied as it grows.
+    /// The initial capacity of a draft. It follows recent messages, so that drafts seldom
+    /// reallocate.
     usual_bytes: usize,
     pub(crate) accounts: Accounts,
     /// The size of the changes that have been recorded for the feed during the current slot.
@@ -43,18 +48,21 @@ pub struct Output {
     pub(crate) state_hashes: Vec<StateHash>,
 }
 
+/// A message for one unbatcher that is still being built. `runs` divides `bytes` into consecutive
+/// ranges, each for one client connection, so their lengths add up to the length of `bytes`.
 #[derive(Debug, Default)]
 struct Draft {
     runs: Vec<(ConnId, u32)>,
     bytes: Vec<u8>,
 }
 
-/// Where a slot's answers go.
+/// The destination for the replies and votes of the records being applied. Every replica executes a
+/// command, but the sink passes on its reply only if this replica is the command's responder.
 pub(crate) struct Sink<'a> {
-    /// `None` during a replay, when nobody is listening.
+    /// This replica, or `None` during a replay, which sends no replies and no votes.
     pub me: Option<NodeId>,
     pub out: &'a mut Output,
-    /// Room for a state machine to write one result in.
+    /// A reusable buffer for the state machine to write one result in.
     pub scratch: &'a mut Vec<u8>,
 }
 
@@ -73,17 +81,20 @@ impl Output {
         self.accounts.charges()
     }
 
-    /// Batches of halves, to submit to a proxy at once: partitions are held until they are logged.
+    /// Takes the batches of transaction votes. Submit them to a proxy at once, because partitions
+    /// stay locked until the votes are in the log.
     pub fn take_votes(&mut self) -> Vec<Batch> {
         take(&mut self.votes).into_batches()
     }
 
-    /// Of the lines of held commands that have moved, the most log time between first and last.
+    /// Takes the length of the longest lock queue that has advanced since the last call, as the log
+    /// time between its first and last commands. It is the signal for backpressure.
     pub fn take_longest_lock_queue(&mut self) -> Duration {
         take(&mut self.longest_lock_queue)
     }
 
-    /// This lane's part of each mark. A replica's `state` is the wrapping sum over its lanes.
+    /// Takes this lane's part of each state hash. A replica's `state` is the wrapping sum over its
+    /// lanes.
     pub fn take_state_hashes(&mut self) -> Vec<StateHash> {
         take(&mut self.state_hashes)
     }
@@ -108,8 +119,8 @@ impl Output {
         self.answer(query.reply_to, Ok(answer));
     }
 
-    /// A refusal takes room on the link like any answer. It is not held back when its tenant is
-    /// over budget, since it is smaller than the query that it frees.
+    /// Refuses a query, and charges for the refusal as for any answer. It is sent even if the
+    /// tenant is over budget, since sending it frees a query that is larger.
     pub(crate) fn refuse_query(&mut self, query: &Query<'_>, why: Refusal) {
         let account = self.accounts.open(query.channel());
         self.accounts.charge(account, 0, RESPONSE_OVERHEAD_BYTES);
@@ -143,6 +154,7 @@ impl Draft {
 }
 
 impl Sink<'_> {
+    /// Whether this replica is the one that should send the reply.
     pub fn speaks_for(&self, responder: NodeId) -> bool {
         self.me == Some(responder)
     }
@@ -186,7 +198,8 @@ impl Sink<'_> {
         }
     }
 
-    /// Every replica submits every half, so that a dead one does not lengthen a hold.
+    /// Queues a transaction vote for the log. Every replica submits every vote, so that the failure
+    /// of one does not keep a partition locked for longer.
     pub fn submit(&mut self, vote_record: &[u8]) {
         if self.me.is_some() {
             self.out.votes.push(vote_record);

@@ -10,12 +10,13 @@ use indexmap::IndexMap;
 
 use crate::budget::{Budget, Charges, Congestion, Cost, Tenants};
 
-/// Decoding a query, finding its partition and addressing its answer.
+/// The fixed cost of a query: decoding it, finding its partition and addressing its answer.
 const QUERY_COST: Cost = 200;
-/// One of the lookups that [`StateMachine::lookups`] counts.
+/// The cost of each lookup that [`StateMachine::lookups`] counts.
 const LOOKUP_COST: Cost = 30;
-/// A batcher's charge for a query covers an answer of about this size. So a channel's answers count
-/// for less in its window as far as they average no more, but never for less than this fraction.
+/// The batcher's charge for a query already covers an answer of about this size. So this much for
+/// each read is deducted from what a channel's answers take of its window, though they always count
+/// for at least their size divided by [`LEAST_COUNTED_DIVISOR`].
 const PREPAID_ANSWER_BYTES: u64 = 1 << 10;
 const LEAST_COUNTED_DIVISOR: u64 = 4;
 
@@ -34,10 +35,14 @@ pub(crate) struct AccountId(usize);
 pub(crate) enum Phase {
     #[default]
     New,
-    /// These go first and may take half of each limit, so that neither kind starves the other.
+    /// Reads from earlier rounds. They go first and may take half of each limit, so that neither
+    /// they nor new reads starve.
     Deferred,
 }
 
+/// One thread's spending in the current round, by tenant and by channel.
+///
+/// Invariant: `total` is the sum of `spent`, which has an entry for the tenant of every channel.
 #[derive(Debug)]
 pub(crate) struct Accounts {
     pub budget: Budget,
@@ -51,7 +56,8 @@ pub(crate) struct Accounts {
     // Clients choose part of these keys, so the hashers are random. No order depends on them.
     spent: IndexMap<Principal, Cost, RandomState>,
     channels: IndexMap<Channel, Account, RandomState>,
-    /// The channel that was opened last, which is often the next too.
+    /// The index of the channel that was opened last. Consecutive reads often share one, so this
+    /// saves a hash lookup.
     last: usize,
 }
 
@@ -91,7 +97,8 @@ impl Default for Accounts {
 }
 
 impl Accounts {
-    /// One tenant gets at most half of `total_limit`, whatever the budget says.
+    /// Resets all accounts. One tenant gets at most half of `total_limit`, whatever the budget
+    /// says.
     pub fn begin_round(&mut self, budget: &Budget, total_limit: Cost) {
         let per_tenant = budget.per_tenant.min(total_limit / 2);
         self.budget = Budget { per_tenant, ..budget.clone() };
@@ -121,7 +128,8 @@ impl Accounts {
     #[inline]
     pub fn has_budget(&self, id: AccountId) -> bool {
         let account = &self.channels[id.0];
-        // A congested channel has no new reads to leave half for.
+        // Deferred reads leave half of each limit for new ones, except on a congested channel,
+        // where no new reads are answered.
         let scale =
             if self.phase == Phase::Deferred && account.congestion.is_none() { 2 } else { 1 };
         account.congestion != Some(Congestion::Full)
@@ -144,7 +152,7 @@ impl Accounts {
         self.charge(id, work, answer_bytes);
     }
 
-    /// Says nothing of deferred reads, which are the lane's to report.
+    /// The round's charges. The lane fills in `deferred`, since it owns the queues.
     pub fn charges(&self) -> Charges {
         let all = self.channels.iter().map(|(&channel, account)| (channel, account.window_bytes()));
         let least = self.budget.least_reported_bytes.max(1);

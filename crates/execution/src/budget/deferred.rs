@@ -25,13 +25,16 @@ pub(crate) struct FlowId {
     partition: PartitionId,
 }
 
-/// Between rounds, `turns` names each of `flows` exactly once, and no flow is empty.
+/// A lane's deferred reads, in one queue for each flow.
+///
+/// Invariant: between rounds, `turns` names each of `flows` exactly once, and no flow is empty.
 pub(crate) struct DeferredReads {
     flows: HashMap<FlowId, Flow>,
     turns: Vec<FlowId>,
     shares: Shares,
 }
 
+/// One flow's queue. Invariant: `bytes` is the total size of `chunks`.
 #[derive(Default)]
 struct Flow {
     /// Oldest first.
@@ -39,6 +42,7 @@ struct Flow {
     bytes: usize,
 }
 
+/// Consecutive queries of one flow that were deferred at the same time, with the same watermark.
 pub(crate) struct Chunk {
     pub deferred_at: Time,
     pub watermark: Slot,
@@ -90,7 +94,7 @@ impl DeferredReads {
         Some(chunk)
     }
 
-    /// Returns the unanswered part of the chunk that was last taken from a flow.
+    /// Puts the unanswered part of the chunk that was last taken back at the front of its flow.
     pub fn put_back(&mut self, id: FlowId, chunk: Chunk) {
         let flow = self.flows.get_mut(&id).expect("a flow lasts until the end of the round");
         flow.bytes += chunk.size_bytes();

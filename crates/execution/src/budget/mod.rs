@@ -1,12 +1,20 @@
 //! The read budget: how much each tenant's reads may cost a lane in one round.
 //!
 //! A tenant is a [`Principal`]. A batcher sees only the size of a query, but thirty bytes can ask
-//! for a page of 300 KiB, so the replica does the charging. The role gives each round a [`Budget`].
-//! The lanes charge every answer to its tenant, defer the reads that go over, and report their
-//! [`Charges`]. Deferred reads go on in the next round, which begins at once if the lanes are idle.
-//! So the budget limits how long others wait for a tenant, and not how much a tenant can get.
+//! for a page of 300 KiB, so the replica does the charging. A round is one delivery of slots and
+//! reads to the lanes, and the replica role gives each a [`Budget`]. The lanes charge every answer
+//! to its tenant, defer the reads that go over, and report their [`Charges`]. Deferred reads go on
+//! in the next round, which begins at once if the lanes are idle. So the budget limits how long
+//! others wait for a tenant, and not how much a tenant can get.
 //!
-//! None of this is state: it changes when a read is answered, and never what the answer is.
+//! Answers are also limited for each [`Channel`], which is one tenant's traffic to one unbatcher. A
+//! channel has a flow-control window, and is congested when that fills.
+//!
+//! None of this is replicated state: it affects only when a read is answered, or whether it is
+//! refused as overloaded.
+//!
+//! `accounts` counts what has been spent in a round, `deferred` queues the reads that went over,
+//! and `shares` divides the memory of such queues between tenants.
 
 pub(crate) mod accounts;
 pub(crate) mod deferred;
@@ -32,7 +40,7 @@ pub struct Budget {
     /// How much of a channel's window one thread may take. The role hears of it only when the round
     /// ends, so this bounds how far the rounds under way overshoot the window.
     pub per_channel_bytes: u64,
-    /// The channels that are not clear, in order.
+    /// The congested channels. Invariant: sorted by channel, for binary search.
     pub congestion: Vec<(Channel, Congestion)>,
     /// A channel's answers in one round are reported only from this size up. Smaller ones are
     /// limited by the rate of rounds, and leaving them out spares the role a report of each.
@@ -52,7 +60,7 @@ pub struct Charges {
     pub reads_refused: u64,
 }
 
-/// Whose requests have been seen.
+/// Whether a round saw requests from no tenant, one or several. A lone tenant gets a larger budget.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Tenants {
     #[default]
@@ -112,15 +120,16 @@ impl Tenants {
     }
 }
 
+/// The state of a channel whose flow-control window is limiting its reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Congestion {
     /// The window is full, so no read is answered.
     Full,
-    /// The window was full a moment ago. Reads are answered only from the lanes' queues, because
-    /// several threads that each spent a whole budget would overshoot it by far.
+    /// The window was full recently. Only deferred reads are answered, because several threads that
+    /// each spent a whole budget on new reads would overshoot the window by far.
     Recent,
 }
 
-/// Enough that a lane which finishes early has something to go on with. Keeping it low is what
-/// makes rounds grow with the load.
+/// The most rounds that may be in progress at once. It is high enough that a lane which finishes
+/// early has more work, and low enough that work accumulates into larger rounds under load.
 pub const MAX_ROUNDS: usize = 3;

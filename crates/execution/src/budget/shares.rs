@@ -7,6 +7,7 @@
 use foldhash::HashMap;
 use gridlog_protocol::Principal;
 
+/// How many bytes of one buffer each tenant is using.
 pub(crate) struct Shares {
     limit_bytes: usize,
     /// The sum of `by_tenant`, which has no entry of zero.

@@ -7,12 +7,16 @@ use gridlog_protocol::wire::feed::Entry;
 use gridlog_protocol::{Position, codec};
 use serde::{Deserialize, Serialize};
 
-/// Changes are found, shared with images and dropped in blocks of about this size.
+/// Changes are searched, shared with snapshots and dropped in blocks of about this size.
 const BLOCK_BYTES: usize = 4 << 10;
 
+/// A partition's recorded changes: a queue of immutable blocks, and one open block for new entries.
+///
+/// Invariant: entries are in rising order of position, all above `dropped` and none above `last`.
+/// `sealed_bytes` is the total size of `sealed`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Changes {
-    /// The last change that is no longer kept.
+    /// The position of the newest change that has been dropped.
     dropped: Position,
     /// Encoded entries, each block with the position of its last.
     sealed: VecDeque<(Position, Bytes)>,

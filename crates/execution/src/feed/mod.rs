@@ -1,8 +1,11 @@
-//! What the change feed is served from.
+//! The replica's side of the change feed, from which clients read recent changes in log order.
 //!
-//! The log says which partitions are watched, so all replicas record the same changes. Each
-//! partition keeps its own, so they go wherever its [`Snapshot`](crate::Snapshot) goes. How much is still
-//! kept may differ between replicas, which is why none of this is in a digest.
+//! [`watches`] says which partitions are watched. It is driven by the log, so all replicas record
+//! the same changes. Each partition keeps its own [`changes`], which therefore travel with its
+//! [`Snapshot`](crate::Snapshot). [`serve`] merges them into pages for watchers, and drops the
+//! oldest when memory is short.
+//!
+//! Replicas may differ in how much they still keep, so recorded changes are not in the state hash.
 
 mod changes;
 mod serve;

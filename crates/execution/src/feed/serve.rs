@@ -11,11 +11,11 @@ use crate::feed::Changes;
 use crate::lane::Lane;
 use crate::partition::Partition;
 
-/// Merging and filtering one change, apart from its bytes and the filter's.
+/// The cost of merging and filtering one change, apart from its bytes and the filter's.
 const CHANGE_COST: Cost = 60;
-/// Looking at a partition to see whether it has anything new.
+/// The cost of checking whether a partition has new changes.
 const PARTITION_COST: Cost = 20;
-/// Finding the first new change in a partition, which may take decoding a whole block.
+/// The cost of finding the first new change in a partition, which may take decoding a whole block.
 const SOURCE_COST: Cost = 1_000;
 /// The feed is trimmed each time that this fraction of its limit has been recorded. Trimming visits
 /// every partition, so there is a least step too.
@@ -69,7 +69,8 @@ impl<S: StateMachine> Lane<S> {
         cost
     }
 
-    /// The records with something new in them, and the position up to which they are complete.
+    /// The change lists in `scope` that have entries beyond `after`, and the position up to which
+    /// they are complete. That stops short of any lock holder, whose change has yet to be recorded.
     fn sources(
         &self,
         scope: Scope,
@@ -126,7 +127,8 @@ impl<S: StateMachine> Lane<S> {
         let (mut oldest, mut bytes) = (BinaryHeap::new(), 0);
         for (index, (&id, partition)) in self.partitions.iter_mut().enumerate() {
             let Some(changes) = partition.changes() else { continue };
-            // A partition whose image is ahead of the lane may be watched by then.
+            // A partition whose snapshot is ahead of the lane may be watched at the snapshot's
+            // slot.
             if self.global.watches.covers(id) || partition.restored.slot > self.global.slot() {
                 bytes += changes.size_bytes();
                 oldest.extend(changes.oldest().map(|position| Reverse((position, index))));
@@ -157,7 +159,8 @@ struct Scan {
     cost: Cost,
 }
 
-/// Appends in log order what `filter` lets through, until that has cost a page's worth.
+/// Merges `sources` in log order and appends what `filter` lets through. It stops after the
+/// position `through`, or once the work has reached `page_cost`.
 fn merge<S: StateMachine>(
     sources: &[&Changes],
     after: Position,
@@ -175,7 +178,7 @@ fn merge<S: StateMachine>(
     let (mut cost, mut last, mut shown) = (0, after, Vec::new());
     while let Some(Reverse((position, index, change))) = heads.pop() {
         heads.extend(next_of(index));
-        // Both sides of a spanning command record it.
+        // Both participants of a transaction record it, so skip the second copy.
         if position == last {
             continue;
         }

@@ -1,4 +1,14 @@
-//! One thread's share of a replica.
+//! A lane: the part of a replica's state and work that belongs to one thread.
+//!
+//! Every lane is given every slot. It updates its own copy of the global state, and executes the
+//! commands of the partitions that it runs, so applying a slot takes no coordination between lanes.
+//!
+//! This file has the loop over slots, the periodic work and snapshots. The others extend [`Lane`]:
+//!
+//! - [`mod@write`] applies a batch, with [`upcoming`] prefetching ahead of it and [`sessions`]
+//!   opening and closing sessions.
+//! - [`read`] answers queries, and [`defer`] resumes those that went over the read budget.
+//! - [`share`] assigns partitions to lanes, and moves them between lanes.
 
 mod defer;
 mod read;
@@ -32,13 +42,13 @@ use crate::{
     DEFAULT_FEED_BYTES, DEFAULT_FEED_PAGE_COST, GlobalState, Hasher, MemoryBudget, Output, Snapshot,
 };
 
-/// A mark is taken at each slot in which log time crosses a multiple of this.
+/// A state hash is taken at each slot in which log time crosses a multiple of this.
 const STATE_HASH_INTERVAL_MS: u64 = 500;
 /// Each partition's results are swept once in this much log time.
 const SWEEP_INTERVAL_MS: u64 = 1000;
-/// No more than this of a run of records is fetched into the cache ahead of time.
+/// The most bytes of encoded records that are prefetched at once.
 const MOST_FETCHED_BYTES: usize = 64 << 10;
-/// How many halves are offered for sending again at once.
+/// The most transaction votes that are offered for resending at once.
 const MAX_RESENT_VOTES: usize = 1 << 14;
 
 /// Where a lane runs. Nothing here may decide a result: whatever does is in the [`GlobalState`].
@@ -51,12 +61,17 @@ pub struct LaneConfig {
     pub count: usize,
 }
 
-/// Is given every slot and every batch of reads, and takes from them what is for its partitions.
+/// One thread's share of a replica. It is given every slot and every batch of reads, and handles
+/// the parts that concern its own partitions.
+///
+/// Invariant: slots are applied in order with no gaps, and each partition is run by exactly one of
+/// a replica's lanes.
 pub struct Lane<S> {
     pub(crate) config: LaneConfig,
     pub(crate) global: GlobalState,
     pub(crate) partitions: IndexMap<PartitionId, Partition<S>, Hasher>,
-    /// The partitions about which [`lane_of`] misleads this lane.
+    /// The partitions that have been handed to or from this lane, so that [`lane_of`] is wrong
+    /// about whether it runs them.
     pub(crate) exceptions: PartitionSet,
     pub(crate) read_limits: ReadLimits,
     pub(crate) waiting: WaitingReads,
@@ -64,16 +79,18 @@ pub struct Lane<S> {
     pub(crate) pending: Option<PendingPartitions>,
     pub(crate) backlog_budget: MemoryBudget,
     pub(crate) departed: Vec<S>,
-    /// The slot of the newest image installed. Before it, the partitions are not of one moment.
+    /// The slot of the newest snapshot installed. Until the lane reaches it, some partitions are
+    /// ahead of others, so the lane gives no state hash and exports no partitions.
     pub(crate) whole_from: Slot,
-    /// How far sweeping has come, in partitions times milliseconds.
+    /// The cursor of the sweep, as a partition's index times [`SWEEP_INTERVAL_MS`] plus the
+    /// progress towards the next.
     pub(crate) swept: u64,
     pub(crate) feed_bytes: u64,
     pub(crate) feed_page_cost: Cost,
     /// How much has been recorded for the change feed since it was last trimmed.
     pub(crate) untrimmed_bytes: u64,
-    /// A bit for each partition that this lane owns in that epoch. Made when a watcher needs it,
-    /// and forgotten at a hand-over.
+    /// A cached bitmap of the partitions that this lane owns, with the epoch that it is valid for.
+    /// It is built when a watcher needs it, and cleared when a partition changes lanes.
     pub(crate) partition_map: (Option<Epoch>, Vec<u8>),
     pub(crate) scratch: Vec<u8>,
 }
@@ -109,13 +126,14 @@ impl<S: StateMachine> Lane<S> {
         self.run(slots, Some(self.config.me), out);
     }
 
-    /// Applies the next slots without answering their writes or submitting their halves, for a
-    /// replica that is going over old ground.
+    /// Applies the next slots without answering their writes or submitting their transaction votes,
+    /// as when a replica replays its journal.
     pub fn replay(&mut self, slots: &[(Slot, Value)], out: &mut Output) {
         self.run(slots, None, out);
     }
 
-    /// The halves that this lane has stated and not yet seen in the log. Submit them now and then.
+    /// The transaction votes that this lane has cast and not yet seen in the log. A submission can
+    /// be lost, so the caller should resubmit them periodically.
     pub fn unconfirmed_votes(&self) -> Vec<Batch> {
         let mut votes = TransactionVotes::default();
         let live = self.partitions.iter().filter(|&(&id, _)| self.is_live(id));
@@ -179,21 +197,22 @@ impl<S: StateMachine> Lane<S> {
         self.digests().fold(0, |sum, (_, digest)| sum.wrapping_add(digest))
     }
 
-    /// The partitions for which an image taken at `slot` or before may be out of date.
+    /// The partitions for which a snapshot taken at `slot` or before may be out of date.
     pub fn changed_since(&self, slot: Slot) -> Vec<PartitionId> {
         let changed = self.partitions.iter().filter(|(_, partition)| partition.changed > slot);
         changed.map(|(&id, _)| id).collect()
     }
 
-    /// The partition as it is now, if it has ever been used. The image shares the state machine's
-    /// memory, and copies only what is in flight.
+    /// A snapshot of the partition, if it has ever been used. It shares the state machine's memory
+    /// copy-on-write, and copies the ledger.
     pub fn snapshot(&self, partition: PartitionId) -> Option<Snapshot<S>> {
         let now = if self.is_live(partition) { self.now() } else { Point::default() };
         self.partitions.get(&partition).map(|state| Snapshot::of(partition, state, now))
     }
 
-    /// Restores a partition. The image may be ahead of the lane, which then skips what it already
-    /// has. It may be behind only if nothing touched the partition in between.
+    /// Restores a partition from a snapshot. The snapshot may be ahead of the lane, which then
+    /// skips the records that it already includes. It may be behind only if nothing touched the
+    /// partition in between.
     pub fn install(&mut self, snapshot: Snapshot<S>) {
         assert!(self.runs(snapshot.partition()), "a snapshot goes to the lane that runs it");
         self.whole_from = self.whole_from.max(snapshot.slot());
@@ -224,7 +243,8 @@ impl<S: StateMachine> Lane<S> {
         }
     }
 
-    /// Does what has fallen due since log time was `before_ms`.
+    /// Does the periodic work that has fallen due since log time was `before_ms`: freeing results,
+    /// expiring watches, trimming the feed and taking a state hash.
     fn keep_time(&mut self, before_ms: u64, out: &mut Output) {
         let (slot, now_ms) = (self.global.slot(), self.global.log_ms());
         self.sweep(now_ms - before_ms);
@@ -242,7 +262,8 @@ impl<S: StateMachine> Lane<S> {
         }
     }
 
-    /// Sweeps the share of the partitions that is due after `elapsed_ms`.
+    /// Frees unneeded results in as many partitions as are due after `elapsed_ms`. This spreads the
+    /// work evenly over the interval.
     fn sweep(&mut self, elapsed_ms: u64) {
         let count = self.partitions.len() as u64;
         let reached = self.swept + elapsed_ms.min(SWEEP_INTERVAL_MS) * count;

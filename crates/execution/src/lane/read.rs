@@ -14,15 +14,18 @@ use crate::Output;
 use crate::budget::accounts::{AccountId, cost_of};
 use crate::partition::{PREFETCH_GROUP, Partition};
 
-/// The part of some reads that changes the lane, for [`Lane::settle`].
+/// The work that [`Lane::read_shared`] could not do without changing the lane. Pass it to
+/// [`Lane::settle`].
+///
+/// Invariant: `watermarks` has one entry for each query in `queries`, in the same order.
 #[derive(Default)]
 #[must_use = "it may hold queries that have not been answered"]
 pub struct Leftovers {
     /// The queries that are over budget or need more than a plain read, encoded.
     queries: Vec<u8>,
-    /// One for each of those.
+    /// The watermark of each of those queries.
     watermarks: Vec<Slot>,
-    /// For each query that was answered, where its partition is among the lane's.
+    /// The index in the lane of each answered query's partition, for counting its load.
     answered: Vec<usize>,
 }
 
@@ -37,7 +40,7 @@ struct Member<'a> {
     query: Query<'a>,
     watermark: Slot,
     account: AccountId,
-    /// Where its partition is among the lane's.
+    /// The index of the query's partition in the lane.
     partition: usize,
 }
 
@@ -51,7 +54,8 @@ impl<S: StateMachine> Lane<S> {
         self.settle(leftovers, out);
     }
 
-    /// Nearly all of [`read`](Self::read), in a form that many threads can do at once.
+    /// The part of [`read`](Self::read) that does not change the lane, which is nearly all of it.
+    /// Idle threads can call this to help a busy lane.
     pub fn read_shared(&self, batches: &[(Slot, Bytes)], out: &mut Output) -> Leftovers {
         let (mut left, mut group) = (Leftovers::default(), Group::new());
         for &(watermark, ref queries) in batches {
@@ -76,7 +80,8 @@ impl<S: StateMachine> Lane<S> {
         left
     }
 
-    /// Does the rest of [`read`](Self::read). The lane must not have been given anything since.
+    /// Finishes what [`read_shared`](Self::read_shared) began. The lane must not have been given
+    /// any slots or reads in between.
     pub fn settle(&mut self, leftovers: Leftovers, out: &mut Output) {
         self.answer_leftovers(leftovers, out, |lane, query, watermark, out| {
             if !lane.deferred.push(query, watermark, out.accounts.budget.now) {
@@ -101,6 +106,7 @@ impl<S: StateMachine> Lane<S> {
         }
     }
 
+    /// Answers the reads that were waiting for locks which have now been released.
     pub(super) fn answer_waiting_reads(&mut self, out: &mut Output) {
         let locked_at = |id| Some(self.partitions.get(&id)?.lock_holder()?.slot);
         let mut queries = Vec::new();
@@ -108,7 +114,7 @@ impl<S: StateMachine> Lane<S> {
             codec::append(&read.query(), &mut queries);
         }
         if !queries.is_empty() {
-            // Whatever their watermarks were, nothing that is still held is at or below them.
+            // These reads no longer conflict with any queued command, so they need no watermark.
             self.read(&[(Slot::default(), queries.into())], out);
         }
     }
@@ -118,7 +124,7 @@ impl<S: StateMachine> Lane<S> {
             return out.refuse_query(query, Refusal::Again);
         }
         if let Some(question) = Question::decode(query.bytes) {
-            // It may be about every partition of the lane.
+            // A feed question may cover every partition of the lane, so all must have arrived.
             if self.is_lacking() {
                 return out.refuse_query(query, Refusal::Again);
             }
@@ -143,7 +149,8 @@ impl<S: StateMachine> Lane<S> {
         self.global.holds(self.config.shard, partition) && !self.is_pending(partition)
     }
 
-    /// The index of the query's partition and what to ask it, if nothing else need be done.
+    /// The fast path: the index of the query's partition and the arguments for reading it. Returns
+    /// `None` for a feed question, or if the partition is absent or locked against this read.
     #[inline]
     fn plain_reading<'a>(
         &'a self,

@@ -56,6 +56,7 @@ impl<S: StateMachine> Lane<S> {
         self.respond_once(&requester, &response, sink);
     }
 
+    /// Sends the response from the first lane only, since every lane applies the same record.
     fn respond_once(&self, to: &Requester, response: &Response<'_>, sink: &mut Sink<'_>) {
         if self.config.index == 0 && sink.speaks_for(to.responder) {
             sink.out.respond(to.reply_to, response);

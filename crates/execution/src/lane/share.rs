@@ -1,4 +1,5 @@
-//! Which partitions a lane runs. Nothing that a partition holds or answers depends on it.
+//! The assignment of partitions to lanes. It only balances load: no partition's state or answers
+//! depend on it.
 
 use gridlog_protocol::{PartitionId, StateMachine};
 
@@ -6,8 +7,8 @@ use super::{Lane, LaneConfig};
 
 /// Which of `count` lanes runs `partition`, until it is [handed over](Lane::hand_over).
 ///
-/// Shards take every n-th partition, so a remainder would leave lanes idle. Steps of the golden
-/// ratio deal such a series about evenly.
+/// A shard holds every n-th partition, so taking the ID modulo `count` could leave lanes idle.
+/// Fibonacci hashing spreads such a series about evenly.
 #[inline]
 pub fn lane_of(partition: PartitionId, count: usize) -> usize {
     (usize::from(partition.0.wrapping_mul(40_503)) * count) >> 16
@@ -37,8 +38,9 @@ impl<S: StateMachine> Lane<S> {
         self.partitions.values_mut().map(|it| std::mem::take(&mut it.run_bytes))
     }
 
-    /// Takes the partitions that this lane runs from a lane that has only replayed, and is one of
-    /// any number. This one must be new, and both at the same slot.
+    /// Takes this lane's partitions from a lane that was used only for replay. A restart may replay
+    /// on a different number of lanes than it serves on. This lane must be new, and both must be at
+    /// the same slot.
     pub fn inherit(&mut self, from: &mut Lane<S>) {
         assert_eq!(self.global.slot(), from.global.slot(), "lanes meet at one slot");
         let LaneConfig { index, count, .. } = self.config;

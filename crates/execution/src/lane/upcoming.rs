@@ -1,7 +1,8 @@
-//! Looks ahead through a run of slots, so that the cache misses of many commands overlap.
+//! Decodes commands ahead of their execution and prefetches for them, so that their cache misses
+//! overlap.
 //!
-//! In a large cluster a batch has only a few commands for any one lane. So a group that is
-//! announced to the state machine takes no notice of where batches and slots end.
+//! In a large cluster a batch has only a few commands for any one lane. So a group of prefetched
+//! commands may cross the boundaries of batches and slots.
 
 use std::collections::VecDeque;
 use std::vec;
@@ -13,11 +14,15 @@ use gridlog_protocol::{ShardId, Slot, StateMachine};
 use super::{Lane, records_of};
 use crate::partition::PREFETCH_GROUP;
 
-/// The commands that fall to one lane, slice by slice in the order of the log.
+/// One lane's commands from a sequence of slots, in log order.
+///
+/// Invariant: the lane visits the same [`ShardRecords`] in the same order, and takes all the
+/// commands of each.
 pub(super) struct Upcoming<'a> {
-    /// Decoded and announced. `None` stands at the end of each slice.
+    /// Commands that have been decoded and prefetched. `None` marks the end of each
+    /// [`ShardRecords`].
     announced: VecDeque<Option<Placed<'a>>>,
-    /// What is left of the slice after those.
+    /// The rest of the [`ShardRecords`] that is partly decoded.
     begun: Option<(Slot, Records<'a>)>,
     later: vec::IntoIter<(Slot, &'a ShardRecords)>,
 }
@@ -32,7 +37,8 @@ impl<'a> Upcoming<'a> {
         Upcoming { announced: VecDeque::new(), begun: None, later: by_shard.into_iter() }
     }
 
-    /// After a `None`, it goes on with the next slice.
+    /// The next command of the current [`ShardRecords`], or `None` at its end. The call after that
+    /// moves on to the next one.
     #[inline]
     pub fn next_for_shard<S: StateMachine>(&mut self, lane: &Lane<S>) -> Option<Placed<'a>> {
         if self.announced.is_empty() {
@@ -41,8 +47,9 @@ impl<'a> Upcoming<'a> {
         self.announced.pop_front().expect("the lane goes through the same slices")
     }
 
-    /// Commands for a held partition are announced later, when they can run. Those that an image
-    /// already has will not run.
+    /// Decodes the next group of commands and prefetches for them. It does not prefetch for a
+    /// locked partition, whose commands run later, or for commands that a snapshot already
+    /// includes.
     fn announce<S: StateMachine>(&mut self, lane: &Lane<S>) {
         let mut group = Vec::with_capacity(PREFETCH_GROUP);
         self.announced.reserve(PREFETCH_GROUP);

@@ -1,4 +1,5 @@
-//! A batch's records, taken to the sessions and the partitions.
+//! Applies one batch: first its broadcast records, which every shard sees, and then this shard's
+//! commands. Each command is checked against the session table and passed to its partition.
 
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::value::{Batch, Broadcast, Command, Placed};
@@ -14,8 +15,8 @@ use crate::output::Sink;
 use crate::partition::{Arrival, Partition};
 
 impl<S: StateMachine> Lane<S> {
-    /// A record that would take positions beyond its batch's is passed over, so that no two
-    /// commands share one.
+    /// Assigns positions to a batch's records and applies them. A record that would take positions
+    /// beyond the batch's range is skipped, so that no two commands share a position.
     pub(super) fn apply_batch(
         &mut self,
         batch: &Batch,
@@ -51,7 +52,8 @@ impl<S: StateMachine> Lane<S> {
         }
     }
 
-    /// A partition that has been stopped answers at once, since it can no longer grow.
+    /// Whether the bulk limit applies to this command. It does not if the partition is out of
+    /// memory: the command can no longer grow it, so the client may as well get its answer at once.
     fn is_growing_in_bulk(&self, placed: &Placed<'_>) -> bool {
         is_bulk(&placed.command) && self.global.has_free_memory(self.config.shard, placed.partition)
     }
@@ -113,7 +115,8 @@ impl<S: StateMachine> Lane<S> {
     ) {
         let Placed { partition, command, .. } = placed;
         sink.out.accounts.tenants.add(Tenants::One(command.principal));
-        // A shard that follows the partition has not been sent this slice.
+        // Commands for a moving partition must be broadcast. The destination shard is not sent this
+        // shard's records, so it would miss this one.
         let shard = self.config.shard;
         if !self.global.holds(shard, *partition) || self.global.placement().is_moving(*partition) {
             return sink.refuse(responder, command.reply_to, Refusal::Again);
@@ -132,7 +135,9 @@ impl<S: StateMachine> Lane<S> {
         }
     }
 
-    /// Judges a command that every shard sees, if this one holds or follows `partition`.
+    /// Checks a broadcast command for `partition`, and refuses it unless this shard holds or
+    /// follows that partition. If the partition is still pending, the client is told to retry, but
+    /// the command is returned all the same: it belongs in the backlog.
     pub(crate) fn receive(
         &self,
         partition: PartitionId,
@@ -163,7 +168,9 @@ impl<S: StateMachine> Lane<S> {
         judged.ok()
     }
 
-    /// `holder` is the shard whose memory counts, and `home` the partition that stores the result.
+    /// Checks a command's session, and captures all that its execution needs from the global state.
+    /// `holder` is the shard whose memory limit applies, and `home` is the partition that stores
+    /// the result.
     #[inline]
     fn judge(
         &self,
@@ -196,7 +203,8 @@ impl<S: StateMachine> Lane<S> {
         })
     }
 
-    /// The partition, made if need be, unless its image already had this slot.
+    /// The partition, which is created on first use. Returns `None` if it was restored from a
+    /// snapshot that already includes this slot.
     #[inline]
     fn enter(&mut self, id: PartitionId) -> Option<&mut Partition<S>> {
         self.partitions.entry(id).or_insert_with(|| Partition::new(id)).enter(self.global.slot())

@@ -1,11 +1,15 @@
-//! Memory that the lanes of a replica share, first come, first served.
+//! A limit on the memory of migration backlogs, which a replica's lanes share first come, first
+//! served.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-/// One lane's claim on it, which ends when this is dropped. An equal part for each would not do:
-/// one volume, and so one lane, often needs it all.
+/// One lane's claim on the shared limit, which is released when this is dropped. The limit is not
+/// split equally, because one large partition, and so one lane, often needs all of it.
+///
+/// Invariant: `total_bytes` is the sum of `own_bytes` over all claims, and is at most
+/// `limit_bytes`.
 pub struct MemoryBudget {
     limit_bytes: usize,
     total_bytes: Arc<AtomicUsize>,
@@ -17,13 +21,13 @@ impl MemoryBudget {
         MemoryBudget { limit_bytes, total_bytes: Arc::default(), own_bytes: 0 }
     }
 
-    /// Another claim on the same memory, as yet for none of it.
+    /// Makes another claim on the same limit, initially for no bytes.
     pub fn share(&self) -> MemoryBudget {
         MemoryBudget { total_bytes: self.total_bytes.clone(), own_bytes: 0, ..*self }
     }
 
-    /// Makes the claim one for `bytes`. If it grows and there is no room for that, it is given up
-    /// altogether, and this returns false.
+    /// Resizes the claim to `bytes`. If that does not fit, it releases the whole claim and returns
+    /// false.
     pub(crate) fn claim(&mut self, bytes: usize) -> bool {
         if bytes == self.own_bytes {
             return true;

@@ -1,8 +1,14 @@
-//! Partitions that come to the shard, and that leave it.
+//! A lane's part in migrating partitions between shards.
 //!
-//! A partition is *live* on a lane if the shard holds or follows it, and it is not awaited. One
-//! that is not live is frozen as of the slot at which it last was. One that leaves is emptied but
-//! kept, so that its next image overrides the older ones on the disk.
+//! A shard *holds* the partitions that the placement gives it. During a migration the destination
+//! also *follows* the partitions that are bound for it: it sees their records, but does not serve
+//! them. A partition is *pending* there until its snapshot arrives. [`pending`] keeps its records
+//! meanwhile, within the limit of a [`memory_budget`], and [`Lane::admit`] runs them on the
+//! snapshot.
+//!
+//! A partition is *live* on a lane if the shard holds or follows it, and it is not pending. One
+//! that is not live stays as it was at the last slot at which it was live. One that leaves is
+//! emptied but not removed, so that its next snapshot supersedes the older ones on disk.
 
 pub(crate) mod memory_budget;
 pub(crate) mod pending;
@@ -19,7 +25,7 @@ use crate::partition::Partition;
 use crate::{MemoryBudget, Output, Snapshot};
 
 impl<S: StateMachine> Lane<S> {
-    /// Bounds the memory that records for awaited partitions may take.
+    /// Bounds the memory that the backlogs of pending partitions may take.
     pub fn with_backlog_limit(self, backlog_budget: MemoryBudget) -> Self {
         Lane { backlog_budget, ..self }
     }
@@ -33,13 +39,13 @@ impl<S: StateMachine> Lane<S> {
         self.pending.as_ref().is_some_and(|pending| pending.includes_held)
     }
 
-    /// The partitions that have yet to arrive, and the oldest slot that their images may be of.
+    /// The pending partitions, and the oldest slot from which a snapshot of them can be used.
     pub fn pending(&self) -> Option<(&PartitionSet, Slot)> {
         self.pending.as_ref().map(|pending| (&pending.partitions, pending.since))
     }
 
-    /// Those of `partitions` that the lane could supply as of its present slot. Of these, any that
-    /// it runs and has no image of has never been used.
+    /// Those of `partitions` that this replica could export as of the lane's current slot. If the
+    /// lane runs one of them and has no snapshot of it, that partition has never been used.
     pub fn in_stock(&self, partitions: &PartitionSet) -> PartitionSet {
         if self.global.slot() < self.whole_from {
             return PartitionSet::default();
@@ -48,19 +54,21 @@ impl<S: StateMachine> Lane<S> {
         self.pending.iter().fold(held, |held, pending| held.without(&pending.partitions))
     }
 
-    /// Whether images of the slots `from..=through` can be brought up to date here.
+    /// Whether snapshots taken in the slots `from..=through` can be brought up to date here.
     pub fn can_admit(&self, from: Slot, through: Slot) -> bool {
         self.pending().is_some_and(|(_, since)| since <= from)
             && self.global.slot() >= through.max(self.whole_from)
     }
 
-    /// What an awaited partition has missed so far, for [`Snapshot::catch_up`] on another thread.
-    /// That image must then be admitted, unless the lane [can no longer](Self::can_admit).
+    /// Takes a pending partition's backlog so far, to run [`Snapshot::catch_up`] on another thread.
+    /// The caller must then admit that snapshot, unless [`can_admit`](Self::can_admit) has become
+    /// false.
     pub fn take_backlog(&mut self, partition: PartitionId) -> Backlog {
         self.pending.as_mut().map(|pending| pending.take_backlog(partition)).unwrap_or_default()
     }
 
-    /// Brings an awaited partition to life. The lane must be [able to](Self::can_admit).
+    /// Runs the rest of a pending partition's backlog on its snapshot, and makes the partition
+    /// live. The caller must have checked [`can_admit`](Self::can_admit).
     pub fn admit(&mut self, mut snapshot: Snapshot<S>) {
         let id = snapshot.partition();
         if let Some(pending) = self.pending.as_mut().filter(|it| it.partitions.contains(id)) {
@@ -80,12 +88,14 @@ impl<S: StateMachine> Lane<S> {
         self.review_pending();
     }
 
-    /// The state machines that have left. Freeing a large one takes too long for a lane to do it.
+    /// Takes the state machines of partitions that have left or been replaced, for another thread
+    /// to drop. Freeing a large one would stall the lane.
     pub fn take_departed(&mut self) -> Vec<S> {
         std::mem::take(&mut self.departed)
     }
 
-    /// Each partition that the shard holds, with the operations on it since the last call.
+    /// The statistics of each partition that the shard holds: its size, and its operations since
+    /// the last call.
     pub fn weigh(&mut self) -> Vec<(PartitionId, Weight)> {
         let weights = self.partitions.iter_mut().map(|(&id, partition)| {
             (id, Weight { bytes: partition.size_bytes(), ops: std::mem::take(&mut partition.ops) })
@@ -103,7 +113,8 @@ impl<S: StateMachine> Lane<S> {
         self.global.placement().sees(self.config.shard, partition) && !self.is_pending(partition)
     }
 
-    /// Runs a record for a partition that the shard holds or follows, or keeps it for later.
+    /// Runs a record for a partition that the shard holds or follows, or adds it to the backlog if
+    /// the partition is pending.
     pub(crate) fn deliver(&mut self, id: PartitionId, record: Record<'_>, sink: &mut Sink<'_>) {
         if let Some(pending) = self.pending.as_mut().filter(|it| it.partitions.contains(id)) {
             pending.defer(id, &record);
@@ -114,7 +125,7 @@ impl<S: StateMachine> Lane<S> {
         }
     }
 
-    /// At the end of each slot.
+    /// Drops the backlogs if they exceed their memory limit. It is called at the end of each slot.
     pub(crate) fn bound_backlogs(&mut self) {
         let bytes = self.pending.as_ref().map_or(0, PendingPartitions::size_bytes);
         if !self.backlog_budget.claim(bytes as usize) {
@@ -122,13 +133,16 @@ impl<S: StateMachine> Lane<S> {
         }
     }
 
+    /// Applies a change of placement: empties the partitions that the shard has lost, and makes
+    /// those that it has gained pending. `is_heard` is false during a replay.
     pub(crate) fn reshuffle(&mut self, change: Reshuffle, is_heard: bool, out: &mut Output) {
         let now = self.now();
         for (&id, partition) in &mut self.partitions {
             if change.lost.contains(id) && partition.enter(now.slot).is_some() {
                 let empty = Partition { changed: now.slot, restored: now, ..Partition::new(id) };
                 let old = std::mem::replace(partition, empty);
-                // They will run on the other shard, whose replicas were not asked to answer.
+                // Queued commands will run on the destination shard, whose replicas are not their
+                // responders. So tell the clients to retry.
                 for queued in old.queued().filter(|it| is_heard && it.responder == self.config.me) {
                     out.answer(queued.reply_to, Err(Refusal::Again));
                 }

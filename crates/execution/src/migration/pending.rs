@@ -1,4 +1,5 @@
-//! Partitions that the shard has been given, and whose images have yet to come.
+//! Pending partitions: those that are migrating to this shard, and whose snapshots have not
+//! arrived. Their log records are kept in backlogs, to be run on the snapshots when they do.
 
 use std::collections::BTreeMap;
 
@@ -9,8 +10,8 @@ use crate::output::{Output, Sink};
 use crate::partition::{Arrival, Partition};
 use crate::transaction::vote::Participation;
 
-/// What the log has for one partition, with all that the common state had to say about it. So it
-/// means the same whenever it is run.
+/// A log record for one partition, together with all that it needs from the global state. It
+/// therefore has the same effect whenever it is run.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Record<'a> {
     Command(Arrival, #[serde(borrow, with = "serde_bytes")] &'a [u8]),
@@ -19,12 +20,15 @@ pub(crate) enum Record<'a> {
     OtherVote(Slot, Position, #[serde(borrow, with = "serde_bytes")] &'a [u8]),
 }
 
+/// The partitions that a lane is waiting for, and the backlogs of those that it runs.
+///
+/// Invariant: `bytes` is the total size of `backlogs`.
 pub(crate) struct PendingPartitions {
-    /// The whole shard's, not only the lane's.
+    /// The pending partitions of the whole shard, and not only of this lane.
     pub partitions: PartitionSet,
-    /// Whether the shard holds any of them, and does not merely follow it.
+    /// Whether the shard already holds any of them, as opposed to only following them.
     pub includes_held: bool,
-    /// The backlogs have every record after this slot, so an image must be no older.
+    /// The backlogs have every record after this slot, so a snapshot must be no older.
     pub since: Slot,
     backlogs: BTreeMap<PartitionId, Backlog>,
     bytes: usize,
@@ -44,7 +48,8 @@ impl Record<'_> {
         }
     }
 
-    /// A half never makes a partition: it is about a command that came before.
+    /// Whether this is a transaction vote. A vote never creates a partition, since it refers to an
+    /// earlier command.
     pub fn is_vote(&self) -> bool {
         matches!(self, Record::OwnVote(..) | Record::OtherVote(..))
     }
@@ -82,7 +87,8 @@ impl PendingPartitions {
         self.bytes += records.len() - before;
     }
 
-    /// Drops every backlog at the end of `slot`, and so needs later images.
+    /// Drops every backlog at the end of `slot`. Only snapshots of that slot or later are then
+    /// usable.
     pub fn forget(&mut self, slot: Slot) {
         (self.since, self.backlogs, self.bytes) = (slot, BTreeMap::new(), 0);
     }
@@ -95,7 +101,7 @@ impl PendingPartitions {
         }
     }
 
-    /// Takes some backlogs from another lane that awaits the same partitions.
+    /// Takes some backlogs from another lane that has the same pending partitions.
     pub fn inherit(&mut self, from: &mut PendingPartitions, is_ours: impl Fn(PartitionId) -> bool) {
         self.since = self.since.max(from.since);
         for (id, backlog) in from.backlogs.extract_if(.., |&id, _| is_ours(id)) {
@@ -111,7 +117,7 @@ impl PendingPartitions {
         backlog
     }
 
-    /// Stops waiting for `partitions`, and gives what was kept for them.
+    /// Stops waiting for `partitions`, and returns their backlogs.
     pub fn strike(&mut self, partitions: &PartitionSet) -> Vec<(PartitionId, Backlog)> {
         self.partitions = self.partitions.without(partitions);
         let struck: Vec<_> =
@@ -130,7 +136,8 @@ impl Backlog {
         self.0.len()
     }
 
-    /// Nobody hears of it: the clients were answered long ago, and halves stay in the outbox.
+    /// Runs the records and discards their output. Replies are not this replica's to send, and
+    /// transaction votes stay in the outbox, from which they are resent.
     pub(crate) fn run<S: StateMachine>(self, partition: &mut Partition<S>) {
         let sink = &mut Sink { me: None, out: &mut Output::default(), scratch: &mut Vec::new() };
         for record in codec::decode_each::<Record>(&self.0) {

@@ -1,4 +1,10 @@
-//! One partition: a state machine, and what makes its commands run once and in order.
+//! One partition: a state machine, with the bookkeeping that makes its commands run at most once
+//! and in log order.
+//!
+//! A command reaches a [`Partition`] with an [`Arrival`]. It runs at once, unless a cross-partition
+//! transaction has locked the partition, in which case it joins the lock queue. The bookkeeping is
+//! in the [`Ledger`], which [`snapshot`] saves together with the state machine. The partition's
+//! steps in a transaction are in [`crate::transaction`].
 
 pub(crate) mod snapshot;
 
@@ -22,23 +28,27 @@ use crate::{GlobalState, Hasher};
 
 /// How many commands or queries have their cache misses overlapped.
 pub(crate) const PREFETCH_GROUP: usize = 64;
-/// What a query and a command cost, roughly, beside each other.
+/// The relative costs of a query and a command, for balancing load between lanes.
 const READ_WORK: u64 = 1;
 const WRITE_WORK: u64 = 3;
 
+/// A partition as a lane runs it. `machine` and `ledger` are its state, and the rest is local.
+///
+/// Invariant: it is locked exactly when its lock queue is not empty. Records at or before
+/// `restored` are already reflected in the state, and are never applied again.
 #[derive(Clone)]
 pub(crate) struct Partition<S> {
     pub machine: S,
     pub ledger: Ledger,
     /// The last slot that may have changed it.
     pub changed: Slot,
-    /// The point at which it was restored, which the lane may not have reached yet.
+    /// The point of the snapshot that it was restored from. The lane may not have reached it yet.
     pub restored: Point,
-    /// For balancing the lanes. It is no part of the state.
+    /// The work done since the lanes were last balanced.
     pub work: u64,
-    /// Commands and reads since it was last weighed.
+    /// The count of records and reads since the partition statistics were last collected.
     pub ops: u64,
-    /// The size of the commands that it has run since it was last asked.
+    /// The size of the commands that it has run since the lane last collected this figure.
     pub run_bytes: u64,
 }
 
@@ -47,13 +57,15 @@ pub(crate) struct Partition<S> {
 pub(crate) struct Ledger {
     pub results: Results,
     pub queue: LockQueue,
-    /// This partition's halves, encoded, until they or the other side's pass are seen in the log.
-    /// Each is for a command that is [`Undecided`](crate::transaction::undecided::Undecided), which bounds them.
+    /// This partition's encoded transaction votes, kept for resending until the log has the vote or
+    /// the other participant's abort. Each is for a transaction that is
+    /// [`Undecided`](crate::transaction::undecided::Undecided), which bounds their number.
     pub outbox: BTreeMap<Position, Vec<u8>>,
     pub changes: Option<Box<Changes>>,
 }
 
-/// All that was settled about a command at its own slot, however much later it runs.
+/// The context of a command, captured from the global state at the command's own slot. A command
+/// may wait in a lock queue or a backlog, and this makes its result independent of when it runs.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Arrival {
     pub slot: Slot,
@@ -66,7 +78,7 @@ pub(crate) struct Arrival {
     pub floor: Seq,
     pub responder: NodeId,
     pub reply_to: ReplyTo,
-    /// Whether the change feed wants to hear of it.
+    /// Whether the change feed should record the command's effect.
     pub watched: bool,
     pub result_limit: ResultLimit,
 }
@@ -89,7 +101,8 @@ impl<S: StateMachine> Partition<S> {
         Partition { machine, ledger, changed, restored, work: 0, ops: 0, run_bytes: 0 }
     }
 
-    /// Announces a record of `slot`. Returns `None` if the partition's image already had it.
+    /// Notes that a record of `slot` is for this partition. Returns `None` if the record must be
+    /// skipped, because the partition was restored from a snapshot that includes it.
     #[inline]
     pub fn enter(&mut self, slot: Slot) -> Option<&mut Self> {
         self.changed = self.changed.max(slot);
@@ -97,16 +110,17 @@ impl<S: StateMachine> Partition<S> {
         (slot > self.restored.slot).then_some(self)
     }
 
-    /// The oldest command that has arrived and not yet run.
+    /// The transaction that holds the partition's lock, which is at the front of the lock queue.
     #[inline]
     pub fn lock_holder(&self) -> Option<&Arrival> {
         self.ledger.queue.front()
     }
 
-    /// The slot of the held command that a read must wait for.
+    /// The slot of the lock holder, if a read with this watermark must wait for it.
     ///
-    /// A command held above the watermark was not acknowledged when the read began, so the read
-    /// may go before it. One at or below may have been, by the other side.
+    /// A transaction above the watermark was not acknowledged when the read began, so the read may
+    /// be ordered before it. One at or below the watermark may already have been committed and
+    /// acknowledged by the other participant.
     #[inline]
     pub fn obstacle(&self, watermark: Slot) -> Option<Slot> {
         self.lock_holder().map(|queued| queued.slot).filter(|&slot| slot <= watermark)
@@ -127,6 +141,7 @@ impl<S: StateMachine> Partition<S> {
         self.ledger.results.prefetch(client);
     }
 
+    /// Runs a single-partition command, or queues it if the partition is locked.
     #[inline]
     pub fn on_command(&mut self, arrival: &Arrival, command: &[u8], sink: &mut Sink<'_>) {
         if self.lock_holder().is_none() {
@@ -144,7 +159,9 @@ impl<S: StateMachine> Partition<S> {
         self.ledger.changes.as_deref()
     }
 
-    /// The log time that the state machine has reached: a hold stops it.
+    /// The log time at which to read the state machine. While the partition is locked this stays at
+    /// the lock holder's time, so that a read cannot see a lease expire that a queued command
+    /// renews.
     #[inline]
     pub fn log_ms(&self, global: &GlobalState) -> u64 {
         self.lock_holder()
@@ -153,7 +170,8 @@ impl<S: StateMachine> Partition<S> {
 
     /// Frees the results that the sessions show to be of no more use.
     pub fn sweep(&mut self, global: &GlobalState) {
-        // An image that is ahead of the lane has results of sessions that the lane has yet to open.
+        // A snapshot that is ahead of the lane has results of sessions that the lane has yet to
+        // open.
         if self.restored.slot > global.slot() {
             return;
         }
@@ -174,6 +192,7 @@ impl<S: StateMachine> Partition<S> {
         self.ledger.results.holdings().chain(self.ledger.queue.holdings())
     }
 
+    /// The state machine's digest mixed with the partition's ID, or zero if it is empty.
     pub fn digest(&self, id: PartitionId) -> u64 {
         match self.machine.digest() {
             0 => 0,
@@ -189,6 +208,7 @@ impl<S: StateMachine> Partition<S> {
             + self.changes().map_or(0, Changes::size_bytes)
     }
 
+    /// Executes a command and stores its result, or answers a retry from the stored result.
     #[inline]
     pub fn run(&mut self, arrival: &Arrival, command: &[u8], sink: &mut Sink<'_>) {
         self.work += WRITE_WORK;
@@ -207,7 +227,8 @@ impl<S: StateMachine> Partition<S> {
         }
     }
 
-    /// Tells the change feed of a command that has just run, and whose result is in the scratch.
+    /// Records a command that has just run for the change feed. Its result must be in
+    /// `sink.scratch`.
     #[inline]
     pub fn record(&mut self, arrival: &Arrival, command: &[u8], sink: &mut Sink<'_>) {
         if !arrival.watched {

@@ -1,4 +1,4 @@
-//! A partition at one slot, for a checkpoint or for another shard.
+//! Snapshots of one partition, which are used for checkpoints and for migration.
 
 use std::io::{self, BufRead, Read, Write};
 
@@ -7,16 +7,18 @@ use gridlog_protocol::{PartitionId, Slot, StateMachine, codec};
 use crate::partition::{Ledger, Partition, Point};
 use crate::{Backlog, release_0_1};
 
-/// An image begins with eight bytes: seven for the length of its header, and one for this version.
+/// The version of a snapshot's header. A snapshot begins with eight bytes: seven for the length of
+/// the header, and one for this.
 const HEADER_VERSION: u8 = 1;
 const VERSION_SHIFT: u32 = 56;
 
-/// Everything about a partition: its state machine, kept results, held commands and unconfirmed
-/// halves. It names no shard or lane, so any lane that holds the partition may install it.
+/// A partition's whole state at one slot: its state machine, stored results, lock queue,
+/// unconfirmed votes and recorded changes. It names no shard or lane, so any lane that runs the
+/// partition may install it.
 #[derive(Clone)]
 pub struct Snapshot<S> {
     id: PartitionId,
-    /// Its `restored` is the point at which the image was taken.
+    /// Its `restored` is the point at which the snapshot was taken.
     partition: Partition<S>,
 }
 
@@ -33,8 +35,8 @@ impl<S: StateMachine> Snapshot<S> {
         self.partition
     }
 
-    /// Runs what the partition has missed. The image is then good only for
-    /// [`Lane::admit`](crate::Lane::admit).
+    /// Runs the records that the partition has missed. The snapshot is then ahead of its own
+    /// [`slot`](Self::slot), so its only valid use is [`Lane::admit`](crate::Lane::admit).
     pub fn catch_up(&mut self, backlog: Backlog) {
         backlog.run(&mut self.partition);
     }
@@ -43,7 +45,7 @@ impl<S: StateMachine> Snapshot<S> {
         self.id
     }
 
-    /// The image reflects every slot up to this one, and none after.
+    /// The snapshot reflects every slot up to this one, and none after.
     pub fn slot(&self) -> Slot {
         self.partition.restored.slot
     }
@@ -53,7 +55,8 @@ impl<S: StateMachine> Snapshot<S> {
         self.partition.size_bytes()
     }
 
-    /// Makes many small writes, and adds no checksum: both are for the caller to mend.
+    /// Encodes the snapshot. It makes many small writes and adds no checksum, so the caller should
+    /// buffer and checksum the stream.
     pub fn write_to(self, to: &mut dyn Write) -> io::Result<()> {
         let head = codec::encode(&(self.id, self.partition.restored, &self.partition.ledger));
         let prefix = u64::from(HEADER_VERSION) << VERSION_SHIFT | head.len() as u64;
@@ -70,7 +73,7 @@ impl<S: StateMachine> Snapshot<S> {
     }
 }
 
-/// Reads an image's header, and gives it in the present encoding.
+/// Reads a snapshot's header, and converts it to the current encoding if it is older.
 fn read_header(from: &mut dyn BufRead) -> io::Result<Vec<u8>> {
     let mut prefix = [0; 8];
     from.read_exact(&mut prefix)?;

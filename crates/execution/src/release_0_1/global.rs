@@ -1,4 +1,4 @@
-//! The state that is common to all partitions.
+//! The global state as release 0.1 encoded it, and its conversion to the current form.
 
 use std::collections::{BTreeMap, VecDeque};
 

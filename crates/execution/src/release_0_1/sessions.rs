@@ -16,15 +16,16 @@ use crate::session::{Sessions, Term};
 pub const MAX_SESSIONS: usize = 1 << 18;
 const REVIEWS_PER_SLOT: usize = 256;
 
-/// Is part of the common state for as long as a journal of release 0.1 is being replayed.
+/// The extra session state that those rules need. It is part of the global state for as long as a
+/// journal of release 0.1 is being replayed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SessionRules {
     /// Each session that the old table held, with the log time at which to see whether it has
     /// expired. It is first in, first out, and so not sorted.
     reviews: VecDeque<(u64, ClientId)>,
-    /// The sessions whose ends were worked out in this replay, from a TTL that may be wrong.
+    /// The sessions whose expiry times were computed in this replay, from a TTL that may be wrong.
     timed_here: BTreeSet<ClientId>,
-    /// How many commands have come for those after they had ended.
+    /// How many commands arrived for those sessions after they had expired.
     pub late_commands: u64,
 }
 

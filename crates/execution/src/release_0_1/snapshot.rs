@@ -1,7 +1,8 @@
-//! The header of a partition's snapshot.
+//! The header of a partition's snapshot, as release 0.1 encoded it.
 //!
 //! It differs from the present one in not naming the tenants of results and queued commands, nor
-//! the latter's limit on results. A restore ends every session, so it does not matter who is charged.
+//! the latter's limit on results. A restore ends every session, so it does not matter who is
+//! charged.
 
 use std::collections::BTreeMap;
 

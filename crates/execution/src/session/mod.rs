@@ -1,8 +1,15 @@
-//! The session table, which says which clients may write.
+//! Client sessions, which make a retried command run at most once.
 //!
-//! Only records that every shard sees change it, so all shards agree. A session's ID is the log
-//! position that opened it and is never used again. So once a session has ended, by expiring or by
-//! being closed, none of its commands can run, however late they arrive.
+//! A client numbers the commands of its session. Its *floor* is the lowest number whose result it
+//! may still ask for. Results below the floor are freed, and commands below it are refused.
+//!
+//! This file has the session table, which is part of the global state and says which clients may
+//! write. [`shares`] divides the table between tenants. The results themselves are stored in each
+//! partition: [`results`] holds one [`window`] of them for each session.
+//!
+//! Only broadcast records and log time change the table, so all shards agree on it. A session's ID
+//! is the log position that opened it and is never used again. So once a session has ended, by
+//! expiring or by being closed, none of its commands can run, however late they arrive.
 
 pub(crate) mod results;
 mod shares;
@@ -23,11 +30,15 @@ use crate::measurement::SessionTable;
 /// What an entry of 16 bytes takes in a B-tree whose nodes are half full.
 const TREE_ENTRY_BYTES: usize = 40;
 
-/// Invariant: each session in `table` is once in `reviews`, and is counted in `shares`.
+/// The session table.
+///
+/// Invariant: each session in `table` appears exactly once in `reviews`, and is counted in
+/// `shares`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Sessions {
     table: HashMap<ClientId, Session, Hasher>,
-    /// Ordered by the log time at which to see whether the session has expired.
+    /// The expiry queue, ordered by the log time at which to check each session. A renewal leaves
+    /// the entry alone, and the check queues the session again if it is still alive.
     reviews: BTreeSet<(u64, ClientId)>,
     pub shares: Shares,
 }
@@ -36,10 +47,11 @@ pub(crate) struct Sessions {
 struct Session {
     principal: Principal,
     floor: Seq,
-    /// The last millisecond of its life. It ends then, however much later it leaves the table.
+    /// The last millisecond of log time at which the session is valid. It expires then, even if it
+    /// is removed from the table later.
     until_ms: u64,
-    /// The TTL that its client was told of at the opening, and by which that client paces its
-    /// renewals. No renewal is for less, even if the setting has been lowered since.
+    /// The TTL that the client was told when it opened the session, and by which it paces its
+    /// renewals. A renewal always grants at least this, even if the setting has since been lowered.
     promised_ttl_ms: u64,
     /// Its key in `reviews`.
     review_ms: u64,
@@ -50,9 +62,9 @@ struct Session {
 /// How long a new session lasts.
 #[derive(Clone, Copy)]
 pub(crate) struct Term {
-    /// The last millisecond of its life, unless it is renewed.
+    /// The last millisecond of log time at which the session is valid, unless it is renewed.
     pub until_ms: u64,
-    /// The least for which each renewal extends it.
+    /// The least time that each renewal grants.
     pub ttl_ms: u64,
 }
 
@@ -106,17 +118,19 @@ impl Sessions {
         true
     }
 
-    /// Sets the last millisecond of a session's life, as an earlier release would have.
+    /// Overwrites a session's expiry time, to replay a renewal as release 0.1 applied it.
     pub fn set_end(&mut self, client: ClientId, until_ms: u64) {
         self.table.entry(client).and_modify(|session| session.until_ms = until_ms);
     }
 
-    /// The last millisecond of the session's life, unless that has passed.
+    /// The session's expiry time, or `None` if it has ended.
     pub fn end_ms(&self, client: ClientId, now_ms: u64) -> Option<u64> {
         self.alive(client, now_ms).map(|session| session.until_ms)
     }
 
-    /// Frees all of a session's results below `seq`, and ties that command to one partition.
+    /// Raises a session's floor to `seq`, and lets that command store its result only in the
+    /// partition `at`. A tenant that is over budget may still send each session's oldest command,
+    /// and this keeps it from storing that result in many partitions.
     pub fn reserve(&mut self, client: ClientId, tenant: Principal, seq: Seq, at: PartitionId) {
         if let Some(session) = self.owned(client, tenant).filter(|it| it.floor <= seq) {
             session.raise_floor(seq);
@@ -124,8 +138,8 @@ impl Sessions {
         }
     }
 
-    /// Decides whether `command` may go on, to store its result in the partition `home`. If so, it
-    /// gives the floor below which the command frees results.
+    /// Checks that `command` belongs to a live session of its sender, and may store its result in
+    /// the partition `home`. Returns the floor that applies to the command.
     #[inline]
     pub fn judge(
         &self,
@@ -149,6 +163,7 @@ impl Sessions {
         self.alive(client, now_ms).map(|session| session.floor)
     }
 
+    /// Removes expired sessions. It checks a bounded number, so that no slot takes long.
     pub fn remove_some_expired(&mut self, now_ms: u64) {
         for _ in 0..REVIEWS_PER_SLOT {
             let Some(&(_, client)) = self.reviews.first().filter(|(due_ms, _)| *due_ms < now_ms)

@@ -16,10 +16,13 @@ use crate::Hasher;
 
 type Windows = HashMap<ClientId, Window, Hasher>;
 
-/// A hash table that has just grown is less than half full.
+/// A window's share of the hash table. It is doubled because a table that has just grown is about
+/// half empty.
 const TABLE_BYTES_PER_WINDOW: u64 = 2 * size_of::<(ClientId, Window)>() as u64;
 
-/// Invariant: each tenant's charge is the sum of [`charge_for`] over its windows.
+/// One partition's stored results, for all sessions.
+///
+/// Invariant: each tenant's entry in `holdings` is the sum of [`charge_for`] over its windows.
 #[derive(Debug, Default)]
 pub(crate) struct Results {
     windows: Windows,
@@ -49,7 +52,7 @@ impl Results {
         WindowMut { charged_bytes: charge_for(window), window, holdings: &mut self.holdings }
     }
 
-    /// Asks for the memory that the client's next command will touch.
+    /// Prefetches the memory that the client's next command will touch.
     #[inline]
     pub fn prefetch(&self, client: ClientId) {
         if let Some(window) = self.windows.get(&client) {

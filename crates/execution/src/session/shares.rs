@@ -9,6 +9,8 @@ use gridlog_protocol::log_format::{FEW_SESSIONS, MAX_SESSIONS, MIN_SESSIONS, NEW
 use gridlog_protocol::{Membership, NodeId, Principal, Role};
 use serde::{Deserialize, Serialize};
 
+/// The count of open sessions for each tenant, and the limit on their total.
+///
 /// Invariant: `open` is the sum of `by_tenant`, which has no zeros.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Shares {
@@ -16,13 +18,14 @@ pub(crate) struct Shares {
     open: u32,
     /// Every replica, with how many sessions it has room for.
     capacities: BTreeMap<NodeId, u32>,
-    /// The least of those, once there are any.
+    /// The smallest of `capacities`, or `None` if that is empty.
     capacity: Option<u32>,
     refused: u64,
 }
 
 impl Shares {
-    /// Counts one more session for `tenant`, if it holds fewer than are free.
+    /// Counts one more session for `tenant`, if it holds fewer than are still free. Part of the
+    /// table is reserved for tenants with few sessions. Returns false if the session is refused.
     pub fn try_take(&mut self, tenant: Principal) -> bool {
         let (held, capacity) = (self.by_tenant.get(&tenant).copied().unwrap_or(0), self.capacity());
         let set_aside = if held < FEW_SESSIONS { 0 } else { capacity / NEWCOMERS_DIVISOR };
@@ -47,14 +50,15 @@ impl Shares {
         }
     }
 
-    /// A new replica is taken to have room for all, until it says otherwise.
+    /// Follows a change of membership. A new replica is assumed to have the largest capacity until
+    /// it logs its own.
     pub fn on_membership(&mut self, membership: &Membership) {
         let known = |replica| (replica, self.capacity_of(replica).unwrap_or(MAX_SESSIONS));
         self.capacities = membership.with_role(Role::Replica).map(known).collect();
         self.capacity = self.capacities.values().copied().min();
     }
 
-    /// Sessions that are already open stay so, however low the capacity falls.
+    /// Records a replica's capacity. A lower one refuses new sessions, and closes no existing ones.
     pub fn set_capacity(&mut self, replica: NodeId, sessions: u32) {
         let sessions = sessions.clamp(MIN_SESSIONS, MAX_SESSIONS);
         self.capacities.entry(replica).and_modify(|capacity| *capacity = sessions);

@@ -9,12 +9,15 @@ use gridlog_protocol::{Principal, Seq};
 use serde::{Deserialize, Deserializer, Serialize, de};
 use smallvec::SmallVec;
 
-/// A window never gives back room for this few results.
+/// A window with capacity for no more than this many results is never shrunk.
 const SPARE_RESULTS: usize = 8;
 
 type Kept = (Seq, SmallVec<[u8; INLINE_RESULT_BYTES]>);
 
-/// Invariant: `kept` is sorted, and `long_bytes` is the sum of [`long_bytes`] over it.
+/// The results of one session's recent commands, by sequence number.
+///
+/// Invariant: `kept` is sorted by sequence number, and `long_bytes` is the sum of [`long_bytes()`]
+/// over it. A command that has run is either in `kept` or below `floor`, so it cannot run again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Window {
     /// Results below this may be gone, so commands below it must never run.
@@ -27,14 +30,16 @@ pub(crate) struct Window {
     tenant: Principal,
 }
 
-/// Lookups are binary searches, which would miss a result and let its command run again.
+/// Decodes stored results, and rejects them unless they are sorted. Lookups are binary searches,
+/// which could otherwise miss a result and let its command run again.
 fn in_order<'de, D: Deserializer<'de>>(from: D) -> Result<VecDeque<Kept>, D::Error> {
     let kept = VecDeque::<Kept>::deserialize(from)?;
     let is_sorted = kept.iter().is_sorted_by(|(before, _), (after, _)| before < after);
     is_sorted.then_some(kept).ok_or_else(|| de::Error::custom("stored results are out of order"))
 }
 
-/// The last commands that came with no floor, in the order in which they ran.
+/// The sequence numbers of the latest commands that carried no floor, in the order in which they
+/// ran.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Newest(VecDeque<Seq>);
 
@@ -42,8 +47,9 @@ struct Newest(VecDeque<Seq>);
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum ResultLimit {
     CountAndBytes,
-    /// For a client with no floor, which cannot collect any, and is promised its newest results
-    /// whatever their size. Its tenant's budget bounds those. Release 0.1 treated all clients so.
+    /// For a client that sends no floor. It cannot acknowledge results, and is promised its newest
+    /// ones whatever their size. Its tenant's budget bounds those. Release 0.1 treated all clients
+    /// this way.
     Count,
 }
 
@@ -69,7 +75,7 @@ impl Window {
         self.tenant
     }
 
-    /// All that it has allocated, used or not.
+    /// The heap memory that the window has allocated, including unused capacity.
     #[inline]
     pub(super) fn heap_bytes(&self) -> u64 {
         let newest = |it: &Newest| size_of::<Newest>() + it.0.capacity() * size_of::<Seq>();
@@ -77,7 +83,8 @@ impl Window {
         (kept + self.newest.as_deref().map_or(0, newest)) as u64
     }
 
-    /// Asks for the results that the next command will drop, and the place for its own.
+    /// Prefetches the results that the next command will drop, and the place where it will store
+    /// its own.
     #[inline]
     pub(super) fn prefetch(&self) {
         let (front, back) = self.kept.as_slices();
@@ -86,7 +93,8 @@ impl Window {
         fetch_span(last.wrapping_sub(1), 2 * size_of::<Kept>());
     }
 
-    /// Drops the results below `floor`. Returns false if a new window would now answer the same.
+    /// Drops the results below `floor`. Returns false if the window can be deleted, because a new
+    /// one would behave the same.
     pub(super) fn sweep(&mut self, floor: Seq) -> bool {
         self.raise(floor);
         self.shrink();
@@ -106,7 +114,7 @@ impl Window {
         }
     }
 
-    /// Keeps the result of a command that came with `floor`.
+    /// Stores the result of a command that carried `floor`, and returns the stored copy.
     #[inline]
     pub fn keep(&mut self, seq: Seq, floor: Seq, result: &[u8]) -> &[u8] {
         let mut index = self.find(seq).expect_err("a command runs once");
@@ -128,9 +136,11 @@ impl Window {
             }
     }
 
-    /// Forgets each result once it is among neither the newest nor the highest. The newest are the
-    /// promise. Keeping the highest holds the floor down, so that one stray high number does not
-    /// shut out all the lower ones that are yet to come.
+    /// Bounds the results of a client that sends no floor. A result is dropped once it is among
+    /// neither the [`REMEMBERED_WRITES`] newest nor as many with the highest sequence numbers.
+    ///
+    /// Clients are promised the newest. Keeping the highest too holds the floor down, so that one
+    /// stray high number does not cause all later commands with lower numbers to be refused.
     #[cold]
     fn count(&mut self, seq: Seq) {
         let Newest(newest) = &mut **self.newest.get_or_insert_default();
@@ -146,7 +156,7 @@ impl Window {
         }
     }
 
-    /// Some higher result must be kept.
+    /// Drops one result and raises the floor past it. A result with a higher number must remain.
     fn forget(&mut self, seq: Seq) {
         if let Some((_, result)) = self.find(seq).ok().and_then(|index| self.kept.remove(index)) {
             self.long_bytes -= long_bytes(&result);
@@ -164,7 +174,8 @@ impl Window {
         }
     }
 
-    /// A stall makes every client's window long at once, and a busy one is never dropped.
+    /// Frees unused capacity. A stall makes every client's window long at once, and the window of a
+    /// busy client is never deleted, so it would otherwise keep that memory.
     fn shrink(&mut self) {
         if self.kept.capacity() > SPARE_RESULTS.max(4 * self.kept.len()) {
             self.kept.shrink_to(2 * self.kept.len());
@@ -180,7 +191,7 @@ impl Window {
     }
 }
 
-/// What a result takes beyond its place in the window.
+/// The heap memory of a result that is too long to be stored inline.
 #[inline]
 fn long_bytes(result: &[u8]) -> usize {
     if result.len() > INLINE_RESULT_BYTES { result.len() } else { 0 }
