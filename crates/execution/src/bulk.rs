@@ -1,9 +1,9 @@
 //! Limits how fast bulk commands, such as imports, can grow a shard that has little memory.
 //!
-//! A partition stops growing only once a report is in the log, and whatever was logged before the
-//! report still runs. A burst of imports can be chosen in a moment, and take many times its own
-//! size in memory. So a shard admits only so much in each interval of log time, and then tells bulk
-//! commands to come again. Small commands are never held back.
+//! A partition stops growing only once a replica's memory report is in the log, and whatever was
+//! logged before the report still runs. A burst of imports can be chosen very quickly, and take
+//! many times its own size in memory. So a shard admits only so much growth in each interval of log
+//! time, and then tells the senders of bulk commands to retry. Small commands are never held back.
 //!
 //! All of this is counted from the log alone, so every lane of every replica decides alike.
 
@@ -15,7 +15,7 @@ use gridlog_protocol::log_format::{
 use gridlog_protocol::wire::value::{Batch, Command};
 use serde::{Deserialize, Serialize};
 
-/// How much one shard may have grown in the current interval.
+/// An estimate of how much one shard's commands have grown it in the current interval.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct BulkLimiter {
     interval: u64,

@@ -12,7 +12,8 @@ use crate::output::Sink;
 const PARTICIPANTS: [Participant; 2] = [Participant::First, Participant::Second];
 
 impl<S: StateMachine> Lane<S> {
-    /// Both sides judge the command from the common state, so they agree without a word.
+    /// Passes a transaction to those of its participants that this lane runs. Both are admitted or
+    /// refused from the global state alone, so they agree without communicating.
     pub(crate) fn apply_transaction(
         &mut self,
         partitions: [PartitionId; 2],
@@ -23,7 +24,7 @@ impl<S: StateMachine> Lane<S> {
     ) {
         let admitted = self.admit_transaction(partitions, command, position);
         for (id, participant) in partitions.into_iter().zip(PARTICIPANTS) {
-            // Only the first side answers.
+            // Only the first participant answers.
             let me = sink.me.filter(|_| participant == Participant::First);
             let voice = &mut Sink { me, out: sink.out, scratch: sink.scratch };
             if !self.runs(id) {
@@ -39,7 +40,8 @@ impl<S: StateMachine> Lane<S> {
         }
     }
 
-    /// Every lane does this, whether or not it runs a side. What it lets in, both sides will take.
+    /// Decides whether a transaction may begin, and counts it as undecided. Every lane does this,
+    /// even if it runs neither participant, to keep the global state the same everywhere.
     fn admit_transaction(
         &mut self,
         [first, second]: [PartitionId; 2],

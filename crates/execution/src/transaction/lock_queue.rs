@@ -1,4 +1,5 @@
-//! Commands that wait while their partition is in the middle of a spanning command.
+//! The lock queue: the commands that wait while a cross-partition transaction has their partition
+//! locked.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::vote::Participation;
 use crate::partition::Arrival;
 
+/// A waiting command. It has a `participation` if it is itself a transaction.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Queued {
     pub arrival: Arrival,
@@ -18,8 +20,11 @@ pub(crate) struct Queued {
     pub participation: Option<Participation>,
 }
 
-/// In log order, so the oldest spanning command anywhere is at the front of both its queues, and
-/// holds cannot form a cycle.
+/// One partition's waiting commands. The transaction at the front holds the lock.
+///
+/// Invariant: `commands` is in log order, and `bytes` is the total length of their encodings. The
+/// order rules out deadlock: the oldest unfinished transaction is at the front of every queue that
+/// it is in, so it can always proceed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct LockQueue {
     commands: VecDeque<Queued>,
@@ -74,14 +79,14 @@ impl LockQueue {
         self.commands.shrink_to(2 * self.commands.len());
     }
 
-    /// The commands that can run without waiting for a half.
+    /// The commands at the front that can run without waiting for a vote.
     pub fn runnable(&self) -> impl Iterator<Item = &Queued> {
         self.commands
             .iter()
             .take_while(|it| it.participation.as_ref().is_none_or(|it| it.theirs.is_some()))
     }
 
-    /// The spanning command at `position`, if it is still here.
+    /// The progress of the transaction at `position`, if it is still queued.
     pub fn participation_at(&mut self, position: Position) -> Option<&mut Participation> {
         let index = self.commands.partition_point(|queued| queued.arrival.at.position < position);
         let queued = self.commands.get_mut(index)?;

@@ -1,8 +1,11 @@
 //! Cross-partition transactions: commands for two partitions, which may be on different shards.
 //!
-//! The command is a broadcast record, so both participants see it at the same position. Each puts
-//! it in its [`lock_queue`]. When it reaches the front, the participant logs a [`vote`] with its
-//! read set, and stays locked. Once it has the other's vote too, it commits.
+//! There is no coordinator. The command is a broadcast record, so both participants see it at the
+//! same position, and each puts it in its [`lock_queue`]. When it reaches the front, the
+//! participant logs a [`vote`] with its read set, and stays locked. Once the other's vote has come
+//! through the log, both have the same two read sets, and each commits its own part. A participant
+//! votes to abort if its queue is full, or if the command is a retry or must be refused. Then
+//! neither commits.
 //!
 //! [`delivery`] takes the records from a lane to the participants, and [`participant`] is what each
 //! does with them. [`undecided`] bounds how many transactions are under way, and [`waiting_reads`]

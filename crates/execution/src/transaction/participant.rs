@@ -10,6 +10,7 @@ use crate::partition::{Arrival, PREFETCH_GROUP, Partition};
 use crate::session::window::Verdict;
 
 impl<S: StateMachine> Partition<S> {
+    /// Adds a transaction to the lock queue, or votes to abort it if the queue is full.
     pub fn on_transaction(
         &mut self,
         arrival: Arrival,
@@ -31,10 +32,12 @@ impl<S: StateMachine> Partition<S> {
         self.drain(sink);
     }
 
+    /// Stops resending this partition's vote, which has appeared in the log.
     pub fn on_own_vote(&mut self, position: Position) {
         self.ledger.outbox.remove(&position);
     }
 
+    /// Takes the other participant's vote, and runs whatever that unblocks. Duplicates are ignored.
     pub fn on_other_vote(&mut self, position: Position, vote: &[u8], sink: &mut Sink<'_>) {
         if Vote::is_abort(vote) {
             self.ledger.outbox.remove(&position);
@@ -56,7 +59,8 @@ impl<S: StateMachine> Partition<S> {
         self.ledger.outbox.values().map(Vec::as_slice)
     }
 
-    /// Runs held commands until one has to wait for a half.
+    /// Runs queued commands until the queue is empty, or a transaction must wait for the other
+    /// vote.
     fn drain(&mut self, sink: &mut Sink<'_>) {
         let mut announced = 0;
         loop {
@@ -82,7 +86,7 @@ impl<S: StateMachine> Partition<S> {
         }
     }
 
-    /// Announces the next few held commands to the state machine, and says how many.
+    /// Prefetches for the next group of queued commands that can run, and returns their number.
     fn prefetch_queued(&self) -> usize {
         let next = self.ledger.queue.runnable().take(PREFETCH_GROUP);
         let upcoming: Vec<_> = next
@@ -93,8 +97,9 @@ impl<S: StateMachine> Partition<S> {
         upcoming.len()
     }
 
-    /// States this side's half. Returns false if that is the end of the command. Only the first
-    /// side keeps results, so only it can tell that the command has run before.
+    /// Casts this participant's vote. Returns false if it voted to abort, which ends the
+    /// transaction here. Only the first participant stores results, so only it can recognize a
+    /// retry.
     fn begin(
         &mut self,
         arrival: &Arrival,
@@ -126,6 +131,7 @@ impl<S: StateMachine> Partition<S> {
         true
     }
 
+    /// Submits a vote and keeps it for resending, unless the other participant has already aborted.
     fn cast_vote(
         &mut self,
         arrival: &Arrival,
@@ -140,6 +146,8 @@ impl<S: StateMachine> Partition<S> {
         }
     }
 
+    /// Commits a transaction for which both participants sent read sets. If the other aborted,
+    /// nothing changes and the client is told to retry.
     fn commit(
         &mut self,
         arrival: &Arrival,

@@ -6,27 +6,30 @@ use serde::{Deserialize, Serialize};
 
 use crate::output::MESSAGE_BYTES;
 
-/// How far one side of a spanning command has come.
+/// One participant's progress through a transaction.
+///
+/// Invariant: `ours` and `theirs` are each set at most once.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Participation {
     pub partitions: [PartitionId; 2],
     pub participant: Participant,
-    /// Stated once the command is at the front of the queue.
+    /// This participant's read set, which is taken when the transaction reaches the front of the
+    /// queue.
     pub ours: Option<Vec<u8>>,
-    /// May arrive before that.
+    /// The other participant's vote, which may arrive before that.
     pub theirs: Option<Vote>,
 }
 
-/// What a [`Broadcast::TransactionVote`] says.
+/// The content of a [`Broadcast::TransactionVote`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Vote {
     ReadSet(#[serde(with = "serde_bytes")] Vec<u8>),
-    /// This side will not run the command, and is not waiting for the other's half.
+    /// This participant will not run the command, and is not waiting for the other's vote.
     Abort,
 }
 
 impl Vote {
-    /// Looks at an encoded one, without copying any facts.
+    /// Whether an encoded vote is an abort. It avoids decoding, and so copying, a read set.
     pub fn is_abort(encoded: &[u8]) -> bool {
         encoded.len() == 1 && matches!(codec::decode(encoded), Ok(Vote::Abort))
     }
@@ -45,7 +48,7 @@ impl Participation {
         self.ours.as_ref().map_or(0, Vec::len) + theirs
     }
 
-    /// The record that carries this side's `vote` through the log.
+    /// The record that carries this participant's `vote` through the log.
     pub fn vote_record(&self, position: Position, vote: &Vote) -> Vec<u8> {
         let (partitions, participant) = (self.partitions, self.participant);
         codec::encode(&Broadcast::TransactionVote {
@@ -57,7 +60,7 @@ impl Participation {
     }
 }
 
-/// Encoded halves, packed into batches of bounded size.
+/// Encoded votes, packed into batches of bounded size.
 #[derive(Debug, Default)]
 pub(crate) struct TransactionVotes(Vec<Vec<u8>>);
 

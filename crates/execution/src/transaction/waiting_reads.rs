@@ -10,14 +10,17 @@ use crate::budget::shares::Shares;
 /// No more than this many of one tenant's reads wait for one partition.
 pub const MAX_WAITING_READS: usize = 1 << 13;
 
+/// A lane's waiting reads, in one queue for each partition and tenant.
+///
+/// Invariant: no queue is empty, and `shares` counts the bytes of every queue against its tenant.
 pub(crate) struct WaitingReads {
-    /// None is empty.
     queues: BTreeMap<(PartitionId, Principal), Queue>,
     shares: Shares,
 }
 
 struct Queue {
-    /// The slot of the command that held the lock when the queue was last looked at.
+    /// The slot of the lock holder when the queue was last scanned. No read can become ready until
+    /// that changes.
     locked_at: Slot,
     reads: Vec<WaitingRead>,
     bytes: usize,
@@ -36,7 +39,8 @@ impl WaitingReads {
         WaitingReads { queues: BTreeMap::new(), shares: Shares::new(limit_bytes) }
     }
 
-    /// Returns false if the query's tenant has used up its share of the room.
+    /// Queues a read. Returns false if its tenant has used up its share of the memory, or has too
+    /// many reads waiting for this partition.
     pub fn push(&mut self, query: &Query<'_>, watermark: Slot, locked_at: Slot) -> bool {
         let Query { partition, principal, reply_to, bytes } = *query;
         let queue = self.queues.get(&(partition, principal));
