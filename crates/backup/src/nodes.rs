@@ -18,8 +18,8 @@ const WORK_FOLDER: &str = ".restoring";
 /// Makes a folder `dir/NAME` for each of `members`, which are nodes in `config`. That must be the
 /// configuration of a new cluster that runs `S`, to which [`Manifest::bequeath`] has been applied.
 ///
-/// Nothing is written unless the backup is whole, `S` can restore it, and none of the
-/// acceptors is known to have run before.
+/// Nothing is written unless `S` can restore the backup, and none of the acceptors is known to have
+/// run before. If any of `members` is a replica, every part of the backup is verified first too.
 pub async fn restore<S: StateMachine>(
     place: &Place,
     manifest: &Manifest,
