@@ -6,8 +6,8 @@
 //! That release's journal must also be replayed under its own limits, or acknowledged writes would
 //! be refused. These are all the differences in what a logged record does:
 //!
-//! - The session table was smaller and had no shares. See [`SessionRules`].
-//! - Stored results were limited by their number only. See [`crate::session::window::ResultLimit`].
+//! - The session table was smaller and had no shares. See `SessionRules`.
+//! - Stored results were limited by their number only. See `ResultLimit`.
 //! - A shard was stopped as a whole, by a record of its own that is still understood.
 //! - A stopped shard refused less. See [`gridlog_protocol::Growth::StoppedInRelease01`].
 //! - Bulk commands were never held back. Nor are they now until a replica has logged its memory
