@@ -14,7 +14,7 @@
 //! [`gridlog_storage::checkpoint`].
 
 pub(crate) mod checkpointer;
-mod copy_guard;
+pub(crate) mod copy_guard;
 pub(crate) mod journal_writer;
 mod load;
 mod outgrown;
