@@ -22,9 +22,9 @@ use gridlog_storage::Fs;
 use gridlog_storage::frame::{BadFrame, Format};
 use serde::Deserialize;
 
-use crate::{Error, manifest};
+use crate::Error;
 
-pub const JOURNAL: Format = Format { version: 1, ..manifest::JOURNAL };
+pub const JOURNAL: Format = Format { kind: *b"glbackup", version: 1 };
 
 /// Converts the parts of one backup to the present formats.
 #[derive(Clone, Copy)]
