@@ -4,9 +4,16 @@
 //! generators of a run move together. Each place has registers of its own, so the hottest files are
 //! checked for linearizability wherever they are.
 
-use super::shared::REGISTERS_PER_PLACE;
 use super::{MILLISECOND, Nanos};
 use crate::workload::Workload;
+
+/// A file has a register if the popularity ranks of its volume, its folder and itself are below these.
+pub const RANKS_WITH_REGISTERS: [u64; 3] = [8, 8, 4];
+/// How many files have a register at each place of the hot set.
+pub const REGISTERS_PER_PLACE: u16 = {
+    let [volumes, folders, files] = RANKS_WITH_REGISTERS;
+    (volumes * folders * files) as u16
+};
 
 /// One place of the hot set. The default is that of a hot set that never moves.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

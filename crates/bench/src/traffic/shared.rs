@@ -8,19 +8,12 @@ use rand::rngs::SmallRng;
 
 use super::Verb;
 use super::expectation::Target;
-use super::hot_set::HotPlace;
+use super::hot_set::{HotPlace, RANKS_WITH_REGISTERS, REGISTERS_PER_PLACE};
 use super::register::Register;
 use crate::namespace::{Folder, Model};
 use crate::random::{Zipf, scatter};
 use crate::workload::Workload;
 
-/// A file has a register if the popularity ranks of its volume, its folder and itself are below these.
-const RANKS_WITH_REGISTERS: [u64; 3] = [8, 8, 4];
-/// How many files have a register at each place of the hot set.
-pub const REGISTERS_PER_PLACE: u16 = {
-    let [volumes, folders, files] = RANKS_WITH_REGISTERS;
-    (volumes * folders * files) as u16
-};
 /// In the order of the mix's shares. `LeaseAcquire` stands for all three steps of a lease.
 const MIX_VERBS: [Verb; 10] = [
     Verb::Create,
