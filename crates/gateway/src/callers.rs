@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
-use crate::memory::Budget;
+use crate::budget::Budget;
 
 /// One name's unfinished calls. More are refused, not queued.
 const CALLS_AT_ONCE: usize = 8192;

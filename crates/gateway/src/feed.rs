@@ -8,7 +8,7 @@ use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::time::Instant;
 use tonic::{Code, Status};
 
-use crate::memory::{Budget, Reservation};
+use crate::budget::{Budget, Reservation};
 use crate::pb::change::Op;
 use crate::{pb, refusal};
 

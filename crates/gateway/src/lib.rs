@@ -3,6 +3,7 @@
 //! It keeps nothing that an answer depends on. Sessions live in the replicas, so a caller may
 //! repeat a write through any gateway, and a gateway may be killed at any moment.
 
+mod budget;
 mod callers;
 mod convert;
 mod door;

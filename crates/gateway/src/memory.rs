@@ -15,15 +15,13 @@ use axum::http::HeaderMap;
 use axum::middleware::Next;
 use axum::response::Response;
 use bytes::Bytes;
-use gridlog_client::Failure;
 use http_body::Frame;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::budget::{Budget, Reservation};
 use crate::callers::Caller;
 use crate::refusal::status;
 
-const BYTES_PER_NAME: usize = 512 << 20;
 /// A call's task, its headers, its two message buffers, and a small response.
 const CALL_BYTES: usize = 48 << 10;
 /// No write has a larger response. So `overloaded` never replaces the answer to one that happened.
@@ -32,26 +30,6 @@ const SMALL_RESPONSE_BYTES: usize = 4 << 10;
 const COPIES: usize = 4;
 /// An import's entries may be two bytes each, and decode to over a hundred.
 const COPIES_OF_AN_IMPORT: usize = 64;
-
-/// Clones share it.
-#[derive(Clone)]
-pub struct Budget(Arc<Semaphore>);
-
-/// Gives its bytes back when it is dropped.
-pub type Reservation = OwnedSemaphorePermit;
-
-impl Default for Budget {
-    fn default() -> Budget {
-        Budget(Arc::new(Semaphore::new(BYTES_PER_NAME)))
-    }
-}
-
-impl Budget {
-    pub fn reserve(&self, bytes: usize) -> Result<Reservation, Failure> {
-        let bytes = u32::try_from(bytes).map_err(|_| Failure::Overloaded)?;
-        self.0.clone().try_acquire_many_owned(bytes).map_err(|_| Failure::Overloaded)
-    }
-}
 
 /// What one call has reserved. It lasts until the last of the response has been written.
 struct Call {
