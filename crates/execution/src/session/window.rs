@@ -11,6 +11,8 @@ use smallvec::SmallVec;
 
 /// A window with capacity for no more than this many results is never shrunk.
 const SPARE_RESULTS: usize = 8;
+/// A full window with no floor grows by this fraction at a time.
+const GROWTH_DIVISOR: usize = 16;
 
 type Kept = (Seq, SmallVec<[u8; INLINE_RESULT_BYTES]>);
 
@@ -118,6 +120,9 @@ impl Window {
     #[inline]
     pub fn keep(&mut self, seq: Seq, floor: Seq, result: &[u8]) -> &[u8] {
         let mut index = self.find(seq).expect_err("a command runs once");
+        if floor == NO_FLOOR {
+            self.grow_by_little();
+        }
         self.kept.insert(index, (seq, SmallVec::from_slice(result)));
         self.long_bytes += long_bytes(result);
         if floor == NO_FLOOR {
@@ -134,6 +139,14 @@ impl Window {
                 ResultLimit::CountAndBytes => self.long_bytes < MAX_KEPT_RESULT_BYTES,
                 ResultLimit::Count => true,
             }
+    }
+
+    /// A full window with no floor holds one more result for a moment, which must not double it.
+    #[cold]
+    fn grow_by_little(&mut self) {
+        if self.kept.len() == self.kept.capacity() && self.kept.len() >= REMEMBERED_WRITES {
+            self.kept.reserve_exact(self.kept.len() / GROWTH_DIVISOR);
+        }
     }
 
     /// Bounds the results of a client that sends no floor. A result is dropped once it is among
@@ -202,6 +215,16 @@ mod tests {
     use gridlog_protocol::codec;
 
     use super::*;
+
+    #[test]
+    fn a_window_with_no_floor_has_little_room_to_spare() {
+        let mut window = Window::new(Principal(0));
+        for seq in 1..=3 * REMEMBERED_WRITES as u64 {
+            window.keep(Seq(seq), NO_FLOOR, b"done");
+        }
+        assert_eq!(window.kept.len(), REMEMBERED_WRITES);
+        assert!(window.kept.capacity() < REMEMBERED_WRITES * 9 / 8, "{}", window.kept.capacity());
+    }
 
     #[test]
     fn results_that_are_out_of_order_do_not_decode() {
