@@ -50,6 +50,12 @@ pub const MAX_LOCK_QUEUE_BYTES: usize = 2 << 20;
 /// No more transactions than this wait for a participant's vote in the whole cluster. It is the
 /// full lock queues of 32 partitions, so a few that wait for a dead shard stop no others.
 pub const MAX_UNDECIDED: usize = 1 << 18;
+/// A transaction is backlogged if each of its partitions already has this many of its tenant's
+/// waiting for a vote. One for the shared partition never joins a longer queue. Queued transactions
+/// commit one for each trip through the log, so this is enough to keep a partition busy.
+pub const SHORT_QUEUE: u32 = 16;
+/// One tenant has no more backlogged transactions than this, an eighth of [`MAX_UNDECIDED`].
+pub const MAX_BACKLOGGED_PER_TENANT: u32 = 1 << 15;
 
 // Bulk commands, on a shard whose memory limit is in the log.
 
@@ -100,6 +106,7 @@ mod tests {
         assert_eq!(results, (16_384, 4_194_304, 16, 1024), "{ADVICE}");
         let transactions = (MAX_LOCK_QUEUE_COMMANDS, MAX_LOCK_QUEUE_BYTES, MAX_UNDECIDED);
         assert_eq!(transactions, (8192, 2_097_152, 262_144), "{ADVICE}");
+        assert_eq!((SHORT_QUEUE, MAX_BACKLOGGED_PER_TENANT), (16, 32_768), "{ADVICE}");
         let bulk = (GROWTH_PER_POSITION_BYTES, LEAST_BYTES_PER_POSITION, BULK_BYTES);
         assert_eq!(bulk, (64, 8, 4096), "{ADVICE}");
         let rate = (BULK_INTERVAL_MS, BULK_INTERVALS_TO_THE_LIMIT, LEAST_BULK_INTERVAL_BYTES);

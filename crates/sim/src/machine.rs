@@ -102,6 +102,7 @@ impl Chain {
 impl StateMachine for Chain {
     const NAME: &'static str = "chain";
     const VERSION: u32 = 1;
+    const SHARED_PARTITION: Option<PartitionId> = Namespace::SHARED_PARTITION;
 
     fn new(partition: PartitionId) -> Chain {
         Chain { partition, tip: Tip::default(), namespace: Namespace::new(partition) }

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use gridlog_protocol::memory::ShardMemory;
 use gridlog_protocol::{
-    ClientId, ClusterSettings, Epoch, Membership, Placement, Position, Principal, Seq, ShardId,
-    Slot,
+    ClientId, ClusterSettings, Epoch, Membership, Participant, Placement, Position, Principal, Seq,
+    ShardId, Slot,
 };
 use serde::Deserialize;
 
@@ -32,7 +32,7 @@ pub struct GlobalState {
     sessions: BTreeMap<ClientId, OldSession>,
     session_reviews: VecDeque<(u64, ClientId)>,
     watches: Watches,
-    undecided: Undecided,
+    undecided: BTreeMap<Position, Option<Participant>>,
 }
 
 #[derive(Deserialize)]
@@ -75,7 +75,7 @@ impl GlobalState {
             log_digest: self.log_digest,
             sessions,
             watches: self.watches,
-            undecided: self.undecided,
+            undecided: Undecided::of_release_0_1(self.undecided),
             release_0_1: Some(Box::new(SessionRules::new(self.session_reviews))),
         }
     }

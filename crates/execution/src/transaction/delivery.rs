@@ -52,7 +52,14 @@ impl<S: StateMachine> Lane<S> {
             return Err(Refusal::Invalid);
         }
         self.global.sessions.judge(command, first, self.global.log_ms())?;
-        self.global.undecided.begin(position).then_some(()).ok_or(Refusal::Again)
+        let claim = if self.global.release_0_1.is_some() {
+            None
+        } else {
+            let (tenant, shared) = (command.principal, S::SHARED_PARTITION);
+            let claim = self.global.undecided.claim(tenant, [first, second], shared);
+            Some(claim.ok_or(Refusal::Again)?)
+        };
+        self.global.undecided.begin(position, claim).then_some(()).ok_or(Refusal::Again)
     }
 
     pub(crate) fn apply_vote(

@@ -3,12 +3,21 @@
 //! A participant must keep resending its vote until it is logged, so the only way to bound the
 //! memory of votes is to refuse new transactions. Both participants must refuse the same ones, so
 //! the count is part of the global state.
+//!
+//! It also keeps one tenant from blocking the state machine's shared partition. That
+//! partition waits for each transaction's other participant, and so for whatever is queued ahead
+//! there, and in turn for whatever *that* waits for. Call a transaction *backlogged* if both of its
+//! partitions already had [`SHORT_QUEUE`] of its tenant's. A tenant with none backlogged has at most
+//! that many transactions for each of its partitions, which bounds any chain of waits. So a
+//! transaction for the shared partition is admitted only if that holds, or if nothing of its
+//! tenant's is ahead of it. The latter lets a tenant create any number of volumes at once.
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::hash::Hash;
 
-use gridlog_protocol::log_format::MAX_UNDECIDED;
-use gridlog_protocol::{Participant, Position};
+use gridlog_protocol::log_format::{MAX_BACKLOGGED_PER_TENANT, MAX_UNDECIDED, SHORT_QUEUE};
+use gridlog_protocol::{Participant, PartitionId, Position, Principal};
 use serde::{Deserialize, Serialize};
 
 use super::vote::Vote;
@@ -16,30 +25,106 @@ use crate::Hasher;
 
 /// The undecided transactions of the whole cluster, by position.
 ///
-/// Invariant: there are at most [`MAX_UNDECIDED`].
+/// Invariant: there are at most [`MAX_UNDECIDED`], and `queued` and `backlogged` count their claims.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Undecided {
-    /// For each transaction, the participant whose read set is already in the log, if any.
-    commands: HashMap<Position, Option<Participant>, Hasher>,
+    transactions: HashMap<Position, Transaction, Hasher>,
+    queued: Counts<(Principal, PartitionId)>,
+    backlogged: Counts<Principal>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Transaction {
+    /// The participant whose vote is in the log, if any.
+    voted: Option<Participant>,
+    /// Is absent for a transaction of release 0.1, which had no limits for tenants.
+    claim: Option<Claim>,
+}
+
+/// What a transaction counts against.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Claim {
+    tenant: Principal,
+    partitions: [PartitionId; 2],
+    is_backlogged: bool,
 }
 
 impl Undecided {
-    /// Counts a new transaction. Returns false if it must be refused because there are too many.
-    pub fn begin(&mut self, command: Position) -> bool {
-        let has_room = self.commands.len() < MAX_UNDECIDED;
-        if has_room {
-            self.commands.insert(command, None);
-        }
-        has_room
+    pub fn of_release_0_1(
+        votes: impl IntoIterator<Item = (Position, Option<Participant>)>,
+    ) -> Undecided {
+        let entry = |(position, voted)| (position, Transaction { voted, claim: None });
+        Undecided { transactions: votes.into_iter().map(entry).collect(), ..Undecided::default() }
     }
 
-    /// Counts a logged vote. A transaction is decided once both participants have voted, or either
-    /// has aborted.
-    pub fn on_vote(&mut self, command: Position, participant: Participant, vote: &[u8]) {
-        let Entry::Occupied(mut spoken) = self.commands.entry(command) else { return };
-        let is_second = spoken.insert(Some(participant)).is_some_and(|first| first != participant);
-        if is_second || Vote::is_abort(vote) {
-            spoken.remove();
+    /// Returns `None` if the tenant's limits leave no room for this transaction.
+    pub fn claim(
+        &self,
+        tenant: Principal,
+        partitions: [PartitionId; 2],
+        shared: Option<PartitionId>,
+    ) -> Option<Claim> {
+        let ahead = partitions.map(|partition| self.queued.get((tenant, partition)));
+        let is_backlogged = ahead.iter().all(|&count| count >= SHORT_QUEUE);
+        let has_room = match (partitions.map(|it| Some(it) == shared), ahead) {
+            ([true, _], [_, ahead]) | ([_, true], [ahead, _]) => {
+                ahead == 0 || (ahead < SHORT_QUEUE && self.backlogged.get(tenant) == 0)
+            }
+            _ => !is_backlogged || self.backlogged.get(tenant) < MAX_BACKLOGGED_PER_TENANT,
+        };
+        has_room.then_some(Claim { tenant, partitions, is_backlogged })
+    }
+
+    /// Returns false if the whole table is full.
+    pub fn begin(&mut self, position: Position, claim: Option<Claim>) -> bool {
+        if self.transactions.len() >= MAX_UNDECIDED {
+            return false;
+        }
+        if let Some(Claim { tenant, partitions, is_backlogged }) = claim {
+            partitions.into_iter().for_each(|partition| self.queued.add((tenant, partition)));
+            if is_backlogged {
+                self.backlogged.add(tenant);
+            }
+        }
+        self.transactions.insert(position, Transaction { voted: None, claim });
+        true
+    }
+
+    /// Nobody waits once both participants have voted, or either has aborted.
+    pub fn on_vote(&mut self, position: Position, participant: Participant, vote: &[u8]) {
+        let Entry::Occupied(mut entry) = self.transactions.entry(position) else { return };
+        let is_second =
+            entry.get_mut().voted.replace(participant).is_some_and(|first| first != participant);
+        if (is_second || Vote::is_abort(vote))
+            && let Some(Claim { tenant, partitions, is_backlogged }) = entry.remove().claim
+        {
+            partitions.into_iter().for_each(|partition| self.queued.remove((tenant, partition)));
+            if is_backlogged {
+                self.backlogged.remove(tenant);
+            }
+        }
+    }
+}
+
+/// A multiset. It stores no zeros.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Counts<K: Eq + Hash>(HashMap<K, u32, Hasher>);
+
+impl<K: Eq + Hash> Counts<K> {
+    fn get(&self, key: K) -> u32 {
+        self.0.get(&key).copied().unwrap_or(0)
+    }
+
+    fn add(&mut self, key: K) {
+        *self.0.entry(key).or_default() += 1;
+    }
+
+    fn remove(&mut self, key: K) {
+        match self.0.entry(key) {
+            Entry::Occupied(mut count) if *count.get() > 1 => *count.get_mut() -= 1,
+            Entry::Occupied(last) => _ = last.remove(),
+            // Only a damaged checkpoint can lack it.
+            Entry::Vacant(_) => {}
         }
     }
 }

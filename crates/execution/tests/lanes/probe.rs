@@ -5,6 +5,8 @@ use std::io;
 use gridlog_protocol::{Moment, Participant, PartitionId, StateMachine, codec};
 use serde::{Deserialize, Serialize};
 
+pub const SHARED: u16 = 60_000;
+
 #[derive(Clone)]
 pub struct Probe {
     runs: u64,
@@ -22,6 +24,7 @@ pub struct Seen {
 impl StateMachine for Probe {
     const NAME: &'static str = "probe";
     const VERSION: u32 = 1;
+    const SHARED_PARTITION: Option<PartitionId> = Some(PartitionId(SHARED));
 
     fn new(_: PartitionId) -> Probe {
         Probe { runs: 0 }

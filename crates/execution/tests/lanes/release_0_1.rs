@@ -8,7 +8,7 @@ use gridlog_protocol::{ClientId, Growth, ShardId};
 
 use crate::harness::{Cluster, Reply, SESSION_TTL_MS, Write, lanes, one, two};
 use crate::memory::Echo;
-use crate::probe::Probe;
+use crate::probe::{Probe, SHARED};
 
 fn old_cluster() -> Cluster<Echo> {
     let mut cluster = Cluster::new(1, 1);
@@ -49,6 +49,19 @@ fn bulk_commands_are_never_held_back() {
         let tag = cluster.write(&Write { floor: seq, bytes, ..Write::new(client, seq, one(1)) });
         assert_eq!(cluster.refusal(tag), None, "write {seq}");
     }
+}
+
+#[test]
+fn a_tenants_transactions_have_no_limit_of_their_own() {
+    let mut cluster = Cluster::<Probe>::new(1, 1);
+    cluster.lanes = lanes(ShardId(0), 1, &release_0_1::genesis(&cluster.membership));
+    let client = cluster.open();
+    for seq in 1..=1000 {
+        cluster.add(&Write::new(client, seq, two(1, SHARED)));
+    }
+    cluster.tick(0);
+    cluster.settle();
+    assert_eq!([cluster.runs(1), cluster.runs(SHARED)], [1000; 2]);
 }
 
 #[test]

@@ -1,11 +1,12 @@
 //! Commands for two partitions.
 
 use gridlog_execution::{MAX_LOCK_QUEUE_COMMANDS, MAX_UNDECIDED, MAX_WAITING_READS};
+use gridlog_protocol::log_format::{MAX_BACKLOGGED_PER_TENANT, SHORT_QUEUE};
 use gridlog_protocol::wire::frontend::Refusal;
-use gridlog_protocol::{ClientId, PartitionId, Tag};
+use gridlog_protocol::{ClientId, PartitionId, Principal, Route, Tag};
 
 use crate::harness::{Cluster, SESSION_TTL_MS, Write, one, two};
-use crate::probe::Probe;
+use crate::probe::{Probe, SHARED};
 
 /// A cluster in which a command holds partitions 1 and 2, and its halves are not yet logged.
 fn held() -> (Cluster<Probe>, ClientId, Tag) {
@@ -106,9 +107,15 @@ fn a_full_queue_refuses_commands_on_both_participants_and_still_takes_votes() {
 fn votes_that_cannot_reach_the_log_are_bounded_and_commands_go_on_once_they_can() {
     let mut cluster = Cluster::<Probe>::new(2, 1);
     let client = cluster.open();
+    // So many that none of them reaches its own limit.
+    let tenants = 0..2 * MAX_UNDECIDED as u64 / u64::from(MAX_BACKLOGGED_PER_TENANT);
+    let tenants: Vec<_> = tenants.map(|it| (it, cluster.add_open_as(Principal(it)))).collect();
+    cluster.tick(0);
     let flood = |cluster: &mut Cluster<Probe>, seqs: std::ops::Range<usize>| {
         for seq in seqs {
-            cluster.add(&Write::new(client, seq as u64, two(1, 2)));
+            let (tenant, opening) = tenants[seq % tenants.len()];
+            let write = Write::new(cluster.opened(opening), seq as u64, two(1, 2));
+            cluster.add(&Write { principal: Principal(tenant), ..write });
         }
         cluster.tick(0);
         cluster.lanes.iter().flat_map(|lane| lane.unconfirmed_votes()).count()
@@ -184,4 +191,92 @@ fn a_command_that_names_one_partition_twice_is_invalid() {
     let (mut cluster, client, _) = held();
     let tag = cluster.write(&Write::new(client, 2, two(5, 5)));
     assert_eq!((cluster.refusal(tag), cluster.runs(5)), (Some(Refusal::Invalid), 0));
+}
+
+/// Logs a transaction for each route, all in one slot, and counts those that are not refused.
+fn send_at_once(cluster: &mut Cluster<Probe>, routes: impl IntoIterator<Item = Route>) -> u32 {
+    let client = cluster.open();
+    let numbered = (1..).zip(routes);
+    let tags: Vec<_> =
+        numbered.map(|(seq, route)| cluster.add(&Write::new(client, seq, route))).collect();
+    cluster.tick(0);
+    tags.into_iter().filter(|&tag| cluster.refusal(tag).is_none()).count() as u32
+}
+
+/// How many trips through the log it takes until `tag` is answered.
+fn round_trips_until_answered(cluster: &mut Cluster<Probe>, tag: Tag) -> u32 {
+    let mut round_trips = 0;
+    while !cluster.replies.contains_key(&tag) {
+        assert!(!cluster.votes.is_empty(), "nothing more will happen");
+        for vote in std::mem::take(&mut cluster.votes) {
+            cluster.add_broadcast_bytes(&vote);
+        }
+        cluster.tick(0);
+        round_trips += 1;
+    }
+    round_trips
+}
+
+#[test]
+fn one_tenants_transactions_keep_another_from_a_shared_partition_only_briefly() {
+    let direct = vec![two(1, SHARED); 1000];
+    let after = |before: &[Route]| [&vec![two(2, 4); 1000], before, &direct].concat();
+    let floods = [direct.clone(), after(&[]), after(&[two(1, 2)]), after(&[two(1, 2); 1000])];
+    for flood in floods {
+        let (mut cluster, principal) = (Cluster::new(2, 2), Principal(8));
+        let opening = cluster.add_open_as(principal);
+        send_at_once(&mut cluster, flood);
+        let write = Write::new(cluster.opened(opening), 1, two(3, SHARED));
+        let quiet = cluster.write(&Write { principal, ..write });
+
+        let waited = round_trips_until_answered(&mut cluster, quiet);
+        assert!(waited <= SHORT_QUEUE + 1, "{waited} round trips");
+        assert_eq!(cluster.seen(quiet).runs, 1);
+    }
+}
+
+#[test]
+fn a_tenants_refused_transactions_run_on_neither_side_and_its_places_come_back() {
+    let mut cluster = Cluster::new(2, 2);
+    for round in 1..=2 {
+        let both_ways = [two(1, SHARED), two(SHARED, 1)].repeat(100);
+        assert_eq!(send_at_once(&mut cluster, both_ways), SHORT_QUEUE);
+        cluster.settle();
+        let expected = u64::from(round * SHORT_QUEUE);
+        assert_eq!([cluster.runs(1), cluster.runs(SHARED)], [expected; 2]);
+    }
+}
+
+#[test]
+fn a_tenant_that_is_at_its_limit_does_not_keep_another_out_of_the_same_partitions() {
+    let (mut cluster, principal) = (Cluster::new(2, 2), Principal(8));
+    let opening = cluster.add_open_as(principal);
+    send_at_once(&mut cluster, vec![two(1, SHARED); 100]);
+    let write = Write::new(cluster.opened(opening), 1, two(1, SHARED));
+    let other = cluster.write(&Write { principal, ..write });
+    cluster.settle();
+    assert_eq!(cluster.seen(other).runs, u64::from(SHORT_QUEUE) + 1);
+}
+
+/// This is what creating many volumes looks like.
+#[test]
+fn transactions_that_share_only_one_partition_all_run_in_two_round_trips() {
+    let mut cluster = Cluster::new(2, 2);
+    assert_eq!(send_at_once(&mut cluster, (1..=1000).map(|own| two(own, SHARED))), 1000);
+    let client = cluster.open();
+    let last = cluster.write(&Write::new(client, 1, two(1001, SHARED)));
+    assert_eq!(round_trips_until_answered(&mut cluster, last), 2);
+    assert_eq!(cluster.runs(SHARED), 1001);
+}
+
+#[test]
+fn a_tenant_may_queue_many_transactions_between_its_own_partitions_but_not_fill_the_table() {
+    let (mut cluster, principal) = (Cluster::new(1, 1), Principal(8));
+    let opening = cluster.add_open_as(principal);
+    let pairs = (0..40).flat_map(|pair| vec![two(2 * pair, 2 * pair + 1); 8000]);
+    assert_eq!(send_at_once(&mut cluster, pairs), MAX_BACKLOGGED_PER_TENANT + 40 * SHORT_QUEUE);
+    let write = Write::new(cluster.opened(opening), 1, two(100, 101));
+    let other = cluster.write(&Write { principal, ..write });
+    assert_eq!(round_trips_until_answered(&mut cluster, other), 1);
+    assert_eq!(cluster.seen(other).runs, 1);
 }

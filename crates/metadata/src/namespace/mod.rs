@@ -41,6 +41,7 @@ pub struct Namespace {
 impl StateMachine for Namespace {
     const NAME: &'static str = "metadata";
     const VERSION: u32 = 1;
+    const SHARED_PARTITION: Option<PartitionId> = Some(crate::api::ROOT_PARTITION);
 
     fn new(partition: PartitionId) -> Self {
         Namespace { partition, store: Store::new() }
