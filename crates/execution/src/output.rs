@@ -10,7 +10,7 @@ use gridlog_protocol::wire::message::Replies;
 use gridlog_protocol::wire::receipt::Channel;
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::wire::value::{Batch, Query, ReplyTo};
-use gridlog_protocol::{ConnId, NodeId, codec};
+use gridlog_protocol::{ConnId, NodeId, PartitionId, codec};
 use indexmap::IndexMap;
 
 use crate::budget::accounts::{AccountId, Accounts};
@@ -44,7 +44,7 @@ pub struct Output {
     /// The size of the changes that have been recorded for the feed during the current slot.
     pub(crate) recorded_bytes: u64,
     pub(crate) votes: TransactionVotes,
-    pub(crate) longest_lock_queue: Duration,
+    pub(crate) moved_queues: Vec<(PartitionId, Duration)>,
     pub(crate) state_hashes: Vec<StateHash>,
 }
 
@@ -87,10 +87,9 @@ impl Output {
         take(&mut self.votes).into_batches()
     }
 
-    /// Takes the length of the longest lock queue that has advanced since the last call, as the log
-    /// time between its first and last commands. It is the signal for backpressure.
-    pub fn take_longest_lock_queue(&mut self) -> Duration {
-        take(&mut self.longest_lock_queue)
+    /// The lock queues that have moved, each with the log time between its first and last command.
+    pub fn take_moved_queues(&mut self) -> Vec<(PartitionId, Duration)> {
+        take(&mut self.moved_queues)
     }
 
     /// Takes this lane's part of each state hash. A replica's `state` is the wrapping sum over its

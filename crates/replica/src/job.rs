@@ -11,7 +11,7 @@ use gridlog_protocol::wire::catch_up::{Answer, FileInfo, Question};
 use gridlog_protocol::wire::message::Replies;
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::wire::value::{Batch, Value};
-use gridlog_protocol::{Epoch, LogId, NodeId, Slot, Ticket};
+use gridlog_protocol::{Epoch, LogId, NodeId, PartitionId, Slot, Ticket};
 
 use crate::migration::{PendingImports, Report, Task};
 
@@ -133,9 +133,8 @@ pub struct Outcome {
     pub replies: Vec<(NodeId, Replies)>,
     /// Batches of [`Broadcast::TransactionVote`](gridlog_protocol::wire::value::Broadcast::TransactionVote) records.
     pub votes: Vec<Batch>,
-    /// Among the lock queues that advanced, the longest log time between a queue's first and last
-    /// commands.
-    pub longest_lock_queue: Duration,
+    /// The lock queues that have moved, each with the log time between its first and last command.
+    pub moved_queues: Vec<(PartitionId, Duration)>,
     pub state_hashes: Vec<StateHash>,
     /// The state is measured only in some rounds.
     pub measurement: Option<Measurement>,

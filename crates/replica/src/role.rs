@@ -19,7 +19,7 @@ use crate::catch_up::source::CatchUpSource;
 use crate::job::{Event, Hold, Job, Loaded, Saved};
 use crate::migration::statistics::PartitionStatistics;
 use crate::migration::{Exporter, Importer, PendingImports};
-use crate::serving::backpressure::Backpressure;
+use crate::serving::backpressure::LockQueues;
 use crate::serving::budget::Budgets;
 use crate::serving::client_memory::TenantMemory;
 use crate::serving::log_check::LogCheck;
@@ -55,7 +55,7 @@ pub struct Replica {
     pub(crate) memory: MemoryReporter,
     pub(crate) reads: Reads,
     pub(crate) budgets: Budgets,
-    pub(crate) backpressure: Backpressure,
+    pub(crate) lock_queues: LockQueues,
     pub(crate) state_hashes: StateHashes,
     pub(crate) submitter: Submitter,
     pub(crate) tenants: TenantMemory,
@@ -109,7 +109,7 @@ impl ReplicaRole for Replica {
             memory: MemoryReporter::default(),
             reads: Reads::default(),
             budgets: Budgets::default(),
-            backpressure: Backpressure::default(),
+            lock_queues: LockQueues::default(),
             state_hashes: StateHashes::default(),
             submitter: Submitter::default(),
             tenants: TenantMemory::default(),

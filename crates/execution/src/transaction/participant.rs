@@ -46,11 +46,13 @@ impl<S: StateMachine> Partition<S> {
             && participation.theirs.is_none()
         {
             participation.theirs = codec::decode(vote).ok();
+            let is_second = participation.participant == Participant::Second;
+            let id = participation.partitions[usize::from(is_second)];
             let is_first = self.lock_holder().is_some_and(|first| first.at.position == position);
             self.drain(sink);
-            if is_first {
-                sink.out.longest_lock_queue =
-                    sink.out.longest_lock_queue.max(self.ledger.queue.length());
+            // Backpressure on the shared partition would let one tenant shut out the others.
+            if is_first && Some(id) != S::SHARED_PARTITION {
+                sink.out.moved_queues.push((id, self.ledger.queue.length()));
             }
         }
     }

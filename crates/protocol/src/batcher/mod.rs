@@ -1,6 +1,7 @@
 //! The batcher turns many clients' requests into few batches, and is where load is refused.
 
 mod admission;
+mod lock_queues;
 mod outbox;
 mod over_budget;
 mod pressure;
@@ -19,6 +20,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 
 use self::admission::{Admission, ByKind, Usage};
+use self::lock_queues::LockQueues;
 use self::over_budget::OverBudget;
 use self::pressure::Pressure;
 use self::reads::Reads;
@@ -42,6 +44,7 @@ pub(crate) struct Batcher {
     shards: Shards,
     admission: ByKind<Admission>,
     over_budget: OverBudget,
+    lock_queues: LockQueues,
     watches: Watches,
     /// That of the connection which is being read. It shows when the batcher itself is too busy.
     intake: Pressure,
@@ -114,6 +117,7 @@ impl Batcher {
             shards: Shards::new(cx),
             admission: ByKind::default(),
             over_budget: OverBudget::default(),
+            lock_queues: LockQueues::default(),
             watches: Watches::default(),
             intake: Pressure::None,
         }
@@ -155,9 +159,10 @@ impl Batcher {
             ToBatcher::Pong { role: Role::Proxy, sent, backlog, .. } => {
                 self.writes.proxies.on_pong(from, sent, backlog, cx);
             }
-            ToBatcher::Pong { sent, backlog, over_budget, .. } => {
+            ToBatcher::Pong { sent, backlog, over_budget, long_lock_queues, .. } => {
                 self.shards.on_pong(from, sent, backlog, cx);
                 self.over_budget.on_report(from, over_budget, cx);
+                self.lock_queues.on_report(from, long_lock_queues, cx);
             }
         }
     }

@@ -13,9 +13,9 @@ use std::time::Duration;
 
 use super::writes::Writes;
 use crate::tenants::Admitted;
-use crate::wire::frontend::Refusal;
+use crate::wire::frontend::{REMEMBERED_WRITES, Refusal};
 use crate::wire::value::{Broadcast, Command};
-use crate::{Context, Membership, NodeId, Note, Principal, Route, ShardId, Time};
+use crate::{Context, Membership, NodeId, Note, Principal, Route, Seq, ShardId, Time};
 
 /// A silent replica's report lapses once a peer has answered this much later. While the whole shard
 /// is silent its reports stand, so that an outage gives no tenant a fresh start.
@@ -39,6 +39,13 @@ struct Report {
     shard: ShardId,
     tenants: Vec<Principal>,
     heard: Time,
+}
+
+/// Whether a write's floor lets replicas keep less than they would for a caller that gives none.
+/// Only such a write renews its session if it is refused. Any other would keep alive the very
+/// results for which it was refused, for as long as its caller retried.
+pub(super) fn gives_up_results(seq: Seq, floor: Seq) -> bool {
+    floor == seq || floor.0 > seq.0.saturating_sub(REMEMBERED_WRITES as u64).max(1)
 }
 
 impl OverBudget {

@@ -2,6 +2,7 @@
 
 use foldhash::HashMap;
 
+use super::over_budget::gives_up_results;
 use super::pressure::Pressure;
 use super::{Batcher, Client};
 use crate::tenants::{Credit, Sender};
@@ -79,7 +80,7 @@ impl Batcher {
             unreachable!("only writes come here")
         };
         let mut pressure = self.socket_pressure(from);
-        let Batcher { clients, writes, shards, admission, over_budget, .. } = self;
+        let Batcher { clients, writes, shards, admission, over_budget, lock_queues, .. } = self;
         let sender = attached(clients, from.conn)?;
         let (Route::One(first) | Route::Two(first, _)) = route;
         check(bytes.len() <= MAX_COMMAND_BYTES && route != Route::Two(first, first))?;
@@ -87,17 +88,19 @@ impl Batcher {
         let shard = shards.home_of(first, cx);
         pressure = pressure.max(writes.pressure()).max(shards.pressure(shard));
         if let Route::Two(_, second) = route {
+            lock_queues.admit([first, second], cx)?;
             // Otherwise the first partition would be held until the other shard is back.
             let other = shards.home_of(second, cx);
             pressure = pressure.max(shards.pressure(other));
         }
         let usage = &mut sender.usage.writes;
         admission.writes.admit(usage, first, bytes.len(), pressure, from.is_light())?;
-        // Even if the write is then refused, since its floor frees results.
-        sender.renew(client, floor, writes, &mut from.admitted, cx);
         let (principal, reply_to) = (sender.principal, sender.reply_to(tag));
         let command = Command { reply_to, principal, client, seq, floor, width, bytes };
         let verdict = over_budget.admit(route, &command, writes, &mut from.admitted, cx);
+        if verdict.is_ok() || gives_up_results(seq, floor) {
+            sender.renew(client, floor, writes, &mut from.admitted, cx);
+        }
         verdict.inspect_err(|_| writes.seal_if_full(shards, cx))?;
         from.admitted.add_write(route, shard, width, bytes.len());
         cx.note(Note::WritesAdmitted);

@@ -245,7 +245,13 @@ impl Proxy {
         }
         let queueing = self.queue.front().map_or(Duration::ZERO, |s| cx.now.since(s.arrived));
         let backlog = if self.draining { DOWN / 2 } else { voting + queueing };
-        let pong = ToBatcher::Pong { role: Role::Proxy, sent, backlog, over_budget: Vec::new() };
+        let pong = ToBatcher::Pong {
+            role: Role::Proxy,
+            sent,
+            backlog,
+            over_budget: Vec::new(),
+            long_lock_queues: Vec::new(),
+        };
         cx.send(from, Message::Batcher(pong));
     }
 

@@ -15,8 +15,8 @@ use super::vote::{Vote, VoteHeader};
 use crate::disk_history::DiskHistory;
 use crate::grid::Standing;
 use crate::{
-    Ballot, ConnId, Epoch, FormatId, Incarnation, LogId, Membership, NodeId, Principal, Role,
-    ShardId, Slot, Ticket, Time,
+    Ballot, ConnId, Epoch, FormatId, Incarnation, LogId, Membership, NodeId, PartitionId,
+    Principal, Role, ShardId, Slot, Ticket, Time,
 };
 
 /// No encoded [`Envelope`] is larger.
@@ -106,8 +106,15 @@ pub enum ToBatcher {
     /// From a replica: these reads need a new watermark, from the new membership.
     Returned { queries: Bytes },
     /// From a proxy or a replica that is able to serve. `backlog` is how long work waits there.
-    /// A replica also names the tenants that hold more than their share of its memory.
-    Pong { role: Role, sent: Time, backlog: Duration, over_budget: Vec<Principal> },
+    /// A replica also names the tenants that hold more than their share of its memory, and the
+    /// partitions that cannot keep up with their cross-partition transactions.
+    Pong {
+        role: Role,
+        sent: Time,
+        backlog: Duration,
+        over_budget: Vec<Principal>,
+        long_lock_queues: Vec<PartitionId>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

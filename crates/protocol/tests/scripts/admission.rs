@@ -12,7 +12,13 @@ use crate::harness::{Client, Cluster, MAJORITY, Reply, Shape};
 /// only replica reports this backlog. Returns how many of each client's were refused.
 fn offer(c: &mut Cluster, load: &[(Client, usize)], backlog_ms: u64) -> Vec<usize> {
     let (sent, backlog) = (c.host("b1").cx.now, Duration::from_millis(backlog_ms));
-    let pong = ToBatcher::Pong { role: Role::Replica, sent, backlog, over_budget: Vec::new() };
+    let pong = ToBatcher::Pong {
+        role: Role::Replica,
+        sent,
+        backlog,
+        over_budget: Vec::new(),
+        long_lock_queues: Vec::new(),
+    };
     c.inject("r1", "b1", Message::Batcher(pong));
     let write = |&(client, count)| (0..count).map(|_| c.write_as(client, "x")).collect();
     let tags: Vec<Vec<Tag>> = load.iter().map(write).collect();

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use gridlog_protocol::wire::frontend::{Refusal, Request};
+use gridlog_protocol::wire::frontend::{NO_FLOOR, Refusal, Request};
 use gridlog_protocol::wire::message::{Message, ToBatcher};
-use gridlog_protocol::{ClientId, Principal, Role, Route, Seq, Tag};
+use gridlog_protocol::wire::value::Broadcast;
+use gridlog_protocol::{ClientId, Principal, Role, Route, Seq, Tag, codec};
 
 use crate::harness::{Client, Cluster, MAJORITY, Reply};
 
@@ -14,7 +15,13 @@ const REFUSED: Reply = Reply::Refused(Refusal::TooManyResults);
 
 fn report(c: &mut Cluster, replica: &str, over_budget: &[Principal]) {
     let (sent, backlog, over_budget) = (c.host("b1").cx.now, Duration::ZERO, over_budget.to_vec());
-    let pong = ToBatcher::Pong { role: Role::Replica, sent, backlog, over_budget };
+    let pong = ToBatcher::Pong {
+        role: Role::Replica,
+        sent,
+        backlog,
+        over_budget,
+        long_lock_queues: Vec::new(),
+    };
     c.inject(replica, "b1", Message::Batcher(pong));
 }
 
@@ -63,4 +70,34 @@ fn the_report_of_a_replica_that_has_died_lapses() {
     assert_eq!(c.wait_for(early), REFUSED);
     c.run_ms(1000);
     c.commit("y");
+}
+
+/// Otherwise a caller that retries would keep alive the very results for which it is refused.
+#[test]
+fn a_refused_write_renews_its_session_only_if_its_floor_gives_up_results() {
+    let cases = [(5000, NO_FLOOR.0, false), (5000, 3976, false), (9, 1, false), (5000, 4999, true)];
+    for (seq, floor, should_renew) in cases {
+        let mut c = Cluster::new(MAJORITY);
+        let client = c.connect("b1", 0);
+        report(&mut c, "r1", &[TENANT]);
+        let (seq, floor, route) = (Seq(seq), Seq(floor), Route::One(client.partition));
+        let refused = c.request(client, |tag| Request::Write {
+            tag,
+            client: ClientId(77),
+            seq,
+            floor,
+            route,
+            width: 1,
+            command: b"x",
+        });
+        assert_eq!(c.wait_for(refused), REFUSED);
+        report(&mut c, "r1", &[]);
+        c.commit("y");
+
+        let batches = c.log("r1").iter().flat_map(|value| value.batches());
+        let mut records = batches.flat_map(|batch| codec::decode_each(&batch.broadcast));
+        let renews =
+            records.any(|it| matches!(it, Ok(Broadcast::Renew { client: ClientId(77), .. })));
+        assert_eq!(renews, should_renew, "write {seq:?} with floor {floor:?}");
+    }
 }

@@ -87,7 +87,13 @@ fn quiet_tenant_writes(c: &mut Cluster, hostile: Caller) {
 
 fn report_backlog(c: &mut Cluster, replica: &str, backlog_ms: u64) {
     let (sent, backlog) = (c.host("b1").cx.now, Duration::from_millis(backlog_ms));
-    let pong = ToBatcher::Pong { role: Role::Replica, sent, backlog, over_budget: Vec::new() };
+    let pong = ToBatcher::Pong {
+        role: Role::Replica,
+        sent,
+        backlog,
+        over_budget: Vec::new(),
+        long_lock_queues: Vec::new(),
+    };
     c.inject(replica, "b1", Message::Batcher(pong));
 }
 

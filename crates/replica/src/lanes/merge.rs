@@ -24,7 +24,7 @@ pub(crate) fn merge(parts: Vec<Outcome>) -> Outcome {
         part.replies.into_iter().for_each(|(to, some)| replies.entry(to).or_default().push(some));
         state_hashes.extend(part.state_hashes);
         whole.votes.extend(part.votes);
-        whole.longest_lock_queue = whole.longest_lock_queue.max(part.longest_lock_queue);
+        whole.moved_queues.extend(part.moved_queues);
         measurements.extend(part.measurement);
         whole.charges.add(part.charges);
         whole.pending_imports.began = part.pending_imports.began;

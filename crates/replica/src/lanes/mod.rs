@@ -181,7 +181,7 @@ impl<S: StateMachine> Lanes<S> {
         Outcome {
             replies: done.replies,
             votes: if round.repeat_votes { lane.unconfirmed_votes() } else { fresh },
-            longest_lock_queue: output.take_longest_lock_queue(),
+            moved_queues: output.take_moved_queues(),
             state_hashes,
             measurement: is_measured.then(|| lane.measure()),
             pending_imports: pending_imports(lane),

@@ -1,16 +1,63 @@
-//! Backpressure from cross-partition transactions.
+//! Backpressure from cross-partition transactions: tells for which partitions they come faster than
+//! the log can carry their votes.
 //!
-//! Commands wait in a partition's lock queue until a transaction's votes come back through the log.
-//! The lanes are idle meanwhile, so their own delay does not show this overload. Only queues that
-//! keep advancing count: one that waits for a dead shard must not make the batchers refuse requests
-//! for other partitions.
+//! The lanes are idle then, so their delay does not show this overload. While one tenant has the
+//! replica to itself, a long lock queue counts as the shard's backlog, and batchers shed that
+//! tenant's heaviest clients. That would let one of several tenants slow the others at little cost,
+//! so the replica then names the partitions instead, and batchers refuse only their transactions.
+//!
+//! Only queues that keep moving count. One that waits for a dead shard is not overloaded.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gridlog_protocol::{Context, Time};
+use gridlog_protocol::{Context, PartitionId, Time};
+
+/// Bounds the size of a pong.
+const MAX_NAMED_PARTITIONS: usize = 1024;
 
 #[derive(Default)]
-pub(crate) struct Backpressure {
+pub(crate) struct LockQueues {
+    /// Follows whichever queue was the longest in each round.
+    longest: Backpressure,
+    /// The queues that were long when they last moved.
+    long: BTreeMap<PartitionId, Backpressure>,
+}
+
+impl LockQueues {
+    pub fn on_moved(&mut self, queues: &[(PartitionId, Duration)], cx: &Context) {
+        let longest = queues.iter().map(|&(_, length)| length).max();
+        self.longest.on_lock_queue_moved(longest.unwrap_or_default(), cx);
+        for &(partition, length) in queues {
+            if is_long(length, cx) {
+                self.long.entry(partition).or_default().on_lock_queue_moved(length, cx);
+            } else {
+                self.long.remove(&partition);
+            }
+        }
+    }
+
+    /// The queueing delay to report as the shard's.
+    pub fn backlog(&self, is_contended: bool, cx: &Context) -> Duration {
+        if is_contended { Duration::ZERO } else { self.longest.backlog(cx) }
+    }
+
+    /// The partitions for which batchers should admit no more transactions.
+    pub fn long(&mut self, is_contended: bool, cx: &Context) -> Vec<PartitionId> {
+        let longest_lull = cx.patience() * LONGEST_LULL_IN_TIMEOUTS;
+        self.long.retain(|_, queue| cx.now.since(queue.latest) <= longest_lull);
+        let long = self.long.iter().filter(|(_, it)| is_contended && !it.backlog(cx).is_zero());
+        long.map(|(&partition, _)| partition).take(MAX_NAMED_PARTITIONS).collect()
+    }
+}
+
+fn is_long(length: Duration, cx: &Context) -> bool {
+    length > cx.patience() / 2
+}
+
+/// The recent history of one lock queue.
+#[derive(Default)]
+struct Backpressure {
     /// When the current overload was first and last observed. A lull ends an overload.
     began: Time,
     latest: Time,
@@ -26,8 +73,8 @@ const LONGEST_LULL_IN_TIMEOUTS: u32 = 4;
 impl Backpressure {
     /// Records that a lock queue advanced. `length` is the log time between its first and last
     /// commands.
-    pub fn on_lock_queue_moved(&mut self, length: Duration, cx: &Context) {
-        if length > cx.patience() / 2 {
+    fn on_lock_queue_moved(&mut self, length: Duration, cx: &Context) {
+        if is_long(length, cx) {
             if self.is_lull(cx) {
                 self.began = cx.now;
             }
@@ -41,7 +88,7 @@ impl Backpressure {
     /// The queueing delay to report to batchers. It is zero until the overload has lasted a
     /// timeout, since a failover causes a brief spike. It is capped, so that batchers shed only
     /// their heaviest clients.
-    pub fn backlog(&self, cx: &Context) -> Duration {
+    fn backlog(&self, cx: &Context) -> Duration {
         let is_lasting = self.latest.since(self.began) > cx.patience() && !self.is_lull(cx);
         if is_lasting { self.length.min(cx.patience() * 2) } else { Duration::ZERO }
     }

@@ -86,7 +86,7 @@ impl Budgets {
         }
     }
 
-    fn is_contended(&self, cx: &Context) -> bool {
+    pub fn is_contended(&self, cx: &Context) -> bool {
         cx.now < self.contended_until
     }
 }

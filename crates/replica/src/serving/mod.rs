@@ -49,7 +49,8 @@ const MAX_LAG_IN_PATIENCES: u32 = 20;
 impl Replica {
     /// The queueing delay that batchers use for admission control.
     pub(crate) fn backlog(&self, cx: &Context) -> Duration {
-        self.delay(cx.now).max(self.progress.lag(cx.now)).max(self.backpressure.backlog(cx))
+        let in_lock_queues = self.lock_queues.backlog(self.budgets.is_contended(cx), cx);
+        self.delay(cx.now).max(self.progress.lag(cx.now)).max(in_lock_queues)
     }
 
     pub(crate) fn is_serving(&self, cx: &Context) -> bool {
@@ -79,7 +80,14 @@ impl Replica {
     pub(crate) fn on_ping(&mut self, batcher: NodeId, sent: Time, cx: &mut Context) {
         if self.is_serving(cx) {
             let (backlog, over_budget) = (self.backlog(cx), self.tenants.usage.over_budget.clone());
-            let pong = ToBatcher::Pong { role: Role::Replica, sent, backlog, over_budget };
+            let long_lock_queues = self.lock_queues.long(self.budgets.is_contended(cx), cx);
+            let pong = ToBatcher::Pong {
+                role: Role::Replica,
+                sent,
+                backlog,
+                over_budget,
+                long_lock_queues,
+            };
             cx.send(batcher, Message::Batcher(pong));
         }
     }
@@ -138,7 +146,7 @@ impl Replica {
         let round = self.progress.finish_round(cx.now);
         cx.note_many(Note::SlotsApplied, self.progress.applied.since(before));
         self.pending_imports = outcome.pending_imports;
-        self.backpressure.on_lock_queue_moved(outcome.longest_lock_queue, cx);
+        self.lock_queues.on_moved(&outcome.moved_queues, cx);
         for state_hash in
             outcome.state_hashes.into_iter().filter(|state_hash| state_hash.slot >= self.whole_at)
         {

@@ -1,9 +1,9 @@
 use std::time::Duration;
 
-use gridlog_protocol::Context;
 use gridlog_protocol::testing::two_proxies;
+use gridlog_protocol::{Context, PartitionId};
 
-use super::Backpressure;
+use super::{Backpressure, LockQueues};
 
 /// Moves a line of that length every 10 ms, and gives the backlog after the last time.
 fn move_lock_queue(
@@ -48,4 +48,31 @@ fn a_queue_is_a_backlog_even_if_a_slow_log_moves_it_only_now_and_then() {
         cx.now = cx.now + cx.patience() * 4;
         assert_eq!(backpressure.backlog(&cx), Duration::ZERO);
     }
+}
+
+#[test]
+fn a_partition_is_named_only_while_its_own_queue_stays_long() {
+    let (mut queues, mut cx) = (LockQueues::default(), two_proxies());
+    let moved = |partition, length_ms| (PartitionId(partition), Duration::from_millis(length_ms));
+    for _ in 0..20 {
+        cx.now = cx.now + Duration::from_millis(10);
+        queues.on_moved(&[moved(1, 80), moved(2, 20), moved(3, 80)], &cx);
+    }
+    assert_eq!(queues.long(true, &cx), [PartitionId(1), PartitionId(3)]);
+    queues.on_moved(&[moved(1, 20)], &cx);
+    assert_eq!(queues.long(true, &cx), [PartitionId(3)]);
+    cx.now = cx.now + cx.patience() * 5;
+    assert_eq!((queues.long(true, &cx), queues.long.len()), (Vec::new(), 0));
+}
+
+#[test]
+fn a_long_queue_is_the_shards_backlog_only_while_a_tenant_is_alone() {
+    let (mut queues, mut cx) = (LockQueues::default(), two_proxies());
+    let length = Duration::from_millis(80);
+    for _ in 0..20 {
+        cx.now = cx.now + Duration::from_millis(10);
+        queues.on_moved(&[(PartitionId(1), length)], &cx);
+    }
+    assert_eq!((queues.backlog(false, &cx), queues.long(false, &cx)), (length, Vec::new()));
+    assert_eq!((queues.backlog(true, &cx), queues.long(true, &cx).len()), (Duration::ZERO, 1));
 }

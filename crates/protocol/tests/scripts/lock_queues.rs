@@ -1,0 +1,58 @@
+//! A batcher refuses transactions for the partitions whose lock queues a replica reports as long.
+
+use std::time::Duration;
+
+use gridlog_protocol::wire::frontend::{NO_FLOOR, Refusal, Request};
+use gridlog_protocol::wire::message::{Message, ToBatcher};
+use gridlog_protocol::{ClientId, PartitionId, Role, Route, Seq};
+
+use crate::harness::{Cluster, MAJORITY, Reply};
+
+const LONG: PartitionId = PartitionId(5);
+const SHORT: [PartitionId; 2] = [PartitionId(6), PartitionId(7)];
+
+fn report(c: &mut Cluster, long_lock_queues: Vec<PartitionId>) {
+    let (sent, backlog, over_budget) = (c.host("b1").cx.now, Duration::ZERO, Vec::new());
+    let pong =
+        ToBatcher::Pong { role: Role::Replica, sent, backlog, over_budget, long_lock_queues };
+    c.inject("r1", "b1", Message::Batcher(pong));
+}
+
+fn is_refused(c: &mut Cluster, route: Route) -> bool {
+    let (connection, client, floor) = (c.connect("b1", 0), ClientId(1), NO_FLOOR);
+    let tag = c.request(connection, |tag| Request::Write {
+        tag,
+        client,
+        seq: Seq(tag.0),
+        floor,
+        route,
+        width: 1,
+        command: b"x",
+    });
+    c.run_ms(20);
+    c.reply(tag) == Some(Reply::Refused(Refusal::Overloaded))
+}
+
+#[test]
+fn only_transactions_that_would_join_a_long_queue_are_refused() {
+    let mut c = Cluster::new(MAJORITY);
+    c.lose("r1 > b1 Pong");
+    report(&mut c, vec![PartitionId(9), LONG]);
+    assert!(is_refused(&mut c, Route::Two(LONG, SHORT[0])));
+    assert!(is_refused(&mut c, Route::Two(SHORT[0], LONG)));
+    assert!(!is_refused(&mut c, Route::Two(SHORT[0], SHORT[1])));
+    assert!(!is_refused(&mut c, Route::One(LONG)));
+
+    report(&mut c, Vec::new());
+    assert!(!is_refused(&mut c, Route::Two(LONG, SHORT[0])));
+}
+
+#[test]
+fn the_report_of_a_replica_that_has_died_lapses() {
+    let mut c = Cluster::new(MAJORITY);
+    c.crash("r1");
+    report(&mut c, vec![LONG]);
+    assert!(is_refused(&mut c, Route::Two(LONG, SHORT[0])));
+    c.run_ms(500);
+    assert!(!is_refused(&mut c, Route::Two(LONG, SHORT[0])));
+}
