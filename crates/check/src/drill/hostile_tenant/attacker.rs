@@ -1,6 +1,7 @@
 //! The hostile tenant's volumes, and the ways in which it can send requests.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -23,6 +24,9 @@ pub const WIDE_DIRECTORY: &str = "/hostile/wide";
 const FEED_CHANGES: usize = 16_000;
 /// How many writes are in flight while those changes are made.
 const CONCURRENT_CHANGES: usize = 256;
+/// A paced attack sends this many writes in each interval, which is 2,000 a second.
+const PACED_WRITES: usize = 20;
+const PACED_INTERVAL: Duration = Duration::from_millis(10);
 
 /// One of the hostile tenant's many concurrent clients.
 #[derive(Clone)]
@@ -82,6 +86,17 @@ impl Attacker {
             pair.batcher.send(&writes.fill_frame(ops)).await?;
         }
     }
+
+    /// Repeats one write for ever at a modest rate, whether or not it is answered.
+    pub async fn pace_writes(&self, op: Op<'_>) -> Result<()> {
+        let mut pair = self.connect_as_client().await?;
+        let mut writes = Writes::new(pair.open_session().await?, Floor::Rising);
+        let mut interval = tokio::time::interval(PACED_INTERVAL);
+        loop {
+            interval.tick().await;
+            pair.batcher.send(&writes.frame_of_at_most(PACED_WRITES, &[op])).await?;
+        }
+    }
 }
 
 /// Sends frames that are full of one request, for ever.
@@ -117,6 +132,10 @@ impl Writes {
 
     /// A frame's payload with as many writes as fit, taking `ops` in turn.
     pub fn fill_frame(&mut self, ops: &[Op<'_>]) -> Vec<u8> {
+        self.frame_of_at_most(usize::MAX, ops)
+    }
+
+    fn frame_of_at_most(&mut self, count: usize, ops: &[Op<'_>]) -> Vec<u8> {
         let floor = match self.floor {
             Floor::Rising => self.next,
             Floor::Stuck => Seq(1),
@@ -125,7 +144,7 @@ impl Writes {
         let commands: Vec<(Route, u32, Vec<u8>)> =
             ops.iter().map(|op| (op.route(), op.width(), codec::encode(op))).collect();
         let mut payload = Vec::new();
-        for &(route, width, ref command) in commands.iter().cycle() {
+        for &(route, width, ref command) in commands.iter().cycle().take(count) {
             let (client, seq, tag, length) = (self.client, self.next, Tag(0), payload.len());
             let write = Request::Write { tag, client, seq, floor, route, width, command };
             codec::append(&write, &mut payload);

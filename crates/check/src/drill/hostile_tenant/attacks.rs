@@ -59,6 +59,10 @@ pub enum Attack {
     LargeWrites,
     /// Rename a file between two volumes, and change a volume's entry in `/`
     CrossVolume,
+    /// Change a volume's entry in `/`, too slowly to be held to a rate
+    PacedVolumeChanges,
+    /// Rename between two volumes, too slowly to be held to a rate
+    PacedRenames,
     /// Have the change feed search many changes for a path that has none
     FeedScans,
     /// Ask the change feed for its largest page
@@ -76,6 +80,11 @@ pub enum Attack {
 impl Attack {
     pub fn reads_the_feed(self) -> bool {
         matches!(self, Attack::FeedScans | Attack::FeedPages)
+    }
+
+    /// Whether it relies on staying cheap. Such an attack has just one attacker.
+    pub fn is_paced(self) -> bool {
+        matches!(self, Attack::PacedVolumeChanges | Attack::PacedRenames)
     }
 
     /// The most connections that one attacker has open to one node.
@@ -109,6 +118,8 @@ impl Attack {
             Attack::DeepWrites => attacker.flood_writes(&[change(&deepest_path())]).await,
             Attack::LargeWrites => large_writes(attacker).await,
             Attack::CrossVolume => cross_volume(attacker).await,
+            Attack::PacedVolumeChanges => attacker.pace_writes(change(VOLUME)).await,
+            Attack::PacedRenames => paced_renames(attacker).await,
             Attack::FeedScans => feed(attacker, "/hostile/never-changed").await,
             Attack::FeedPages => feed(attacker, VOLUME).await,
             Attack::Renewals => renewals(attacker).await,
@@ -195,6 +206,11 @@ async fn cross_volume(attacker: &Attacker) -> Result<()> {
     let create = Op::Create { path: here, size: None, mode: None, owner: None };
     let rename = |from, to| Op::Rename { from, to, replace: true, token: None, to_token: None };
     attacker.flood_writes(&[create, rename(here, there), rename(there, here), change(VOLUME)]).await
+}
+
+async fn paced_renames(attacker: &Attacker) -> Result<()> {
+    let [from, to] = &VOLUMES.map(|volume| format!("{volume}/absent"));
+    attacker.pace_writes(Op::Rename { from, to, replace: true, token: None, to_token: None }).await
 }
 
 async fn feed(attacker: &Attacker, filter: &str) -> Result<()> {

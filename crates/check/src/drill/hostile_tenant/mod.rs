@@ -5,6 +5,7 @@
 
 mod attacker;
 mod attacks;
+mod bystanders;
 mod connection;
 mod memory;
 
@@ -17,7 +18,7 @@ use std::time::{Duration, Instant};
 
 use anstream::{eprintln, println};
 use anyhow::{Context, Result, ensure};
-use gridlog_client::{Cluster, Namespace, Options};
+use gridlog_client::{Cluster, Error, Namespace, Options};
 use gridlog_cluster::certificates;
 use gridlog_protocol::Position;
 use gridlog_transport::tls::{Authority, Grant, Holder, Kind as HolderKind, Tls};
@@ -27,6 +28,7 @@ use tokio::task::JoinSet;
 
 use self::attacker::Attacker;
 use self::attacks::Attack;
+use self::bystanders::{Bystanders, Service};
 use self::connection::Tally;
 use self::memory::Peak;
 use super::probes::{Kind, Probes, Timings};
@@ -112,6 +114,7 @@ fn newcomer_volume(phase: usize) -> String {
 struct Drill<'a> {
     args: &'a Args,
     quiet: Cluster,
+    bystanders: Bystanders,
     attack_runtime: Runtime,
 }
 
@@ -123,6 +126,8 @@ struct Phase {
     tally: Arc<Tally>,
     /// Whether a new client of the quiet tenant could make a volume and a file during the attack.
     newcomer: Result<()>,
+    /// How the bystanders fared when calm and when attacked, if they took part.
+    bystanders: [Option<Result<Service, Error>>; 2],
     peak: Peak,
 }
 
@@ -135,7 +140,7 @@ impl<'a> Drill<'a> {
             .block_on(async { attacker::create_files(&rig.cluster.client().into()).await })?;
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         let attack_runtime = builder.worker_threads(ATTACK_THREADS).enable_all().build()?;
-        Ok(Drill { args, quiet, attack_runtime })
+        Ok(Drill { args, quiet, bystanders: Bystanders::prepare(rig)?, attack_runtime })
     }
 
     fn run_phase(&self, rig: &mut Rig, number: usize, attacks: &[Attack]) -> Result<Phase> {
@@ -147,11 +152,13 @@ impl<'a> Drill<'a> {
         let attacker = prepare_attacker(rig, number, attacks)?;
         sleep(DRAIN_TIME);
         let length = Duration::from_secs(self.args.seconds);
-        let calm = span_of(|| sleep(length));
+        let began = Instant::now();
+        let when_calm = self.let_time_pass(rig, attacks, length);
+        let calm = began..Instant::now();
 
         let began = Instant::now();
         let mut attackers = self.start_attackers(attacks, &attacker);
-        sleep(length);
+        let bystanders = [when_calm, self.let_time_pass(rig, attacks, length)];
         let newcomer = rig.runtime.block_on(self.use_new_client(&newcomer_volume(number)));
         self.attack_runtime.block_on(attackers.shutdown());
         let attack = began..Instant::now();
@@ -160,12 +167,29 @@ impl<'a> Drill<'a> {
         rig.survey()?;
         let connections: usize = self.deal(attacks).map(Attack::connections).sum();
         let peak = memory::take_worst_peak(rig, connections + HONEST_CONNECTIONS)?;
-        Ok(Phase { name, calm, attack, tally: attacker.tally, newcomer, peak })
+        Ok(Phase { name, calm, attack, tally: attacker.tally, newcomer, bystanders, peak })
+    }
+
+    /// The bystanders run only beside paced attacks, so that their load distorts no other result.
+    fn let_time_pass(
+        &self,
+        rig: &Rig,
+        attacks: &[Attack],
+        length: Duration,
+    ) -> Option<Result<Service, Error>> {
+        if attacks.iter().all(|attack| attack.is_paced()) {
+            return Some(rig.runtime.block_on(self.bystanders.measure(length)));
+        }
+        sleep(length);
+        None
     }
 
     /// The attack of each attacker. Every attack gets at least one.
     fn deal(&self, attacks: &[Attack]) -> impl Iterator<Item = Attack> {
-        attacks.iter().copied().cycle().take(attacks.len().max(self.args.attackers.into()))
+        let (paced, floods): (Vec<Attack>, Vec<Attack>) =
+            attacks.iter().partition(|attack| attack.is_paced());
+        let flooders = floods.len().max(self.args.attackers.into());
+        floods.into_iter().cycle().take(flooders).chain(paced)
     }
 
     /// Starts attackers that are copies of `first`.
@@ -221,12 +245,6 @@ async fn keep_attacking(attack: Attack, attacker: Attacker) {
     }
 }
 
-fn span_of(work: impl FnOnce()) -> Range<Instant> {
-    let began = Instant::now();
-    work();
-    began..Instant::now()
-}
-
 fn report(phases: &[Phase], quiet: &Timings) -> Result<()> {
     println!(
         "| Attack | Sent | Answered | Refused | Quiet write p99, calm | attacked \
@@ -239,6 +257,7 @@ fn report(phases: &[Phase], quiet: &Timings) -> Result<()> {
         "\n{slow} of {} attacks made the quiet tenant's p99 more than {TOLERATED_SLOWDOWN} times longer.",
         phases.len()
     );
+    phases.iter().for_each(Phase::print_bystanders);
     let faults: Vec<_> = phases.iter().flat_map(|phase| phase.faults(quiet)).collect();
     ensure!(faults.is_empty(), "the hostile tenant did harm:\n  {}", faults.join("\n  "));
     Ok(())
@@ -273,6 +292,12 @@ impl Phase {
         )
     }
 
+    fn print_bystanders(&self) {
+        if let [Some(Ok(calm)), Some(Ok(attacked))] = &self.bystanders {
+            println!("\n{}:\n  When calm, {calm}.\n  When attacked, {attacked}.", self.name);
+        }
+    }
+
     fn faults(&self, quiet: &Timings) -> Vec<String> {
         let (Phase { name, peak, .. }, mut faults) = (self, Vec::new());
         let span = self.calm.start..self.attack.end + DRAIN_TIME * 2;
@@ -284,6 +309,9 @@ impl Phase {
         }
         if let Err(error) = &self.newcomer {
             faults.push(format!("{name}: a new client got: {error}"));
+        }
+        for error in self.bystanders.iter().flatten().filter_map(|it| it.as_ref().err()) {
+            faults.push(format!("{name}: a bystander got: {error}"));
         }
         if peak.bytes > peak.bound_bytes {
             faults.push(format!("{name}: {} used {} MiB", peak.node, peak.bytes >> 20));
