@@ -224,6 +224,21 @@ refuses [whatever makes it larger](out-of-memory.md#what-a-stopped-partition-ref
 measures it after each. Three older tests changed with that. One had asserted that a full volume grants a lease. Two
 had taken `size_bytes` for a function of the contents, and it now counts the places of deleted directories too.
 
+## A review of the hostile-tenant drill
+
+It attacked with requests that are too cheap to be held to a rate, and watched tenants that the drill did not.
+
+- **2,000 cross-partition transactions a second throttled every busy tenant of the shard,** since their
+  queue counted as the shard's backlog. The drill's quiet tenant was too light to be throttled.
+- **The same rate of changes to one volume stopped everybody from creating volumes,** since the root partition
+  had one queue with no shares. [Sharing transactions between tenants](sharing-transactions.md) has both fixes.
+- **A caller without a floor stayed over its budget for as long as it retried,** since each refused write
+  renewed the session that held its results. A refused write now renews only if its floor gives some up. So
+  the session expires, which is what the documents had meant by waiting. Letting such a write through when it only
+  replaces a result would be kinder, but batchers cannot see that, and the new result may be larger.
+- **Such a caller's results took nearly twice the memory that they needed,** since storing the 1,025th before
+  forgetting one doubled the allocation.
+
 ## Seen and left
 
 - A proxy looks through its whole queue to tell whether a batch is a repeat. That is quadratic during
