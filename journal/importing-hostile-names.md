@@ -26,8 +26,7 @@ A cut between two records cannot be seen, so the documented command checks `find
 
 Stopping at the first bad name lets any user of the source tree block a migration. So the import always
 carries on, names what it drops, and lets `--allow-dropped` decide only the exit status. Quotas still stop
-it, because an operator can raise them. The exception is a sparse file that would take the volume to 2^53
-bytes, which no quota allows. The dropped entries are logged beside the bookmark, and a resumed run prints
+it, because an operator can raise them. The dropped entries are logged beside the bookmark, and a resumed run prints
 them again. If that log is lost the import starts over, which costs only time.
 
 Conflicts were the hard part. The service answers a batch with counts, and skips a taken name whatever
@@ -42,6 +41,22 @@ holds it. Nearly every batch skips something, because it repeats the directories
 Those are single runs on a very busy machine. The first idea, comparing each batch's count alone, is
 wrong: a later batch may run first and create a shared directory, and its surplus can hide a conflict.
 So a batch that falls short is counted together with all those in flight.
+
+## Two losses that a second review found
+
+**Directories lost their mode and owner, and the import exited with 0.** It happened to the top of the tree, to every
+directory under `find -depth`, and to one that existed. We had decided that directories merge, and so compared only files.
+
+| Option | Verdict |
+| --- | --- |
+| Always set the listed attributes | A repeated import would undo what an operator had changed since |
+| Set them on the directories that this run made | Memory for each one, and a resumed run has forgotten them |
+| Set them where the defaults have never been changed, and report every other difference | Chosen. It needs no memory, and also covers a volume that was made first to give it a quota |
+
+**One sparse file of 2^53 - 1 bytes made it drop all 5,000 files after it.** We dropped whichever file took the volume
+past 2^53 bytes, which is the wrong one. A file is now dropped only for its own size, from 2^48 bytes up. It takes 32
+files just below that to use up a volume, and then the import stops and says why. So a user of the source tree can
+still make an operator edit the listing, but can no longer have another's files left out.
 
 ## The same fault in output
 

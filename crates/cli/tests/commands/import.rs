@@ -153,8 +153,8 @@ fn entries_that_conflict_or_cannot_exist_are_dropped_and_the_rest_are_imported()
         "/v/../x",
         "/top",
         &huge("huge", 1 << 53),
-        &huge("half", 1 << 52),
-        &huge("more", 1 << 52),
+        &huge("large", (1 << 48) - 1),
+        &huge("more", 1 << 48),
         "/v/dir/last",
     ];
     shell.write("list", records.join("\0") + "\0");
@@ -163,7 +163,7 @@ fn entries_that_conflict_or_cannot_exist_are_dropped_and_the_rest_are_imported()
     assert_eq!(dropped_by(&shell, "import list", 1).join(" "), expected);
     shell.fail("import list", "/v/../x: its path has a name that is empty, `.` or `..`");
     shell.fail("import list", "/top: a file must be inside a volume; name one with --into");
-    assert_eq!(shell.run("ls /v"), "dir/\nfile\nhalf\nother");
+    assert_eq!(shell.run("ls /v"), "dir/\nfile\nlarge\nother");
     assert_eq!(shell.run("ls /v/dir"), "last");
 }
 
@@ -187,4 +187,53 @@ fn a_resumed_import_names_what_the_earlier_runs_dropped() {
         assert_eq!(dropped_by(&shell, "import list", 1), ["/a/d/file-7", "/a/link"]);
         shell.run("rm /b/d/file-0");
     }
+}
+
+fn mode_and_owner(shell: &Shell, path: &str) -> [u64; 2] {
+    let stat = shell.pipe("").ok(json!({"op": "stat", "path": path}));
+    ["mode", "owner"].map(|field| stat[field].as_u64().unwrap())
+}
+
+#[test]
+fn directories_get_their_mode_and_owner_wherever_the_listing_has_them() {
+    let shell = Shell::with_cluster("--plain");
+    let records = ["d 0 700 5 1 \0", "d 0 750 6 1 private\0", "f 0 600 6 1 private/file\0"];
+    shell.write("parents-first", records.concat());
+    shell.write("children-first", records.into_iter().rev().collect::<String>());
+    for listing in ["parents-first", "children-first"] {
+        shell.run(&format!("mkdir /made-{listing}"));
+        for top in [format!("/{listing}"), format!("/v/{listing}"), format!("/made-{listing}")] {
+            for _ in 0..2 {
+                shell.run(&format!("import {listing} --into {top}"));
+                assert_eq!(mode_and_owner(&shell, &top), [0o700, 5], "{top}");
+                assert_eq!(mode_and_owner(&shell, &format!("{top}/private")), [0o750, 6], "{top}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_directory_that_was_given_another_mode_or_owner_keeps_them_and_is_named() {
+    let shell = Shell::with_cluster("--plain");
+    for line in ["mkdir /v --owner 9", "mkdir /v/open --mode 777", "mkdir /v/same --mode 700"] {
+        shell.run(line);
+    }
+    shell.write("list", "d 0 755 0 1 \0d 0 700 0 1 open\0f 0 600 0 1 open/f\0d 0 700 0 1 same\0");
+    assert_eq!(dropped_by(&shell, "import list --into /v", 1), ["/v", "/v/open"]);
+    assert_eq!(mode_and_owner(&shell, "/v"), [0o755, 9]);
+    assert_eq!(mode_and_owner(&shell, "/v/open"), [0o777, 0]);
+    assert_eq!(shell.run("ls /v/open"), "f");
+}
+
+#[test]
+fn sparse_files_never_cause_another_file_to_be_dropped() {
+    let shell = Shell::with_cluster("--plain");
+    let file = |name: &str, size: u64| format!("f {size} 644 0 1 {name}\0");
+    shell.write("one", file("sparse", (1 << 53) - 1) + &file("honest", 10));
+    assert_eq!(dropped_by(&shell, "import one --into /one", 1), ["/one/sparse"]);
+    assert_eq!(shell.run("ls /one"), "honest");
+
+    let many: String = (0..32).map(|n| file(&format!("sparse-{n}"), (1 << 48) - 1)).collect();
+    shell.write("many", many + &file("honest", 100));
+    shell.fail("import many --into /many --allow-dropped", "would total 2^53 bytes");
 }

@@ -3,15 +3,19 @@
 use anyhow::{Context, bail};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use gridlog_client::{Error, Namespace};
-use gridlog_metadata::api::{self, Answer, Attributes, Imported, Kind, MAX_NUMBER, Op};
+use gridlog_metadata::api::{self, Answer, Imported, MAX_NUMBER, Op};
 use gridlog_metadata::{ImportBatch, ImportItem, NewEntry};
 use gridlog_protocol::codec;
 
-use super::dropped::{Dropped, Reason};
+use super::dropped::Dropped;
+use super::existing::reconcile;
 use crate::escape;
 
 /// How many entries are compared with the namespace at once.
 const STATS_IN_FLIGHT: usize = 512;
+
+const VOLUME_OVERFLOWS: &str = "the volume's files would total 2^53 bytes, which no quota allows. \
+    Take the largest (they are probably sparse) out of the listing and delete them from the volume";
 
 /// Why an entry is in a batch.
 #[derive(Clone, Copy, PartialEq)]
@@ -63,27 +67,31 @@ impl Batch {
             let Some(error) = stopped else { break };
             let mut rest = entries_of(&remaining).skip((created + skipped) as usize);
             let (directory, entry) = rest.next().ok_or(Error::Unreadable)?;
-            let below_file = match error {
-                api::Error::NotADirectory => Some(directory),
+            let path = escape::word(format!("{directory}/{}", entry.name));
+            match error {
+                api::Error::NotADirectory => {}
                 api::Error::QuotaExceeded
                     if overflows_volume(namespace, directory, entry).await? =>
                 {
-                    None
+                    bail!("{path}: {VOLUME_OVERFLOWS}")
                 }
-                _ => bail!("{}: {error}", escape::word(format!("{directory}/{}", entry.name))),
-            };
-            let rest = rest.filter(|&(its, _)| below_file.is_none_or(|top| !is_within(its, top)));
+                _ => bail!("{path}: {error}"),
+            }
+            let rest = rest.filter(|&(its, _)| !is_within(its, directory));
             remaining = batch_of(remaining.op().path(), rest);
         }
         Ok(total)
     }
 
-    /// Compares each listed entry with the namespace, once the batch has run.
-    pub async fn find_dropped(&self, namespace: &Namespace) -> anyhow::Result<Vec<Dropped>> {
+    /// Reconciles each listed entry with the namespace, once the batch has run, and returns those
+    /// that are not there as listed.
+    pub async fn reconcile(&self, namespace: &Namespace) -> anyhow::Result<Vec<Dropped>> {
         let entries = entries_of(&self.entries).zip(&self.origins);
         let listed = entries.filter(|&(_, &origin)| origin == Origin::Listed);
         stream::iter(listed)
-            .map(|((directory, entry), _)| compare(namespace, directory, entry))
+            .map(|((directory, entry), _)| {
+                reconcile(namespace, format!("{directory}/{}", entry.name), entry)
+            })
             .buffered(STATS_IN_FLIGHT)
             .try_filter_map(async |dropped| Ok(dropped))
             .try_collect()
@@ -107,36 +115,6 @@ async fn overflows_volume(
 ) -> Result<bool, Error> {
     let volume = namespace.quota_get(&format!("/{}", api::volume_of(directory))).await?;
     Ok(volume.used_bytes + file.size > MAX_NUMBER)
-}
-
-async fn compare(
-    namespace: &Namespace,
-    directory: &str,
-    entry: NewEntry<'_>,
-) -> anyhow::Result<Option<Dropped>> {
-    let path = format!("{directory}/{}", entry.name);
-    let reason = match namespace.stat(&path).await {
-        Ok(found) => difference(entry, &found),
-        Err(Error::Rejected(api::Error::NotADirectory)) => Some(Reason::BelowFile),
-        Err(Error::Rejected(api::Error::NotFound))
-            if overflows_volume(namespace, directory, entry).await? =>
-        {
-            Some(Reason::TooLarge)
-        }
-        Err(error) => bail!("cannot check {}: {error}", escape::word(&path)),
-    };
-    Ok(reason.map(|reason| Dropped { path: path.into(), reason }))
-}
-
-/// Directories of one name are merged, and a record that is only a path gives no attributes.
-fn difference(listed: NewEntry<'_>, found: &Attributes) -> Option<Reason> {
-    if listed.kind != found.kind {
-        return Some(Reason::TakenByOtherKind);
-    }
-    let is_compared = listed.kind == Kind::File && listed.mode.is_some();
-    let is_same = (listed.size, listed.mode, listed.owner, listed.mtime_ms)
-        == (found.size, Some(found.mode), Some(found.owner), Some(found.mtime_ms));
-    (is_compared && !is_same).then_some(Reason::TakenByOtherFile)
 }
 
 /// Each entry, with the path of its directory.

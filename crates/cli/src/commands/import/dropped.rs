@@ -14,6 +14,7 @@ pub enum Reason {
     OutsideVolumes,
     TakenByOtherKind,
     TakenByOtherFile,
+    TakenByOtherDirectory,
     BelowFile,
 }
 
@@ -31,10 +32,13 @@ impl fmt::Display for Dropped {
             Reason::NotUtf8 => "its path is not UTF-8",
             Reason::TooLong => "its path is over 4,096 bytes, or has a name of over 255",
             Reason::BadName => "its path has a name that is empty, `.` or `..`",
-            Reason::TooLarge => "its size would take the volume to 2^53 bytes or more",
+            Reason::TooLarge => "its size is 2^48 bytes (256 TiB) or more",
             Reason::OutsideVolumes => "a file must be inside a volume; name one with --into",
             Reason::TakenByOtherKind => "an entry of the other kind has that name",
             Reason::TakenByOtherFile => "a file with other attributes has that name",
+            Reason::TakenByOtherDirectory => {
+                "a directory with another mode or owner has that name, and was given its entries"
+            }
             Reason::BelowFile => "a file has the name of a directory above it",
         };
         write!(f, "dropped {}: {why}", escape::word(&self.path))

@@ -16,6 +16,9 @@ use super::dropped::Reason;
 const MAX_RECORD_BYTES: u64 = 2 * MAX_PATH_BYTES as u64;
 /// A listing with no terminator this near its start is in the wrong format, and is read no further.
 const MAX_FIRST_RECORD_BYTES: u64 = 16 << 20;
+/// A file of this size is dropped. It can only be sparse, and a few like it would use up the 2^53
+/// bytes that a volume can count, and leave none for the files after them.
+const TOO_LARGE_BYTES: u64 = 1 << 48;
 
 const FORMS: &str = "write `/PATH`, `/PATH/` or `KIND SIZE MODE OWNER MTIME PATH`; see --help";
 const NOT_NUL_TERMINATED: &str = r"it does not end with NUL. Make the listing with
@@ -43,8 +46,8 @@ pub enum Record<'a> {
     Entry(NewEntry<'a>),
     /// An entry that the namespace cannot hold, with its path in the listing.
     Unsupported(&'a [u8], Reason),
-    /// An empty record, or the directory at the top of the listed tree.
-    Nothing,
+    /// The directory at the top of the listed tree. An empty record is one without attributes.
+    Top(NewEntry<'a>),
 }
 
 impl<R: BufRead> Listing<R> {
@@ -135,9 +138,9 @@ fn parse_detailed(kind: u8, rest: &[u8]) -> Option<(Option<NewEntry<'static>>, &
 fn with_name<'a>(entry: NewEntry<'static>, path: &'a [u8]) -> Record<'a> {
     match str::from_utf8(path) {
         Err(_) => Record::Unsupported(path, Reason::NotUtf8),
-        Ok("") if entry.kind == Kind::Directory => Record::Nothing,
+        Ok("") if entry.kind == Kind::Directory => Record::Top(entry),
         Ok("") => Record::Unsupported(path, Reason::BadName),
-        Ok(_) if entry.size > MAX_NUMBER => Record::Unsupported(path, Reason::TooLarge),
+        Ok(_) if entry.size >= TOO_LARGE_BYTES => Record::Unsupported(path, Reason::TooLarge),
         Ok(name) => Record::Entry(NewEntry { name, ..entry }),
     }
 }

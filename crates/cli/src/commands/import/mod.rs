@@ -3,6 +3,7 @@
 mod batch;
 mod bookmark;
 mod dropped;
+mod existing;
 mod listing;
 mod packer;
 mod sender;
@@ -34,8 +35,9 @@ const MAX_UNREPORTED_DROPS: usize = 4096;
 
 /// Load an existing namespace from a listing, thousands of entries to a command
 ///
-/// Missing volumes and directories are made, and a name that exists is left as it is. An entry that
-/// cannot be imported is dropped and named on standard error. The rest are still imported, and the
+/// Missing volumes and directories are made, and a name that exists is left as it is, except that a
+/// directory with the default mode and owner takes the listed ones. An entry that cannot be
+/// imported is dropped and named on standard error. The rest are still imported, and the
 /// exit status is then 1. If it is stopped, run it again: it goes on from where it was, by
 /// LISTING.progress and LISTING.dropped. It is fastest when each directory's entries are together,
 /// as `find` prints them.
@@ -156,7 +158,7 @@ impl Import {
                     }
                 }
                 Ok(Some(Record::Unsupported(name, reason))) => self.drop_entry(name, reason),
-                Ok(Some(Record::Nothing)) => {}
+                Ok(Some(Record::Top(entry))) => self.add_top(entry).await?,
                 Ok(None) => break Ok(()),
                 Err(fault) => break Err(fault),
             }
@@ -174,17 +176,31 @@ impl Import {
         self.dropped.push(Dropped { path: [self.into.as_bytes(), b"/", name].concat(), reason });
     }
 
+    /// The top of the tree becomes the directory that it is imported into, unless that is the root.
+    async fn add_top(&mut self, entry: NewEntry<'_>) -> anyhow::Result<()> {
+        let path = self.into.clone();
+        if path.is_empty() || entry.mode.is_none() {
+            return Ok(());
+        }
+        match check_path(&path, entry.kind) {
+            Ok(()) => self.add(&path, entry).await?,
+            Err(reason) => self.dropped.push(Dropped { path: path.into(), reason }),
+        }
+        Ok(())
+    }
+
     async fn add(&mut self, path: &str, entry: NewEntry<'_>) -> anyhow::Result<()> {
         let volume = &path[..1 + volume_of(path).len()];
         if volume != self.packer.volume() {
             let batch = self.packer.switch_to(volume);
             self.send(batch).await?;
-            if self.volumes.insert(volume.into()) {
-                let attributes = if volume == path { entry } else { NewEntry::directory("") };
-                self.sender.make_volume(volume, attributes).await?;
+            if self.volumes.insert(volume.into()) && volume != path {
+                self.sender.make_volume(volume, NewEntry::directory("")).await?;
             }
         }
-        if volume != path {
+        if volume == path {
+            self.dropped.extend(self.sender.make_volume(volume, entry).await?);
+        } else {
             for batch in self.packer.push(path, entry) {
                 self.send(batch).await?;
             }

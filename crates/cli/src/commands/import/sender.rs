@@ -14,6 +14,7 @@ use tokio::task::JoinHandle;
 use super::batch::Batch;
 use super::bookmark::{Bookmark, Position, Progress};
 use super::dropped::Dropped;
+use super::existing::reconcile;
 use crate::escape;
 
 const BATCHES_IN_FLIGHT: usize = 8;
@@ -54,17 +55,22 @@ impl Sender {
         Sender { namespace, bookmark, bar, in_flight, done, saved, created: 0 }
     }
 
+    /// Makes a volume unless it exists. Returns it as dropped if it cannot be made as listed.
     pub async fn make_volume(
         &mut self,
         path: &str,
-        NewEntry { mode, owner, .. }: NewEntry<'_>,
-    ) -> anyhow::Result<()> {
+        listed: NewEntry<'_>,
+    ) -> anyhow::Result<Option<Dropped>> {
+        let NewEntry { mode, owner, .. } = listed;
         match self.namespace.execute(Op::Mkdir { path, mode, owner }).await {
             Ok(_) => self.created += 1,
-            Err(Error::Rejected(api::Error::Exists)) => {}
+            Err(Error::Rejected(api::Error::Exists)) if mode.is_none() => {}
+            Err(Error::Rejected(api::Error::Exists)) => {
+                return reconcile(&self.namespace, path.into(), listed).await;
+            }
             Err(error) => bail!("cannot make the volume {}: {error}", escape::word(path)),
         }
-        Ok(())
+        Ok(None)
     }
 
     pub async fn send(&mut self, section: Section) -> anyhow::Result<()> {
@@ -86,7 +92,7 @@ impl Sender {
             let (sections, created_all) = self.next_group().await?;
             for mut section in sections {
                 if !created_all {
-                    section.dropped.extend(section.batch.find_dropped(&self.namespace).await?);
+                    section.dropped.extend(section.batch.reconcile(&self.namespace).await?);
                 }
                 self.complete(section);
             }
