@@ -91,3 +91,25 @@ These are bytes asked of the allocator. We did not measure what the allocator it
 
 A journal of release 0.1 must be replayed under the old rule, so the flag that commands are given became an enum with a
 value for that release's stop. It is encoded as the flag was, because that release's logged votes contain it.
+
+## Sharing the rate of bulk commands
+
+That limit was first one budget for the shard, first come, first served. It was also charged for commands that it refused,
+and for those of stopped volumes. An independent review sent imports that added nothing, to a volume at its quota, and
+another volume's 12 small imports went from 32 ms to over 15 s.
+
+| Option | Why not |
+| --- | --- |
+| Charge what a command really added | Only the lane that ran it knows, so refusals would depend on lanes |
+| A budget for each volume | The total, which is what protects the memory, would have no bound |
+| A budget for each tenant | Without TLS there is only one |
+| Shares among the partitions in debt, and a reserve of half the budget | Tried. The first to ask got 72% against a second, and a burst passed the tested bound of 5 MiB |
+| **Equal shares among the partitions that ask, and a small reserve** | Chosen |
+
+What a partition is admitted becomes its debt, and each interval repays one share. A refused partition counts as asking, so the
+others make room for it in the next interval. Until then a reserve of an eighth of the budget admits partitions that want
+little (64 KiB under the least budget). Small commands are no longer counted.
+
+It has three costs. A share that is not used is lost, so one small importer halves a large one's limit while it runs. A tenant with
+many volumes gets many shares, and eight can empty the reserve. And while a limit is in the log, every lane reads the headers of all
+the shard's commands once more, and decodes those of over 455 bytes. We did not measure that.

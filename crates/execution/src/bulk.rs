@@ -5,43 +5,141 @@
 //! many times its own size in memory. So a shard admits only so much growth in each interval of log
 //! time, and then tells the senders of bulk commands to retry. Small commands are never held back.
 //!
-//! All of this is counted from the log alone, so every lane of every replica decides alike.
+//! The partitions that ask share the budget equally. What a partition is admitted becomes its debt,
+//! each interval repays one share, and a partition that owes a share must wait. That takes an
+//! interval to settle, so a small reserve lets light users past a burst that has just begun.
+//!
+//! Every lane counts every partition's commands, from the log alone, so all decide alike.
 
-use gridlog_protocol::ShardId;
+use std::collections::BTreeMap;
+
+use gridlog_protocol::PartitionId;
 use gridlog_protocol::log_format::{
-    BULK_BYTES, BULK_INTERVAL_MS, BULK_INTERVALS_TO_THE_LIMIT, GROWTH_PER_POSITION_BYTES,
-    LEAST_BULK_INTERVAL_BYTES, LEAST_BYTES_PER_POSITION,
+    BULK_BYTES, BULK_INTERVAL_MS, BULK_INTERVALS_TO_THE_LIMIT, BULK_LIGHT_USERS,
+    BULK_RESERVE_DIVISOR, GROWTH_PER_POSITION_BYTES, LEAST_BULK_INTERVAL_BYTES,
+    LEAST_BYTES_PER_POSITION,
 };
-use gridlog_protocol::wire::value::{Batch, Command};
+use gridlog_protocol::wire::record::Record;
+use gridlog_protocol::wire::value::ShardRecords;
 use serde::{Deserialize, Serialize};
 
-/// An estimate of how much one shard's commands have grown it in the current interval.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// What one shard has admitted lately.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct BulkLimiter {
     interval: u64,
-    growth_bytes: u64,
+    /// The partitions that owe anything, or that asked in this interval or the one before.
+    accounts: BTreeMap<PartitionId, Account>,
+    /// The debt of the whole shard, of which each interval repays one budget.
+    debt_bytes: u64,
+    /// How much of that came from the reserve in this interval.
+    reserve_used_bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Account {
+    debt_bytes: u64,
+    asked_in_interval: u64,
 }
 
 impl BulkLimiter {
-    /// Counts the shard's part of a batch, and says whether its bulk commands may run.
-    pub fn admit(&mut self, batch: &Batch, shard: ShardId, log_ms: u64, limit_bytes: u64) -> bool {
-        let bytes: u64 =
-            batch.records_for(shard).map(|shard_records| shard_records.commands.len() as u64).sum();
-        if bytes == 0 {
-            return true;
+    /// Counts the bulk commands among these, and returns the offsets of those that must come again.
+    ///
+    /// A partition that has been stopped is neither charged nor held back.
+    pub fn hold_back(
+        &mut self,
+        records: &ShardRecords,
+        has_free_memory: impl Fn(PartitionId) -> bool,
+        log_ms: u64,
+        limit_bytes: u64,
+    ) -> Vec<u32> {
+        let budget = (limit_bytes / BULK_INTERVALS_TO_THE_LIMIT).max(LEAST_BULK_INTERVAL_BYTES);
+        self.repay(log_ms / BULK_INTERVAL_MS, budget);
+        // Most commands are too short to be bulk at any width, and are not decoded.
+        let long = Record::each(&records.commands).filter(|it| {
+            growth_bytes(it.bytes, u32::MAX) > BULK_BYTES && has_free_memory(it.partition)
+        });
+        let held_back = Record::commands(long).filter(|placed| {
+            let growth = growth_bytes(placed.command.bytes, placed.command.width);
+            growth > BULK_BYTES && !self.admit(placed.partition, growth, budget)
+        });
+        held_back.map(|placed| placed.offset).collect()
+    }
+
+    fn admit(&mut self, partition: PartitionId, growth: u64, budget: u64) -> bool {
+        let sharers = self.accounts.len() + usize::from(!self.accounts.contains_key(&partition));
+        let account = self.accounts.entry(partition).or_default();
+        account.asked_in_interval = self.interval;
+        if self.debt_bytes >= budget || account.debt_bytes >= budget / sharers as u64 {
+            let reserve = budget / BULK_RESERVE_DIVISOR;
+            let is_light = account.debt_bytes + growth <= reserve / BULK_LIGHT_USERS;
+            if !is_light || self.reserve_used_bytes + growth > reserve {
+                return false;
+            }
+            self.reserve_used_bytes += growth;
         }
-        if self.interval != log_ms / BULK_INTERVAL_MS {
-            *self = BulkLimiter { interval: log_ms / BULK_INTERVAL_MS, growth_bytes: 0 };
+        account.debt_bytes += growth;
+        self.debt_bytes += growth;
+        true
+    }
+
+    /// Repays the intervals that have passed.
+    fn repay(&mut self, interval: u64, budget: u64) {
+        let passed = interval.saturating_sub(std::mem::replace(&mut self.interval, interval));
+        if passed == 0 {
+            return;
         }
-        let allowed = (limit_bytes / BULK_INTERVALS_TO_THE_LIMIT).max(LEAST_BULK_INTERVAL_BYTES);
-        let is_admitted = self.growth_bytes < allowed;
-        let positions = u64::from(batch.width).min(bytes / LEAST_BYTES_PER_POSITION);
-        self.growth_bytes += bytes + positions * GROWTH_PER_POSITION_BYTES;
-        is_admitted
+        let repaid = budget.saturating_mul(passed);
+        (self.debt_bytes, self.reserve_used_bytes) = (self.debt_bytes.saturating_sub(repaid), 0);
+        let share = repaid / self.accounts.len().max(1) as u64;
+        self.accounts.retain(|_, account| {
+            account.debt_bytes = account.debt_bytes.saturating_sub(share);
+            account.debt_bytes > 0 || account.asked_in_interval + 1 == interval
+        });
     }
 }
 
+/// What a command is taken to add to the state.
 #[inline]
-pub(crate) fn is_bulk(command: &Command<'_>) -> bool {
-    command.bytes.len() as u64 + u64::from(command.width) * GROWTH_PER_POSITION_BYTES > BULK_BYTES
+fn growth_bytes(command: &[u8], width: u32) -> u64 {
+    let bytes = command.len() as u64;
+    bytes + u64::from(width).min(bytes / LEAST_BYTES_PER_POSITION) * GROWTH_PER_POSITION_BYTES
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BUDGET: u64 = 4 << 20;
+    /// About what the largest import counts as.
+    const LARGE: u64 = 1_200_000;
+
+    /// What each partition is admitted in 100 intervals, if in each it asks until it is refused.
+    fn admitted_in_turn(partitions: u16) -> Vec<u64> {
+        let (mut limiter, mut admitted) = (BulkLimiter::default(), vec![0; partitions.into()]);
+        for interval in 0..100 {
+            limiter.repay(interval, BUDGET);
+            for id in 0..partitions {
+                while limiter.admit(PartitionId(id), LARGE, BUDGET) {
+                    admitted[usize::from(id)] += LARGE;
+                }
+            }
+            assert!(limiter.debt_bytes <= BUDGET + BUDGET / BULK_RESERVE_DIVISOR + LARGE);
+        }
+        admitted
+    }
+
+    #[test]
+    fn partitions_that_always_come_later_get_their_part_of_the_budget() {
+        for partitions in [1, 2, 3, 10] {
+            let admitted = admitted_in_turn(partitions);
+            let share = 100 * BUDGET / u64::from(partitions);
+            assert!(admitted.iter().all(|&bytes| bytes > share * 3 / 4), "{admitted:?}");
+            assert!(admitted.iter().sum::<u64>() / BUDGET <= 101, "{admitted:?}");
+        }
+    }
+
+    #[test]
+    fn more_partitions_get_no_more_in_all() {
+        assert!(admitted_in_turn(1000).iter().sum::<u64>() <= 101 * BUDGET);
+    }
 }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use gridlog_protocol::log_format::POSITIONS_SKIPPED_AT_RESTORE;
 use gridlog_protocol::memory::{MemoryReport, ShardMemory};
 use gridlog_protocol::wire::frontend::{NO_FLOOR, Refusal};
-use gridlog_protocol::wire::value::{Batch, Body, Value};
+use gridlog_protocol::wire::value::{Body, ShardRecords, Value};
 use gridlog_protocol::{
     ClientId, ClusterSettings, Epoch, Growth, LogId, Membership, Moment, PartitionId, PartitionSet,
     Placement, Position, Principal, Seq, ShardId, Slot, codec,
@@ -246,10 +246,12 @@ impl GlobalState {
         }
     }
 
-    /// Whether the shard's bulk commands in this batch may run. See [`crate::bulk`].
-    pub(crate) fn admit_bulk(&mut self, batch: &Batch, shard: ShardId) -> bool {
-        let limit_bytes = self.memory(shard).and_then(ShardMemory::smallest_limit_bytes);
-        limit_bytes.is_none_or(|limit| self.bulk.admit(batch, shard, self.clock.now_ms(), limit))
+    /// The offsets of the bulk commands among these that must come again. See [`crate::bulk`].
+    pub(crate) fn hold_back_bulk(&mut self, records: &ShardRecords) -> Vec<u32> {
+        let Some(memory) = self.memory.get(&records.shard) else { return Vec::new() };
+        let Some(limit_bytes) = memory.smallest_limit_bytes() else { return Vec::new() };
+        let has_free_memory = |partition| !memory.in_force().stops(partition);
+        self.bulk.hold_back(records, has_free_memory, self.clock.now_ms(), limit_bytes)
     }
 
     pub(crate) fn apply_memory_report(&mut self, encoded: &[u8]) {

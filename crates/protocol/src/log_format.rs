@@ -61,7 +61,7 @@ pub const MAX_BACKLOGGED_PER_TENANT: u32 = 1 << 15;
 
 /// A command is taken to add its own size to the state, and this much for each position it takes.
 pub const GROWTH_PER_POSITION_BYTES: u64 = 64;
-/// A batch's positions are those of all shards. One shard's are bounded by the size of its commands.
+/// At most one position is counted for this many bytes of a command, so a short one is never bulk.
 pub const LEAST_BYTES_PER_POSITION: u64 = 8;
 /// A command that may add more than this is a bulk command.
 pub const BULK_BYTES: u64 = 4 << 10;
@@ -72,6 +72,10 @@ pub const BULK_INTERVAL_MS: u64 = 100;
 pub const BULK_INTERVALS_TO_THE_LIMIT: u64 = 16;
 /// An interval admits this much however small the limit is.
 pub const LEAST_BULK_INTERVAL_BYTES: u64 = 4 << 20;
+/// This fraction of an interval's budget is admitted on top of it, to partitions that ask for little.
+pub const BULK_RESERVE_DIVISOR: u64 = 8;
+/// Little means that this many such partitions fit in that reserve.
+pub const BULK_LIGHT_USERS: u64 = 8;
 
 // The rest.
 
@@ -111,6 +115,7 @@ mod tests {
         assert_eq!(bulk, (64, 8, 4096), "{ADVICE}");
         let rate = (BULK_INTERVAL_MS, BULK_INTERVALS_TO_THE_LIMIT, LEAST_BULK_INTERVAL_BYTES);
         assert_eq!(rate, (100, 16, 4_194_304), "{ADVICE}");
+        assert_eq!((BULK_RESERVE_DIVISOR, BULK_LIGHT_USERS), (8, 8), "{ADVICE}");
         let rest = (REPORT_LIFETIME_MS, LINGER.as_secs(), POSITIONS_SKIPPED_AT_RESTORE);
         assert_eq!(rest, (10_000, 900, 1 << 42), "{ADVICE}");
         assert_eq!(PartitionId::of(b"acme"), PartitionId(37757), "{ADVICE}");

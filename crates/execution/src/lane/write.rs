@@ -9,7 +9,6 @@ use super::Lane;
 use super::sessions::{FirstTerm, Requester};
 use super::upcoming::Upcoming;
 use crate::budget::Tenants;
-use crate::bulk::is_bulk;
 use crate::migration::pending::Record;
 use crate::output::Sink;
 use crate::partition::{Arrival, Partition};
@@ -36,26 +35,20 @@ impl<S: StateMachine> Lane<S> {
             }
         }
 
-        let admits_bulk = self.global.admit_bulk(batch, self.config.shard);
         for shard_records in batch.records_for(self.config.shard) {
+            let held_back = self.global.hold_back_bulk(shard_records);
             while let Some(placed) = upcoming.next_for_shard(self) {
                 let position = broadcast_end + u64::from(placed.offset);
                 if position + u64::from(placed.command.width) > end {
                     continue;
                 }
-                if admits_bulk || !self.is_growing_in_bulk(&placed) {
+                if !held_back.contains(&placed.offset) {
                     self.apply_placed(&placed, Position(position), shard_records.responder, sink);
                 } else {
                     sink.refuse(shard_records.responder, placed.command.reply_to, Refusal::Again);
                 }
             }
         }
-    }
-
-    /// Whether the bulk limit applies to this command. It does not if the partition is out of
-    /// memory: the command can no longer grow it, so the client may as well get its answer at once.
-    fn is_growing_in_bulk(&self, placed: &Placed<'_>) -> bool {
-        is_bulk(&placed.command) && self.global.has_free_memory(self.config.shard, placed.partition)
     }
 
     fn apply_broadcast(&mut self, record: Broadcast<'_>, position: Position, sink: &mut Sink<'_>) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gridlog_kv::{Answer, Op};
+use gridlog_kv::{Answer, Op, partition_of};
 use gridlog_protocol::codec;
 use gridlog_protocol::wire::frontend::{Refusal, Response};
 use gridlog_protocol::wire::value::{Batch, Body};
@@ -201,6 +201,25 @@ fn a_burst_of_bulk_writes_cannot_outrun_the_reports_and_holds_back_no_small_writ
     assert!(shard.replica(0).state_bytes < 5 << 20);
     assert!(shard.put("bulk", 120 << 10));
     (0..2).for_each(|index| shard.assert_catches_up(index));
+}
+
+#[test]
+fn bursts_of_bulk_writes_to_some_partitions_hold_back_none_to_another() {
+    for loud_keys in [1, 3, 50] {
+        let mut shard = with_limits(&[16 << 20, 16 << 20]);
+        for _ in 0..3 {
+            shard.log.hold_time(true);
+            let keys = (0..).filter(|&key| partition_of(&[key]) != partition_of(b"quiet"));
+            for key in keys.take(loud_keys).cycle().take(100) {
+                shard.log.write(Op::Put { key: &[key], value: &[0; 120 << 10] });
+            }
+            shard.run_until(|shard| shard.replica(0).applied == shard.log.end());
+            assert!(shard.put("quiet", 20 << 10), "beside {loud_keys}");
+            shard.log.hold_time(false);
+            shard.run_slots(1);
+        }
+        (0..2).for_each(|index| shard.assert_catches_up(index));
+    }
 }
 
 #[test]
