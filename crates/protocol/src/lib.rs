@@ -44,6 +44,7 @@ pub mod tenants;
 #[doc(hidden)]
 pub mod testing;
 pub mod time;
+pub mod timeouts;
 pub mod wire;
 
 pub use cluster_settings::{ClusterSettings, Setting};

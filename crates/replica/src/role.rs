@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 
+use gridlog_protocol::timeouts::DURABILITY_REPORT;
 use gridlog_protocol::wire::catch_up::{Answer, Question};
 use gridlog_protocol::wire::message::{Found, Message, ToLeader, ToReplica};
 use gridlog_protocol::wire::status::{ReplicaStatus, Status};
@@ -240,7 +241,7 @@ impl ReplicaRole for Replica {
         self.state_hashes.poll(self.shard, cx);
         self.catch_up_source.poll(cx);
         self.exporter.poll(cx);
-        let period = cx.settings.patience * 5;
+        let period = DURABILITY_REPORT.period(cx.settings.patience);
         if cx.every(&mut self.next_report, period) {
             let (durable, log) = (self.durable(), self.log.own());
             cx.tell_leaders(ToLeader::Checkpointed { durable, log });

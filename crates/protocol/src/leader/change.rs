@@ -19,7 +19,7 @@ use super::vet::Copies;
 use crate::grid::Standing;
 use crate::wire::frontend::Response;
 use crate::wire::message::{Message, ToAcceptor, ToReplica};
-use crate::{ConnId, Context, Incarnation, Membership, NodeId, Slot, Tag, Ticket, Time};
+use crate::{ConnId, Context, Incarnation, Membership, NodeId, Slot, Tag, Ticket, Time, timeouts};
 
 /// The log pauses only once the copies are within this many slots of it.
 const CLOSE_ENOUGH_SLOTS: u64 = 128;
@@ -123,7 +123,7 @@ impl Change {
                 (self.target, self.resend) = (committed, cx.now);
             }
         }
-        if self.paused_at.is_some_and(|at| cx.due(at + cx.patience() * 2)) {
+        if self.paused_at.is_some_and(|at| cx.due(at + timeouts::change_pause(cx))) {
             (self.paused_at, self.target) = (None, committed);
         }
         if cx.every(&mut self.resend, cx.patience() / 2) {
@@ -143,7 +143,7 @@ impl Change {
 
     fn wait_for_quorum(&mut self, cx: &mut Context) -> Step {
         self.paused_at = None;
-        if !cx.due(self.probe.began + cx.patience() * 10) {
+        if !cx.due(self.probe.began + timeouts::change_quorum_wait(cx)) {
             return Step::Wait;
         }
         let why = self.probe.obstacle(cx).unwrap_or("too few of its acceptors are voting".into());
@@ -158,11 +158,12 @@ impl Change {
         let Some((shard, _)) = self.copies.iter().copied().find(is_short) else {
             return Step::Propose(Box::new(self.entry(term, cx)));
         };
-        let (ask, deadline) = self.roll_call.get_or_insert((cx.now, cx.now + cx.patience() * 4));
+        let (ask, deadline) =
+            self.roll_call.get_or_insert((cx.now, cx.now + timeouts::change_save_wait(cx)));
         if cx.due(*deadline) {
             return Step::Fail(format!("the replicas of shard {shard} lag too far; retry"));
         }
-        if cx.every(ask, cx.patience() / 10) {
+        if cx.every(ask, timeouts::change_save_poll(cx)) {
             for replica in self.copies.iter().flat_map(|&(shard, _)| self.next.replicas_of(shard)) {
                 let (slot, log) = (term.committed(), term.log());
                 cx.send(replica, Message::Replica(ToReplica::Committed { slot, log }));
@@ -172,12 +173,15 @@ impl Change {
     }
 
     fn obstacle(&self, cx: &Context) -> Option<String> {
-        let silent = self.heirs.iter().find(|(_, h)| cx.now.since(h.heard) > cx.patience() * 20);
+        let silent = self
+            .heirs
+            .iter()
+            .find(|(_, h)| cx.now.since(h.heard) > timeouts::vote_transfer_silence(cx));
         if let Some((&node, _)) = silent {
             let name = self.next.name_of(node);
             return Some(format!("{name} must be running and caught up to take its new seat"));
         }
-        (cx.now.since(self.advanced) > cx.patience() * 3000)
+        (cx.now.since(self.advanced) > timeouts::vote_transfer_limit(cx))
             .then(|| "the votes could not be copied: check that every column has a quorum".into())
     }
 

@@ -161,7 +161,7 @@ impl Leader {
         log: Option<LogId>,
         cx: &mut Context,
     ) {
-        self.checkpoints.on_report(replica, durable, log, cx);
+        self.checkpoints.on_report(replica, durable, log, self.progress.trimmed, cx);
         if log.zip(self.progress.log).is_some_and(|(theirs, ours)| theirs != ours) {
             self.send_committed(replica, cx);
         }
@@ -199,8 +199,7 @@ impl Leader {
             Role::Leader => node == cx.me || self.watch.standbys(cx).contains(&node),
             _ => self.proxies.delay(node, cx) < DOWN,
         };
-        let holds_shard =
-            |node| self.checkpoints.durable(node, cx).is_some_and(|at| at >= self.progress.trimmed);
+        let holds_shard = |node| self.checkpoints.keeps_up(node, cx);
         let is_settled = |node| self.checkpoints.durable(node, cx) >= Some(cx.membership.since);
         let health =
             vet::Health { is_up: &is_up, holds_shard: &holds_shard, is_settled: &is_settled };

@@ -2,23 +2,41 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use crate::timeouts::{DISK_FULL_REPORT, DURABILITY_REPORT};
 use crate::{Context, LogId, Membership, NodeId, Role, ShardId, Slot, Time};
 
 #[derive(Default)]
 pub(super) struct Checkpoints {
     /// The log that is being led. A checkpoint of any other counts for nothing.
     pub log: Option<LogId>,
-    /// What each replica last said was durable, of which log, and when.
-    reports: BTreeMap<NodeId, (Slot, Option<LogId>, Time)>,
+    reports: BTreeMap<NodeId, Report>,
     /// What was safe to trim at recent times, oldest first.
     history: VecDeque<(Time, Slot)>,
     disk_full_at: Option<Time>,
 }
 
+/// What a replica last said was durable.
+struct Report {
+    durable: Slot,
+    log: Option<LogId>,
+    at: Time,
+    /// How far the log had been trimmed when this report came, and when the one before it did.
+    trimmed: Slot,
+    trimmed_before: Slot,
+}
+
 impl Checkpoints {
     /// The latest word counts, not the highest: a disk may have been lost since.
-    pub fn on_report(&mut self, replica: NodeId, durable: Slot, log: Option<LogId>, cx: &Context) {
-        self.reports.insert(replica, (durable, log, cx.now));
+    pub fn on_report(
+        &mut self,
+        replica: NodeId,
+        durable: Slot,
+        log: Option<LogId>,
+        trimmed: Slot,
+        cx: &Context,
+    ) {
+        let trimmed_before = self.reports.get(&replica).map_or(trimmed, |last| last.trimmed);
+        self.reports.insert(replica, Report { durable, log, at: cx.now, trimmed, trimmed_before });
     }
 
     pub fn on_disk_full(&mut self, cx: &Context) {
@@ -27,9 +45,15 @@ impl Checkpoints {
 
     /// What the replica has on its disk, if it has said so lately.
     pub fn durable(&self, replica: NodeId, cx: &Context) -> Option<Slot> {
-        let &(slot, log, at) = self.reports.get(&replica)?;
-        let is_recent = cx.now.since(at) < cx.settings.patience * 20;
-        (is_recent && (log.is_none() || log == self.log)).then_some(slot)
+        let &Report { durable, log, at, .. } = self.reports.get(&replica)?;
+        let is_recent = cx.now.since(at) < DURABILITY_REPORT.lifetime(cx.settings.patience);
+        (is_recent && (log.is_none() || log == self.log)).then_some(durable)
+    }
+
+    /// Whether the replica keeps up with trimming. It is given one period of its reports to do so,
+    /// since the log may be trimmed on the strength of peers that report or save just before it.
+    pub fn keeps_up(&self, replica: NodeId, cx: &Context) -> bool {
+        self.durable(replica, cx).is_some_and(|slot| slot >= self.reports[&replica].trimmed_before)
     }
 
     /// How far the log may be trimmed now.
@@ -47,10 +71,11 @@ impl Checkpoints {
         while let Some((_, slot)) = self.history.pop_front_if(expired) {
             overdue = slot;
         }
-        if self.disk_full_at.is_some_and(|at| cx.now.since(at) < cx.patience() * 5) {
+        let lifetime = DISK_FULL_REPORT.lifetime(cx.patience());
+        if self.disk_full_at.is_some_and(|at| cx.now.since(at) < lifetime) {
             return safe;
         }
-        let last_word = |node| self.reports.get(&node).map_or(Slot::default(), |report| report.0);
+        let last_word = |node| self.reports.get(&node).map_or(Slot::default(), |it| it.durable);
         let slowest = membership.with_role(Role::Replica).map(last_word).min();
         slowest.unwrap_or_default().max(overdue).min(safe)
     }

@@ -6,7 +6,7 @@ use crate::{Membership, NodeId, Role, ShardId};
 pub(super) struct Health<'a> {
     /// For leaders and proxies.
     pub is_up: &'a dyn Fn(NodeId, Role) -> bool,
-    /// Whether a replica is up, with a checkpoint that the log can still be replayed onto.
+    /// Whether a replica is up, with a durable slot that keeps up with the trimming of the log.
     pub holds_shard: &'a dyn Fn(NodeId) -> bool,
     /// Whether a replica is up, with a checkpoint of this epoch. That includes all that it follows.
     pub is_settled: &'a dyn Fn(NodeId) -> bool,

@@ -6,6 +6,7 @@ use std::time::Duration;
 use rand::Rng;
 
 use crate::peers::DOWN;
+use crate::timeouts::STANDBY_PING;
 use crate::wire::message::{Message, ToLeader};
 use crate::{Context, NodeId, Role, Time};
 
@@ -58,7 +59,7 @@ impl Watch {
     }
 
     pub fn ping(&mut self, delay: Duration, cx: &mut Context) {
-        if cx.every(&mut self.next_ping, cx.patience() / 3) {
+        if cx.every(&mut self.next_ping, STANDBY_PING.period(cx.patience())) {
             let (me, membership) = (cx.me, cx.membership.clone());
             for other in membership.with_role(Role::Leader).filter(|&node| node != me) {
                 cx.send(other, Message::Leader(ToLeader::Ping { delay }));
@@ -75,7 +76,8 @@ impl Watch {
 
     /// The standbys that are up, quickest first.
     pub fn standbys(&self, cx: &Context) -> Vec<NodeId> {
-        let is_up = |standby: &Standby| cx.now.since(standby.heard) < cx.patience() * 2;
+        let lifetime = STANDBY_PING.lifetime(cx.patience());
+        let is_up = |standby: &Standby| cx.now.since(standby.heard) < lifetime;
         let mut up: Vec<_> = self.standbys.iter().filter(|(_, standby)| is_up(standby)).collect();
         up.sort_by_key(|(_, standby)| standby.delay);
         up.into_iter().map(|(&node, _)| node).collect()

@@ -16,6 +16,7 @@ mod download;
 mod log;
 pub(crate) mod source;
 
+use gridlog_protocol::timeouts::STATE_TRANSFER_HOLD;
 use gridlog_protocol::wire::catch_up::{Answer, FileInfo, Question};
 use gridlog_protocol::wire::message::{Message, ToReplica};
 use gridlog_protocol::{Context, NodeId, Note, Ticket};
@@ -120,7 +121,7 @@ impl Replica {
 
     /// Asks the peer whose checkpoint is being loaded to keep the journal that follows it.
     pub(crate) fn keep_source(&mut self, source: NodeId, cx: &mut Context) {
-        if cx.every(&mut self.next_reminder, self::source::hold_renewal_period(cx)) {
+        if cx.every(&mut self.next_reminder, STATE_TRANSFER_HOLD.period(cx.settings.patience)) {
             cx.send(source, Message::Replica(ToReplica::StillCopying));
         }
     }

@@ -4,27 +4,18 @@
 //! for a limited time.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
+use gridlog_protocol::timeouts::STATE_TRANSFER_HOLD;
 use gridlog_protocol::wire::catch_up::{Answer, Question};
 use gridlog_protocol::wire::frontend::Response;
 use gridlog_protocol::wire::message::{Message, ToReplica};
-use gridlog_protocol::{ConnId, Context, LogId, NodeId, Tag, Ticket, Time};
+use gridlog_protocol::{ConnId, LogId, NodeId, Tag, Ticket, Time};
 
 use crate::job::{Hold, Job};
 use crate::role::JobContext;
 
 /// Questions beyond this many are dropped, and will be asked again.
 const MAX_UNANSWERED: usize = 64;
-/// A hold expires after this many configured timeouts without renewal.
-const HOLD_IN_PATIENCES: u32 = 30;
-const RENEWALS_PER_HOLD: u32 = 10;
-
-/// How often a peer must renew its hold. This is a fraction of the hold's length, and not of the
-/// adaptive timeout, which on a slow network could grow longer than the hold.
-pub(crate) fn hold_renewal_period(cx: &Context) -> Duration {
-    cx.settings.patience * HOLD_IN_PATIENCES / RENEWALS_PER_HOLD
-}
 
 #[derive(Default)]
 pub(crate) struct CatchUpSource {
@@ -92,7 +83,7 @@ impl CatchUpSource {
 
     pub fn hold(&mut self, what: Hold, cx: &mut JobContext) {
         let before = self.held();
-        self.journal_until = Some(cx.now + cx.settings.patience * HOLD_IN_PATIENCES);
+        self.journal_until = Some(cx.now + STATE_TRANSFER_HOLD.lifetime(cx.settings.patience));
         if what == Hold::Everything {
             self.snapshots_until = self.journal_until;
         }

@@ -1,5 +1,6 @@
 //! The source's side of a migration: has chunks built, and sends them a piece at a time.
 
+use gridlog_protocol::timeouts::MIGRATION_REQUEST;
 use gridlog_protocol::wire::migration::{Label, Migration, Wanted};
 use gridlog_protocol::{Context, NodeId, Note, Ticket, Time};
 
@@ -74,7 +75,8 @@ impl Exporter {
     }
 
     pub fn poll(&mut self, cx: &mut Context) {
-        let is_forsaken = |it: &Export| cx.now.since(it.last_asked) > cx.patience() * 20;
+        let lifetime = MIGRATION_REQUEST.lifetime(cx.patience());
+        let is_forsaken = |it: &Export| cx.now.since(it.last_asked) > lifetime;
         self.exports.retain(|it| it.chunk.is_none() || !is_forsaken(it));
     }
 

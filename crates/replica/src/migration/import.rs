@@ -1,6 +1,7 @@
 //! The destination's side of a migration: fetches missing state, one chunk at a time.
 
 use bytes::Bytes;
+use gridlog_protocol::timeouts::MIGRATION_REQUEST;
 use gridlog_protocol::wire::migration::{Label, Migration, Wanted};
 use gridlog_protocol::{Context, NodeId, Note, ShardId, Slot, Ticket, Time};
 
@@ -190,7 +191,7 @@ impl Fetch {
             Some(_) => Migration::Pull { order, offset: self.bytes.len() as u64 },
         };
         send(self.source, request, cx);
-        self.next_request = cx.now + cx.patience() * 2;
+        self.next_request = cx.now + MIGRATION_REQUEST.period(cx.patience());
         cx.due(self.next_request);
     }
 }

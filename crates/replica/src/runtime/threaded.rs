@@ -8,6 +8,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use gridlog_execution::Output;
+use gridlog_protocol::timeouts::LONGEST_SAVE_INTERVAL;
 use gridlog_protocol::wire::catch_up::Question;
 use gridlog_protocol::{NodeId, StateMachine, Ticket};
 use gridlog_storage::Fs;
@@ -26,11 +27,10 @@ use crate::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use crate::sync::thread::{self, JoinHandle};
 use crate::sync::{Barrier, Instant, Mutex};
 
-/// The journal is saved after about this many bytes of slots, within the two intervals below. The
+/// The journal is saved after about this many bytes of slots, within a range of intervals. The
 /// writes are kept small because an acceptor on the same disk waits behind them to sync its votes.
 const SAVE_BYTES: f64 = (384 << 10) as f64;
 const SHORTEST_SAVE_INTERVAL: Duration = Duration::from_millis(5);
-const LONGEST_SAVE_INTERVAL: Duration = Duration::from_millis(100);
 /// How many of the peers' questions are answered between two saves. On a slow disk a save is always
 /// due, and one page for each save would be too slow for a peer to catch up.
 const ANSWERS_BETWEEN_SAVES: usize = 8;

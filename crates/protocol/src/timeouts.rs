@@ -1,0 +1,88 @@
+//! The timeouts that must fit another node's timers.
+//!
+//! Most timeouts are multiples of [`Context::patience`], and wait for the answer to a request that
+//! the same node sent. Those here wait for something that another node does at its own pace. Each
+//! node has its own `patience_ms`, so they must work for any two values of it.
+
+use std::time::Duration;
+
+use crate::Context;
+
+/// Something that one node keeps repeating, and that another forgets unless it is repeated.
+///
+/// Invariant: whatever the two nodes' settings, it is sent [`RENEWALS_PER_LIFETIME`] times before
+/// it is forgotten. The receiver keeps it for at least `least_lifetime`, and the sender's period is
+/// capped at a fraction of that.
+#[derive(Clone, Copy, Debug)]
+pub struct Renewal {
+    period_in_patiences: f64,
+    lifetime_in_patiences: u32,
+    least_lifetime: Duration,
+}
+
+const RENEWALS_PER_LIFETIME: u32 = 3;
+
+/// A replica tells the leaders which slot it has on disk. The log is trimmed only by fresh reports.
+pub const DURABILITY_REPORT: Renewal = Renewal::new(5.0, 20, Duration::from_secs(2));
+/// An acceptor tells the leaders that its disk is full, and they trim the log as far as is safe.
+pub const DISK_FULL_REPORT: Renewal = Renewal::new(1.0, 5, Duration::from_secs(1));
+/// A standby pings the leader, which hands over only to a standby that it knows to be up.
+pub const STANDBY_PING: Renewal = Renewal::new(1.0 / 3.0, 2, Duration::from_millis(400));
+/// A replica that loads a peer's checkpoint asks the peer to keep the journal that follows it.
+pub const STATE_TRANSFER_HOLD: Renewal = Renewal::new(3.0, 30, Duration::from_secs(3));
+/// A replica that gains a partition asks again for a chunk, and the source keeps the chunk for it.
+pub const MIGRATION_REQUEST: Renewal = Renewal::new(2.0, 20, Duration::from_secs(6));
+
+impl Renewal {
+    const fn new(period: f64, lifetime: u32, least_lifetime: Duration) -> Renewal {
+        Renewal { period_in_patiences: period, lifetime_in_patiences: lifetime, least_lifetime }
+    }
+
+    /// How often a sender with this patience repeats it.
+    pub fn period(self, patience: Duration) -> Duration {
+        patience.mul_f64(self.period_in_patiences).min(self.least_lifetime / RENEWALS_PER_LIFETIME)
+    }
+
+    /// How long a receiver with this patience keeps it.
+    pub fn lifetime(self, patience: Duration) -> Duration {
+        (patience * self.lifetime_in_patiences).max(self.least_lifetime)
+    }
+}
+
+/// A replica saves its journal at least this often, whatever its settings.
+pub const LONGEST_SAVE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// How long a change of membership pauses the log for the last votes to be chosen and copied.
+pub(crate) fn change_pause(cx: &Context) -> Duration {
+    patience_with_disks(cx) * 2
+}
+
+/// How long it then waits for the replicas that stay to save the last slot.
+pub(crate) fn change_save_wait(cx: &Context) -> Duration {
+    patience_with_disks(cx) * 4
+}
+
+/// How often it asks them whether they have.
+pub(crate) fn change_save_poll(cx: &Context) -> Duration {
+    patience_with_disks(cx) / 10
+}
+
+/// How long a change waits for enough acceptors to vote that the new grid could elect a leader.
+pub(crate) fn change_quorum_wait(cx: &Context) -> Duration {
+    patience_with_disks(cx) * 10
+}
+
+/// How long an acceptor that is copying votes for its new seat may be silent.
+pub(crate) fn vote_transfer_silence(cx: &Context) -> Duration {
+    patience_with_disks(cx) * 20
+}
+
+/// How long the acceptors may take to copy the votes up to one target.
+pub(crate) fn vote_transfer_limit(cx: &Context) -> Duration {
+    patience_with_disks(cx) * 3000
+}
+
+/// The unit for waiting on other nodes' disks, which a low patience here does not make faster.
+fn patience_with_disks(cx: &Context) -> Duration {
+    cx.patience().max(LONGEST_SAVE_INTERVAL)
+}
