@@ -26,6 +26,7 @@ mod scenario;
 mod scripts;
 mod settings;
 mod stutter;
+mod upkeep;
 mod workload;
 mod world;
 

@@ -29,7 +29,7 @@ pub fn draw_settings(env: &mut Env) -> Settings {
     }
     let other_limit = pick(rng, [TINY_STATE_LIMIT_BYTES, 20_000, u64::MAX]);
     Settings {
-        patience: pick(rng, [PATIENCE / 2, PATIENCE, PATIENCE, PATIENCE * 2]),
+        patience: draw_patience(rng),
         messages_per_second: pick(rng, [500, 2_000, 20_000]),
         shared_queue_delay: Duration::from_micros(pick(rng, [100, 1_000, 10_000])),
         trim_slack: pick(rng, [usual.trim_slack, usual.trim_slack, Duration::ZERO, PATIENCE * 200]),
@@ -37,6 +37,14 @@ pub fn draw_settings(env: &mut Env) -> Settings {
         trust_disks: usual.trust_disks && rng.random_bool(0.8),
         state_limit_bytes: if rng.random_bool(0.1) { other_limit } else { usual.state_limit_bytes },
         answer_window_bytes: pick(rng, [16, 512 << 10]),
+    }
+}
+
+/// Mostly near the default, and now and then so far from it that two nodes differ 25 times.
+fn draw_patience(rng: &mut SmallRng) -> Duration {
+    match rng.random_bool(0.2) {
+        true => pick(rng, [PATIENCE / 5, PATIENCE * 5]),
+        false => pick(rng, [PATIENCE / 2, PATIENCE, PATIENCE, PATIENCE * 2]),
     }
 }
 

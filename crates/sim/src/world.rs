@@ -20,6 +20,7 @@ use crate::node::Node;
 use crate::oracle::{Verdict, Violation, require};
 use crate::scenario::Scenario;
 use crate::scripts::{Script, check_restore};
+use crate::upkeep::Upkeep;
 
 /// How long the cluster has to come right.
 const CALM_PATIENCES: u32 = 300;
@@ -41,7 +42,8 @@ pub fn simulate(seed: u64, trace: bool) -> Result<Run, Violation> {
     // A run that panicked on this thread may have left some.
     machine::take_witnessed();
     let mut rng = SmallRng::seed_from_u64(seed);
-    World::new(Env::new(Scenario::draw(&mut rng), rng, trace)).run_to_end()
+    let world = World::new(Env::new(Scenario::draw(&mut rng), rng, trace));
+    World { upkeep: Upkeep::Trimming, ..world }.run_to_end()
 }
 
 /// Runs a small cluster for `length` with no fault but that every message takes about `delay`.
@@ -67,6 +69,7 @@ pub struct World {
     nemesis: Nemesis,
     /// The end of the log when the last client finished. Every replica must get there.
     final_slot: Option<Slot>,
+    upkeep: Upkeep,
     is_over: bool,
 }
 
@@ -86,7 +89,15 @@ impl World {
             });
         }
         let (nodes, nemesis) = Default::default();
-        World { env, nodes, actors, nemesis, final_slot: None, is_over: false }
+        World {
+            env,
+            nodes,
+            actors,
+            nemesis,
+            final_slot: None,
+            upkeep: Upkeep::Done,
+            is_over: false,
+        }
     }
 
     pub fn run_until(&mut self, end: Time) -> Verdict {
@@ -196,7 +207,10 @@ impl World {
         if self.actors.iter().all(|actor| actor.is_finished()) {
             let slot = *self.final_slot.get_or_insert(self.env.oracle.log.end());
             let mut members = self.env.oracle.log.membership().nodes.keys();
-            self.is_over = members.all(|&node| self.is_mended(node, slot));
+            if members.all(|&node| self.is_mended(node, slot)) {
+                self.upkeep.advance(slot, &self.nodes, &mut self.env)?;
+                self.is_over = matches!(self.upkeep, Upkeep::Done);
+            }
         }
         let in_time = self.env.now < self.env.scenario.calm_at + PATIENCE * CALM_PATIENCES;
         require!(Progress, in_time, "{}", self.describe());
@@ -226,7 +240,7 @@ impl World {
         let log = &self.env.oracle.log;
         let stuck = match self.actors.iter().position(|actor| !actor.is_finished()) {
             Some(index) => format!("actor {index} waits"),
-            None => "a node has not mended".into(),
+            None => format!("a node has not mended, or upkeep is at {:?}", self.upkeep),
         };
         let mut text =
             format!("{stuck}; the log ends at {}; {:?}", log.end(), log.membership().grid);

@@ -21,7 +21,7 @@ const RARE: [(&str, Script); 5] = [
 ];
 
 /// These are counted only when they happen, so a campaign that missed them would not list them.
-const REQUIRED: [&str; 13] = [
+const REQUIRED: [&str; 14] = [
     "backups_in_storm",
     "backups_met_a_move",
     "backups_restored",
@@ -30,6 +30,7 @@ const REQUIRED: [&str; 13] = [
     "feed_resumed",
     "feed_trimmed",
     "promises_in_ended_epochs",
+    "replicas_removed_after_faults",
     "revivals_beyond_guarantees",
     "tenant_borrowed_session",
     "tenant_denied",
