@@ -239,6 +239,17 @@ It attacked with requests that are too cheap to be held to a rate, and watched t
 - **Such a caller's results took nearly twice the memory that they needed,** since storing the 1,025th before
   forgetting one doubled the allocation.
 
+## A search for ways to get stuck
+
+A review of the fixes for memory, timers and imports tried to make a healthy cluster stop making progress.
+
+- **The log was never trimmed** when replicas had a much larger `patience_ms` than the leader, and **no replica could be
+  removed** when the leader's was very small. See [timers of two nodes](timers.md#timers-of-two-nodes).
+- **One volume's imports starved the others',** though they added nothing. See
+  [sharing the rate](out-of-memory.md#sharing-the-rate-of-bulk-commands).
+- **`import` lost directories' modes and owners without a word,** and one sparse file made it drop all later files. See
+  [the two losses](importing-hostile-names.md#two-losses-that-a-second-review-found).
+
 ## Seen and left
 
 - A proxy looks through its whole queue to tell whether a batch is a repeat. That is quadratic during

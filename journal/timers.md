@@ -38,3 +38,37 @@ Three pairs depended on `patience_ms`. All three were found by reading, and not 
   before the memory was free. It now has its own interval.
 
 The rule: derive a renewal's period from the lifetime that it renews, and never run one task on another's timer.
+
+## Timers of two nodes
+
+That rule holds only within one node, and a second review showed it. Each node has its own `patience_ms`.
+
+- Replicas at 2000 reported their durable slot every 10 s, and a leader at 100 forgot a report after 2 s. The log was
+  never trimmed.
+- A leader at 5 gave replicas 20 ms to save the last slot, and an idle replica saves every 100 ms. No replica could be removed.
+
+The simulator missed both. Its nodes differed by at most 4 times, and it only asked that clients finish, which they do
+over an untrimmed log.
+
+| Option | Why not |
+| --- | --- |
+| Put `patience_ms` in the log | It could no longer be tried on one node, or raised to rescue a cluster that cannot elect |
+| Send the period in each message | Five formats change, and a slow sender decides how long a stale report is believed |
+| Fixed periods | A slow network needs longer lifetimes |
+| **A floor under each lifetime, and a cap of a third of that floor on its period** | Chosen. It holds for any two settings, with no new messages |
+
+`protocol/src/timeouts.rs` names the five pairs that we found: the durability report, the report of a full disk, a
+standby's ping, the hold during state transfer and a migration's chunk. It also has the waits of a change of membership,
+whose unit is now at least the save interval. We did not make the leader ask for an immediate save, which would only
+shorten a rare pause by up to 100 ms.
+
+The simulator now draws values 25 times apart. After the faults it requires that every acceptor trims the log, and that a
+replica can be added and then removed in three attempts each. The old code failed 28 of 1,000 seeds: one never trimmed,
+and 27 could not change the membership. With the new timeouts 13 of 2,000 still failed, on a pair that we had not found by
+reading. A replica counted as caught up only if its last report was at or past the trim point. With no trim slack, that point
+follows whichever peers report most often, so a healthy replica always looked behind. It is now compared with the trim point at
+its previous report. That check only refuses early: the change still waits until the replicas that stay have saved every slot.
+
+One pair is left. A candidate defers to a leader that acceptors have heard from within 1.5 of its own timeouts, and an idle leader
+is heard every half of its own. A floor there would slow the failover that a low setting is meant to buy. It costs
+at worst an election, when a standby cannot reach the leader.
