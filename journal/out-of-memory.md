@@ -80,7 +80,7 @@ Looking for memory that `size_bytes` did not see, we found four more kinds:
 
 - **Quotas, and the second copy of a directory's long name,** are now counted.
 - **Deleted directories** keep their places in the table. A volume that had made and deleted 1,000 was counted at 182
-  bytes, and held 128,000. Free places now count. Their number differs between replicas, so it affects only reports.
+  bytes, and held 128,000. They are now [given back](#deleted-directories).
 - **Separators** outlived the long names that had needed them. Twenty long names, moved through a directory, made
   480,000 bytes of entries take 688,000. A removal now shortens the separators beside it, and the test holds the tree
   to a third more than its entries. Our first attack showed nothing, because its leaves were joined again and lost
@@ -113,3 +113,20 @@ little (64 KiB under the least budget). Small commands are no longer counted.
 It has three costs. A share that is not used is lost, so one small importer halves a large one's limit while it runs. A tenant with
 many volumes gets many shares, and eight can empty the reserve. And while a limit is in the log, every lane reads the headers of all
 the shard's commands once more, and decodes those of over 455 bytes. We did not measure that.
+
+## Deleted directories
+
+Our first fix counted their free places in `size_bytes`. Two tests failed, and we loosened them. An independent review
+showed that they had been right. A volume that had deleted its 1,000 directories was counted at 128,188 bytes, against
+188 when it was new. Only a `mkdir` would use a place again, and a stopped volume refuses that. So deleting did not make
+room, until the replicas were restarted.
+
+| Option | Why not |
+| --- | --- |
+| Free a chunk of the table once all its 170 places are free | One directory in each chunk keeps it all |
+| Move the last directory into each place as it is freed | Its subdirectories name it as their parent, and finding them means reading all its entries. One large directory can be made to move again and again |
+| **Compact the table when free places take a sixteenth of the contents** | Chosen. One pass over the table corrects the parents, and reads no files |
+
+The size is again a function of the contents, and both tests are as they were. The price is a pause in the volume's lane,
+in proportion to its directories, and that its lookup hints start afresh. It comes only after deletes have outrun
+`mkdir` by at least one directory in sixteen.

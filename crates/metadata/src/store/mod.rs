@@ -4,6 +4,7 @@
 //! so a move touches nothing below it, and no code here follows the namespace's depth recursively.
 
 mod checkpoint;
+mod compaction;
 mod directory;
 mod hints;
 mod prefetch;
@@ -25,7 +26,8 @@ pub use record::{Grant, Packed, Record};
 use table::Table;
 pub use usage::Usage;
 
-/// A place in the table of directories. It is used again, and differs between replicas.
+/// A place in the table of directories. It differs between replicas, and is stale once any entry
+/// has been changed by [`Store::set`] or [`Store::rename`], which may compact the table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DirectoryId(u32);
 
@@ -120,10 +122,10 @@ impl Store {
         self.summary.digest
     }
 
-    /// The packed contents, and a quarter more for what the allocator holds beside them. The table
-    /// never shrinks, so the places of deleted directories count too.
+    /// The packed contents, and a quarter more for what the allocator holds beside them and for the
+    /// few free places that compaction leaves. It depends on the contents alone.
     pub fn size_bytes(&self) -> u64 {
-        self.summary.bytes + self.summary.bytes / 4 + (self.free_count * Directory::BYTES) as u64
+        self.summary.bytes + self.summary.bytes / 4
     }
 
     #[inline]
@@ -203,6 +205,7 @@ impl Store {
             // The last entry has gone, so the table of directories can be freed.
             *self = Store::new();
         }
+        self.compact_if_sparse();
     }
 
     /// As [`set`](Self::set), but returns the weights before and after for the caller to
@@ -243,6 +246,7 @@ impl Store {
             if let Some(contents) = replaced.contents {
                 self.release(contents);
             }
+            self.compact_if_sparse();
         }
     }
 

@@ -41,6 +41,16 @@ impl<T: Clone> Table<T> {
         self.len += 1;
     }
 
+    /// Keeps the first `len` items, which must be at least one, and frees the memory of the rest.
+    pub fn truncate(&mut self, len: usize) {
+        assert!((1..=self.len).contains(&len), "a table is never empty");
+        let (group, chunk, offset) = split(len - 1);
+        cut_after(&mut self.groups, group);
+        cut_after(&mut unshare(&mut self.groups)[group], chunk);
+        cut_after(self.chunk_mut(group, chunk), offset);
+        self.len = len;
+    }
+
     /// Asks for the count of references that a change to this item will read.
     #[inline]
     pub fn prefetch_for_change(&self, index: usize) {
@@ -74,6 +84,10 @@ impl<T: Clone> IndexMut<usize> for Table<T> {
 
 fn single<T>(item: T) -> Level<T> {
     std::iter::once(item).collect()
+}
+
+fn cut_after<T: Clone>(level: &mut Level<T>, last: usize) {
+    *level = level[..=last].iter().cloned().collect();
 }
 
 /// Puts `item` at `index`, the first unused place. A full level doubles, up to `most`, and its spare

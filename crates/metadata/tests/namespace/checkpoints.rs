@@ -22,9 +22,7 @@ pub fn round_trip(service: &Service) -> Service {
         assert_eq!(from, b"what follows");
         assert_eq!(image(&restored), image(namespace));
         assert_eq!(restored.digest(), namespace.digest());
-        // The original also counts 128 bytes for the place of each directory that it has deleted.
-        let freed = namespace.size_bytes().checked_sub(restored.size_bytes()).unwrap();
-        assert_eq!(freed % 128, 0);
+        assert_eq!(restored.size_bytes(), namespace.size_bytes());
         *namespace = restored;
     }
     copy

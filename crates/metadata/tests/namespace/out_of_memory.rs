@@ -106,15 +106,14 @@ fn room_for_new_dates_and_longer_terms_is_counted_in_advance() {
 }
 
 #[test]
-fn the_places_of_deleted_directories_count_until_they_are_used_again() {
+fn deleting_its_directories_gives_a_stopped_volume_all_their_memory_back() {
     let mut service = Service::with(&["/v/"]);
+    let empty = size_of_volume(&mut service, "/v");
     let paths: Vec<_> = (1000..2000).map(|directory| format!("/v/{directory}")).collect();
-    service.at.position.0 = 1 << 20;
-    let sizes = [mkdir, delete, mkdir].map(|op| {
-        paths.iter().for_each(|path| _ = service.run(op(path)).unwrap());
-        size_of_volume(&mut service, "/v")
-    });
-    assert!((1000 * 96..sizes[0]).contains(&sizes[1]) && sizes[2] == sizes[0], "{sizes:?}");
+    paths.iter().for_each(|path| _ = service.run(mkdir(path)).unwrap());
+    service.at.growth = Growth::Stopped;
+    paths.iter().for_each(|path| _ = service.run(delete(path)).unwrap());
+    assert_eq!(size_of_volume(&mut service, "/v"), empty);
 }
 
 /// Makes a random operation's numbers, or the name that it gives, as large as they may be.

@@ -85,14 +85,8 @@ impl Service {
         decode_outcome(&self.answer(op.route(), &codec::encode(&op))).unwrap()
     }
 
-    /// The size of the contents alone. A restored copy has no free places of deleted directories.
     pub fn size_bytes(&self) -> u64 {
-        let of_contents = |(&id, partition): (_, &Namespace)| {
-            let mut bytes = Vec::new();
-            partition.checkpoint(&mut bytes).unwrap();
-            Namespace::restore(id, &mut &bytes[..]).unwrap().size_bytes()
-        };
-        self.partitions.iter().map(of_contents).sum()
+        self.partitions.values().map(Namespace::size_bytes).sum()
     }
 
     /// Sends `requests` from new clients, calling `observe` on each.

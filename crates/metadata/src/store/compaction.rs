@@ -1,0 +1,123 @@
+//! Gives back the memory of deleted directories.
+//!
+//! A deleted directory leaves a free place in the table, for the next directory that is made. Free
+//! places are not counted in the store's size. So once they take a noticeable part of it, the last
+//! directories are moved into them and the table is cut short. No client can observe this.
+
+use super::hints::Hints;
+use super::record::PackBuffer;
+use super::{Directory, DirectoryId, Packed, Store};
+
+/// Free places may take this fraction of the contents' bytes. Compaction visits every directory,
+/// so this also bounds its cost to about as many visits for each directory that was deleted.
+const FREE_BYTES_DIVISOR: u64 = 16;
+/// This many free places are never worth a compaction.
+const ALWAYS_TOLERATED_PLACES: usize = 16;
+
+impl Store {
+    /// After this, every [`DirectoryId`] from before it is stale.
+    #[inline]
+    pub(super) fn compact_if_sparse(&mut self) {
+        if self.free_count > ALWAYS_TOLERATED_PLACES
+            && (self.free_count * Directory::BYTES) as u64 > self.summary.bytes / FREE_BYTES_DIVISOR
+        {
+            self.compact();
+        }
+    }
+
+    #[cold]
+    fn compact(&mut self) {
+        let live = self.directories.len() - self.free_count;
+        let new_places = self.move_into_free_places(live);
+        self.directories.truncate(live);
+        (self.free, self.free_count, self.hints) = (DirectoryId::ROOT, 0, Hints::default());
+
+        for index in 1..live {
+            if let Some(cut) = (self.directories[index].parent.0 as usize).checked_sub(live) {
+                self.directories[index].parent = new_places[cut].expect("a parent is not free");
+            }
+        }
+        new_places.into_iter().flatten().for_each(|id| self.point_entry_at(id));
+    }
+
+    /// Copies each directory from the index `live` on to a free place before it. Returns the new
+    /// place for each of those indexes, or `None` if it was free.
+    fn move_into_free_places(&mut self, live: usize) -> Vec<Option<DirectoryId>> {
+        let (mut next_free, len) = (self.free, self.directories.len());
+        let move_one = |index: usize| {
+            if self.directories[index].name().is_empty() {
+                return None;
+            }
+            while next_free.0 as usize >= live {
+                next_free = self.directory(next_free).parent;
+            }
+            assert_ne!(next_free, DirectoryId::ROOT, "there is a free place for each that moves");
+            let (place, moved) = (next_free, self.directories[index].clone());
+            next_free = std::mem::replace(self.directory_mut(place), moved).parent;
+            Some(place)
+        };
+        (live..len).map(move_one).collect()
+    }
+
+    /// Rewrites the entry that names a directory which has moved to `id`.
+    fn point_entry_at(&mut self, id: DirectoryId) {
+        let (parent, name) = (self.directory(id).parent, self.directory(id).name().to_vec());
+        let entries = &mut self.directory_mut(parent).entries;
+        let record = Packed(entries.get(&name).expect("its parent names it")).unpack();
+        entries.put(&name, record.pack(Some(id), &mut PackBuffer::default()).0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+    use crate::api::Kind;
+    use crate::path::Path;
+    use crate::store::Record;
+
+    fn set(store: &mut Store, path: &str, id: Option<u64>) {
+        let (kind, size, mode, owner, mtime_ms) = (Kind::Directory, 0, 0, 0, 0);
+        let record = |id| Record { kind, id, size, mode, owner, mtime_ms, version: 1, grant: None };
+        let place = store.locate(Path::parse(path).unwrap()).unwrap();
+        store.set(&place, id.map(record).as_ref());
+    }
+
+    fn assert_has(store: &Store, paths: &[(u64, String)]) {
+        for (id, path) in paths {
+            let path = Path::parse(path).unwrap();
+            let found = store.resolve(path).unwrap();
+            assert_eq!(store.directory(found).id, *id);
+            assert!(store.has_path(found, path), "its parents lead elsewhere");
+        }
+    }
+
+    /// Directories are deleted in random order, so those that stay are all over the table.
+    #[test]
+    fn the_table_shrinks_as_directories_are_deleted_and_the_rest_stay_as_they_were() {
+        let (mut store, mut rng) = (Store::new(), StdRng::seed_from_u64(1));
+        let mut paths = vec![(1, "/v".to_owned())];
+        for id in 2..100_000 {
+            let (_, parent) = paths.choose(&mut rng).unwrap();
+            paths.push((id, format!("{parent}/{id:0width$}", width = id as usize % 50)));
+        }
+        paths.iter().for_each(|(id, path)| set(&mut store, path, Some(*id)));
+        let (clone, all) = (store.clone(), paths.clone());
+
+        paths.shuffle(&mut rng);
+        paths.sort_by_key(|(_, path)| path.matches('/').count());
+        while let Some((_, path)) = paths.pop() {
+            set(&mut store, &path, None);
+            assert!(store.directories.len() <= paths.len() * 9 / 8 + 1 + ALWAYS_TOLERATED_PLACES);
+            if paths.len() % 20_000 == 100 {
+                assert_has(&store, &paths);
+                let mut refilled = store.clone();
+                (0..2000).for_each(|n| set(&mut refilled, &format!("/v/new-{n}"), Some(n << 20)));
+                assert_has(&refilled, &paths);
+            }
+        }
+        assert_eq!(store.digest(), 0);
+        assert_has(&clone, &all);
+    }
+}
