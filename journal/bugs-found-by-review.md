@@ -221,8 +221,14 @@ switched on only once the queue had passed 2 s, so that the run was the same unt
 
 **Renames grew a stopped volume to 624 MiB under a limit of 64.** It refused new names, but not longer ones. It now
 refuses [whatever makes it larger](out-of-memory.md#what-a-stopped-partition-refuses), and a test of random operations
-measures it after each. Three older tests changed with that. One had asserted that a full volume grants a lease. Two
-had taken `size_bytes` for a function of the contents, and it now counts the places of deleted directories too.
+measures it after each. One older test changed with that: it had asserted that a full volume grants a lease.
+
+**Deleting directories gave no memory back.** The fix above counted their places for good, and two tests that noticed
+were loosened. The table is now [compacted](out-of-memory.md#deleted-directories), and the tests are as they were.
+
+**A quiet volume waited up to three rounds behind its own tenant's flood of reads.** Before the read budget it was
+answered in the same round, and the test had been relaxed with the change. Such reads now have a reserve of an eighth
+of the budget. Giving each volume a budget of its own would let a tenant multiply it by spreading its flood.
 
 ## A review of the hostile-tenant drill
 

@@ -2,6 +2,9 @@
 //!
 //! A read's cost is known only once it has been answered. So a tenant is served while it has any
 //! budget left, and overshoots by at most one read.
+//!
+//! A flood on one partition can spend the whole budget before the tenant's other reads are seen.
+//! Those may then use a small reserve, which can be overshot by one read too.
 
 use foldhash::fast::RandomState;
 use gridlog_protocol::wire::receipt::Channel;
@@ -19,6 +22,8 @@ const LOOKUP_COST: Cost = 30;
 /// for at least their size divided by [`LEAST_COUNTED_DIVISOR`].
 const PREPAID_ANSWER_BYTES: u64 = 1 << 10;
 const LEAST_COUNTED_DIVISOR: u64 = 4;
+/// A tenant's reserve is this fraction of its budget.
+const RESERVE_DIVISOR: Cost = 8;
 
 /// What it costs to answer `query` from a state machine, apart from the bytes of the answer.
 #[inline]
@@ -54,11 +59,18 @@ pub(crate) struct Accounts {
     total_limit: Cost,
     total: Cost,
     // Clients choose part of these keys, so the hashers are random. No order depends on them.
-    spent: IndexMap<Principal, Cost, RandomState>,
+    spent: IndexMap<Principal, Spending, RandomState>,
     channels: IndexMap<Channel, Account, RandomState>,
     /// The index of the channel that was opened last. Consecutive reads often share one, so this
     /// saves a hash lookup.
     last: usize,
+}
+
+#[derive(Debug, Default)]
+struct Spending {
+    cost: Cost,
+    /// How much of `cost` came from the reserve.
+    from_reserve: Cost,
 }
 
 #[derive(Debug)]
@@ -134,15 +146,36 @@ impl Accounts {
             if self.phase == Phase::Deferred && account.congestion.is_none() { 2 } else { 1 };
         account.congestion != Some(Congestion::Full)
             && account.window_bytes() * scale <= self.budget.per_channel_bytes
-            && self.spent[account.tenant] * scale <= self.budget.per_tenant
+            && self.spent[account.tenant].cost * scale <= self.budget.per_tenant
             && self.total * scale <= self.total_limit
+    }
+
+    /// Whether the tenant has some of its reserve left, and nothing but its budget stops a read.
+    #[inline]
+    pub fn has_reserve(&self, id: AccountId) -> bool {
+        let account = &self.channels[id.0];
+        self.spent[account.tenant].from_reserve < self.budget.per_tenant / RESERVE_DIVISOR
+            && self.phase == Phase::New
+            && account.congestion.is_none()
+            && account.window_bytes() <= self.budget.per_channel_bytes
+            && self.total <= self.total_limit
+    }
+
+    /// What all tenants have spent in this round.
+    pub fn total(&self) -> Cost {
+        self.total
+    }
+
+    /// Takes a cost that has already been charged out of the tenant's reserve as well.
+    pub fn charge_reserve(&mut self, id: AccountId, cost: Cost) {
+        self.spent[self.channels[id.0].tenant].from_reserve += cost;
     }
 
     #[inline]
     pub fn charge(&mut self, id: AccountId, work: Cost, answer_bytes: usize) {
         let (account, answer_bytes) = (&mut self.channels[id.0], answer_bytes as u64);
         account.answer_bytes += answer_bytes;
-        self.spent[account.tenant] += work + answer_bytes;
+        self.spent[account.tenant].cost += work + answer_bytes;
         self.total += work + answer_bytes;
     }
 

@@ -72,6 +72,12 @@ impl DeferredReads {
         true
     }
 
+    /// Whether the query's tenant has deferred reads, but none in the query's own flow.
+    pub fn is_only_behind_other_flows(&self, query: &Query<'_>) -> bool {
+        let id = FlowId { channel: query.channel(), partition: query.partition };
+        !self.flows.contains_key(&id) && self.shares.is_used_by(query.principal)
+    }
+
     /// The flows in the order of their turns. Give them all back to [`set_turns`](Self::set_turns).
     pub fn take_turns(&mut self) -> Vec<FlowId> {
         std::mem::take(&mut self.turns)

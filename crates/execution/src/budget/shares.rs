@@ -27,6 +27,10 @@ impl Shares {
         queue_bytes + own + self.bytes < self.limit_bytes
     }
 
+    pub fn is_used_by(&self, tenant: Principal) -> bool {
+        self.by_tenant.contains_key(&tenant)
+    }
+
     pub fn add(&mut self, tenant: Principal, bytes: usize) {
         self.bytes += bytes;
         *self.by_tenant.entry(tenant).or_default() += bytes;

@@ -84,7 +84,13 @@ impl<S: StateMachine> Lane<S> {
     /// any slots or reads in between.
     pub fn settle(&mut self, leftovers: Leftovers, out: &mut Output) {
         self.answer_leftovers(leftovers, out, |lane, query, watermark, out| {
-            if !lane.deferred.push(query, watermark, out.accounts.budget.now) {
+            let account = out.accounts.open(query.channel());
+            if out.accounts.has_reserve(account) && lane.deferred.is_only_behind_other_flows(query)
+            {
+                let before = out.accounts.total();
+                lane.answer(query, watermark, account, out);
+                out.accounts.charge_reserve(account, out.accounts.total() - before);
+            } else if !lane.deferred.push(query, watermark, out.accounts.budget.now) {
                 out.refuse_query(query, Refusal::Overloaded);
             }
         });

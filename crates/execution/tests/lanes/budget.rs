@@ -196,13 +196,26 @@ fn spreading_a_flood_over_partitions_and_unbatchers_earns_no_more_budget() {
 }
 
 #[test]
-fn a_quiet_volume_takes_turns_with_a_noisy_one_of_the_same_tenant() {
+fn a_quiet_volume_is_answered_in_the_same_round_as_its_own_tenants_flood() {
     let mut rounds = Rounds::new();
     for _ in 0..10 {
         rounds.ask_for(NOISY, 1, 64 * KIB, 2000);
-        let quiet = rounds.ask_for(NOISY, 2, 64 * KIB, 1);
+        let short = rounds.ask_for(NOISY, 3, 100, 20);
+        let long = rounds.ask_for(NOISY, 2, 64 * KIB, 1);
+        assert!(rounds.run() <= BUDGET + BUDGET / 8 + 2 * 64 * KIB);
+        assert_eq!((rounds.answered(&short), rounds.answered(&long)), (20, 1));
+    }
+}
+
+/// These reads are more than the reserve allows.
+#[test]
+fn a_busy_volume_takes_turns_with_a_noisy_one_of_the_same_tenant() {
+    let mut rounds = Rounds::new();
+    for _ in 0..10 {
+        rounds.ask_for(NOISY, 1, 64 * KIB, 2000);
+        let busy = rounds.ask_for(NOISY, 2, 64 * KIB, 2);
         (0..3).for_each(|_| _ = rounds.run());
-        assert_eq!(rounds.answered(&quiet), 1);
+        assert_eq!(rounds.answered(&busy), 2);
     }
 }
 
