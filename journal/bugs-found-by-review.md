@@ -256,6 +256,10 @@ A review of the fixes for memory, timers and imports tried to make a healthy clu
 - **`import` lost directories' modes and owners without a word,** and one sparse file made it drop all later files. See
   [the two losses](importing-hostile-names.md#two-losses-that-a-second-review-found).
 
+**Imports into a moving volume were never held back.** They are broadcast, and the limit on bulk commands saw only a
+shard's own records. All of a burst of 12.5 MiB ran where 4 should have. The old and the new shard must refuse the same
+commands, and neither sees the other's load, so moving volumes now have a limiter of their own that every shard keeps.
+
 ## Seen and left
 
 - A proxy looks through its whole queue to tell whether a batch is a repeat. That is quadratic during

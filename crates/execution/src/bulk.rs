@@ -20,7 +20,7 @@ use gridlog_protocol::log_format::{
     LEAST_BYTES_PER_POSITION,
 };
 use gridlog_protocol::wire::record::Record;
-use gridlog_protocol::wire::value::ShardRecords;
+use gridlog_protocol::wire::value::{Command, ShardRecords};
 use serde::{Deserialize, Serialize};
 
 /// What one shard has admitted lately.
@@ -52,7 +52,7 @@ impl BulkLimiter {
         log_ms: u64,
         limit_bytes: u64,
     ) -> Vec<u32> {
-        let budget = (limit_bytes / BULK_INTERVALS_TO_THE_LIMIT).max(LEAST_BULK_INTERVAL_BYTES);
+        let budget = budget_bytes(limit_bytes);
         self.repay(log_ms / BULK_INTERVAL_MS, budget);
         // Most commands are too short to be bulk at any width, and are not decoded.
         let long = Record::each(&records.commands).filter(|it| {
@@ -63,6 +63,19 @@ impl BulkLimiter {
             growth > BULK_BYTES && !self.admit(placed.partition, growth, budget)
         });
         held_back.map(|placed| placed.offset).collect()
+    }
+
+    /// Counts one bulk command, and says whether it must come again.
+    pub fn hold_back_one(
+        &mut self,
+        partition: PartitionId,
+        command: &Command<'_>,
+        log_ms: u64,
+        limit_bytes: u64,
+    ) -> bool {
+        let budget = budget_bytes(limit_bytes);
+        self.repay(log_ms / BULK_INTERVAL_MS, budget);
+        !self.admit(partition, growth_bytes(command.bytes, command.width), budget)
     }
 
     fn admit(&mut self, partition: PartitionId, growth: u64, budget: u64) -> bool {
@@ -96,6 +109,16 @@ impl BulkLimiter {
             account.debt_bytes > 0 || account.asked_in_interval + 1 == interval
         });
     }
+}
+
+/// How much growth is admitted in each interval.
+fn budget_bytes(limit_bytes: u64) -> u64 {
+    (limit_bytes / BULK_INTERVALS_TO_THE_LIMIT).max(LEAST_BULK_INTERVAL_BYTES)
+}
+
+#[inline]
+pub(crate) fn is_bulk(command: &Command<'_>) -> bool {
+    growth_bytes(command.bytes, command.width) > BULK_BYTES
 }
 
 /// What a command is taken to add to the state.

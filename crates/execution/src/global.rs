@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use gridlog_protocol::log_format::POSITIONS_SKIPPED_AT_RESTORE;
 use gridlog_protocol::memory::{MemoryReport, ShardMemory};
 use gridlog_protocol::wire::frontend::{NO_FLOOR, Refusal};
-use gridlog_protocol::wire::value::{Body, ShardRecords, Value};
+use gridlog_protocol::wire::value::{Body, Command, ShardRecords, Value};
 use gridlog_protocol::{
     ClientId, ClusterSettings, Epoch, Growth, LogId, Membership, Moment, PartitionId, PartitionSet,
     Placement, Position, Principal, Seq, ShardId, Slot, codec,
@@ -14,7 +14,7 @@ use gridlog_protocol::{
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::bulk::BulkLimiter;
+use crate::bulk::{BulkLimiter, is_bulk};
 use crate::clock::LogClock;
 use crate::feed::Watches;
 use crate::release_0_1::SessionRules;
@@ -41,6 +41,9 @@ pub struct GlobalState {
     /// Every shard that exists, and what its replicas have reported of their memory.
     pub(crate) memory: BTreeMap<ShardId, ShardMemory>,
     pub(crate) bulk: BulkLimiter,
+    /// Counts the commands for moving partitions. Two shards run those and must decide alike, so
+    /// neither can use its own limiter.
+    pub(crate) moving_bulk: BulkLimiter,
     pub(crate) next_position: Position,
     pub(crate) clock: LogClock,
     pub(crate) wall_ms: u64,
@@ -72,6 +75,7 @@ impl GlobalState {
             lost_at: Slot::default(),
             memory: memory_under(first, BTreeMap::new()),
             bulk: BulkLimiter::default(),
+            moving_bulk: BulkLimiter::default(),
             next_position: Position(1),
             clock: LogClock::default(),
             wall_ms: 0,
@@ -252,6 +256,19 @@ impl GlobalState {
         let Some(limit_bytes) = memory.smallest_limit_bytes() else { return Vec::new() };
         let has_free_memory = |partition| !memory.in_force().stops(partition);
         self.bulk.hold_back(records, has_free_memory, self.clock.now_ms(), limit_bytes)
+    }
+
+    /// Whether this command for a moving partition must come again. Every lane of every shard must
+    /// ask. The smallest limit in the cluster applies, since all moves share one limiter.
+    pub(crate) fn hold_back_moving(&mut self, partition: PartitionId, command: &Command) -> bool {
+        if !is_bulk(command) || !self.has_free_memory(self.placement.shard_of(partition), partition)
+        {
+            return false;
+        }
+        let limit_bytes = self.memory.values().filter_map(ShardMemory::smallest_limit_bytes).min();
+        limit_bytes.is_some_and(|limit_bytes| {
+            self.moving_bulk.hold_back_one(partition, command, self.clock.now_ms(), limit_bytes)
+        })
     }
 
     pub(crate) fn apply_memory_report(&mut self, encoded: &[u8]) {

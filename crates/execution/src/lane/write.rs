@@ -79,14 +79,9 @@ impl<S: StateMachine> Lane<S> {
             Broadcast::TransactionVote { partitions, position, participant, vote } => {
                 self.apply_vote(partitions, position, participant, vote, sink);
             }
-            Broadcast::Moving { partition, responder, command } if self.runs(partition) => {
-                if let Some(arrival) =
-                    self.receive(partition, partition, &command, position, responder, sink)
-                {
-                    self.deliver(partition, Record::Command(arrival, command.bytes), sink);
-                }
+            Broadcast::Moving { partition, responder, command } => {
+                self.apply_moving(partition, &command, position, responder, sink);
             }
-            Broadcast::Moving { .. } => {}
             Broadcast::Memory(report) => self.global.apply_memory_report(report),
             Broadcast::MemoryInRelease01 { shard, has_free_memory } => {
                 self.global.apply_memory_of_release_0_1(shard, has_free_memory);
@@ -95,6 +90,28 @@ impl<S: StateMachine> Lane<S> {
                 let now_ms = self.global.log_ms();
                 self.global.watches.renew(scope, Position(position.0 - 1), now_ms);
             }
+        }
+    }
+
+    fn apply_moving(
+        &mut self,
+        partition: PartitionId,
+        command: &Command<'_>,
+        position: Position,
+        responder: NodeId,
+        sink: &mut Sink<'_>,
+    ) {
+        let is_held_back = self.global.hold_back_moving(partition, command);
+        if !self.runs(partition) {
+            return;
+        }
+        if is_held_back {
+            return sink.refuse(responder, command.reply_to, Refusal::Again);
+        }
+        if let Some(arrival) =
+            self.receive(partition, partition, command, position, responder, sink)
+        {
+            self.deliver(partition, Record::Command(arrival, command.bytes), sink);
         }
     }
 

@@ -69,6 +69,7 @@ impl GlobalState {
                 .map(|(shard, it)| (shard, memory(it)))
                 .collect(),
             bulk: Default::default(),
+            moving_bulk: Default::default(),
             next_position: self.next_position,
             clock: self.clock,
             wall_ms: self.wall_ms,

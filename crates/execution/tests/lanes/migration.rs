@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use gridlog_execution::{MemoryBudget, Snapshot, lane_of};
+use gridlog_protocol::memory::{MemoryReport, Restriction};
 use gridlog_protocol::wire::frontend::Refusal;
-use gridlog_protocol::wire::value::{Body, Value};
-use gridlog_protocol::{ClientId, PartitionId, Placement, ShardId};
+use gridlog_protocol::wire::value::{Body, Broadcast, Value};
+use gridlog_protocol::{ClientId, PartitionId, Placement, ShardId, codec};
 
-use crate::harness::{Cluster, Write, one, stamp, two};
+use crate::harness::{Cluster, Write, one, replica_of, stamp, two};
 use crate::probe::Probe;
 
 const MOVING: PartitionId = PartitionId(1);
@@ -63,6 +64,32 @@ fn writes_before_during_and_after_the_copy_run_once_however_they_are_retried() {
     let retries = [1, 2, 3, 4, 5].map(|seq| cluster.write(&Write::new(client, seq, one(1))));
     assert_eq!(retries.map(|tag| cluster.seen(tag).runs), [1, 2, 3, 4, 5]);
     assert_eq!((cluster.runs(1), cluster.lanes[1].take_departed().len()), (5, 1));
+}
+
+#[test]
+fn bulk_writes_to_a_moving_partition_are_held_back_alike_on_both_shards() {
+    for shard in [ShardId(0), ShardId(1)] {
+        let (mut cluster, client) = begun();
+        let (replica, limit_bytes, restriction) = (replica_of(shard), 16 << 20, Restriction::None);
+        let report = MemoryReport { shard, replica, measured_ms: 0, limit_bytes, restriction };
+        cluster.add_broadcast(Broadcast::Memory(&codec::encode(&report)));
+        let copy = snapshot(&cluster);
+        let bulk = |seq| Write { bytes: vec![0; 128 << 10], ..Write::new(client, seq, one(1)) };
+        let tags: Vec<_> = (2..102).map(|seq| cluster.write(&bulk(seq))).collect();
+        let held_back = tags.iter().filter(|&&tag| cluster.refusal(tag) == Some(Refusal::Again));
+        assert_eq!(held_back.count(), 68, "4 MiB may run");
+
+        let small = cluster.write(&Write::new(client, 102, one(1)));
+        cluster.tick(0);
+        cluster.tick(200);
+        let again = cluster.write(&bulk(101));
+        assert_eq!([small, again].map(|tag| cluster.seen(tag).runs), [34, 35]);
+
+        admit(&mut cluster, copy);
+        let digests = cluster.digests();
+        finish(&mut cluster);
+        assert_eq!((cluster.digests(), cluster.runs(1)), (digests, 35));
+    }
 }
 
 #[test]
