@@ -69,6 +69,10 @@ reading. A replica counted as caught up only if its last report was at or past t
 follows whichever peers report most often, so a healthy replica always looked behind. It is now compared with the trim point at
 its previous report. That check only refuses early: the change still waits until the replicas that stay have saved every slot.
 
+The longer wait made a new pair, which only running the review's script again showed. At 5 ms the standby took the pause for a
+stall and deposed the leader, so the change began again for ever. A leader now goes on answering its standbys during a
+pause of its own making, and the simulator runs a cluster at that setting.
+
 One pair is left. A candidate defers to a leader that acceptors have heard from within 1.5 of its own timeouts, and an idle leader
 is heard every half of its own. A floor there would slow the failover that a low setting is meant to buy. It costs
 at worst an election, when a standby cannot reach the leader.

@@ -39,4 +39,4 @@ pub use episodes::{
 };
 pub use oracle::{Promise, Violation};
 pub use stutter::{Stutter, simulate_stutter};
-pub use world::{Run, simulate, simulate_slow};
+pub use world::{Run, simulate, simulate_slow, simulate_upkeep};

@@ -55,6 +55,14 @@ pub fn simulate_slow(delay: Duration, length: Duration, seed: u64) -> Result<Run
     Ok(Run { counts: env.counts, fingerprint: env.fingerprint })
 }
 
+/// Runs a small cluster with no faults, whose nodes all have this patience, through its upkeep.
+pub fn simulate_upkeep(patience: Duration, seed: u64) -> Result<Run, Violation> {
+    let mut scenario = Scenario { calm_at: Time::default(), ..Scenario::large(14, false) };
+    scenario.settings.patience = patience;
+    let world = World::new(Env::new(scenario, SmallRng::seed_from_u64(seed), false));
+    World { upkeep: Upkeep::Trimming, ..world }.run_to_end()
+}
+
 /// Runs a world, with every check, up to a time rather than to its end.
 pub fn run_until(env: Env, end: Time) -> Result<Env, Violation> {
     let mut world = World::new(env);

@@ -1,12 +1,13 @@
 //! The simulator as a test.
 
 use std::thread;
+use std::time::Duration;
 
 use gridlog_protocol::Epoch;
 use gridlog_sim::{
     Run, Violation, run_seeds, simulate, simulate_full_session_table, simulate_lapsed_sessions,
     simulate_overtaken_backup, simulate_overtaken_copy, simulate_overtaken_half_copy,
-    simulate_revival, simulate_runaway_changes,
+    simulate_revival, simulate_runaway_changes, simulate_upkeep,
 };
 
 /// Replicas that disagree fail a seed before they could note it.
@@ -79,6 +80,13 @@ fn a_past_grid_is_revived_only_if_nobody_in_it_hears_from_the_present() {
     let (attempted, revived) =
         (runs_with("revivals_attempted"), runs_with("revivals_beyond_guarantees"));
     assert!(0 < revived && revived < attempted, "{revived} of {attempted} grids were revived");
+}
+
+#[test]
+fn a_replica_can_be_removed_when_the_timeouts_are_far_shorter_than_a_save() {
+    for seed in 0..10 {
+        simulate_upkeep(Duration::from_millis(5), seed).expect("no promise is broken");
+    }
 }
 
 #[test]

@@ -114,7 +114,14 @@ impl Leader {
         let confirmed = oldest.filter(|(_, given)| given.confirmed > given.at);
         let active_at =
             confirmed.map_or(self.active_at, |(_, given)| given.confirmed.max(self.active_at));
-        cx.now.since(active_at) < self.timeout(cx) * 3
+        cx.now.since(active_at) < self.timeout(cx) * 3 || self.has_paused_log()
+    }
+
+    /// Whether the log stands still only because a change of membership waits for other nodes'
+    /// disks. That wait is bounded, but may be longer than a standby's timeout.
+    fn has_paused_log(&self) -> bool {
+        self.change.as_ref().is_some_and(|change| change.pauses_log())
+            && self.term.as_ref().is_some_and(|term| term.committed() == term.last())
     }
 
     pub(super) fn on_pong(&mut self, leader: NodeId, cx: &Context) {
