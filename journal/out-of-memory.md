@@ -128,5 +128,6 @@ room, until the replicas were restarted.
 | **Compact the table when free places take a sixteenth of the contents** | Chosen. One pass over the table corrects the parents, and reads no files |
 
 The size is again a function of the contents, and both tests are as they were. The price is a pause in the volume's lane,
-in proportion to its directories, and that its lookup hints start afresh. It comes only after deletes have outrun
+and that its lookup hints start afresh. In one run of the development build on a busy machine, the longest pause was 4 ms
+with 100,000 directories, 57 ms with a million and 248 ms with five million. It comes only after deletes have outrun
 `mkdir` by at least one directory in sixteen.
