@@ -63,6 +63,8 @@ pub enum Error {
     OtherBackup(String),
     #[error("{0} is not empty, and a restore overwrites nothing; choose another")]
     NotVacant(PathBuf),
+    #[error("cannot tell whether {folder} is empty: {cause}")]
+    Unlisted { folder: PathBuf, cause: io::Error },
     #[error(
         "with a session TTL of {ttl_s} s, the replay refuses {commands} writes to shard {shard} \
          that the old cluster may have acknowledged. That TTL is from the cluster.toml with which \

@@ -18,8 +18,8 @@ const WORK_FOLDER: &str = ".restoring";
 /// Makes a folder `dir/NAME` for each of `members`, which are nodes in `config`. That must be the
 /// configuration of a new cluster that runs `S`, to which [`Manifest::bequeath`] has been applied.
 ///
-/// Nothing is written unless `S` can restore the backup, and none of the acceptors is known to have
-/// run before. If any of `members` is a replica, every part of the backup is verified first too.
+/// Nothing is written unless `S` can restore the backup, every part of it has been verified, and
+/// none of the acceptors is known to have run before.
 pub async fn restore<S: StateMachine>(
     place: &Place,
     manifest: &Manifest,
@@ -40,10 +40,11 @@ pub async fn restore<S: StateMachine>(
     let checkpoint_of = |member: &Member| work.join("nodes").join(&member.name);
     let target = |it: &&Member| Some(Target { shard: it.shard?, folder: checkpoint_of(it) });
     let targets: Vec<_> = members.iter().filter_map(target).collect();
+    // The backup is read once to check it, and again if there are replicas to restore.
+    let passes = if targets.is_empty() { 1 } else { 2 };
+    progress.set_length(passes * manifest.size_bytes());
+    verify(place, manifest, progress).await?;
     if !targets.is_empty() {
-        // The backup is read twice: once to check it, and once to restore it.
-        progress.set_length(2 * manifest.size_bytes());
-        verify(place, manifest, progress).await?;
         discard(&work)?;
         let made = write_checkpoints::<S>(place, manifest, config, &targets, &work, progress).await;
         made.inspect_err(|_| _ = discard(&work))?;
@@ -71,13 +72,20 @@ fn check_machine<S: StateMachine>(manifest: &Manifest, config: &Config) -> Resul
     Ok(config.machine.must_be(wanted).map_err(gridlog_node::NodeError::from)?)
 }
 
-/// Fails if `folder` holds anything but what an interrupted restore leaves.
+/// Fails if `folder` cannot be listed, or holds anything but what an interrupted restore leaves.
 pub fn check_vacant(folder: &Path) -> Result<(), Error> {
-    let Ok(entries) = fs::read_dir(folder) else { return Ok(()) };
-    let is_debris = |entry: fs::DirEntry| {
-        [WORK_FOLDER, "lost+found"].iter().any(|name| entry.file_name() == *name)
+    let unlisted = |cause| Error::Unlisted { folder: folder.into(), cause };
+    let entries = match fs::read_dir(folder) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        listed => listed.map_err(unlisted)?,
     };
-    if entries.flatten().all(is_debris) { Ok(()) } else { Err(Error::NotVacant(folder.into())) }
+    for entry in entries {
+        let name = entry.map_err(unlisted)?.file_name();
+        if name != WORK_FOLDER && name != "lost+found" {
+            return Err(Error::NotVacant(folder.into()));
+        }
+    }
+    Ok(())
 }
 
 fn discard(folder: &Path) -> io::Result<()> {

@@ -2,10 +2,11 @@
 
 use std::fs;
 
-use gridlog_cluster::Layout;
+use gridlog_cluster::{Config, Layout};
+use gridlog_protocol::Role;
 use serde_json::Value;
 
-use crate::site::{Site, small};
+use crate::site::{Site, gridlog, refuses, small, succeed};
 
 #[tokio::test]
 async fn a_faulty_backup_is_refused_by_name_before_anything_is_written() {
@@ -64,4 +65,36 @@ async fn a_backup_with_a_shard_down_fails_and_leaves_no_manifest() {
     site.nodes.kill(&site.replicas(1)[0]);
     site.refuses("backup --to copy --timeout 3", "could not copy shard 1");
     site.refuses("restore --from copy --check", "never finished");
+}
+
+#[test]
+fn a_machine_without_a_replica_is_not_formatted_from_a_damaged_backup() {
+    let dir = tempfile::tempdir().unwrap();
+    let command = |words: &str| gridlog(dir.path(), words);
+    let sample = concat!(env!("CARGO_MANIFEST_DIR"), "/../backup/samples/0.1.0/backup");
+    fs::create_dir(dir.path().join("copy")).unwrap();
+    fs::copy(format!("{sample}/manifest.json"), dir.path().join("copy/manifest.json")).unwrap();
+    fs::write(dir.path().join("hosts"), "127.0.0.1\n127.0.0.2\n127.0.0.3").unwrap();
+    succeed(&mut command("init --hosts hosts --restore copy --shards 1 --replicas 2"));
+
+    let config = Config::load(dir.path().join("cluster.toml")).unwrap();
+    let hosts_with = |role| {
+        let members = config.first.nodes.values().filter(move |it| it.roles.contains(&role));
+        members.map(|member| member.address.split(':').next().unwrap())
+    };
+    let host = hosts_with(Role::Acceptor)
+        .find(|&host| hosts_with(Role::Replica).all(|other| other != host))
+        .expect("two replicas leave one of three machines without");
+    let restore = format!("restore --from copy --config cluster.toml --host {host} --data disk");
+    refuses(&mut command(&restore), "the backup is incomplete");
+    assert!(!dir.path().join("disk").exists());
+}
+
+#[test]
+fn a_folder_that_cannot_be_listed_is_not_taken_for_empty() {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("new"), "a file, which not even root can list").unwrap();
+    let sample = concat!(env!("CARGO_MANIFEST_DIR"), "/../backup/samples/0.1.0/backup");
+    let restore = format!("restore --from {sample} --dir new");
+    refuses(&mut gridlog(dir.path(), &restore), "cannot tell whether new is empty");
 }
