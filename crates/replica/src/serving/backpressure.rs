@@ -62,11 +62,14 @@ struct Backpressure {
     began: Time,
     latest: Time,
     length: Duration,
-    /// The time between the last two observations, or zero if it exceeded the longest lull. A queue
+    /// The longest recent gap between observations, or zero if it exceeded the longest lull. A queue
     /// advances at most once a slot, so on a slow log a long spacing is normal and is not a lull.
+    /// It fades as time passes, and not at once, because a slow log may deliver slots in bursts.
     spacing: Duration,
 }
 
+/// A gap is a lull if it is this many times the usual spacing.
+const LULL_IN_SPACINGS: u32 = 3;
 /// A queue that has stood still for this many timeouts has stopped, however slow the log is.
 const LONGEST_LULL_IN_TIMEOUTS: u32 = 4;
 
@@ -78,9 +81,11 @@ impl Backpressure {
             if self.is_lull(cx) {
                 self.began = cx.now;
             }
-            let spacing = cx.now.since(self.latest);
-            let is_regular = spacing < cx.patience() * LONGEST_LULL_IN_TIMEOUTS;
-            self.spacing = if is_regular { spacing } else { Duration::ZERO };
+            let gap = cx.now.since(self.latest);
+            let longest_lull = cx.patience() * LONGEST_LULL_IN_TIMEOUTS;
+            // More than this would not lengthen a lull, and would only take longer to fade.
+            let faded = self.spacing.min(longest_lull / LULL_IN_SPACINGS).saturating_sub(gap);
+            self.spacing = if gap < longest_lull { gap.max(faded) } else { Duration::ZERO };
             (self.latest, self.length) = (cx.now, length);
         }
     }
@@ -95,7 +100,7 @@ impl Backpressure {
 
     fn is_lull(&self, cx: &Context) -> bool {
         let (shortest, longest) = (cx.patience() / 2, cx.patience() * LONGEST_LULL_IN_TIMEOUTS);
-        cx.now.since(self.latest) > (self.spacing * 3).clamp(shortest, longest)
+        cx.now.since(self.latest) > (self.spacing * LULL_IN_SPACINGS).clamp(shortest, longest)
     }
 }
 

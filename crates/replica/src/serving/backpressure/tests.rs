@@ -76,3 +76,18 @@ fn a_long_queue_is_the_shards_backlog_only_while_a_tenant_is_alone() {
     assert_eq!((queues.backlog(false, &cx), queues.long(false, &cx)), (length, Vec::new()));
     assert_eq!((queues.backlog(true, &cx), queues.long(true, &cx).len()), (Duration::ZERO, 1));
 }
+
+#[test]
+fn a_queue_is_a_backlog_even_if_a_slow_log_moves_it_in_bursts() {
+    let (mut backpressure, mut cx) = (Backpressure::default(), two_proxies());
+    for _ in 0..10 {
+        cx.now = cx.now + Duration::from_millis(60);
+        move_lock_queue(&mut backpressure, 5000, 2, &mut cx);
+    }
+    assert_eq!(backpressure.backlog(&cx).as_millis(), 200);
+
+    // Once the log is fast again, a short lull ends the overload.
+    move_lock_queue(&mut backpressure, 5000, 10, &mut cx);
+    cx.now = cx.now + cx.patience();
+    assert_eq!(backpressure.backlog(&cx), Duration::ZERO);
+}
