@@ -260,6 +260,25 @@ A review of the fixes for memory, timers and imports tried to make a healthy clu
 shard's own records. All of a burst of 12.5 MiB ran where 4 should have. The old and the new shard must refuse the same
 commands, and neither sees the other's load, so moving volumes now have a limiter of their own that every shard keeps.
 
+## A review of those fixes
+
+**The log's ID could stop every healthy replica.** A leader finds a lone vote for the first slot and orders a
+proxy to recover it. The order is delayed, and a higher ballot that never saw the vote has another value chosen.
+The proxy then answered "chosen", meaning only that the slot was committed. That had been harmless while a leader
+cared about no value. Now it took its own guess at the ID as confirmed and announced it, and the replicas stopped
+as being of another log. The proxy's answer is now a message of its own, and carries the true ID. We also
+considered having the proxy ignore orders below the highest ballot that it has seen. But progress can reach it
+through a lower ballot, so that would need a longer argument. The simulator checks IDs and had not found
+this, since it takes three ballots on a cluster's very first slot. A script in `log_identity.rs` guards it.
+
+**Backpressure was still blind if a slow log delivered its slots in bursts.** The short gap inside a burst
+replaced the long one, so the next long gap was a lull again. The longest gap now fades with time. This was
+shown in a unit test, and not on a cluster.
+
+**A host without a replica was formatted from a damaged backup,** and reported success, because only a replica's
+restore verified the parts. Every host now does, at the price of reading the backup once. And a folder that
+could not be listed was taken for an empty one.
+
 ## Seen and left
 
 - A proxy looks through its whole queue to tell whether a batch is a repeat. That is quadratic during

@@ -43,6 +43,9 @@ each message that carries it, and 16 bytes of memory for each untrimmed vote.
   trimmed, and its first question would make the leader fill the new log with no-ops up to the old one's end.
 - Until it has heard from its own log, a replica that has just started sends no votes on transactions, and
   gives nothing to a backup or to another shard.
+- A proxy that is told to recover a slot which it knows to be committed says so, with the ID. At first it
+  only said "chosen", and a deposed leader then announced the ID of a first value that had lost. That
+  [stopped every healthy replica](bugs-found-by-review.md).
 - The simulator checks every ID that an acceptor stores or a replica loads against the true first slot.
   A leader that renames the log when it recovers that slot fails 241 seeds of 2,000. The simulator never
   begins a log again, so the refusal itself is covered by scripts (`log_identity.rs`).

@@ -65,7 +65,7 @@ impl Topic {
             Message::Acceptor(ToAcceptor::Admit { .. }) => Topic::Admit,
             Message::Acceptor(ToAcceptor::Accept { .. }) => Topic::Accept,
             Message::Proxy(ToProxy::Accepted { .. }) => Topic::Accepted,
-            Message::Leader(ToLeader::Chosen { .. })
+            Message::Leader(ToLeader::Chosen { .. } | ToLeader::AlreadyCommitted { .. })
             | Message::Replica(ToReplica::Chosen { .. }) => Topic::Chosen,
             Message::Found(..) => Topic::Found,
             Message::Leader(ToLeader::Checkpointed { .. }) => Topic::Checkpointed,

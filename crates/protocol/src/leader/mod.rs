@@ -89,6 +89,10 @@ impl Leader {
         match message {
             ToLeader::Ask { ticket } => self.on_ask(from, ticket),
             ToLeader::Chosen { ballot, slot } => self.on_chosen(ballot, slot, cx),
+            ToLeader::AlreadyCommitted { ballot, slot, log } => {
+                self.term.iter_mut().for_each(|term| term.learn_log(log));
+                self.on_chosen(ballot, slot, cx);
+            }
             ToLeader::Need { slot, log } => self.on_need(from, slot, log, cx),
             ToLeader::Checkpointed { durable, log } => self.on_checkpointed(from, durable, log, cx),
             ToLeader::DiskFull => self.checkpoints.on_disk_full(cx),

@@ -109,6 +109,12 @@ impl Term {
         (self.committed() >= first).then_some(log)
     }
 
+    /// Takes the ID from a node that knows the first slot to be committed. It replaces the one that
+    /// Phase 1 gave, which holds only if this ballot's value for that slot is the one chosen.
+    pub fn learn_log(&mut self, log: Option<LogId>) {
+        self.log.0 = log.unwrap_or(self.log.0);
+    }
+
     pub fn is_open(&self) -> bool {
         self.committed() >= self.opening
     }

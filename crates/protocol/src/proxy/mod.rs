@@ -294,9 +294,10 @@ impl Proxy {
 
     fn poll_recoveries(&mut self, cx: &mut Context) {
         // A new leader may know less of what is committed than an old one told this proxy.
-        let committed = ..=self.progress.committed;
+        let (committed, log) = (..=self.progress.committed, self.progress.log);
         for (slot, Recovery { ballot, .. }) in self.recoveries.extract_if(committed, |_, _| true) {
-            cx.send(ballot.leader, Message::Leader(ToLeader::Chosen { ballot, slot }));
+            let answer = ToLeader::AlreadyCommitted { ballot, slot, log };
+            cx.send(ballot.leader, Message::Leader(answer));
         }
         for (&slot, recovery) in &mut self.recoveries {
             if cx.every(&mut recovery.resend, cx.patience() / 2) {

@@ -123,6 +123,9 @@ pub enum ToLeader {
     Ask { ticket: Ticket },
     /// From a proxy.
     Chosen { ballot: Ballot, slot: Slot },
+    /// From a proxy that was told to recover a slot which it knows to be committed in `log`. If a
+    /// higher ballot committed it, its value may not be the one that `ballot` would have recovered.
+    AlreadyCommitted { ballot: Ballot, slot: Slot, log: Option<LogId> },
     /// From a proxy or an acceptor: a higher ballot has been promised.
     Fenced { promised: Ballot },
     /// From an acceptor.

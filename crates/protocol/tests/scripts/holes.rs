@@ -182,8 +182,9 @@ fn a_proxy_tells_a_leader_that_knows_less_that_the_slot_to_recover_is_chosen() {
     let progress = Progress::default();
     let recover = ToProxy::Recover { ballot, slot, voted: ballot, holder, progress };
     c.inject("l1", "p1", Message::Proxy(recover));
-    let answer = c.sent("p1 > l1 Chosen").pop().expect("an answer");
-    assert_eq!(answer.message(), &Message::Leader(ToLeader::Chosen { ballot, slot }));
+    let answer = c.sent("p1 > l1 AlreadyCommitted").pop().expect("an answer");
+    let committed = ToLeader::AlreadyCommitted { ballot, slot, log: c.log_id("l1") };
+    assert_eq!(answer.message(), &Message::Leader(committed));
 }
 
 #[test]

@@ -106,3 +106,36 @@ fn the_id_survives_a_power_cut_that_comes_before_any_acceptor_is_told_it() {
     c.heal();
     c.run_until("r2 serves", |c| replica(c, "r2").serving);
 }
+
+#[test]
+fn a_deposed_leader_does_not_name_the_log_after_a_first_value_that_was_never_chosen() {
+    let mut c = Cluster::formatted(MAJORITY);
+    c.lose("p > a2,a3 Accept");
+    ALL_BUT_R2.iter().chain(&["r2"]).for_each(|name| c.start(name));
+    c.next("a1 > p Accepted");
+    ["l1", "p1", "p2"].into_iter().for_each(|name| c.crash(name));
+    c.heal();
+
+    // `l2` finds the only vote for the first slot, and its order to recover it is delayed.
+    c.hold("l2 > p Recover");
+    c.lose("a3 > l2 Listing");
+    ["p1", "p2"].into_iter().for_each(|name| c.start(name));
+    c.next("l2 > p Recover");
+
+    // `l1` never sees that vote, and has a value of its own chosen.
+    c.isolate("a1,l2");
+    c.start("l1");
+    c.run_until("the log has begun", |c| c.applied("r1") > Slot(10));
+
+    // The proxy answers that the slot is committed, before any acceptor tells `l2` it is deposed.
+    c.heal();
+    c.lose("a > l2");
+    c.lose("l2 > p");
+    c.release("l2 > p Recover");
+    c.run_ms(1000);
+    assert!(!replica(&mut c, "r1").of_another_log && !replica(&mut c, "r2").of_another_log);
+    assert_eq!(c.log_id("l2"), c.log_id("l1"));
+    c.heal();
+    c.commit("x");
+    assert_eq!(c.contents(), "x");
+}
