@@ -260,16 +260,23 @@ A review of the fixes for memory, timers and imports tried to make a healthy clu
 shard's own records. All of a burst of 12.5 MiB ran where 4 should have. The old and the new shard must refuse the same
 commands, and neither sees the other's load, so moving volumes now have a limiter of their own that every shard keeps.
 
-## A review of those fixes
+## A review of the log's identity and of restores
 
 **The log's ID could stop every healthy replica.** A leader finds a lone vote for the first slot and orders a
 proxy to recover it. The order is delayed, and a higher ballot that never saw the vote has another value chosen.
-The proxy then answered "chosen", meaning only that the slot was committed. That had been harmless while a leader
-cared about no value. Now it took its own guess at the ID as confirmed and announced it, and the replicas stopped
-as being of another log. The proxy's answer is now a message of its own, and carries the true ID. We also
-considered having the proxy ignore orders below the highest ballot that it has seen. But progress can reach it
-through a lower ballot, so that would need a longer argument. The simulator checks IDs and had not found
-this, since it takes three ballots on a cluster's very first slot. A script in `log_identity.rs` guards it.
+The proxy then answered "chosen", meaning only that the slot was committed. The leader took its own guess at the
+ID as confirmed and announced it, and the replicas stopped as being of another log. The proxy's answer is now a
+message of its own, and carries the true ID. We also considered having the proxy ignore orders below the highest
+ballot that it has seen. But progress can reach it through a lower ballot, so that would need a longer argument.
+The simulator checks IDs and had not found this, since it takes three ballots on a cluster's very first slot. A
+script in `log_identity.rs` guards it.
+
+**The same answer let a leader announce a change of membership that was never chosen.** This one was older than
+the ID. If the lone vote was for a change, "chosen" made the deposed leader announce the new epoch, although the
+slot held a no-op and the old epoch had acknowledged writes after it. By the protocol's rules those are void. In
+our script, which changed only a setting, the replicas kept them. We did not try a change of grid, where the new
+acceptors would not have had them. An epoch never commits its own last slot, so a leader that hears of it now
+steps down. Both faults came from one message with two meanings: "your value was chosen" and "some value was".
 
 **Backpressure was still blind if a slow log delivered its slots in bursts.** The short gap inside a burst
 replaced the long one, so the next long gap was a lull again. The longest gap now fades with time. This was

@@ -90,8 +90,7 @@ impl Leader {
             ToLeader::Ask { ticket } => self.on_ask(from, ticket),
             ToLeader::Chosen { ballot, slot } => self.on_chosen(ballot, slot, cx),
             ToLeader::AlreadyCommitted { ballot, slot, log } => {
-                self.term.iter_mut().for_each(|term| term.learn_log(log));
-                self.on_chosen(ballot, slot, cx);
+                self.on_already_committed(ballot, slot, log, cx);
             }
             ToLeader::Need { slot, log } => self.on_need(from, slot, log, cx),
             ToLeader::Checkpointed { durable, log } => self.on_checkpointed(from, durable, log, cx),

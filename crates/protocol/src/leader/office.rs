@@ -7,7 +7,7 @@ use super::election::{Campaign, Probe};
 use super::term::Term;
 use crate::grid::Standing;
 use crate::wire::message::{Found, Message, Report, ToLeader, ToProxy};
-use crate::{Ballot, Context, Incarnation, NodeId, Note, Role, Ticket};
+use crate::{Ballot, Context, Incarnation, LogId, NodeId, Note, Role, Slot, Ticket};
 
 /// After this many fruitless ballots in a row, the fault may be this node's: let another try.
 const STRIKES_PER_TURN: u32 = 3;
@@ -97,6 +97,25 @@ impl Leader {
             tracing::info!(by = %promised, "deposed");
             self.step_down(cx.patience(), cx);
         }
+    }
+
+    /// A proxy has not recovered `slot`, because it is committed. That says nothing of its value.
+    pub(super) fn on_already_committed(
+        &mut self,
+        ballot: Ballot,
+        slot: Slot,
+        log: Option<LogId>,
+        cx: &mut Context,
+    ) {
+        let Some(term) = self.term.as_mut().filter(|term| term.ballot() == ballot) else { return };
+        if term.ends_epoch_at(slot) {
+            // An epoch never commits its own last slot, so a higher ballot chose another value.
+            cx.note(Note::LeadersDeposed);
+            tracing::info!(%slot, "deposed, as the change of membership has lost its slot");
+            return self.step_down(cx.patience(), cx);
+        }
+        term.learn_log(log);
+        self.on_chosen(ballot, slot, cx);
     }
 
     pub(super) fn on_ping(&mut self, standby: NodeId, delay: Duration, cx: &mut Context) {

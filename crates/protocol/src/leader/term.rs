@@ -123,6 +123,11 @@ impl Term {
         self.ending.is_some()
     }
 
+    /// Whether this ballot proposes a change of membership in `slot`.
+    pub fn ends_epoch_at(&self, slot: Slot) -> bool {
+        slot == self.last && self.is_ending()
+    }
+
     pub fn has_room(&self) -> bool {
         self.is_open() && !self.is_ending() && self.last.since(self.committed()) < WINDOW_SLOTS
     }
@@ -152,7 +157,7 @@ impl Term {
 
     /// Returns the next membership, if that is what was chosen.
     pub fn on_chosen(&mut self, slot: Slot) -> Option<Arc<Membership>> {
-        if slot == self.last && self.is_ending() {
+        if self.ends_epoch_at(slot) {
             return self.ending.clone();
         }
         self.in_flight.remove(&slot);

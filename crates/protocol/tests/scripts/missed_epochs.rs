@@ -66,3 +66,37 @@ fn the_membership_is_not_sent_again_once_every_node_has_it() {
     c.run_ms(5000);
     assert_eq!(c.sent("* > * Membership").len(), 0);
 }
+
+/// Announcing the change would make void every slot that the old epoch has chosen since.
+#[test]
+fn a_deposed_leader_does_not_announce_a_change_whose_slot_went_to_another_value() {
+    let mut c = Cluster::new(MAJORITY);
+    c.lose("p > a2,a3 Accept");
+    ask(&mut c, |next| next.settings.session_ttl_ms = 5000);
+    let voted = c.next("p > a1 Accept");
+    assert!(voted.proposal().is_some_and(|vote| vote.value.membership().is_some()));
+    ["l1", "p1", "p2"].into_iter().for_each(|name| c.crash(name));
+    c.heal();
+
+    // `l2` finds the only vote for the change, and its order to recover it is delayed.
+    c.hold("l2 > p Recover");
+    c.lose("a3 > l2 Listing");
+    ["p1", "p2"].into_iter().for_each(|name| c.start(name));
+    c.next("l2 > p Recover");
+
+    // `l1` never sees that vote, and the epoch goes on.
+    c.isolate("a1,l2,r2");
+    c.start("l1");
+    c.run_until("l1 leads", |c| c.leads("l1"));
+    c.commit("x");
+    c.run_ms(200);
+
+    c.heal();
+    c.lose("a > l2");
+    c.release("l2 > p Recover");
+    assert_eq!(c.host("l2").cx.membership.epoch, Epoch(0), "the change was never chosen");
+    c.heal();
+    c.run_ms(2000);
+    c.commit("y");
+    assert_eq!([c.writes("r1"), c.writes("r2")], [["x", "y"]; 2]);
+}
