@@ -9,8 +9,8 @@
 //! there, and in turn for whatever *that* waits for. Call a transaction *backlogged* if both of its
 //! partitions already had [`SHORT_QUEUE`] of its tenant's. A tenant with none backlogged has at most
 //! that many transactions for each of its partitions, which bounds any chain of waits. So a
-//! transaction for the shared partition is admitted only if that holds, or if nothing of its
-//! tenant's is ahead of it. The latter lets a tenant create any number of volumes at once.
+//! transaction for the shared partition is admitted only if that holds of every tenant that is ahead
+//! of it in its other partition. Often none is, so a tenant can create any number of volumes at once.
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
@@ -66,13 +66,19 @@ impl Undecided {
     ) -> Option<Claim> {
         let ahead = partitions.map(|partition| self.queued.get((tenant, partition)));
         let is_backlogged = ahead.iter().all(|&count| count >= SHORT_QUEUE);
-        let has_room = match (partitions.map(|it| Some(it) == shared), ahead) {
-            ([true, _], [_, ahead]) | ([_, true], [ahead, _]) => {
-                ahead == 0 || (ahead < SHORT_QUEUE && self.backlogged.get(tenant) == 0)
+        let has_room = match (partitions.map(|it| Some(it) == shared), partitions) {
+            ([true, _], [_, other]) | ([_, true], [other, _]) => {
+                self.queued.get((tenant, other)) < SHORT_QUEUE && !self.may_wait_for_backlog(other)
             }
             _ => !is_backlogged || self.backlogged.get(tenant) < MAX_BACKLOGGED_PER_TENANT,
         };
         has_room.then_some(Claim { tenant, partitions, is_backlogged })
+    }
+
+    /// Whether a tenant that has a backlog anywhere has a transaction in this partition. It may be
+    /// any tenant, since tenants can share a volume and volumes can share a partition.
+    fn may_wait_for_backlog(&self, partition: PartitionId) -> bool {
+        self.backlogged.keys().any(|&tenant| self.queued.get((tenant, partition)) > 0)
     }
 
     /// Returns false if the whole table is full.
@@ -113,6 +119,10 @@ struct Counts<K: Eq + Hash>(HashMap<K, u32, Hasher>);
 impl<K: Eq + Hash> Counts<K> {
     fn get(&self, key: K) -> u32 {
         self.0.get(&key).copied().unwrap_or(0)
+    }
+
+    fn keys(&self) -> impl Iterator<Item = &K> {
+        self.0.keys()
     }
 
     fn add(&mut self, key: K) {

@@ -280,3 +280,30 @@ fn a_tenant_may_queue_many_transactions_between_its_own_partitions_but_not_fill_
     assert_eq!(round_trips_until_answered(&mut cluster, other), 1);
     assert_eq!(cluster.seen(other).runs, 1);
 }
+
+/// Tenants meet in a partition if they share a volume, or if their volumes' names collide.
+#[test]
+fn a_transaction_does_not_make_the_shared_partition_wait_for_another_tenants_backlog() {
+    let direct = vec![two(1, 2); 1000];
+    let indirect = [vec![two(2, 4); 1000], vec![two(1, 2)]].concat();
+    for flood in [direct, indirect] {
+        let (mut cluster, neighbour, quiet) = (Cluster::new(2, 2), Principal(8), Principal(9));
+        let openings = [neighbour, quiet].map(|tenant| cluster.add_open_as(tenant));
+        send_at_once(&mut cluster, flood);
+        let [neighbours, quiets] = openings.map(|opening| cluster.opened(opening));
+        let beside = Write { principal: neighbour, ..Write::new(neighbours, 1, two(1, SHARED)) };
+        cluster.write(&beside);
+        let apart = Write { principal: quiet, ..Write::new(quiets, 1, two(3, SHARED)) };
+        let apart = cluster.write(&apart);
+
+        let waited = round_trips_until_answered(&mut cluster, apart);
+        assert!(waited <= SHORT_QUEUE + 1, "{waited} round trips");
+
+        // Once the backlog is gone, nothing counts against the partition or its tenant.
+        cluster.settle();
+        assert_eq!(send_at_once(&mut cluster, vec![two(1, SHARED); 100]), SHORT_QUEUE);
+        let retry = cluster.write(&beside);
+        cluster.settle();
+        assert_eq!(cluster.refusal(retry), None);
+    }
+}
