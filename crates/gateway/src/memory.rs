@@ -4,6 +4,9 @@
 //! every call, to any service, reserves from one budget for its name: when it begins, as its request
 //! arrives, and for each large response until that has been written to the socket. A call that
 //! cannot reserve what it needs ends with `overloaded`.
+//!
+//! The client library keeps a request until the cluster has answered it, even if nobody is waiting
+//! any more. So a call that its caller cancels runs to its end, and keeps what it has reserved.
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -15,8 +18,10 @@ use axum::http::HeaderMap;
 use axum::middleware::Next;
 use axum::response::Response;
 use bytes::Bytes;
+use futures_util::future::BoxFuture;
 use http_body::Frame;
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 
 use crate::budget::{Budget, Reservation};
 use crate::callers::Caller;
@@ -48,7 +53,34 @@ pub async fn charge_call(request: Request, next: Next) -> Response {
     let is_import = request.uri().path().ends_with("/Import");
     let copies = if is_import { COPIES_OF_AN_IMPORT } else { COPIES };
     let request = request.map(|body| Body::new(RequestBody { body, call: call.clone(), copies }));
-    next.run(request).await.map(|body| Body::new(ResponseBody { body, call }))
+    let handler =
+        async { next.run(request).await.map(|body| Body::new(ResponseBody { body, call })) };
+    Uncancellable(Some(Box::pin(handler))).await
+}
+
+/// A handler that moves to a task of its own if it is dropped before it has finished.
+struct Uncancellable(Option<BoxFuture<'static, Response>>);
+
+impl Future for Uncancellable {
+    type Output = Response;
+
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Response> {
+        // It is taken out meanwhile, so that one which panics is not polled again.
+        let mut handler = self.0.take().expect("it is not polled after it has finished");
+        let polled = handler.as_mut().poll(cx);
+        self.0 = polled.is_pending().then_some(handler);
+        polled
+    }
+}
+
+impl Drop for Uncancellable {
+    fn drop(&mut self) {
+        if let Some(handler) = self.0.take()
+            && let Ok(runtime) = Handle::try_current()
+        {
+            runtime.spawn(handler);
+        }
+    }
 }
 
 /// Fails before the handler runs, so nothing has been done.

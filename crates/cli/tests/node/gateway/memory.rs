@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use futures_util::future::{select_all, try_join_all};
 use gridlog_transport::tls::{Tls, TlsFiles};
 use h2::client::{ResponseFuture, SendRequest};
@@ -112,4 +113,35 @@ async fn responses_that_are_never_read_are_refused_once_their_name_has_used_its_
     }
     assert!(unread.len() > 100, "only {} were held", unread.len());
     assert_others_are_served(&site, &gateway).await;
+}
+
+/// A request stays in the gateway until the cluster answers it, even if nobody waits for that.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn calls_that_are_cancelled_count_against_their_name_while_the_gateway_holds_them() {
+    const ROUNDS: usize = 100;
+    const CALLS_IN_A_ROUND: usize = 40;
+    let (mut site, gateway) = secured().await;
+    site.nodes.kill_all();
+    let calls = connect(&site, &gateway, 1 << 16).await;
+    let path = format!("/acme/{}", "x".repeat(250 << 10));
+    let large = with_length(&request!(StatRequest, path).encode_to_vec());
+    let denied = request!(StatRequest, format!("/other/{}", "x".repeat(500 << 10)));
+    let denied = with_length(&denied.encode_to_vec());
+    for _ in 0..ROUNDS {
+        let mut cancelled = Vec::new();
+        for _ in 0..CALLS_IN_A_ROUND {
+            cancelled.push(begin(&calls, "Stat", large.clone(), true).await);
+        }
+        // The gateway answers this by itself. It is longer than the others, so it arrives last.
+        begin(&calls, "Stat", denied.clone(), true).await.0.await.unwrap();
+        if cancelled.iter_mut().any(|(response, _)| was_refused(response)) {
+            break;
+        }
+    }
+    let peak_bytes = peak_resident_bytes(gateway.process.id());
+    assert!(peak_bytes < MOST_RESIDENT_BYTES, "the gateway took {} MiB", peak_bytes >> 20);
+}
+
+fn was_refused(response: &mut ResponseFuture) -> bool {
+    response.now_or_never().is_some_and(|it| is_overloaded(it.unwrap().headers()))
 }
