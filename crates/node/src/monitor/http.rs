@@ -1,6 +1,7 @@
 //! A node's read-only HTTP port.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::extract::State;
@@ -9,11 +10,12 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, oneshot};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::{Overview, metrics, page};
 use crate::inbox::{News, Post};
@@ -22,6 +24,9 @@ use crate::snapshot::Snapshot;
 /// Anybody may call this port, so few may at once, each for one short request.
 const CONNECTIONS: usize = 32;
 const CONNECTION_LIMIT: Duration = Duration::from_secs(5);
+/// How long a caller has to send its request while all connections are taken. It is short because
+/// a health check may be behind thousands of silent callers in the kernel's queue.
+const CROWDED_REQUEST_LIMIT: Duration = Duration::from_millis(20);
 const HEADER_BYTES: usize = 16 << 10;
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 /// An event loop that takes longer than this to answer counts as stuck.
@@ -41,17 +46,38 @@ pub async fn serve(listener: TcpListener, overview: Overview, post: Post) {
     let room = Arc::new(Semaphore::new(CONNECTIONS));
     while let Ok(seat) = room.clone().acquire_owned().await {
         let Ok((socket, _)) = listener.accept().await else {
-            tokio::time::sleep(ACCEPT_RETRY).await;
+            sleep(ACCEPT_RETRY).await;
             continue;
         };
-        let exchange = http1::Builder::new()
-            .keep_alive(false)
-            .max_buf_size(HEADER_BYTES)
-            .serve_connection(TokioIo::new(socket), TowerToHyperService::new(router.clone()));
+        let (router, room) = (router.clone(), room.clone());
         tokio::spawn(async move {
-            _ = timeout(CONNECTION_LIMIT, exchange).await;
+            _ = timeout(CONNECTION_LIMIT, serve_one_request(socket, router, &room)).await;
             drop(seat);
         });
+    }
+}
+
+/// Hangs up on a caller that has sent no whole request while others may be waiting for `room`.
+async fn serve_one_request(socket: TcpStream, router: Router, room: &Semaphore) {
+    let (router, has_request) = (TowerToHyperService::new(router), AtomicBool::new(false));
+    let service = service_fn(|request| {
+        has_request.store(true, Ordering::Relaxed);
+        router.call(request)
+    });
+    let exchange = http1::Builder::new()
+        .keep_alive(false)
+        .max_buf_size(HEADER_BYTES)
+        .serve_connection(TokioIo::new(socket), service);
+    let crowded_out = async {
+        sleep(CROWDED_REQUEST_LIMIT).await;
+        while has_request.load(Ordering::Relaxed) || room.available_permits() > 0 {
+            sleep(CROWDED_REQUEST_LIMIT).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        _ = exchange => {}
+        () = crowded_out => {}
     }
 }
 
