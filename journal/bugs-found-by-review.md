@@ -286,6 +286,23 @@ shown in a unit test, and not on a cluster.
 restore verified the parts. Every host now does, at the price of reading the backup once. And a folder that
 could not be listed was taken for an empty one.
 
+## A second review by a hostile tenant
+
+It attacked the fixes above, and the surfaces that the first review had left out.
+
+- **Cancelled calls took a gateway to 1,069 MiB, against a bound of 640.** Cancelling gave back a call's memory and
+  its place, but the client library keeps a request until it is answered or times out. With the cluster slow or down,
+  that is up to 8,192 requests of 256 KiB for each name. A cancelled call now runs to its end, and stays charged.
+- **An innocent change to a volume could lock `/` behind another tenant's renames.** The limit counted only the
+  sender's own transactions, but tenants meet in a partition if they share a volume or their volumes' names collide.
+  Behind 1,000 renames, a third tenant waited 1,002 trips through the log. The change is now refused while any tenant
+  with a backlog has a transaction in its partition. The price is that such a neighbour can delay changes to that volume.
+- **96 idle sockets delayed a node's health check by 15 s,** since each held one of the HTTP port's 32 places for 5 s.
+  While all are taken, a caller now has 20 ms to send its request.
+
+Opening and closing sessions over 32 connections for each attacker, and storing results through 8 batchers, each for
+5 s, left every node far below its memory bound and failed no request of the quiet tenant.
+
 ## Seen and left
 
 - A proxy looks through its whole queue to tell whether a batch is a repeat. That is quadratic during
