@@ -299,6 +299,8 @@ It attacked the fixes above, and the surfaces that the first review had left out
   with a backlog has a transaction in its partition. The price is that such a neighbour can delay changes to that volume.
 - **96 idle sockets delayed a node's health check by 15 s,** since each held one of the HTTP port's 32 places for 5 s.
   While all are taken, a caller now has 20 ms to send its request.
+- **The test that floods the table of undecided transactions could not see places leak.** It counted batches of
+  resent votes, and those are capped. It passed with a table that never freed a committed transaction. It now counts the votes.
 
 Opening and closing sessions over 32 connections for each attacker, and storing results through 8 batchers, each for
 5 s, left every node far below its memory bound and failed no request of the quiet tenant.

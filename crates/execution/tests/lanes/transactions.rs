@@ -118,9 +118,13 @@ fn votes_that_cannot_reach_the_log_are_bounded_and_commands_go_on_once_they_can(
             cluster.add(&Write { principal: Principal(tenant), ..write });
         }
         cluster.tick(0);
-        cluster.lanes.iter().flat_map(|lane| lane.unconfirmed_votes()).count()
+        // Only so many are resent at once, so the batches alone would not show a few more or less.
+        let batches = cluster.lanes.iter().flat_map(|lane| lane.unconfirmed_votes()).count();
+        (cluster.votes.len(), batches)
     };
     let owed = flood(&mut cluster, 1..MAX_UNDECIDED + 1);
+    // Each side votes on the first transaction, and aborts all that do not fit in its queue.
+    assert_eq!(owed.0, 2 * (1 + MAX_UNDECIDED - MAX_LOCK_QUEUE_COMMANDS));
     assert_eq!(flood(&mut cluster, MAX_UNDECIDED + 1..MAX_UNDECIDED + 100), owed);
     let refused = cluster.write(&Write::new(client, 1 << 30, two(3, 4)));
     assert_eq!((cluster.refusal(refused), cluster.runs(4)), (Some(Refusal::Again), 0));
