@@ -311,3 +311,18 @@ fn a_transaction_does_not_make_the_shared_partition_wait_for_another_tenants_bac
         assert_eq!(cluster.refusal(retry), None);
     }
 }
+
+/// The other participant stops sending its vote once it sees the abort, so that may be the only one.
+#[test]
+fn an_abort_alone_gives_back_a_transactions_place() {
+    let mut cluster = Cluster::new(2, 2);
+    let transaction = Write::new(cluster.open(), 1, two(1, SHARED));
+    cluster.write(&transaction);
+    cluster.settle();
+
+    cluster.write(&transaction);
+    let abort = std::mem::take(&mut cluster.votes).remove(0);
+    cluster.add_broadcast_bytes(&abort);
+    cluster.tick(0);
+    assert_eq!(send_at_once(&mut cluster, vec![two(1, SHARED); 100]), SHORT_QUEUE);
+}
