@@ -13,6 +13,8 @@ from dataclasses import replace
 from feed_check import check_feed
 from history import READS, grouped
 from lease_check import check_claims, check_leases, token_refusal
+from session_check import check_sessions, check_sessions_were_tried
+from tenant import check_tenants
 from workloads import FILE_BYTES, REMEMBERED, ROOM, VOLUMES
 
 
@@ -256,7 +258,9 @@ def check_silences(history):
     for silence in history.notes("silence"):
         for call in history.calls:
             is_new = "seq" not in call.req and not call.copy and (silence["writes"] or call.op in READS)
-            if is_new and call.settled and silence["since"] < call.t0 and call.t1 < silence["t"]:
+            # A batcher denies a trespass by its certificate alone, which says nothing of the state.
+            is_from_state = call.settled and not (call.work == "trespass" and call.error == "denied")
+            if is_new and is_from_state and silence["since"] < call.t0 and call.t1 < silence["t"]:
                 yield "catches up first", f"{call}\n  was answered although {silence['why']}"
 
 
@@ -273,13 +277,14 @@ def check_notes(history):
             yield "keeps working", f"the watch of {opened['path']} was hardly resumed, so that is untried"
     if any(n["what"] == "strike_compaction" for n in history.notes("fault")) and not history.notes("struck"):
         yield "keeps working", "no replica was ever found overwriting an image, so that is untried"
-    for work in ("register", "names", "shuttle", "once", "lease", "volume", "tally"):
+    for work in ("register", "names", "shuttle", "once", "lease", "volume", "tally", "session"):
         if not any(call.ok and call.op not in READS for call in history.of(work)):
             yield "keeps working", f"no write of the workload `{work}` succeeded, so it proves nothing"
 
 
 CHECKS = [check_order, check_registers, check_names, check_shuttles, check_once, check_tally,
-          check_leases, check_claims, check_feed, check_silences, check_notes]
+          check_leases, check_claims, check_feed, check_silences, check_notes,
+          check_sessions, check_sessions_were_tried, check_tenants]
 
 
 def violations(history):

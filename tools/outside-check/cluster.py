@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -15,6 +16,13 @@ from program import Program
 # A node's packets are told from another's by the user that it runs as.
 FIRST_UID = 61000
 DISK_BYTES = 4 << 30
+# What a node may be given at each start. `session_ttl_s` must be ignored.
+MIXED_SETTINGS = {
+    "patience_ms": [20, 50, 100, 200, 400], "messages_per_second": [2000, 20_000, 100_000],
+    "shared_queue_delay_us": [100, 1000, 20_000], "trim_slack_s": [1, 2, 5], "lanes": [1, 2, 3, 5],
+    "memory_limit_mib": [512, 900, 4096], "journal_floor_kib": [64, 512, 8192], "feed_mib": [64, 256],
+    "session_ttl_s": [1, 5, 90, 10_000],
+}
 
 
 def wait_for(condition, seconds):
@@ -66,12 +74,15 @@ def freeze_overwriting(pids, folder, seconds):
 
 
 class Cluster:
-    def __init__(self, binary, folder, layout, can_cut, own_disks=False):
+    def __init__(self, binary, folder, layout, can_cut, own_disks=False, settings=None):
+        """`settings` gives the values from which each start of a node draws its own."""
+        self.settings, self.peaks, self.roles = settings, [], {}
         self.folder, self.can_cut, self.own_disks = Path(folder), can_cut, own_disks
         self.program = Program(binary, str(self.folder / "cluster.toml"))
         self.processes, self.uids, self.rules, self.node_args = {}, {}, [], ["--log", "info,gridlog_replica=debug"]
         up = bring_up(binary, folder, *layout)
         self.look()
+        self.first_nodes = set(self.nodes)
         up.terminate()
         up.wait()
         # Trim and compact within seconds, so that nodes come back to a log that has moved on.
@@ -85,6 +96,7 @@ class Cluster:
         answer = self.program.run("status", "--json")
         self.status = json.loads(answer.stdout)
         self.nodes = {node["name"]: node for node in self.status["nodes"]}
+        self.roles |= {name: node["roles"] for name, node in self.nodes.items()}
         return self.nodes
 
     def named(self, role):
@@ -115,8 +127,25 @@ class Cluster:
             for path in [data, *data.rglob("*"), *certs.glob(f"{name}.pem")]:
                 os.chown(path, uid, -1)
         with open(self.folder / f"{name}.log", "a") as log:
-            self.processes[name] = self.program.spawn("node", "--name", name, "--data", data, *self.node_args,
-                                                      stdin=subprocess.DEVNULL, stdout=log, stderr=log, user=uid)
+            self.processes[name] = self.configured(name, log).spawn("node", "--name", name, "--data", data, *self.node_args,
+                                                                    stdin=subprocess.DEVNULL, stdout=log, stderr=log, user=uid)
+
+    def configured(self, name, log):
+        """The program, with a configuration of the node's own if there are settings to draw."""
+        if not self.settings:
+            return self.program
+        drawn = {key: random.choice(values) for key, values in self.settings.items()}
+        print(f"starting with {drawn}", file=log, flush=True)
+        text = re.sub(rf"^({'|'.join(drawn)}) = .*\n", "", Path(self.program.config).read_text(), flags=re.M)
+        own = self.folder / f"{name}.toml"
+        own.write_text(text.replace("\n[settings]\n", "\n[settings]\n" + "".join(f"{k} = {v}\n" for k, v in drawn.items())))
+        return Program(self.program.binary, str(own))
+
+    def keep_peak(self, name):
+        """Keeps the most memory in which the node's present process has been resident."""
+        with contextlib.suppress(FileNotFoundError):
+            if peak := re.search(r"VmHWM:\s*(\d+) kB", Path(f"/proc/{self.processes[name].pid}/status").read_text()):
+                self.peaks.append({"name": name, "roles": self.roles[name], "mib": int(peak[1]) // 1024})
 
     def start_newcomers(self):
         for name in self.look().keys() - self.uids.keys() - self.processes.keys():
@@ -127,6 +156,8 @@ class Cluster:
             self.processes[name].send_signal(number)
 
     def kill(self, names, number=signal.SIGKILL):
+        for name in names:
+            self.keep_peak(name)
         self.send(names, number)
         for name in names:
             self.processes.pop(name).wait()

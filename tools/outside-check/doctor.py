@@ -212,6 +212,62 @@ def digests_differ(lines):
     return [*lines, {"note": "verify", "status": 1, "said": "differ"}]
 
 
+def last_sessions_page(lines):
+    return [l for l in lines if l.get("work") == "session" and l["ans"].get("entries") and not l.get("copy")][-1]
+
+
+def sessions_files_vanish(lines):
+    return answer(lines, last_sessions_page(lines), entries=[], more=False)
+
+
+def session_expires_early(lines):
+    opening = next(line for line in lines if line.get("work") == "session" and "client" in line["ans"])
+    write = next(line for line in lines if line.get("work") == "session" and line["req"].get("client") == opening["ans"]["client"])
+    return rewrite(lines, write, ans={"ok": False, "error": "session_expired"})
+
+
+def last_write_of(lines, is_closed):
+    """The last write of a session that has surely ended before it."""
+    closed = {l["req"]["client"] for l in lines if l.get("work") == "session" and l["req"]["op"] == "close_session" and l["ans"]["ok"]}
+    refused = [l for l in lines if l.get("work") == "session" and failing("session_expired")(l)]
+    ended = closed if is_closed else {l["req"]["client"] for l in refused if l["req"].get("seq") == 2} - closed
+    return next(l for l in refused if l["req"].get("seq") == 5 and l["req"]["client"] in ended)
+
+
+def closed_session_writes(lines):
+    return rewrite(lines, last_write_of(lines, is_closed=True), ans={"ok": True, "id": 1})
+
+
+def expired_sessions_write_shows(lines):
+    page, name = last_sessions_page(lines), last_write_of(lines, is_closed=False)["req"]["path"].rsplit("/", 1)[1]
+    return answer(lines, page, entries=[*page["ans"]["entries"], {"name": name, "id": 1}])
+
+
+def tenant_reads_anothers_file(lines):
+    return rewrite(lines, middle(lines, "trespass", "stat", failing("denied")), ans={"ok": True})
+
+
+def newcomer_is_refused(lines):
+    return rewrite(lines, middle(lines, "newcomer", "create"), ans={"ok": False, "error": "overloaded"})
+
+
+def small_volume_is_stopped(lines):
+    return rewrite(lines, middle(lines, "names", "create"), ans={"ok": False, "error": "no_space"})
+
+
+def replica_passes_its_bound(lines):
+    return rewrite(lines, next(line for line in lines if line.get("roles") == ["replica"]), mib=207)
+
+
+# These need the record of the layout `tenants`.
+TENANT_LIES = [
+    (closed_session_writes, checks.check_sessions, "sessions"),
+    (expired_sessions_write_shows, checks.check_sessions, "sessions"),
+    (tenant_reads_anothers_file, checks.check_tenants, "tenants are isolated"),
+    (newcomer_is_refused, checks.check_tenants, "tenants are isolated"),
+    (small_volume_is_stopped, checks.check_tenants, "tenants are isolated"),
+    (replica_passes_its_bound, checks.check_tenants, "memory is bounded"),
+]
 LIES = [
     (stale_read, checks.check_registers, "linearizable"),
     (lost_files, checks.check_names, "durable"),
@@ -244,9 +300,11 @@ LIES = [
     (stat_hides_a_live_lease, checks.check_leases, "leases"),
     (answers_without_a_quorum, checks.check_silences, "catches up first"),
     (digests_differ, checks.check_notes, "replicas agree"),
+    (sessions_files_vanish, checks.check_sessions, "durable"),
+    (session_expires_early, checks.check_sessions, "sessions"),
 ]
 
 
-def uncaught(history):
-    return [lie.__name__ for lie, check, promise in LIES
+def uncaught(history, lies):
+    return [lie.__name__ for lie, check, promise in lies
             if not any(broken == promise for broken, _ in check(History(lie(history.lines))))]

@@ -185,14 +185,18 @@ class Faults:
 
     def forgetful_quorum(self):
         """A bare majority chooses writes. One forgets and the others freeze, which leaves those that missed them."""
+        column = random.choice(self.cluster.status["grid"]["columns"])
+        self.forget_in(random.sample(column, len(column)), random.choice([self.cluster.wipe, self.cluster.roll_back]))
+
+    def forget_in(self, column, forget):
         cluster, columns = self.cluster, self.cluster.status["grid"]["columns"]
-        forgetful, *rest = self.say("forgetful, absent, frozen", random.sample(random.choice(columns), len(columns[0])))
+        forgetful, *rest = self.say("forgetful, absent, frozen", column)
         absent, frozen = rest[:len(rest) // 2], rest[len(rest) // 2:]
         cluster.send(absent, signal.SIGSTOP)
         linger()
         cluster.kill([forgetful])
         cluster.send(frozen, signal.SIGSTOP)
-        random.choice([cluster.wipe, cluster.roll_back])(forgetful)
+        forget(forgetful)
         cluster.start(forgetful)
         cluster.send(absent, signal.SIGCONT)
         self.must_be_silent(f"{forgetful} had lost its votes and {frozen} was frozen", writes=len(columns) == 1)
@@ -281,6 +285,7 @@ class Faults:
         if crash:
             time.sleep(random.uniform(0, 0.3))
             victims = self.say("crash meanwhile", random.choice([[self.leader()], self.some(3), list(cluster.nodes)]))
+            self.recorder.note("interrupted", command=args[0], was_running=command.poll() is None)
             cluster.kill(victims)
             for name in victims:
                 cluster.start(name)

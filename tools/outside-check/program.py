@@ -3,7 +3,7 @@
 import json
 import subprocess
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from history import is_settled
 
@@ -12,9 +12,13 @@ from history import is_settled
 class Program:
     binary: str
     config: str
+    tenant: str = None
+
+    def of_tenant(self, name):
+        return replace(self, tenant=name)
 
     def command(self, *args):
-        return [self.binary, "--config", self.config, *map(str, args)]
+        return [self.binary, "--config", self.config, *(["--as", self.tenant] if self.tenant else []), *map(str, args)]
 
     def run(self, *args, timeout=120):
         return subprocess.run(self.command(*args), capture_output=True, text=True, timeout=timeout)

@@ -6,13 +6,15 @@ import subprocess
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from cluster import Cluster, bring_up, prepare_network
-from faults import Faults
+import tenant
+from cluster import MIXED_SETTINGS, Cluster, bring_up, prepare_network
+from operator_faults import OperatorFaults
 from program import Pipe, Program
 from recording import Recording
 
 WORKLOAD = Path(__file__).resolve().parents[2] / "workloads/larchmont.toml"
 GRID_FAULTS = ["kill_most_tolerated", "spoil_most_tolerated"]
+OPERATOR_FAULTS = ["change_ttl", "format_again", "formatted_quorum", "race_orders", "import_tree", "must_trim"]
 
 
 @dataclass
@@ -21,9 +23,12 @@ class Layout:
     extra_faults: list = field(default_factory=list)
     files: int = 20_000
     weight: int = 1  # Times the usual load.
-    length: int = 1  # Times the usual seconds.
+    length: float = 1  # Times the usual seconds.
     own_disks: bool = False  # Each node has a file system in memory, which can be filled.
     gateway: bool = False
+    settings: dict = None  # The values from which each start of a node draws its settings.
+    greedy_tenant: bool = False
+    old_release: bool = False  # Release 0.1.0 runs it, and this release restores its backup.
 
 
 LAYOUTS = {
@@ -33,6 +38,10 @@ LAYOUTS = {
     "grid": Layout("--lanes 2 --grid 3x2 --shards 2 --unbatchers 0", GRID_FAULTS),
     "heavy": Layout("--lanes 4 --shards 3 --tls", ["strike_compaction"] * 5 + ["flood"], files=1_000_000, weight=16, length=2),
     "five-rows": Layout("--lanes 3 --grid 5x1 --shards 2 --tls", [*GRID_FAULTS, "flood"], length=2, own_disks=True, gateway=True),
+    "mixed-settings": Layout("--lanes 2 --shards 2", OPERATOR_FAULTS, length=2, settings=MIXED_SETTINGS),
+    "tenants": Layout("--lanes 2 --tls", ["change_ttl"] + ["welcome_newcomer"] * 4, length=2, gateway=True,
+                      settings={"memory_limit_mib": [tenant.MEMORY_LIMIT_MIB]}, greedy_tenant=True),
+    "upgrade": Layout("--lanes 2 --shards 2", length=0.3, old_release=True),
 }
 
 
@@ -60,23 +69,32 @@ def run(options):
     if options.own_network:
         prepare_network()
     layout, folder = LAYOUTS[options.layout], Path(options.dir) / options.layout
-    own_disks, seconds = layout.own_disks and options.own_network, options.seconds * layout.length
+    own_disks, seconds = layout.own_disks and options.own_network, round(options.seconds * layout.length)
     with contextlib.ExitStack() as cleanup:
-        cluster = Cluster(options.gridlog, folder, layout.flags.split(), options.own_network, own_disks)
+        binary = options.old_gridlog if layout.old_release else options.gridlog
+        cluster = Cluster(binary, folder, layout.flags.split(), options.own_network, own_disks, layout.settings)
         cleanup.callback(cluster.close)
         cluster.node_args += ["--trust-disk"] * options.lie_about_disks
         load = Load(cluster, layout.files)
         gateway = open_gateway(cluster, cleanup) if layout.gateway else None
         # A flood offers more writes than one watcher can read, and the documents say that it may be trimmed.
-        recording = Recording(cluster.program, f"{folder}.jsonl", "flood" not in layout.extra_faults, gateway)
+        watch_all = "flood" not in layout.extra_faults and not layout.greedy_tenant
+        recording = Recording(cluster.program, f"{folder}.jsonl", watch_all, gateway)
+        greedy = tenant.GreedyTenant(cluster, recording) if layout.greedy_tenant else None
         bench = load.start(options.rate * layout.weight, seconds)
         cleanup.callback(bench.kill)
         cluster.wait_until_whole(30)
-        faults = Faults(cluster, recording, load, layout.extra_faults + ["fill_acceptors", "fill_replicas"] * own_disks)
+        faults = OperatorFaults(cluster, recording, load, layout.extra_faults + ["fill_acceptors", "fill_replicas"] * own_disks)
         faults.run(seconds, options.only)
+        if layout.old_release:
+            faults.take_backup()
+        if greedy:
+            greedy.finish()
         recording.finish()
         load.finish(bench, recording.recorder)
         recording.recorder.note("compactions", count=cluster.compactions())
+    for peak in cluster.peaks if greedy else []:
+        recording.recorder.note("peak", **peak)
     if faults.backup:
         read_backup(options.gridlog, recording, *faults.backup)
 

@@ -25,6 +25,7 @@ class Places:
         self.volumes = v = [f"/{tag}-{index}" for index in range(VOLUMES)]
         self.registers = [f"{volume}/register" for volume in v]
         self.kept = [f"{volume}/kept" for volume in v]
+        self.sessions = f"{v[1]}/once-each"
         self.leased = [f"{v[0]}/leased", f"{v[3]}/leased"]
         self.limited = [f"{v[1]}/few-names", f"{v[2]}/few-bytes/inner"]
         self.shuttles = [[f"{volume}/shuttle{n}" for volume in v] for n in range(SHUTTLES)]
@@ -39,7 +40,7 @@ class Places:
 
     def make(self, pipe):
         outer = self.limited[1].removesuffix("/inner")
-        for path in [*self.volumes, *self.kept, outer, *self.limited, *sum(self.shuttles, [])]:
+        for path in [*self.volumes, *self.kept, self.sessions, outer, *self.limited, *sum(self.shuttles, [])]:
             pipe.insist("setup", "mkdir", path=path)
         for below in ("", "/0", "/1", "/0/0", "/0/0/a", "/0/0/a/b"):
             pipe.insist("setup", "mkdir", path=f"{self.volumes[2]}/turn{below}")
@@ -63,9 +64,14 @@ class Places:
             ask("shuttle", "list", path=path)
         for path in self.kept + self.limited:
             ask("names", "quota_get", path=path)
-            page = ask("names", "list", path=path)
-            while page.get("more"):
-                page = ask("names", "list", path=path, after=page["entries"][-1]["name"])
+            read_pages(ask, "names", path)
+        read_pages(ask, "session", self.sessions)
+
+
+def read_pages(ask, work, path):
+    page = ask(work, "list", path=path)
+    while page.get("more"):
+        page = ask(work, "list", path=path, after=page["entries"][-1]["name"])
 
 
 class Clients:
@@ -76,6 +82,8 @@ class Clients:
         self.touched = collections.deque(maxlen=4)
         self.done = threading.Event()
         self.threads = []
+        # Held while the TTL is short, so that workloads which count on long sessions open none then.
+        self.long_ttl = threading.Lock()
 
     def start(self):
         jobs = [(self.write_registers,)] * 3 + [(self.read,)] * 4 + [(self.keep_names,)] * 2
@@ -83,7 +91,7 @@ class Clients:
         jobs += [(self.hold_leases, path) for path in self.places.leased * 2]
         jobs += [(self.shuttle, n) for n in range(SHUTTLES)] + [(self.repeat,)]
         jobs += [(self.turn,), (self.write_volume,), (self.read_moving,), (self.intrude,), (self.tally,)]
-        jobs += [(self.read_leased,)]
+        jobs += [(self.read_leased,)] + [(self.use_briefly, idle) for idle in (0.1, 1, 4)]
         for index, job in enumerate(jobs):
             # Impatient clients are the ones that get `unknown` and `unavailable`.
             thread = threading.Thread(target=self.run, args=(5 if index % 2 else 0.3, *job), daemon=True)
@@ -149,9 +157,31 @@ class Clients:
             if pipe.insist("names", "create", path=path, size=FILE_BYTES, **identity)["ok"]:
                 mine.append(path)
 
+    def open_long_session(self, pipe):
+        with self.long_ttl:
+            return pipe.insist("setup", "open_session")["client"]
+
+    def use_briefly(self, pipe, idle):
+        """Writes in a new session, idles, and goes on. Through a gateway it also closes the session during a write."""
+        with ThreadPoolExecutor(1) as pool:
+            while self.going():
+                client = pipe.insist("session", "open_session")["client"]
+                write = lambda seq: pipe.call("session", "create", path=f"{self.places.sessions}/{client}-{seq}", client=client, seq=seq)
+                write(1)
+                for seq in (2, 3) if idle < 2 else (2,):
+                    self.done.wait(idle)
+                    write(seq)
+                    write(seq - 1)
+                if self.gateway and idle < 2:
+                    racing = pool.submit(write, 4)
+                    pipe.call("session", "close_session", client=client)
+                    racing.result()
+                write(4)
+                write(5)
+
     def identity(self, pipe):
         if getattr(pipe, "opened", 0) < time.monotonic() - 20:
-            pipe.client, pipe.opened = pipe.insist("setup", "open_session")["client"], time.monotonic()
+            pipe.client, pipe.opened = self.open_long_session(pipe), time.monotonic()
             pipe.seqs = itertools.count(1)
         return {"client": pipe.client, "seq": next(pipe.seqs)}
 
@@ -207,7 +237,7 @@ class Clients:
 
     def tally(self, pipe):
         """Numbers one long session's writes with gaps, and repeats them on both sides of what is kept."""
-        latecomer, client = Pipe(self.program, self.recorder, 1), pipe.insist("setup", "open_session")["client"]
+        latecomer, client = Pipe(self.program, self.recorder, 1), self.open_long_session(pipe)
         fields, seqs = {"path": f"{self.places.volumes[3]}/once{client}", "client": client}, [0]
         pipe.insist("setup", "create", path=fields["path"])
         while self.going():
@@ -223,7 +253,7 @@ class Clients:
         twin, latecomer = Pipe(self.program, self.recorder, 2), Pipe(self.program, self.recorder, 1)
         with ThreadPoolExecutor(2) as pool:
             while self.going():
-                client, sent = pipe.insist("setup", "open_session")["client"], []
+                client, sent = self.open_long_session(pipe), []
                 for seq, request in enumerate(self.errands(client), 1):
                     sent.append(request | {"client": client, "seq": seq})
                     both = list(pool.map(lambda p: p.call("once", **sent[-1]), [pipe, twin]))

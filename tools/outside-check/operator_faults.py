@@ -1,0 +1,128 @@
+"""What operators and other tenants do to a cluster under load, rightly or by mistake."""
+
+import contextlib
+import random
+import shutil
+import subprocess
+import tempfile
+import time
+
+from cluster import wait_for
+from faults import RECOVERY_SECONDS, Faults
+from program import Pipe
+
+SHORT_TTL_SECONDS = 2
+# Enough to outlast the crash that `order` puts in the way.
+IMPORTED_FILES = 500_000
+NEWCOMER_SECONDS = 10
+
+
+class OperatorFaults(Faults):
+    def __init__(self, cluster, recording, load, extras):
+        super().__init__(cluster, recording, load, extras)
+        self.clients = recording.clients
+
+    def set_ttl(self, seconds):
+        since, order = self.recorder.now(), ("settings", "set", "session-ttl", f"{seconds}s")
+        if not self.order(*order, crash=random.random() < 0.3):
+            self.order(*order)
+        self.recorder.note("ttl", since=since, seconds=seconds)
+        if self.recovers("changing the TTL") and self.cluster.status["settings"]["session_ttl_ms"] != seconds * 1000:
+            self.trouble(f"the TTL was set to {seconds} s, but status shows {self.cluster.status['settings']}")
+
+    def change_ttl(self):
+        """Sessions that are open keep their term, and new ones expire. Then every replica replays all that."""
+        with self.clients.long_ttl:
+            self.set_ttl(SHORT_TTL_SECONDS)
+            time.sleep(3 * SHORT_TTL_SECONDS)
+            self.set_ttl(random.choice([90, 300]))
+        self.restart(self.cluster.named("replica"))
+
+    def first_acceptors(self):
+        """Only those that the configuration names can be formatted."""
+        return [name for name in sum(self.cluster.status["grid"]["columns"], []) if name in self.cluster.first_nodes]
+
+    def format_again(self):
+        """A wiped acceptor is formatted while its peers serve, which must be refused."""
+        cluster = self.cluster
+        name = random.choice(self.first_acceptors())
+        cluster.kill([name])
+        cluster.wipe(name)
+        said = cluster.program.run("format", "--name", name, "--data", cluster.folder / name)
+        if said.returncode == 0:
+            self.trouble(f"{name} was formatted a second time: {said.stdout}{said.stderr}")
+        cluster.start(name)
+
+    def format_unseen(self, name):
+        """Formats with no network and no neighbouring folder, so that nothing can refuse it."""
+        with tempfile.TemporaryDirectory() as folder:
+            command = self.cluster.program.command("format", "--name", name, "--data", f"{folder}/{name}")
+            subprocess.run(["unshare", "-n", "sh", "-c", 'ip link set lo up && exec "$@"', "-", *command], check=True, capture_output=True)
+            self.cluster.wipe(name)
+            shutil.copytree(f"{folder}/{name}", self.cluster.folder / name, dirs_exist_ok=True)
+
+    def formatted_quorum(self):
+        """As `forgetful_quorum`, but the disk claims that its acceptor has never voted."""
+        if self.cluster.can_cut:
+            name = random.choice(self.first_acceptors())
+            column = next(column for column in self.cluster.status["grid"]["columns"] if name in column)
+            others = random.sample([other for other in column if other != name], len(column) - 1)
+            self.forget_in([name, *others], self.format_unseen)
+
+    def replace_acceptor(self):
+        """Keeps one of the first acceptors for the faults above."""
+        seated = sum(self.cluster.status["grid"]["columns"], [])
+        kept = self.first_acceptors()[:1] if self.format_again in self.extras else []
+        self.order("member", "replace", random.choice([name for name in seated if name not in kept]), crash=random.random() < 0.5)
+
+    def race_orders(self):
+        """A replica is replaced while its shard is drained. Either may fail, but a drained shard stays gone."""
+        cluster, shard = self.cluster, random.choice(self.shards())
+        if not (self.order("shard", "add") and self.recovers("adding a shard")):
+            return
+        replica = next(name for name in cluster.named("replica") if cluster.nodes[name]["shard"] == shard)
+        commands = {}
+        for args in random.sample([("shard", "drain", shard), ("member", "replace", replica)], 2):
+            commands[args[0]] = cluster.program.spawn(*args, "--timeout", RECOVERY_SECONDS)
+            time.sleep(random.uniform(0, 0.3))
+        if random.random() < 0.5:  # The new replica is late, so that the drain overtakes the replacement.
+            wait_for(lambda: commands["shard"].poll() is not None, RECOVERY_SECONDS / 2)
+        wait_for(lambda: cluster.start_newcomers() or None not in [c.poll() for c in commands.values()], 4 * RECOVERY_SECONDS)
+        for name, command in commands.items():
+            if command.poll() is None:
+                self.trouble(f"a racing `{name}` command never ended")
+                command.kill()
+            self.recorder.note("order", args=[name, "racing"], said="".join(command.communicate()), status=command.returncode)
+        cluster.start_newcomers()
+        if commands["shard"].returncode != 0 and self.recovers("racing orders") and shard in self.shards():
+            cluster.program.run("shard", "finish")
+            self.order("shard", "drain", shard)
+        if self.recovers("racing orders") and shard in self.shards():
+            self.trouble(f"shard {shard} was drained, and is still there")
+
+    def import_tree(self):
+        """An import meets a crash, and is run again if it stops. Each entry must be there once."""
+        volume, listing = f"/imported-{self.recorder.now():.0f}", self.cluster.folder / f"{self.recorder.now():.0f}.list"
+        listing.write_text("".join(f"f {n} 644 0 1 d{n // 100}/f{n}\nf 1 644 0 1 forged\0" for n in range(IMPORTED_FILES)))
+        if not self.order("import", listing.as_posix(), "--into", volume, crash=True):
+            self.order("import", listing.as_posix(), "--into", volume)
+        listing.unlink()
+        use = self.probe.insist("setup", "quota_get", path=volume)
+        if (use.get("used_names"), use.get("used_bytes")) != (IMPORTED_FILES + IMPORTED_FILES // 100, sum(range(IMPORTED_FILES))):
+            self.trouble(f"an import of {IMPORTED_FILES} files left {use}")
+
+    def must_trim(self):
+        """Whatever the nodes' settings, the log is trimmed past where it is now."""
+        cluster = self.cluster
+        seated = sum(cluster.status["grid"]["columns"], [])
+        slots = lambda field: [(cluster.nodes[name].get("acceptor") or {}).get(field, 0) for name in seated]
+        reached = max(slots("watermark"))
+        if not wait_for(lambda: cluster.look() and min(slots("trimmed")) >= reached, RECOVERY_SECONDS):
+            self.trouble(f"the log is trimmed to {slots('trimmed')}, {RECOVERY_SECONDS} s after it reached {reached}")
+
+    def welcome_newcomer(self):
+        """With every node up, a new client of another tenant makes a volume and a file at its first try."""
+        volume = f"/newcomer-{self.recorder.now():.3f}"
+        with contextlib.closing(Pipe(self.cluster.program, self.recorder, NEWCOMER_SECONDS)) as pipe:
+            for op, path in [("mkdir", volume), ("create", f"{volume}/file"), ("stat", f"{volume}/file"), ("list", "/")]:
+                pipe.call("newcomer", op, path=path)
