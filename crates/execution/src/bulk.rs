@@ -157,7 +157,9 @@ mod tests {
             let admitted = admitted_in_turn(partitions);
             let share = 100 * BUDGET / u64::from(partitions);
             assert!(admitted.iter().all(|&bytes| bytes > share * 3 / 4), "{admitted:?}");
-            assert!(admitted.iter().sum::<u64>() / BUDGET <= 101, "{admitted:?}");
+            // A little is lost while the shares settle, since a share that is not used is not kept.
+            let budgets = admitted.iter().sum::<u64>() / BUDGET;
+            assert!((95..=101).contains(&budgets), "{admitted:?}");
         }
     }
 
