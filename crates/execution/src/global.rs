@@ -215,9 +215,13 @@ impl GlobalState {
         std::mem::replace(&mut self.next_position, next)
     }
 
+    /// Whether a partition that `shard` holds may grow. While it moves it grows on the new shard
+    /// too, so either can stop it. In release 0.1 only the old one could.
     #[inline]
     pub(crate) fn has_free_memory(&self, shard: ShardId, partition: PartitionId) -> bool {
-        self.memory(shard).is_none_or(|memory| !memory.in_force().stops(partition))
+        let allows = |shard| self.memory(shard).is_none_or(|it| !it.in_force().stops(partition));
+        let target = self.placement.target.as_ref().filter(|_| self.release_0_1.is_none());
+        allows(shard) && target.is_none_or(|target| allows(target.shard_of(partition)))
     }
 
     pub(crate) fn open_session(

@@ -158,7 +158,8 @@ impl<S: StateMachine> Lane<S> {
         for (&id, partition) in &self.partitions {
             let bytes = partition.size_bytes();
             usage.state_bytes += bytes;
-            if self.global.holds(self.config.shard, id) {
+            // A partition that is moving here takes memory already, so this shard may stop it too.
+            if self.global.placement().sees(self.config.shard, id) {
                 usage.partitions.push((id, bytes));
             }
         }

@@ -6,7 +6,7 @@ use gridlog_execution::{MemoryBudget, Snapshot, lane_of};
 use gridlog_protocol::memory::{MemoryReport, Restriction};
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::value::{Body, Broadcast, Value};
-use gridlog_protocol::{ClientId, PartitionId, Placement, ShardId, codec};
+use gridlog_protocol::{ClientId, Growth, PartitionId, Placement, ShardId, codec};
 
 use crate::harness::{Cluster, Write, one, replica_of, stamp, two};
 use crate::probe::Probe;
@@ -90,6 +90,27 @@ fn bulk_writes_to_a_moving_partition_are_held_back_alike_on_both_shards() {
         finish(&mut cluster);
         assert_eq!((cluster.digests(), cluster.runs(1)), (digests, 35));
     }
+}
+
+#[test]
+fn the_new_shard_can_stop_a_moving_partition_alike_on_both_shards() {
+    let (mut cluster, client) = begun();
+    let copy = snapshot(&cluster);
+    admit(&mut cluster, copy);
+    let (shard, usage) = (ShardId(0), cluster.lanes[0].measure().usage);
+    // The partition is too large for a shard that has this little left of its limit and grace.
+    let limit_bytes = usage.state_bytes / 3 + 8;
+    let restriction = usage.restriction(limit_bytes, &Restriction::None);
+    assert!(restriction.stops(MOVING) && restriction != Restriction::All, "{usage:?}");
+    let replica = replica_of(shard);
+    let report = MemoryReport { shard, replica, measured_ms: 0, limit_bytes, restriction };
+    cluster.add_broadcast(Broadcast::Memory(&codec::encode(&report)));
+
+    let tag = cluster.write(&Write::new(client, 2, one(1)));
+    assert_eq!(cluster.seen(tag).at.unwrap().growth, Growth::Stopped);
+    let digests = cluster.digests();
+    finish(&mut cluster);
+    assert_eq!(cluster.digests(), digests);
 }
 
 #[test]
