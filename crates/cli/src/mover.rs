@@ -8,7 +8,7 @@ use anyhow::{bail, ensure};
 use gridlog_client::admin::Survey;
 use gridlog_cluster::balance::Census;
 use gridlog_protocol::wire::status::ReplicaStatus;
-use gridlog_protocol::{Membership, ShardId, ShardMap};
+use gridlog_protocol::{Membership, PartitionId, ShardId, ShardMap};
 use indicatif::HumanBytes;
 use tokio::time::{Instant, sleep};
 
@@ -38,6 +38,27 @@ impl Operator {
             }
             ensure!(Instant::now() < deadline, "the replicas did not weigh their volumes in time");
         }
+    }
+
+    /// A survey whose sizes are recent enough to [`check`] the move of one partition by.
+    ///
+    /// Partitions are weighed only every few seconds, but a replica's whole state is measured as it
+    /// grows. If both shards together would fill under half of either, there is no need to wait.
+    pub async fn survey_for_move(
+        &self,
+        partition: PartitionId,
+        to: ShardId,
+    ) -> anyhow::Result<Survey> {
+        let survey = self.survey().await?.0;
+        let ends = [survey.membership.placement.shard_of(partition), to];
+        let largest = |shard| replicas(&survey, shard).map(|it| it.state_bytes).max().unwrap_or(0);
+        let total_bytes: u64 = ends.map(largest).iter().sum();
+        let has_ample_room =
+            |shard| replicas(&survey, shard).all(|it| total_bytes < it.state_limit_bytes / 2);
+        if ends[0] == to || ends.into_iter().all(has_ample_room) {
+            return Ok(survey);
+        }
+        Ok(self.census().await?.0)
     }
 
     /// Moves what differs between `from`, which must be the present map, and `to`.

@@ -3,7 +3,7 @@ use anyhow::{Context, ensure};
 use gridlog_client::Namespace;
 use gridlog_cluster::stock;
 use gridlog_metadata::api::partition_of;
-use gridlog_protocol::PartitionId;
+use gridlog_protocol::{PartitionId, ShardId};
 use indicatif::HumanBytes;
 
 use crate::common::{ConfigPath, block_on, say};
@@ -90,7 +90,7 @@ async fn relocate(
         .map(|(name, _)| name)
         .partition(|&other| other != name);
     ensure!(!named.is_empty(), "no volume is named {name:?}; `gridlog volume list` shows them");
-    let survey = operator.survey().await?.0;
+    let survey = operator.survey_for_move(partition, ShardId(shard)).await?;
     let (shard, now) = (existing(&survey.membership, shard)?, at_rest(&survey.membership)?);
     if now.shard_of(partition) != shard {
         if !sharers.is_empty() {

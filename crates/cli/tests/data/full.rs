@@ -105,6 +105,17 @@ async fn one_volume_cannot_take_all_of_256_mib() {
 }
 
 #[tokio::test]
+async fn a_move_is_refused_if_the_volume_has_only_just_become_too_large() {
+    let site = Site::with_memory_limit(&sharded(2), 16).await;
+    for shard in 0..2 {
+        site.run(&format!("mkdir /v{shard}"));
+        site.move_volume(&format!("v{shard}"), shard);
+    }
+    future::join_all([0, 1].map(|writer| fill(&site, writer))).await;
+    site.refuses("volume move v0 1", "its limit is 16.00 MiB");
+}
+
+#[tokio::test]
 async fn reports_that_a_frozen_proxy_leader_logs_late_do_not_stop_an_empty_shard() {
     let mut site = Site::with_memory_limit(&Layout { proxies: Some(3), ..sharded(1) }, 16).await;
     site.run("mkdir /v0");
