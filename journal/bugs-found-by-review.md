@@ -305,6 +305,21 @@ It attacked the fixes above, and the surfaces that the first review had left out
 Opening and closing sessions over 32 connections for each attacker, and storing results through 8 batchers, each for
 5 s, left every node far below its memory bound and failed no request of the quiet tenant.
 
+## A third review of memory
+
+**A volume that grew while it was moving took the new shard far past its limit.** Only the old shard could stop it. With
+a move left under way and a limit of 256 MiB, an import took the new shard's state to 420 MiB and its processes to 391,
+against a bound of 384. Every other volume there, even an empty one, answered `no_space`. The new shard now counts a
+volume that it has copied among its own, and a stop by either shard applies on both. Every shard has all the reports,
+so they still decide alike. What a volume gains between the plan and the copy is still limited only by the old shard.
+
+**`volume move` judged by sizes that were up to two seconds old,** and so moved a volume that had just filled one shard
+onto another that had just filled. A drain and a rebalance already waited for a fresh weighing. A single move now does
+too, unless both shards together are so small that no weighing could refuse it.
+
+The review found nothing in the compaction of directories, in the agreement of the bulk limiters, or with `patience_ms` at 10 and
+90 while acceptors' disks filled.
+
 ## Seen and left
 
 - A proxy looks through its whole queue to tell whether a batch is a repeat. That is quadratic during
