@@ -328,7 +328,8 @@ The review found nothing in the compaction of directories, in the agreement of t
   while no replica of the shard can reach any proxy and commands for two partitions still arrive.
   None can be dropped, because the other side is waiting for it. [Since bounded](partitions-and-halves.md).
 - Many connections together can still fill the table of sessions. There is no quota for a principal.
+  [Since bounded](what-tenants-hold.md).
 - A client that asks for all the long answers it may, round after round, can still fill the link from a
-  replica to its unbatcher. Other clients' answers are then dropped, and they ask again.
+  replica to its unbatcher. Other clients' answers are then dropped, and they ask again. [Since bounded](read-budget.md).
 - A damaged replica keeps its journal while it copies a peer's images, but not if it restarts before the copy
   ends or its disk fills. It then needs the peer's journal too.
