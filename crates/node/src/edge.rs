@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gridlog_protocol::access::Credentials;
-use gridlog_protocol::tenants::{Cost, Served, Turn};
+use gridlog_protocol::tenants::{Charge, Cost, Served, Turn};
 use gridlog_protocol::wire::message::Envelope;
 use gridlog_protocol::{ConnId, NodeId, Principal};
 use gridlog_replica::Host;
@@ -44,8 +44,8 @@ impl Handler for Edge {
         self.host.on_client_requests(conn, requests, budget, |process| self.gauges.read(process))
     }
 
-    fn charge(&mut self, tenant: Principal, cost: Cost) {
-        self.host.charge(tenant, cost);
+    fn charge(&mut self, tenant: Principal, charge: Charge) {
+        self.host.charge(tenant, charge);
     }
 
     fn on_client_close(&mut self, conn: ConnId) {

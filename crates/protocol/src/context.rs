@@ -20,8 +20,6 @@ use crate::{
 
 const PATIENCE_IN_ROUND_TRIPS: u32 = 3;
 const MOST_STRETCH: u32 = 20;
-/// About as long as a write takes on an idle cluster.
-const SHARED_QUEUE_IN_ROUND_TRIPS: u32 = 4;
 /// How long a message from a later epoch keeps a node out of the elections of its own.
 const ABSTENTION_PATIENCES: u32 = 10;
 
@@ -161,10 +159,10 @@ impl Context {
         (self.round_trip * PATIENCE_IN_ROUND_TRIPS).clamp(configured, configured * MOST_STRETCH)
     }
 
-    /// The longest queue that a tenant may keep up beside others. Where round trips are long, as on a
-    /// slow network or a starved machine, every request takes long, and a short queue harms nobody.
+    /// The longest queue that a flooding tenant may keep up beside others. Where round trips are
+    /// long, every request takes long, and a short queue harms nobody.
     pub(crate) fn shared_queue_delay(&self) -> Duration {
-        self.settings.shared_queue_delay.max(self.round_trip * SHARED_QUEUE_IN_ROUND_TRIPS)
+        self.settings.shared_queue_delay.max(self.round_trip)
     }
 
     /// Takes the round trip to the quickest of some peers. One long one, as after a pause of this

@@ -10,6 +10,7 @@ pub enum Note {
     MembershipsLearned,
     RequestsDenied,
     TenantsHeldBack,
+    TenantsLimited,
     // Batcher
     WritesAdmitted,
     ReadsAdmitted,

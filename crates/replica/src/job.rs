@@ -86,6 +86,7 @@ impl Round {
 
 /// What an executor reports to the role.
 #[derive(Clone, Debug)]
+#[allow(clippy::large_enum_variant, reason = "the largest variant is by far the most frequent")]
 pub enum Event {
     Loaded(Loaded),
     /// The disk cannot be loaded, for the reason given.

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use foldhash::HashMap;
 use gridlog_protocol::wire::receipt::Channel;
 use gridlog_protocol::wire::value::Query;
-use gridlog_protocol::{PartitionId, Slot, Time, codec};
+use gridlog_protocol::{PartitionId, Principal, Slot, Time, codec};
 
 use super::shares::Shares;
 use crate::budget::{Budget, Congestion, Deferred};
@@ -114,6 +114,12 @@ impl DeferredReads {
 
     pub fn has_any_for(&self, partition: PartitionId) -> bool {
         self.turns.iter().any(|id| id.partition == partition)
+    }
+
+    /// Since when the oldest read has waited, and whose it is.
+    pub fn oldest(&self) -> Option<(Time, Principal)> {
+        let heads = self.flows.iter().filter_map(|(id, flow)| Some((id, flow.chunks.front()?)));
+        heads.map(|(id, chunk)| (chunk.deferred_at, id.channel.principal)).min()
     }
 
     /// What these reads wait for, at the end of a round that had this budget.

@@ -57,6 +57,8 @@ pub struct Charges {
     /// How much of each channel's window the round's answers take, if that is enough to report.
     pub answer_bytes: Vec<(Channel, u64)>,
     pub deferred: Deferred,
+    /// Since when the oldest deferred read has waited, and whose it is.
+    pub oldest_deferred: Option<(Time, Principal)>,
     pub reads_refused: u64,
 }
 
@@ -107,6 +109,7 @@ impl Charges {
         self.tenants.add(other.tenants);
         self.answer_bytes.extend(other.answer_bytes);
         self.deferred = self.deferred.max(other.deferred);
+        self.oldest_deferred = self.oldest_deferred.into_iter().chain(other.oldest_deferred).min();
         self.reads_refused += other.reads_refused;
     }
 }

@@ -51,7 +51,8 @@ impl<S: StateMachine> Lane<S> {
 
     /// What has been charged to `out` in this round, and what the deferred reads now wait for.
     pub fn charges(&self, out: &Output) -> Charges {
-        Charges { deferred: self.deferred.state(&out.accounts.budget), ..out.accounts.charges() }
+        let deferred = self.deferred.state(&out.accounts.budget);
+        Charges { deferred, oldest_deferred: self.deferred.oldest(), ..out.accounts.charges() }
     }
 
     /// Answers deferred reads, as far as the budget allows. Call it before the round's new reads.

@@ -1,7 +1,7 @@
 //! Admission control: which requests are refused when there is too much load.
 //!
-//! The connections that have had the most are refused first. Those of a tenant that is staying
-//! within its [rate](crate::tenants) are refused last, since that tenant is not the cause.
+//! The connections that have had the most are refused first. Those of a [tenant](crate::tenants)
+//! that sends little are refused last, since that tenant is not the cause.
 
 use super::pressure::Pressure;
 use super::throttle::Throttle;

@@ -1,6 +1,7 @@
 //! The batcher turns many clients' requests into few batches, and is where load is refused.
 
 mod admission;
+mod deferrals;
 mod lock_queues;
 mod outbox;
 mod over_budget;
@@ -20,6 +21,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 
 use self::admission::{Admission, ByKind, Usage};
+use self::deferrals::Deferrals;
 use self::lock_queues::LockQueues;
 use self::over_budget::OverBudget;
 use self::pressure::Pressure;
@@ -28,7 +30,7 @@ use self::session_limits::SessionLimits;
 use self::shards::Shards;
 use self::watches::Watches;
 use self::writes::Writes;
-use crate::tenants::{Admitted, Paths};
+use crate::tenants::{Admitted, Paths, Queued, Queues};
 use crate::wire::frontend::{Refusal, Request};
 use crate::wire::message::ToBatcher;
 use crate::wire::value::{Broadcast, ReplyTo};
@@ -36,6 +38,9 @@ use crate::{ClientId, ConnId, Context, Epoch, NodeId, Note, Principal, Role, Seq
 
 /// A busy session is renewed in the log this many times within the session TTL.
 const RENEWALS_PER_TTL: u32 = 100;
+/// A batch may wait this many times on its way into the log: at a proxy leader, at the leader, and
+/// before and during a write to the acceptors' disks.
+const LOG_QUEUES: u32 = 4;
 
 pub(crate) struct Batcher {
     clients: HashMap<ConnId, Client>,
@@ -45,6 +50,7 @@ pub(crate) struct Batcher {
     admission: ByKind<Admission>,
     over_budget: OverBudget,
     lock_queues: LockQueues,
+    deferrals: Deferrals,
     watches: Watches,
     /// That of the connection which is being read. It shows when the batcher itself is too busy.
     intake: Pressure,
@@ -118,6 +124,7 @@ impl Batcher {
             admission: ByKind::default(),
             over_budget: OverBudget::default(),
             lock_queues: LockQueues::default(),
+            deferrals: Deferrals::default(),
             watches: Watches::default(),
             intake: Pressure::None,
         }
@@ -159,7 +166,8 @@ impl Batcher {
             ToBatcher::Pong { role: Role::Proxy, sent, backlog, .. } => {
                 self.writes.proxies.on_pong(from, sent, backlog, cx);
             }
-            ToBatcher::Pong { sent, backlog, over_budget, long_lock_queues, .. } => {
+            ToBatcher::Pong { sent, backlog, over_budget, long_lock_queues, deferred, .. } => {
+                self.deferrals.on_report(from, deferred, cx);
                 self.shards.on_pong(from, sent, backlog, cx);
                 self.over_budget.on_report(from, over_budget, cx);
                 self.lock_queues.on_report(from, long_lock_queues, cx);
@@ -197,19 +205,20 @@ impl Batcher {
         self.reads.poll(&self.shards, cx);
     }
 
-    /// The paths that have had more of a queue, since the last call, than tenants who share the
-    /// cluster should have to wait in.
-    pub fn take_queued_paths(&mut self, cx: &Context) -> Paths {
-        let limit = cx.shared_queue_delay();
-        let mut queued = self.shards.queued(limit, cx);
-        // A batch may wait at a proxy leader, and again at the acceptors' disks.
-        if self.writes.queueing.take_standing_delay() > limit * 2 {
-            queued |= Paths::LOG;
-        }
-        if self.reads.queueing.take_standing_delay() > limit {
-            queued |= Paths::READ_QUORUM;
-        }
-        queued
+    /// Where requests have had to wait since the last call.
+    pub fn take_queues(&mut self, cx: &Context) -> Queues {
+        let in_log = self.writes.queueing.take_standing_delay() / LOG_QUEUES;
+        let in_read_quorum = self.reads.queueing.take_standing_delay();
+        let longer_than = |limit, deferred_limit| {
+            let mut paths = self.shards.queued(limit, cx);
+            for (delay, path) in [(in_log, Paths::LOG), (in_read_quorum, Paths::READ_QUORUM)] {
+                paths |= if delay > limit { path } else { Paths::NONE };
+            }
+            Queued { paths, deferred: self.deferrals.for_at_least(deferred_limit, cx) }
+        };
+        let overload = Pressure::rising_backlog(cx);
+        let short = longer_than(cx.shared_queue_delay(), Duration::ZERO);
+        Queues { short, long: longer_than(overload, overload) }
     }
 
     /// Whether its clients would be better off at another batcher.

@@ -25,9 +25,14 @@ impl Pressure {
         match cx.patience() {
             patience if backlog > patience * 2 => Pressure::Overwhelming,
             patience if backlog > patience => Pressure::High,
-            patience if backlog > patience / 2 => Pressure::Rising,
+            _ if backlog > Pressure::rising_backlog(cx) => Pressure::Rising,
             _ => Pressure::None,
         }
+    }
+
+    /// The backlog above which anything is refused.
+    pub fn rising_backlog(cx: &Context) -> Duration {
+        cx.patience() / 2
     }
 
     /// The second half of a buffer is kept for clients that have had little.

@@ -38,7 +38,7 @@ impl Batcher {
     #[inline]
     fn socket_pressure(&self, from: &Sender) -> Pressure {
         match from.credit {
-            Credit::Unlimited => self.intake,
+            Credit::Unlimited { .. } => self.intake,
             Credit::Limited { .. } => Pressure::None,
         }
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::{Host, ReplicaRole};
 use crate::access::{Credentials, Rights};
 use crate::codec::{self, Malformed};
-use crate::tenants::{Admitted, Cost, Sender, Served, Turn, price};
+use crate::tenants::{Admitted, Charge, Cost, Sender, Served, Turn, price};
 use crate::wire::frontend::{Admin, Refusal, Request, Response, Welcome};
 use crate::wire::status::ProcessStatus;
 use crate::{ConnId, Note, Principal, Tag};
@@ -33,8 +33,8 @@ impl<R: ReplicaRole> Host<R> {
         self.tenants.next_turn(tenant, &mut self.cx)
     }
 
-    pub fn charge(&mut self, tenant: Principal, cost: Cost) {
-        self.tenants.charge(tenant, cost, self.cx.now);
+    pub fn charge(&mut self, tenant: Principal, charge: Charge) {
+        self.tenants.charge(tenant, charge, self.cx.now);
     }
 
     /// Serves requests from the front of `requests`, which are a frame from an open connection or
@@ -63,7 +63,7 @@ impl<R: ReplicaRole> Host<R> {
             });
             cost += price::ANSWER_BYTE * (self.cx.answered_bytes - answered_before);
         }
-        self.tenants.record(principal, &sender.admitted, self.cx.now);
+        self.tenants.record(principal, &rights, &sender.admitted, self.cx.now);
         Served { cost: cost + sender.admitted.cost, tenant: sender.principal, outcome }
     }
 

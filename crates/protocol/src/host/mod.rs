@@ -16,7 +16,7 @@ use crate::batcher::Batcher;
 use crate::disk::{DiskEvent, Recovered};
 use crate::leader::Leader;
 use crate::proxy::Proxy;
-use crate::tenants::{Paths, Tenants};
+use crate::tenants::Tenants;
 use crate::unbatcher::{self, Unbatcher};
 use crate::wire::message::{Envelope, Found, Message, ToReplica};
 use crate::wire::status::Status;
@@ -195,7 +195,7 @@ impl<R: ReplicaRole> Host<R> {
             let cx = &mut self.cx;
             self.batcher.iter_mut().for_each(|batcher| batcher.poll(cx));
             let batcher = self.batcher.as_mut();
-            self.tenants.poll(|cx| batcher.map_or(Paths::NONE, |it| it.take_queued_paths(cx)), cx);
+            self.tenants.poll(|cx| batcher.map(|it| it.take_queues(cx)).unwrap_or_default(), cx);
             self.leader.iter_mut().for_each(|leader| leader.poll(cx));
             self.proxy.iter_mut().for_each(|proxy| proxy.poll(cx));
             self.acceptor.iter_mut().for_each(|acceptor| acceptor.poll(cx));

@@ -251,6 +251,7 @@ impl Proxy {
             backlog,
             over_budget: Vec::new(),
             long_lock_queues: Vec::new(),
+            deferred: None,
         };
         cx.send(from, Message::Batcher(pong));
     }

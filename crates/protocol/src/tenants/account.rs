@@ -1,152 +1,172 @@
-//! One tenant's account at one node, and the control loop that sets its rate at a batcher.
-//!
-//! There are two buckets: one for what the tenant costs this node, and one for the work that a
-//! batcher sends on. With a single bucket, a tenant that offered far more than its rate would spend
-//! all of it on being refused, and would get nothing done.
+//! One tenant's account at one node: what it has used, and whether it is being limited.
 
 use std::time::Duration;
 
+use super::allowance::Allowance;
 use super::bucket::Bucket;
-use super::{Admitted, Cost, Credit, Paths, Turn};
-use crate::Time;
+use super::limit::Limit;
+use super::{Admitted, Charge, Credit, Queues, Turn};
+use crate::{Context, Note, Principal, Role, Time};
 
-/// The rate of onward work for a tenant that has not shown that it needs more.
-const BASE_RATE: f64 = 0.25;
-/// The factor by which that rate falls in a window in which the tenant's requests met a queue.
-const CUT: f64 = 0.5;
-/// The factor by which it otherwise moves towards what the tenant's use justifies.
-const STEP: f64 = 1.0625;
-/// It stays within this multiple of the tenant's use, so that it cannot be saved up.
-const HEADROOM: f64 = 2.0;
-/// Each admitted request raises the local rate by this multiple of its own cost, which pays for
-/// reading it even if it comes alone. Pings, refusals and garbage earn nothing. Nor do broadcast
-/// records, which are dear to execute but no harder to read, and so would pay for a flood.
-const EARNINGS: f64 = 4.0;
-
-/// Opening and renewing sessions may overdraw by this much, so that sessions outlive an overload.
-const SESSION_OVERDRAFT: Cost = Cost::from_micros(1000);
-/// A tenant in debt waits this much longer than it must, so that its next turn is worth taking.
-const LEAST_WAIT: Duration = Duration::from_micros(250);
-/// A tenant counts as heavy for this long after it last ran out of credit.
-const HEAVY_FOR: Duration = Duration::from_millis(100);
+/// A tenant whose admitted work is below this rate, in cores, is not the cause of any overload.
+const LIGHT_RATE: f64 = 0.25;
+/// A heavier one is limited once its requests have met an overload in this many windows in a row.
+const OVERLOADED_WINDOWS: u32 = 8;
+/// A limit lasts at least this long. The time doubles whenever the tenant soon floods again,
+const SHORTEST_PENALTY: Duration = Duration::from_millis(50);
+/// up to this. It is also how long a tenant must go without a limit to start from the shortest.
+const LONGEST_PENALTY: Duration = Duration::from_secs(5);
+/// No shared queue takes the rate of a tenant's admitted work below this, over all batchers together,
+const CLUSTER_FLOOR_RATE: f64 = 0.1;
+/// nor below this at any one.
+const BATCHER_FLOOR_RATE: f64 = 0.005;
 
 pub(super) struct Account {
-    /// Pays for reading, decoding, refusing and answering at this node.
-    local: Bucket,
-    /// The local rate before any earnings.
-    local_base_rate: f64,
-    /// Pays for the requests that are admitted.
-    onward: Bucket,
-    /// The part of the current turn's cost that `onward` has paid.
-    admitted_in_turn: Cost,
-    admitted_in_window: Admitted,
-    /// Where the requests went that `onward` is paying for.
-    paths: Paths,
-    /// How long the requests that were last served had waited to be read.
-    waited: Duration,
+    state: State,
+    /// Its certificate covers every volume, so it is never limited at a batcher.
+    pub is_trusted: bool,
+    /// As of the last window.
+    is_light: bool,
+    admitted_in_turn: Admitted,
+    window: Window,
+    overloaded_windows: u32,
+    /// How long its last limit had to last, and when that limit was lifted.
+    last_penalty: Option<(Duration, Time)>,
     last_charged: Time,
-    last_out_of_credit: Option<Time>,
+}
+
+enum State {
+    /// At a node that is not a batcher.
+    Fixed(Bucket),
+    /// Only admission control holds it back, as if it had the cluster to itself.
+    Unlimited(Allowance),
+    /// It was flooding. The limit is lifted when the penalty is over and its backlog is gone.
+    Limited { limit: Limit, penalty: Duration },
+}
+
+/// What a tenant has used since the rates were last adapted.
+#[derive(Default)]
+pub(super) struct Window {
+    pub admitted: Admitted,
+    pub charge: Charge,
 }
 
 impl Account {
-    pub fn new(local_base_rate: f64, now: Time) -> Account {
+    /// Only at a batcher is there no `fixed_rate`.
+    pub fn new(fixed_rate: Option<f64>, now: Time) -> Account {
         Account {
-            local: Bucket::full(local_base_rate, now),
-            local_base_rate,
-            onward: Bucket::full(BASE_RATE, now),
-            admitted_in_turn: Cost::ZERO,
-            admitted_in_window: Admitted::default(),
-            paths: Paths::NONE,
-            waited: Duration::ZERO,
+            state: match fixed_rate {
+                Some(rate) => State::Fixed(Bucket::full(rate, now)),
+                None => State::Unlimited(Allowance::new()),
+            },
+            is_trusted: false,
+            is_light: true,
+            admitted_in_turn: Admitted::default(),
+            window: Window::default(),
+            overloaded_windows: 0,
+            last_penalty: None,
             last_charged: now,
-            last_out_of_credit: None,
         }
     }
 
-    /// Requests wait for onward credit if they will have it within `longest_wait` of being sent.
-    /// Otherwise they are read anyway, and those that there is no credit for are refused.
-    pub fn next_turn(&mut self, longest_wait: Duration, now: Time) -> Turn {
-        self.refill(now);
-        let is_worth_waiting = self.waited + self.onward.time_in_debt() < longest_wait;
-        let (credit, wait) = (self.local.credit(), self.local.time_in_debt());
-        let (credit, wait) = match is_worth_waiting {
-            true => (credit.min(self.onward.credit()), wait.max(self.onward.time_in_debt())),
-            false => (credit, wait),
-        };
-        if credit > Cost::ZERO { Turn::Limited(credit) } else { Turn::After(wait + LEAST_WAIT) }
-    }
-
-    pub fn credit(&self, now: Time) -> Credit {
-        Credit::Limited {
-            for_work: self.onward.credit(),
-            for_sessions: self.onward.credit_with(SESSION_OVERDRAFT),
-            is_light: self.last_out_of_credit.is_none_or(|at| now.since(at) > HEAVY_FOR),
+    /// `is_alone` says that no other tenant is active.
+    pub fn next_turn(&mut self, is_alone: bool, cx: &mut Context) -> Turn {
+        let is_exempt = is_alone || self.is_trusted;
+        self.review(is_exempt, cx);
+        match &mut self.state {
+            State::Fixed(bucket) => {
+                bucket.refill(cx.now);
+                bucket.turn()
+            }
+            State::Unlimited(_) if is_exempt => Turn::Unlimited,
+            State::Unlimited(allowance) => allowance.turn(),
+            State::Limited { limit, .. } => limit.next_turn(longest_wait(cx), cx.now),
         }
     }
 
-    /// What a tenant used while nobody else wanted it is not held against it later.
-    pub fn forgive(&mut self) {
-        self.local.forgive();
-        self.onward.forgive();
-        self.last_out_of_credit = None;
+    /// Imposes a limit on a tenant that is flooding, unless it is exempt.
+    fn review(&mut self, is_exempt: bool, cx: &mut Context) {
+        match &mut self.state {
+            State::Unlimited(allowance) if is_exempt => allowance.forgive(),
+            State::Limited { .. } if is_exempt => self.state = State::Unlimited(Allowance::new()),
+            State::Unlimited(allowance)
+                if allowance.is_spent() || self.overloaded_windows >= OVERLOADED_WINDOWS =>
+            {
+                cx.note(Note::TenantsLimited);
+                let penalty = match self.last_penalty {
+                    Some((last, lifted)) if cx.now.since(lifted) < LONGEST_PENALTY => last * 2,
+                    _ => SHORTEST_PENALTY,
+                };
+                let (limit, penalty) =
+                    (Limit::new(floor_rate(cx), cx.now), penalty.min(LONGEST_PENALTY));
+                self.state = State::Limited { limit, penalty };
+            }
+            State::Fixed(_) | State::Unlimited(_) | State::Limited { .. } => {}
+        }
+    }
+
+    pub fn credit(&self, is_alone: bool) -> Credit {
+        match &self.state {
+            State::Limited { limit, .. } => limit.credit(),
+            _ => Credit::Unlimited { is_light: self.is_light && !is_alone },
+        }
     }
 
     /// Some requests, which had `waited` to be read, have been served.
     pub fn record(&mut self, admitted: &Admitted, waited: Duration) {
-        self.onward.spend(admitted.cost);
-        self.admitted_in_turn += admitted.cost;
-        self.admitted_in_window.absorb(admitted);
-        self.waited = waited;
+        self.admitted_in_turn.absorb(admitted);
+        self.window.admitted.absorb(admitted);
+        if let State::Limited { limit, .. } = &mut self.state {
+            limit.on_served(admitted.cost, waited);
+        }
     }
 
-    /// Ends a turn. Its `cost` includes what has been [recorded](Self::record) during it.
-    pub fn charge(&mut self, cost: Cost, now: Time) {
-        self.local.spend(cost.saturating_sub(std::mem::take(&mut self.admitted_in_turn)));
+    /// Ends a turn. Its cost includes what has been [recorded](Self::record) during it.
+    pub fn charge(&mut self, charge: Charge, now: Time) {
+        let admitted = std::mem::take(&mut self.admitted_in_turn);
+        match &mut self.state {
+            State::Fixed(bucket) => bucket.spend(charge.cost),
+            State::Unlimited(allowance) => allowance.on_turn(charge, &admitted),
+            State::Limited { limit, .. } => {
+                limit.on_turn(charge.cost.saturating_sub(admitted.cost))
+            }
+        }
+        self.window.charge += charge;
         self.last_charged = now;
-        if self.local.credit().min(self.onward.credit()) == Cost::ZERO {
-            self.last_out_of_credit = Some(now);
+    }
+
+    pub fn end_window(&mut self, tenant: Principal, length: Duration, queues: &Queues, now: Time) {
+        let window = std::mem::take(&mut self.window);
+        self.is_light = window.admitted.cost.cores_over(length) < LIGHT_RATE;
+        let is_overloading = queues.long.defers(tenant)
+            || (!self.is_light && queues.long.paths.meets(window.admitted.paths()));
+        self.overloaded_windows = if is_overloading { self.overloaded_windows + 1 } else { 0 };
+        match &mut self.state {
+            State::Fixed(_) => {}
+            State::Unlimited(allowance) => allowance.end_window(length),
+            State::Limited { limit, penalty } => {
+                limit.adapt(tenant, &window, length, &queues.short, now);
+                let has_served = now.since(limit.since) >= *penalty;
+                if has_served && !is_overloading && limit.has_caught_up(&window, length) {
+                    self.last_penalty = Some((*penalty, now));
+                    self.state = State::Unlimited(Allowance::new());
+                }
+            }
         }
     }
 
-    /// Ends a window in which the tenant had the cluster to itself. The rate follows its use, so
-    /// that it starts from there when another tenant arrives.
-    pub fn end_unshared_window(&mut self, length: Duration) {
-        self.onward.rate = self.close_window(length);
-        self.forgive();
+    pub fn last_charged(&self) -> Time {
+        self.last_charged
     }
+}
 
-    /// Ends a window in which these paths had queues: multiplicative decrease if the tenant has
-    /// been using any of them, and otherwise a small step.
-    pub fn end_shared_window(&mut self, length: Duration, queued: Paths, floor: f64, now: Time) {
-        self.refill(now);
-        let (justified, rate) = (self.close_window(length), self.onward.rate);
-        self.onward.rate = match self.paths.meets(queued) {
-            true => (rate.min(justified) * CUT).max(floor),
-            false => justified.clamp(rate / STEP, rate * STEP),
-        };
-    }
+/// How long a request may wait for its tenant's credit. It is well short of the time after which
+/// the client would send it again.
+fn longest_wait(cx: &Context) -> Duration {
+    cx.patience() / 2
+}
 
-    /// Whether it has been unused for that long, and owes nothing.
-    pub fn is_dormant(&mut self, span: Duration, now: Time) -> bool {
-        self.refill(now);
-        now.since(self.last_charged) >= span && self.local.is_full() && self.onward.is_full()
-    }
-
-    /// Returns the onward rate that the window's use justifies.
-    fn close_window(&mut self, length: Duration) -> f64 {
-        let admitted = std::mem::take(&mut self.admitted_in_window);
-        // A large command is answerable for queues until it has been paid for.
-        if admitted.cost > Cost::ZERO || self.onward.is_full() {
-            self.paths = admitted.paths();
-        }
-        let used = admitted.cost.cores_over(length);
-        self.local.rate =
-            self.local_base_rate + admitted.direct_cost().cores_over(length) * EARNINGS;
-        (used * HEADROOM).max(BASE_RATE)
-    }
-
-    fn refill(&mut self, now: Time) {
-        self.local.refill(now);
-        self.onward.refill(now);
-    }
+fn floor_rate(cx: &Context) -> f64 {
+    let batchers = cx.membership.with_role(Role::Batcher).count().max(1);
+    (CLUSTER_FLOOR_RATE / batchers as f64).max(BATCHER_FLOOR_RATE)
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::Cost;
+use super::{Cost, Turn};
 use crate::Time;
 
 /// The bucket holds what its rate earns in this time, and at least `LEAST_BURST`.
@@ -10,6 +10,8 @@ const BURST_TIME: Duration = Duration::from_millis(1);
 const LEAST_BURST: Cost = Cost::from_micros(1000);
 /// Debt beyond this is forgiven, or a tenant's other requests would time out behind one.
 const LONGEST_DEBT: Duration = Duration::from_secs(1);
+/// A tenant in debt waits this much longer than it must, so that its next turn is worth taking.
+const LEAST_WAIT: Duration = Duration::from_micros(250);
 
 pub(super) struct Bucket {
     /// In cores: a rate of 0.25 pays for a quarter of a second of [`Cost`] each second.
@@ -25,13 +27,16 @@ impl Bucket {
     }
 
     pub fn refill(&mut self, now: Time) {
-        let owed = self.unpaid.min(Cost::of(self.rate, LONGEST_DEBT));
+        let owed = self.unpaid.min(self.burst() + Cost::of(self.rate, LONGEST_DEBT));
         self.unpaid = owed.saturating_sub(Cost::of(self.rate, now.since(self.settled)));
         self.settled = now;
     }
 
-    pub fn forgive(&mut self) {
-        self.unpaid = Cost::ZERO;
+    pub fn turn(&self) -> Turn {
+        match self.credit() {
+            Cost::ZERO => Turn::After(self.time_in_debt() + LEAST_WAIT),
+            credit => Turn::Limited(credit),
+        }
     }
 
     pub fn spend(&mut self, cost: Cost) {

@@ -12,6 +12,21 @@ pub struct Cost {
     nanos: u64,
 }
 
+/// What a tenant's turn has cost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Charge {
+    pub cost: Cost,
+    /// The part of that which was for connections that had more waiting than one read takes.
+    pub backlogged: Cost,
+}
+
+impl AddAssign for Charge {
+    fn add_assign(&mut self, other: Charge) {
+        self.cost += other.cost;
+        self.backlogged += other.backlogged;
+    }
+}
+
 /// Prices need only be right within a small factor, because a tenant's rate adapts to the queues
 /// that it really causes.
 pub mod price {
@@ -27,6 +42,8 @@ pub mod price {
     pub const FRAME: Cost = Cost::from_nanos(50);
     /// Reading once from a caller that is in the middle of a TLS handshake.
     pub const HANDSHAKE_STEP: Cost = Cost::from_micros(250);
+    /// A whole handshake, and opening and closing its socket.
+    pub const CONNECTION: Cost = Cost::from_micros(1000);
 
     /// Any request, even one that is refused or has no effect.
     pub const REQUEST: Cost = Cost::from_nanos(200);
@@ -61,6 +78,10 @@ impl Cost {
 
     pub fn saturating_sub(self, other: Cost) -> Cost {
         Cost { nanos: self.nanos.saturating_sub(other.nanos) }
+    }
+
+    pub(super) fn part(self, of: usize) -> Cost {
+        Cost { nanos: self.nanos / of as u64 }
     }
 
     /// What so many cores do in `span`.

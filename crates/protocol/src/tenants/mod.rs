@@ -8,18 +8,23 @@
 //!
 //! | Node | The tenant's rate |
 //! | --- | --- |
-//! | A batcher, while no other tenant is active | Unlimited. Only admission control holds it back |
-//! | A batcher, otherwise | Adapts, so that the paths that its requests take have almost no queue |
+//! | A batcher, usually | Unlimited. Only admission control holds it back |
+//! | A batcher, while it [floods](allowance) and others are active | [Adapts](limit), so that the paths that its requests take have almost no queue |
 //! | An unbatcher | Fixed, and enough for the pings of tens of thousands of connections |
 //! | Any other | Fixed and small: a client has only the membership to ask for there |
 //!
+//! So a tenant that sends no more than the cluster can carry is never slowed for another's sake. Nor
+//! do batchers limit a certificate for all volumes, whose holder could do far worse than flood.
 //! Without TLS all clients are one tenant, which is never limited.
 
 mod account;
 mod admitted;
+mod allowance;
 mod bucket;
 mod census;
 mod cost;
+mod limit;
+mod queues;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -27,31 +32,29 @@ use std::time::Duration;
 use self::account::Account;
 pub(crate) use self::admitted::{Admitted, Paths};
 use self::census::ActiveTenants;
-pub use self::cost::{Cost, price};
-use crate::access::Credentials;
+pub use self::cost::{Charge, Cost, price};
+pub(crate) use self::queues::{Queued, Queues};
+use crate::access::{Credentials, Rights};
 use crate::codec::Malformed;
 use crate::wire::frontend::Request;
 use crate::wire::message::Census;
 use crate::{ConnId, Context, NodeId, Note, Principal, Role, Time};
 
-/// What a tenant may cost a node itself, in cores, as are all rates. At a batcher it earns more with
-/// each request that is admitted.
-const BATCHER_RATE: f64 = 0.25;
-const UNBATCHER_RATE: f64 = 0.5;
+/// What a tenant may cost a node that is not a batcher, in cores, as are all rates.
+const UNBATCHER_RATE: f64 = 0.25;
 const INTERIOR_RATE: f64 = 0.05;
-/// No queue takes the rate of a tenant's admitted requests below this, over all batchers together,
-const CLUSTER_FLOOR_RATE: f64 = 0.1;
-/// nor below this at any one.
-const BATCHER_FLOOR_RATE: f64 = 0.005;
 
-/// An account that is paid up is closed after this long without a charge.
+/// An account is closed after this long without a charge. No debt or penalty lasts as long.
 const ACCOUNT_LINGER: Duration = Duration::from_secs(10);
 
 /// How much of a tenant's waiting requests the driver may hand over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Turn {
-    /// Nobody else needs the node.
+    /// Nobody need be protected from it.
     Unlimited,
+    /// It has no rate limit, but after this much the other tenants have their turns.
+    Shared(Cost),
+    /// This is what its rate limit allows now.
     Limited(Cost),
     /// It is in debt. Ask again after this long.
     After(Duration),
@@ -80,24 +83,25 @@ pub(crate) struct Sender {
 /// How much more a batcher may admit for a tenant.
 #[derive(Clone, Copy)]
 pub(crate) enum Credit {
-    Unlimited,
+    Unlimited {
+        /// Others are active, and this tenant sends too little to be the cause of any overload.
+        is_light: bool,
+    },
     Limited {
         for_work: Cost,
         for_sessions: Cost,
-        /// The tenant has been staying within its rate, so it is not the cause of any overload.
-        is_light: bool,
     },
 }
 
 impl Sender {
     #[inline]
     pub fn is_light(&self) -> bool {
-        matches!(self.credit, Credit::Limited { is_light: true, .. })
+        matches!(self.credit, Credit::Unlimited { is_light: true })
     }
 
     #[inline]
     pub fn can_pay_for(&self, request: &Request<'_>) -> bool {
-        let Credit::Limited { for_work, for_sessions, .. } = self.credit else { return true };
+        let Credit::Limited { for_work, for_sessions } = self.credit else { return true };
         let is_work = matches!(request, Request::Read { .. } | Request::Write { .. });
         self.admitted.cost < if is_work { for_work } else { for_sessions }
     }
@@ -134,28 +138,28 @@ impl Tenants {
         if tenant == Credentials::UNAUTHENTICATED.principal {
             return Turn::Unlimited;
         }
-        let (rate, is_limited) = match self.policy {
-            Policy::Adaptive => (BATCHER_RATE, self.active.has_any_but(tenant, cx.now)),
-            Policy::Fixed(rate) => (rate, true),
+        let fixed_rate = match self.policy {
+            Policy::Adaptive => None,
+            Policy::Fixed(rate) => Some(rate),
         };
-        let account = self.accounts.entry(tenant).or_insert_with(|| Account::new(rate, cx.now));
-        if !is_limited {
-            account.forgive();
-            return Turn::Unlimited;
-        }
-        let turn = account.next_turn(longest_wait(cx), cx.now);
+        let account =
+            self.accounts.entry(tenant).or_insert_with(|| Account::new(fixed_rate, cx.now));
+        let turn = account.next_turn(!self.active.has_any_but(tenant, cx.now), cx);
         if let Turn::After(_) = turn {
             cx.note(Note::TenantsHeldBack);
         }
         turn
     }
 
-    pub fn charge(&mut self, tenant: Principal, cost: Cost, now: Time) {
-        self.accounts.get_mut(&tenant).into_iter().for_each(|account| account.charge(cost, now));
+    pub fn charge(&mut self, tenant: Principal, charge: Charge, now: Time) {
+        self.accounts.get_mut(&tenant).into_iter().for_each(|account| account.charge(charge, now));
     }
 
-    pub fn record(&mut self, tenant: Principal, admitted: &Admitted, now: Time) {
+    /// Some requests have been served on a connection that has these `rights`.
+    pub fn record(&mut self, tenant: Principal, rights: &Rights, admitted: &Admitted, now: Time) {
         let Some(account) = self.accounts.get_mut(&tenant) else { return };
+        // A gateway has every volume too, but its requests are those of its callers.
+        account.is_trusted = matches!(rights, Rights::Admin | Rights::AllVolumes);
         account.record(admitted, self.waited);
         if admitted.cost > Cost::ZERO {
             self.active.on_admitted(tenant, now);
@@ -163,16 +167,18 @@ impl Tenants {
     }
 
     pub fn credit(&self, tenant: Principal, now: Time) -> Credit {
-        let account = self.accounts.get(&tenant).filter(|_| self.active.has_any_but(tenant, now));
-        account.map_or(Credit::Unlimited, |account| account.credit(now))
+        match self.accounts.get(&tenant) {
+            Some(account) => account.credit(!self.active.has_any_but(tenant, now)),
+            None => Credit::Unlimited { is_light: false },
+        }
     }
 
     pub fn on_message(&mut self, from: NodeId, message: Census, cx: &mut Context) {
         self.active.on_message(from, message, cx);
     }
 
-    /// `queued` says which paths have had a queue since it was last called.
-    pub fn poll(&mut self, queued: impl FnOnce(&Context) -> Paths, cx: &mut Context) {
+    /// `queues` says where requests have had to wait since it was last called.
+    pub fn poll(&mut self, queues: impl FnOnce(&Context) -> Queues, cx: &mut Context) {
         if self.accounts.is_empty() {
             self.window_began = cx.now;
             return;
@@ -187,30 +193,19 @@ impl Tenants {
         };
         if cx.due(self.window_began + length) {
             if let Policy::Adaptive = self.policy {
-                self.adapt_rates(queued(cx), cx);
+                self.end_window(&queues(cx), cx);
             }
             let now = cx.now;
-            self.accounts.retain(|_, account| !account.is_dormant(ACCOUNT_LINGER, now));
+            self.accounts.retain(|_, account| now.since(account.last_charged()) < ACCOUNT_LINGER);
             self.window_began = now;
             cx.due(now + length);
         }
     }
 
-    fn adapt_rates(&mut self, queued: Paths, cx: &Context) {
-        let batchers = cx.membership.with_role(Role::Batcher).count().max(1);
-        let floor = (CLUSTER_FLOOR_RATE / batchers as f64).max(BATCHER_FLOOR_RATE);
+    fn end_window(&mut self, queues: &Queues, cx: &Context) {
         let length = cx.now.since(self.window_began);
         for (&tenant, account) in &mut self.accounts {
-            match self.active.has_any_but(tenant, cx.now) {
-                true => account.end_shared_window(length, queued, floor, cx.now),
-                false => account.end_unshared_window(length),
-            }
+            account.end_window(tenant, length, queues, cx.now);
         }
     }
-}
-
-/// How long a request may wait for its tenant's credit. It is well short of the time after which
-/// the client would send it again.
-fn longest_wait(cx: &Context) -> Duration {
-    cx.patience() / 2
 }

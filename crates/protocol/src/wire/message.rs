@@ -108,12 +108,14 @@ pub enum ToBatcher {
     /// From a proxy or a replica that is able to serve. `backlog` is how long work waits there.
     /// A replica also names the tenants that hold more than their share of its memory, and the
     /// partitions that cannot keep up with their cross-partition transactions.
+    /// It says whose read it has `deferred` the longest, and for how long.
     Pong {
         role: Role,
         sent: Time,
         backlog: Duration,
         over_budget: Vec<Principal>,
         long_lock_queues: Vec<PartitionId>,
+        deferred: Option<(Principal, Duration)>,
     },
 }
 

@@ -18,6 +18,7 @@ fn offer(c: &mut Cluster, load: &[(Client, usize)], backlog_ms: u64) -> Vec<usiz
         backlog,
         over_budget: Vec::new(),
         long_lock_queues: Vec::new(),
+        deferred: None,
     };
     c.inject("r1", "b1", Message::Batcher(pong));
     let write = |&(client, count)| (0..count).map(|_| c.write_as(client, "x")).collect();

@@ -13,8 +13,14 @@ const SHORT: [PartitionId; 2] = [PartitionId(6), PartitionId(7)];
 
 fn report(c: &mut Cluster, long_lock_queues: Vec<PartitionId>) {
     let (sent, backlog, over_budget) = (c.host("b1").cx.now, Duration::ZERO, Vec::new());
-    let pong =
-        ToBatcher::Pong { role: Role::Replica, sent, backlog, over_budget, long_lock_queues };
+    let pong = ToBatcher::Pong {
+        role: Role::Replica,
+        sent,
+        backlog,
+        over_budget,
+        long_lock_queues,
+        deferred: None,
+    };
     c.inject("r1", "b1", Message::Batcher(pong));
 }
 

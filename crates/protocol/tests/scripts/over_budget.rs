@@ -21,6 +21,7 @@ fn report(c: &mut Cluster, replica: &str, over_budget: &[Principal]) {
         backlog,
         over_budget,
         long_lock_queues: Vec::new(),
+        deferred: None,
     };
     c.inject(replica, "b1", Message::Batcher(pong));
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gridlog_protocol::access::{Credentials, Rights};
-use gridlog_protocol::tenants::{Cost, Turn};
+use gridlog_protocol::tenants::{Charge, Cost, Turn};
 use gridlog_protocol::wire::frontend::{
     Admin, MAX_REQUEST_FRAME_BYTES, Refusal, Request, Response,
 };
@@ -19,6 +19,8 @@ const HOSTILE: Principal = Principal(1);
 const QUIET: Principal = Principal(2);
 /// What the driver in these scripts gives a tenant that is not limited, each millisecond.
 const UNLIMITED_TURN: Cost = Cost::from_micros(2000);
+/// What a driver takes from a socket at once. Any more is a backlog.
+const READ_BYTES: usize = 64 << 10;
 const TAG: Tag = Tag(0);
 
 /// A connection of a tenant, to any node.
@@ -30,7 +32,17 @@ struct Caller {
 
 impl Caller {
     fn connect(c: &mut Cluster, node: &'static str, tenant: Principal, partition: u16) -> Caller {
-        let credentials = Credentials { principal: tenant, rights: Rights::AllVolumes };
+        Caller::connect_with(Rights::Volumes(Arc::default()), c, node, tenant, partition)
+    }
+
+    fn connect_with(
+        rights: Rights,
+        c: &mut Cluster,
+        node: &'static str,
+        tenant: Principal,
+        partition: u16,
+    ) -> Caller {
+        let credentials = Credentials { principal: tenant, rights };
         Caller { tenant, client: c.connect_with(credentials, node, partition) }
     }
 
@@ -40,12 +52,13 @@ impl Caller {
         let (host, offered) = (c.host(self.client.batcher), requests.len());
         let budget = match host.next_turn(self.tenant) {
             Turn::Unlimited => UNLIMITED_TURN,
-            Turn::Limited(budget) => budget,
+            Turn::Shared(budget) | Turn::Limited(budget) => budget,
             Turn::After(_) => return 0,
         };
         let served = host.on_client_requests(self.client.conn, &mut requests, budget, |_| {});
         served.outcome.unwrap();
-        host.charge(self.tenant, served.cost);
+        let backlogged = if offered > READ_BYTES { served.cost } else { Cost::ZERO };
+        host.charge(self.tenant, Charge { cost: served.cost, backlogged });
         offered - requests.len()
     }
 
@@ -59,6 +72,15 @@ impl Caller {
             served
         };
         (0..ms).map(turn).sum::<usize>() / one.len()
+    }
+
+    /// Takes turns until `waiting` is empty, or until it has to wait.
+    fn catch_up(self, c: &mut Cluster, waiting: &mut Vec<u8>) {
+        while !waiting.is_empty()
+            && let served @ 1.. = self.offer(c, waiting)
+        {
+            waiting.drain(..served);
+        }
     }
 
     fn write(self) -> Request<'static> {
@@ -86,6 +108,15 @@ fn quiet_tenant_writes(c: &mut Cluster, hostile: Caller) {
 }
 
 fn report_backlog(c: &mut Cluster, replica: &str, backlog_ms: u64) {
+    report(c, replica, backlog_ms, None);
+}
+
+fn report(
+    c: &mut Cluster,
+    replica: &str,
+    backlog_ms: u64,
+    deferred: Option<(Principal, Duration)>,
+) {
     let (sent, backlog) = (c.host("b1").cx.now, Duration::from_millis(backlog_ms));
     let pong = ToBatcher::Pong {
         role: Role::Replica,
@@ -93,6 +124,7 @@ fn report_backlog(c: &mut Cluster, replica: &str, backlog_ms: u64) {
         backlog,
         over_budget: Vec::new(),
         long_lock_queues: Vec::new(),
+        deferred,
     };
     c.inject(replica, "b1", Message::Batcher(pong));
 }
@@ -110,6 +142,76 @@ fn writes_beside_backlog(
         from.flood(c, &[from.write()], 50)
     };
     (0..spans).map(span).collect()
+}
+
+/// Each of `callers` sends half a million writes a second for 300 ms, while `r1` has a short queue.
+/// For 40 ms of that the batcher does not read them. Returns how many bytes were never served.
+fn write_steadily(c: &mut Cluster, callers: &[Caller]) -> usize {
+    c.lose("r1 > b1 Pong");
+    let mut sockets = vec![Vec::new(); callers.len()];
+    for ms in 0..300 {
+        if ms % 25 == 0 {
+            report_backlog(c, "r1", 5);
+        }
+        for (caller, waiting) in callers.iter().zip(&mut sockets) {
+            waiting.extend(codec::encode(&caller.write()).repeat(500));
+            if !(200..240).contains(&ms) {
+                caller.catch_up(c, waiting);
+            }
+        }
+        c.run_ms(1);
+    }
+    sockets.iter().map(Vec::len).sum()
+}
+
+#[test]
+fn heavy_tenants_that_the_cluster_keeps_up_with_are_neither_held_back_nor_refused() {
+    let mut c = cluster(1);
+    let heavy = [Principal(3), Principal(4)].map(|it| Caller::connect(&mut c, "b1", it, 0));
+    quiet_tenant_writes(&mut c, heavy[0]);
+    assert_eq!(write_steadily(&mut c, &heavy), 0);
+    assert_eq!(c.count("b1", Note::WritesAdmitted), 300_000);
+    assert_eq!(c.count("b1", Note::TenantsHeldBack), 0);
+}
+
+#[test]
+fn a_tenant_that_has_stopped_flooding_gets_its_full_rate_back() {
+    let mut c = cluster(1);
+    let heavy = Caller::connect(&mut c, "b1", HOSTILE, 0);
+    quiet_tenant_writes(&mut c, heavy);
+    writes_beside_backlog(&mut c, heavy, 5, 4);
+    assert_eq!(c.count("b1", Note::TenantsLimited), 1);
+    c.run_ms(50);
+    let before = c.count("b1", Note::WritesAdmitted);
+    assert_eq!(write_steadily(&mut c, &[heavy]), 0);
+    assert_eq!(c.count("b1", Note::WritesAdmitted) - before, 150_000);
+}
+
+#[test]
+fn a_certificate_for_all_volumes_is_never_limited_but_a_gateways_callers_are() {
+    for (rights, limits) in [(Rights::Admin, 0), (Rights::AllVolumes, 0), (Rights::Gateway, 1)] {
+        let mut c = cluster(1);
+        let heavy = Caller::connect_with(rights, &mut c, "b1", HOSTILE, 0);
+        quiet_tenant_writes(&mut c, heavy);
+        heavy.flood(&mut c, &[heavy.write()], 100);
+        assert_eq!(c.count("b1", Note::TenantsLimited), limits);
+    }
+}
+
+#[test]
+fn a_tenant_whose_reads_a_replica_keeps_deferring_is_limited_though_it_sends_few() {
+    let mut c = cluster(1);
+    let hostile = Caller::connect(&mut c, "b1", HOSTILE, 0);
+    quiet_tenant_writes(&mut c, hostile);
+    c.lose("r1 > b1 Pong");
+    for (tenant, waited_ms, limits) in [(QUIET, 90, 0), (HOSTILE, 10, 0), (HOSTILE, 90, 1)] {
+        for _ in 0..12 {
+            report(&mut c, "r1", 0, Some((tenant, Duration::from_millis(waited_ms))));
+            hostile.offer(&mut c, &codec::encode(&hostile.write()));
+            c.run_ms(25);
+        }
+        assert_eq!(c.count("b1", Note::TenantsLimited), limits);
+    }
 }
 
 #[test]
@@ -221,6 +323,8 @@ fn a_queue_at_one_shard_does_not_slow_a_tenant_of_another() {
     let elsewhere = (1..).find(|&it| placement.shard_of(PartitionId(it)).0 == 1).unwrap();
     let heavy = Caller::connect(&mut c, "b1", HOSTILE, elsewhere);
     quiet_tenant_writes(&mut c, heavy);
+    heavy.flood(&mut c, &[heavy.write()], 50);
+    assert_eq!(c.count("b1", Note::TenantsLimited), 1);
     let served = writes_beside_backlog(&mut c, heavy, 5, 10);
     assert!(served[9] > served[0], "{served:?}");
 }

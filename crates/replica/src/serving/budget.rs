@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gridlog_execution::budget::{Budget, COST_ALONE, Charges, Cost, Deferred, MAX_ROUNDS, Tenants};
-use gridlog_protocol::{Context, Note, Time};
+use gridlog_protocol::{Context, Note, Principal, Time};
 
 use super::windows::{self, Windows};
 
@@ -35,6 +35,7 @@ pub(crate) struct Budgets {
     /// reported in bursts, in which all but the first seem to take no time.
     round_time: Duration,
     deferred: Deferred,
+    oldest_deferred: Option<(Time, Principal)>,
     next_expiry_check: Time,
 }
 
@@ -61,7 +62,7 @@ impl Budgets {
         if self.last_tenant == Tenants::Many {
             (self.last_tenant, self.contended_until) = (Tenants::None, cx.now + CONTENTION_LASTS);
         }
-        self.deferred = charges.deferred;
+        (self.deferred, self.oldest_deferred) = (charges.deferred, charges.oldest_deferred);
         cx.note_many(Note::ReadsRefused, charges.reads_refused);
         cx.note_many(Note::RoundsOverBudget, self.has_deferred_reads().into());
         let is_contended = self.is_contended(cx);
@@ -72,6 +73,11 @@ impl Budgets {
 
     pub fn has_deferred_reads(&self) -> bool {
         self.deferred != Deferred::None
+    }
+
+    /// Whose read has been deferred the longest, and for how long.
+    pub fn longest_deferred(&self, cx: &Context) -> Option<(Principal, Duration)> {
+        self.oldest_deferred.map(|(since, tenant)| (tenant, cx.now.since(since)))
     }
 
     /// Whether idle lanes should be given a round just for their deferred reads.

@@ -80,6 +80,7 @@ impl Replica {
     pub(crate) fn on_ping(&mut self, batcher: NodeId, sent: Time, cx: &mut Context) {
         if self.is_serving(cx) {
             let (backlog, over_budget) = (self.backlog(cx), self.tenants.usage.over_budget.clone());
+            let deferred = self.budgets.longest_deferred(cx);
             let long_lock_queues = self.lock_queues.long(self.budgets.is_contended(cx), cx);
             let pong = ToBatcher::Pong {
                 role: Role::Replica,
@@ -87,6 +88,7 @@ impl Replica {
                 backlog,
                 over_budget,
                 long_lock_queues,
+                deferred,
             };
             cx.send(batcher, Message::Batcher(pong));
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use gridlog_protocol::access::Credentials;
 use gridlog_protocol::disk::{DiskEvent, DiskJob};
-use gridlog_protocol::tenants::price;
+use gridlog_protocol::tenants::{Charge, Cost, price};
 use gridlog_protocol::wire::frontend::{Admin, MAX_REQUEST_FRAME_BYTES, Request, Response};
 use gridlog_protocol::wire::message::{Envelope, Message, ToReplica};
 use gridlog_protocol::{ConnId, Context, Effect, MachineId, NodeId, Role, Tag, Time, codec};
@@ -301,7 +301,9 @@ impl Process {
             self.host.next_turn(tenant);
             let served = self.host.on_client_requests(conn, &mut requests, price::REQUEST, |_| {});
             served.outcome.expect("what was encoded can be decoded");
-            self.host.charge(tenant, served.cost * COST_SCALE);
+            let cost = served.cost * COST_SCALE;
+            let backlogged = if requests.is_empty() { Cost::ZERO } else { cost };
+            self.host.charge(tenant, Charge { cost, backlogged });
         }
     }
 

@@ -64,6 +64,8 @@ pub struct Client {
     pub backlog: Backlog,
     /// How long the requests of the last read had waited in the socket.
     pub wait: Duration,
+    /// Whether the last read left more in the socket.
+    pub has_unread: bool,
     /// Its part of what its tenant holds, as last counted.
     pub counted_bytes: usize,
     /// How many bytes of answers the last write left behind.
@@ -125,6 +127,11 @@ impl Connection {
     pub fn held_bytes(&self) -> usize {
         let requests = self.frames.held_bytes() + self.client.unserved.held_bytes();
         requests + self.outbox.held_bytes() + self.stream.held_bytes()
+    }
+
+    /// Whether anything waits to be served, in its socket or in its buffer.
+    pub fn has_requests(&self) -> bool {
+        self.readable || !self.client.unserved.is_empty()
     }
 
     pub fn has_output(&self) -> bool {

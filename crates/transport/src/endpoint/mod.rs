@@ -26,7 +26,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
-use gridlog_protocol::tenants::{Cost, Served, Turn};
+use gridlog_protocol::tenants::{Charge, Cost, Served, Turn, price};
 use gridlog_protocol::wire::message::Envelope;
 use gridlog_protocol::{ConnId, Membership, NodeId, Principal};
 use mio::Token;
@@ -49,6 +49,9 @@ use crate::tls::{Holder, Tls};
 
 /// Callers cannot flood the log: one of their faults is reported in this time.
 const COMPLAINT_GAP: Duration = Duration::from_secs(1);
+/// A tenant pays for the handshake of a connection that closes within this time. Those that last
+/// are free, so that thousands of clients can move to another node at once.
+const SHORT_CONNECTION: Duration = Duration::from_secs(1);
 
 /// Takes what an [`Endpoint`] has received.
 pub trait Handler {
@@ -65,7 +68,7 @@ pub trait Handler {
     /// they have cost `budget`. Those that it leaves there come again in a later turn.
     fn on_client_requests(&mut self, conn: ConnId, requests: &mut &[u8], budget: Cost) -> Served;
     /// The tenant's turn is over. It cost this much, for its requests and for reading them.
-    fn charge(&mut self, tenant: Principal, cost: Cost);
+    fn charge(&mut self, tenant: Principal, charge: Charge);
     fn on_client_close(&mut self, conn: ConnId);
 }
 
@@ -90,6 +93,8 @@ enum Notice {
     LinkDown(NodeId),
     ClientOpened(ConnId, Option<Holder>),
     ClientClosed(ConnId),
+    /// A connection of this tenant closed soon after its TLS handshake.
+    Churned(Principal),
 }
 
 /// One listening port for nodes and clients alike, and every connection to or from it.
@@ -253,6 +258,9 @@ impl Endpoint {
                 Notice::LinkDown(peer) => handler.on_link_down(peer),
                 Notice::ClientOpened(conn, holder) => handler.on_client_open(conn, holder),
                 Notice::ClientClosed(conn) => handler.on_client_close(conn),
+                Notice::Churned(tenant) => {
+                    handler.charge(tenant, Charge { cost: price::CONNECTION, ..Charge::default() });
+                }
             }
         }
     }
@@ -270,6 +278,9 @@ impl Endpoint {
                 self.clients.remove(&conn);
                 self.tenants.remove(connection.client.tenant, key, connection.client.counted_bytes);
                 self.notices.push(Notice::ClientClosed(conn));
+                if self.tls.is_some() && self.now < connection.since + SHORT_CONNECTION {
+                    self.notices.push(Notice::Churned(connection.client.tenant));
+                }
             }
             Party::Stranger => {
                 self.strangers.remove(&(connection.since, key));

@@ -121,8 +121,7 @@ impl Endpoint {
         let bytes = self.peel(key, &wire[..count], plain)?;
         self.deliver_notices(handler);
         self.deliver(key, bytes, handler)?;
-        let connection = &self.connections[key];
-        if connection.readable || !connection.client.unserved.is_empty() {
+        if self.connections[key].has_requests() {
             self.mark_readable(key);
         }
         Ok(())

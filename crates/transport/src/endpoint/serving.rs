@@ -7,10 +7,10 @@
 use std::time::{Duration, Instant};
 
 use gridlog_protocol::codec::Malformed;
-use gridlog_protocol::tenants::{Cost, Turn, price};
+use gridlog_protocol::tenants::{Charge, Cost, Turn, price};
 use gridlog_protocol::{ConnId, Principal};
 
-use super::connection::{ClientState, Key, Party};
+use super::connection::{Client, ClientState, Key, Party};
 use super::hangup::Hangup;
 use super::reading::Buffers;
 use super::tenants::Waiting;
@@ -42,10 +42,19 @@ impl<H> Round<'_, H> {
     }
 }
 
+impl Client {
+    /// Whether more is waiting than one read takes, in the socket or in a long frame.
+    fn has_backlog(&self) -> bool {
+        self.has_unread || self.unserved.len() > READ_BYTES
+    }
+}
+
 /// What a tenant may spend in one turn, and what it has spent.
 struct Bill {
     budget: Cost,
     spent: Cost,
+    /// The part of that which was for connections that had a backlog.
+    backlogged: Cost,
     /// Whether the budget comes from the tenant's rate, and not only from the length of a round.
     is_limited: bool,
 }
@@ -87,15 +96,16 @@ impl Endpoint {
             let tenant = self.tenants.begin_turn().expect("it was counted");
             let (budget, is_limited) = match round.handler.next_turn(tenant) {
                 Turn::Unlimited => (round.cost, false),
+                Turn::Shared(budget) => (budget.min(round.cost), false),
                 Turn::Limited(budget) => (budget.min(round.cost), true),
                 Turn::After(wait) => {
                     self.tenants.hold_back(tenant, self.now + wait);
                     continue;
                 }
             };
-            let mut bill = Bill { budget, spent: Cost::ZERO, is_limited };
+            let mut bill = Bill { budget, spent: Cost::ZERO, backlogged: Cost::ZERO, is_limited };
             self.serve_tenant(tenant, &mut bill, &mut round);
-            round.handler.charge(tenant, bill.spent);
+            round.handler.charge(tenant, Charge { cost: bill.spent, backlogged: bill.backlogged });
             round.cost = round.cost.saturating_sub(bill.spent);
             self.tenants.end_turn(tenant);
         }
@@ -123,10 +133,14 @@ impl Endpoint {
             // Behind its tenant's rate even a short request can wait long, which no read would show.
             let held = if bill.is_limited { self.now - since } else { Duration::ZERO };
             round.sockets -= 1;
+            let spent_before = bill.spent;
             let served = match self.connections[key].client.unserved.is_empty() {
                 true => self.read_requests(waiting, caught_up, held, bill, round),
                 false => self.resume_requests(waiting, held, bill, round.handler),
             };
+            if self.connections[key].client.has_backlog() {
+                bill.backlogged += bill.spent.saturating_sub(spent_before);
+            }
             match served {
                 Ok(acts_for) => self.finish_serving(key, acts_for),
                 Err(why) => self.close(key, why),
@@ -156,6 +170,7 @@ impl Endpoint {
         let connection = &mut self.connections[key];
         bill.spent += price::FRAMING_BYTE * connection.stream.take_framing_bytes();
         let client = &mut connection.client;
+        client.has_unread = count == room;
         client.wait = client.backlog.on_read(count, room, caught_up, self.now);
         handler.on_client_backlog(client.wait.max(held));
 
@@ -200,8 +215,8 @@ impl Endpoint {
     pub(super) fn schedule(&mut self, key: Key) {
         let connection = &mut self.connections[key];
         let Party::Client(conn) = connection.party else { return };
+        let has_requests = connection.has_requests();
         let client = &mut connection.client;
-        let has_requests = connection.readable || !client.unserved.is_empty();
         let takes_answers = connection.outbox.len() < UNREAD_ANSWER_BYTES;
         if client.state == ClientState::Idle && has_requests && takes_answers {
             client.state = ClientState::Queued;

@@ -20,6 +20,10 @@ impl Unserved {
         self.frame_ends.is_empty()
     }
 
+    pub fn len(&self) -> usize {
+        self.bytes.len() - self.next
+    }
+
     pub fn held_bytes(&self) -> usize {
         self.bytes.capacity() + self.frame_ends.capacity() * size_of::<usize>()
     }

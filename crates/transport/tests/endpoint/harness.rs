@@ -3,7 +3,7 @@ use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
-use gridlog_protocol::tenants::{Cost, Served, Turn};
+use gridlog_protocol::tenants::{Charge, Cost, Served, Turn};
 use gridlog_protocol::wire::message::{Envelope, Message, Replies};
 use gridlog_protocol::{
     ClusterId, ConnId, Epoch, Grid, MachineId, Member, Membership, NodeId, Placement, Principal,
@@ -33,6 +33,8 @@ pub struct Heard {
     /// What each tenant may spend in a turn. The others are not limited.
     pub turns: BTreeMap<Principal, Turn>,
     pub charged: BTreeMap<Principal, Cost>,
+    /// The part of that which was for connections with a backlog.
+    pub backlogged: BTreeMap<Principal, Cost>,
     /// Whom each connection acts for.
     pub tenants: BTreeMap<ConnId, Principal>,
 }
@@ -71,8 +73,9 @@ impl Handler for Heard {
         served
     }
 
-    fn charge(&mut self, tenant: Principal, cost: Cost) {
-        *self.charged.entry(tenant).or_default() += cost;
+    fn charge(&mut self, tenant: Principal, charge: Charge) {
+        *self.charged.entry(tenant).or_default() += charge.cost;
+        *self.backlogged.entry(tenant).or_default() += charge.backlogged;
     }
 
     fn on_client_close(&mut self, conn: ConnId) {

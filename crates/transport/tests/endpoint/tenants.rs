@@ -3,9 +3,9 @@
 use std::io::Write;
 use std::net::TcpStream;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use gridlog_protocol::tenants::{Cost, Turn};
+use gridlog_protocol::tenants::{Cost, Turn, price};
 use gridlog_protocol::wire::frontend::MAX_REQUEST_FRAME_BYTES;
 use gridlog_protocol::{ConnId, Principal, codec};
 use gridlog_transport::Limits;
@@ -210,4 +210,34 @@ fn a_tenant_may_have_every_connection_until_another_needs_its_share() {
     let mut admitted =
         |tls| (0..10).filter(|_| held.push_mut(call(&mut node, tls)).1.is_some()).count();
     assert_eq!([admitted(&hostile), admitted(&quiet), admitted(&hostile)], [6, 3, 0]);
+}
+
+#[test]
+fn only_requests_that_wait_behind_many_others_are_charged_as_a_backlog() {
+    let mut node = Node::new(1);
+    let (mut caller, _) = admit_for(&mut node, HOSTILE);
+    node.heard.turns.insert(HOSTILE, Turn::Shared(SAYING * 100));
+    let [few, many] = [1000, 200_000].map(|count| {
+        node.heard.said.clear();
+        thread::scope(|scope| {
+            scope.spawn(|| caller.write(&framed(&codec::encode("").repeat(count))));
+            node.until(|node| node.heard.said.len() == count);
+        });
+        node.heard.backlogged[&HOSTILE]
+    });
+    assert!(few == Cost::ZERO && many > SAYING * 100_000, "{few:?} and {many:?}");
+}
+
+#[test]
+fn a_tenant_pays_for_the_handshakes_of_connections_that_it_soon_drops() {
+    let (mut node, [tls, _]) = secured_node(limits());
+    // On a busy machine, one of them may last too long to count.
+    while node.heard.charged.get(&tls.holder().principal()) < Some(&price::CONNECTION) {
+        (node.heard.charged, node.heard.closed) = Default::default();
+        let began = Instant::now();
+        drop(call(&mut node, &tls));
+        node.until(|node| !node.heard.closed.is_empty());
+        let charged = node.heard.charged.get(&tls.holder().principal());
+        assert!(charged >= Some(&price::CONNECTION) || began.elapsed() >= Duration::from_secs(1));
+    }
 }

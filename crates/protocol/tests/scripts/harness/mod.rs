@@ -115,7 +115,7 @@ impl Cluster {
         let mut cx = Context::new(me, self.first.clone(), Settings::default(), self.starts);
         cx.now = self.now;
         let votes = self.first.has_role(me, Role::Acceptor).then(|| self.node(name).disk.recover());
-        self.node(name).host = Some(Host::new(cx, votes));
+        self.node(name).host = Some(Host::new(cx, votes).with_gate(|_, _, _| true));
     }
 
     pub fn start_on(&mut self, name: &str, disk: Disk) {
