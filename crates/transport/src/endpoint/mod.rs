@@ -143,6 +143,7 @@ impl Endpoint {
     ) -> io::Result<Endpoint> {
         let poller = Poller::new()?;
         let mut listener = socket::listen(address)?;
+        socket::reserve_descriptors(&listener, limits.connections);
         poller.register(&mut listener, LISTENER)?;
         let book = AddressBook::new(Resolver::start(poller.waker())?);
         let now = Instant::now();

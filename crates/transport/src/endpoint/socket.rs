@@ -17,6 +17,8 @@ const CLIENT_SILENCE: Duration = Duration::from_secs(60);
 /// Added to the round trip before a packet is sent again. By default it is 200 ms, and when the
 /// packet is a slot's, the whole log waits that long.
 const RETRANSMIT_FLOOR_US: usize = 10_000;
+/// Each takes eight bytes of the kernel's memory.
+const MOST_RESERVED_DESCRIPTORS: usize = 100_000;
 const TCP_RTO_MIN_US: i32 = 45;
 
 sockopt_impl!(RetransmitFloor, SetOnly, libc::IPPROTO_TCP, TCP_RTO_MIN_US, usize);
@@ -34,6 +36,13 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.bind(&address.into())?;
     socket.listen(BACKLOG)?;
     Ok(TcpListener::from_std(socket.into()))
+}
+
+/// Grows the process's table of file descriptors to `count` now. Linux otherwise doubles it on
+/// demand, and each time stops the accepting thread for tens of milliseconds.
+pub fn reserve_descriptors(any: &TcpListener, count: usize) {
+    // It fails only beyond the process's limit, and then the table just grows later.
+    _ = rustix::io::fcntl_dupfd_cloexec(any, count.min(MOST_RESERVED_DESCRIPTORS) as i32);
 }
 
 /// A node with a loopback address of its own calls from it, as it would from a machine of its own.

@@ -241,3 +241,11 @@ fn a_tenant_pays_for_the_handshakes_of_connections_that_it_soon_drops() {
         assert!(charged >= Some(&price::CONNECTION) || began.elapsed() >= Duration::from_secs(1));
     }
 }
+
+#[test]
+fn the_table_of_file_descriptors_does_not_have_to_grow_while_clients_arrive() {
+    let _node = Node::with(1, Limits { connections: 1000, ..limits() }, None);
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let size = status.lines().find_map(|line| line.strip_prefix("FDSize:")).unwrap();
+    assert!(size.trim().parse::<usize>().unwrap() >= 1000);
+}
