@@ -1,5 +1,8 @@
 # Charging tenants at the edge
 
+Batchers now limit only the tenants that flood them. [That entry](heavy-or-flooding.md) replaces what this one says about rates,
+and has latencies from a quiet machine.
+
 ## The problem
 
 An independent review sent an acceptor 8 MiB of membership requests, with a certificate for one volume. The acceptor
@@ -80,10 +83,8 @@ processor time can be trusted. Latencies show only large differences.
 | large-writes | 18, 1,090 ms | 23, 21 ms | 271 MiB | 67 MiB |
 | cross-volume | 42, 245 ms | 13, 28 ms | 274 MiB | 69 MiB |
 
-In that run 6 of the 23 attacks still made the p99 of reads or writes more than three times longer, the worst six times.
-In a second run, with a load average that rose from 35 to 69, **13 of 23** did: most by 3 to 7 times, unread answers by 11.5
-and long lists by 21.5. The longest p99 was 59 ms. So the aim of three times has not been shown. One suspect is the limit of
-four round trips: on a machine without spare cores, the attack itself lengthens the round trips.
+In that run 6 of the 23 attacks still made the p99 of reads or writes more than three times longer, and in a second run 13 did.
+[A quiet machine](heavy-or-flooding.md#figures) later showed that this was not just noise: 13 or 14 of 24 did so there.
 
 A connection with the largest TLS record half received took 37,770 bytes, over 4,000 connections. We had guessed 32 KiB,
 and now state 48.
@@ -98,7 +99,7 @@ at once. These are from before the second bucket was added.
 
 ## What is left
 
-- TLS handshakes cannot be charged. They are bounded in each round, and not in total.
-- The prices are estimates, and the constants of the control loop have not been tuned on an idle machine or a real network.
+- TLS handshakes are charged only afterwards. They are bounded in each round, and not in total.
+- The prices are estimates, and the constants of the control loop have not been tuned on a real network.
 - The simulator keeps the accounts, but serves a tenant in debt at once.
 - A gateway shares its memory between names, but not its processor.

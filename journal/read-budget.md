@@ -56,11 +56,8 @@ The machine had a load average of 25 to 110 on 32 cores, so times say little.
 
 ## What is left
 
-The aim is that a quiet tenant's p99 grows at most threefold, and that had not been met when this was written. In the
-`hostile-tenant` drill with one lane, five of six floods of reads first made it 0.8 to 2.5 times longer, and the longest listings 7.6.
-After batchers began to [give an overloaded tenant its rate](charging-tenants.md), the floods sent two to three times as much, and
-even plain `stat`s made it 3.2 times longer, and listings up to 18. In one sample a batcher refused four fifths of the flood itself.
-The cause was not isolated. One gap is known: a replica's refusals do not lower the rate that batchers allow the tenant.
+The aim is that a quiet tenant's p99 grows at most threefold. The budget alone did not meet it: on a quiet machine, floods of
+listings made it 12 to 21 times longer. Now that [batchers slow a flood whose reads are deferred](heavy-or-flooding.md), it is 3 to 6 times.
 
 The key-value store hashes keys with a fixed seed, so a client could make them collide. It serves only clients that may use
 all of it.
