@@ -3,7 +3,8 @@
 //! A buffer for each request would be a few cache misses for each. These are written and read in
 //! order, which the processor sees coming.
 
-/// A chunk takes no more once it has this much. One slow request can keep that much from reuse.
+/// A chunk takes no more once it has this much, and a request this large gets a chunk to itself. So
+/// one slow request keeps less than twice this much of other requests from being freed.
 const CHUNK_BYTES: usize = 8 << 10;
 
 /// Where one request's bytes are.
@@ -30,9 +31,8 @@ struct Chunk {
 impl Shelf {
     #[inline]
     pub fn put(&mut self, bytes: &[u8]) -> Span {
-        if self.open.is_empty() {
-            self.open.push(self.chunks.len() as u32);
-            self.chunks.push(Chunk::default());
+        if self.open.is_empty() || bytes.len() >= CHUNK_BYTES {
+            self.open_empty_chunk();
         }
         let number = self.open[self.open.len() - 1];
         let chunk = &mut self.chunks[number as usize];
@@ -62,6 +62,18 @@ impl Shelf {
             chunk.bytes.shrink_to(2 * CHUNK_BYTES);
         }
     }
+
+    /// Puts an empty chunk last in `open`. If one was being filled, the caller must fill the empty
+    /// one at once, so that the other is last again.
+    #[cold]
+    fn open_empty_chunk(&mut self) {
+        if let [.., empty, being_filled] = &mut self.open[..] {
+            std::mem::swap(empty, being_filled);
+        } else {
+            self.open.push(self.chunks.len() as u32);
+            self.chunks.push(Chunk::default());
+        }
+    }
 }
 
 #[cfg(test)]
@@ -87,5 +99,19 @@ mod tests {
             }
         }
         assert!(shelf.chunks.len() <= MOST_KEPT, "{}", shelf.chunks.len());
+    }
+
+    /// A gateway charges for a request only until it finishes, so nothing of it may stay.
+    #[test]
+    fn a_small_request_does_not_keep_the_memory_of_a_large_one_that_has_finished() {
+        const SMALL_REQUESTS: usize = 100;
+        let (mut shelf, large) = (Shelf::default(), vec![0; 32 * CHUNK_BYTES]);
+        for _ in 0..SMALL_REQUESTS {
+            shelf.put(b"slow");
+            let span = shelf.put(&large);
+            shelf.release(span);
+        }
+        let held_bytes: usize = shelf.chunks.iter().map(|chunk| chunk.bytes.capacity()).sum();
+        assert!(held_bytes < large.len(), "{held_bytes} bytes");
     }
 }
