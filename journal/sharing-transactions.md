@@ -32,7 +32,8 @@ that has other tenants. Before any change, 2 of those timed out in a calm run, a
 its shared partition. A transaction for it is refused with `Again` if 16 of its tenant's are ahead in its other
 partition. That is not enough, since those 16 may wait for a third partition with a long queue. So it is also
 refused if a tenant that has such a queue anywhere is ahead of it. At first that meant only its own tenant, but
-[others can share the partition](bugs-found-by-review.md). The decision uses only the global
+[others can share the partition](bugs-found-by-review.md). A tenant that queues behind such a tenant then counts as
+one too, since waits pass along a chain of tenants. The decision uses only the global
 state, so both participants make it alike. A journal of release 0.1 is replayed without it.
 
 **Other queues harm only those who use their volumes,** so batchers deal with them. The root is never named.

@@ -7,8 +7,9 @@
 //! It also keeps one tenant from blocking the state machine's shared partition. That
 //! partition waits for each transaction's other participant, and so for whatever is queued ahead
 //! there, and in turn for whatever *that* waits for. Call a transaction *backlogged* if both of its
-//! partitions already had [`SHORT_QUEUE`] of its tenant's. A tenant with none backlogged has at most
-//! that many transactions for each of its partitions, which bounds any chain of waits. So a
+//! partitions already had [`SHORT_QUEUE`] of its tenant's, or if it queued behind another tenant
+//! that had any backlogged. A tenant with none backlogged has at most that many transactions for
+//! each of its partitions, and waits only for others like it, which bounds any chain of waits. So a
 //! transaction for the shared partition is admitted only if that holds of every tenant that is ahead
 //! of it in its other partition. Often none is, so a tenant can create any number of volumes at once.
 
@@ -64,21 +65,25 @@ impl Undecided {
         partitions: [PartitionId; 2],
         shared: Option<PartitionId>,
     ) -> Option<Claim> {
-        let ahead = partitions.map(|partition| self.queued.get((tenant, partition)));
-        let is_backlogged = ahead.iter().all(|&count| count >= SHORT_QUEUE);
-        let has_room = match (partitions.map(|it| Some(it) == shared), partitions) {
-            ([true, _], [_, other]) | ([_, true], [other, _]) => {
-                self.queued.get((tenant, other)) < SHORT_QUEUE && !self.may_wait_for_backlog(other)
-            }
-            _ => !is_backlogged || self.backlogged.get(tenant) < MAX_BACKLOGGED_PER_TENANT,
-        };
+        let is_long = |partition| self.queued.get((tenant, partition)) >= SHORT_QUEUE;
+        if let ([true, _], [_, other]) | ([_, true], [other, _]) =
+            (partitions.map(|it| Some(it) == shared), partitions)
+        {
+            let has_room = !is_long(other) && self.backlogged_in(other).next().is_none();
+            return has_room.then_some(Claim { tenant, partitions, is_backlogged: false });
+        }
+        // Its own tenant is left out, or a backlog would last until the tenant paused.
+        let is_behind_others = |partition| self.backlogged_in(partition).any(|it| it != tenant);
+        let is_backlogged =
+            partitions.into_iter().all(is_long) || partitions.into_iter().any(is_behind_others);
+        let has_room = !is_backlogged || self.backlogged.get(tenant) < MAX_BACKLOGGED_PER_TENANT;
         has_room.then_some(Claim { tenant, partitions, is_backlogged })
     }
 
-    /// Whether a tenant that has a backlog anywhere has a transaction in this partition. It may be
-    /// any tenant, since tenants can share a volume and volumes can share a partition.
-    fn may_wait_for_backlog(&self, partition: PartitionId) -> bool {
-        self.backlogged.keys().any(|&tenant| self.queued.get((tenant, partition)) > 0)
+    /// The tenants that have a transaction in this partition and a backlog anywhere, in any order.
+    /// There may be several, since tenants can share a volume and volumes can share a partition.
+    fn backlogged_in(&self, partition: PartitionId) -> impl Iterator<Item = Principal> {
+        self.backlogged.keys().copied().filter(move |&it| self.queued.get((it, partition)) > 0)
     }
 
     /// Returns false if the whole table is full.

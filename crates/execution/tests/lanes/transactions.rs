@@ -326,3 +326,26 @@ fn an_abort_alone_gives_back_a_transactions_place() {
     cluster.tick(0);
     assert_eq!(send_at_once(&mut cluster, vec![two(1, SHARED); 100]), SHORT_QUEUE);
 }
+
+/// The neighbour has only one transaction, in a partition that the flood never touches. But that
+/// transaction waits for the flood in its other partition.
+#[test]
+fn a_backlog_does_not_reach_the_shared_partition_through_a_tenant_that_waits_for_it() {
+    let (mut cluster, neighbour, quiet) = (Cluster::new(2, 2), Principal(8), Principal(9));
+    let openings = [neighbour, quiet].map(|tenant| cluster.add_open_as(tenant));
+    send_at_once(&mut cluster, vec![two(2, 4); 1000]);
+    let [neighbours, quiets] = openings.map(|opening| cluster.opened(opening));
+    let [link, change] = [(1, two(1, 2)), (2, two(1, SHARED))]
+        .map(|(seq, both)| Write { principal: neighbour, ..Write::new(neighbours, seq, both) });
+    let link = cluster.write(&link);
+    cluster.write(&change);
+    let apart = cluster.write(&Write { principal: quiet, ..Write::new(quiets, 1, two(3, SHARED)) });
+
+    let waited = round_trips_until_answered(&mut cluster, apart);
+    assert!(waited <= SHORT_QUEUE + 1, "{waited} round trips");
+
+    cluster.settle();
+    let retry = cluster.write(&change);
+    cluster.settle();
+    assert_eq!([cluster.refusal(link), cluster.refusal(retry)], [None, None]);
+}
