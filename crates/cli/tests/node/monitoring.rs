@@ -1,6 +1,4 @@
 use std::collections::BTreeSet;
-use std::io::Write;
-use std::net::TcpStream;
 use std::time::Instant;
 
 use gridlog_client::admin;
@@ -105,24 +103,4 @@ fn logs_can_be_json() {
     let log = site.log(&name);
     let lines: Vec<Value> = log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
     assert!(lines.iter().any(|line| line["message"] == "started" && line["node"] == *name));
-}
-
-/// Whoever restarts a node that fails its health check could otherwise be made to by anybody.
-#[test]
-fn callers_that_send_no_request_do_not_keep_a_health_check_waiting() {
-    let mut site = Site::formatted(&small());
-    let member = site.member(0);
-    site.nodes.start(&member.name).unwrap();
-    eventually(|| get(&member, "/healthz").0 == 200);
-
-    // If each kept its place for its 5 s, 32 at a time, these would take 15 s.
-    let began = Instant::now();
-    let call = |_| {
-        let mut socket = TcpStream::connect(&member.http).unwrap();
-        socket.write_all(b"GET /hea").unwrap();
-        socket
-    };
-    let _silent: Vec<_> = (0..96).map(call).collect();
-    eventually(|| get(&member, "/healthz").0 == 200);
-    assert!(began.elapsed().as_secs() < 15, "it took {:?}", began.elapsed());
 }

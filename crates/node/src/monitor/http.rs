@@ -43,6 +43,11 @@ pub async fn serve(listener: TcpListener, overview: Overview, post: Post) {
         .with_state(post)
         .route("/cluster", get(cluster).with_state(overview))
         .merge(page::router());
+    accept_callers(listener, router, CONNECTION_LIMIT).await;
+}
+
+/// Serves a few callers at a time, each for at most `limit`.
+async fn accept_callers(listener: TcpListener, router: Router, limit: Duration) {
     let room = Arc::new(Semaphore::new(CONNECTIONS));
     while let Ok(seat) = room.clone().acquire_owned().await {
         let Ok((socket, _)) = listener.accept().await else {
@@ -51,7 +56,7 @@ pub async fn serve(listener: TcpListener, overview: Overview, post: Post) {
         };
         let (router, room) = (router.clone(), room.clone());
         tokio::spawn(async move {
-            _ = timeout(CONNECTION_LIMIT, serve_one_request(socket, router, &room)).await;
+            _ = timeout(limit, serve_one_request(socket, router, &room)).await;
             drop(seat);
         });
     }
@@ -116,4 +121,39 @@ async fn observe(post: &Post) -> Result<Snapshot, Unavailable> {
 
 fn unavailable(why: &str) -> Unavailable {
     (StatusCode::SERVICE_UNAVAILABLE, format!("{why}\n"))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net;
+
+    use super::*;
+
+    /// Only ends a test that has failed.
+    const GIVE_UP_AFTER: Duration = Duration::from_secs(60);
+
+    /// Whoever restarts a node that fails its health check could otherwise be made to by anybody.
+    #[tokio::test]
+    async fn callers_that_send_no_request_do_not_keep_a_health_check_waiting() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let call = |request: &[u8]| {
+            let mut socket = net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            socket.write_all(request).unwrap();
+            socket
+        };
+        let _silent: Vec<_> = (0..3 * CONNECTIONS).map(|_| call(b"GET /hea")).collect();
+        let mut check = call(b"GET /healthz HTTP/1.0\r\n\r\n");
+        check.set_read_timeout(Some(GIVE_UP_AFTER)).unwrap();
+
+        // No connection ever runs out of time, so the check is answered only if others give way.
+        let router = Router::new().route("/healthz", get("alive"));
+        tokio::spawn(accept_callers(listener, router, Duration::MAX));
+        let response = tokio::task::spawn_blocking(move || {
+            let mut response = String::new();
+            check.read_to_string(&mut response).map(|_| response)
+        });
+        let response = response.await.unwrap().expect("the check was never answered");
+        assert!(response.ends_with("alive"), "{response}");
+    }
 }
