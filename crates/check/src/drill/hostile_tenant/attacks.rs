@@ -6,7 +6,7 @@ use anyhow::Result;
 use gridlog_metadata::api::{MAX_PAGE_ENTRIES, Op, partition_of};
 use gridlog_protocol::wire::feed::{Question, Scope};
 use gridlog_protocol::wire::frontend::{Admin, MAX_COMMAND_BYTES, Request};
-use gridlog_protocol::{Position, Principal, Seq, Tag, codec};
+use gridlog_protocol::{ClientId, Position, Principal, Seq, Tag, codec};
 use gridlog_transport::frame;
 
 use super::attacker::{
@@ -19,6 +19,10 @@ use super::connection::attach_request;
 const HELD_CONNECTIONS: usize = 64;
 /// How many sessions each attacker renews.
 const RENEWED_SESSIONS: usize = 16;
+/// Each connection has limits of its own on opening and closing sessions, so that attack uses many.
+const CHURNING_CLIENTS: usize = 32;
+/// How many sessions one frame opens, and how many it closes. A batcher admits this many at once.
+const CHURNED_SESSIONS: u64 = 400;
 const TAG: Tag = Tag(0);
 
 /// They run in this order. Those whose effects outlast them come last.
@@ -69,6 +73,8 @@ pub enum Attack {
     FeedPages,
     /// Renew many sessions in turn
     Renewals,
+    /// Open and close sessions on many connections
+    SessionChurn,
     /// Write in ever more sessions, and never collect a result
     StoredResults,
     /// Open sessions, and never close them
@@ -91,6 +97,7 @@ impl Attack {
     pub fn connections(self) -> usize {
         match self {
             Attack::UnfinishedFrames | Attack::UnreadAnswers => HELD_CONNECTIONS,
+            Attack::SessionChurn => 2 * CHURNING_CLIENTS,
             _ => 2,
         }
     }
@@ -123,6 +130,7 @@ impl Attack {
             Attack::FeedScans => feed(attacker, "/hostile/never-changed").await,
             Attack::FeedPages => feed(attacker, VOLUME).await,
             Attack::Renewals => renewals(attacker).await,
+            Attack::SessionChurn => session_churn(attacker).await,
             Attack::StoredResults => stored_results(attacker).await,
             Attack::Sessions => sessions(attacker).await,
             Attack::Fill => fill(attacker).await,
@@ -233,6 +241,24 @@ async fn renewals(attacker: &Attacker) -> Result<()> {
     let payload = full_frame(&encode_all(&renewals));
     loop {
         pair.batcher.send(&payload).await?;
+    }
+}
+
+async fn session_churn(attacker: &Attacker) -> Result<()> {
+    let mut pairs = Vec::new();
+    for _ in 0..CHURNING_CLIENTS {
+        pairs.push(attacker.connect_as_client().await?);
+    }
+    // A session's ID is a log position, so those to close can be guessed without waiting to be told.
+    let ClientId(mut next) = pairs[0].open_session().await?;
+    loop {
+        for pair in &mut pairs {
+            let close = |id| Request::CloseSession { tag: TAG, client: ClientId(id) };
+            let mut requests = vec![Request::OpenSession { tag: TAG }; CHURNED_SESSIONS as usize];
+            requests.extend((next..next + CHURNED_SESSIONS).map(close));
+            next += CHURNED_SESSIONS;
+            pair.batcher.send(&encode_all(&requests)).await?;
+        }
     }
 }
 

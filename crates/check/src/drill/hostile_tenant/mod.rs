@@ -184,12 +184,15 @@ impl<'a> Drill<'a> {
         None
     }
 
-    /// The attack of each attacker. Every attack gets at least one.
+    /// The attack of each attacker. Every attack gets at least one. Beside other attacks the session
+    /// churn gets an extra attacker, and so takes none from them.
     fn deal(&self, attacks: &[Attack]) -> impl Iterator<Item = Attack> {
-        let (paced, floods): (Vec<Attack>, Vec<Attack>) =
-            attacks.iter().partition(|attack| attack.is_paced());
+        let is_extra =
+            |it: Attack| it.is_paced() || (it == Attack::SessionChurn && attacks.len() > 1);
+        let (extras, floods): (Vec<Attack>, Vec<Attack>) =
+            attacks.iter().partition(|&&attack| is_extra(attack));
         let flooders = floods.len().max(self.args.attackers.into());
-        floods.into_iter().cycle().take(flooders).chain(paced)
+        floods.into_iter().cycle().take(flooders).chain(extras)
     }
 
     /// Starts attackers that are copies of `first`.
