@@ -320,6 +320,25 @@ too, unless both shards together are so small that no weighing could refuse it.
 The review found nothing in the compaction of directories, in the agreement of the bulk limiters, or with `patience_ms` at 10 and
 90 while acceptors' disks filled.
 
+## A third review by a hostile tenant
+
+It attacked the second review's fixes, and found that two were incomplete. By reading, it found no way to a wrong
+answer, and no sequence number, floor, width, position or tag that crashes a node or a gateway.
+
+- **Calls that had finished took a gateway to 1,129 MiB, against a bound of 640.** The client library stores requests
+  end to end in chunks, and frees a chunk when all of it has finished. So a slow request of a few bytes held the 250 KiB
+  that came after it, though that call had timed out and was no longer charged. A large request now has a chunk to
+  itself, and the same attack reaches 136 MiB.
+- **A backlog still reached `/` through a second tenant.** That tenant had one rename waiting behind the backlog, and
+  then changed the rename's other volume. A third tenant waited 1,003 trips through the log. A transaction that queues
+  behind a tenant with a backlog now counts as backlogged itself. Two tenants can keep each other so, but only while their
+  transactions in shared partitions overlap without a break. Following the chain of waits for each change would be exact,
+  but its cost would be the attacker's to choose.
+
+Two suspicions came to little. Numbering writes so that each result goes into the middle of 16,000 stored ones halved
+the attacker's own throughput, and did the quiet tenant no more harm than writes in order. And while a node was frozen,
+96 callers of `/cluster` delayed another node's health check by 1 s, which is how long its survey took. We left that.
+
 ## Seen and left
 
 - A proxy looks through its whole queue to tell whether a batch is a repeat. That is quadratic during
