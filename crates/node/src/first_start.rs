@@ -5,7 +5,7 @@
 //! If nothing can be learned the operator is believed, and `gridlog_protocol::disk_history` is the
 //! remaining defence.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::thread;
 
@@ -40,6 +40,8 @@ pub enum Evidence {
     LogOnNode(String),
     #[error("{0} shows that the cluster has run, and no acceptor confirms that this one never has")]
     LogInFolder(PathBuf),
+    #[error("{0} may show that the cluster has run, but cannot be read ({1})")]
+    UnreadableFolder(PathBuf, io::Error),
 }
 
 /// Fails if the acceptor has run before, or may have. It changes nothing, and blocks for up to a
@@ -63,7 +65,7 @@ fn judge(
     config: &Config,
     me: NodeId,
     survey: &Survey,
-    sibling: Option<PathBuf>,
+    sibling: Option<Evidence>,
 ) -> Result<FirstStart, Evidence> {
     if let Some(node) = node_that(survey, |status| acceptors_seen(status).contains(&me)) {
         return Err(Evidence::RememberedBy(node));
@@ -73,7 +75,7 @@ fn judge(
     }
     match (node_with_log(config, survey), sibling) {
         (Some(node), _) => Err(Evidence::LogOnNode(node)),
-        (None, Some(folder)) => Err(Evidence::LogInFolder(folder)),
+        (None, Some(evidence)) => Err(evidence),
         (None, None) => Ok(FirstStart::Assumed),
     }
 }
@@ -99,12 +101,14 @@ fn has_seen_an_election(survey: &Survey) -> bool {
     survey.up().any(|(.., status)| !acceptors_seen(status).is_empty())
 }
 
-/// The folder of a replica of this cluster that has applied slots, if there is one beside `data`.
-fn sibling_with_log(config: &Config, data: &Path) -> Option<PathBuf> {
-    let mut siblings = config.first.nodes.values().map(|member| data.with_file_name(&member.name));
-    siblings.find(|folder| {
-        DataDir::owner(folder).is_some_and(|owner| owner.cluster == config.cluster)
-            && checkpoint::has_journal(&folder.join(REPLICA_FOLDER))
+/// Looks beside `data` for a replica of this cluster that has applied slots, or may have.
+fn sibling_with_log(config: &Config, data: &Path) -> Option<Evidence> {
+    let siblings = config.first.nodes.values().map(|member| data.with_file_name(&member.name));
+    let mut ours = siblings
+        .filter(|folder| DataDir::owner(folder).is_some_and(|it| it.cluster == config.cluster));
+    ours.find_map(|folder| match checkpoint::has_journal(&folder.join(REPLICA_FOLDER)) {
+        Ok(has_journal) => has_journal.then_some(Evidence::LogInFolder(folder)),
+        Err(cause) => Some(Evidence::UnreadableFolder(folder, cause)),
     })
 }
 

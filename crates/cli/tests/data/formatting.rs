@@ -177,6 +177,18 @@ async fn a_replica_shows_that_the_cluster_has_run_whether_it_is_up_or_down() {
     site.nodes.stop_all();
     let format = "format --name acceptor-0-0 --data cluster/acceptor-0-0";
     site.refuses(format, "cluster/replica-0-0 shows that the cluster has run");
+
+    // A file in a folder's place fails a listing for any user, as permissions do not for root.
+    for replica in site.nodes.names_with(Role::Replica) {
+        let checkpoint = site.nodes.data_dir(&replica).join("replica");
+        fs::remove_dir_all(&checkpoint).unwrap();
+        fs::write(checkpoint, "").unwrap();
+    }
+    let format = "format --name acceptor-0-1 --data cluster/acceptor-0-1";
+    site.refuses(
+        format,
+        "cluster/replica-0-0 may show that the cluster has run, but cannot be read",
+    );
 }
 
 #[tokio::test]

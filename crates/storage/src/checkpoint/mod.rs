@@ -48,9 +48,13 @@ pub fn is_damage(error: &io::Error) -> bool {
 }
 
 /// Whether the replica whose checkpoint is in `folder` has applied any slot. Writes nothing.
-pub fn has_journal(folder: &std::path::Path) -> bool {
-    let mut entries = std::fs::read_dir(folder).into_iter().flatten().flatten();
-    entries.any(|entry| entry.file_name().to_string_lossy().starts_with(journal::PREFIX))
+/// A folder that does not exist has no journal. Any other failure to list it is an error.
+pub fn has_journal(folder: &std::path::Path) -> io::Result<bool> {
+    let entries = match std::fs::read_dir(folder) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
+        entries => entries?.collect::<io::Result<Vec<_>>>()?,
+    };
+    Ok(entries.iter().any(|it| it.file_name().to_string_lossy().starts_with(journal::PREFIX)))
 }
 
 /// Makes sure that a failed sync is never taken for a disk that is merely full.
