@@ -97,3 +97,54 @@ fn a_replica_whose_replay_gives_another_state_than_it_had_refuses_to_start() {
     fs.remove(state_hash::NAME).unwrap();
     load(&edited).unwrap();
 }
+
+/// A replica whose journal has a gap, with a state hash on record from before the gap.
+fn lapsed_shard(seed: u64) -> Shard {
+    let mut shard = Shard::new(1);
+    shard.reseed(seed);
+    shard.nodes[0].checkpoints = false;
+    shard.churn(50);
+    shard.run_for(Duration::from_secs(1));
+    shard.nodes[0].saves = false;
+    shard.churn(400);
+    shard.nodes[0].saves = true;
+    shard.churn(20);
+    shard.run_for(Duration::from_secs(1));
+    assert_eq!(shard.count(0, Note::JournalLapses), 1);
+    assert!(shard.replica(0).durable < shard.replica(0).applied);
+    shard
+}
+
+#[test]
+fn the_replay_of_a_lapsed_journal_is_checked_before_its_gap() {
+    let shard = lapsed_shard(0);
+    let mut first = Membership::clone(&shard.first);
+    let load = |first: &Membership| {
+        let setup = setup(NodeId(0), &Arc::new(first.clone()), Tuning::tiny());
+        Inline::<Store, _>::new(shard.nodes[0].fs.clone(), setup).run(Job::Load).map(drop)
+    };
+    load(&first).unwrap();
+    first.settings.session_ttl_ms = 1;
+    let complaint = load(&first).unwrap_err().to_string();
+    assert!(complaint.contains("gave another state"), "{complaint}");
+}
+
+#[test]
+fn a_power_cut_while_a_checkpoint_covers_a_lapse_never_fails_the_replay_check() {
+    for steps in 0.. {
+        let mut shard = lapsed_shard(steps);
+        let gap_end = shard.log.end();
+        shard.nodes[0].checkpoints = true;
+        shard.nodes[0].fs.fail_after(Some(steps));
+        while shard.is_up(0) {
+            shard.trimmed = shard.replica(0).durable;
+            shard.churn(1);
+        }
+        shard.start(0);
+        shard.assert_catches_up(0);
+        assert_eq!(shard.count(0, Note::CheckpointsDamaged), 0, "after {steps} steps");
+        if shard.trimmed >= gap_end {
+            return assert!(steps > 10, "the steps must span the checkpoint");
+        }
+    }
+}
