@@ -18,6 +18,7 @@ use crate::network::{Network, Topic};
 use crate::oracle::Oracle;
 use crate::scenario::Scenario;
 use crate::scripts::Backup;
+use crate::stranding::{self, Stranded};
 
 /// The production default. Simulated time is free, so there is no need to scale it.
 pub const PATIENCE: Duration = Duration::from_millis(100);
@@ -29,6 +30,8 @@ pub struct Env {
     pub scenario: Scenario,
     pub agenda: Agenda,
     pub network: Network,
+    /// The latest vote that was kept from all acceptors but one.
+    pub stranded: Option<Stranded>,
     pub connections: Connections,
     /// What each connection presents, until a node has accepted it.
     pub credentials: BTreeMap<ConnId, Credentials>,
@@ -52,6 +55,7 @@ impl Env {
             rng,
             agenda: Agenda::default(),
             network: Network::new(scenario.weather),
+            stranded: None,
             connections: Connections::default(),
             credentials: BTreeMap::new(),
             sessions: BTreeMap::new(),
@@ -96,6 +100,9 @@ impl Env {
         self.traffic.iter_mut().for_each(|traffic| traffic.on_message(from, to, self.now));
         if is_delicate(&envelope.message) {
             self.consider_ambush(from, 1.0);
+        }
+        if stranding::intercept(from, to, &envelope.message, self) {
+            return self.trace(format_args!("{from} -x {to} {envelope:?}"));
         }
         let [first, second] =
             self.network.arrivals(from, to, Topic::of(&envelope.message), self.now, &mut self.rng);

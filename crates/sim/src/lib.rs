@@ -25,6 +25,7 @@ mod oracle;
 mod scenario;
 mod scripts;
 mod settings;
+mod stranding;
 mod stutter;
 mod upkeep;
 mod workload;

@@ -51,6 +51,8 @@ pub struct Scenario {
     /// membership again, so without a limit some runs would never finish.
     pub last_epoch: Epoch,
     pub steers_towards_revival: bool,
+    /// Whether to strand votes, and delay their recovery. See [`crate::stranding`].
+    pub strands_votes: bool,
     /// When the faults end.
     pub calm_at: Time,
     pub clients: usize,
@@ -111,6 +113,7 @@ impl Scenario {
             ambush_chance: pick(rng, [0.0, 0.03, 0.15]),
             last_epoch: LAST_EPOCH,
             steers_towards_revival,
+            strands_votes: false,
             calm_at: Time::default() + PATIENCE * pick(rng, [15, 30, 30, 50, 100]).max(least_storm),
             clients: rng.random_range(1..=4),
             think: PATIENCE * pick(rng, [1, 2, 2, 8]),
@@ -151,6 +154,7 @@ impl Scenario {
             ambush_chance: 0.0,
             last_epoch: LAST_EPOCH,
             steers_towards_revival: false,
+            strands_votes: false,
             calm_at: Time::NEVER,
             clients: if loaded { 4 * batchers } else { 0 },
             think: PATIENCE / 10,

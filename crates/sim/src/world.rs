@@ -28,6 +28,9 @@ const CALM_PATIENCES: u32 = 300;
 /// Far more than a sound run has, so that a storm of messages fails a seed instead of hanging it.
 const MAX_EVENTS: u64 = 5_000_000;
 
+/// One seed in this many strands votes.
+const STRANDING_PERIOD: u64 = 4;
+
 /// A run that kept every promise.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Run {
@@ -42,7 +45,9 @@ pub fn simulate(seed: u64, trace: bool) -> Result<Run, Violation> {
     // A run that panicked on this thread may have left some.
     machine::take_witnessed();
     let mut rng = SmallRng::seed_from_u64(seed);
-    let world = World::new(Env::new(Scenario::draw(&mut rng), rng, trace));
+    let strands_votes = seed % STRANDING_PERIOD == STRANDING_PERIOD - 1;
+    let scenario = Scenario { strands_votes, ..Scenario::draw(&mut rng) };
+    let world = World::new(Env::new(scenario, rng, trace));
     World { upkeep: Upkeep::Trimming, ..world }.run_to_end()
 }
 

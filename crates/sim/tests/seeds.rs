@@ -22,7 +22,7 @@ const RARE: [(&str, Script); 5] = [
 ];
 
 /// These are counted only when they happen, so a campaign that missed them would not list them.
-const REQUIRED: [&str; 14] = [
+const REQUIRED: [&str; 16] = [
     "backups_in_storm",
     "backups_met_a_move",
     "backups_restored",
@@ -31,6 +31,8 @@ const REQUIRED: [&str; 14] = [
     "feed_resumed",
     "feed_trimmed",
     "promises_in_ended_epochs",
+    "recoveries_held",
+    "recoveries_overtaken",
     "replicas_removed_after_faults",
     "revivals_beyond_guarantees",
     "tenant_borrowed_session",

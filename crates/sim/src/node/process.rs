@@ -8,7 +8,7 @@ use gridlog_protocol::access::Credentials;
 use gridlog_protocol::disk::{DiskEvent, DiskJob};
 use gridlog_protocol::tenants::{Charge, Cost, price};
 use gridlog_protocol::wire::frontend::{Admin, MAX_REQUEST_FRAME_BYTES, Request, Response};
-use gridlog_protocol::wire::message::{Envelope, Message, ToReplica};
+use gridlog_protocol::wire::message::{Envelope, Message, ToLeader, ToReplica};
 use gridlog_protocol::{ConnId, Context, Effect, MachineId, NodeId, Role, Tag, Time, codec};
 use gridlog_replica::Host;
 use gridlog_storage::VoteLogError;
@@ -211,7 +211,7 @@ impl Process {
                 self.flush(disk, env)?;
                 disk.audit.on_synced(ticket, &mut env.oracle.log)?;
             }
-            self.take_in(input, env);
+            self.take_in(input, env)?;
         }
         let wake = self.host.poll();
         self.poll_at(Time(env.now.0 + 1) + wake.since(self.host.cx.now), env);
@@ -229,14 +229,22 @@ impl Process {
         Ok(())
     }
 
-    fn take_in(&mut self, input: Input, env: &mut Env) {
+    fn take_in(&mut self, input: Input, env: &mut Env) -> Result<(), Violation> {
         let me = self.me();
         match input {
             Input::Packet(Packet::Message(from, bytes)) => {
-                let envelope = codec::decode(&bytes).expect("what was encoded can be decoded");
+                let envelope: Envelope =
+                    codec::decode(&bytes).expect("what was encoded can be decoded");
                 env.trace(format_args!("{from} -> {me} {envelope:?}"));
                 self.hearing.on_message(&envelope, &self.host.cx);
+                // A deposed leader may hold a wrong belief for long before anyone asks for it.
+                let is_overtaken =
+                    matches!(envelope.message, Message::Leader(ToLeader::AlreadyCommitted { .. }));
                 self.host.on_message(from, envelope);
+                if is_overtaken && let Some(leader) = self.host.status().leader {
+                    env.count("recoveries_overtaken", 1);
+                    env.oracle.log.on_progress(leader.progress)?;
+                }
             }
             Input::Packet(Packet::LinkDown(peer)) => self.host.on_link_down(peer),
             Input::Packet(Packet::FromClient(conn, Some(bytes))) => self.serve(conn, &bytes, env),
@@ -263,6 +271,7 @@ impl Process {
                 self.host.on_replica(*event);
             }
         }
+        Ok(())
     }
 
     fn serve(&mut self, conn: ConnId, mut bytes: &[u8], env: &mut Env) {
@@ -312,6 +321,7 @@ impl Process {
         match effect {
             Effect::Send(to, envelope) => {
                 disk.audit.on_send(&envelope, &env.oracle.log)?;
+                env.oracle.log.on_sent(&envelope.message)?;
                 self.audit_announcement(to, &envelope, env)?;
                 env.send(self.me(), to, &envelope);
             }
@@ -336,6 +346,7 @@ impl Process {
                 }
             }
             Effect::Membership(membership) => {
+                env.oracle.log.on_adopted(&membership)?;
                 disk.membership = membership;
                 env.consider_ambush(self.me(), 2.0);
             }

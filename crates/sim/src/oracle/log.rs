@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use gridlog_protocol::wire::message::Progress;
+use gridlog_protocol::wire::message::{
+    Message, Progress, ToAcceptor, ToLeader, ToProxy, ToReplica,
+};
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::wire::value::{Stamp, Value};
 use gridlog_protocol::wire::vote::Vote;
@@ -162,6 +164,34 @@ impl Log {
         let is_true = decided.as_ref() == Some(value);
         require!(Agreement, is_true, "slot {slot} was applied as {value:?}, not {decided:?}");
         Ok(())
+    }
+
+    /// A node takes this for the membership of its epoch, or tells another to.
+    pub fn on_adopted(&self, membership: &Membership) -> Verdict {
+        let chosen = self.memberships.get(membership.epoch.0 as usize).map(Arc::as_ref);
+        require!(Agreement, chosen == Some(membership), "never chosen: {membership:?}");
+        Ok(())
+    }
+
+    /// Checks what a message says of the membership, the committed slot and the log's ID.
+    pub fn on_sent(&self, message: &Message) -> Verdict {
+        match *message {
+            Message::Membership(ref membership) => self.on_adopted(membership),
+            Message::Proxy(
+                ToProxy::Grant { progress, .. }
+                | ToProxy::Propose { progress, .. }
+                | ToProxy::Recover { progress, .. },
+            )
+            | Message::Acceptor(
+                ToAcceptor::Accept { progress, .. } | ToAcceptor::Progress(progress),
+            ) => self.on_progress(progress),
+            Message::Leader(ToLeader::AlreadyCommitted { slot: committed, log, .. })
+            | Message::Replica(
+                ToReplica::Chosen { committed, log, .. }
+                | ToReplica::Committed { slot: committed, log },
+            ) => self.on_progress(Progress { committed, log, ..Progress::default() }),
+            _ => Ok(()),
+        }
     }
 
     pub fn on_progress(&self, progress: Progress) -> Verdict {
