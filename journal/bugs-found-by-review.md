@@ -339,6 +339,34 @@ Two suspicions came to little. Numbering writes so that each result goes into th
 the attacker's own throughput, and did the quiet tenant no more harm than writes in order. And while a node was frozen,
 96 callers of `/cluster` delayed another node's health check by 1 s, which is how long its survey took. We left that.
 
+## A review of "some value was chosen"
+
+It read every place where a role concludes from a committed slot, a `Chosen` or a trim point which value a slot
+holds, and found no further fault within one log.
+
+**The simulator had missed both faults of that kind.** They need three ballots on one slot and a message that outlives
+an election. It also never compared a node's membership with the chosen one. It now does so for each membership that is
+adopted or sent, and checks the log's ID and the committed slot in what leaders and proxies send. One seed in four also
+has the fault in `sim/src/stranding.rs`, which leaves a proposal with one acceptor and holds the order to recover it.
+
+| Planted bug | Seeds of 10,000 that fail | Of the first 2,000 |
+| --- | --- | --- |
+| `lost-change-announced` | 40 | 9 |
+| `log-named-after-lost-vote` | 15 | 4 |
+
+Checking only messages caught the second in 1 seed of 2,000, even with the fault in every seed, since a deposed leader
+seldom speaks. So the leader's own belief is checked as soon as a proxy has answered it.
+
+**A replica's folder that could not be listed was taken for one with no journal,** so an acceptor beside it could be
+formatted a second time. That is now a refusal. A folder whose identity file cannot be read is still passed over,
+since it may be another cluster's or another user's.
+
+**A proxy that outlives its log makes the next log's acceptors trim.** This is
+[not mended](log-identity.md#what-remains).
+
+The replay check was also run on a journal with a gap, and with a power cut at each step of the checkpoint that closes
+the gap. It still covers the slots before the gap, and refused no sound disk.
+
 ## Seen and left
 
 - A proxy looks through its whole queue to tell whether a batch is a repeat. That is quadratic during

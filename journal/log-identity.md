@@ -57,4 +57,7 @@ each message that carries it, and 16 bytes of memory for each untrimmed vote.
 - Memberships carry no ID. An old replica can pass the old log's later membership to the new log's nodes.
 - A replica that stays up throughout, and hears from no leader, proxy, acceptor or batcher of the new log,
   could still give partitions to another shard or files to a backup. Peers of its own shard check the ID.
+- A proxy that stays up while the log begins again passes the old log's trim point to the new acceptors. In a script
+  they trimmed to slot 232, and an acceptor acknowledges a vote below its trim point without storing it. A proxy could
+  forget its progress whenever an order names another log or none. Until then, restart the proxies too.
 - A replica whose checkpoint is damaged cannot know its log, and is rebuilt as usual.
