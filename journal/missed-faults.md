@@ -39,3 +39,26 @@ We had each set of fixes attacked by reviewers who had not written it, and then 
   way to stop a healthy replica. Each now has a test from the honest side as well.
 - Twice, a test was loosened to make room for a fix, and each time the test had been right. Having every changed test
   judged by somebody else found both.
+
+## What the fixes cost
+
+Charging every request adds work to the ordinary path. These runs alternate `06ad6d2` with the mended code on one 32-core
+virtual machine, without TLS, using `scripts/figures.sh hold WORKLOAD SECONDS RATE`. CPU time includes the load generator.
+`rename-heavy` and `read-heavy` ran on 2 million files, and `larchmont` on 20 million. No answer was wrong.
+
+| Load | Code | CPU for an operation, µs | p99 of writes/reads, ms | Refused |
+| --- | --- | --- | --- | --- |
+| `larchmont`, 2.0 million/s, 6 s | `06ad6d2` | 10.4, 10.5, 10.1 | 8/6, 8/6, 11/7 | 0 |
+| | `9f82f11` | 10.6, 10.5, 10.5 | 9/6, 8/6, 10/7 | 0 |
+| `larchmont`, 2.8 million/s, 6 s | `06ad6d2` | 8.1, 8.1, 8.0 | 13/11, 15/12, 17/13 | 0 |
+| | `9f82f11` | 8.3, 8.1, 8.2 | 19/20, 20/17, 19/19 | 9,470, 0, 0 |
+| The same for 8 s, on another machine | `06ad6d2` | 8.3, 8.1, 7.9, 8.0, 8.1 | over 1% refused, 32/40, 14/12, 14/14, 12/10 | 561,802, 0, 0, 0, 0 |
+| | `a6e641b` | 8.0, 8.2, 8.0, 8.1, 8.2 | 23/21, 40/60, 15/13, 13/12, 14/12 | 0, 691, 0, 0, 0 |
+| `rename-heavy`, 300,000/s, 4 s | `06ad6d2` | 52.5, 53.1, 53.1 | 6/4, 6/5, 6/5 | 0 |
+| | `9f82f11` | 54.4, 54.0, 53.9 | 7/6, 7/5, 7/5 | 0 |
+| `read-heavy`, 3.0 million/s, 4 s | `06ad6d2` | 6.9, 7.0, 6.8 | 8/9, 7/9, 9/10 | 0 |
+| | `9f82f11` | 6.9, 6.4, 7.0 | 9/12, 10/9, 9/13 | 0 |
+
+The fixes cost up to 2% more CPU at the median, and near the machine's limit that shows in the tail. At 2.8 million a second the old
+code held a p99 of 20 ms in 6 of 8 runs, and the new code in 4 of 8. The host matters more than the code: in a whole run,
+the machine's cores waited for the host's for between 0.2 and 34 s in all, and every run that waited under 1.5 s held.
