@@ -279,6 +279,23 @@ fn a_tenant_is_limited_only_while_another_is_active_at_some_batcher() {
 }
 
 #[test]
+fn a_flood_is_held_to_a_rate_only_while_another_tenant_is_active() {
+    let mut c = cluster(1);
+    let hostile = Caller::connect(&mut c, "b1", HOSTILE, 0);
+    let alone = hostile.flood(&mut c, &[hostile.write()], 100);
+    assert_eq!(c.count("b1", Note::TenantsLimited), 0);
+
+    quiet_tenant_writes(&mut c, hostile);
+    let shared = writes_beside_backlog(&mut c, hostile, 5, 6)[5];
+    assert!(shared * 10 < alone, "{shared} against {alone}");
+    let is_alone_again = |c: &mut Cluster| {
+        writes_beside_backlog(c, hostile, 5, 1);
+        !hostile.is_limited(c)
+    };
+    assert!((0..400).any(|_| is_alone_again(&mut c)), "it is still limited after 20 seconds");
+}
+
+#[test]
 fn a_short_queue_slows_a_tenant_that_shares_the_cluster_and_it_speeds_up_again_afterwards() {
     let mut c = cluster(1);
     let hostile = Caller::connect(&mut c, "b1", HOSTILE, 0);
