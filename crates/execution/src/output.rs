@@ -45,6 +45,7 @@ pub struct Output {
     pub(crate) recorded_bytes: u64,
     pub(crate) votes: TransactionVotes,
     pub(crate) moved_queues: Vec<(PartitionId, Duration)>,
+    pub(crate) joined_queues: Vec<(PartitionId, Duration)>,
     pub(crate) state_hashes: Vec<StateHash>,
 }
 
@@ -90,6 +91,11 @@ impl Output {
     /// The lock queues that have moved, each with the log time between its first and last command.
     pub fn take_moved_queues(&mut self) -> Vec<(PartitionId, Duration)> {
         take(&mut self.moved_queues)
+    }
+
+    /// The same for the queues in which a new transaction has had to wait behind earlier slots.
+    pub fn take_joined_queues(&mut self) -> Vec<(PartitionId, Duration)> {
+        take(&mut self.joined_queues)
     }
 
     /// Takes this lane's part of each state hash. A replica's `state` is the wrapping sum over its

@@ -10,6 +10,7 @@ use tokio::sync::oneshot;
 use crate::NodeError;
 use crate::snapshot::Snapshot;
 
+#[allow(clippy::large_enum_variant, reason = "a box would be an allocation in every round")]
 pub enum News {
     /// What came of one run of the vote log, and how long that took.
     Disk(Vec<DiskEvent>, Duration),

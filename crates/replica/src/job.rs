@@ -136,6 +136,8 @@ pub struct Outcome {
     pub votes: Vec<Batch>,
     /// The lock queues that have moved, each with the log time between its first and last command.
     pub moved_queues: Vec<(PartitionId, Duration)>,
+    /// The same for those in which a new transaction has had to wait.
+    pub joined_queues: Vec<(PartitionId, Duration)>,
     pub state_hashes: Vec<StateHash>,
     /// The state is measured only in some rounds.
     pub measurement: Option<Measurement>,

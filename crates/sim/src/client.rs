@@ -36,7 +36,8 @@ impl Client {
             retry_refusals: env.rng.random(),
             home: None,
         };
-        let own = Credentials { principal: principal_of(index), rights: Rights::AllVolumes };
+        let principal = principal_of(if env.scenario.has_one_tenant { 0 } else { index });
+        let own = Credentials { principal, rights: Rights::AllVolumes };
         let caller =
             pick(&mut env.rng, [Caller::Direct, Caller::Direct, Caller::AlsoByGateway])(own);
         env.agenda.add(env.now, Event::Submit(index));

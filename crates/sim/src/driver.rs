@@ -60,7 +60,7 @@ pub struct Driver {
     wake: Time,
 }
 
-/// Each actor has a principal of its own.
+/// Each actor has a principal of its own, unless the scenario has one tenant.
 pub fn principal_of(index: usize) -> Principal {
     Principal(index as u64 + 1)
 }

@@ -1,7 +1,7 @@
 //! What one partition does in a cross-partition transaction: it locks, votes and commits.
 
 use gridlog_protocol::wire::frontend::Refusal;
-use gridlog_protocol::{Participant, Position, StateMachine, codec};
+use gridlog_protocol::{Participant, PartitionId, Position, StateMachine, codec};
 
 use super::lock_queue::Queued;
 use super::vote::{Participation, Vote};
@@ -24,12 +24,22 @@ impl<S: StateMachine> Partition<S> {
             }
             return self.cast_vote(&arrival, &participation, &Vote::Abort, sink);
         }
+        let id = participation.own_partition();
         self.ledger.queue.push_back(Queued {
             arrival,
             command: command.to_vec(),
             participation: Some(participation),
         });
         self.drain(sink);
+        let length = self.ledger.queue.length();
+        if !length.is_zero() && Self::takes_backpressure(id) {
+            sink.out.joined_queues.push((id, length));
+        }
+    }
+
+    /// Backpressure on the shared partition would let one tenant shut out the others.
+    fn takes_backpressure(id: PartitionId) -> bool {
+        Some(id) != S::SHARED_PARTITION
     }
 
     /// Stops resending this partition's vote, which has appeared in the log.
@@ -46,12 +56,10 @@ impl<S: StateMachine> Partition<S> {
             && participation.theirs.is_none()
         {
             participation.theirs = codec::decode(vote).ok();
-            let is_second = participation.participant == Participant::Second;
-            let id = participation.partitions[usize::from(is_second)];
+            let id = participation.own_partition();
             let is_first = self.lock_holder().is_some_and(|first| first.at.position == position);
             self.drain(sink);
-            // Backpressure on the shared partition would let one tenant shut out the others.
-            if is_first && Some(id) != S::SHARED_PARTITION {
+            if is_first && Self::takes_backpressure(id) {
                 sink.out.moved_queues.push((id, self.ledger.queue.length()));
             }
         }

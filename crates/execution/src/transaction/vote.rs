@@ -36,6 +36,10 @@ impl Vote {
 }
 
 impl Participation {
+    pub fn own_partition(&self) -> PartitionId {
+        self.partitions[usize::from(self.participant == Participant::Second)]
+    }
+
     pub fn new(partitions: [PartitionId; 2], participant: Participant) -> Participation {
         Participation { partitions, participant, ours: None, theirs: None }
     }

@@ -88,10 +88,12 @@ impl Batcher {
         let shard = shards.home_of(first, cx);
         pressure = pressure.max(writes.pressure()).max(shards.pressure(shard));
         if let Route::Two(_, second) = route {
-            lock_queues.admit([first, second], cx)?;
             // Otherwise the first partition would be held until the other shard is back.
             let other = shards.home_of(second, cx);
             pressure = pressure.max(shards.pressure(other));
+            // A queue that waits for a dead shard is long too, but `unavailable` says more.
+            pressure.must_be_below(Pressure::Stuck)?;
+            lock_queues.admit([first, second], cx)?;
         }
         let usage = &mut sender.usage.writes;
         admission.writes.admit(usage, first, bytes.len(), pressure, from.is_light())?;

@@ -6,7 +6,7 @@ use gridlog_protocol::wire::frontend::{NO_FLOOR, Refusal, Request};
 use gridlog_protocol::wire::message::{Message, ToBatcher};
 use gridlog_protocol::{ClientId, PartitionId, Role, Route, Seq};
 
-use crate::harness::{Cluster, MAJORITY, Reply};
+use crate::harness::{Cluster, MAJORITY, Reply, Shape};
 
 const LONG: PartitionId = PartitionId(5);
 const SHORT: [PartitionId; 2] = [PartitionId(6), PartitionId(7)];
@@ -25,6 +25,10 @@ fn report(c: &mut Cluster, long_lock_queues: Vec<PartitionId>) {
 }
 
 fn is_refused(c: &mut Cluster, route: Route) -> bool {
+    reply_to_write(c, route) == Some(Reply::Refused(Refusal::Overloaded))
+}
+
+fn reply_to_write(c: &mut Cluster, route: Route) -> Option<Reply> {
     let (connection, client, floor) = (c.connect("b1", 0), ClientId(1), NO_FLOOR);
     let tag = c.request(connection, |tag| Request::Write {
         tag,
@@ -36,7 +40,7 @@ fn is_refused(c: &mut Cluster, route: Route) -> bool {
         command: b"x",
     });
     c.run_ms(20);
-    c.reply(tag) == Some(Reply::Refused(Refusal::Overloaded))
+    c.reply(tag)
 }
 
 #[test]
@@ -61,4 +65,17 @@ fn the_report_of_a_replica_that_has_died_lapses() {
     assert!(is_refused(&mut c, Route::Two(LONG, SHORT[0])));
     c.run_ms(500);
     assert!(!is_refused(&mut c, Route::Two(LONG, SHORT[0])));
+}
+
+#[test]
+fn a_transaction_for_a_dead_shard_is_unavailable_even_if_its_other_queue_is_long() {
+    let mut c = Cluster::new(Shape { replicas: 1, shards: 2, ..MAJORITY });
+    let placement = c.host("b1").cx.membership.placement.clone();
+    let on = |shard| (1..).map(PartitionId).find(|&it| placement.shard_of(it).0 == shard).unwrap();
+    c.crash("r2");
+    c.run_ms(2000);
+    c.lose("r1 > b1 Pong");
+    report(&mut c, vec![on(0)]);
+    let reply = reply_to_write(&mut c, Route::Two(on(0), on(1)));
+    assert_eq!(reply, Some(Reply::Refused(Refusal::Unavailable)));
 }

@@ -25,6 +25,7 @@ pub(crate) fn merge(parts: Vec<Outcome>) -> Outcome {
         state_hashes.extend(part.state_hashes);
         whole.votes.extend(part.votes);
         whole.moved_queues.extend(part.moved_queues);
+        whole.joined_queues.extend(part.joined_queues);
         measurements.extend(part.measurement);
         whole.charges.add(part.charges);
         whole.pending_imports.began = part.pending_imports.began;

@@ -182,6 +182,7 @@ impl<S: StateMachine> Lanes<S> {
             replies: done.replies,
             votes: if round.repeat_votes { lane.unconfirmed_votes() } else { fresh },
             moved_queues: output.take_moved_queues(),
+            joined_queues: output.take_joined_queues(),
             state_hashes,
             measurement: is_measured.then(|| lane.measure()),
             pending_imports: pending_imports(lane),

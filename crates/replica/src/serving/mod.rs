@@ -148,6 +148,7 @@ impl Replica {
         let round = self.progress.finish_round(cx.now);
         cx.note_many(Note::SlotsApplied, self.progress.applied.since(before));
         self.pending_imports = outcome.pending_imports;
+        self.lock_queues.on_joined(&outcome.joined_queues, cx);
         self.lock_queues.on_moved(&outcome.moved_queues, cx);
         for state_hash in
             outcome.state_hashes.into_iter().filter(|state_hash| state_hash.slot >= self.whole_at)

@@ -91,3 +91,48 @@ fn a_queue_is_a_backlog_even_if_a_slow_log_moves_it_in_bursts() {
     cx.now = cx.now + cx.patience();
     assert_eq!(backpressure.backlog(&cx), Duration::ZERO);
 }
+
+#[test]
+fn a_queue_that_outgrows_the_largest_backlog_is_named_even_for_a_tenant_that_is_alone() {
+    let (mut queues, mut cx) = (LockQueues::default(), two_proxies());
+    let moved = |partition, length_ms| (PartitionId(partition), Duration::from_millis(length_ms));
+    for _ in 0..20 {
+        cx.now = cx.now + Duration::from_millis(10);
+        queues.on_moved(&[moved(1, 201), moved(2, 200)], &cx);
+    }
+    assert_eq!(queues.long(false, &cx), [PartitionId(1)]);
+    queues.on_moved(&[moved(1, 200)], &cx);
+    assert_eq!(queues.long(false, &cx), []);
+}
+
+#[test]
+fn a_very_long_queue_stays_named_while_it_waits_behind_another() {
+    for (length_s, named_s) in [(5, 5), (600, 10)] {
+        let (mut queues, mut cx) = (LockQueues::default(), two_proxies());
+        let moved = [(PartitionId(1), Duration::from_secs(length_s))];
+        for _ in 0..20 {
+            cx.now = cx.now + Duration::from_millis(10);
+            queues.on_moved(&moved, &cx);
+        }
+        cx.now = cx.now + Duration::from_secs(2);
+        assert_eq!(queues.long(true, &cx), [PartitionId(1)]);
+        queues.on_moved(&moved, &cx);
+        cx.now = cx.now + Duration::from_secs(named_s - 1);
+        assert_eq!(queues.long(true, &cx), [PartitionId(1)]);
+
+        // The partition may have moved to another shard, so it is not named for ever.
+        cx.now = cx.now + Duration::from_secs(1);
+        assert_eq!((queues.long(true, &cx), queues.long.len()), (Vec::new(), 0));
+    }
+}
+
+#[test]
+fn a_queue_that_grows_without_moving_is_named_but_is_no_backlog() {
+    let (mut queues, cx) = (LockQueues::default(), two_proxies());
+    let queue = |partition, length_ms| (PartitionId(partition), Duration::from_millis(length_ms));
+    queues.on_joined(&[queue(1, 201), queue(2, 200)], &cx);
+    assert_eq!(queues.long(false, &cx), [PartitionId(1)]);
+    assert_eq!(queues.backlog(false, &cx), Duration::ZERO);
+    queues.on_moved(&[queue(1, 0)], &cx);
+    assert_eq!(queues.long(false, &cx), []);
+}
