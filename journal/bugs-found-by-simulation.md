@@ -136,6 +136,50 @@ A damaged replica also emptied its disk, journal included, when a copy began. He
 the three slots. It now keeps the journal, unless the disk fills or it restarts before the copy is
 complete. Its damaged images still go at once: mixed with a peer's, they could pass for a checkpoint.
 
+## A lock queue that backpressure never drained
+
+Seed 906 failed `Progress` on an experimental branch from commit 7b6b3d2. A lock queue was still 3.2 s
+long after 30 s of calm. The seed passed on later commits, but only because seeds run differently there.
+
+Our first guess was the fault of 512d264 and 623a303, where a slow log hid the backlog. That was wrong:
+replicas reported the backlog all along. But it is capped so that quiet clients are never refused, and
+every client may send one request in each half timeout. The log carried 29 slots a second, and that
+little, with the retries of requests that had timed out, kept the queue full.
+
+To learn whether the later code had the fault, we copied its backpressure into the failing commit, and
+switched it on only at 10, 20 or 30 s, so that the same situation arose first. All three times gave the
+same outcome.
+
+| Backpressure after the switch | Outcome |
+| --- | --- |
+| The later code, with the seed's several tenants | Passes about 5 s later, since replicas name the partitions and batchers refuse their transactions |
+| The later code, made to treat them as one tenant | Fails as before |
+| The same, with the first change below | Passes about 5 s later |
+
+So the fault remained for a tenant that is alone. Random seeds could hardly show it, since each of
+their clients is a tenant of its own. `simulate_transaction_overload` now builds the situation, and it
+found two more faults. We ran it 180 times: with 100, 150 or 200 for `messages_per_second`, 12 or 24
+clients, 2, 4 or 6 partitions, one tenant or many, and five seeds.
+
+| Change | Runs that fail, of 180 |
+| --- | --- |
+| None | 85 |
+| A queue longer than the largest backlog is named even for a tenant that is alone | 29 |
+| It stays named for as long as its own length. It used to be forgotten after standing still for four timeouts, as it does behind another partition's queue | 11 |
+| It is also named when a transaction joins it. It used to be measured only when it moved, so it could grow unseen for seconds | 1 |
+
+The test, `a_lock_queue_drains_though_no_client_is_busy_enough_to_be_shed`, uses 200 messages a second,
+24 clients and 6 partitions. There, seeds 0 to 149 pass, with one tenant and with many. The third change
+has a cost: after a failover, or while a partition waits for a dead shard, its transactions are refused
+as `overloaded` where they used to queue.
+
+**One run still fails:** 100 messages a second, 24 clients, 4 partitions, many tenants, seed 1. A vote
+takes 110 ms there, and some clients wait only 300 ms. Its queues are down from 9.9 s to 0.6 s when time
+runs out, and a few clients are still retrying. Refusal is all or nothing, so each time that a partition
+opens, the waiting retries enter at once. Admitting them at the rate of the queue would be better.
+
+At commit 92debd9, before these changes, the 98,000 seeds from 1,000,000 all passed.
+
 ## Mistakes in the simulator itself
 
 - It held a watermark against votes that were synced but not yet acknowledged, which an acceptor
