@@ -361,8 +361,8 @@ seldom speaks. So the leader's own belief is checked as soon as a proxy has answ
 formatted a second time. That is now a refusal. A folder whose identity file cannot be read is still passed over,
 since it may be another cluster's or another user's.
 
-**A proxy that outlives its log makes the next log's acceptors trim.** This is
-[not mended](log-identity.md#what-remains).
+**A proxy that outlives its log makes the next log's acceptors trim.** Progress is now
+[kept to one log](log-identity.md#progress-belongs-to-one-log).
 
 The replay check was also run on a journal with a gap, and with a power cut at each step of the checkpoint that closes
 the gap. It still covers the slots before the gap, and refused no sound disk.

@@ -50,6 +50,27 @@ each message that carries it, and 16 bytes of memory for each untrimmed vote.
   A leader that renames the log when it recovers that slot fails 241 seeds of 2,000. The simulator never
   begins a log again, so the refusal itself is covered by scripts (`log_identity.rs`).
 
+## Progress belongs to one log
+
+A later review left a proxy up while the log began again. It merged the old log's `Progress` with the new leader's, so
+the new acceptors trimmed to slot 232, and an acceptor acknowledges a vote below its trim point without storing it.
+Scripts then showed the same trim point arriving in two more ways: with a vote that a proxy was still repeating, and from
+a former leader that won an election in the new log.
+
+Comparing IDs is not enough, because a new log has none until its first slot is committed. A leader that names no log
+may be beginning a new one, or may only be behind. Ballots do not tell which, since they begin again too. The rules are:
+
+- `Progress::advance` and a survey of acceptors ignore what names another log. An acceptor ignores such a vote too.
+- A proxy forgets its progress and its open slots when an order names another log or none. A leader forgets its slots
+  when the acceptors that it probed do. Neither keeps anything on disk, so a needless loss is as safe as a restart.
+- A repeated vote carries the ID and no slots, since it may be of any age. An acceptor does not learn the ID from one,
+  nor from any proxy before it is admitted.
+- An acceptor that knows no ID does not let a repeated vote raise its promise. The first attempt lacked this rule. Nothing
+  was trimmed, but the script's next write was refused. An acceptor that only missed the ID learns it from the next new slot.
+
+Having only the proxy forget, as the review proposed, does nothing about votes repeated before the new leader's first order.
+Replicas needed no change, since they already ignore slots that name another log or none.
+
 ## What remains
 
 - No command turns a stopped replica's folder into a backup, so writes after the last backup are kept
@@ -57,7 +78,9 @@ each message that carries it, and 16 bytes of memory for each untrimmed vote.
 - Memberships carry no ID. An old replica can pass the old log's later membership to the new log's nodes.
 - A replica that stays up throughout, and hears from no leader, proxy, acceptor or batcher of the new log,
   could still give partitions to another shard or files to a backup. Peers of its own shard check the ID.
-- A proxy that stays up while the log begins again passes the old log's trim point to the new acceptors. In a script
-  they trimmed to slot 232, and an acceptor acknowledges a vote below its trim point without storing it. A proxy could
-  forget its progress whenever an order names another log or none. Until then, restart the proxies too.
+- An acceptor that votes, and does not yet know its log's ID, believes the first new order that names one. That is usually
+  only until the first slot is committed. A leader of the old log that is still in office could reach it first, through a
+  proxy, and give it the old trim point. This was found by reading, and has no script.
+- A batcher keeps no progress, but takes the highest of one read's watermarks without comparing their IDs. They can
+  differ only if the log begins again during that read, or if an acceptor comes back with a disk of the old log.
 - A replica whose checkpoint is damaged cannot know its log, and is rebuilt as usual.

@@ -92,7 +92,9 @@ impl Survey {
             Expect::AnyVoter => page.standing == Standing::Voter,
             Expect::Run(incarnation) => page.incarnation == incarnation,
         };
-        if !counts || page.ticket != self.ticket || cursor.next != Some(page.from) {
+        let is_of_another_log = self.log.zip(page.log).is_some_and(|(ours, theirs)| ours != theirs);
+        let is_awaited = page.ticket == self.ticket && cursor.next == Some(page.from);
+        if !counts || !is_awaited || is_of_another_log {
             return;
         }
         cursor.next = (page.through < self.through).then(|| page.through.next());

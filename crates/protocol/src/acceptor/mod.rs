@@ -91,11 +91,13 @@ impl Acceptor {
     pub fn on_message(&mut self, from: NodeId, message: ToAcceptor, cx: &mut Context) {
         match message {
             ToAcceptor::Accept { vote, progress } => {
-                self.ledger.advance(progress, cx);
-                self.on_accept(from, vote, cx);
+                self.on_progress(progress, cx);
+                if !self.may_be_of_another_log(vote.ballot, progress) {
+                    self.on_accept(from, vote, cx);
+                }
             }
             ToAcceptor::Watermark { ticket } => self.on_watermark(from, ticket, cx),
-            ToAcceptor::Progress(progress) => self.ledger.advance(progress, cx),
+            ToAcceptor::Progress(progress) => self.on_progress(progress, cx),
             ToAcceptor::Ping { sent } => self.on_ping(from, sent, cx),
             ToAcceptor::Probe { .. } | ToAcceptor::Prepare { .. }
                 if cx.has_heard_of_later_epoch() => {}
@@ -118,6 +120,24 @@ impl Acceptor {
             ToAcceptor::Fetch { asker, ticket, slots, shard } => {
                 self.on_fetch(Load { from, asker, ticket, shard }, slots, cx);
             }
+        }
+    }
+
+    /// A proxy may have outlived its log. So an acceptor does not learn which log this is from a
+    /// repeated vote, which names no committed slot, or before an election has admitted it.
+    fn on_progress(&mut self, progress: Progress, cx: &mut Context) {
+        let has_joined = self.standing == Standing::Voter || self.ledger.progress().log.is_some();
+        if has_joined && progress.committed > Slot::default() {
+            self.ledger.advance(progress, cx);
+        }
+    }
+
+    /// Whether to ignore a vote that came with `progress`. Until it knows the log's ID, an acceptor
+    /// cannot check one that names a log, so it does not let such a vote raise its promise.
+    fn may_be_of_another_log(&self, ballot: Ballot, progress: Progress) -> bool {
+        match self.ledger.progress().log {
+            None => progress.log.is_some() && ballot > self.ledger.promised(),
+            own => progress.is_of_another_log(own),
         }
     }
 

@@ -22,6 +22,12 @@ pub(super) struct Probe {
 }
 
 impl Probe {
+    /// The log that the acceptors name. If they differ, it is the one that most of them name.
+    pub fn log(&self) -> Option<LogId> {
+        let named = || self.reports.values().filter_map(|report| report.progress.log);
+        named().max_by_key(|&log| named().filter(|&other| other == log).count())
+    }
+
     pub fn new(cx: &mut Context) -> Probe {
         Probe {
             ticket: cx.ticket(),
@@ -196,6 +202,7 @@ pub(super) struct Campaign {
 impl Campaign {
     /// Also brings `progress` up to what the acceptors know, so that the survey is short.
     pub fn new(probe: Probe, above: Ballot, progress: &mut Progress, cx: &mut Context) -> Campaign {
+        progress.log = probe.log();
         let reports = probe.reports;
         reports.values().for_each(|report| progress.advance(report.progress));
         progress.committed = progress.committed.max(cx.membership.since.previous());

@@ -165,7 +165,7 @@ impl Leader {
         cx: &mut Context,
     ) {
         self.checkpoints.on_report(replica, durable, log, self.progress.trimmed, cx);
-        if log.zip(self.progress.log).is_some_and(|(theirs, ours)| theirs != ours) {
+        if self.progress.is_of_another_log(log) {
             self.send_committed(replica, cx);
         }
     }

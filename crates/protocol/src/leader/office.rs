@@ -233,11 +233,21 @@ impl Leader {
 
     fn campaign(&mut self, probe: Probe, cx: &mut Context) {
         probe.record_disks(&mut self.disk_history);
+        if self.progress.log.is_some() && self.progress.log != probe.log() {
+            self.forget_log();
+        }
         let campaign = Campaign::new(probe, self.ballot, &mut self.progress, cx);
         (self.ballot, self.active_at) = (campaign.roll.ballot, cx.now);
         self.strikes += 1;
         self.term = None;
         self.election = Some(Election::Campaigning(Box::new(campaign)));
+    }
+
+    /// Drops every slot number that it holds, since the log may have begun again. The acceptors may
+    /// only not have been told the ID yet, but forgetting is as safe as a restart of this process.
+    fn forget_log(&mut self) {
+        (self.progress, self.wanted, self.checkpoints) = Default::default();
+        self.chosen.clear();
     }
 
     fn take_office(&mut self, cx: &mut Context) {

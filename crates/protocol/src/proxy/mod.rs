@@ -132,6 +132,9 @@ impl Proxy {
             return false;
         }
         self.leader = Some(ballot.leader);
+        if self.progress.log.is_some() && progress.log != self.progress.log {
+            self.forget_log(cx);
+        }
         if progress.trimmed > self.progress.trimmed {
             // A column that is out of turn, or full, gets no votes for this to ride on.
             for acceptor in cx.membership.clone().grid.acceptors() {
@@ -140,6 +143,16 @@ impl Proxy {
         }
         self.progress.advance(progress);
         true
+    }
+
+    /// Drops all that came from earlier orders, since the log may have begun again. A leader that
+    /// names no log may only be behind, but forgetting is as safe as a restart of this process.
+    fn forget_log(&mut self, cx: &mut Context) {
+        self.progress = Progress::default();
+        self.recoveries.clear();
+        for round in std::mem::take(&mut self.rounds).into_values().rev() {
+            self.requeue(round.submissions, cx);
+        }
     }
 
     /// Fills the slot with batches that were here before the ask. A later one must not carry this
@@ -262,8 +275,15 @@ impl Proxy {
         let was_down = self.columns.pool.delay(acceptor, cx) >= DOWN;
         self.columns.pool.on_pong(acceptor, sent, backlog, cx);
         if was_down && self.columns.pool.delay(acceptor, cx) < DOWN {
-            self.rounds.values().for_each(|round| round.offer(acceptor, self.progress, cx));
+            let progress = self.progress_to_repeat();
+            self.rounds.values().for_each(|round| round.offer(acceptor, progress, cx));
         }
+    }
+
+    /// What goes with a vote that is sent again: the log's ID, and no slots. The vote may have waited
+    /// for any length of time, and an acceptor that was formatted meanwhile would believe them.
+    fn progress_to_repeat(&self) -> Progress {
+        Progress { log: self.progress.log, ..Progress::default() }
     }
 
     pub fn on_link_down(&mut self, peer: NodeId) {
@@ -279,8 +299,9 @@ impl Proxy {
 
     pub fn poll(&mut self, cx: &mut Context) {
         self.columns.pool.poll(cx, |sent| Message::Acceptor(ToAcceptor::Ping { sent }));
+        let progress = self.progress_to_repeat();
         for round in self.rounds.values_mut() {
-            round.poll(&mut self.columns, self.progress, cx);
+            round.poll(&mut self.columns, progress, cx);
         }
         self.poll_recoveries(cx);
         if self.queue.is_empty() || !self.has_room() {

@@ -90,7 +90,16 @@ pub struct Progress {
 }
 
 impl Progress {
+    /// Whether this is known to be of a different log than `log`. An unknown ID matches any.
+    pub fn is_of_another_log(&self, log: Option<LogId>) -> bool {
+        self.log.zip(log).is_some_and(|(ours, theirs)| ours != theirs)
+    }
+
+    /// Merges `to` into this, unless it is of another log, whose slots mean nothing in this one.
     pub fn advance(&mut self, to: Progress) {
+        if self.is_of_another_log(to.log) {
+            return;
+        }
         self.log = to.log.or(self.log);
         self.committed = self.committed.max(to.committed);
         self.trimmed = self.trimmed.max(to.trimmed);

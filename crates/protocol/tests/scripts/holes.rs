@@ -179,7 +179,7 @@ fn a_proxy_tells_a_leader_that_knows_less_that_the_slot_to_recover_is_chosen() {
     c.forget_sent();
     let (ballot, holder, slot) = (c.ballot("l1"), c.id("a1"), Slot(1));
     c.lose("p > a Fetch");
-    let progress = Progress::default();
+    let progress = Progress { log: c.log_id("l1"), ..Progress::default() };
     let recover = ToProxy::Recover { ballot, slot, voted: ballot, holder, progress };
     c.inject("l1", "p1", Message::Proxy(recover));
     let answer = c.sent("p1 > l1 AlreadyCommitted").pop().expect("an answer");

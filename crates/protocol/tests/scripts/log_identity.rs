@@ -1,9 +1,10 @@
 //! A log that begins again, because every acceptor lost its disk, beside a replica of the old one.
 
 use gridlog_protocol::wire::catch_up::{Answer, Question};
-use gridlog_protocol::wire::message::{Message, ToReplica};
+use gridlog_protocol::wire::message::{Message, Progress, ToAcceptor, ToReplica};
 use gridlog_protocol::wire::status::ReplicaStatus;
-use gridlog_protocol::{FormatId, Slot, Ticket};
+use gridlog_protocol::wire::vote::Vote;
+use gridlog_protocol::{FormatId, Incarnation, LogId, Slot, Ticket};
 
 use crate::harness::{Cluster, Disk, MAJORITY, Reply};
 
@@ -131,6 +132,8 @@ fn a_deposed_leader_does_not_name_the_log_after_a_first_value_that_was_never_cho
     c.heal();
     c.lose("a > l2");
     c.lose("l2 > p");
+    // The order makes the proxy forget the log, so it must last until `l1` has told it again.
+    c.lose("p > a Fetch");
     c.release("l2 > p Recover");
     c.run_ms(1000);
     assert!(!replica(&mut c, "r1").of_another_log && !replica(&mut c, "r2").of_another_log);
@@ -138,4 +141,89 @@ fn a_deposed_leader_does_not_name_the_log_after_a_first_value_that_was_never_cho
     c.heal();
     c.commit("x");
     assert_eq!(c.contents(), "x");
+}
+
+#[test]
+fn a_proxy_of_an_earlier_log_does_not_make_acceptors_trim_the_new_one() {
+    let mut c = with_a_trimmed_log();
+    ["l1", "l2"].into_iter().for_each(|name| c.crash(name));
+    c.run_ms(500);
+    begin_again_beside(&mut c, &["p1", "p2"]);
+    c.run_ms(1500);
+    assert_eq!(c.acceptor("a1").trimmed, Slot(0));
+    c.commit("new");
+    assert_eq!(c.contents(), "new");
+}
+
+/// Wipes the acceptors and restarts all but `r2` and `survivors`.
+fn begin_again_beside(c: &mut Cluster, survivors: &[&str]) {
+    c.of_an_earlier_log.push("r2".into());
+    c.node("a1").disk = Disk::formatted_as(FormatId(2));
+    c.node("a2").disk = Disk::formatted_as(FormatId(2));
+    c.node("a3").disk = Disk::default();
+    ALL_BUT_R2.into_iter().filter(|name| !survivors.contains(name)).for_each(|name| c.start(name));
+}
+
+fn with_a_trimmed_log() -> Cluster {
+    let mut c = with_an_old_log();
+    c.checkpoint("r1");
+    c.run_ms(5000);
+    assert!(c.acceptor("a1").trimmed > Slot(100));
+    c
+}
+
+/// Makes the proxies hold votes of the old log, which they go on sending.
+fn leave_votes_open(c: &mut Cluster) {
+    ["a1", "a2", "a3"].into_iter().for_each(|name| c.crash(name));
+    c.run_ms(200);
+    ["l1", "l2"].into_iter().for_each(|name| c.crash(name));
+    c.run_ms(200);
+}
+
+#[test]
+fn votes_left_open_in_an_earlier_log_do_not_make_acceptors_trim_the_new_one() {
+    let mut c = with_a_trimmed_log();
+    leave_votes_open(&mut c);
+    c.lose("l > p");
+    begin_again_beside(&mut c, &["p1", "p2"]);
+    c.forget_sent();
+    c.run_ms(3000);
+    assert!(!c.sent("p > a1 Accept").is_empty());
+    assert_eq!(c.acceptor("a1").trimmed, Slot(0));
+    c.heal();
+    c.run_ms(3000);
+    c.commit("new");
+    assert_eq!(c.contents(), "new");
+}
+
+#[test]
+fn a_leader_of_an_earlier_log_brings_none_of_its_slots_to_the_new_one() {
+    let mut c = with_a_trimmed_log();
+    c.isolate("l1");
+    begin_again_beside(&mut c, &["l1"]);
+    c.run_ms(3000);
+    c.commit("new");
+    c.heal();
+    c.run_ms(1000);
+    c.crash("l2");
+    c.run_ms(2000);
+    assert_eq!(c.acceptor("a1").trimmed, Slot(0));
+    c.commit("er");
+    assert_eq!(c.writes("r1"), ["new", "er"]);
+}
+
+#[test]
+fn an_acceptor_takes_neither_progress_nor_a_vote_from_another_log() {
+    let mut c = Cluster::new(MAJORITY);
+    c.commit("x");
+    c.run_ms(500);
+    let accept = c.sent("p > a1 Accept").pop().expect("a vote").message().clone();
+    let Message::Acceptor(ToAcceptor::Accept { vote, .. }) = accept else { panic!() };
+    let (slot, log) = (Slot(1000), Some(LogId(Incarnation(u64::MAX))));
+    let progress = Progress { committed: slot, trimmed: slot, log };
+    let vote = Vote { slot: slot.next(), ..vote };
+    c.inject("p1", "a1", Message::Acceptor(ToAcceptor::Progress(progress)));
+    c.inject("p1", "a1", Message::Acceptor(ToAcceptor::Accept { vote, progress }));
+    c.run_ms(100);
+    assert!(c.acceptor("a1").watermark < slot);
 }
