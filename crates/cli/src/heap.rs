@@ -36,13 +36,30 @@ const SURGE_TICKS: u32 = 10;
 const SMALL_GLANCE: Duration = Duration::from_millis(10);
 const SMALL_GROWTH_BYTES: u64 = 4 << 20;
 
-/// Makes a replica with a small limit hold on to little more than it uses.
-pub fn fit_within(budget: Budget) -> io::Result<()> {
-    if !budget.is_small() {
-        return Ok(());
+/// Suits the allocator to a node, given the budget of its replica if it has one.
+///
+/// Only a replica with a large state gains from huge pages. Other nodes have just buffers, which any
+/// client can make grow, and all of their clients would wait while each new huge page was cleared.
+pub fn fit_node(replica: Option<Budget>) -> io::Result<()> {
+    match replica {
+        Some(budget) if budget.is_small() => fit_within(budget),
+        Some(_) => Ok(()),
+        None => {
+            avoid_huge_pages();
+            Ok(())
+        }
     }
-    // One live byte keeps a whole huge page resident. Where this is refused, they stay in use.
+}
+
+/// Where this is refused, they stay in use.
+fn avoid_huge_pages() {
     _ = rustix::thread::disable_transparent_huge_pages(true);
+}
+
+/// Makes a replica with a small limit hold on to little more than it uses.
+fn fit_within(budget: Budget) -> io::Result<()> {
+    // One live byte keeps a whole huge page resident.
+    avoid_huge_pages();
     let tend = move || {
         let mut settled_bytes = 0;
         loop {

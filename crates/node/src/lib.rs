@@ -52,8 +52,9 @@ pub struct Options {
     /// Allows listening beyond loopback without TLS.
     pub insecure: bool,
     pub gate: Gate,
-    /// Tells the program's allocator how much memory a replica may take, before it loads.
-    pub fit_allocator: fn(Budget) -> std::io::Result<()>,
+    /// Tells the program's allocator how much memory a replica may take, before it loads. A node
+    /// without a replica passes `None`.
+    pub fit_allocator: fn(Option<Budget>) -> std::io::Result<()>,
 }
 
 impl Options {

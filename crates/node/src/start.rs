@@ -68,9 +68,7 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
         settings.state_limit_bytes = Share::of(me, &membership).state_bytes;
     }
     settings.trust_disks |= options.trust_disk;
-    if member.shard.is_some() {
-        (options.fit_allocator)(settings.memory_budget())?;
-    }
+    (options.fit_allocator)(member.shard.map(|_| settings.memory_budget()))?;
     let tuning = tuning(config, &settings);
     let executor = executor::<S>(config, tuning, &membership, me, &dir, post.clone());
     let host = Host::new(Context::new(me, membership.clone(), settings, rand::random()), recovered);

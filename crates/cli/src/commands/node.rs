@@ -67,7 +67,7 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
         http_listen: args.http_listen,
         trust_disk: args.trust_disk,
         insecure: args.insecure,
-        fit_allocator: crate::heap::fit_within,
+        fit_allocator: crate::heap::fit_node,
         ..Options::new(args.node.name, args.node.data)
     };
     match BuiltIn::find(config.machine)? {
