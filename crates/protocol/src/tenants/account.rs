@@ -79,7 +79,7 @@ impl Account {
                 bucket.turn()
             }
             State::Unlimited(_) if is_exempt => Turn::Unlimited,
-            State::Unlimited(allowance) => allowance.turn(),
+            State::Unlimited(allowance) => allowance.next_turn(cx.now),
             State::Limited { limit, .. } => limit.next_turn(longest_wait(cx), cx.now),
         }
     }

@@ -7,10 +7,15 @@
 
 use std::time::Duration;
 
+use super::bucket::Bucket;
 use super::{Admitted, Charge, Cost, Turn};
+use crate::Time;
 
 /// What a tenant has before it has earned anything. A flood gets this much through unlimited.
 const INITIAL: Cost = Cost::from_micros(32_000);
+/// A backlog is served from `INITIAL` at no more than this rate, in cores. Otherwise all of it would
+/// reach the log within a few milliseconds, and other tenants would queue behind it there.
+const UNEARNED_RATE: f64 = 1.0;
 /// An allowance below `INITIAL` grows at this rate, in cores, which pays for pings and the like.
 const REFILL_RATE: f64 = 0.25;
 /// Savings above `INITIAL` fade with this time constant, so they settle at this much of the load.
@@ -20,40 +25,52 @@ const OVERHEAD_PER_WORK: usize = 4;
 /// A turn costs at most this fraction of the allowance, so a newcomer holds nobody up for long.
 const TURNS: usize = 32;
 
-pub(super) struct Allowance(Cost);
+pub(super) struct Allowance {
+    balance: Cost,
+    /// Paces the backlog that is served on the part of the balance which was not earned.
+    pace: Bucket,
+}
 
 impl Allowance {
     pub fn new() -> Allowance {
-        Allowance(INITIAL)
+        Allowance { balance: INITIAL, pace: Bucket::full(UNEARNED_RATE, Time::default()) }
     }
 
     pub fn is_spent(&self) -> bool {
-        self.0 == Cost::ZERO
+        self.balance == Cost::ZERO
     }
 
-    pub fn turn(&self) -> Turn {
-        Turn::Shared(self.0.max(INITIAL).part(TURNS))
+    pub fn next_turn(&mut self, now: Time) -> Turn {
+        self.pace.refill(now);
+        match self.pace.turn() {
+            Turn::After(wait) => Turn::After(wait),
+            Turn::Unlimited | Turn::Shared(_) | Turn::Limited(_) => {
+                Turn::Shared(self.balance.max(INITIAL).part(TURNS))
+            }
+        }
     }
 
     /// Takes a turn's charge, of which `admitted` was for work that went on to other nodes.
     pub fn on_turn(&mut self, charge: Charge, admitted: &Admitted) {
+        let savings = self.balance.saturating_sub(INITIAL);
+        self.pace.spend(charge.backlogged.saturating_sub(savings));
         let earned = admitted.cost.saturating_sub(charge.backlogged);
         let paid_for = admitted.cost + admitted.direct_cost() * OVERHEAD_PER_WORK;
         let overhead = charge.cost.saturating_sub(paid_for);
-        self.0 = (self.0 + earned).saturating_sub(charge.backlogged.max(overhead));
+        self.balance = (self.balance + earned).saturating_sub(charge.backlogged.max(overhead));
     }
 
     /// What a tenant used while nobody else wanted it is not held against it later.
     pub fn forgive(&mut self) {
-        self.0 = self.0.max(INITIAL);
+        self.balance = self.balance.max(INITIAL);
     }
 
     pub fn end_window(&mut self, length: Duration) {
-        self.0 = if self.0 < INITIAL {
-            (self.0 + Cost::of(REFILL_RATE, length)).min(INITIAL)
+        self.balance = if self.balance < INITIAL {
+            (self.balance + Cost::of(REFILL_RATE, length)).min(INITIAL)
         } else {
-            let fading = Cost::of(self.0.cores_over(SAVINGS_TIME), length);
-            self.0.saturating_sub(fading).max(INITIAL)
+            let fading = Cost::of(self.balance.cores_over(SAVINGS_TIME), length);
+            self.balance.saturating_sub(fading).max(INITIAL)
         };
     }
 }

@@ -175,6 +175,16 @@ fn heavy_tenants_that_the_cluster_keeps_up_with_are_neither_held_back_nor_refuse
 }
 
 #[test]
+fn a_newcomers_backlog_is_served_over_time_and_not_all_at_once() {
+    let mut c = cluster(1);
+    let hostile = Caller::connect(&mut c, "b1", HOSTILE, 0);
+    quiet_tenant_writes(&mut c, hostile);
+    hostile.catch_up(&mut c, &mut codec::encode(&hostile.write()).repeat(50_000));
+    assert!((1..1000).contains(&c.count("b1", Note::WritesAdmitted)));
+    assert_eq!(c.count("b1", Note::RequestsRefused), 0);
+}
+
+#[test]
 fn a_tenant_that_has_stopped_flooding_gets_its_full_rate_back() {
     let mut c = cluster(1);
     let heavy = Caller::connect(&mut c, "b1", HOSTILE, 0);
