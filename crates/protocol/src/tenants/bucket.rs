@@ -5,8 +5,8 @@ use std::time::Duration;
 use super::{Cost, Turn};
 use crate::Time;
 
-/// The bucket holds what its rate earns in this time, and at least `LEAST_BURST`.
-const BURST_TIME: Duration = Duration::from_millis(1);
+/// The bucket holds what its rate earns in this time, and by default at least `LEAST_BURST`.
+pub(super) const BURST_TIME: Duration = Duration::from_millis(1);
 const LEAST_BURST: Cost = Cost::from_micros(1000);
 /// Debt beyond this is forgiven, or a tenant's other requests would time out behind one.
 const LONGEST_DEBT: Duration = Duration::from_secs(1);
@@ -16,6 +16,7 @@ const LEAST_WAIT: Duration = Duration::from_micros(250);
 pub(super) struct Bucket {
     /// In cores: a rate of 0.25 pays for a quarter of a second of [`Cost`] each second.
     pub rate: f64,
+    pub least_burst: Cost,
     /// What has been spent and the rate has not yet paid for, as of `settled`.
     unpaid: Cost,
     settled: Time,
@@ -23,7 +24,11 @@ pub(super) struct Bucket {
 
 impl Bucket {
     pub fn full(rate: f64, now: Time) -> Bucket {
-        Bucket { rate, unpaid: Cost::ZERO, settled: now }
+        Bucket { rate, least_burst: LEAST_BURST, unpaid: Cost::ZERO, settled: now }
+    }
+
+    pub fn with_least_burst(self, least_burst: Cost) -> Bucket {
+        Bucket { least_burst, ..self }
     }
 
     pub fn refill(&mut self, now: Time) {
@@ -62,6 +67,6 @@ impl Bucket {
     }
 
     fn burst(&self) -> Cost {
-        Cost::of(self.rate, BURST_TIME).max(LEAST_BURST)
+        Cost::of(self.rate, BURST_TIME).max(self.least_burst)
     }
 }

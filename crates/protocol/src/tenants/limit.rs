@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use super::account::Window;
-use super::bucket::Bucket;
+use super::bucket::{BURST_TIME, Bucket};
 use super::{Cost, Credit, Paths, Queued, Turn};
 use crate::{Principal, Time};
 
@@ -36,6 +36,8 @@ const DRAIN_RATE: f64 = 1.0;
 const DRAIN_PERIOD: Duration = Duration::from_secs(5);
 const DRAIN_TIME: Duration = Duration::from_millis(200);
 
+/// A flood may spend this much at once, however low its rate. Other tenants wait behind that.
+const LEAST_BURST: Cost = Cost::from_micros(250);
 /// Opening and renewing sessions may overdraw by this much, so that sessions outlive an overload.
 const SESSION_OVERDRAFT: Cost = Cost::from_micros(1000);
 
@@ -68,8 +70,8 @@ impl Limit {
         Limit {
             since: now,
             floor,
-            local: Bucket::full(LOCAL_RATE, now),
-            onward: Bucket::full(floor, now),
+            local: Bucket::full(LOCAL_RATE, now).with_least_burst(LEAST_BURST),
+            onward: Bucket::full(floor, now).with_least_burst(LEAST_BURST),
             paths: Paths::NONE,
             excess: Excess::Waits,
             waited: Duration::ZERO,
@@ -131,6 +133,8 @@ impl Limit {
         let is_draining = in_period >= (DRAIN_PERIOD - DRAIN_TIME).as_micros();
         let earned = window.admitted.direct_cost().cores_over(length) * LOCAL_EARNINGS;
         self.local.rate = earned + if is_draining { DRAIN_RATE } else { LOCAL_RATE };
+        // A turn also covers the work that is admitted, so short turns would cap a growing rate.
+        self.local.least_burst = LEAST_BURST + Cost::of(used, BURST_TIME);
         if self.has_caught_up(window, length) {
             (self.excess, self.waited) = (Excess::Waits, Duration::ZERO);
         }

@@ -201,6 +201,8 @@ impl Endpoint {
             acts_for = bill.serve(conn, &mut requests, handler)?;
             client.unserved.advance(requests.len());
         }
+        // Nothing was read, but the answers need a write, which is the dearer half of this price.
+        bill.spent += price::SOCKET_READ;
         Ok(acts_for)
     }
 
