@@ -48,6 +48,10 @@ impl Handler for Edge {
         self.host.charge(tenant, charge);
     }
 
+    fn on_answers_unread(&mut self, tenant: Principal) {
+        self.host.on_answers_unread(tenant);
+    }
+
     fn on_client_close(&mut self, conn: ConnId) {
         self.host.cx.process.clients -= 1;
         self.host.on_client_close(conn);

@@ -1,10 +1,18 @@
 //! The unbatcher turns a replica's batch of results into one answer for each client.
 
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
 use crate::wire::message::{Message, Replies, ToReplica};
-use crate::{Context, Effect, NodeId, Note, Role, Time};
+use crate::wire::receipt::Receipt;
+use crate::{Context, Effect, NodeId, Note, Principal, Role, Time};
 
 /// How many replicas it pings at a time, when it hears none.
 const PINGS_AT_ONCE: usize = 3;
+/// A tenant counts as a slow reader for this long after its unread answers last grew.
+const SLOW_READER_TIME: Duration = Duration::from_millis(100);
+/// How long a slow reader's receipts are held. It gets one window of answers in this time.
+const RECEIPT_DELAY: Duration = Duration::from_millis(20);
 
 /// To its clients, an unbatcher that no replica can reach looks just like a failover, which they
 /// should wait out. Only the unbatcher can tell the two apart.
@@ -51,5 +59,40 @@ pub(crate) fn on_replies(Replies { runs, mut bytes }: Replies, cx: &mut Context)
             return;
         }
         cx.effects.push(Effect::Answer(conn, bytes.split_to(length as usize)));
+    }
+}
+
+/// Confirms answers to the replicas that sent them, which opens their flow-control windows.
+///
+/// It does so at once, unless the tenant is not reading its answers. More of those would only be
+/// copied, encrypted and buffered until their connections were cut off, while other tenants waited.
+/// Receipts are delayed and never withheld, so one stuck client cannot stop its tenant's others.
+#[derive(Default)]
+pub(crate) struct Receipts {
+    /// Until when each counts as one.
+    slow_readers: BTreeMap<Principal, Time>,
+    /// When each is due, earliest first, and the replica that asked for it.
+    delayed: VecDeque<(Time, NodeId, Receipt)>,
+}
+
+impl Receipts {
+    pub fn on_answers_unread(&mut self, tenant: Principal, now: Time) {
+        self.slow_readers.insert(tenant, now + SLOW_READER_TIME);
+    }
+
+    pub fn on_ask(&mut self, replica: NodeId, receipt: Receipt, cx: &mut Context) {
+        match self.slow_readers.get(&receipt.principal) {
+            Some(&until) if cx.now < until => {
+                self.delayed.push_back((cx.now + RECEIPT_DELAY, replica, receipt));
+            }
+            _ => cx.send(replica, Message::Replica(ToReplica::Receipt(receipt))),
+        }
+    }
+
+    pub fn poll(&mut self, cx: &mut Context) {
+        self.slow_readers.retain(|_, until| cx.now < *until);
+        while let Some((_, replica, receipt)) = self.delayed.pop_front_if(|it| cx.due(it.0)) {
+            cx.send(replica, Message::Replica(ToReplica::Receipt(receipt)));
+        }
     }
 }

@@ -27,6 +27,11 @@ impl<R: ReplicaRole> Host<R> {
         self.batcher.iter_mut().for_each(|batcher| batcher.on_backlog(wait, &self.cx));
     }
 
+    /// The tenant has many answers waiting for its clients to read them, and has just got more.
+    pub fn on_answers_unread(&mut self, tenant: Principal) {
+        self.receipts.on_answers_unread(tenant, self.cx.now);
+    }
+
     /// How much the tenant may spend now. The driver then hands over that much of the requests of
     /// its connections, and [charges](Self::charge) it.
     pub fn next_turn(&mut self, tenant: Principal) -> Turn {

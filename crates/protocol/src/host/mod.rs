@@ -17,8 +17,8 @@ use crate::disk::{DiskEvent, Recovered};
 use crate::leader::Leader;
 use crate::proxy::Proxy;
 use crate::tenants::Tenants;
-use crate::unbatcher::{self, Unbatcher};
-use crate::wire::message::{Envelope, Found, Message, ToReplica};
+use crate::unbatcher::{self, Receipts, Unbatcher};
+use crate::wire::message::{Envelope, Found, Message};
 use crate::wire::status::Status;
 use crate::{ConnId, Context, Effect, Membership, NodeId, Note, Role, Tag, Time};
 
@@ -32,6 +32,7 @@ pub struct Host<R: ReplicaRole> {
     acceptor: Option<Acceptor>,
     replica: Option<Hosted<R>>,
     unbatcher: Option<Unbatcher>,
+    receipts: Receipts,
     clients: BTreeMap<ConnId, Credentials>,
     gate: Gate,
     tenants: Tenants,
@@ -65,6 +66,7 @@ impl<R: ReplicaRole> Host<R> {
             acceptor,
             replica: has_shard.then(|| Hosted::new(&mut cx)),
             unbatcher: roles.contains(&Role::Unbatcher).then(Unbatcher::default),
+            receipts: Receipts::default(),
             clients: BTreeMap::new(),
             gate: |_, _, _| false,
             tenants: Tenants::new(&cx),
@@ -113,9 +115,7 @@ impl<R: ReplicaRole> Host<R> {
                 self.replica.as_mut()?.call(cx, |it, cx| it.on_message(from, message, cx))
             }
             Message::Unbatcher(replies) => unbatcher::on_replies(replies, cx),
-            Message::AskReceipt(receipt) => {
-                cx.send(from, Message::Replica(ToReplica::Receipt(receipt)));
-            }
+            Message::AskReceipt(receipt) => self.receipts.on_ask(from, receipt, cx),
             Message::Found(asker, found) => self.on_found(from, asker, found)?,
             Message::Tenants(census) => self.tenants.on_message(from, census, cx),
             Message::Membership(_) | Message::Hello => {}
@@ -201,6 +201,7 @@ impl<R: ReplicaRole> Host<R> {
             self.acceptor.iter_mut().for_each(|acceptor| acceptor.poll(cx));
             self.replica.iter_mut().for_each(|replica| replica.call(cx, |it, cx| it.poll(cx)));
             self.unbatcher.iter_mut().for_each(|unbatcher| unbatcher.poll(cx));
+            self.receipts.poll(cx);
             if cx.to_self.is_empty() {
                 self.gossip.push(cx);
                 return cx.take_wake();

@@ -12,6 +12,7 @@ mod membership;
 mod missed_epochs;
 mod over_budget;
 mod reads;
+mod receipts;
 mod session_limits;
 mod slow_parts;
 mod stamps;

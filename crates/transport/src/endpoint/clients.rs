@@ -9,7 +9,7 @@ use gridlog_protocol::{ConnId, Principal};
 
 use super::connection::{Key, Party};
 use super::hangup::Hangup;
-use super::{Endpoint, Notice};
+use super::{Endpoint, Notice, socket};
 use crate::handshake::Rejection;
 use crate::tls::{Grant, Holder, Kind};
 
@@ -44,6 +44,9 @@ impl Endpoint {
         self.tenants.add(tenant, key);
         let is_confined = matches!(holder, Some(Holder { kind: Kind::Client(Grant::Only(_)), .. }));
         self.tenants.set_limit(tenant, is_confined.then_some(self.limits.tenant_bytes));
+        if is_confined {
+            socket::limit_unsent_bytes(&self.connections[key].stream.socket);
+        }
         self.welcome(key, Party::Client(conn));
         self.notices.push(Notice::ClientOpened(conn, holder));
         Ok(())

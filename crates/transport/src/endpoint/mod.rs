@@ -69,6 +69,9 @@ pub trait Handler {
     fn on_client_requests(&mut self, conn: ConnId, requests: &mut &[u8], budget: Cost) -> Served;
     /// The tenant's turn is over. It cost this much, for its requests and for reading them.
     fn charge(&mut self, tenant: Principal, charge: Charge);
+    /// The tenant has many answers waiting for its clients to read them, and has just got more.
+    /// This is said only of a tenant that may use only some volumes.
+    fn on_answers_unread(&mut self, tenant: Principal);
     fn on_client_close(&mut self, conn: ConnId);
 }
 
@@ -95,6 +98,7 @@ enum Notice {
     ClientClosed(ConnId),
     /// A connection of this tenant closed soon after its TLS handshake.
     Churned(Principal),
+    AnswersUnread(Principal),
 }
 
 /// One listening port for nodes and clients alike, and every connection to or from it.
@@ -259,6 +263,7 @@ impl Endpoint {
                 Notice::LinkDown(peer) => handler.on_link_down(peer),
                 Notice::ClientOpened(conn, holder) => handler.on_client_open(conn, holder),
                 Notice::ClientClosed(conn) => handler.on_client_close(conn),
+                Notice::AnswersUnread(tenant) => handler.on_answers_unread(tenant),
                 Notice::Churned(tenant) => {
                     handler.charge(tenant, Charge { cost: price::CONNECTION, ..Charge::default() });
                 }

@@ -19,6 +19,8 @@ const CLIENT_SILENCE: Duration = Duration::from_secs(60);
 const RETRANSMIT_FLOOR_US: usize = 10_000;
 /// Each takes eight bytes of the kernel's memory.
 const MOST_RESERVED_DESCRIPTORS: usize = 100_000;
+/// The most that the kernel takes for a client beyond what the client's window lets it send.
+const UNSENT_BYTES: u32 = 128 << 10;
 const TCP_RTO_MIN_US: i32 = 45;
 
 sockopt_impl!(RetransmitFloor, SetOnly, libc::IPPROTO_TCP, TCP_RTO_MIN_US, usize);
@@ -58,6 +60,13 @@ pub fn connect(own: IpAddr, to: SocketAddr) -> io::Result<TcpStream> {
         Err(error) if Errno::from_io_error(&error) != Some(Errno::INPROGRESS) => Err(error),
         _ => Ok(TcpStream::from_std(socket.into())),
     }
+}
+
+/// Linux would take megabytes for each client that does not read, which no limit here could count.
+/// Bytes that are in flight are not limited, so a distant client loses no speed.
+pub fn limit_unsent_bytes(socket: &TcpStream) {
+    // It fails only on a socket that is broken, which its next use shows.
+    _ = SockRef::from(socket).set_tcp_notsent_lowat(UNSENT_BYTES);
 }
 
 pub fn tune_link(socket: &TcpStream, stall: Duration) -> io::Result<()> {

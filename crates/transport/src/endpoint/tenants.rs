@@ -12,6 +12,9 @@ use gridlog_protocol::{ConnId, Principal};
 
 use super::connection::Key;
 
+/// A tenant holds much memory once it has this fraction of its limit.
+const MUCH_DIVISOR: usize = 32;
+
 /// Invariant: a tenant is in `ready` or `held_back` exactly once if it has a `queue`, and in
 /// neither otherwise. It is forgotten once it has neither a queue nor a connection.
 #[derive(Default)]
@@ -92,6 +95,12 @@ impl Tenants {
                 return Some((principal, tenant.limit_bytes?));
             }
         }
+    }
+
+    /// Whether the tenant has a limit on its buffers, and holds more than usual of it.
+    pub fn holds_much(&self, tenant: Principal) -> bool {
+        let Tenant { limit_bytes, held_bytes, .. } = self.tenants[&tenant];
+        limit_bytes.is_some_and(|limit| held_bytes > limit / MUCH_DIVISOR)
     }
 
     /// The buffers of all clients together.

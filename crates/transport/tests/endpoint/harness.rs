@@ -35,6 +35,7 @@ pub struct Heard {
     pub charged: BTreeMap<Principal, Cost>,
     /// The part of that which was for connections with a backlog.
     pub backlogged: BTreeMap<Principal, Cost>,
+    pub slow_readers: Vec<Principal>,
     /// Whom each connection acts for.
     pub tenants: BTreeMap<ConnId, Principal>,
 }
@@ -76,6 +77,10 @@ impl Handler for Heard {
     fn charge(&mut self, tenant: Principal, charge: Charge) {
         *self.charged.entry(tenant).or_default() += charge.cost;
         *self.backlogged.entry(tenant).or_default() += charge.backlogged;
+    }
+
+    fn on_answers_unread(&mut self, tenant: Principal) {
+        self.slow_readers.push(tenant);
     }
 
     fn on_client_close(&mut self, conn: ConnId) {

@@ -204,6 +204,21 @@ fn a_tenant_with_some_volumes_has_one_limit_for_all_its_connections() {
 }
 
 #[test]
+fn a_tenant_whose_answers_pile_up_is_reported_before_it_is_cut_off() {
+    let (mut node, [hostile, quiet]) = secured_node(Limits { tenant_bytes: 4 << 20, ..limits() });
+    let callers = [&hostile, &quiet].map(|tls| call(&mut node, tls));
+    let [(_, Some(flooded)), (_, Some(other))] = callers else { panic!("both are admitted") };
+    while node.heard.slow_readers.is_empty() {
+        node.endpoint.answer(flooded, &[0; 64 << 10]);
+        node.endpoint.answer(other, &[0]);
+        node.turn();
+        assert_eq!(node.heard.closed, []);
+    }
+    assert_eq!(node.heard.slow_readers, [hostile.holder().principal()]);
+    assert!(node.endpoint.traffic().bytes_out < 1 << 20, "the kernel took too much to be seen");
+}
+
+#[test]
 fn a_tenant_may_have_every_connection_until_another_needs_its_share() {
     let (mut node, [hostile, quiet]) = secured_node(Limits { clients: 6, ..limits() });
     let mut held = Vec::new();
