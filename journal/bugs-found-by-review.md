@@ -367,6 +367,27 @@ since it may be another cluster's or another user's.
 The replay check was also run on a journal with a gap, and with a power cut at each step of the checkpoint that closes
 the gap. It still covers the slots before the gap, and refused no sound disk.
 
+## A fourth review by a hostile tenant
+
+It attacked [the rules that tell a heavy tenant from a flood](heavy-or-flooding.md).
+
+**A flood with no backlog passed for a light tenant in every other window, and was never limited.** A tenant was light if
+little of its work had been admitted in the last 25 ms, and admission control refuses a light tenant only when it refuses
+everybody. So a window of refusals earned the flood a window in which all was admitted, and also cleared its count of
+overloaded windows. A pause did the same. In a script with a replica 150 ms behind, 250,000 of 500,000 writes were admitted.
+Nothing then keeps the queue below 200 ms, where quiet tenants are refused too. It was not tried on real processes.
+
+A tenant now stays heavy, and keeps its count, until the overload that it added to has ended. We also considered
+counting every window of that overload against it. But then a failover would limit each honest tenant that had been busy.
+
+Two things were seen by reading, and left:
+
+- A write is priced by the width that its sender claims, up to 2 µs a byte. So wide writes earn an allowance cheaply, and
+  it can be spent on a backlog or on pings. The rule about overloads and the bound on a round still apply.
+- The read budget can refuse a tenant that is alone, where the previous release did not. Deferred reads are refused after
+  `patience_ms`, or when their queue is full, and batchers do not count them as backlog. That may explain 9,470 refusals
+  in one run at 2.8 million operations a second, but the run did not show which limit they met.
+
 ## Seen and left
 
 - A proxy looks through its whole queue to tell whether a batch is a repeat. That is quadratic during

@@ -5,12 +5,12 @@ use std::time::Duration;
 use super::allowance::Allowance;
 use super::bucket::Bucket;
 use super::limit::Limit;
-use super::{Admitted, Charge, Credit, Queues, Turn};
+use super::{Admitted, Charge, Credit, Paths, Queued, Queues, Turn};
 use crate::{Context, Note, Principal, Role, Time};
 
 /// A tenant whose admitted work is below this rate, in cores, is not the cause of any overload.
 const LIGHT_RATE: f64 = 0.25;
-/// A heavier one is limited once its requests have met an overload in this many windows in a row.
+/// A heavier one is limited once its requests have added to one overload in this many windows.
 const OVERLOADED_WINDOWS: u32 = 8;
 /// A limit lasts at least this long. The time doubles whenever the tenant soon floods again,
 const SHORTEST_PENALTY: Duration = Duration::from_millis(50);
@@ -25,8 +25,9 @@ pub(super) struct Account {
     state: State,
     /// Its certificate covers every volume, so it is never limited at a batcher.
     pub is_trusted: bool,
-    /// As of the last window.
-    is_light: bool,
+    /// Where it sent more than [`LIGHT_RATE`], in the last window or during an overload that has not
+    /// ended. Otherwise a flood would pass for light whenever it had paused or been refused.
+    heavy_paths: Paths,
     admitted_in_turn: Admitted,
     window: Window,
     overloaded_windows: u32,
@@ -60,7 +61,7 @@ impl Account {
                 None => State::Unlimited(Allowance::new()),
             },
             is_trusted: false,
-            is_light: true,
+            heavy_paths: Paths::NONE,
             admitted_in_turn: Admitted::default(),
             window: Window::default(),
             overloaded_windows: 0,
@@ -108,7 +109,7 @@ impl Account {
     pub fn credit(&self, is_alone: bool) -> Credit {
         match &self.state {
             State::Limited { limit, .. } => limit.credit(),
-            _ => Credit::Unlimited { is_light: self.is_light && !is_alone },
+            _ => Credit::Unlimited { is_light: self.heavy_paths == Paths::NONE && !is_alone },
         }
     }
 
@@ -137,10 +138,7 @@ impl Account {
 
     pub fn end_window(&mut self, tenant: Principal, length: Duration, queues: &Queues, now: Time) {
         let window = std::mem::take(&mut self.window);
-        self.is_light = window.admitted.cost.cores_over(length) < LIGHT_RATE;
-        let is_overloading = queues.long.defers(tenant)
-            || (!self.is_light && queues.long.paths.meets(window.admitted.paths()));
-        self.overloaded_windows = if is_overloading { self.overloaded_windows + 1 } else { 0 };
+        let is_overloading = self.track_overload(tenant, &window, length, &queues.long);
         match &mut self.state {
             State::Fixed(_) => {}
             State::Unlimited(allowance) => allowance.end_window(length),
@@ -149,10 +147,33 @@ impl Account {
                 let has_served = now.since(limit.since) >= *penalty;
                 if has_served && !is_overloading && limit.has_caught_up(&window, length) {
                     self.last_penalty = Some((*penalty, now));
+                    self.overloaded_windows = 0;
                     self.state = State::Unlimited(Allowance::new());
                 }
             }
         }
+    }
+
+    /// Returns whether the tenant added to an overload in this window. A window in which it did not
+    /// clears its record only if the overload has ended.
+    fn track_overload(
+        &mut self,
+        tenant: Principal,
+        window: &Window,
+        length: Duration,
+        overloads: &Queued,
+    ) -> bool {
+        let is_heavy = window.admitted.cost.cores_over(length) >= LIGHT_RATE;
+        let heavy_paths = if is_heavy { window.admitted.paths() } else { Paths::NONE };
+        let is_overloading = overloads.defers(tenant) || overloads.paths.meets(heavy_paths);
+        let has_lasted = overloads.paths.meets(self.heavy_paths);
+        self.heavy_paths = if has_lasted { self.heavy_paths | heavy_paths } else { heavy_paths };
+        if is_overloading {
+            self.overloaded_windows = self.overloaded_windows.saturating_add(1);
+        } else if !has_lasted {
+            self.overloaded_windows = 0;
+        }
+        is_overloading
     }
 
     pub fn last_charged(&self) -> Time {

@@ -224,6 +224,49 @@ fn a_tenant_whose_reads_a_replica_keeps_deferring_is_limited_though_it_sends_few
     }
 }
 
+/// While `r1` has a queue that only light senders may add to, `send` is called each millisecond of
+/// one window in every `period`. Returns how many writes are admitted in 40 windows.
+fn pulse(c: &mut Cluster, period: usize, mut send: impl FnMut(&mut Cluster, usize)) -> u64 {
+    const WINDOW_MS: usize = 25;
+    c.lose("r1 > b1 Pong");
+    let before = c.count("b1", Note::WritesAdmitted);
+    for window in 0..40 {
+        report_backlog(c, "r1", 150);
+        for ms in 0..WINDOW_MS {
+            if window % period == 0 {
+                send(c, ms);
+            }
+            c.run_ms(1);
+        }
+    }
+    c.count("b1", Note::WritesAdmitted) - before
+}
+
+#[test]
+fn a_heavy_tenant_does_not_pass_for_a_light_one_because_it_was_refused_or_paused() {
+    for period in [1, 3] {
+        let mut c = cluster(1);
+        let hostile = Caller::connect(&mut c, "b1", HOSTILE, 0);
+        quiet_tenant_writes(&mut c, hostile);
+        let writes = codec::encode(&hostile.write()).repeat(500);
+        let admitted = pulse(&mut c, period, |c, _| hostile.catch_up(c, &mut writes.clone()));
+        assert!(admitted < 4 * 12_500, "{admitted} writes, at 12,500 a window");
+    }
+}
+
+/// Each connection sends one request in a pulse, so admission control takes none of them for busy.
+#[test]
+fn a_tenant_that_keeps_up_an_overload_in_pulses_is_limited() {
+    let mut c = cluster(1);
+    let crowd: Vec<_> = (0..25).map(|_| Caller::connect(&mut c, "b1", HOSTILE, 0)).collect();
+    quiet_tenant_writes(&mut c, crowd[0]);
+    let (client, seq, floor, route) = (ClientId(1), Seq(1), Seq(0), Route::One(PartitionId(0)));
+    let (width, command) = (1000, &[0; 1000]);
+    let wide = Request::Write { tag: TAG, client, seq, floor, route, width, command };
+    pulse(&mut c, 4, |c, ms| _ = crowd[ms].offer(c, &codec::encode(&wide)));
+    assert_eq!(c.count("b1", Note::TenantsLimited), 1);
+}
+
 #[test]
 fn a_flood_of_membership_requests_gets_few_bytes_of_answers_from_an_acceptor() {
     let mut c = cluster(1);
