@@ -110,6 +110,25 @@ fn the_id_survives_a_power_cut_that_comes_before_any_acceptor_is_told_it() {
 
 #[test]
 fn a_deposed_leader_does_not_name_the_log_after_a_first_value_that_was_never_chosen() {
+    let mut c = with_a_delayed_order_to_recover_the_first_slot();
+    // The order makes the proxy forget the log, so it must last until `l1` has told it again.
+    c.lose("p > a Fetch");
+    release_the_order(&mut c);
+    assert_eq!(c.log_id("l2"), c.log_id("l1"));
+    assert_log_goes_on(&mut c);
+}
+
+#[test]
+fn a_deposed_leader_whose_order_runs_unhindered_names_no_other_log() {
+    let mut c = with_a_delayed_order_to_recover_the_first_slot();
+    release_the_order(&mut c);
+    let true_id = c.log_id("l1");
+    assert!(c.log_id("l2").is_none_or(|id| Some(id) == true_id));
+    assert_log_goes_on(&mut c);
+}
+
+/// `l2` has been deposed without knowing it, and `l1` has had another first value chosen.
+fn with_a_delayed_order_to_recover_the_first_slot() -> Cluster {
     let mut c = Cluster::formatted(MAJORITY);
     c.lose("p > a2,a3 Accept");
     ALL_BUT_R2.iter().chain(&["r2"]).for_each(|name| c.start(name));
@@ -132,12 +151,16 @@ fn a_deposed_leader_does_not_name_the_log_after_a_first_value_that_was_never_cho
     c.heal();
     c.lose("a > l2");
     c.lose("l2 > p");
-    // The order makes the proxy forget the log, so it must last until `l1` has told it again.
-    c.lose("p > a Fetch");
+    c
+}
+
+fn release_the_order(c: &mut Cluster) {
     c.release("l2 > p Recover");
     c.run_ms(1000);
-    assert!(!replica(&mut c, "r1").of_another_log && !replica(&mut c, "r2").of_another_log);
-    assert_eq!(c.log_id("l2"), c.log_id("l1"));
+    assert!(!replica(c, "r1").of_another_log && !replica(c, "r2").of_another_log);
+}
+
+fn assert_log_goes_on(c: &mut Cluster) {
     c.heal();
     c.commit("x");
     assert_eq!(c.contents(), "x");
