@@ -36,6 +36,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [The event loop](event-loop.md), [the client](client.md) and [TLS](tls.md)
 - [Charging tenants at the edge](charging-tenants.md): one account for each, and backpressure
 - [Telling a heavy tenant from a flood](heavy-or-flooding.md): by its backlog, and not by its rate
+- [What a quiet tenant waits for](what-a-quiet-tenant-waits-for.md): huge pages, unread answers and a flood's first burst
 - [The read budget](read-budget.md): charging for work and answers inside a replica
 - [The change feed](change-feed.md), [backups](backups.md) and [the gateway](gateway.md)
 - [Naming the state machine](naming-the-state-machine.md), and [claiming ports](claiming-ports.md)

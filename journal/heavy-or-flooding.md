@@ -84,7 +84,8 @@ for writes and 1.4 ms for reads. The worst under attack was 138 ms before, and i
 
 ## What is left
 
-**The aim of three times is not met.** 10, 9 and 8 of the 24 attacks miss it.
+**The aim of three times is not met.** 10, 9 and 8 of the 24 attacks miss it. [A later entry](what-a-quiet-tenant-waits-for.md)
+isolates several of the causes below, and has newer figures.
 
 - A flood looks honest until it has spent its first allowance. In trials, nearly all slow requests beside `long-lists` and `writes`
   came in the first 0.2 to 0.6 s, and in so short an attack those set the p99. A quarter of the allowance did not help, and would refuse
