@@ -1,7 +1,7 @@
 # Thirteen faults that our own checks missed
 
 Release 0.1.0 (`06ad6d2`) had passed a million simulator seeds, a model checker, chaos runs and a black-box check.
-Independent reviewers then found thirteen faults in it. None was in consensus. This page says how each was missed and
+Independent reviewers then found thirteen faults in it. This page says how each was missed and
 what checks it now. The linked entries describe the fixes.
 
 | Fault | How it was missed | What checks it now |
@@ -23,7 +23,7 @@ what checks it now. The linked entries describe the fixes.
 ## What they have in common
 
 - **Our checks varied the faults, and held the rest still.** They lost disks and cut links in millions of orders, always
-  with default settings, our own client, one tenant and an operator who obeyed the manual. Eleven of the thirteen need no
+  with default settings, our own client, one tenant and an operator who obeyed the manual. Most of the thirteen need no
   failed node at all.
 - **Agreement is not correctness.** Replicas agreed on the lost writes, and agreed on the false refusals. A check that
   only compares replicas passes when they are all wrong.
@@ -33,12 +33,13 @@ what checks it now. The linked entries describe the fixes.
 ## The fixes had faults too
 
 We had each set of fixes attacked by reviewers who had not written it, and then had their fixes attacked in turn.
-[Bugs found by review](bugs-found-by-review.md) has the findings. Two lessons came from that:
+[Bugs found by review](bugs-found-by-review.md) has the findings. There have been four rounds, and each found something, the
+last of them one fault. Two lessons came from that:
 
 - Many of the findings were caused by a fix. A new limit is a new way to refuse an honest client, and a new check is a new
-  way to stop a healthy replica. Each now has a test from the honest side as well.
-- Twice, a test was loosened to make room for a fix, and each time the test had been right. Having every changed test
-  judged by somebody else found both.
+  way to stop a healthy replica. Each needs a test from the honest side as well.
+- Several tests were loosened to make room for a fix, and two of them had been showing a real fault. We learned that only
+  because every changed test was judged by somebody else.
 
 ## What the fixes cost
 
@@ -62,3 +63,17 @@ virtual machine, without TLS, using `scripts/figures.sh hold WORKLOAD SECONDS RA
 The fixes cost up to 2% more CPU at the median, and near the machine's limit that shows in the tail. At 2.8 million a second the old
 code held a p99 of 20 ms in 6 of 8 runs, and the new code in 4 of 8. The host matters more than the code: in a whole run,
 the machine's cores waited for the host's for between 0.2 and 34 s in all, and every run that waited under 1.5 s held.
+
+`d0b4a46` adds the last defences, and was measured in the same way on a third machine, whose cores waited 6 to 20 s in each run:
+
+| Load | Code | CPU for an operation, µs | p99 of writes/reads, ms | Refused |
+| --- | --- | --- | --- | --- |
+| `larchmont`, 2.0 million/s, 6 s | `06ad6d2` | 10.1, 10.4, 10.5, 10.7 | 15/10, 13/10, 11/8, 10/7 | 0 |
+| | `d0b4a46` | 10.6, 10.6, 10.8, 10.8 | 12/9, 12/9, 13/11, 13/9 | 0 |
+| `larchmont`, 2.8 million/s, 6 s | `06ad6d2` | 8.1, 8.3, 8.4, 8.2 | 26/36, 26/27, 29/31, 27/28 | 0 |
+| | `d0b4a46` | 8.4, 8.4, 8.5, 8.4 | 38/56, 32/46, 33/57, 30/34 | 35, 0, 6,671, 15,341 |
+
+Here neither held 2.8 million, but **the new code was worse in every pair**, and refused requests where the old refused none.
+We have not found out which limit refused them. The [read budget](read-budget.md) can: it defers a lone tenant's reads without
+telling batchers, and refuses them if they wait too long. Giving up [huge pages](what-a-quiet-tenant-waits-for.md) in nodes
+without a replica may account for some of the CPU.
