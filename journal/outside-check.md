@@ -8,7 +8,7 @@ before they were documented, and to find the causes below.
 
 ```sh
 cargo build --release
-tools/outside-check/run                    # about seven minutes
+tools/outside-check/run                    # about eleven minutes
 
 # Against a cluster whose faults come from elsewhere. Any number of machines may record at once.
 tools/outside-check/run record --config cluster.toml --gridlog BIN --seconds 120 --out a.jsonl
@@ -366,3 +366,91 @@ replicas' digests agreed, and no node exited by itself. The watch of `/` reached
 
 With one server off or cut off, the recorded clients never went more than 0.5 s without an acknowledged write. With two or three off, the
 gap was the outage and at most 4 s more. The load was refused 12%, 8% and 7% of its requests.
+
+## An eighth reviewer, after the fixes for settings and tenants
+
+Somebody who had written none of the system or of this check held the documents against the lists above.
+Those promises still stand, and are checked as before. `lease_held` has been judged strictly since
+[the fifth review](#a-fifth-reviewer), and a `stat` with that answer is one of the doctored records.
+These promises are new since release 0.1.0 (`06ad6d2`), and are judged under load and faults:
+
+| Promise | Check |
+| --- | --- |
+| No node's settings decide a result | In the layout *mixed settings*, every start of a node draws nine settings afresh, among them its lanes, its memory limit, a `patience_ms` of 20 to 400 and a `session_ttl_s` of 1 to 10,000. All other checks must hold, and the log must be trimmed |
+| `gridlog settings` changes the TTL while the cluster serves, and open sessions keep their term | The TTL drops to 2 s and rises again, sometimes with a crash in the way. Then all replicas restart and replay. No session may expire within two thirds of the lowest TTL that it can have been opened with, and some must expire |
+| No write runs after its session has expired or been closed | Three clients use short sessions, and close them through the gateway while a write is in flight. A later write must be refused, and absent from the last listing and the backup |
+| A second format is refused, or counts as an empty disk | A wiped acceptor is formatted while its peers serve, which must fail. One is formatted with no network, and left with a peer that missed writes: nothing may be answered |
+| Membership commands may race | `member replace` runs beside `shard drain` of the same shard. Both must end, the shard must stay gone, and the cluster must be whole |
+| An import survives a crash, and a name cannot forge an entry | 500,000 names that hold a newline and a forged record are imported through a crash. The volume's names and bytes must be exact |
+| One tenant cannot use another's volumes or sessions, or take all sessions or memory | In the layout *tenants*, with TLS and a limit of 64 MiB, a greedy tenant must meet `no_space` and its share of sessions. It also lengthens names, renames between volumes and trespasses. Each trespass is denied, no recorded client gets `no_space`, and a new client succeeds at its first try |
+| Each process stays within its stated memory | In that layout, the kernel's peak for each process is read before it is killed, and held to the sum in [security](../docs/security.md#the-most-memory-that-a-node-takes) |
+| A backup of release 0.1.0 is restored whole | In the layout *upgrade*, that release runs under load and faults. This one restores its backup, which is judged as any other |
+
+These are tried without load, as 93 expectations (`run lifecycle`):
+
+- A cluster made or restored with `--base-port` resumes, and keeps its TTL. A TTL out of range is refused.
+- A client, a node and a restore of another state machine are refused. So are the folders and nodes of release 0.1.0. No folder changes.
+- An import refuses a listing that has newlines or is cut off, and fails if it drops an entry unless that is allowed.
+- A tenant at its share of sessions stops nobody else, and its commands give their sessions back.
+- A wiped host of a live cluster is refused `--format`, and catches up without it.
+- When the log begins again, a replica of the earlier one answers nothing, `status` says so, and `verify` fails.
+
+```sh
+tools/outside-check/run all --old-gridlog PROGRAM      # about eleven minutes; PROGRAM is release 0.1.0
+```
+
+**The new checks can fail.** There are eight more doctored records, 39 in all. And release 0.1.0 failed *mixed settings*
+within three faults: its replicas diverged, and the record broke order, at-most-once, linearizability and the feed.
+The same trial of *tenants* showed nothing, since the greedy tenant never filled that release's memory. So the
+checks of isolation and memory have been seen to fail only on doctored records.
+
+**Faults of the check itself.** A first short trial failed twice, and neither was the system's doing. The check took a
+`denied` during an outage for an answer without a quorum, although a batcher decides that from the certificate alone. Only
+the greedy tenant's `denied` is now excused. And it gave `bench` a fractional number of seconds. Two new faults
+were also too gentle in the run at `9901b07`: the import ended before its crash, and in the trial `member replace` always won its race.
+The import is now 25 times as large, and half of the new replicas start late.
+
+### The runs
+
+Each was made once, with a release build. On one busy machine, with all nine layouts:
+
+| Commit | Faults | Calls | Writes acknowledged | Verdict |
+| --- | --- | --- | --- | --- |
+| `9901b07` | 420 | 969,162 | 456,921 | Held |
+| `810d862` | 525 | 1,850,975 | 785,813 | Held |
+| `d0b4a46`, after the last fixes | 468 | 1,305,075 | 609,396 | Held |
+
+Each also met all 10,648 expectations and caught all 39 lies. Beside the greedy tenant, the largest replica
+of the three runs took 109, 133 and 122 MiB of the 206 allowed, and no other process took over 60.
+
+The acceptors' disk format has changed, so real power cuts were repeated, on three servers of 4 cores with TLS, three shards
+and 600,000 files. A fourth machine ran the load and the recorder. Each start of a server drew its own lanes, `patience_ms`,
+`journal_floor_kib` and `session_ttl_s`.
+
+- *At 20,000 a second for 195 s:* a power cut on each server. The third came back wiped, was refused `--format`, and started
+  without it. Five cuts of all: one 2 s after a start, one about a second after a change of the TTL, and one after which a disk was empty.
+  A two-way and a one-way partition.
+- *At 150,000 a second for 80 s:* two cuts of all, and one of one server.
+
+After one more cut of all, both records were read back.
+
+| Commit | Load | Calls | Writes acknowledged | Changes watched | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| `9901b07` | 20,000 | 229,693 | 110,551 | 962,144 | Held |
+| `9901b07` | 150,000 | 60,904 | 30,843 | 2,475,638 | Held |
+| `d0b4a46` | 20,000 | 237,452 | 109,575 | 960,684 | Held |
+| `d0b4a46` | 150,000 | 77,857 | 37,010 | 2,524,975 | Held |
+
+The load had no wrong answer, and all nine replicas' digests agreed. With one server off or cut off, the recorded clients
+never went more than 0.7 s without an acknowledged write. With all three off for 3 s, the gap was 3.7 to 6.5 s.
+
+### Still not covered
+
+The [earlier list](#not-covered) stands, except for `no_space`, the bound on memory, and the versions of release 0.1.0. Besides:
+
+- The greedy tenant has only the command line, with one request in flight on each connection. It does not reach its share of stored
+  results, the limits on unfinished transactions or the read budget, and it sends no raw frames. `gridlog drill hostile-tenant` is for those.
+- The quiet tenant's latency is not judged, since the machine was shared. Nor is the gateway's memory, or a replica's during a move.
+- No custom state machine was run. The key-value machine stood in for another name.
+- No backup of release 0.1.0 was taken with a wrong `session_ttl_s`.
+- The power cuts were not aimed at checkpoints, and had no change of members, stepped clock or packet loss beside them.
