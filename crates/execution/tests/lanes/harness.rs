@@ -34,7 +34,7 @@ pub struct Cluster<S> {
     pub membership: Membership,
     pub lanes: Vec<Lane<S>>,
     pub log: Vec<Value>,
-    /// Halves that the lanes have submitted, and that the test has yet to log.
+    /// Transaction votes that the lanes have submitted, and that the test has yet to log.
     pub votes: Vec<Vec<u8>>,
     pub replies: BTreeMap<Tag, Reply>,
     /// The sum of every lane's state digest at each mark.
@@ -234,7 +234,7 @@ impl<S: StateMachine> Cluster<S> {
         self.tick(0);
     }
 
-    /// Logs halves until there are no more.
+    /// Logs transaction votes until there are no more.
     pub fn settle(&mut self) {
         while !self.votes.is_empty() {
             for vote_record in std::mem::take(&mut self.votes) {

@@ -8,7 +8,7 @@ use gridlog_protocol::{ClientId, PartitionId, Principal, Route, Tag};
 use crate::harness::{Cluster, SESSION_TTL_MS, Write, one, two};
 use crate::probe::{Probe, SHARED};
 
-/// A cluster in which a command holds partitions 1 and 2, and its halves are not yet logged.
+/// A cluster in which a transaction locks partitions 1 and 2, and its votes are not yet logged.
 fn held() -> (Cluster<Probe>, ClientId, Tag) {
     let mut cluster = Cluster::new(2, 2);
     let client = cluster.open();

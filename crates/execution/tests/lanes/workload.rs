@@ -1,4 +1,4 @@
-//! Random traffic with retries, late and repeated halves, and sessions that come and go.
+//! Random traffic with retries, late and repeated votes, and sessions that come and go.
 
 use gridlog_protocol::{ClientId, Route, Slot, StateMachine, codec};
 use rand::rngs::StdRng;
