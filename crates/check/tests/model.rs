@@ -20,18 +20,24 @@ impl Partitions {
     fn execute(&mut self, op: &OwnedOp, at: Circumstances) -> Outcome {
         let Circumstances { number, log_ms, wall_ms, has_free_memory } = at;
         let growth = if has_free_memory { Growth::Allowed } else { Growth::Stopped };
-        let at = Moment { position: Position(number), width: 1, log_ms, wall_ms, growth };
+        let at = Moment { growth, ..Moment::new(Position(number), 1, log_ms, wall_ms) };
         let (command, mut result) = (op.bytes(), Vec::new());
         match op.get().route() {
             Route::One(id) if op.get().is_read() => self.get(id).read(log_ms, command, &mut result),
             Route::One(id) => self.get(id).apply(at, command, &mut result),
             Route::Two(first, second) => {
                 let read_sets = [
-                    &self.get(first).read_set(at, Participant::First, command)[..],
-                    &self.get(second).read_set(at, Participant::Second, command)[..],
+                    &self.get(first).read_set_in_release_0_1(at, Participant::First, command)[..],
+                    &self.get(second).read_set_in_release_0_1(at, Participant::Second, command)[..],
                 ];
-                self.get(first).commit(at, Participant::First, command, read_sets, &mut result);
-                self.get(second).commit(
+                self.get(first).commit_in_release_0_1(
+                    at,
+                    Participant::First,
+                    command,
+                    read_sets,
+                    &mut result,
+                );
+                self.get(second).commit_in_release_0_1(
                     at,
                     Participant::Second,
                     command,

@@ -9,7 +9,7 @@ use gridlog_protocol::wire::frontend::{NO_FLOOR, Refusal};
 use gridlog_protocol::wire::value::{Body, Command, ShardRecords, Value};
 use gridlog_protocol::{
     ClientId, ClusterSettings, Epoch, Growth, LogId, Membership, Moment, PartitionId, PartitionSet,
-    Placement, Position, Principal, Seq, ShardId, Slot, codec,
+    Placement, Position, Principal, Rules, Seq, ShardId, Slot, codec,
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -302,7 +302,9 @@ impl GlobalState {
         width: u32,
     ) -> Moment {
         let (log_ms, wall_ms) = (self.log_ms(), self.wall_ms);
-        Moment { position, width, log_ms, wall_ms, growth: self.growth(shard, partition) }
+        let growth = self.growth(shard, partition);
+        let rules = if self.release_0_1.is_some() { Rules::Release01 } else { Rules::Current };
+        Moment { position, width, commit: position, log_ms, wall_ms, growth, rules }
     }
 
     #[inline]

@@ -70,13 +70,18 @@ impl StateMachine for Store {
     }
 
     /// A side that finds the command invalid states nothing, and so vetoes it.
-    fn read_set(&self, at: Moment, participant: Participant, command: &[u8]) -> Vec<u8> {
+    fn read_set_in_release_0_1(
+        &self,
+        at: Moment,
+        participant: Participant,
+        command: &[u8],
+    ) -> Vec<u8> {
         let offer =
             self.swapped_key(participant, command).map(|key| Offer::new(self.get(key), at.growth));
         offer.map_or(Vec::new(), |offer| codec::encode(&offer))
     }
 
-    fn commit(
+    fn commit_in_release_0_1(
         &mut self,
         _: Moment,
         participant: Participant,

@@ -1,8 +1,7 @@
 use gridlog_kv::{Answer, Op, PARTITIONS, Store, partition_of};
 use gridlog_machine::{Growth, Moment, Participant, PartitionId, Position, Route, StateMachine};
 
-const NOW: Moment =
-    Moment { position: Position(1), width: 1, log_ms: 0, wall_ms: 0, growth: Growth::Allowed };
+const NOW: Moment = Moment::new(Position(1), 1, 0, 0);
 
 /// Every partition, driven as a lane would drive them.
 #[derive(Clone)]
@@ -25,10 +24,17 @@ impl Stores {
             Route::One(id) if op.is_read() => self.at(id).read(0, &bytes, &mut result),
             Route::One(id) => self.at(id).apply(at, &bytes, &mut result),
             Route::Two(first, second) => {
-                let one = self.at(first).read_set(at, Participant::First, &bytes);
-                let other = self.at(second).read_set(at, Participant::Second, &bytes);
-                self.at(first).commit(at, Participant::First, &bytes, [&one, &other], &mut result);
-                self.at(second).commit(
+                let one = self.at(first).read_set_in_release_0_1(at, Participant::First, &bytes);
+                let other =
+                    self.at(second).read_set_in_release_0_1(at, Participant::Second, &bytes);
+                self.at(first).commit_in_release_0_1(
+                    at,
+                    Participant::First,
+                    &bytes,
+                    [&one, &other],
+                    &mut result,
+                );
+                self.at(second).commit_in_release_0_1(
                     at,
                     Participant::Second,
                     &bytes,

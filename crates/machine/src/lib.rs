@@ -7,11 +7,17 @@ pub mod cache;
 pub mod codec;
 pub mod feed;
 mod ids;
+mod locks;
 mod machine_id;
 mod state_machine;
+pub mod transaction;
 
 pub use ids::{NodeId, PartitionId, Position};
+pub use locks::{KeyRange, Locks};
 pub use machine_id::{BadMachineName, MachineId, MachineMismatch};
 pub use state_machine::{
-    Growth, MAX_COMMAND_BYTES, Moment, Participant, Reading, Route, StateMachine,
+    Growth, MAX_COMMAND_BYTES, Moment, Participant, Reading, Route, Rules, StateMachine,
+};
+pub use transaction::{
+    Actions, MAX_LATER_VOTES, MAX_VOTE_BYTES, Message, Tally, Transaction, Vote, Voting,
 };

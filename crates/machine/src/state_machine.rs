@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{PartitionId, Position};
+use crate::{Actions, Locks, PartitionId, Position, Tally, Transaction, Voting};
 
 /// The largest command or query that the log accepts.
 pub const MAX_COMMAND_BYTES: usize = 256 << 10;
@@ -40,10 +40,14 @@ pub enum Participant {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Moment {
     /// The command's position in the log. Positions are unique, rise in log order and stay below
-    /// 2^53, so they can serve as identifiers and fencing tokens.
+    /// 2^53, so they can serve as identifiers.
     pub position: Position,
     /// The command owns this many positions, from `position` up. At least 1.
     pub width: u32,
+    /// The position at which the command takes effect. It is `position`, unless the command is a
+    /// transaction or has waited for a lock. Effects happen in this order, so take fencing tokens
+    /// from here. The fields below are as of this position too.
+    pub commit: Position,
     /// Log time. It never runs backwards or faster than real time, so it can end a lease.
     pub log_ms: u64,
     /// The leader's wall clock, in milliseconds since 1970. It may jump, so use it only for
@@ -51,6 +55,25 @@ pub struct Moment {
     pub wall_ms: u64,
     /// Whether this partition may take more memory.
     pub growth: Growth,
+    pub rules: Rules,
+}
+
+impl Moment {
+    /// The moment of a command that does not wait, in a partition that may grow. It is for tests
+    /// and tools that run a state machine without a log.
+    pub const fn new(position: Position, width: u32, log_ms: u64, wall_ms: u64) -> Moment {
+        let (growth, rules) = (Growth::Allowed, Rules::Current);
+        Moment { position, width, commit: position, log_ms, wall_ms, growth, rules }
+    }
+}
+
+/// The release whose behaviour a command must have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Rules {
+    Current,
+    /// A restore is replaying a journal of release 0.1. A state machine that was part of that
+    /// release must give each command the result that it gave then.
+    Release01,
 }
 
 /// Whether a partition may take more memory. It comes from the log, so every replica sees the same.
@@ -112,17 +135,78 @@ pub trait StateMachine: Clone + Send + Sync + 'static {
     /// Executes a [`Route::One`] command, and appends its result to `result`.
     fn apply(&mut self, at: Moment, command: &[u8], result: &mut Vec<u8>);
 
-    /// The first phase of a [`Route::Two`] command. Returns this participant's read set: whatever
-    /// the other participant needs to know about this partition to decide the outcome. The
-    /// partition stays locked until the transaction [commits](Self::commit) or aborts.
-    fn read_set(&self, _at: Moment, _participant: Participant, _command: &[u8]) -> Vec<u8> {
+    /// Adds the keys that a command reads or writes to `locks`. They are the same on every
+    /// participant. The default locks the whole partition.
+    ///
+    /// A transaction holds its locks from before its vote until it ends, and nothing that conflicts
+    /// with them runs meanwhile. A [`Route::One`] command, for which `is_transaction` is false,
+    /// holds none. It only waits while a transaction holds one that conflicts.
+    fn locks(_command: &[u8], _is_transaction: bool, locks: &mut Locks) {
+        locks.add_all();
+    }
+
+    /// States what the other participants need to know about this partition to decide a
+    /// [transaction](crate::transaction). It may reserve things, but must change nothing that a
+    /// query can see.
+    ///
+    /// It is called when the locks have been granted, whenever [`tally`](Self::tally) asks this
+    /// participant, and after a [wake](Actions::wake). `at.commit` is the position of the record
+    /// that is being applied.
+    fn vote(&mut self, _at: Moment, _transaction: &Transaction<'_>, _: &mut Actions) -> Voting {
+        Voting::Cast(Vec::new())
+    }
+
+    /// Decides whether the votes settle the outcome. It is called when all first votes are in, and
+    /// after each later vote. Every participant must reach the same tally, so it must not use
+    /// `at.growth`, which differs between them.
+    fn tally(_at: Moment, _transaction: &Transaction<'_>) -> Tally {
+        Tally::Commit
+    }
+
+    /// Applies this participant's share of a transaction at the commit point, and releases what
+    /// [`vote`](Self::vote) reserved. All participants must append the same result, so the outcome
+    /// must follow from the command, the votes and `at` (but not `at.growth`) alone.
+    fn commit(
+        &mut self,
+        _at: Moment,
+        _transaction: &Transaction<'_>,
+        _result: &mut Vec<u8>,
+        _: &mut Actions,
+    ) {
+    }
+
+    /// Releases what [`vote`](Self::vote) reserved. It is called for every transaction for which
+    /// `vote` was called and that does not commit: after a timeout, an abort vote or a restore.
+    fn abort(&mut self, _transaction: &Transaction<'_>, _: &mut Actions) {}
+
+    /// Receives a message that the partition `from` [sent](Actions::send). `to` lists all its
+    /// recipients, with the sender first. A message does not wait for locks.
+    fn on_message(
+        &mut self,
+        _at: Moment,
+        _from: PartitionId,
+        _to: &[PartitionId],
+        _message: &[u8],
+        _: &mut Actions,
+    ) {
+    }
+
+    /// Whether to store a result, so that a repeat of the request gets it and does not run. Return
+    /// false only if the command changed nothing. Its sequence number may then be used again.
+    fn is_stored(_command: &[u8], _result: &[u8]) -> bool {
+        true
+    }
+
+    /// The first phase of a command for two partitions, as release 0.1 ran it. Returns whatever
+    /// the other participant needs to know about this partition to decide the outcome. Only a
+    /// restore calls this, and only for a state machine that was part of that release.
+    fn read_set_in_release_0_1(&self, _at: Moment, _: Participant, _command: &[u8]) -> Vec<u8> {
         Vec::new()
     }
 
-    /// The second phase of a [`Route::Two`] command, which applies this participant's part of it.
-    /// Both participants get the same `read_sets`, the first's and then the second's. They must
-    /// reach the same outcome from those and the command alone.
-    fn commit(
+    /// The second phase of such a command, which applies this participant's part of it. Both
+    /// participants get the same `read_sets`, the first's and then the second's.
+    fn commit_in_release_0_1(
         &mut self,
         _at: Moment,
         _participant: Participant,
@@ -135,6 +219,12 @@ pub trait StateMachine: Clone + Send + Sync + 'static {
     /// Answers a query at log time `log_ms`, and appends the answer to `result`. Queries that begin
     /// with [`feed::PREFIX`](crate::feed::PREFIX) are the change feed's.
     fn read(&self, log_ms: u64, query: &[u8], result: &mut Vec<u8>);
+
+    /// Appends this partition's part of a logged read, which several partitions answer as of one
+    /// position.
+    fn read_part(&self, log_ms: u64, query: &[u8], result: &mut Vec<u8>) {
+        self.read(log_ms, query, result);
+    }
 
     /// At most how many lookups in memory it takes to answer a query. The sender is charged for
     /// those, and for the bytes of the query and of its answer. Called for every query.

@@ -6,7 +6,7 @@
 
 use std::time::Instant;
 
-use gridlog_machine::{Growth, Moment, Participant, Position, Route, StateMachine, codec};
+use gridlog_machine::{Moment, Participant, Position, Route, StateMachine, codec};
 use gridlog_metadata::Namespace;
 use gridlog_metadata::api::{Op, partition_of};
 
@@ -24,23 +24,18 @@ struct Volume {
 impl Volume {
     /// Making a volume also takes the partition that lists them.
     fn new(path: &str) -> Volume {
-        let at = Moment {
-            position: Position(1),
-            width: 1,
-            log_ms: 0,
-            wall_ms: 0,
-            growth: Growth::Allowed,
-        };
+        let at = Moment::new(Position(1), 1, 0, 0);
         let op = Op::Mkdir { path, mode: None, owner: None };
         let Route::Two(first, second) = op.route() else { unreachable!("it has two sides") };
         let (command, mut result) = (codec::encode(&op), Vec::new());
         let participants = [(first, Participant::First), (second, Participant::Second)];
-        let [a, b] = participants
-            .map(|(id, participant)| Namespace::new(id).read_set(at, participant, &command));
+        let [a, b] = participants.map(|(id, participant)| {
+            Namespace::new(id).read_set_in_release_0_1(at, participant, &command)
+        });
         let participant =
             if first == partition_of(path) { Participant::First } else { Participant::Second };
         let mut namespace = Namespace::new(partition_of(path));
-        namespace.commit(at, participant, &command, [&a, &b], &mut result);
+        namespace.commit_in_release_0_1(at, participant, &command, [&a, &b], &mut result);
         Volume { namespace, at, result }
     }
 

@@ -53,7 +53,7 @@ pub use genesis::GenesisHash;
 pub use grid::Grid;
 pub use gridlog_machine::{
     Growth, MachineId, MachineMismatch, Moment, NodeId, Participant, PartitionId, Position,
-    Reading, Route, StateMachine, codec,
+    Reading, Route, Rules, StateMachine, codec,
 };
 pub use host::{Host, ReplicaContext, ReplicaRole};
 pub use ids::*;

@@ -115,12 +115,17 @@ impl StateMachine for Chain {
         codec::append(&self.tip, result);
     }
 
-    fn read_set(&self, at: Moment, participant: Participant, command: &[u8]) -> Vec<u8> {
+    fn read_set_in_release_0_1(
+        &self,
+        at: Moment,
+        participant: Participant,
+        command: &[u8],
+    ) -> Vec<u8> {
         let Command { op, .. } = decode(command);
-        codec::encode(&(self.tip, self.namespace.read_set(at, participant, op)))
+        codec::encode(&(self.tip, self.namespace.read_set_in_release_0_1(at, participant, op)))
     }
 
-    fn commit(
+    fn commit_in_release_0_1(
         &mut self,
         at: Moment,
         participant: Participant,
@@ -130,7 +135,7 @@ impl StateMachine for Chain {
     ) {
         let (Command { id, op }, mut outcome) = (decode(command), Vec::new());
         let read_sets = read_sets.map(decode::<(Tip, &[u8])>);
-        self.namespace.commit(
+        self.namespace.commit_in_release_0_1(
             at,
             participant,
             op,

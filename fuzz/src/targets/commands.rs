@@ -2,26 +2,21 @@
 
 use gridlog_metadata::api::{Op, partition_of};
 use gridlog_protocol::{
-    Growth, Moment, Participant, PartitionId, Position, Reading, Route, StateMachine, codec,
+    Moment, Participant, PartitionId, Position, Reading, Route, StateMachine, codec,
 };
 
 fn run<S: StateMachine>(partitions: [PartitionId; 2], input: &[u8], spans: fn(&[u8]) -> bool) {
     let (mut machines, mut position) = (partitions.map(S::new), 1);
     for command in codec::decode_each::<&[u8]>(input).map_while(Result::ok) {
         let (width, log_ms) = (command.len().max(1) as u32, position * 10);
-        let at = Moment {
-            position: Position(position),
-            width,
-            log_ms,
-            wall_ms: 0,
-            growth: Growth::Allowed,
-        };
+        let at = Moment::new(Position(position), width, log_ms, 0);
         position += u64::from(width);
         if spans(command) {
             let participants = [Participant::First, Participant::Second];
-            let read_sets = [0, 1].map(|i| machines[i].read_set(at, participants[i], command));
+            let read_sets =
+                [0, 1].map(|i| machines[i].read_set_in_release_0_1(at, participants[i], command));
             for (machine, participant) in machines.iter_mut().zip(participants) {
-                machine.commit(
+                machine.commit_in_release_0_1(
                     at,
                     participant,
                     command,

@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 
 use gridlog_protocol::codec::{self, Malformed};
 use gridlog_protocol::wire::value::ReplyTo;
-use gridlog_protocol::{ClientId, Moment, NodeId, PartitionId, Position, Principal, Seq, Slot};
+use gridlog_protocol::{
+    ClientId, Moment, NodeId, PartitionId, Position, Principal, Rules, Seq, Slot,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::feed::Changes;
@@ -42,6 +44,7 @@ struct Window {
 #[derive(Serialize, Deserialize)]
 struct Arrival {
     slot: Slot,
+    #[serde(deserialize_with = "moment")]
     at: Moment,
     client: ClientId,
     #[serde(skip_deserializing)]
@@ -57,4 +60,9 @@ struct Arrival {
 
 fn count_only() -> ResultLimit {
     ResultLimit::Count
+}
+
+fn moment<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Moment, D::Error> {
+    let (position, width, log_ms, wall_ms, growth) = Deserialize::deserialize(from)?;
+    Ok(Moment { growth, rules: Rules::Release01, ..Moment::new(position, width, log_ms, wall_ms) })
 }

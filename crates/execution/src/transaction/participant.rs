@@ -123,7 +123,8 @@ impl<S: StateMachine> Partition<S> {
             self.cast_vote(arrival, participation, &Vote::Abort, sink);
             return false;
         }
-        let read_set = self.machine.read_set(arrival.at, participation.participant, command);
+        let read_set =
+            self.machine.read_set_in_release_0_1(arrival.at, participation.participant, command);
         self.cast_vote(arrival, participation, &Vote::ReadSet(read_set.clone()), sink);
         participation.ours = Some(read_set);
         true
@@ -179,7 +180,7 @@ impl<S: StateMachine> Partition<S> {
             [theirs, ours]
         };
         sink.scratch.clear();
-        self.machine.commit(
+        self.machine.commit_in_release_0_1(
             arrival.at,
             participation.participant,
             command,

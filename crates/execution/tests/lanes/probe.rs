@@ -35,7 +35,7 @@ impl StateMachine for Probe {
         codec::append(&Seen { runs: self.runs, log_ms: at.log_ms, at: Some(at) }, result);
     }
 
-    fn commit(
+    fn commit_in_release_0_1(
         &mut self,
         at: Moment,
         _: Participant,

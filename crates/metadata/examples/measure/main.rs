@@ -10,7 +10,7 @@ mod harness;
 
 use std::time::{Duration, Instant};
 
-use gridlog_machine::{Growth, Moment, Participant, PartitionId, Position, Route, StateMachine};
+use gridlog_machine::{Moment, Participant, PartitionId, Position, Route, StateMachine};
 use gridlog_metadata::Namespace;
 use harness::{Harness, Request, Subject};
 
@@ -56,10 +56,17 @@ impl Partitions {
             Route::One(id) => self.get(id).apply(at, bytes, &mut result),
             Route::Two(first, second) => {
                 let participants = [(first, Participant::First), (second, Participant::Second)];
-                let [a, b] = participants
-                    .map(|(id, participant)| self.get(id).read_set(at, participant, bytes));
+                let [a, b] = participants.map(|(id, participant)| {
+                    self.get(id).read_set_in_release_0_1(at, participant, bytes)
+                });
                 for (id, participant) in participants {
-                    self.get(id).commit(at, participant, bytes, [&a, &b], &mut result);
+                    self.get(id).commit_in_release_0_1(
+                        at,
+                        participant,
+                        bytes,
+                        [&a, &b],
+                        &mut result,
+                    );
                 }
             }
         }
@@ -100,14 +107,8 @@ impl Partitions {
 fn main() {
     let mut partitions = Partitions {
         namespaces: vec![None; 1 << 16],
-        at: Moment {
-            // As in a cluster that has run for a while, so that ids are not unfairly short.
-            position: Position(1 << 36),
-            width: 1,
-            log_ms: 1 << 30,
-            wall_ms: 1_800_000_000_000,
-            growth: Growth::Allowed,
-        },
+        // As in a cluster that has run for a while, so that ids are not unfairly short.
+        at: Moment::new(Position(1 << 36), 1, 1 << 30, 1_800_000_000_000),
         prefetches: false,
         result: Vec::new(),
     };

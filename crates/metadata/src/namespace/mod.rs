@@ -52,11 +52,16 @@ impl StateMachine for Namespace {
         codec::append(&outcome, result);
     }
 
-    fn read_set(&self, at: Moment, participant: Participant, command: &[u8]) -> Vec<u8> {
+    fn read_set_in_release_0_1(
+        &self,
+        at: Moment,
+        participant: Participant,
+        command: &[u8],
+    ) -> Vec<u8> {
         codec::encode(&self.gather_read_set(at, participant, command))
     }
 
-    fn commit(
+    fn commit_in_release_0_1(
         &mut self,
         _at: Moment,
         participant: Participant,

@@ -116,10 +116,19 @@ fn forged_read_sets_cannot_break_a_partition() {
             let (at, participants) =
                 (service.at, [(first, Participant::First), (second, Participant::Second)]);
             let [a, b] = participants.map(|(id, participant)| {
-                garble(stranger.partition(id).read_set(at, participant, &command), &mut chooser.rng)
+                garble(
+                    stranger.partition(id).read_set_in_release_0_1(at, participant, &command),
+                    &mut chooser.rng,
+                )
             });
             for (id, participant) in participants {
-                service.partition(id).commit(at, participant, &command, [&a, &b], &mut Vec::new());
+                service.partition(id).commit_in_release_0_1(
+                    at,
+                    participant,
+                    &command,
+                    [&a, &b],
+                    &mut Vec::new(),
+                );
             }
         }
         round_trip(&service);

@@ -90,11 +90,18 @@ fn both_participants_agree_when_only_the_second_is_short_of_memory() {
         let short = Moment { growth: Growth::Stopped, ..service.at };
         let participants =
             [(first, Participant::First, service.at), (second, Participant::Second, short)];
-        let [a, b] = participants
-            .map(|(id, participant, at)| service.partition(id).read_set(at, participant, &command));
+        let [a, b] = participants.map(|(id, participant, at)| {
+            service.partition(id).read_set_in_release_0_1(at, participant, &command)
+        });
         for (id, participant, at) in participants {
             let mut result = Vec::new();
-            service.partition(id).commit(at, participant, &command, [&a, &b], &mut result);
+            service.partition(id).commit_in_release_0_1(
+                at,
+                participant,
+                &command,
+                [&a, &b],
+                &mut result,
+            );
             assert_eq!(codec::decode(&result), Ok(Err::<Answer, _>(Error::NoSpace)));
         }
         assert_eq!(service.digest(), digest);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use gridlog_machine::{
-    Growth, Moment, Participant, PartitionId, Position, Reading, Route, StateMachine, codec,
+    Moment, Participant, PartitionId, Position, Reading, Route, StateMachine, codec,
 };
 use gridlog_metadata::Namespace;
 use gridlog_metadata::api::*;
@@ -31,13 +31,7 @@ fn read(machine: &Namespace, log_ms: u64, query: &[u8]) -> Vec<u8> {
 
 impl Service {
     pub fn new() -> Service {
-        let at = Moment {
-            position: Position(1),
-            width: 1,
-            log_ms: 0,
-            wall_ms: 7,
-            growth: Growth::Allowed,
-        };
+        let at = Moment::new(Position(1), 1, 0, 7);
         Service { partitions: BTreeMap::new(), at }
     }
 
@@ -67,11 +61,25 @@ impl Service {
             Route::One(id) if as_read => result = read(self.partition(id), at.log_ms, bytes),
             Route::One(id) => self.partition(id).apply(at, bytes, &mut result),
             Route::Two(first, second) => {
-                let a = self.partition(first).read_set(at, Participant::First, bytes);
-                let b = self.partition(second).read_set(at, Participant::Second, bytes);
+                let a =
+                    self.partition(first).read_set_in_release_0_1(at, Participant::First, bytes);
+                let b =
+                    self.partition(second).read_set_in_release_0_1(at, Participant::Second, bytes);
                 let mut echo = Vec::new();
-                self.partition(first).commit(at, Participant::First, bytes, [&a, &b], &mut result);
-                self.partition(second).commit(at, Participant::Second, bytes, [&a, &b], &mut echo);
+                self.partition(first).commit_in_release_0_1(
+                    at,
+                    Participant::First,
+                    bytes,
+                    [&a, &b],
+                    &mut result,
+                );
+                self.partition(second).commit_in_release_0_1(
+                    at,
+                    Participant::Second,
+                    bytes,
+                    [&a, &b],
+                    &mut echo,
+                );
                 assert_eq!(result, echo, "the two sides disagree");
             }
         }

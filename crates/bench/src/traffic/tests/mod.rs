@@ -6,7 +6,7 @@ mod unchanged;
 
 use std::path::Path;
 
-use gridlog_machine::{Growth, Moment, StateMachine};
+use gridlog_machine::{Moment, StateMachine};
 use gridlog_metadata::api::{Answer, Kind, Op, volume_of};
 use gridlog_protocol::{Position, Route};
 use service::{Fault, Service};
@@ -173,13 +173,7 @@ fn a_key_value_store_passes_and_one_that_forgets_does_not() {
     let wrong_answers = |forgets: bool| {
         let mut traffic = KeyTraffic::new(&Keys { count: 1, reads: 0.5, ..Keys::default() }, 1);
         let mut kept = None;
-        let at = Moment {
-            position: Position(1),
-            width: 1,
-            log_ms: 0,
-            wall_ms: 0,
-            growth: Growth::Allowed,
-        };
+        let at = Moment::new(Position(1), 1, 0, 0);
         let judge_one = |_: &u32| {
             let (mut command, mut result) = (Vec::new(), Vec::new());
             let request = traffic.next(0, &mut command);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use gridlog_machine::{Growth, Moment, Participant, StateMachine};
+use gridlog_machine::{Moment, Participant, StateMachine};
 use gridlog_metadata::Namespace;
 use gridlog_metadata::api::{Answer, Error, Op, Outcome, decode_outcome};
 use gridlog_protocol::{PartitionId, Position, Route, codec};
@@ -189,13 +189,7 @@ impl Service {
         let op: Op = codec::decode(bytes).unwrap();
         assert_eq!(route, op.route());
         let (log_ms, width, mut result) = (self.log_ms(), op.width(), Vec::new());
-        let at = Moment {
-            position: Position(self.position),
-            width,
-            log_ms,
-            wall_ms: 0,
-            growth: Growth::Allowed,
-        };
+        let at = Moment::new(Position(self.position), width, log_ms, 0);
         self.position += u64::from(width);
         match route {
             Route::One(home) if op.is_read() => {
@@ -203,11 +197,19 @@ impl Service {
             }
             Route::One(home) => self.partition(home).apply(at, bytes, &mut result),
             Route::Two(home, other) => {
-                let first = self.partition(home).read_set(at, Participant::First, bytes);
-                let second = self.partition(other).read_set(at, Participant::Second, bytes);
+                let first =
+                    self.partition(home).read_set_in_release_0_1(at, Participant::First, bytes);
+                let second =
+                    self.partition(other).read_set_in_release_0_1(at, Participant::Second, bytes);
                 let read_sets = [&first[..], &second[..]];
-                self.partition(home).commit(at, Participant::First, bytes, read_sets, &mut result);
-                self.partition(other).commit(
+                self.partition(home).commit_in_release_0_1(
+                    at,
+                    Participant::First,
+                    bytes,
+                    read_sets,
+                    &mut result,
+                );
+                self.partition(other).commit_in_release_0_1(
                     at,
                     Participant::Second,
                     bytes,

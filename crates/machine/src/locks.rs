@@ -1,0 +1,139 @@
+//! The keys that a command locks.
+
+use std::ops::Range;
+
+/// A half-open range of byte strings, in lexicographic order. It is never empty.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct KeyRange<'a> {
+    pub start: &'a [u8],
+    /// The first key after the range, or `None` if the range has no end.
+    pub end: Option<&'a [u8]>,
+}
+
+impl KeyRange<'_> {
+    #[inline]
+    pub fn overlaps(&self, other: &KeyRange<'_>) -> bool {
+        self.end.is_none_or(|end| other.start < end) && other.end.is_none_or(|end| self.start < end)
+    }
+}
+
+/// The ranges of keys that one command locks. Two commands conflict if any of their ranges
+/// overlap. What a key means is up to the state machine.
+///
+/// This is a buffer that the replica reuses, so adding to it rarely allocates. The methods that end
+/// in `_with` build a key in place. They pass a vector to which the key must be *appended*.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Locks {
+    keys: Vec<u8>,
+    /// Where each range's start and end are in `keys`. An empty end means that there is none.
+    ranges: Vec<(Range<usize>, Range<usize>)>,
+}
+
+impl Locks {
+    /// Locks every key.
+    pub fn add_all(&mut self) {
+        self.ranges.push((0..0, 0..0));
+    }
+
+    /// Locks exactly one key.
+    pub fn add_key(&mut self, key: &[u8]) {
+        self.add_key_with(|keys| keys.extend_from_slice(key));
+    }
+
+    /// Locks the keys from `start` up to, but not including, `end`.
+    pub fn add_range(&mut self, start: &[u8], end: &[u8]) {
+        self.add_range_with(|to| to.extend_from_slice(start), |to| to.extend_from_slice(end));
+    }
+
+    #[inline]
+    pub fn add_key_with(&mut self, key: impl FnOnce(&mut Vec<u8>)) {
+        self.add_up_to_suffix_with(key, &[0]);
+    }
+
+    /// Locks the keys from `key` up to, but not including, `key` followed by `suffix`. If the
+    /// levels of a hierarchy are separated by the byte 0, then the suffix `[1]` locks a subtree.
+    #[inline]
+    pub fn add_up_to_suffix_with(&mut self, key: impl FnOnce(&mut Vec<u8>), suffix: &[u8]) {
+        let start = self.append(key);
+        self.keys.extend_from_slice(suffix);
+        let end = start.start..self.keys.len();
+        self.push(start, end);
+    }
+
+    #[inline]
+    pub fn add_range_with(
+        &mut self,
+        start: impl FnOnce(&mut Vec<u8>),
+        end: impl FnOnce(&mut Vec<u8>),
+    ) {
+        let (start, end) = (self.append(start), self.append(end));
+        self.push(start, end);
+    }
+
+    #[inline]
+    fn append(&mut self, key: impl FnOnce(&mut Vec<u8>)) -> Range<usize> {
+        let from = self.keys.len();
+        key(&mut self.keys);
+        from..self.keys.len()
+    }
+
+    #[inline]
+    fn push(&mut self, start: Range<usize>, end: Range<usize>) {
+        if self.keys[start.clone()] < self.keys[end.clone()] {
+            self.ranges.push((start, end));
+        }
+    }
+
+    /// The ranges, in the order in which they were added. They may overlap each other.
+    #[inline]
+    pub fn ranges(&self) -> impl ExactSizeIterator<Item = KeyRange<'_>> {
+        self.ranges.iter().map(|(start, end)| KeyRange {
+            start: &self.keys[start.clone()],
+            end: (!end.is_empty()).then(|| &self.keys[end.clone()]),
+        })
+    }
+
+    pub fn conflicts_with(&self, other: &Locks) -> bool {
+        self.ranges().any(|ours| other.ranges().any(|theirs| ours.overlaps(&theirs)))
+    }
+
+    #[inline]
+    pub fn clear(&mut self) {
+        self.keys.clear();
+        self.ranges.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn locks(add: impl FnOnce(&mut Locks)) -> Locks {
+        let mut locks = Locks::default();
+        add(&mut locks);
+        locks
+    }
+
+    #[test]
+    fn a_key_conflicts_with_the_ranges_that_contain_it() {
+        let key = locks(|it| it.add_key(b"b"));
+        assert!(key.conflicts_with(&key));
+        assert!(key.conflicts_with(&locks(Locks::add_all)));
+        assert!(key.conflicts_with(&locks(|it| it.add_range(b"b", b"c"))));
+        assert!(!key.conflicts_with(&locks(|it| it.add_range(b"a", b"b"))));
+        assert!(!key.conflicts_with(&locks(|it| it.add_key(b"b\0"))));
+    }
+
+    #[test]
+    fn a_subtree_excludes_siblings_with_longer_names() {
+        let subtree = locks(|it| it.add_up_to_suffix_with(|key| key.push(b'a'), &[1]));
+        assert!(subtree.conflicts_with(&locks(|it| it.add_key(b"a\0child"))));
+        assert!(!subtree.conflicts_with(&locks(|it| it.add_key(b"ab"))));
+    }
+
+    #[test]
+    fn an_empty_range_locks_nothing() {
+        assert_eq!(locks(|it| it.add_range(b"b", b"a")).ranges().len(), 0);
+        assert_eq!(locks(|it| it.add_range(b"b", b"")).ranges().len(), 0);
+    }
+}
