@@ -10,6 +10,8 @@ mod hints;
 mod prefetch;
 mod record;
 mod restore;
+#[allow(dead_code)]
+mod subtrees;
 mod table;
 mod usage;
 
@@ -23,6 +25,8 @@ use hints::{Hints, PathHash};
 pub use prefetch::{PrefetchRequest, Reach, prefetch};
 use record::PackBuffer;
 pub use record::{Grant, Packed, Record};
+#[allow(unused_imports)]
+pub use subtrees::{Exported, Extent, Names, Subtrees};
 use table::Table;
 pub use usage::Usage;
 

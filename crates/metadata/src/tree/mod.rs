@@ -4,6 +4,7 @@
 //! directory has a tree of its own, and most are a single [`Page`]. Functions here recurse on the
 //! height, which is logarithmic.
 
+mod bulk;
 mod page;
 mod separators;
 mod spares;
@@ -14,6 +15,7 @@ use std::ops::ControlFlow;
 
 use triomphe::Arc;
 
+pub use bulk::Removal;
 pub use page::{ENTRY_OVERHEAD_BYTES, Page, PageBuilder, split_cell};
 use separators::Separators;
 

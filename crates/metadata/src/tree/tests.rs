@@ -159,3 +159,37 @@ fn neither_names_that_have_gone_nor_sparse_leaves_waste_much_memory() {
         names.drain(..500).for_each(|name| tree.remove(&name));
     }
 }
+
+#[test]
+fn ranges_are_inserted_and_removed_as_in_a_btree_map_and_leave_the_tree_balanced() {
+    let rng = &mut StdRng::seed_from_u64(2);
+    let (mut tree, mut map) = (Tree::default(), Map::new());
+    for step in 0..300 {
+        let (start, most) = (random_name(rng), 1 << rng.random_range(0..14));
+        if rng.random_bool(0.5) {
+            let prefix = &start[..rng.random_range(0..3).min(start.len())];
+            let name = |rng: &mut _| prefix.iter().copied().chain(random_name(rng)).take(255);
+            let mut new: Map =
+                (0..most).map(|_| (name(rng).collect(), random_value(rng))).collect();
+            new.retain(|name, _| !map.contains_key(name));
+            let entries: Vec<_> = new.iter().map(|(name, value)| (&name[..], &value[..])).collect();
+            tree.insert_sorted(&entries, &mut PageBuilder::default());
+            map.append(&mut new);
+        } else {
+            let mut expected = map.split_off(&start).into_iter().enumerate().peekable();
+            tree.remove_from(&start, |name, value| {
+                let Some((_, offered)) = expected.next_if(|&(index, _)| index < most) else {
+                    return Removal::Stop;
+                };
+                assert_eq!(offered.0, name);
+                let is_kept = value.len() == step % 100;
+                map.extend(is_kept.then_some(offered));
+                if is_kept { Removal::Keep } else { Removal::Remove }
+            });
+            assert!(expected.peek().is_none_or(|&(index, _)| index == most));
+            map.extend(expected.map(|(_, entry)| entry));
+        }
+        assert_same(&tree, &map);
+        balanced_height(&tree);
+    }
+}

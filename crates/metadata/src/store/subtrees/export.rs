@@ -1,0 +1,160 @@
+//! Writes subtrees as bytes, and measures how many of them fit in a limit.
+
+use std::collections::VecDeque;
+use std::ops::ControlFlow::{self, Break, Continue};
+
+use gridlog_machine::codec;
+use serde::{Deserialize, Serialize};
+use serde_bytes::Bytes;
+
+use super::{Contents, Names, to_name};
+use crate::store::{Directory, DirectoryId, Packed, Store, Usage};
+
+/// The empty name, which ends a directory.
+const END: u8 = 0;
+
+pub struct Exported {
+    pub bytes: Vec<u8>,
+    /// What the entries count for in the directories above. A split directory counts one name.
+    pub weight: Usage,
+}
+
+/// The longest start of a range that fits in a limit.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Extent {
+    /// The first name that does not fit, or `None` if all do.
+    pub end: Option<String>,
+    /// The length of the export of all that fits, and the number of entries in it.
+    pub bytes: u64,
+    pub entries: u64,
+    /// Whether `end` is the range's first child, which is then too large even alone.
+    pub first_is_too_large: bool,
+}
+
+impl Store {
+    /// Exports the children of `directory` that have these names. Returns `None`, at a cost that
+    /// `most_bytes` bounds, if they take more.
+    pub fn export_subtrees(
+        &self,
+        directory: DirectoryId,
+        names: Names<'_>,
+        most_bytes: usize,
+        is_split: impl Fn(&Directory) -> bool,
+    ) -> Option<Exported> {
+        let (mut writer, mut weight) = (Writer::new(self, most_bytes), Usage::ZERO);
+        let written = self.scan_children(directory, names, |name, packed| {
+            let contents = packed.contents().filter(|&child| !is_split(self.directory(child)));
+            weight = weight + self.weight(&packed.unpack(), contents);
+            writer.entry(name, packed, contents)
+        });
+        written.continue_value()?;
+        writer.end_directory().continue_value()?;
+        writer.waiting_directories().continue_value()?;
+        Some(Exported { bytes: writer.bytes, weight })
+    }
+
+    /// Finds where a range that begins as `names` does must end for its export to fit.
+    pub fn survey_subtrees(
+        &self,
+        directory: DirectoryId,
+        names: Names<'_>,
+        most_bytes: usize,
+        is_split: impl Fn(&Directory) -> bool,
+    ) -> Extent {
+        // The same items are written as in an export, in another order.
+        let mut writer = Writer::new(self, most_bytes);
+        _ = writer.end_directory();
+        let mut extent = Extent { bytes: writer.bytes.len() as u64, ..Extent::default() };
+        _ = self.scan_children(directory, names, |name, packed| {
+            let contents = packed.contents().filter(|&child| !is_split(self.directory(child)));
+            if writer.entry(name, packed, contents).is_break()
+                || writer.waiting_directories().is_break()
+            {
+                (extent.end, extent.first_is_too_large) =
+                    (Some(to_name(name)), extent.entries == 0);
+                return Break(TooLarge);
+            }
+            (extent.bytes, extent.entries) = (writer.bytes.len() as u64, writer.entries);
+            Continue(())
+        });
+        extent
+    }
+
+    #[inline]
+    pub(super) fn scan_children<B>(
+        &self,
+        directory: DirectoryId,
+        names: Names<'_>,
+        mut visit: impl FnMut(&[u8], Packed<'_>) -> ControlFlow<B>,
+    ) -> ControlFlow<B> {
+        let entries = &self.directory(directory).entries;
+        let scanned = entries.scan_from(names.start.as_bytes(), |name, value| {
+            if names.ends_before(name) {
+                Break(None)
+            } else {
+                visit(name, Packed(value)).map_break(Some)
+            }
+        });
+        scanned.break_value().flatten().map_or(Continue(()), Break)
+    }
+}
+
+struct TooLarge;
+
+struct Writer<'a> {
+    store: &'a Store,
+    most_bytes: usize,
+    bytes: Vec<u8>,
+    entries: u64,
+    /// The directories that have been named, and whose entries have not been written.
+    waiting: VecDeque<DirectoryId>,
+}
+
+impl<'a> Writer<'a> {
+    fn new(store: &'a Store, most_bytes: usize) -> Self {
+        Writer { store, most_bytes, bytes: Vec::new(), entries: 0, waiting: VecDeque::new() }
+    }
+
+    /// `contents` is given for a directory whose entries are to follow.
+    #[inline]
+    fn entry(
+        &mut self,
+        name: &[u8],
+        packed: Packed<'_>,
+        contents: Option<DirectoryId>,
+    ) -> ControlFlow<TooLarge> {
+        self.entries += 1;
+        codec::append(&(Bytes::new(name), Bytes::new(packed.logical())), &mut self.bytes);
+        if let Some(id) = contents {
+            let directory = self.store.directory(id);
+            if directory.used.names > self.most_bytes as u64 {
+                return Break(TooLarge);
+            }
+            codec::append(&Contents::Follow(directory.limits().limits()), &mut self.bytes);
+            self.waiting.push_back(id);
+        } else if packed.contents().is_some() {
+            codec::append(&Contents::Stay, &mut self.bytes);
+        }
+        self.check_length()
+    }
+
+    fn waiting_directories(&mut self) -> ControlFlow<TooLarge> {
+        while let Some(id) = self.waiting.pop_front() {
+            self.store.directory(id).entries.scan_from(&[], |name, value| {
+                self.entry(name, Packed(value), Packed(value).contents())
+            })?;
+            self.end_directory()?;
+        }
+        Continue(())
+    }
+
+    fn end_directory(&mut self) -> ControlFlow<TooLarge> {
+        self.bytes.push(END);
+        self.check_length()
+    }
+
+    #[inline]
+    fn check_length(&self) -> ControlFlow<TooLarge> {
+        if self.bytes.len() > self.most_bytes { Break(TooLarge) } else { Continue(()) }
+    }
+}
