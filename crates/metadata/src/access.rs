@@ -25,5 +25,5 @@ pub fn stays_within(volumes: &BTreeSet<String>, route: Route, request: &[u8]) ->
         Op::Rename { to, .. } => granted(to),
         _ => true,
     };
-    granted(op.path()) && lands_within && op.route() == route
+    !op.is_about_layout() && granted(op.path()) && lands_within && op.route() == route
 }

@@ -20,7 +20,8 @@ pub fn is_well_formed(op: Op<'_>) -> bool {
             Op::List { after, limit, .. } => {
                 limit != Some(0) && after.is_none_or(|after| after.len() <= MAX_NAME_BYTES)
             }
-            Op::Import { .. } => false,
+            // The model has no imports, and knows nothing of where entries live.
+            _ => false,
         }
 }
 

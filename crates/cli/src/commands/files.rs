@@ -281,6 +281,11 @@ pub fn run(command: Command, config: &ConfigPath) -> anyhow::Result<()> {
 fn show(answer: &Answer, format: ListFormat) -> io::Result<()> {
     match answer {
         Answer::Done | Answer::Created { .. } | Answer::Imported(_) => Ok(()),
+        Answer::Routes(_)
+        | Answer::Holders(_)
+        | Answer::Table { .. }
+        | Answer::Survey(_)
+        | Answer::Holdings { .. } => Ok(()),
         Answer::Changed { version: number } | Answer::Leased { token: number } => say!("{number}"),
         Answer::Stat(attributes) => show_attributes(attributes),
         Answer::Page { entries, .. } => {

@@ -201,5 +201,6 @@ fn is_in_range(op: Op<'_>) -> bool {
             limit != Some(0) && after.is_none_or(|after| after.len() <= MAX_NAME_BYTES)
         }
         Op::Mkdir { .. } | Op::Stat { .. } | Op::QuotaGet { .. } | Op::Import { .. } => true,
+        _ => false,
     }
 }

@@ -231,5 +231,6 @@ fn verb_of(op: Op<'_>) -> Verb {
         Op::Stat { .. } => Verb::Stat,
         Op::List { .. } => Verb::List,
         Op::QuotaGet { .. } => Verb::QuotaGet,
+        _ => unreachable!("no scenario changes or reads the layout"),
     }
 }

@@ -18,6 +18,7 @@ pub fn of(answer: Answer) -> Value {
         }
         Answer::Quota(quota) => json!(quota),
         Answer::Imported(imported) => json!(imported),
+        layout => json!(layout),
     };
     join(json!({ "ok": true }), fields)
 }

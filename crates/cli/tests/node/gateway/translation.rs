@@ -78,7 +78,7 @@ async fn call(
                 call!(quota_get, QuotaGetRequest { path });
             Answer::Quota(api::Quota { names, bytes, used_names, used_bytes })
         }
-        Op::Import { .. } => panic!("the generator makes no imports"),
+        _ => panic!("the generator makes no imports, and leaves the layout alone"),
     })
 }
 

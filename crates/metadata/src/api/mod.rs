@@ -1,9 +1,14 @@
 //! The operations, their answers and their errors, as clients see them.
 
+mod layout;
+mod reply;
+
 use gridlog_machine::codec::{self, Malformed};
 use gridlog_machine::{PartitionId, Route};
 use serde::{Deserialize, Deserializer, Serialize, de};
 
+pub use self::layout::*;
+pub use self::reply::*;
 use crate::search::first_slash;
 
 pub const MAX_NAME_BYTES: usize = 255;
@@ -110,6 +115,31 @@ pub enum Op<'a> {
         #[serde(with = "serde_bytes")]
         items: &'a [u8],
     },
+    /// Makes a directory, whose parent is split already, a split directory with one range. No data
+    /// moves, and a repeat is harmless. It is refused once the volume has `most_split_directories`,
+    /// or [`MAX_SPLIT_DIRECTORIES`].
+    Split { path: &'a str, most_split_directories: u32 },
+    /// Moves the names `start..end` of a split directory, which must lie in one range, to the
+    /// partition `to`. All that is below them moves too, but of a split child only its entry.
+    Transfer { path: &'a str, start: &'a str, end: Option<&'a str>, to: PartitionId },
+    /// Undoes a split. The directory must have no split child, and one range, which the owner of
+    /// its entry must own. A repeat is harmless.
+    Merge { path: &'a str },
+    /// Asks the home partition who owns `path`, and the names in it that follow `after`. Answers
+    /// [`Answer::Routes`].
+    Routes { path: &'a str, after: Option<&'a str> },
+    /// Asks the home partition whom a directory-wide transaction on `path` needs. Answers
+    /// [`Answer::Holders`].
+    Holders { path: &'a str },
+    /// Asks the home partition for the routing table of the volume at `path`, from the directory
+    /// after the one at the path `after`. Answers [`Answer::Table`].
+    Table { path: &'a str, after: Option<&'a str> },
+    /// Asks the owner how much of the names `start..end` in a directory fits in `most_bytes`.
+    /// Answers [`Answer::Survey`].
+    Survey { path: &'a str, start: &'a str, end: Option<&'a str>, most_bytes: u32 },
+    /// Asks any partition what it holds, from the directory after the one at the path `after`.
+    /// Answers [`Answer::Holdings`].
+    Holdings { after: Option<&'a str> },
 }
 
 /// Checks a path's encoding several times faster than the standard library does.
@@ -123,13 +153,39 @@ pub type Outcome = Result<Answer, Error>;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Answer {
     Done,
-    Created { id: u64 },
-    Changed { version: u64 },
-    Leased { token: u64 },
+    Created {
+        id: u64,
+    },
+    Changed {
+        version: u64,
+    },
+    Leased {
+        token: u64,
+    },
     Stat(Attributes),
-    Page { entries: Vec<Entry>, more: bool },
+    Page {
+        entries: Vec<Entry>,
+        more: bool,
+    },
     Quota(Quota),
     Imported(Imported),
+    /// Every split directory on the path, itself included, and then some others. Parents come
+    /// before their children. A directory on the path that is not listed is not split.
+    Routes(Vec<DirectoryRoutes>),
+    /// The home partition, the owner of the entry and, for a split directory, its holders.
+    Holders(Vec<PartitionId>),
+    /// Whole directories, depth first and in the order of their names.
+    Table {
+        directories: Vec<DirectoryRoutes>,
+        more: bool,
+    },
+    Survey(Survey),
+    /// In the same order as a table. `size_bytes` is the memory that the whole partition takes.
+    Holdings {
+        holdings: Vec<Holding>,
+        size_bytes: u64,
+        more: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -228,7 +284,32 @@ pub enum Error {
 
 impl<'a> Op<'a> {
     pub fn is_read(&self) -> bool {
-        matches!(self, Op::Stat { .. } | Op::List { .. } | Op::QuotaGet { .. })
+        matches!(
+            self,
+            Op::Stat { .. }
+                | Op::List { .. }
+                | Op::QuotaGet { .. }
+                | Op::Routes { .. }
+                | Op::Holders { .. }
+                | Op::Table { .. }
+                | Op::Survey { .. }
+                | Op::Holdings { .. }
+        )
+    }
+
+    /// Whether it concerns where entries live, and not what they are.
+    pub fn is_about_layout(&self) -> bool {
+        matches!(
+            self,
+            Op::Split { .. }
+                | Op::Transfer { .. }
+                | Op::Merge { .. }
+                | Op::Routes { .. }
+                | Op::Holders { .. }
+                | Op::Table { .. }
+                | Op::Survey { .. }
+                | Op::Holdings { .. }
+        )
     }
 
     /// The path operated on; for a rename, the source.
@@ -246,7 +327,15 @@ impl<'a> Op<'a> {
             | Op::Stat { path }
             | Op::List { path, .. }
             | Op::QuotaGet { path }
-            | Op::Import { path, .. } => path,
+            | Op::Import { path, .. }
+            | Op::Split { path, .. }
+            | Op::Transfer { path, .. }
+            | Op::Merge { path }
+            | Op::Routes { path, .. }
+            | Op::Holders { path }
+            | Op::Table { path, .. }
+            | Op::Survey { path, .. } => path,
+            Op::Holdings { .. } => "/",
         }
     }
 
@@ -258,7 +347,7 @@ impl<'a> Op<'a> {
         }
     }
 
-    /// The partitions that it touches. A read touches one.
+    /// The partitions that it touches while its volumes are not split. A read touches one.
     pub fn route(&self) -> Route {
         let home = partition_of(self.path());
         let other = match *self {

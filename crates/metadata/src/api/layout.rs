@@ -1,0 +1,60 @@
+//! How a volume is spread over partitions, as the client library and the planner see it.
+//!
+//! A *split directory* has its names divided into ranges, each owned by one partition. The volume's
+//! *home partition* keeps the *routing table*, which lists them. A split directory's *holders* are
+//! the partitions that own a range in it or below it.
+
+use gridlog_machine::PartitionId;
+use serde::{Deserialize, Serialize};
+
+/// The most split directories in one volume.
+pub const MAX_SPLIT_DIRECTORIES: u32 = 32_768;
+/// The most ranges in one volume.
+pub const MAX_RANGES: u32 = 131_072;
+/// The most ranges in one directory, which keeps its part of the routing table within one answer.
+pub const MAX_RANGES_PER_DIRECTORY: usize = 2048;
+/// The most holders of one volume. Those of two volumes must fit in one transaction.
+pub const MAX_HOLDERS: usize = 480;
+/// The most encoded entries that one [`Op::Transfer`](super::Op::Transfer) moves.
+pub const MAX_TRANSFER_BYTES: usize = 512 << 10;
+/// The most encoded entries that a rename between partitions carries in the source's vote.
+pub const MAX_CARRIED_BYTES: u32 = 64 << 10;
+
+/// Consecutive ranges of one split directory.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DirectoryRoutes {
+    pub path: String,
+    /// At least one, in order. Each ends where the next starts. A directory's first starts at `""`.
+    pub ranges: Vec<Range>,
+    /// Where the last of `ranges` ends, or `None` if it is the directory's last.
+    pub end: Option<String>,
+}
+
+/// The names from `start` up to, but not including, the start of the next range.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Range {
+    pub start: String,
+    pub owner: PartitionId,
+}
+
+/// How much of a range one transfer can move.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Survey {
+    /// The first name that does not fit, or `None` if all do.
+    pub end: Option<String>,
+    /// The encoded size and the number of the entries that fit, at any depth.
+    pub bytes: u64,
+    pub entries: u64,
+    /// Whether the first child is too large by itself, and must be split. `end` is then its name.
+    pub first_is_too_large: bool,
+}
+
+/// What one partition holds of a volume, or of a split directory.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Holding {
+    pub path: String,
+    /// The start and the end of each range that it owns. `None` for a volume that is not split.
+    pub ranges: Option<Vec<(String, Option<String>)>>,
+    /// The entries that it holds below the directory, at any depth.
+    pub entries: u64,
+}

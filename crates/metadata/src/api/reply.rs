@@ -1,0 +1,121 @@
+//! What passes between the client library and a partition, beside operations and their outcomes.
+
+use gridlog_machine::codec::{self, Malformed};
+use serde::{Deserialize, Serialize};
+
+use super::{Answer, Entry, Error, Imported, MAX_CARRIED_BYTES, Op, Outcome};
+
+/// What may follow the operation in a command. A command without options has the defaults.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Options {
+    /// Whether every attempt is sent to the home partition first, under one sequence number. A
+    /// redirect is then not stored as that number's result.
+    pub is_anchored: bool,
+    /// The largest directory that a rename carries between partitions, up to
+    /// [`MAX_CARRIED_BYTES`]. Tests lower it to make every rename split.
+    pub most_carried_bytes: u32,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Options { is_anchored: false, most_carried_bytes: MAX_CARRIED_BYTES }
+    }
+}
+
+impl Options {
+    /// Appends these to an encoded operation, unless they are the defaults.
+    pub fn append_to(&self, command: &mut Vec<u8>) {
+        if *self != Options::default() {
+            codec::append(self, command);
+        }
+    }
+}
+
+/// Reads a command or a query.
+#[inline]
+pub fn decode_command(mut command: &[u8]) -> Result<(Op<'_>, Options), Malformed> {
+    let op = codec::take(&mut command)?;
+    Ok((op, if command.is_empty() { Options::default() } else { codec::decode(command)? }))
+}
+
+/// A partition's result for a command or a query. The first two variants are encoded as an
+/// [`Outcome`] is. The client library acts on the others, and its callers never see them.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Reply {
+    Ok(Answer),
+    Err(Error),
+    Redirect(Redirect),
+    /// An import has dealt with its first `created + skipped` entries, which are at least one.
+    /// Send the rest as a new import, after doing what the redirect says if there is one.
+    PartlyImported(Imported, Option<Redirect>),
+    /// One partition's part of a page that spans ranges: its ranges beyond `after`, in order.
+    PagePart(Vec<ListedRange>),
+}
+
+/// Why a request had no effect, and how to send it so that it will.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum Redirect {
+    /// It did not reach the owner of one of its paths. Ask the home partition for routes.
+    Misrouted,
+    /// Send it as a transaction that includes the home partition of each of its paths.
+    NeedsHome,
+    /// Send it as a directory-wide transaction, which includes the holders of each of its paths.
+    NeedsHolders,
+    /// Split its ancestors first and, for a rename, the source and the target's ancestors.
+    NeedsSplit,
+    /// The page runs past this partition's range. Send a logged read to the next few owners.
+    SpansRanges,
+    /// Room that undecided transactions have reserved is in the way. Try again shortly.
+    Busy,
+    /// The volume's routing table has reached one of its limits.
+    TableFull,
+    /// A transfer would move more than [`MAX_TRANSFER_BYTES`](super::MAX_TRANSFER_BYTES).
+    TooLarge,
+}
+
+/// The entries of one range that follow a page's `after`.
+///
+/// A part stops once it has one entry more than the page's limit, even within a range. So whoever
+/// joins the parts has a full page, and knows that more follow, before reaching anything left out.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ListedRange {
+    pub start: String,
+    /// `None` for the directory's last range.
+    pub end: Option<String>,
+    pub entries: Vec<Entry>,
+}
+
+impl From<Outcome> for Reply {
+    fn from(outcome: Outcome) -> Reply {
+        outcome.map_or_else(Reply::Err, Reply::Ok)
+    }
+}
+
+/// Reads the result bytes of any command or query.
+pub fn decode_reply(result: &[u8]) -> Result<Reply, Malformed> {
+    codec::decode(result)
+}
+
+/// The redirect that `result` consists of, if it is one. Other results are not decoded.
+#[inline]
+pub fn redirect_in(result: &[u8]) -> Option<Redirect> {
+    const REDIRECT: u8 = 2;
+    codec::decode(result.strip_prefix(&[REDIRECT])?).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reply_extends_the_encoding_of_an_outcome() {
+        for outcome in [Ok(Answer::Created { id: 7 }), Err(Error::Exists)] {
+            let result = codec::encode(&outcome);
+            assert_eq!(decode_reply(&result), Ok(Reply::from(outcome)));
+            assert_eq!(redirect_in(&result), None);
+        }
+        let busy = codec::encode(&Reply::Redirect(Redirect::Busy));
+        assert_eq!(redirect_in(&busy), Some(Redirect::Busy));
+    }
+}
