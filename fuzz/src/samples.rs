@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use gridlog_metadata::api::Op;
 use gridlog_protocol::wire::frontend::Request;
-use gridlog_protocol::{ClientId, Route, Seq, Tag, codec};
+use gridlog_protocol::{ClientId, Seq, Tag, codec};
 
 use crate::node::{CONN, Node, small_segments};
 
@@ -35,7 +35,7 @@ pub fn ops() -> Vec<Op<'static>> {
 pub fn requests(client: ClientId, first: u64) -> Vec<Vec<u8>> {
     let encode = |(number, op): (u64, Op)| {
         let (tag, seq, route, bytes) = (Tag(number), Seq(number), op.route(), &codec::encode(&op));
-        let (Route::One(partition) | Route::Two(partition, _)) = route;
+        let partition = route.first();
         codec::encode(&match op.is_read() {
             true => Request::Read { tag, partition, query: bytes },
             false => {

@@ -25,7 +25,8 @@ impl Partitions {
         match op.get().route() {
             Route::One(id) if op.get().is_read() => self.get(id).read(log_ms, command, &mut result),
             Route::One(id) => self.get(id).apply(at, command, &mut result),
-            Route::Two(first, second) => {
+            Route::Many(ref pair) => {
+                let (first, second) = (pair[0], pair[1]);
                 let read_sets = [
                     &self.get(first).read_set_in_release_0_1(at, Participant::First, command)[..],
                     &self.get(second).read_set_in_release_0_1(at, Participant::Second, command)[..],

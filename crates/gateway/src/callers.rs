@@ -105,7 +105,7 @@ impl Caller {
     /// The same test that a node puts to a client that comes directly.
     pub fn check(&self, op: Op<'_>) -> Result<(), Failure> {
         let covers =
-            |volumes| gridlog_metadata::stays_within(volumes, op.route(), &codec::encode(&op));
+            |volumes| gridlog_metadata::stays_within(volumes, &op.route(), &codec::encode(&op));
         self.only.as_ref().is_none_or(covers).then_some(()).ok_or(Failure::Denied)
     }
 

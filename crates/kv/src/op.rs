@@ -68,7 +68,7 @@ impl<'a> Op<'a> {
             Op::Increment { key, .. } => one(key),
             Op::Swap { first, second } => match (partition_of(first), partition_of(second)) {
                 (first, second) if first == second => Route::One(first),
-                (first, second) => Route::Two(first, second),
+                (first, second) => Route::two(first, second),
             },
         }
     }

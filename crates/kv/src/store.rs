@@ -158,7 +158,8 @@ impl Store {
     /// This side's key, if the command really is a swap with this partition on that side.
     fn swapped_key<'a>(&self, participant: Participant, command: &'a [u8]) -> Option<&'a [u8]> {
         let op = Op::parse(command)?;
-        let (Op::Swap { first, second }, Route::Two(one, other)) = (op, op.route()) else {
+        let route = op.route();
+        let (Op::Swap { first, second }, &[one, other]) = (op, route.partitions()) else {
             return None;
         };
         let (key, partition) =

@@ -23,7 +23,8 @@ impl Stores {
         match route {
             Route::One(id) if op.is_read() => self.at(id).read(0, &bytes, &mut result),
             Route::One(id) => self.at(id).apply(at, &bytes, &mut result),
-            Route::Two(first, second) => {
+            Route::Many(ref pair) => {
+                let (first, second) = (pair[0], pair[1]);
                 let one = self.at(first).read_set_in_release_0_1(at, Participant::First, &bytes);
                 let other =
                     self.at(second).read_set_in_release_0_1(at, Participant::Second, &bytes);
@@ -97,7 +98,7 @@ fn a_lie_about_the_route_changes_nothing() {
         Op::Put { key: first, value: b"2" },
         Answer::Invalid,
     );
-    for route in [Route::One(home), Route::Two(home, wrong)] {
+    for route in [Route::One(home), Route::two(home, wrong)] {
         stores.expect_routed(NOW, route, Op::Swap { first, second }, Answer::Invalid);
     }
     stores.expect(Op::Get { key: first }, Answer::Value(Some(b"1")));
@@ -109,7 +110,7 @@ fn a_shard_short_of_memory_refuses_puts_but_not_deletes() {
     let (mut stores, key, full) =
         (Stores::new(), b"key", Moment { growth: Growth::Stopped, ..NOW });
     let route = Route::One(partition_of(key));
-    stores.expect_routed(full, route, Op::Put { key, value: b"" }, Answer::NoRoom);
+    stores.expect_routed(full, route.clone(), Op::Put { key, value: b"" }, Answer::NoRoom);
     stores.expect_routed(full, route, Op::Delete { key }, Answer::Done);
 }
 

@@ -9,14 +9,16 @@ pub mod feed;
 mod ids;
 mod locks;
 mod machine_id;
+mod route;
 mod state_machine;
 pub mod transaction;
 
 pub use ids::{NodeId, PartitionId, Position};
 pub use locks::{KeyRange, Locks};
 pub use machine_id::{BadMachineName, MachineId, MachineMismatch};
+pub use route::{MAX_PARTICIPANTS, Participants, Route};
 pub use state_machine::{
-    Growth, MAX_COMMAND_BYTES, Moment, Participant, Reading, Route, Rules, StateMachine,
+    Growth, MAX_COMMAND_BYTES, Moment, Participant, Reading, Rules, StateMachine,
 };
 pub use transaction::{
     Actions, MAX_LATER_VOTES, MAX_VOTE_BYTES, Message, Tally, Transaction, Vote, Voting,

@@ -10,16 +10,6 @@ use crate::{Actions, Locks, PartitionId, Position, Tally, Transaction, Voting};
 /// The largest command or query that the log accepts.
 pub const MAX_COMMAND_BYTES: usize = 256 << 10;
 
-/// The partitions that a command touches. The client computes the route and sends it with the
-/// command, so that batchers need not parse commands.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Route {
-    One(PartitionId),
-    /// A cross-partition transaction on two different partitions. The first stores the result and
-    /// answers the client.
-    Two(PartitionId, PartitionId),
-}
-
 impl PartitionId {
     /// Hashes a key to a partition. It never gives partition 0, which a service may keep for a
     /// catalogue.
@@ -28,7 +18,7 @@ impl PartitionId {
     }
 }
 
-/// Which of the partitions in a [`Route::Two`] this one is.
+/// Which of the partitions in a [`Route::Many`](crate::Route::Many) this one is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Participant {
     First,
@@ -132,14 +122,14 @@ pub trait StateMachine: Clone + Send + Sync + 'static {
     /// An empty partition. There may be tens of thousands, so it should be small.
     fn new(partition: PartitionId) -> Self;
 
-    /// Executes a [`Route::One`] command, and appends its result to `result`.
+    /// Executes a [`Route::One`](crate::Route::One) command, and appends its result to `result`.
     fn apply(&mut self, at: Moment, command: &[u8], result: &mut Vec<u8>);
 
     /// Adds the keys that a command reads or writes to `locks`. They are the same on every
     /// participant. The default locks the whole partition.
     ///
     /// A transaction holds its locks from before its vote until it ends, and nothing that conflicts
-    /// with them runs meanwhile. A [`Route::One`] command, for which `is_transaction` is false,
+    /// with them runs meanwhile. A [`Route::One`](crate::Route::One) command, for which `is_transaction` is false,
     /// holds none. It only waits while a transaction holds one that conflicts.
     fn locks(_command: &[u8], _is_transaction: bool, locks: &mut Locks) {
         locks.add_all();
@@ -252,7 +242,7 @@ pub trait StateMachine: Clone + Send + Sync + 'static {
 
     /// Appends what the change feed should say of a command that gave `result`, or nothing if it
     /// changed nothing. Called only while somebody watches, and for both participants of a
-    /// [`Route::Two`].
+    /// [`Route::Many`](crate::Route::Many).
     fn describe_change(_command: &[u8], _result: &[u8], _change: &mut Vec<u8>) {}
 
     /// Appends as much of a change as a watcher with this `filter` should see, which may be nothing.

@@ -6,7 +6,7 @@
 
 use std::time::Instant;
 
-use gridlog_machine::{Moment, Participant, Position, Route, StateMachine, codec};
+use gridlog_machine::{Moment, Participant, Position, StateMachine, codec};
 use gridlog_metadata::Namespace;
 use gridlog_metadata::api::{Op, partition_of};
 
@@ -26,7 +26,7 @@ impl Volume {
     fn new(path: &str) -> Volume {
         let at = Moment::new(Position(1), 1, 0, 0);
         let op = Op::Mkdir { path, mode: None, owner: None };
-        let Route::Two(first, second) = op.route() else { unreachable!("it has two sides") };
+        let [first, second] = *op.route().partitions() else { unreachable!("it has two sides") };
         let (command, mut result) = (codec::encode(&op), Vec::new());
         let participants = [(first, Participant::First), (second, Participant::Second)];
         let [a, b] = participants.map(|(id, participant)| {

@@ -12,18 +12,18 @@ use crate::{Path, scope_of};
 ///
 /// `/` is in no volume, so such a client cannot list it and learn the names of the others. The
 /// route must be the true one, since a false one could hold up another volume's partition.
-pub fn stays_within(volumes: &BTreeSet<String>, route: Route, request: &[u8]) -> bool {
+pub fn stays_within(volumes: &BTreeSet<String>, route: &Route, request: &[u8]) -> bool {
     let granted = |path| !volume_of(path).is_empty() && volumes.contains(volume_of(path));
     if let Some(Question::Changes { scope, filter, .. }) = Question::decode(request) {
         let Ok(path) = str::from_utf8(filter) else { return false };
         return Path::parse(path).is_ok()
             && granted(path)
-            && (scope, route) == (scope_of(path), Route::One(partition_of(path)));
+            && (scope, route) == (scope_of(path), &Route::One(partition_of(path)));
     }
     let Ok(op) = codec::decode::<Op<'_>>(request) else { return false };
     let lands_within = match op {
         Op::Rename { to, .. } => granted(to),
         _ => true,
     };
-    !op.is_about_layout() && granted(op.path()) && lands_within && op.route() == route
+    !op.is_about_layout() && granted(op.path()) && lands_within && op.route() == *route
 }

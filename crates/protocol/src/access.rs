@@ -11,7 +11,7 @@ use crate::{Principal, Route};
 
 /// Says whether a command or query, sent on this route, stays within these volumes. The log knows
 /// nothing of volumes, so the service supplies it. It must refuse whatever it cannot decode.
-pub type Gate = fn(&BTreeSet<String>, Route, &[u8]) -> bool;
+pub type Gate = fn(&BTreeSet<String>, &Route, &[u8]) -> bool;
 
 /// Who is at the other end of a connection, and what they may do.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,9 +44,9 @@ impl Rights {
     #[inline]
     pub(crate) fn permit(&self, request: &Request<'_>, gate: Gate) -> bool {
         match *request {
-            Request::Write { route, command, .. } => self.cover(route, command, gate),
+            Request::Write { ref route, command, .. } => self.cover(route, command, gate),
             Request::Read { partition, query, .. } => {
-                self.cover(Route::One(partition), query, gate)
+                self.cover(&Route::One(partition), query, gate)
             }
             Request::Admin { .. } => *self == Rights::Admin,
             Request::ActFor { .. } => *self == Rights::Gateway,
@@ -58,7 +58,7 @@ impl Rights {
     }
 
     #[inline]
-    fn cover(&self, route: Route, bytes: &[u8], gate: Gate) -> bool {
+    fn cover(&self, route: &Route, bytes: &[u8], gate: Gate) -> bool {
         match self {
             Rights::Admin | Rights::Gateway | Rights::AllVolumes => true,
             Rights::Volumes(volumes) => gate(volumes, route, bytes),

@@ -52,8 +52,8 @@ pub use context::{Context, Effect};
 pub use genesis::GenesisHash;
 pub use grid::Grid;
 pub use gridlog_machine::{
-    Growth, MachineId, MachineMismatch, Moment, NodeId, Participant, PartitionId, Position,
-    Reading, Route, Rules, StateMachine, codec,
+    Growth, MAX_PARTICIPANTS, MachineId, MachineMismatch, Moment, NodeId, Participant,
+    Participants, PartitionId, Position, Reading, Route, Rules, StateMachine, codec,
 };
 pub use host::{Host, ReplicaContext, ReplicaRole};
 pub use ids::*;

@@ -63,6 +63,14 @@ impl Placement {
         self.maps().any(|map| map.shard_of(partition) == shard)
     }
 
+    /// The shard that holds `partition`, and then the one that follows it, if there is one.
+    #[inline]
+    pub fn shards_seeing(&self, partition: PartitionId) -> impl Iterator<Item = ShardId> + use<> {
+        let holder = self.shard_of(partition);
+        let target = self.target.as_ref().map(|target| target.shard_of(partition));
+        std::iter::once(holder).chain(target.filter(|&shard| shard != holder))
+    }
+
     /// All that `shard` holds or follows.
     pub fn seen_by(&self, shard: ShardId) -> PartitionSet {
         self.maps().fold(PartitionSet::default(), |seen, map| seen.union(&map.held_by(shard)))

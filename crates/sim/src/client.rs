@@ -60,12 +60,14 @@ impl Client {
                 break;
             }
             let Some((request, op)) = self.workload.next(env) else { break };
-            let id = env.oracle.history.on_request(request, env.now);
+            let id = env.oracle.history.on_request(request.clone(), env.now);
             env.trace(format_args!("client {} request {id}: {request:?}", self.driver.index));
             let command = &codec::encode(&Command { id, op: &op });
             let call = match request {
                 Request::Read(partition) => Call::Read { partition, query: &[] },
-                Request::Write(route) => Call::Write { route, width: 1, command },
+                Request::Write(ref route) => {
+                    Call::Write { route: route.clone(), width: 1, command }
+                }
             };
             self.driver.session.submit(call, id).expect("it has room");
             self.last_request = Some(id);

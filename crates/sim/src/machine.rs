@@ -69,7 +69,7 @@ pub fn take_witnessed() -> Vec<Execution> {
 }
 
 /// The production check of volumes, applied to the operation that a command carries.
-pub fn gate(volumes: &BTreeSet<String>, route: Route, request: &[u8]) -> bool {
+pub fn gate(volumes: &BTreeSet<String>, route: &Route, request: &[u8]) -> bool {
     let is_watch = request.starts_with(feed::PREFIX);
     stays_within(volumes, route, if is_watch { request } else { decode::<Command>(request).op })
 }

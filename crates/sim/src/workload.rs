@@ -47,7 +47,7 @@ impl Workload {
         let request = if rng.random_bool(scenario.read_share) {
             Request::Read(one)
         } else if one != other && rng.random_bool(scenario.pair_share) {
-            Request::Write(Route::Two(one, other))
+            Request::Write(Route::two(one, other))
         } else {
             Request::Write(Route::One(one))
         };
@@ -55,7 +55,7 @@ impl Workload {
     }
 
     pub fn on_failed(&mut self, request: Request) {
-        self.finale.iter_mut().for_each(|finale| finale.push(request));
+        self.finale.iter_mut().for_each(|finale| finale.push(request.clone()));
     }
 
     pub fn is_spent(&self) -> bool {

@@ -48,7 +48,7 @@ fn run<S: StateMachine>(partitions: [PartitionId; 2], input: &[u8], spans: fn(&[
 pub fn fuzz(input: &[u8]) {
     // What does not decode goes either way, as a client that lies about the route could send it.
     let spans = |command: &[u8]| match codec::decode::<Op>(command) {
-        Ok(op) => matches!(op.route(), Route::Two(..)),
+        Ok(op) => matches!(op.route(), Route::Many(_)),
         Err(_) => command.len().is_multiple_of(2),
     };
     run::<gridlog_metadata::Namespace>(["/a", "/b"].map(partition_of), input, spans);

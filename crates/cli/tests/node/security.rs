@@ -42,7 +42,7 @@ async fn a_client_reaches_only_the_volumes_granted_to_it() {
     assert!(shop.stat("/acme/../rival/secret").await.is_err());
 
     let own = codec::encode(&Op::Mkdir { path: "/acme/d", mode: None, owner: None });
-    let false_route = Route::Two(partition_of("/acme"), partition_of("/rival"));
+    let false_route = Route::two(partition_of("/acme"), partition_of("/rival"));
     assert_eq!(shop.client().write(false_route, &own).await, Err(Failure::Denied));
     site.refuses("--as shop stat /rival/secret", "denied");
     site.run("stat /rival/secret");

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use gridlog_protocol::codec::{self, Malformed};
-use gridlog_protocol::wire::frontend::REMEMBERED_WRITES;
+use gridlog_protocol::wire::frontend::{MAX_COMMAND_BYTES, REMEMBERED_WRITES};
 use gridlog_protocol::{ClientId, PartitionId, Route, Seq};
 
 /// Chosen by the caller, and handed back with the outcome.
 pub type Token = u64;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Call<'a> {
     Read {
         partition: PartitionId,
@@ -39,6 +39,22 @@ pub enum Call<'a> {
     /// The same for the session under which [`Call::Write`]s are numbered, if one is open. Writes
     /// that are in flight may fail with [`Failure::SessionExpired`]. Later ones open a new session.
     CloseOwnSession,
+}
+
+impl Call<'_> {
+    /// Whether it is within the limits that can be checked without sending it.
+    #[inline]
+    pub(super) fn is_valid(&self) -> bool {
+        let fits = |bytes: &[u8]| bytes.len() <= MAX_COMMAND_BYTES;
+        match self {
+            Call::Read { query, .. } => fits(query),
+            Call::Write { route, command, .. } => fits(command) && route.is_valid(),
+            Call::WriteAs { identity, route, command, .. } => {
+                fits(command) && route.is_valid() && identity.seq.0 != 0
+            }
+            Call::OpenSession | Call::CloseSession(_) | Call::CloseOwnSession => true,
+        }
+    }
 }
 
 /// A session that the cluster has just opened.

@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use gridlog_protocol::wire::frontend::{MAX_COMMAND_BYTES, Refusal, Response};
-use gridlog_protocol::{ClientId, Settings, Tag, Time, codec};
+use gridlog_protocol::wire::frontend::{Refusal, Response};
+use gridlog_protocol::{ClientId, Participants, Route, Settings, Tag, Time, codec};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
@@ -13,7 +13,7 @@ use super::backoff::Backoff;
 use super::link::Link;
 use super::numbering::Numbering;
 use super::steering::Demand;
-use super::window::{Kind, Number, Stage, Window};
+use super::window::{Kind, Number, Stage, StoredRoute, Window};
 use super::{Call, Failure, Full, OnDone, OpenedSession, Options, Token};
 
 pub struct Requests {
@@ -92,29 +92,27 @@ impl Requests {
         if !self.has_room() {
             return Err(Full);
         }
-        let (kind, bytes) = match call {
-            Call::Read { partition, query } => (Kind::Read(partition), query),
-            Call::Write { route, width, command } => {
-                (Kind::Write { route, width, number: None }, command)
+        let is_valid = call.is_valid();
+        let (kind, participants, bytes) = match &call {
+            Call::Read { partition, query } => (Kind::Read(*partition), None, *query),
+            Call::Write { route, width, command } => stored_write(route, *width, None, command),
+            &Call::WriteAs { identity, floor, ref route, width, command } => {
+                stored_write(route, width, Some(Number { identity, floor, is_own: false }), command)
             }
-            Call::WriteAs { identity, floor, route, width, command } => {
-                let number = Some(Number { identity, floor, is_own: false });
-                (Kind::Write { route, width, number }, command)
-            }
-            Call::OpenSession => (Kind::OpenSession, &[][..]),
-            Call::CloseSession(client) => (Kind::CloseSession(client), &[][..]),
+            Call::OpenSession => (Kind::OpenSession, None, &[][..]),
+            Call::CloseSession(client) => (Kind::CloseSession(*client), None, &[][..]),
             Call::CloseOwnSession => {
                 self.close_own_session(timeout, token);
                 return Ok(());
             }
         };
-        let is_unnumbered = matches!(call, Call::WriteAs { identity, .. } if identity.seq.0 == 0);
-        let (bytes, start) = if bytes.len() > MAX_COMMAND_BYTES || is_unnumbered {
-            (&[][..], Start::Finish(Err(Failure::Invalid)))
-        } else {
-            (bytes, Start::Send)
+        let tag = match participants {
+            _ if !is_valid => self.window.insert(kind, &[], token),
+            None => self.window.insert(kind, bytes, token),
+            Some(participants) => self.window.insert_for_many(kind, participants, bytes, token),
         };
-        self.fresh.push((self.window.insert(kind, bytes, token), timeout, start));
+        let start = if is_valid { Start::Send } else { Start::Finish(Err(Failure::Invalid)) };
+        self.fresh.push((tag, timeout, start));
         Ok(())
     }
 
@@ -368,4 +366,19 @@ impl Requests {
         self.window.remove(tag);
         on_done(token, outcome);
     }
+}
+
+/// A write as the window keeps it: its kind, its participants if it has several, and its command.
+#[inline]
+fn stored_write<'a>(
+    route: &'a Route,
+    width: u32,
+    number: Option<Number>,
+    command: &'a [u8],
+) -> (Kind, Option<&'a Participants>, &'a [u8]) {
+    let (route, participants) = match route {
+        Route::One(partition) => (StoredRoute::One(*partition), None),
+        Route::Many(participants) => (StoredRoute::Many, Some(participants)),
+    };
+    (Kind::Write { route, width, number }, participants, command)
 }

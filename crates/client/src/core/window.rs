@@ -2,7 +2,7 @@
 
 use gridlog_machine::cache::fetch;
 use gridlog_protocol::wire::frontend::{NO_FLOOR, Request};
-use gridlog_protocol::{ClientId, PartitionId, Route, Seq, Tag, Time};
+use gridlog_protocol::{ClientId, Participants, PartitionId, Route, Seq, Tag, Time, codec};
 
 use super::backoff::Refusals;
 use super::shelf::{Shelf, Span};
@@ -23,7 +23,7 @@ pub enum Kind {
     Read(PartitionId),
     /// It is numbered when it is first sent, unless the caller gave it an identity.
     Write {
-        route: Route,
+        route: StoredRoute,
         width: u32,
         number: Option<Number>,
     },
@@ -31,6 +31,14 @@ pub enum Kind {
     /// Opens the session under which the writes are numbered. No caller waits for it.
     OpenOwnSession,
     CloseSession(ClientId),
+}
+
+/// A [`Route`] in the little room that a [`Pending`] has for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StoredRoute {
+    One(PartitionId),
+    /// The encoded participants come before the command in the request's bytes.
+    Many,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -140,6 +148,20 @@ impl Window {
         first
     }
 
+    /// The same for a request to several partitions, which are kept in front of its bytes.
+    pub fn insert_for_many(
+        &mut self,
+        kind: Kind,
+        partitions: &Participants,
+        bytes: &[u8],
+        token: Token,
+    ) -> Tag {
+        let mut joined = Vec::with_capacity(3 * (1 + partitions.len()) + bytes.len());
+        codec::append(partitions, &mut joined);
+        joined.extend_from_slice(bytes);
+        self.insert(kind, &joined, token)
+    }
+
     /// The unfinished request that `tag` belongs to.
     #[inline]
     pub fn get(&mut self, tag: Tag) -> Option<&mut Pending> {
@@ -160,12 +182,16 @@ impl Window {
     pub fn attempt(&mut self, request: Tag) -> Request<'_> {
         let place = self.place_of(request);
         let pending = &mut self.places[place];
-        let (tag, bytes) = (pending.begin_attempt(), self.shelf.get(pending.bytes));
+        let (tag, mut bytes) = (pending.begin_attempt(), self.shelf.get(pending.bytes));
         match pending.kind {
             Kind::Read(partition) => Request::Read { tag, partition, query: bytes },
             Kind::Write { route, width, number } => {
                 let Number { identity: Identity { client, seq }, floor, .. } =
                     number.expect("a write is numbered before it is sent");
+                let route = match route {
+                    StoredRoute::One(partition) => Route::One(partition),
+                    StoredRoute::Many => Route::Many(take_participants(&mut bytes)),
+                };
                 Request::Write { tag, client, seq, floor, route, width, command: bytes }
             }
             Kind::OpenSession => Request::OpenSession { tag },
@@ -192,6 +218,10 @@ impl Window {
     fn place_of(&self, tag: Tag) -> usize {
         (tag.0 & ((1 << self.place_bits) - 1)) as usize
     }
+}
+
+fn take_participants(bytes: &mut &[u8]) -> Participants {
+    codec::take(bytes).expect("they were checked and encoded when the request was submitted")
 }
 
 impl Pending {
@@ -241,7 +271,7 @@ mod tests {
 
     #[test]
     fn one_unanswered_attempt_leaves_a_write_in_doubt_however_many_others_are_refused() {
-        let write = Kind::Write { route: Route::One(PartitionId(1)), width: 1, number: None };
+        let write = Kind::Write { route: StoredRoute::One(PartitionId(1)), width: 1, number: None };
         for unanswered in [None, Some(0), Some(68), Some(69), Some(99)] {
             let mut window = Window::new(4);
             let request = window.insert(write, b"write", 0);

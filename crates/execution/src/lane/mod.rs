@@ -7,9 +7,11 @@
 //!
 //! - [`mod@write`] applies a batch, with [`upcoming`] prefetching ahead of it and [`sessions`]
 //!   opening and closing sessions.
+//! - [`addressed`] applies the records that are for several partitions.
 //! - [`read`] answers queries, and [`defer`] resumes those that went over the read budget.
 //! - [`share`] assigns partitions to lanes, and moves them between lanes.
 
+mod addressed;
 mod defer;
 mod read;
 mod sessions;
@@ -277,7 +279,12 @@ impl<S: StateMachine> Lane<S> {
 
 #[inline]
 fn records_of(bytes: &[u8]) -> Records<'_> {
+    prefetch_records(bytes);
+    Record::each(bytes)
+}
+
+#[inline]
+fn prefetch_records(bytes: &[u8]) {
     // Each record says where the next begins, so the processor cannot run ahead by itself.
     fetch_span(bytes.as_ptr(), bytes.len().min(MOST_FETCHED_BYTES));
-    Record::each(bytes)
 }

@@ -7,23 +7,32 @@
 use std::collections::VecDeque;
 use std::vec;
 
-use gridlog_protocol::wire::record::{Record, Records};
+use gridlog_protocol::wire::addressed::Envelope;
+use gridlog_protocol::wire::record::{CommandDecoder, Entries, Entry};
 use gridlog_protocol::wire::value::{Placed, ShardRecords, Value};
 use gridlog_protocol::{ShardId, Slot, StateMachine};
 
-use super::{Lane, records_of};
+use super::{Lane, prefetch_records};
 use crate::partition::PREFETCH_GROUP;
 
-/// One lane's commands from a sequence of slots, in log order.
+/// One of a shard's records that concerns this lane.
+#[derive(Clone, Copy)]
+pub(super) enum Step<'a> {
+    Command(Placed<'a>),
+    /// The lane runs at least one of its recipients.
+    Addressed(Envelope<'a>),
+}
+
+/// One lane's records from a sequence of slots, in log order.
 ///
 /// Invariant: the lane visits the same [`ShardRecords`] in the same order, and takes all the
 /// commands of each.
 pub(super) struct Upcoming<'a> {
     /// Commands that have been decoded and prefetched. `None` marks the end of each
     /// [`ShardRecords`].
-    announced: VecDeque<Option<Placed<'a>>>,
+    announced: VecDeque<Option<Step<'a>>>,
     /// The rest of the [`ShardRecords`] that is partly decoded.
-    begun: Option<(Slot, Records<'a>)>,
+    begun: Option<(Slot, Entries<'a>)>,
     later: vec::IntoIter<(Slot, &'a ShardRecords)>,
 }
 
@@ -40,7 +49,7 @@ impl<'a> Upcoming<'a> {
     /// The next command of the current [`ShardRecords`], or `None` at its end. The call after that
     /// moves on to the next one.
     #[inline]
-    pub fn next_for_shard<S: StateMachine>(&mut self, lane: &Lane<S>) -> Option<Placed<'a>> {
+    pub fn next_for_shard<S: StateMachine>(&mut self, lane: &Lane<S>) -> Option<Step<'a>> {
         if self.announced.is_empty() {
             self.announce(lane);
         }
@@ -54,21 +63,30 @@ impl<'a> Upcoming<'a> {
         let mut group = Vec::with_capacity(PREFETCH_GROUP);
         self.announced.reserve(PREFETCH_GROUP);
         let mut wanted = PREFETCH_GROUP;
-        while let Some((slot, mut records)) = self.begun.take().or_else(|| self.begin_next()) {
-            let ours = records.by_ref().filter(|record| lane.runs(record.partition));
-            for placed in Record::commands(ours).take(wanted) {
-                if let Some(partition) = lane.partitions.get(&placed.partition)
+        while let Some((slot, mut entries)) = self.begun.take().or_else(|| self.begin_next()) {
+            let mut decoder = CommandDecoder::default();
+            let ours = entries.by_ref().filter_map(|entry| match entry {
+                Entry::Command(record) if !lane.runs(record.partition) => None,
+                Entry::Command(record) => decoder.decode(record).map(Step::Command),
+                Entry::Addressed(envelope) => envelope
+                    .recipients()
+                    .any(|id| lane.runs(id))
+                    .then_some(Step::Addressed(envelope)),
+            });
+            for step in ours.take(wanted) {
+                if let Step::Command(placed) = step
+                    && let Some(partition) = lane.partitions.get(&placed.partition)
                     && partition.lock_holder().is_none()
                     && partition.restored.slot < slot
                 {
                     partition.prefetch_results(placed.command.client);
                     group.push((&partition.machine, placed.command.bytes));
                 }
-                self.announced.push_back(Some(placed));
+                self.announced.push_back(Some(step));
                 wanted -= 1;
             }
             if wanted == 0 {
-                self.begun = Some((slot, records));
+                self.begun = Some((slot, entries));
                 break;
             }
             self.announced.push_back(None);
@@ -76,7 +94,9 @@ impl<'a> Upcoming<'a> {
         S::prefetch(&group);
     }
 
-    fn begin_next(&mut self) -> Option<(Slot, Records<'a>)> {
-        self.later.next().map(|(slot, shard_records)| (slot, records_of(&shard_records.commands)))
+    fn begin_next(&mut self) -> Option<(Slot, Entries<'a>)> {
+        let (slot, shard_records) = self.later.next()?;
+        prefetch_records(&shard_records.commands);
+        Some((slot, Entry::each(&shard_records.commands)))
     }
 }

@@ -7,7 +7,7 @@ use gridlog_protocol::{ClientId, NodeId, PartitionId, Position, ShardId, StateMa
 
 use super::Lane;
 use super::sessions::{FirstTerm, Requester};
-use super::upcoming::Upcoming;
+use super::upcoming::{Step, Upcoming};
 use crate::budget::Tenants;
 use crate::migration::pending::Record;
 use crate::output::Sink;
@@ -37,7 +37,19 @@ impl<S: StateMachine> Lane<S> {
 
         for shard_records in batch.records_for(self.config.shard) {
             let held_back = self.global.hold_back_bulk(shard_records);
-            while let Some(placed) = upcoming.next_for_shard(self) {
+            while let Some(step) = upcoming.next_for_shard(self) {
+                let placed = match step {
+                    Step::Command(placed) => placed,
+                    Step::Addressed(envelope) => {
+                        self.apply_addressed(
+                            envelope,
+                            broadcast_end..end,
+                            shard_records.responder,
+                            sink,
+                        );
+                        continue;
+                    }
+                };
                 let position = broadcast_end + u64::from(placed.offset);
                 if position + u64::from(placed.command.width) > end {
                     continue;

@@ -88,7 +88,7 @@ pub fn one(partition: u16) -> Route {
 }
 
 pub fn two(first: u16, second: u16) -> Route {
-    Route::Two(PartitionId(first), PartitionId(second))
+    Route::two(PartitionId(first), PartitionId(second))
 }
 
 impl Write {
@@ -175,12 +175,13 @@ impl<S: StateMachine> Cluster<S> {
     }
 
     pub fn add(&mut self, write: &Write) -> Tag {
-        let Write { principal, client, seq, floor, route, ref bytes } = *write;
+        let Write { principal, client, seq, floor, route, bytes } = write.clone();
+        let bytes = &bytes;
         let (reply_to, seq, floor) = (self.reply_to(), Seq(seq), Seq(floor));
         let command = Command { reply_to, principal, client, seq, floor, width: 1, bytes };
-        let (Route::One(partition) | Route::Two(partition, _)) = route;
+        let partition = route.first();
         let shard = self.membership.placement.shard_of(partition);
-        if let Route::Two(_, second) = route {
+        if let [_, second] = *route.partitions() {
             let (partitions, responder) = ([partition, second], replica_of(shard));
             self.add_broadcast(Broadcast::Transaction { partitions, responder, command });
         } else if self.membership.placement.is_moving(partition) {

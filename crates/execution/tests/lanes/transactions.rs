@@ -225,7 +225,7 @@ fn round_trips_until_answered(cluster: &mut Cluster<Probe>, tag: Tag) -> u32 {
 fn one_tenants_transactions_keep_another_from_a_shared_partition_only_briefly() {
     let direct = vec![two(1, SHARED); 1000];
     let after = |before: &[Route]| [&vec![two(2, 4); 1000], before, &direct].concat();
-    let floods = [direct.clone(), after(&[]), after(&[two(1, 2)]), after(&[two(1, 2); 1000])];
+    let floods = [direct.clone(), after(&[]), after(&[two(1, 2)]), after(&vec![two(1, 2); 1000])];
     for flood in floods {
         let (mut cluster, principal) = (Cluster::new(2, 2), Principal(8));
         let opening = cluster.add_open_as(principal);
@@ -243,7 +243,7 @@ fn one_tenants_transactions_keep_another_from_a_shared_partition_only_briefly() 
 fn a_tenants_refused_transactions_run_on_neither_side_and_its_places_come_back() {
     let mut cluster = Cluster::new(2, 2);
     for round in 1..=2 {
-        let both_ways = [two(1, SHARED), two(SHARED, 1)].repeat(100);
+        let both_ways = vec![[two(1, SHARED), two(SHARED, 1)]; 100].concat();
         assert_eq!(send_at_once(&mut cluster, both_ways), SHORT_QUEUE);
         cluster.settle();
         let expected = u64::from(round * SHORT_QUEUE);

@@ -68,7 +68,7 @@ pub fn play<S: Service>(
     for _ in 0..SLOTS {
         for _ in 0..rng.random_range(0..24) {
             let Request { route, is_read, bytes } = S::request(rng);
-            if let (true, Route::One(partition)) = (is_read, route) {
+            if let (true, &Route::One(partition)) = (is_read, &route) {
                 let watermark = Slot(cluster.slot().0 - rng.random_range(0..3));
                 cluster.read_at(watermark, partition, &bytes);
                 continue;

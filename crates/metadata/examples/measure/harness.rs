@@ -63,7 +63,8 @@ impl Harness {
         let one_directory = std::env::args().any(|arg| arg == "--one-directory");
         let forest = Forest::new((millions * 1e6) as usize, one_directory);
         let route = Op::Stat { path: "/" }.route();
-        let request = |_| Request { route, is_read: true, bytes: Vec::with_capacity(320) };
+        let request =
+            |_| Request { route: route.clone(), is_read: true, bytes: Vec::with_capacity(320) };
         Harness {
             forest,
             batch: (0..BATCH_OPS).map(request).collect(),

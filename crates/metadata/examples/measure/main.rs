@@ -41,7 +41,8 @@ impl Subject for Partitions {
 impl Partitions {
     fn prefetch(&self, group: &[Request]) {
         let mut upcoming = Vec::with_capacity(PREFETCH_GROUP);
-        for Request { route: Route::One(id) | Route::Two(id, _), bytes, .. } in group {
+        for Request { route, bytes, .. } in group {
+            let id = route.first();
             upcoming.extend(self.namespaces[usize::from(id.0)].as_ref().zip(Some(&bytes[..])));
         }
         Namespace::prefetch(&upcoming);
@@ -54,7 +55,8 @@ impl Partitions {
         match *route {
             Route::One(id) if *is_read => self.get(id).read(at.log_ms, bytes, &mut result),
             Route::One(id) => self.get(id).apply(at, bytes, &mut result),
-            Route::Two(first, second) => {
+            Route::Many(ref pair) => {
+                let (first, second) = (pair[0], pair[1]);
                 let participants = [(first, Participant::First), (second, Participant::Second)];
                 let [a, b] = participants.map(|(id, participant)| {
                     self.get(id).read_set_in_release_0_1(at, participant, bytes)

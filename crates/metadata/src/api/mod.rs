@@ -359,7 +359,7 @@ impl<'a> Op<'a> {
             }
             _ => home,
         };
-        if other == home { Route::One(home) } else { Route::Two(home, other) }
+        if other == home { Route::One(home) } else { Route::two(home, other) }
     }
 }
 

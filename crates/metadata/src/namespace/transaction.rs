@@ -5,7 +5,7 @@
 //! read sets. The outcome is then a function of the command and the two read sets alone, so both
 //! participants reach the same one.
 
-use gridlog_machine::{Growth, Moment, Participant, Route, codec};
+use gridlog_machine::{Growth, Moment, Participant, codec};
 use serde::{Deserialize, Serialize};
 
 use super::rename::{End, Rename, Target};
@@ -88,7 +88,7 @@ impl Namespace {
         command: &'a [u8],
     ) -> Result<(Op<'a>, Path<'a>), Error> {
         let (op, path) = parse(command)?;
-        let Route::Two(first, second) = op.route() else { return Err(Error::Invalid) };
+        let [first, second] = *op.route().partitions() else { return Err(Error::Invalid) };
         let second_path = match op {
             Op::Rename { .. } => Rename::parse(op, path)?.to,
             _ => path,

@@ -63,15 +63,15 @@ fn a_command_sent_the_wrong_way_is_invalid() {
     let ids = [ROOT_PARTITION, partition_of("/v"), partition_of("/w"), PartitionId(9)];
     let pairs = ids.iter().flat_map(|&a| ids.iter().map(move |&b| (a, b)));
     let routes: Vec<_> =
-        pairs.map(|(a, b)| if a == b { Route::One(a) } else { Route::Two(a, b) }).collect();
+        pairs.map(|(a, b)| if a == b { Route::One(a) } else { Route::two(a, b) }).collect();
     for _ in 0..1000 {
         let command = chooser.command();
         let op: Op<'_> = codec::decode(&command).unwrap();
-        for (&route, as_read) in routes.iter().flat_map(|route| [(route, false), (route, true)]) {
-            let is_right =
-                route == op.route() && (as_read == op.is_read() || matches!(route, Route::Two(..)));
+        for (route, as_read) in routes.iter().flat_map(|route| [(route, false), (route, true)]) {
+            let is_right = *route == op.route()
+                && (as_read == op.is_read() || matches!(route, Route::Many(_)));
             if !is_right {
-                assert_eq!(service.send(route, as_read, &command), Err(Error::Invalid));
+                assert_eq!(service.send(route.clone(), as_read, &command), Err(Error::Invalid));
             }
         }
     }
@@ -109,7 +109,7 @@ fn forged_read_sets_cannot_break_a_partition() {
         let mut stranger = Chooser::new(seed + 100).busy_service();
         for _ in 0..5000 {
             let (command, _) = chooser.step(&mut service);
-            let Route::Two(first, second) = codec::decode::<Op<'_>>(&command).unwrap().route()
+            let [first, second] = *codec::decode::<Op<'_>>(&command).unwrap().route().partitions()
             else {
                 continue;
             };

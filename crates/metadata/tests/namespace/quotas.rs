@@ -1,4 +1,4 @@
-use gridlog_machine::{Growth, Moment, Participant, Route, StateMachine, codec};
+use gridlog_machine::{Growth, Moment, Participant, StateMachine, codec};
 use gridlog_metadata::api::{Answer, Error, MAX_NUMBER};
 
 use crate::random::Chooser;
@@ -86,7 +86,7 @@ fn both_participants_agree_when_only_the_second_is_short_of_memory() {
     for op in [rename("/v/f", "/w/f"), mkdir("/x")] {
         let mut service = Service::with(&["/v/", "/v/f", "/w/"]);
         let (command, digest) = (codec::encode(&op), service.digest());
-        let Route::Two(first, second) = op.route() else { panic!() };
+        let [first, second] = *op.route().partitions() else { panic!() };
         let short = Moment { growth: Growth::Stopped, ..service.at };
         let participants =
             [(first, Participant::First, service.at), (second, Participant::Second, short)];

@@ -55,12 +55,13 @@ impl Service {
 
     pub fn send(&mut self, route: Route, as_read: bool, bytes: &[u8]) -> Outcome {
         let (at, mut result) = (self.at, Vec::new());
-        let (Route::One(home) | Route::Two(home, _)) = route;
+        let home = route.first();
         Namespace::prefetch(&[(self.partition(home), bytes)]);
         match route {
             Route::One(id) if as_read => result = read(self.partition(id), at.log_ms, bytes),
             Route::One(id) => self.partition(id).apply(at, bytes, &mut result),
-            Route::Two(first, second) => {
+            Route::Many(ref pair) => {
+                let (first, second) = (pair[0], pair[1]);
                 let a =
                     self.partition(first).read_set_in_release_0_1(at, Participant::First, bytes);
                 let b =

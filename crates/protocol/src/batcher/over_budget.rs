@@ -54,7 +54,7 @@ impl OverBudget {
     #[inline]
     pub fn admit(
         &mut self,
-        route: Route,
+        route: &Route,
         command: &Command<'_>,
         writes: &mut Writes,
         admitted: &mut Admitted,
@@ -64,10 +64,9 @@ impl OverBudget {
             return Ok(());
         }
         let Command { principal, client, seq, floor, bytes, .. } = *command;
-        let (Route::One(partition) | Route::Two(partition, _)) = route;
-        let (Route::One(last) | Route::Two(_, last)) = route;
-        let keys = [partition, last].map(|it| (cx.membership.placement.shard_of(it), principal));
-        let key = keys.into_iter().find(|key| self.tenants.contains_key(key));
+        let (partition, placement) = (route.first(), &cx.membership.placement);
+        let mut keys = route.partitions().iter().map(|&it| (placement.shard_of(it), principal));
+        let key = keys.find(|key| self.tenants.contains_key(key));
         let Some(paid_until) = key.and_then(|key| self.tenants.get_mut(&key)) else {
             return Ok(());
         };

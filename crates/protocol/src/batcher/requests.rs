@@ -75,19 +75,20 @@ impl Batcher {
         request: &Request,
         cx: &mut Context,
     ) -> Result<(), Refusal> {
-        let Request::Write { tag, client, seq, floor, route, width, command: bytes } = *request
+        let Request::Write { tag, client, seq, floor, ref route, width, command: bytes } = *request
         else {
             unreachable!("only writes come here")
         };
         let mut pressure = self.socket_pressure(from);
         let Batcher { clients, writes, shards, admission, over_budget, lock_queues, .. } = self;
         let sender = attached(clients, from.conn)?;
-        let (Route::One(first) | Route::Two(first, _)) = route;
-        check(bytes.len() <= MAX_COMMAND_BYTES && route != Route::Two(first, first))?;
+        check(bytes.len() <= MAX_COMMAND_BYTES && route.is_valid())?;
+        check(matches!(route, Route::One(_)) || route.partitions().len() == 2)?;
+        let first = route.first();
         check((1..=bytes.len().max(1)).contains(&(width as usize)) && floor <= seq)?;
         let shard = shards.home_of(first, cx);
         pressure = pressure.max(writes.pressure()).max(shards.pressure(shard));
-        if let Route::Two(_, second) = route {
+        if let [_, second] = *route.partitions() {
             // Otherwise the first partition would be held until the other shard is back.
             let other = shards.home_of(second, cx);
             pressure = pressure.max(shards.pressure(other));

@@ -2,16 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use super::outbox::Outbox;
 use super::pressure::Pressure;
 use super::queueing::QueueDetector;
 use super::shards::Shards;
 use crate::flow::Flow;
 use crate::pace::Pace;
 use crate::peers::Pool;
+use crate::wire::builder::BatchBuilder;
 use crate::wire::message::{Message, ToProxy};
-use crate::wire::value::{Batch, Broadcast, Command, Placed, ShardRecords};
-use crate::{Context, NodeId, Note, Role, Route, ShardId, Stage, Ticket, Time, codec};
+use crate::wire::value::{Batch, Broadcast, Command};
+use crate::{Context, NodeId, Note, Role, Route, ShardId, Stage, Ticket, Time};
 
 const MAX_BATCH_BYTES: usize = 512 << 10;
 const MAX_UNLOGGED_BYTES: usize = 32 << 20;
@@ -25,10 +25,7 @@ pub(super) struct Writes {
     /// How often it has given up on its few proxies and taken the next few.
     moves: usize,
     last_move: Time,
-    broadcast: Vec<u8>,
-    broadcast_width: u32,
-    by_shard: Outbox,
-    by_shard_width: u32,
+    open: BatchBuilder,
     pace: Pace,
     unlogged: BTreeMap<Ticket, Unlogged>,
     unlogged_bytes: usize,
@@ -56,10 +53,7 @@ impl Writes {
             queueing: QueueDetector::default(),
             moves: 0,
             last_move: cx.now,
-            broadcast: Vec::new(),
-            broadcast_width: 0,
-            by_shard: Outbox::default(),
-            by_shard_width: 0,
+            open: BatchBuilder::default(),
             pace: Pace::default(),
             unlogged: BTreeMap::new(),
             unlogged_bytes: 0,
@@ -74,7 +68,7 @@ impl Writes {
 
     #[inline]
     pub fn pressure(&self) -> Pressure {
-        let bytes = self.unlogged_bytes + self.broadcast.len();
+        let bytes = self.unlogged_bytes + self.open.size_bytes();
         self.pressure.max(Pressure::of_buffer(bytes, MAX_UNLOGGED_BYTES))
     }
 
@@ -82,28 +76,22 @@ impl Writes {
     #[inline]
     pub fn push(
         &mut self,
-        route: Route,
+        route: &Route,
         shard: ShardId,
         command: Command,
         shards: &mut Shards,
         cx: &mut Context,
     ) {
-        match route {
+        match *route {
             Route::One(partition) if cx.membership.placement.is_moving(partition) => {
                 let responder = shards.pick(shard, cx).unwrap_or(cx.me);
                 self.push_broadcast(&Broadcast::Moving { partition, responder, command });
             }
-            Route::One(partition) => {
-                self.by_shard.push_command(
-                    shard,
-                    Placed { partition, offset: self.by_shard_width, command },
-                );
-                self.by_shard_width += command.width;
-            }
-            Route::Two(first, second) => {
+            Route::One(partition) => self.open.push_command(shard, partition, command),
+            Route::Many(ref participants) => {
                 let responder = shards.pick(shard, cx).unwrap_or(cx.me);
                 self.push_broadcast(&Broadcast::Transaction {
-                    partitions: [first, second],
+                    partitions: [participants[0], participants[1]],
                     responder,
                     command,
                 });
@@ -115,31 +103,19 @@ impl Writes {
     /// A batch too large for a link would be sent again for ever.
     #[inline]
     pub fn seal_if_full(&mut self, shards: &mut Shards, cx: &mut Context) {
-        if self.open_bytes() >= MAX_BATCH_BYTES {
+        if self.open.size_bytes() >= MAX_BATCH_BYTES {
             self.seal(shards, cx);
         }
     }
 
     pub fn push_broadcast(&mut self, record: &Broadcast) {
-        codec::append(record, &mut self.broadcast);
-        self.broadcast_width += record.width();
+        self.open.push_broadcast(record);
     }
 
-    fn open_bytes(&self) -> usize {
-        self.broadcast.len() + self.by_shard.size_bytes()
-    }
-
+    /// A shard that only follows partitions, or that has just been removed, has no responder. The
+    /// batcher then names itself, which no replica of that shard is expected to match.
     fn seal(&mut self, shards: &mut Shards, cx: &mut Context) {
-        let by_shard = self.by_shard.take().into_iter().filter_map(|(shard, commands)| {
-            Some(ShardRecords { shard, responder: shards.pick(shard, cx)?, commands })
-        });
-        let broadcast_width = std::mem::take(&mut self.broadcast_width);
-        let batch = Batch {
-            width: broadcast_width + std::mem::take(&mut self.by_shard_width),
-            broadcast_width,
-            broadcast: std::mem::take(&mut self.broadcast).into(),
-            by_shard: by_shard.collect(),
-        };
+        let batch = self.open.seal(|shard| shards.pick(shard, cx).unwrap_or(cx.me));
         let (ticket, proxy) = (cx.ticket(), self.proxies.pick(cx));
         cx.send(proxy, Message::Proxy(ToProxy::Submit { ticket, batch: batch.clone() }));
         let messages = (2 + 2 * batch.by_shard.len()).max(shards.fan_in);
@@ -168,7 +144,7 @@ impl Writes {
 
     pub fn poll(&mut self, shards: &mut Shards, cx: &mut Context) {
         self.proxies.poll(cx, |sent| Message::Proxy(ToProxy::Ping { asker: Role::Batcher, sent }));
-        if self.open_bytes() > 0 && self.pace.is_ready(cx) {
+        if !self.open.is_empty() && self.pace.is_ready(cx) {
             self.seal(shards, cx);
         }
         if self.unlogged.is_empty() {

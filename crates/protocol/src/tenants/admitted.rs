@@ -64,10 +64,10 @@ impl Admitted {
 
     /// `shard` holds the first partition of `route`.
     #[inline]
-    pub fn add_write(&mut self, route: Route, shard: ShardId, width: u32, bytes: usize) {
+    pub fn add_write(&mut self, route: &Route, shard: ShardId, width: u32, bytes: usize) {
         self.cost += price::POSITION * width as usize + price::ADMITTED_BYTE * bytes;
         self.paths |= Paths::LOG | Paths::shard(shard);
-        if let Route::Two(..) = route {
+        if let Route::Many(_) = route {
             self.cost += price::TRANSACTION;
             self.broadcast += price::TRANSACTION;
         }

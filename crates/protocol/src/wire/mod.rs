@@ -4,6 +4,8 @@
 //! each other, and [`value`], which is what a slot holds. Fields and variants are encoded by
 //! position, so their order is part of the format and their names are not.
 
+pub mod addressed;
+pub mod builder;
 pub mod catch_up;
 pub mod feed;
 pub mod frontend;

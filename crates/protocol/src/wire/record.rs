@@ -1,13 +1,28 @@
-//! How commands and queries lie end to end, so that a lane can pass over those of other lanes
-//! without decoding them.
+//! How commands, queries and addressed records lie end to end, so that a lane can pass over those of
+//! other lanes without decoding them.
+//!
+//! Each is a number followed by three byte strings. For a command or a query, the number is its
+//! partition. For an addressed record it is one more than the highest partition, and the first
+//! string lists the recipients. An empty first string stands for that of the last such record.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
+use super::addressed::Envelope;
 use super::value::{Command, Placed, Query, ReplyTo};
 use crate::{ClientId, ConnId, NodeId, PartitionId, Principal, Seq, Tag, codec};
 
 /// Room for the longest encoding of a [`Sender`] or a head.
 const MAX_PART_BYTES: usize = 5 + 8 + 3 * 10;
+
+/// What an addressed record has in the place of a partition.
+const ADDRESSED: u32 = 1 << 16;
+
+/// One of a shard's records in a batch, not yet decoded.
+#[derive(Clone, Copy, Debug)]
+pub enum Entry<'a> {
+    Command(Record<'a>),
+    Addressed(Envelope<'a>),
+}
 
 /// A [`Placed`] or a [`Query`] as it is encoded.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -48,10 +63,37 @@ struct Sequel<'a> {
     sender: Option<Sender>,
 }
 
-/// The records that lie end to end in some bytes, up to the first that is garbled.
-pub struct Records<'a> {
+/// The entries that lie end to end in some bytes, up to the first that is garbled.
+pub struct Entries<'a> {
     rest: &'a [u8],
     sender: &'a [u8],
+    recipients: &'a [u8],
+}
+
+/// The same without the addressed records.
+pub struct Records<'a>(Entries<'a>);
+
+impl<'a> Iterator for Entries<'a> {
+    type Item = Entry<'a>;
+
+    #[inline]
+    fn next(&mut self) -> Option<Entry<'a>> {
+        let mut from = std::mem::take(&mut self.rest);
+        let number = take_number(&mut from)?;
+        let first = Some(take_bytes(&mut from)?).filter(|own| !own.is_empty());
+        let (head, bytes) = (take_bytes(&mut from)?, take_bytes(&mut from)?);
+        let entry = if let Ok(partition) = number.try_into().map(PartitionId) {
+            self.sender = first.unwrap_or(self.sender);
+            Entry::Command(Record { partition, sender: self.sender, head, bytes })
+        } else if number == ADDRESSED as usize {
+            self.recipients = first.unwrap_or(self.recipients);
+            Entry::Addressed(Envelope { recipients: self.recipients, head, body: bytes })
+        } else {
+            return None;
+        };
+        self.rest = from;
+        Some(entry)
+    }
 }
 
 impl<'a> Iterator for Records<'a> {
@@ -59,35 +101,55 @@ impl<'a> Iterator for Records<'a> {
 
     #[inline]
     fn next(&mut self) -> Option<Record<'a>> {
-        let mut from = std::mem::take(&mut self.rest);
-        let partition = PartitionId(take_number(&mut from)?.try_into().ok()?);
-        let sender = Some(take_bytes(&mut from)?).filter(|own| !own.is_empty());
-        let (head, bytes) = (take_bytes(&mut from)?, take_bytes(&mut from)?);
-        *self = Records { rest: from, sender: sender.unwrap_or(self.sender) };
-        Some(Record { partition, sender: self.sender, head, bytes })
+        loop {
+            if let Entry::Command(record) = self.0.next()? {
+                return Some(record);
+            }
+        }
+    }
+}
+
+impl<'a> Entry<'a> {
+    #[inline]
+    pub fn each(bytes: &'a [u8]) -> Entries<'a> {
+        Entries { rest: bytes, sender: &[], recipients: &[] }
+    }
+}
+
+/// Decodes the commands of one shard's records, and decodes a sender only when it changes.
+#[derive(Default)]
+pub struct CommandDecoder<'a> {
+    encoded_sender: &'a [u8],
+    sender: Option<Sender>,
+}
+
+impl<'a> CommandDecoder<'a> {
+    /// `None` if the command is garbled.
+    #[inline]
+    pub fn decode(&mut self, record: Record<'a>) -> Option<Placed<'a>> {
+        let Record { partition, sender, head, bytes } = record;
+        if !std::ptr::eq(sender, self.encoded_sender) {
+            (self.encoded_sender, self.sender) = (sender, codec::decode(sender).ok());
+        }
+        let Sender { unbatcher, conn, principal, client, floor } = self.sender?;
+        let PlacedHead { tag, seq, offset, width } = codec::decode(head).ok()?;
+        let reply_to = ReplyTo { unbatcher, conn, tag };
+        let command = Command { reply_to, principal, client, seq, floor, width, bytes };
+        Some(Placed { partition, offset, command })
     }
 }
 
 impl<'a> Record<'a> {
     #[inline]
     pub fn each(bytes: &'a [u8]) -> Records<'a> {
-        Records { rest: bytes, sender: &[] }
+        Records(Entry::each(bytes))
     }
 
     /// Decodes commands, and passes over any that are garbled.
     #[inline]
     pub fn commands(records: impl Iterator<Item = Self>) -> impl Iterator<Item = Placed<'a>> {
-        let mut last: (&[u8], Option<Sender>) = (&[], None);
-        records.filter_map(move |Record { partition, sender, head, bytes }| {
-            if !std::ptr::eq(sender, last.0) {
-                last = (sender, codec::decode(sender).ok());
-            }
-            let Sender { unbatcher, conn, principal, client, floor } = last.1?;
-            let PlacedHead { tag, seq, offset, width } = codec::decode(head).ok()?;
-            let reply_to = ReplyTo { unbatcher, conn, tag };
-            let command = Command { reply_to, principal, client, seq, floor, width, bytes };
-            Some(Placed { partition, offset, command })
-        })
+        let mut decoder = CommandDecoder::default();
+        records.filter_map(move |record| decoder.decode(record))
     }
 
     #[inline]
@@ -107,6 +169,11 @@ impl<'a> Placed<'a> {
         let sender = Sender { unbatcher, conn, principal, client, floor };
         Sequel { placed: self, sender: (last.replace(sender) != Some(sender)).then_some(sender) }
     }
+}
+
+pub(super) fn append_envelope(envelope: Envelope<'_>, to: &mut Vec<u8>) {
+    let parts = [envelope.recipients, envelope.head, envelope.body].map(serde_bytes::Bytes::new);
+    codec::append(&(ADDRESSED, parts), to);
 }
 
 /// A varint of up to four bytes, which is enough for any partition or length.

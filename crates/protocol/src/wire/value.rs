@@ -57,7 +57,7 @@ pub struct ShardRecords {
     pub shard: ShardId,
     /// The one replica that answers.
     pub responder: NodeId,
-    /// [`Placed`] records.
+    /// [`Placed`] commands and [addressed records](super::addressed), in the order of their offsets.
     pub commands: Bytes,
 }
 

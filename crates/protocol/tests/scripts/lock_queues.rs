@@ -35,7 +35,7 @@ fn reply_to_write(c: &mut Cluster, route: Route) -> Option<Reply> {
         client,
         seq: Seq(tag.0),
         floor,
-        route,
+        route: route.clone(),
         width: 1,
         command: b"x",
     });
@@ -48,13 +48,13 @@ fn only_transactions_that_would_join_a_long_queue_are_refused() {
     let mut c = Cluster::new(MAJORITY);
     c.lose("r1 > b1 Pong");
     report(&mut c, vec![PartitionId(9), LONG]);
-    assert!(is_refused(&mut c, Route::Two(LONG, SHORT[0])));
-    assert!(is_refused(&mut c, Route::Two(SHORT[0], LONG)));
-    assert!(!is_refused(&mut c, Route::Two(SHORT[0], SHORT[1])));
+    assert!(is_refused(&mut c, Route::two(LONG, SHORT[0])));
+    assert!(is_refused(&mut c, Route::two(SHORT[0], LONG)));
+    assert!(!is_refused(&mut c, Route::two(SHORT[0], SHORT[1])));
     assert!(!is_refused(&mut c, Route::One(LONG)));
 
     report(&mut c, Vec::new());
-    assert!(!is_refused(&mut c, Route::Two(LONG, SHORT[0])));
+    assert!(!is_refused(&mut c, Route::two(LONG, SHORT[0])));
 }
 
 #[test]
@@ -62,9 +62,9 @@ fn the_report_of_a_replica_that_has_died_lapses() {
     let mut c = Cluster::new(MAJORITY);
     c.crash("r1");
     report(&mut c, vec![LONG]);
-    assert!(is_refused(&mut c, Route::Two(LONG, SHORT[0])));
+    assert!(is_refused(&mut c, Route::two(LONG, SHORT[0])));
     c.run_ms(500);
-    assert!(!is_refused(&mut c, Route::Two(LONG, SHORT[0])));
+    assert!(!is_refused(&mut c, Route::two(LONG, SHORT[0])));
 }
 
 #[test]
@@ -76,6 +76,6 @@ fn a_transaction_for_a_dead_shard_is_unavailable_even_if_its_other_queue_is_long
     c.run_ms(2000);
     c.lose("r1 > b1 Pong");
     report(&mut c, vec![on(0)]);
-    let reply = reply_to_write(&mut c, Route::Two(on(0), on(1)));
+    let reply = reply_to_write(&mut c, Route::two(on(0), on(1)));
     assert_eq!(reply, Some(Reply::Refused(Refusal::Unavailable)));
 }

@@ -87,7 +87,7 @@ fn a_refused_write_renews_its_session_only_if_its_floor_gives_up_results() {
             client: ClientId(77),
             seq,
             floor,
-            route,
+            route: route.clone(),
             width: 1,
             command: b"x",
         });

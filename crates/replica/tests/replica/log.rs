@@ -123,7 +123,8 @@ impl Log {
                 let by_shard = vec![ShardRecords { shard: SHARD, responder, commands }];
                 self.push(Body::Batches(vec![Batch { width: 1, by_shard, ..Batch::default() }]));
             }
-            Route::Two(a, b) => {
+            Route::Many(ref pair) => {
+                let (a, b) = (pair[0], pair[1]);
                 self.broadcast(&Broadcast::Transaction { partitions: [a, b], responder, command });
             }
         }

@@ -12,7 +12,7 @@ use gridlog_protocol::{PartitionId, Position, Route, Time, codec};
 use super::{Verdict, require};
 use crate::machine::{Execution, Reading, RequestId, Tip};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Request {
     Read(PartitionId),
     Write(Route),
@@ -100,7 +100,7 @@ impl History {
     }
 
     pub fn request(&self, id: RequestId) -> Request {
-        self.attempts[id as usize].request
+        self.attempts[id as usize].request.clone()
     }
 
     /// The partitions that any allowed write was meant for.
@@ -109,7 +109,7 @@ impl History {
             self.attempts.iter().filter(|it| !it.is_forbidden).map(|attempt| {
                 match attempt.request {
                     Request::Read(_) => [None, None],
-                    Request::Write(route) => participants(route),
+                    Request::Write(ref route) => participants(route),
                 }
             });
         routes.flatten().flatten()
@@ -137,7 +137,7 @@ impl History {
         let Attempt { request, made, after, is_refused, is_forbidden, runs } =
             &mut self.attempts[run.id as usize];
         require!(Authorization, !*is_forbidden, "{run:?} was forbidden");
-        let Request::Write(route) = *request else { unreachable!("a read carries no command") };
+        let Request::Write(route) = request else { unreachable!("a read carries no command") };
         let participant = participants(route).iter().position(|&it| it == Some(run.partition));
         require!(Agreement, participant.is_some(), "{run:?} was meant for {route:?}");
         let participant = participant.unwrap_or_default();
@@ -174,7 +174,7 @@ impl History {
             false => outcome != Err(Failure::Denied),
         };
         require!(Authorization, is_authorized_rightly, "request {id} got {outcome:?}");
-        match (outcome, attempt.request) {
+        match (outcome, attempt.request.clone()) {
             (Err(failure), _) => {
                 attempt.is_refused = failure.is_definite();
                 let is_true = !attempt.is_refused || runs == [None; 2];
@@ -225,9 +225,9 @@ impl History {
     /// No command may have run on one side only, if the other side has gone past it.
     pub fn check_pairs(&self) -> Verdict {
         for attempt in &self.attempts {
-            let (other, run) = match (attempt.request, attempt.runs) {
-                (Request::Write(Route::Two(_, second)), [Some(run), None]) => (second, run),
-                (Request::Write(Route::Two(first, _)), [None, Some(run)]) => (first, run),
+            let (other, run) = match (&attempt.request, attempt.runs) {
+                (Request::Write(Route::Many(pair)), [Some(run), None]) => (pair[1], run),
+                (Request::Write(Route::Many(pair)), [None, Some(run)]) => (pair[0], run),
                 _ => continue,
             };
             let last = self.partitions.get(&other).and_then(|it| it.executions.last());
@@ -238,9 +238,6 @@ impl History {
     }
 }
 
-fn participants(route: Route) -> [Option<PartitionId>; 2] {
-    match route {
-        Route::One(only) => [Some(only), None],
-        Route::Two(first, second) => [Some(first), Some(second)],
-    }
+fn participants(route: &Route) -> [Option<PartitionId>; 2] {
+    [0, 1].map(|index| route.partitions().get(index).copied())
 }

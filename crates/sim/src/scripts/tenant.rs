@@ -91,12 +91,12 @@ impl Tenant {
         let (here, there) = (partition_of(path), partition_of(other));
         let route = match self.rng.random_range(0..6) {
             0 => Route::One(there),
-            1 if here != there && !op.is_read() => Route::Two(here, there),
+            1 if here != there && !op.is_read() => Route::two(here, there),
             _ => op.route(),
         };
         let request = match route {
             Route::One(partition) if op.is_read() => oracle::Request::Read(partition),
-            _ => oracle::Request::Write(route),
+            _ => oracle::Request::Write(route.clone()),
         };
         self.submit(request, op, None, is_within && route == op.route()).await
     }
@@ -126,9 +126,10 @@ impl Tenant {
         identity: Option<Identity>,
         is_allowed: bool,
     ) -> Verdict {
+        let recorded = request.clone();
         let id = self.io.env(move |env| match is_allowed {
-            true => env.oracle.history.on_request(request, env.now),
-            false => env.oracle.history.on_forbidden_request(request, env.now),
+            true => env.oracle.history.on_request(recorded, env.now),
+            false => env.oracle.history.on_forbidden_request(recorded, env.now),
         });
         let id = id.await;
         let bytes = codec::encode(&Command { id, op: &codec::encode(&op) });

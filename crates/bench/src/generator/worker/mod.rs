@@ -162,7 +162,7 @@ impl<T: Traffic> ThreadState<T> {
         command: &[u8],
         pipeline: &mut Pipeline,
     ) {
-        let Request { verb, route, .. } = request;
+        let (verb, route) = (request.verb, request.route.clone());
         let token = self.register(request, due);
         let taken = match route {
             Route::One(partition) if verb.is_read() => {

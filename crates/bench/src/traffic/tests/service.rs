@@ -118,7 +118,7 @@ impl Service {
                 out.push(Message { client, request, bytes });
             }
             if let Some(message) = self.deliver(&mut out, &mut clients) {
-                let bytes = self.answer_badly(message.request.route, &message.bytes);
+                let bytes = self.answer_badly(message.request.route.clone(), &message.bytes);
                 back.push(Message { bytes, ..message });
             }
             if let Some(Message { client, request, bytes }) = self.deliver(&mut back, &mut clients)
@@ -145,7 +145,7 @@ impl Service {
     }
 
     fn answer_badly(&mut self, route: Route, bytes: &[u8]) -> Vec<u8> {
-        let (Route::One(home) | Route::Two(home, _)) = route;
+        let home = route.first();
         let (op, now_and_then) = (codec::decode::<Op>(bytes).unwrap(), self.rng.random_bool(0.01));
         let shared = matches!(op, Op::Stat { path } if !path.contains('-'));
         let mut result = Vec::new();
@@ -158,12 +158,12 @@ impl Service {
             }
             (Fault::ForgottenWrites, Op::SetAttr { .. }) if now_and_then => {
                 let before = self.partitions[&home].clone();
-                result = self.answer(route, bytes);
+                result = self.answer(route.clone(), bytes);
                 self.partitions.insert(home, before);
             }
             (Fault::RepeatedWrites, _) if now_and_then => {
-                self.answer(route, bytes);
-                result = self.answer(route, bytes);
+                self.answer(route.clone(), bytes);
+                result = self.answer(route.clone(), bytes);
             }
             (Fault::HolesInPages, Op::List { .. }) => {
                 let mut outcome = self.execute(op);
@@ -172,7 +172,7 @@ impl Service {
                 }
                 result = codec::encode(&outcome);
             }
-            _ => result = self.answer(route, bytes),
+            _ => result = self.answer(route.clone(), bytes),
         }
         result
     }
@@ -196,7 +196,8 @@ impl Service {
                 self.partition(home).read(log_ms, bytes, &mut result)
             }
             Route::One(home) => self.partition(home).apply(at, bytes, &mut result),
-            Route::Two(home, other) => {
+            Route::Many(ref pair) => {
+                let (home, other) = (pair[0], pair[1]);
                 let first =
                     self.partition(home).read_set_in_release_0_1(at, Participant::First, bytes);
                 let second =

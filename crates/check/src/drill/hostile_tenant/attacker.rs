@@ -144,7 +144,8 @@ impl Writes {
         let commands: Vec<(Route, u32, Vec<u8>)> =
             ops.iter().map(|op| (op.route(), op.width(), codec::encode(op))).collect();
         let mut payload = Vec::new();
-        for &(route, width, ref command) in commands.iter().cycle().take(count) {
+        for &(ref route, width, ref command) in commands.iter().cycle().take(count) {
+            let route = route.clone();
             let (client, seq, tag, length) = (self.client, self.next, Tag(0), payload.len());
             let write = Request::Write { tag, client, seq, floor, route, width, command };
             codec::append(&write, &mut payload);

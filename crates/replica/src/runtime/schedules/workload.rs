@@ -112,11 +112,12 @@ impl Workload {
         let (reply_to, principal, bytes) = (self.reply_to(), Principal(0), &codec::encode(&op));
         let (seq, floor) = (Seq(reply_to.tag.0), Seq(1));
         let command = Command { reply_to, principal, client: CLIENT, seq, floor, width: 1, bytes };
-        let (Route::One(partition) | Route::Two(partition, _)) = op.route();
+        let partition = op.route().first();
         let shard = self.membership.placement.shard_of(partition);
         let responder = replica_of(shard);
         match op.route() {
-            Route::Two(a, b) => {
+            Route::Many(ref pair) => {
+                let (a, b) = (pair[0], pair[1]);
                 self.global(&Broadcast::Transaction { partitions: [a, b], responder, command });
             }
             Route::One(_) if self.membership.placement.is_moving(partition) => {

@@ -1,0 +1,52 @@
+//! Applies [addressed records](gridlog_protocol::wire::addressed) to the recipients that a lane runs.
+
+use std::ops::Range;
+
+use gridlog_protocol::wire::addressed::{Addressed, Envelope, Opened};
+use gridlog_protocol::wire::frontend::Refusal;
+use gridlog_protocol::{NodeId, StateMachine};
+
+use super::Lane;
+use crate::output::Sink;
+
+impl<S: StateMachine> Lane<S> {
+    /// `positions` are those that the batch has for its shards' records.
+    ///
+    /// Invariant: whether the record is applied depends only on what every shard has in common, so
+    /// either all its recipients act on it or none does.
+    pub(super) fn apply_addressed(
+        &mut self,
+        envelope: Envelope<'_>,
+        positions: Range<u64>,
+        responder: NodeId,
+        sink: &mut Sink<'_>,
+    ) {
+        let Some(Opened { offset, epoch, record }) = envelope.open() else { return };
+        let position = positions.start + u64::from(offset);
+        if position + u64::from(record.width()) > positions.end {
+            return;
+        }
+        if epoch != self.global.epoch() {
+            self.refuse_misaddressed(envelope, &record, responder, sink);
+        }
+    }
+
+    /// Tells the client, if the record has one, to send its request again. Only the lane with the
+    /// first partition does so. Replicas repeat their own records without being told.
+    fn refuse_misaddressed(
+        &self,
+        envelope: Envelope<'_>,
+        record: &Addressed<'_>,
+        responder: NodeId,
+        sink: &mut Sink<'_>,
+    ) {
+        let (partitions, reply_to) = match record {
+            Addressed::Transaction { participants, command } => (participants, command.reply_to),
+            Addressed::Read { partitions, reply_to, .. } => (partitions, *reply_to),
+            Addressed::Vote { .. } | Addressed::Abort { .. } | Addressed::Message { .. } => return,
+        };
+        if envelope.recipients().any(|id| partitions.first() == Some(&id) && self.runs(id)) {
+            sink.refuse(responder, reply_to, Refusal::Again);
+        }
+    }
+}

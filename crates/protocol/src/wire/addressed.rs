@@ -1,0 +1,107 @@
+//! Addressed records: those that are for several partitions, which may be on different shards.
+//!
+//! Such a record takes one place in the log. A copy of it is put among the commands of each shard
+//! that holds or follows one of its recipients, and every copy has the same offset. So all the
+//! recipients meet it at the same position, and no other shard is sent it.
+//!
+//! The sender chooses those shards by the placement that it knows, and the record names the epoch
+//! of that placement. If the record is logged under another epoch, some recipients may not have been
+//! sent it. So then all of them ignore it, and it is sent again.
+
+use serde::{Deserialize, Serialize};
+
+use super::value::{Command, ReplyTo};
+use crate::{Epoch, Participants, PartitionId, Position, Principal, codec};
+
+/// What an addressed record says.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Addressed<'a> {
+    /// The command of a transaction, for all its participants. Its position names the transaction.
+    Transaction {
+        participants: Participants,
+        #[serde(borrow)]
+        command: Command<'a>,
+    },
+    /// One participant's vote, for all the participants. Each casts a first vote in turn 0, and
+    /// later votes are numbered from 1.
+    Vote {
+        transaction: Position,
+        voter: PartitionId,
+        turn: u8,
+        #[serde(borrow, with = "serde_bytes")]
+        vote: &'a [u8],
+    },
+    /// Ends a transaction that is still undecided, for all its participants.
+    Abort { transaction: Position, voter: PartitionId },
+    /// From one state machine to others, and to itself. `number` tells the sender which arrived.
+    Message {
+        from: PartitionId,
+        to: Participants,
+        number: u64,
+        #[serde(borrow, with = "serde_bytes")]
+        message: &'a [u8],
+    },
+    /// A logged read, which each of the partitions answers as of the record's position.
+    Read {
+        partitions: Participants,
+        principal: Principal,
+        reply_to: ReplyTo,
+        #[serde(borrow, with = "serde_bytes")]
+        query: &'a [u8],
+    },
+}
+
+impl Addressed<'_> {
+    /// How many positions the record takes.
+    pub fn width(&self) -> u32 {
+        match self {
+            Addressed::Transaction { command, .. } => command.width.max(1),
+            Addressed::Vote { .. }
+            | Addressed::Abort { .. }
+            | Addressed::Message { .. }
+            | Addressed::Read { .. } => 1,
+        }
+    }
+}
+
+/// One shard's copy of an addressed record, of which only the recipients can be read without
+/// decoding.
+#[derive(Clone, Copy, Debug)]
+pub struct Envelope<'a> {
+    /// Two bytes for each, least significant first.
+    pub(super) recipients: &'a [u8],
+    /// An encoded [`Head`].
+    pub(super) head: &'a [u8],
+    /// An encoded [`Addressed`].
+    pub(super) body: &'a [u8],
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Head {
+    pub offset: u32,
+    pub epoch: Epoch,
+}
+
+/// A decoded [`Envelope`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Opened<'a> {
+    /// Its place in the batch, as for a [`Placed`](super::value::Placed) command.
+    pub offset: u32,
+    /// The epoch under which it was addressed. Under any other, it must have no effect.
+    pub epoch: Epoch,
+    pub record: Addressed<'a>,
+}
+
+impl<'a> Envelope<'a> {
+    /// The recipients that this shard held or followed in the record's epoch, in the sender's order.
+    #[inline]
+    pub fn recipients(&self) -> impl Iterator<Item = PartitionId> + Clone + use<'a> {
+        self.recipients.chunks_exact(2).map(|it| PartitionId(u16::from_le_bytes([it[0], it[1]])))
+    }
+
+    /// `None` if the record is garbled.
+    pub fn open(&self) -> Option<Opened<'a>> {
+        let Head { offset, epoch } = codec::decode(self.head).ok()?;
+        Some(Opened { offset, epoch, record: codec::decode(self.body).ok()? })
+    }
+}

@@ -1,0 +1,68 @@
+use super::*;
+use crate::wire::addressed::Opened;
+use crate::wire::record::{Entry, Record};
+use crate::wire::value::ReplyTo;
+use crate::{ClientId, ConnId, Position, Principal, Seq, Tag};
+
+const EPOCH: Epoch = Epoch(7);
+
+fn partitions(ids: impl IntoIterator<Item = u16>) -> Vec<PartitionId> {
+    ids.into_iter().map(PartitionId).collect()
+}
+
+fn command(bytes: &[u8]) -> Command<'_> {
+    let reply_to = ReplyTo { unbatcher: NodeId(1), conn: ConnId(2), tag: Tag(3) };
+    let (principal, client, seq, floor) = (Principal(4), ClientId(5), Seq(6), Seq(1));
+    Command { reply_to, principal, client, seq, floor, width: 2, bytes }
+}
+
+fn vote(voter: PartitionId, vote: &[u8]) -> Addressed<'_> {
+    Addressed::Vote { transaction: Position(1 << 40), voter, turn: 0, vote }
+}
+
+/// The addressed records that a shard is sent, each with its recipients there.
+fn addressed_to(shard: u16, batch: &Batch) -> Vec<(Vec<PartitionId>, Opened<'_>)> {
+    let entries = batch.records_for(ShardId(shard)).flat_map(|it| Entry::each(&it.commands));
+    let opened = entries.filter_map(|entry| match entry {
+        Entry::Command(_) => None,
+        Entry::Addressed(it) => Some((it.recipients().collect(), it.open().unwrap())),
+    });
+    opened.collect()
+}
+
+#[test]
+fn every_shard_that_holds_or_follows_a_recipient_gets_one_copy_at_the_same_offset() {
+    let mut placement = Placement::even(4);
+    let mut target = placement.map.clone();
+    target.put(PartitionId(5), ShardId(2));
+    placement.target = Some(target);
+    let (mut builder, record) = (BatchBuilder::default(), vote(PartitionId(4), b"yes"));
+    builder.push_command(ShardId(0), PartitionId(8), command(b"before"));
+    builder.push_addressed(&partitions([4, 5, 0]), &record, &placement, EPOCH);
+    builder.push_command(ShardId(0), PartitionId(8), command(b"after"));
+    let batch = builder.seal(|shard| NodeId(shard.0.into()));
+
+    let copy = |ids| vec![(ids, Opened { offset: 2, epoch: EPOCH, record: record.clone() })];
+    assert_eq!(addressed_to(0, &batch), copy(partitions([4, 0])));
+    assert_eq!(addressed_to(1, &batch), copy(partitions([5])));
+    assert_eq!(addressed_to(2, &batch), copy(partitions([5])));
+    assert_eq!((batch.by_shard.len(), batch.width), (3, 5));
+    let commands = Record::commands(Record::each(&batch.by_shard[0].commands));
+    let commands: Vec<_> = commands.map(|it| (it.offset, it.command)).collect();
+    assert_eq!(commands, [(0, command(b"before")), (3, command(b"after"))]);
+    assert!(builder.is_empty());
+}
+
+#[test]
+fn the_votes_of_a_large_transaction_share_one_list_of_recipients_in_each_batch() {
+    let (mut builder, all) = (BatchBuilder::default(), partitions(0..1000));
+    for _ in 0..2 {
+        for &voter in &all {
+            builder.push_addressed(&all, &vote(voter, b"yes"), &Placement::even(2), EPOCH);
+        }
+        assert!(builder.size_bytes() < 2 * 30 * all.len(), "{}", builder.size_bytes());
+        let batch = builder.seal(|_| NodeId(0));
+        let (votes, odd) = (addressed_to(1, &batch), partitions((1..1000).step_by(2)));
+        assert!(votes.len() == all.len() && votes.iter().all(|(to, _)| *to == odd));
+    }
+}
