@@ -32,6 +32,7 @@ mod migration;
 mod output;
 mod partition;
 pub mod release_0_1;
+mod sampler;
 mod session;
 mod transaction;
 
@@ -45,6 +46,7 @@ pub use migration::memory_budget::MemoryBudget;
 pub use migration::pending::Backlog;
 pub use output::Output;
 pub use partition::snapshot::Snapshot;
+pub use sampler::SAMPLE_PERIOD;
 pub use transaction::waiting_reads::MAX_WAITING_READS;
 
 /// Seeded the same in every process, so that a simulated run replays exactly.

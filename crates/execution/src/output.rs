@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use foldhash::fast::RandomState;
 use gridlog_protocol::wire::frontend::{Refusal, Response};
+use gridlog_protocol::wire::load::Sample;
 use gridlog_protocol::wire::message::Replies;
 use gridlog_protocol::wire::receipt::Channel;
 use gridlog_protocol::wire::status::StateHash;
@@ -16,6 +17,7 @@ use indexmap::IndexMap;
 use crate::budget::accounts::{AccountId, Accounts};
 use crate::budget::{Charges, Cost};
 use crate::partition::Arrival;
+use crate::sampler::Sampler;
 use crate::transaction::vote::TransactionVotes;
 
 /// A message is closed once it is this large.
@@ -41,6 +43,7 @@ pub struct Output {
     /// reallocate.
     usual_bytes: usize,
     pub(crate) accounts: Accounts,
+    pub(crate) sampler: Sampler,
     /// The size of the changes that have been recorded for the feed during the current slot.
     pub(crate) recorded_bytes: u64,
     pub(crate) votes: TransactionVotes,
@@ -68,6 +71,11 @@ pub(crate) struct Sink<'a> {
 }
 
 impl Output {
+    /// The requests that have been sampled since the last call.
+    pub fn take_samples(&mut self) -> Vec<Sample> {
+        std::mem::take(&mut self.sampler.samples)
+    }
+
     /// The replies, each with the unbatcher to send it to.
     pub fn take_replies(&mut self) -> Vec<(NodeId, Replies)> {
         let open = self.open.drain(..).filter(|(_, draft)| !draft.runs.is_empty());
@@ -120,6 +128,7 @@ impl Output {
         work: Cost,
         answer: &[u8],
     ) {
+        self.sampler.on_query(query.partition, query.bytes, work + answer.len() as Cost);
         self.accounts.charge_read(account, work, RESPONSE_OVERHEAD_BYTES + answer.len());
         self.answer(query.reply_to, Ok(answer));
     }

@@ -261,6 +261,12 @@ pub trait StateMachine: Clone + Send + Sync + 'static {
     /// the partition is [stopped](Growth::Stopped). Replicas need not agree on this number.
     fn size_bytes(&self) -> u64;
 
+    /// Whether this partition keeps routes to data that it has spread over others. Replicas list
+    /// such partitions in their status, so that a service's planner need not ask every partition.
+    fn has_routes(&self) -> bool {
+        false
+    }
+
     /// Writes the contents in a form that [`restore`](Self::restore) can read.
     fn checkpoint(&self, to: &mut dyn io::Write) -> io::Result<()>;
 

@@ -21,6 +21,19 @@ pub struct ClusterSettings {
     /// A session ends after this much log time without a renewal. Lowering it leaves sessions that
     /// are already open with the value that they were opened with.
     pub session_ttl_ms: u64,
+    /// An [`AutoSplit`], by its number. It decides no result, and is here so that it holds for
+    /// whichever node runs the planner.
+    pub auto_split: u64,
+}
+
+/// Whether the planner spreads data over partitions, and merges it back, by itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::VariantArray, strum::VariantNames)]
+#[strum(serialize_all = "kebab-case")]
+pub enum AutoSplit {
+    On,
+    Paused,
+    /// For tests: the planner has tiny limits, so that it splits, moves and merges all the time.
+    Stress,
 }
 
 /// Names one field of [`ClusterSettings`].
@@ -39,12 +52,15 @@ pub struct ClusterSettings {
 #[strum(serialize_all = "kebab-case")]
 pub enum Setting {
     SessionTtl,
+    AutoSplit,
 }
 
 /// What a setting's number counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Unit {
     Milliseconds,
+    /// The number is an index among these words.
+    Choice(&'static [&'static str]),
 }
 
 /// What an operator needs to know about a setting.
@@ -57,10 +73,15 @@ pub struct Description {
 impl ClusterSettings {
     /// What a log begins with. Replicas replay old logs from these values, so they are part of the
     /// log's format and must not be changed.
-    pub const INITIAL: ClusterSettings = ClusterSettings { session_ttl_ms: 90_000 };
+    pub const INITIAL: ClusterSettings =
+        ClusterSettings { session_ttl_ms: 90_000, auto_split: AutoSplit::On as u64 };
 
     pub fn session_ttl(&self) -> Duration {
         Duration::from_millis(self.session_ttl_ms)
+    }
+
+    pub fn auto_split(&self) -> AutoSplit {
+        AutoSplit::VARIANTS[self.clamped().auto_split as usize]
     }
 
     pub fn get(mut self, setting: Setting) -> u64 {
@@ -89,6 +110,7 @@ impl ClusterSettings {
     fn field(&mut self, setting: Setting) -> &mut u64 {
         match setting {
             Setting::SessionTtl => &mut self.session_ttl_ms,
+            Setting::AutoSplit => &mut self.auto_split,
         }
     }
 }
@@ -109,13 +131,21 @@ impl Setting {
                 unit: Unit::Milliseconds,
                 allowed: SECOND_MS..=24 * HOUR_MS,
             },
+            Setting::AutoSplit => Description {
+                meaning: "whether volumes are spread and merged automatically; stress is for tests",
+                unit: Unit::Choice(<AutoSplit as strum::VariantNames>::VARIANTS),
+                allowed: 0..=AutoSplit::VARIANTS.len() as u64 - 1,
+            },
         }
     }
 
     /// The allowed values, for people.
     pub fn range(self) -> String {
         let Description { unit, allowed, .. } = self.describe();
-        format!("{} to {}", unit.format(*allowed.start()), unit.format(*allowed.end()))
+        match unit {
+            Unit::Choice(words) => words.join(", "),
+            _ => format!("{} to {}", unit.format(*allowed.start()), unit.format(*allowed.end())),
+        }
     }
 }
 
@@ -134,6 +164,9 @@ impl Unit {
                 let (suffix, ms) = whole.expect("any value is a whole number of milliseconds");
                 format!("{}{suffix}", value / ms)
             }
+            Unit::Choice(words) => {
+                words.get(value as usize).map_or_else(|| value.to_string(), |&word| word.into())
+            }
         }
     }
 
@@ -144,6 +177,12 @@ impl Unit {
                     |(suffix, ms)| text.strip_suffix(suffix)?.parse::<u64>().ok()?.checked_mul(ms);
                 let value = TIME_SUFFIXES.into_iter().find_map(read);
                 value.ok_or("give a whole number and a unit, such as 1500ms, 20s, 5m or 1h")
+            }
+            Unit::Choice(words) => {
+                let index = words.iter().position(|&word| word == text);
+                index
+                    .map(|it| it as u64)
+                    .ok_or("give one of the words that `gridlog settings` allows")
             }
         }
     }

@@ -47,7 +47,7 @@ pub mod time;
 pub mod timeouts;
 pub mod wire;
 
-pub use cluster_settings::{ClusterSettings, Setting};
+pub use cluster_settings::{AutoSplit, ClusterSettings, Setting};
 pub use context::{Context, Effect};
 pub use genesis::GenesisHash;
 pub use grid::Grid;

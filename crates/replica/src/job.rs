@@ -8,6 +8,7 @@ use bytes::Bytes;
 use gridlog_execution::budget::{Budget, Charges};
 use gridlog_execution::measurement::Measurement;
 use gridlog_protocol::wire::catch_up::{Answer, FileInfo, Question};
+use gridlog_protocol::wire::load::Sample;
 use gridlog_protocol::wire::message::Replies;
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::wire::value::{Batch, Value};
@@ -143,6 +144,7 @@ pub struct Outcome {
     pub measurement: Option<Measurement>,
     pub pending_imports: PendingImports,
     pub charges: Charges,
+    pub samples: Vec<Sample>,
 }
 
 /// How much of the replica's state is safe on its disk.

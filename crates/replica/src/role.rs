@@ -8,11 +8,13 @@ use std::collections::VecDeque;
 
 use gridlog_protocol::timeouts::DURABILITY_REPORT;
 use gridlog_protocol::wire::catch_up::{Answer, Question};
+use gridlog_protocol::wire::load::Sample;
 use gridlog_protocol::wire::message::{Found, Message, ToLeader, ToReplica};
 use gridlog_protocol::wire::status::{ReplicaStatus, Status};
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{
-    ConnId, Context, Epoch, Learner, NodeId, Note, ReplicaRole, ShardId, Slot, Tag, Time,
+    ConnId, Context, Epoch, Learner, NodeId, Note, PartitionId, ReplicaRole, ShardId, Slot, Tag,
+    Time,
 };
 
 use crate::catch_up::CatchUp;
@@ -23,6 +25,7 @@ use crate::migration::{Exporter, Importer, PendingImports};
 use crate::serving::backpressure::LockQueues;
 use crate::serving::budget::Budgets;
 use crate::serving::client_memory::TenantMemory;
+use crate::serving::load::LoadMeter;
 use crate::serving::log_check::LogCheck;
 use crate::serving::memory::MemoryReporter;
 use crate::serving::progress::Progress;
@@ -65,6 +68,7 @@ pub struct Replica {
     pub(crate) importer: Importer,
     pub(crate) exporter: Exporter,
     pub(crate) statistics: PartitionStatistics,
+    pub(crate) load: LoadMeter,
     pub(crate) catch_up: Option<CatchUp>,
     pub(crate) sources_tried: usize,
     pub(crate) next_catch_up: Time,
@@ -119,6 +123,7 @@ impl ReplicaRole for Replica {
             importer: Importer::default(),
             exporter: Exporter::default(),
             statistics: PartitionStatistics::new(cx),
+            load: LoadMeter::new(cx.now),
             catch_up: None,
             sources_tried: 0,
             next_catch_up: cx.now,
@@ -181,6 +186,10 @@ impl ReplicaRole for Replica {
     ) {
         let question = self.may_be_copied().then_some(question);
         self.catch_up_source.on_order(operator, question, cx);
+    }
+
+    fn samples_of(&self, partition: PartitionId) -> Vec<Sample> {
+        self.load.samples_of(partition)
     }
 
     fn on_found(&mut self, from: NodeId, found: Found, cx: &mut JobContext) {
@@ -276,6 +285,7 @@ impl ReplicaRole for Replica {
             state_limit_bytes: cx.settings.state_limit_bytes,
             state_hashes: self.state_hashes.own.iter().copied().collect(),
             weights: self.statistics.weights.clone(),
+            loads: self.load.loads.clone(),
             tenants: self.tenants.usage.clone(),
         });
     }
@@ -315,6 +325,7 @@ impl Replica {
         if !self.is_loading() {
             self.poll_catch_up(cx);
             self.statistics.poll(cx);
+            self.load.poll(cx.now);
         }
         if !self.is_loading() && self.log.is_following() {
             self.poll_imports(cx);

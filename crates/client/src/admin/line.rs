@@ -93,6 +93,7 @@ fn owned(response: Response<'_>) -> Option<Result<Response<'static>, Error>> {
         Response::Membership { tag, membership } => Ok(Response::Membership { tag, membership }),
         Response::Status { tag, status } => Ok(Response::Status { tag, status }),
         Response::ReplicaAnswer { tag, answer } => Ok(Response::ReplicaAnswer { tag, answer }),
+        Response::Samples { tag, samples } => Ok(Response::Samples { tag, samples }),
         Response::Done { tag, outcome } => Ok(Response::Done { tag, outcome }),
         Response::InDoubt { .. } => Err(Error::LeaderChanged),
         Response::Refused { why: Refusal::Denied, .. } => Err(Error::denied()),

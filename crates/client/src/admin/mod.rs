@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use futures_util::stream::{self, StreamExt};
 use gridlog_protocol::wire::frontend::{Admin, Request, Response};
+use gridlog_protocol::wire::load::Sample;
 use gridlog_protocol::wire::status::Status;
 use gridlog_protocol::{Membership, NodeId, PartitionId, Route, Tag};
 use gridlog_transport::handshake::{Rejection, WireError};
@@ -110,6 +111,19 @@ pub async fn node_status(
 ) -> Result<Status, Error> {
     match order(cluster, membership, node, Admin::Status, PATIENCE).await? {
         Response::Status { status, .. } => Ok(*status),
+        _ => Err(Error::Unexpected),
+    }
+}
+
+/// Some of the requests that a replica has lately executed for a partition.
+pub async fn samples(
+    cluster: &Cluster,
+    membership: &Membership,
+    replica: NodeId,
+    partition: PartitionId,
+) -> Result<Vec<Sample>, Error> {
+    match order(cluster, membership, replica, Admin::Samples(partition), PATIENCE).await? {
+        Response::Samples { samples, .. } => Ok(samples),
         _ => Err(Error::Unexpected),
     }
 }

@@ -203,6 +203,7 @@ impl Session {
             Response::Status { .. }
             | Response::Done { .. }
             | Response::InDoubt { .. }
+            | Response::Samples { .. }
             | Response::ReplicaAnswer { .. } => {}
         }
     }

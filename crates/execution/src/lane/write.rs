@@ -137,6 +137,7 @@ impl<S: StateMachine> Lane<S> {
     ) {
         let Placed { partition, command, .. } = placed;
         sink.out.accounts.tenants.add(Tenants::One(command.principal));
+        sink.out.sampler.on_command(*partition, command.bytes);
         // Commands for a moving partition must be broadcast. The destination shard is not sent this
         // shard's records, so it would miss this one.
         let shard = self.config.shard;
@@ -171,6 +172,7 @@ impl<S: StateMachine> Lane<S> {
     ) -> Option<Arrival> {
         let (placement, reply_to) = (self.global.placement(), command.reply_to);
         sink.out.accounts.tenants.add(Tenants::One(command.principal));
+        sink.out.sampler.on_command(partition, command.bytes);
         let judged = match placement.sees(self.config.shard, partition) {
             true => self.judge(
                 placement.shard_of(partition),

@@ -103,6 +103,12 @@ impl<S: StateMachine> Lane<S> {
         weights.filter(|&(id, _)| self.global.holds(self.config.shard, id)).collect()
     }
 
+    /// The partitions that the shard holds, and that [have routes](StateMachine::has_routes).
+    pub fn with_routes(&self) -> Vec<PartitionId> {
+        let all = self.partitions.iter().filter(|(_, partition)| partition.machine.has_routes());
+        all.map(|(&id, _)| id).filter(|&id| self.global.holds(self.config.shard, id)).collect()
+    }
+
     #[inline]
     pub(crate) fn is_pending(&self, partition: PartitionId) -> bool {
         self.pending.as_ref().is_some_and(|pending| pending.partitions.contains(partition))

@@ -64,7 +64,7 @@ pub fn membership(shards: u16) -> Membership {
         next_shard: ShardId(shards),
         placement: Placement::even(shards),
         plain: false,
-        settings: ClusterSettings { session_ttl_ms: SESSION_TTL_MS },
+        settings: ClusterSettings { session_ttl_ms: SESSION_TTL_MS, ..ClusterSettings::INITIAL },
     }
 }
 

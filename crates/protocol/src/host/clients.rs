@@ -177,6 +177,13 @@ impl<R: ReplicaRole> Host<R> {
                 }
                 None => Err("this node is not a replica".into()),
             },
+            (Admin::Samples(partition), ..) => match &self.replica {
+                Some(replica) => {
+                    let samples = replica.role.samples_of(partition);
+                    return self.cx.answer(conn, &Response::Samples { tag, samples });
+                }
+                None => Err("this node is not a replica".into()),
+            },
             (Admin::Reconfigure(next), Some(leader), _) => {
                 return leader.reconfigure(next, (conn, tag), &mut self.cx);
             }

@@ -7,9 +7,10 @@ use std::collections::VecDeque;
 use std::ops::{Deref, DerefMut};
 
 use crate::wire::catch_up::Question;
+use crate::wire::load::Sample;
 use crate::wire::message::{Found, ToReplica};
 use crate::wire::status::Status;
-use crate::{ConnId, Context, Effect, NodeId, Tag};
+use crate::{ConnId, Context, Effect, NodeId, PartitionId, Tag};
 
 /// The role that is sent chosen slots and reads. Like every role, it does no I/O itself.
 pub trait ReplicaRole {
@@ -43,6 +44,9 @@ pub trait ReplicaRole {
     fn poll(&mut self, cx: &mut ReplicaContext<Self::Job>);
 
     fn status(&self, cx: &Context, status: &mut Status);
+
+    /// Some of the requests that it has lately executed for a partition.
+    fn samples_of(&self, partition: PartitionId) -> Vec<Sample>;
 }
 
 /// The [`Context`] that every role has, and a way to give the driver jobs of type `J`.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::catch_up::{Answer, Question};
+use super::load::Sample;
 use super::status::Status;
 pub use crate::log_format::{PROVISIONAL_TTL_MS, REMEMBERED_WRITES};
 use crate::{
@@ -121,6 +122,8 @@ pub enum Admin {
     Vouch,
     /// To a replica: answer as you would a peer that is copying you. This is how backups are made.
     AskReplica(Question),
+    /// To a replica: show the requests that you have lately sampled for this partition.
+    Samples(PartitionId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -165,6 +168,10 @@ pub enum Response<'a> {
     /// The leader lost its ballot while it was carrying out an order, which may yet take effect.
     InDoubt {
         tag: Tag,
+    },
+    Samples {
+        tag: Tag,
+        samples: Vec<Sample>,
     },
 }
 

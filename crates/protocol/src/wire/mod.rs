@@ -9,6 +9,7 @@ pub mod builder;
 pub mod catch_up;
 pub mod feed;
 pub mod frontend;
+pub mod load;
 pub mod message;
 pub mod migration;
 pub mod receipt;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::load::Loads;
 use super::message::Progress;
 use crate::grid::Standing;
 use crate::latency::Histogram;
@@ -74,6 +75,7 @@ pub struct ReplicaStatus {
     #[serde(rename = "marks")]
     pub state_hashes: Vec<StateHash>,
     pub weights: Weights,
+    pub loads: Loads,
     pub tenants: TenantUsage,
 }
 
@@ -96,6 +98,8 @@ pub struct Weights {
     /// The largest and the busiest partitions.
     pub heaviest: Vec<(PartitionId, Weight)>,
     pub rest: Weight,
+    /// The partitions that [have routes](crate::StateMachine::has_routes).
+    pub with_routes: Vec<PartitionId>,
     /// How many measurements this process has taken.
     pub serial: u64,
 }

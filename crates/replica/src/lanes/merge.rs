@@ -28,6 +28,7 @@ pub(crate) fn merge(parts: Vec<Outcome>) -> Outcome {
         whole.joined_queues.extend(part.joined_queues);
         measurements.extend(part.measurement);
         whole.charges.add(part.charges);
+        whole.samples.extend(part.samples);
         whole.pending_imports.began = part.pending_imports.began;
         whole.pending_imports.has_pending |= part.pending_imports.has_pending;
         whole.pending_imports.is_lacking |= part.pending_imports.is_lacking;

@@ -176,6 +176,7 @@ impl<S: StateMachine> Lanes<S> {
         done.leftovers.into_iter().for_each(|leftovers| lane.settle(leftovers, output));
         done.replies.extend(output.take_replies());
         done.charges.add(lane.charges(output));
+        done.samples.extend(output.take_samples());
         let (fresh, state_hashes) = (output.take_votes(), output.take_state_hashes());
         let is_measured = gauge.is_due_after(&round.slots, lane.global().log_ms());
         Outcome {
@@ -187,6 +188,7 @@ impl<S: StateMachine> Lanes<S> {
             measurement: is_measured.then(|| lane.measure()),
             pending_imports: pending_imports(lane),
             charges: done.charges,
+            samples: done.samples,
         }
     }
 

@@ -10,6 +10,7 @@ use std::vec;
 use bytes::Bytes;
 use gridlog_execution::budget::{Budget, Charges};
 use gridlog_execution::{Lane, Leftovers, Output};
+use gridlog_protocol::wire::load::Sample;
 use gridlog_protocol::wire::message::Replies;
 use gridlog_protocol::wire::record::Record;
 use gridlog_protocol::{NodeId, Slot, StateMachine};
@@ -52,6 +53,7 @@ pub(crate) struct Done {
     pub leftovers: Vec<Leftovers>,
     /// The helpers' charges. The owning lane keeps its own.
     pub charges: Charges,
+    pub samples: Vec<Sample>,
 }
 
 impl SharedReads {
@@ -86,6 +88,7 @@ impl SharedReads {
         let mut done = self.done.lock();
         done.leftovers.extend(leftovers);
         done.replies.extend(output.take_replies());
+        done.samples.extend(output.take_samples());
     }
 
     /// The same as [`work`](Self::work), for a thread that is not the lane's own.

@@ -9,7 +9,7 @@ use std::io::{self, BufRead};
 
 use gridlog_execution::Snapshot;
 use gridlog_protocol::wire::migration::Wanted;
-use gridlog_protocol::wire::status::Weight;
+use gridlog_protocol::wire::status::{Weight, Weights};
 use gridlog_protocol::{PartitionId, PartitionSet, ShardId, Slot, StateMachine, codec};
 use serde::{Deserialize, Serialize};
 
@@ -150,7 +150,9 @@ impl<S: StateMachine> Lanes<S> {
             }
             heaviest.extend(all.drain(..count));
         }
-        Report::Weighed { heaviest, rest: all.into_iter().map(|(_, weight)| weight).sum() }
+        let rest = all.into_iter().map(|(_, weight)| weight).sum();
+        let with_routes = (0..self.count()).flat_map(|it| self.lock(it).with_routes()).collect();
+        Report::Weighed(Weights { heaviest, rest, with_routes, serial: 0 })
     }
 
     /// Frees the partitions that have left the shard, and returns whether there were any.

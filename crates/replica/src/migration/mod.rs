@@ -17,8 +17,8 @@ pub(crate) mod statistics;
 use bytes::Bytes;
 use gridlog_protocol::wire::message::{Message, ToReplica};
 use gridlog_protocol::wire::migration::{Migration, Wanted};
-use gridlog_protocol::wire::status::Weight;
-use gridlog_protocol::{Context, NodeId, PartitionId, ShardId, Slot, Ticket};
+use gridlog_protocol::wire::status::Weights;
+use gridlog_protocol::{Context, NodeId, ShardId, Slot, Ticket};
 
 pub(crate) use self::export::Exporter;
 pub(crate) use self::import::Importer;
@@ -58,10 +58,7 @@ pub enum Report {
     },
     Imported,
     /// The heaviest partitions, and the sum of the rest, with the work done since the last report.
-    Weighed {
-        heaviest: Vec<(PartitionId, Weight)>,
-        rest: Weight,
-    },
+    Weighed(Weights),
 }
 
 /// The progress of importing the partitions that are migrating to this shard.
@@ -97,7 +94,7 @@ impl Replica {
                 self.importer.on_imported(cx);
                 self.submitter.on_loaded();
             }
-            Report::Weighed { heaviest, rest } => self.statistics.on_weighed(heaviest, rest, cx),
+            Report::Weighed(weights) => self.statistics.on_weighed(weights, cx),
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Periodically measures the size and load of the partitions, for planning their placement.
 
-use gridlog_protocol::wire::status::{Weight, Weights};
-use gridlog_protocol::{Context, PartitionId, Time};
+use gridlog_protocol::wire::status::Weights;
+use gridlog_protocol::{Context, Time};
 
 use super::Task;
 use crate::job::Job;
@@ -27,18 +27,14 @@ impl PartitionStatistics {
     }
 
     /// Stores a measurement, converting its operation counts to rates per second.
-    pub fn on_weighed(
-        &mut self,
-        mut heaviest: Vec<(PartitionId, Weight)>,
-        mut rest: Weight,
-        cx: &Context,
-    ) {
+    pub fn on_weighed(&mut self, mut weights: Weights, cx: &Context) {
         let elapsed = self.last_weighed.replace(cx.now).map(|last| cx.now.since(last));
         let elapsed_ms = elapsed.map_or(0, |elapsed| elapsed.as_millis() as u64);
-        for weight in heaviest.iter_mut().map(|(_, weight)| weight).chain([&mut rest]) {
+        let Weights { heaviest, rest, .. } = &mut weights;
+        for weight in heaviest.iter_mut().map(|(_, weight)| weight).chain([rest]) {
             weight.ops = (weight.ops * 1000).checked_div(elapsed_ms).unwrap_or(0);
         }
-        self.weights = Weights { heaviest, rest, serial: self.weights.serial + 1 };
+        self.weights = Weights { serial: self.weights.serial + 1, ..weights };
         self.next = Some(cx.now + cx.settings.patience * 20);
     }
 }

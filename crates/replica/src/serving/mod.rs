@@ -17,6 +17,7 @@
 pub(crate) mod backpressure;
 pub(crate) mod budget;
 pub(crate) mod client_memory;
+pub(crate) mod load;
 pub(crate) mod log_check;
 pub(crate) mod memory;
 pub(crate) mod progress;
@@ -148,6 +149,7 @@ impl Replica {
         let round = self.progress.finish_round(cx.now);
         cx.note_many(Note::SlotsApplied, self.progress.applied.since(before));
         self.pending_imports = outcome.pending_imports;
+        self.load.on_samples(outcome.samples, cx.now);
         self.lock_queues.on_joined(&outcome.joined_queues, cx);
         self.lock_queues.on_moved(&outcome.moved_queues, cx);
         for state_hash in
@@ -172,6 +174,7 @@ impl Replica {
     /// is when its shard grows fastest.
     fn on_measured(&mut self, measurement: &Measurement, cx: &mut Context) {
         self.state_bytes = measurement.usage.state_bytes;
+        self.load.loads.lanes = measurement.clients.lanes as u32;
         let is_whole = self.is_sound() && self.has_caught_up() && !self.pending_imports.is_lacking;
         self.tenants.on_measured(&measurement.clients, cx);
         if is_whole {

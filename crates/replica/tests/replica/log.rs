@@ -40,7 +40,7 @@ pub fn membership(replicas: u32) -> Membership {
         next_shard: ShardId(1),
         placement: Placement::even(1),
         plain: false,
-        settings: ClusterSettings { session_ttl_ms: 24 * 3_600_000 },
+        settings: ClusterSettings { session_ttl_ms: 24 * 3_600_000, ..ClusterSettings::INITIAL },
     }
 }
 

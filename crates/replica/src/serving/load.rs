@@ -1,0 +1,71 @@
+//! Turns the lanes' samples into the load on each partition, and keeps the latest for operators.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use gridlog_execution::SAMPLE_PERIOD;
+use gridlog_protocol::wire::load::{Load, Loads, Sample, SampleKind};
+use gridlog_protocol::{PartitionId, Time};
+
+const INTERVAL: Duration = Duration::from_secs(1);
+/// How many partitions are reported by name.
+const BUSIEST: usize = 128;
+/// How many of a partition's samples are kept. A thread that is always busy gives about as many.
+const MAX_SAMPLES_OF_EACH: usize = 2048;
+
+pub(crate) struct LoadMeter {
+    /// When the present interval began, and what has been seen in it.
+    since: Time,
+    present: BTreeMap<PartitionId, Seen>,
+    /// The last whole interval.
+    last: BTreeMap<PartitionId, Seen>,
+    pub loads: Loads,
+}
+
+#[derive(Default)]
+struct Seen {
+    writes: u32,
+    reads: u32,
+    samples: Vec<Sample>,
+}
+
+impl LoadMeter {
+    pub fn new(now: Time) -> LoadMeter {
+        let (present, last, loads) = Default::default();
+        LoadMeter { since: now, present, last, loads }
+    }
+
+    pub fn on_samples(&mut self, samples: Vec<Sample>, now: Time) {
+        self.poll(now);
+        for sample in samples {
+            let seen = self.present.entry(sample.partition).or_default();
+            match sample.kind {
+                SampleKind::Write => seen.writes += 1,
+                SampleKind::Read => seen.reads += 1,
+            }
+            if seen.samples.len() < MAX_SAMPLES_OF_EACH {
+                seen.samples.push(sample);
+            }
+        }
+    }
+
+    /// Ends the interval if it is over. It needs no timer, since an interval may be of any length.
+    pub fn poll(&mut self, now: Time) {
+        let elapsed = now.since(self.since);
+        if elapsed < INTERVAL {
+            return;
+        }
+        (self.since, self.last) = (now, std::mem::take(&mut self.present));
+        let share = |count| SAMPLE_PERIOD.div_duration_f32(elapsed) * count as f32;
+        let load = |seen: &Seen| Load { writes: share(seen.writes), reads: share(seen.reads) };
+        let mut busiest: Vec<_> = self.last.iter().map(|(&id, seen)| (id, load(seen))).collect();
+        let total = busiest.iter().map(|&(_, load)| load).sum();
+        busiest.sort_by(|(_, a), (_, b)| b.sum().total_cmp(&a.sum()));
+        busiest.truncate(BUSIEST);
+        self.loads = Loads { serial: self.loads.serial + 1, total, busiest, ..self.loads };
+    }
+
+    pub fn samples_of(&self, partition: PartitionId) -> Vec<Sample> {
+        self.last.get(&partition).map(|seen| seen.samples.clone()).unwrap_or_default()
+    }
+}
