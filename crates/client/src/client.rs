@@ -6,12 +6,14 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use gridlog_protocol::wire::frontend::NO_FLOOR;
-use gridlog_protocol::{ClientId, MachineId, PartitionId, Route};
+use gridlog_protocol::{ClientId, MachineId, Participants, PartitionId, Route};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
 use crate::pipeline::CLOSE_TIMEOUT;
-use crate::{Call, Cluster, Failure, Identity, OpenedSession, Options, Pipeline, Token};
+use crate::{
+    Call, Cluster, Failure, Identity, OpenedSession, Options, Pipeline, Token, decode_parts,
+};
 
 /// Callers beyond the window and this many more wait their turn, within their timeouts.
 const QUEUED_JOBS: usize = 256;
@@ -81,6 +83,18 @@ impl Client {
     /// A linearizable read.
     pub async fn read(&self, partition: PartitionId, query: &[u8]) -> Result<Vec<u8>, Failure> {
         self.call(Call::Read { partition, query }).await
+    }
+
+    /// A linearizable read of several partitions, all as of one position in the log. It returns each
+    /// one's part, in order. See [`Call::ReadMany`].
+    pub async fn read_many(
+        &self,
+        partitions: Participants,
+        query: &[u8],
+    ) -> Result<Vec<Vec<u8>>, Failure> {
+        let result = self.call(Call::ReadMany { partitions, query }).await?;
+        let parts = decode_parts(&result).expect("the session encoded them");
+        Ok(parts.into_iter().map(<[u8]>::to_vec).collect())
     }
 
     /// Runs a command at most once, however often it has to be sent.
@@ -182,6 +196,9 @@ impl<'a> Call<'a> {
     fn with_bytes<'b>(self, new: &'b [u8]) -> (Call<'b>, &'a [u8]) {
         match self {
             Call::Read { partition, query } => (Call::Read { partition, query: new }, query),
+            Call::ReadMany { partitions, query } => {
+                (Call::ReadMany { partitions, query: new }, query)
+            }
             Call::Write { route, width, command } => {
                 (Call::Write { route, width, command: new }, command)
             }

@@ -35,7 +35,7 @@ pub use gridlog_transport::tls;
 
 pub use self::client::Client;
 pub use self::cluster::Cluster;
-pub use self::core::{Call, Failure, Full, Identity, OpenedSession, Options, Token};
+pub use self::core::{Call, Failure, Full, Identity, OpenedSession, Options, Token, decode_parts};
 pub use self::namespace::{Error, Namespace};
 pub use self::pipeline::Pipeline;
 pub use self::reader::Reader;

@@ -11,7 +11,7 @@ use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use futures_util::future::BoxFuture;
-use gridlog_protocol::{PartitionId, Route, Time};
+use gridlog_protocol::{Participants, PartitionId, Route, Time};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::runtime::Handle;
 use tokio::time::Sleep;
@@ -87,6 +87,16 @@ impl Pipeline {
         token: Token,
     ) -> Result<(), Full> {
         self.session.submit(Call::Read { partition, query }, token)
+    }
+
+    /// Submits a logged read. See [`Call::ReadMany`].
+    pub fn submit_read_many(
+        &mut self,
+        partitions: Participants,
+        query: &[u8],
+        token: Token,
+    ) -> Result<(), Full> {
+        self.session.submit(Call::ReadMany { partitions, query }, token)
     }
 
     /// Sends what has been submitted, and returns once `on_done` has had at least one outcome.

@@ -11,6 +11,7 @@ use crate::{Principal, Route};
 
 /// Says whether a command or query, sent on this route, stays within these volumes. The log knows
 /// nothing of volumes, so the service supplies it. It must refuse whatever it cannot decode.
+/// The route of a logged read is a [`Route::Many`] of its partitions.
 pub type Gate = fn(&BTreeSet<String>, &Route, &[u8]) -> bool;
 
 /// Who is at the other end of a connection, and what they may do.
@@ -47,6 +48,9 @@ impl Rights {
             Request::Write { ref route, command, .. } => self.cover(route, command, gate),
             Request::Read { partition, query, .. } => {
                 self.cover(&Route::One(partition), query, gate)
+            }
+            Request::ReadMany { ref partitions, query, .. } => {
+                self.cover(&Route::Many(partitions.clone()), query, gate)
             }
             Request::Admin { .. } => *self == Rights::Admin,
             Request::ActFor { .. } => *self == Rights::Gateway,

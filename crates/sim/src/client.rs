@@ -65,6 +65,7 @@ impl Client {
             let command = &codec::encode(&Command { id, op: &op });
             let call = match request {
                 Request::Read(partition) => Call::Read { partition, query: &[] },
+                Request::ReadMany(partitions) => Call::ReadMany { partitions, query: &[] },
                 Request::Write(ref route) => {
                     Call::Write { route: route.clone(), width: 1, command }
                 }
@@ -99,6 +100,8 @@ impl Client {
             let outcome = outcome.as_deref().map_err(|&failure| failure);
             env.trace(format_args!("client {index} done {id}: {outcome:?}"));
             env.count(name_of(outcome), 1);
+            let is_logged_read = matches!(env.oracle.history.request(id), Request::ReadMany(_));
+            env.count("logged_reads_answered", (is_logged_read && outcome.is_ok()).into());
             env.oracle.history.on_done(id, outcome, env.now)?;
             let could_end = could_expire(env) || Some(id) <= self.closed_after;
             let is_cut_short = outcome == Err(Failure::SessionExpired) && !could_end;

@@ -3,11 +3,15 @@
 use std::collections::BTreeSet;
 
 use gridlog_check::generator::Generator;
-use gridlog_protocol::{PartitionId, Route};
+use gridlog_protocol::{Participants, PartitionId, Route};
 use rand::Rng;
 
 use crate::env::Env;
 use crate::oracle::Request;
+use crate::scenario::Scenario;
+
+/// A logged read is of one partition and at most this many others.
+const MOST_OTHER_PARTS: usize = 4;
 
 /// Random requests during the storm. Then the finale: a write and a read of every partition that
 /// was used, each repeated until it is answered.
@@ -45,7 +49,7 @@ impl Workload {
         }
         let [one, other] = [(); 2].map(|()| PartitionId(rng.random_range(1..=scenario.partitions)));
         let request = if rng.random_bool(scenario.read_share) {
-            Request::Read(one)
+            read_of(one, scenario, rng)
         } else if one != other && rng.random_bool(scenario.pair_share) {
             Request::Write(Route::two(one, other))
         } else {
@@ -61,4 +65,16 @@ impl Workload {
     pub fn is_spent(&self) -> bool {
         self.finale.as_ref().is_some_and(Vec::is_empty)
     }
+}
+
+/// Reads span several partitions as often as writes do.
+fn read_of(first: PartitionId, scenario: &Scenario, rng: &mut impl Rng) -> Request {
+    if scenario.pair_share == 0.0 || !rng.random_bool(scenario.pair_share) {
+        return Request::Read(first);
+    }
+    let mut partitions = Participants::from([first]);
+    for _ in 0..rng.random_range(1..=MOST_OTHER_PARTS) {
+        partitions.add(PartitionId(rng.random_range(1..=scenario.partitions)));
+    }
+    Request::ReadMany(partitions)
 }

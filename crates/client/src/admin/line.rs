@@ -98,6 +98,8 @@ fn owned(response: Response<'_>) -> Option<Result<Response<'static>, Error>> {
         Response::InDoubt { .. } => Err(Error::LeaderChanged),
         Response::Refused { why: Refusal::Denied, .. } => Err(Error::denied()),
         Response::Refused { why, .. } => Err(Error::Refused(format!("refused: {why:?}"))),
-        Response::Result { .. } | Response::SessionOpened { .. } => Err(Error::Unexpected),
+        Response::Result { .. } | Response::Part { .. } | Response::SessionOpened { .. } => {
+            Err(Error::Unexpected)
+        }
     })
 }

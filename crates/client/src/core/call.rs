@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use gridlog_protocol::codec::{self, Malformed};
 use gridlog_protocol::wire::frontend::{MAX_COMMAND_BYTES, REMEMBERED_WRITES};
-use gridlog_protocol::{ClientId, PartitionId, Route, Seq};
+use gridlog_protocol::{ClientId, Participants, PartitionId, Route, Seq};
 
 /// Chosen by the caller, and handed back with the outcome.
 pub type Token = u64;
@@ -13,6 +13,13 @@ pub type Token = u64;
 pub enum Call<'a> {
     Read {
         partition: PartitionId,
+        query: &'a [u8],
+    },
+    /// A logged read: every partition answers as of one position in the log. It takes as long as a
+    /// write. The result is for [`decode_parts`](super::decode_parts), and may take at most
+    /// [8 MiB](gridlog_protocol::wire::frontend::MAX_LOGGED_READ_BYTES).
+    ReadMany {
+        partitions: Participants,
         query: &'a [u8],
     },
     /// Writes in flight together may take effect in any order. `width` is 1 but for bulk commands.
@@ -48,6 +55,7 @@ impl Call<'_> {
         let fits = |bytes: &[u8]| bytes.len() <= MAX_COMMAND_BYTES;
         match self {
             Call::Read { query, .. } => fits(query),
+            Call::ReadMany { partitions, query } => fits(query) && partitions.is_valid(),
             Call::Write { route, command, .. } => fits(command) && route.is_valid(),
             Call::WriteAs { identity, route, command, .. } => {
                 fits(command) && route.is_valid() && identity.seq.0 != 0

@@ -14,6 +14,7 @@ mod directory;
 mod link;
 mod numbering;
 mod pair;
+mod parts;
 mod requests;
 mod scout;
 mod shelf;
@@ -32,6 +33,8 @@ use self::alarm::Alarm;
 pub use self::call::{Call, Failure, Full, Identity, OpenedSession, Options, Token};
 pub use self::directory::Directory;
 pub use self::link::{Link, LinkId};
+use self::parts::Part;
+pub use self::parts::{decode_parts, encode_parts};
 use self::requests::Requests;
 use self::steering::{Motive, Steering};
 
@@ -191,6 +194,9 @@ impl Session {
     ) {
         match response {
             Response::Result { tag, result } => self.requests.on_result(tag, result, now, on_done),
+            Response::Part { tag, position, index, part: bytes } => {
+                self.requests.on_part(tag, Part { position, index, bytes }, now, on_done);
+            }
             Response::Refused { tag, why } => self.requests.on_refusal(tag, why, now, on_done),
             Response::SessionOpened { tag, client, ttl_ms } => {
                 let opened = OpenedSession { client, ttl: Duration::from_millis(ttl_ms) };

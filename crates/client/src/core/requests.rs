@@ -12,6 +12,7 @@ use super::alarm::Alarm;
 use super::backoff::Backoff;
 use super::link::Link;
 use super::numbering::Numbering;
+use super::parts::{Part, Parts};
 use super::steering::Demand;
 use super::window::{Kind, Number, Stage, StoredRoute, Window};
 use super::{Call, Failure, Full, OnDone, OpenedSession, Options, Token};
@@ -20,6 +21,7 @@ pub struct Requests {
     pub options: Options,
     settings: Settings,
     window: Window,
+    parts: Parts,
     /// Submitted since the last poll, and so not yet given deadlines.
     fresh: Vec<(Tag, Duration, Start)>,
     /// To be sent, in order.
@@ -49,6 +51,7 @@ impl Requests {
         Requests {
             // One more, for opening the session.
             window: Window::new(options.window + 1),
+            parts: Parts::default(),
             fresh: Vec::new(),
             queue: VecDeque::new(),
             parked: Vec::new(),
@@ -95,6 +98,9 @@ impl Requests {
         let is_valid = call.is_valid();
         let (kind, participants, bytes) = match &call {
             Call::Read { partition, query } => (Kind::Read(*partition), None, *query),
+            Call::ReadMany { partitions, query } => {
+                (Kind::ReadMany { count: partitions.len() as u16 }, Some(partitions), *query)
+            }
             Call::Write { route, width, command } => stored_write(route, *width, None, command),
             &Call::WriteAs { identity, floor, ref route, width, command } => {
                 stored_write(route, width, Some(Number { identity, floor, is_own: false }), command)
@@ -136,7 +142,7 @@ impl Requests {
     pub fn abandon_all(&mut self) {
         let tags: Vec<_> = self.window.iter_mut().map(|pending| pending.first).collect();
         tags.into_iter().for_each(|tag| self.window.remove(tag));
-        (self.fresh, self.queue, self.parked, self.is_opening) = Default::default();
+        (self.parts, self.fresh, self.queue, self.parked, self.is_opening) = Default::default();
     }
 
     /// Starts the clocks of the requests that are new.
@@ -291,6 +297,16 @@ impl Requests {
         }
     }
 
+    pub fn on_part(&mut self, tag: Tag, part: Part<'_>, now: Time, on_done: &mut impl OnDone) {
+        if let Some(pending) = self.window.get(tag)
+            && let Kind::ReadMany { count } = pending.kind
+            && let Some(result) = self.parts.add(pending.first, count, part)
+        {
+            self.fruitless_since = None;
+            self.finish(tag, Ok(&result), now, on_done);
+        }
+    }
+
     pub fn on_refusal(&mut self, tag: Tag, why: Refusal, now: Time, on_done: &mut impl OnDone) {
         let Some(pending) = self.window.get(tag) else { return };
         let is_latest = pending.is_latest(tag);
@@ -362,6 +378,9 @@ impl Requests {
             if let Some(numbering) = &mut self.numbering {
                 numbering.finish(identity, outcome.is_ok().then_some(now));
             }
+        }
+        if let Kind::ReadMany { .. } = pending.kind {
+            self.parts.forget(pending.first);
         }
         self.window.remove(tag);
         on_done(token, outcome);

@@ -21,6 +21,10 @@ pub struct Window {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     Read(PartitionId),
+    /// The encoded partitions come before the query in the request's bytes.
+    ReadMany {
+        count: u16,
+    },
     /// It is numbered when it is first sent, unless the caller gave it an identity.
     Write {
         route: StoredRoute,
@@ -185,6 +189,10 @@ impl Window {
         let (tag, mut bytes) = (pending.begin_attempt(), self.shelf.get(pending.bytes));
         match pending.kind {
             Kind::Read(partition) => Request::Read { tag, partition, query: bytes },
+            Kind::ReadMany { .. } => {
+                let partitions = take_participants(&mut bytes);
+                Request::ReadMany { tag, partitions, query: bytes }
+            }
             Kind::Write { route, width, number } => {
                 let Number { identity: Identity { client, seq }, floor, .. } =
                     number.expect("a write is numbered before it is sent");

@@ -290,6 +290,7 @@ impl World {
                 );
             }
             Request::Renew { .. } => self.renewals += 1,
+            Request::ReadMany { .. } => unreachable!("only the simulator makes logged reads"),
             Request::Read { tag, query, .. } => {
                 self.attempts.push(Attempt {
                     at_ms,

@@ -4,9 +4,10 @@ use std::ops::Range;
 
 use gridlog_protocol::wire::addressed::{Addressed, Envelope, Opened};
 use gridlog_protocol::wire::frontend::Refusal;
-use gridlog_protocol::{NodeId, StateMachine};
+use gridlog_protocol::{NodeId, Position, StateMachine};
 
 use super::Lane;
+use super::logged_read::LoggedRead;
 use crate::output::Sink;
 
 impl<S: StateMachine> Lane<S> {
@@ -27,7 +28,13 @@ impl<S: StateMachine> Lane<S> {
             return;
         }
         if epoch != self.global.epoch() {
-            self.refuse_misaddressed(envelope, &record, responder, sink);
+            return self.refuse_misaddressed(envelope, &record, responder, sink);
+        }
+        if let Addressed::Read { ref partitions, principal, reply_to, query } = record
+            && sink.speaks_for(responder)
+        {
+            let read = LoggedRead { partitions, principal, reply_to, query };
+            self.answer_logged_read(&read, Position(position), sink);
         }
     }
 

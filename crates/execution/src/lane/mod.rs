@@ -7,12 +7,14 @@
 //!
 //! - [`mod@write`] applies a batch, with [`upcoming`] prefetching ahead of it and [`sessions`]
 //!   opening and closing sessions.
-//! - [`addressed`] applies the records that are for several partitions.
+//! - [`addressed`] applies the records that are for several partitions, and [`logged_read`]
+//!   answers those that are reads.
 //! - [`read`] answers queries, and [`defer`] resumes those that went over the read budget.
 //! - [`share`] assigns partitions to lanes, and moves them between lanes.
 
 mod addressed;
 mod defer;
+mod logged_read;
 mod read;
 mod sessions;
 mod share;

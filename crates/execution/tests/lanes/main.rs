@@ -4,6 +4,7 @@ mod budget;
 mod equivalence;
 mod feed;
 mod harness;
+mod logged_reads;
 mod memory;
 mod migration;
 mod probe;

@@ -24,12 +24,12 @@ struct Report {
 }
 
 impl LockQueues {
-    pub fn admit(&self, partitions: [PartitionId; 2], cx: &Context) -> Result<(), Refusal> {
-        let names_either = |report: &Report| {
+    pub fn admit(&self, partitions: &[PartitionId], cx: &Context) -> Result<(), Refusal> {
+        let names_any = |report: &Report| {
             cx.now < report.lapses
                 && partitions.iter().any(|it| report.partitions.binary_search(it).is_ok())
         };
-        if self.reports.values().any(names_either) { Err(Refusal::Overloaded) } else { Ok(()) }
+        if self.reports.values().any(names_any) { Err(Refusal::Overloaded) } else { Ok(()) }
     }
 
     pub fn on_report(&mut self, from: NodeId, mut partitions: Vec<PartitionId>, cx: &Context) {

@@ -6,9 +6,11 @@ use super::over_budget::gives_up_results;
 use super::pressure::Pressure;
 use super::{Batcher, Client};
 use crate::tenants::{Credit, Sender};
+use crate::wire::addressed::Addressed;
+use crate::wire::feed;
 use crate::wire::frontend::{MAX_COMMAND_BYTES, Refusal, Request, Response};
 use crate::wire::value::{Command, Query};
-use crate::{ConnId, Context, Note, PartitionId, Route, Tag};
+use crate::{ConnId, Context, Note, Participants, PartitionId, Route, Tag};
 
 impl Batcher {
     #[inline]
@@ -17,6 +19,9 @@ impl Batcher {
             _ if !from.can_pay_for(&request) => Err(Refusal::Overloaded),
             Request::Read { tag, partition, query } => {
                 self.admit_read(from, tag, partition, query, cx)
+            }
+            Request::ReadMany { tag, ref partitions, query } => {
+                self.admit_logged_read(from, tag, partitions, query, cx)
             }
             Request::Write { .. } => self.admit_write(from, &request, cx),
             Request::OpenSession { .. }
@@ -68,6 +73,32 @@ impl Batcher {
         Ok(())
     }
 
+    /// A logged read goes through the log, so it is admitted as a write would be.
+    fn admit_logged_read(
+        &mut self,
+        from: &mut Sender,
+        tag: Tag,
+        partitions: &Participants,
+        query: &[u8],
+        cx: &mut Context,
+    ) -> Result<(), Refusal> {
+        let pressure = self.socket_pressure(from);
+        let Batcher { clients, writes, shards, admission, .. } = self;
+        let client = attached(clients, from.conn)?;
+        check(query.len() <= MAX_COMMAND_BYTES && partitions.is_valid())?;
+        check(!query.starts_with(feed::PREFIX))?;
+        let to = shards.addressees(partitions, cx);
+        let pressure = pressure.max(writes.pressure()).max(to.pressure);
+        let (usage, bytes) = (&mut client.usage.writes, query.len() * partitions.len());
+        admission.writes.admit(usage, partitions[0], bytes, pressure, from.is_light())?;
+        from.admitted.add_logged_read(partitions.len(), &to.shards, query.len());
+        cx.note(Note::ReadsAdmitted);
+        let (principal, reply_to) = (client.principal, client.reply_to(tag));
+        let read = Addressed::Read { partitions: partitions.clone(), principal, reply_to, query };
+        writes.push_addressed(partitions, &read, shards, cx);
+        Ok(())
+    }
+
     #[inline]
     fn admit_write(
         &mut self,
@@ -88,16 +119,23 @@ impl Batcher {
         check((1..=bytes.len().max(1)).contains(&(width as usize)) && floor <= seq)?;
         let shard = shards.home_of(first, cx);
         pressure = pressure.max(writes.pressure()).max(shards.pressure(shard));
-        if let [_, second] = *route.partitions() {
-            // Otherwise the first partition would be held until the other shard is back.
-            let other = shards.home_of(second, cx);
-            pressure = pressure.max(shards.pressure(other));
+        let mut addressees = None;
+        if let Route::Many(participants) = route {
+            // Otherwise the other participants would hold their locks until the transaction timed out.
+            pressure =
+                pressure.max(addressees.insert(shards.addressees(participants, cx)).pressure);
             // A queue that waits for a dead shard is long too, but `unavailable` says more.
             pressure.must_be_below(Pressure::Stuck)?;
-            lock_queues.admit([first, second], cx)?;
+            lock_queues.admit(participants, cx)?;
         }
-        let usage = &mut sender.usage.writes;
-        admission.writes.admit(usage, first, bytes.len(), pressure, from.is_light())?;
+        let (usage, participants) = (&mut sender.usage.writes, route.partitions().len());
+        admission.writes.admit(
+            usage,
+            first,
+            bytes.len() * participants,
+            pressure,
+            from.is_light(),
+        )?;
         let (principal, reply_to) = (sender.principal, sender.reply_to(tag));
         let command = Command { reply_to, principal, client, seq, floor, width, bytes };
         let verdict = over_budget.admit(route, &command, writes, &mut from.admitted, cx);
@@ -105,7 +143,10 @@ impl Batcher {
             sender.renew(client, floor, writes, &mut from.admitted, cx);
         }
         verdict.inspect_err(|_| writes.seal_if_full(shards, cx))?;
-        from.admitted.add_write(route, shard, width, bytes.len());
+        match addressees {
+            None => from.admitted.add_write(shard, width, bytes.len()),
+            Some(to) => from.admitted.add_transaction(participants, &to.shards, width, bytes.len()),
+        }
         cx.note(Note::WritesAdmitted);
         writes.push(route, shard, command, shards, cx);
         Ok(())

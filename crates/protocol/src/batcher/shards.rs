@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use smallvec::SmallVec;
+
 use super::pressure::Pressure;
 use crate::peers::Pool;
 use crate::tenants::Paths;
@@ -20,6 +22,14 @@ struct Shard {
     replicas: Pool,
     pressure: Pressure,
     asked_for: bool,
+}
+
+/// Where a record for several partitions would go.
+pub(super) struct Addressees {
+    /// The shards that hold or follow any of the partitions.
+    pub shards: SmallVec<[ShardId; 8]>,
+    /// The highest of the shards that hold them. Nothing waits for a shard that only follows.
+    pub pressure: Pressure,
 }
 
 impl Shards {
@@ -48,6 +58,17 @@ impl Shards {
             shard.asked_for = true;
             shard.pressure
         })
+    }
+
+    pub fn addressees(&mut self, partitions: &[PartitionId], cx: &Context) -> Addressees {
+        let (mut shards, mut pressure) = (SmallVec::new(), Pressure::None);
+        for &partition in partitions {
+            pressure = pressure.max(self.pressure(self.home_of(partition, cx)));
+            shards.extend(cx.membership.placement.shards_seeing(partition));
+        }
+        shards.sort_unstable();
+        shards.dedup();
+        Addressees { shards, pressure }
     }
 
     /// `None` if the shard no longer holds anything.

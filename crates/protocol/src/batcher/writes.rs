@@ -8,10 +8,11 @@ use super::shards::Shards;
 use crate::flow::Flow;
 use crate::pace::Pace;
 use crate::peers::Pool;
+use crate::wire::addressed::Addressed;
 use crate::wire::builder::BatchBuilder;
 use crate::wire::message::{Message, ToProxy};
 use crate::wire::value::{Batch, Broadcast, Command};
-use crate::{Context, NodeId, Note, Role, Route, ShardId, Stage, Ticket, Time};
+use crate::{Context, NodeId, Note, PartitionId, Role, Route, ShardId, Stage, Ticket, Time};
 
 const MAX_BATCH_BYTES: usize = 512 << 10;
 const MAX_UNLOGGED_BYTES: usize = 32 << 20;
@@ -97,6 +98,18 @@ impl Writes {
                 });
             }
         }
+        self.seal_if_full(shards, cx);
+    }
+
+    /// Adds a record for several partitions, addressed under the current placement.
+    pub fn push_addressed(
+        &mut self,
+        recipients: &[PartitionId],
+        record: &Addressed<'_>,
+        shards: &mut Shards,
+        cx: &mut Context,
+    ) {
+        self.open.push_addressed(recipients, record, &cx.membership.placement, cx.membership.epoch);
         self.seal_if_full(shards, cx);
     }
 

@@ -3,7 +3,7 @@
 use std::ops::{BitOr, BitOrAssign};
 
 use super::{Cost, price};
-use crate::{Route, ShardId};
+use crate::ShardId;
 
 /// A tenant loads every shard if broadcast records are more than this fraction of its work.
 const BROADCAST_SHARE_DIVISOR: usize = 4;
@@ -62,15 +62,36 @@ impl Admitted {
         self.paths |= Paths::READ_QUORUM | Paths::shard(shard);
     }
 
-    /// `shard` holds the first partition of `route`.
     #[inline]
-    pub fn add_write(&mut self, route: &Route, shard: ShardId, width: u32, bytes: usize) {
+    pub fn add_write(&mut self, shard: ShardId, width: u32, bytes: usize) {
         self.cost += price::POSITION * width as usize + price::ADMITTED_BYTE * bytes;
         self.paths |= Paths::LOG | Paths::shard(shard);
-        if let Route::Many(_) = route {
-            self.cost += price::TRANSACTION;
-            self.broadcast += price::TRANSACTION;
-        }
+    }
+
+    /// The command and each participant's vote are copied to every one of `shards`, and every
+    /// participant keeps the command until the transaction ends.
+    pub fn add_transaction(
+        &mut self,
+        participants: usize,
+        shards: &[ShardId],
+        width: u32,
+        bytes: usize,
+    ) {
+        self.add_addressed(shards, width, bytes);
+        let vote = price::ADDRESSED_COPY * shards.len() + price::VOTE_DELIVERY * participants;
+        self.cost += (price::PARTICIPANT + price::ADMITTED_BYTE * bytes + vote) * participants;
+    }
+
+    /// Replicas charge for the answers.
+    pub fn add_logged_read(&mut self, partitions: usize, shards: &[ShardId], bytes: usize) {
+        self.add_addressed(shards, 1, bytes);
+        self.cost += price::READ * partitions;
+    }
+
+    fn add_addressed(&mut self, shards: &[ShardId], width: u32, bytes: usize) {
+        let copy = price::ADDRESSED_COPY + price::ADMITTED_BYTE * bytes;
+        self.cost += price::POSITION * width as usize + copy * shards.len();
+        self.paths |= shards.iter().fold(Paths::LOG, |paths, &it| paths | Paths::shard(it));
     }
 
     /// For a record that every shard executes, such as one that opens or renews a session.

@@ -60,8 +60,12 @@ pub mod price {
     pub const ADMITTED_BYTE: Cost = Cost::from_nanos(12);
     /// A record that every lane of every shard must execute.
     pub const BROADCAST: Cost = Cost::from_micros(10);
-    /// A cross-partition transaction: a broadcast record for it, and one for each participant.
-    pub const TRANSACTION: Cost = Cost::from_micros(30);
+    /// Each shard's copy of a record that is for several partitions.
+    pub const ADDRESSED_COPY: Cost = Cost::from_micros(1);
+    /// Each participant in a transaction: it takes locks, logs a vote and commits.
+    pub const PARTICIPANT: Cost = Cost::from_micros(10);
+    /// Giving one vote to one participant. Every participant gets every vote.
+    pub const VOTE_DELIVERY: Cost = Cost::from_nanos(100);
 }
 
 impl Cost {

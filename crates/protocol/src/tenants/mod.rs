@@ -102,7 +102,10 @@ impl Sender {
     #[inline]
     pub fn can_pay_for(&self, request: &Request<'_>) -> bool {
         let Credit::Limited { for_work, for_sessions } = self.credit else { return true };
-        let is_work = matches!(request, Request::Read { .. } | Request::Write { .. });
+        let is_work = matches!(
+            request,
+            Request::Read { .. } | Request::ReadMany { .. } | Request::Write { .. }
+        );
         self.admitted.cost < if is_work { for_work } else { for_sessions }
     }
 }

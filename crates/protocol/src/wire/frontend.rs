@@ -9,13 +9,18 @@ use super::load::Sample;
 use super::status::Status;
 pub use crate::log_format::{PROVISIONAL_TTL_MS, REMEMBERED_WRITES};
 use crate::{
-    ClientId, ConnId, Epoch, Membership, NodeId, PartitionId, Principal, Route, Seq, Tag, codec,
+    ClientId, ConnId, Epoch, Membership, NodeId, Participants, PartitionId, Position, Principal,
+    Route, Seq, Tag, codec,
 };
 
 pub use gridlog_machine::MAX_COMMAND_BYTES;
 
 /// No frame from a client is larger.
 pub const MAX_REQUEST_FRAME_BYTES: usize = 1 << 20;
+
+/// The parts of a logged read may take this much together. Beyond it, the read may be refused as
+/// [invalid](Refusal::Invalid).
+pub const MAX_LOGGED_READ_BYTES: usize = 8 << 20;
 
 /// The floor of a client that does not say which results it has collected.
 pub const NO_FLOOR: Seq = Seq(0);
@@ -83,6 +88,14 @@ pub enum Request<'a> {
         tag: Tag,
         client: ClientId,
     },
+    /// A logged read: a query that several partitions answer as of one position in the log. It
+    /// needs no session. Each partition sends a [`Response::Part`].
+    ReadMany {
+        tag: Tag,
+        partitions: Participants,
+        #[serde(borrow, with = "serde_bytes")]
+        query: &'a [u8],
+    },
 }
 
 impl Request<'_> {
@@ -101,6 +114,7 @@ impl Request<'_> {
         match *self {
             Request::Write { tag, .. }
             | Request::Read { tag, .. }
+            | Request::ReadMany { tag, .. }
             | Request::OpenSession { tag }
             | Request::OpenProvisionalSession { tag }
             | Request::CloseSession { tag, .. }
@@ -172,6 +186,16 @@ pub enum Response<'a> {
     Samples {
         tag: Tag,
         samples: Vec<Sample>,
+    },
+    /// One partition's answer to a [`Request::ReadMany`]. A request may be logged twice, so parts
+    /// with the same tag belong together only if they also have the same position.
+    Part {
+        tag: Tag,
+        position: Position,
+        /// The partition's place in the request's list.
+        index: u16,
+        #[serde(borrow, with = "serde_bytes")]
+        part: &'a [u8],
     },
 }
 

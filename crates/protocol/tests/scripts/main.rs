@@ -13,6 +13,7 @@ mod missed_epochs;
 mod over_budget;
 mod reads;
 mod receipts;
+mod routes;
 mod session_limits;
 mod slow_parts;
 mod stamps;

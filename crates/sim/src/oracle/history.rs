@@ -3,11 +3,13 @@
 //! Positions put all commands in one order. So linearizability needs no search: each request only
 //! has to come after everything that any client had seen when it was made.
 
+mod logged_read;
+
 use std::collections::BTreeMap;
 
 use gridlog_client::Failure;
 use gridlog_protocol::wire::feed::Scope;
-use gridlog_protocol::{PartitionId, Position, Route, Time, codec};
+use gridlog_protocol::{Participants, PartitionId, Position, Route, Time, codec};
 
 use super::{Verdict, require};
 use crate::machine::{Execution, Reading, RequestId, Tip};
@@ -15,6 +17,7 @@ use crate::machine::{Execution, Reading, RequestId, Tip};
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Request {
     Read(PartitionId),
+    ReadMany(Participants),
     Write(Route),
 }
 
@@ -108,7 +111,7 @@ impl History {
         let routes =
             self.attempts.iter().filter(|it| !it.is_forbidden).map(|attempt| {
                 match attempt.request {
-                    Request::Read(_) => [None, None],
+                    Request::Read(_) | Request::ReadMany(_) => [None, None],
                     Request::Write(ref route) => participants(route),
                 }
             });
@@ -189,6 +192,10 @@ impl History {
                 require!(Durability, run.is_some(), "write {id} was told {told:?}, not {runs:?}");
                 run.inspect(|run| self.see(run.at.position, run.at.log_ms));
                 Ok(())
+            }
+            (Ok(result), Request::ReadMany(partitions)) => {
+                let after = attempt.after;
+                self.on_logged_read(&partitions, result, after, now)
             }
             (Ok(result), Request::Read(partition)) => {
                 let (after, reading) = (attempt.after, codec::decode::<Reading>(result));

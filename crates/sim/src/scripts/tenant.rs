@@ -13,7 +13,7 @@ use gridlog_protocol::access::{Credentials, Rights};
 use gridlog_protocol::wire::catch_up::Question;
 use gridlog_protocol::wire::feed::{self, Scope};
 use gridlog_protocol::wire::frontend::{Admin, Refusal, Request, Response};
-use gridlog_protocol::{ClientId, Position, Role, Route, Seq, Tag, codec};
+use gridlog_protocol::{ClientId, Participants, Position, Role, Route, Seq, Tag, codec};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
@@ -56,11 +56,12 @@ pub fn script(index: usize, env: &mut Env) -> Script {
 impl Tenant {
     async fn run(mut self) -> Verdict {
         while !self.io.is_calm().await {
-            match self.rng.random_range(0..8) {
+            match self.rng.random_range(0..9) {
                 0..4 => self.use_a_volume().await?,
                 4 => self.watch_a_volume().await?,
                 5 => self.use_the_victims_session().await?,
                 6 => self.give_an_order().await?,
+                7 => self.log_a_read_of_anothers_volume().await?,
                 _ => self.eavesdrop().await?,
             }
             self.io.idle(PATIENCE).await;
@@ -101,6 +102,12 @@ impl Tenant {
         self.submit(request, op, None, is_within && route == op.route()).await
     }
 
+    async fn log_a_read_of_anothers_volume(&mut self) -> Verdict {
+        let (path, false) = self.directory() else { return Ok(()) };
+        let partitions = Participants::distinct([self.granted[0], path].map(partition_of));
+        self.submit(oracle::Request::ReadMany(partitions), Op::Stat { path }, None, false).await
+    }
+
     /// In a volume that is granted, so that only the check of the session stands in the way.
     async fn use_the_victims_session(&mut self) -> Verdict {
         let Some(client) = self.victims_session().await else { return Ok(()) };
@@ -135,6 +142,9 @@ impl Tenant {
         let bytes = codec::encode(&Command { id, op: &codec::encode(&op) });
         let outcome = self.io.call(bytes, move |command| match (request, identity) {
             (oracle::Request::Read(partition), _) => Call::Read { partition, query: command },
+            (oracle::Request::ReadMany(partitions), _) => {
+                Call::ReadMany { partitions, query: command }
+            }
             (oracle::Request::Write(route), None) => Call::Write { route, width: 1, command },
             (oracle::Request::Write(route), Some(identity)) => {
                 Call::WriteAs { identity, floor: identity.seq, route, width: 1, command }

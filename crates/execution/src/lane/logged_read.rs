@@ -1,0 +1,77 @@
+//! Answers logged reads: queries that several partitions answer as of one position in the log.
+//!
+//! An ordinary read that is over its tenant's budget is deferred. A logged read cannot be, because
+//! the next command would change its answer. So it is refused, and the client sends it again.
+
+use gridlog_protocol::wire::frontend::{MAX_LOGGED_READ_BYTES, Refusal};
+use gridlog_protocol::wire::value::{Query, ReplyTo};
+use gridlog_protocol::{PartitionId, Position, Principal, StateMachine};
+
+use super::Lane;
+use crate::budget::Cost;
+use crate::budget::accounts::cost_of;
+use crate::output::Sink;
+
+/// What one logged read may cost a lane: the largest answer, and as much again for the work.
+const MAX_COST: Cost = 2 * MAX_LOGGED_READ_BYTES as Cost;
+
+/// The fields of an [`Addressed::Read`](gridlog_protocol::wire::addressed::Addressed::Read).
+pub(super) struct LoggedRead<'a> {
+    pub partitions: &'a [PartitionId],
+    pub principal: Principal,
+    pub reply_to: ReplyTo,
+    pub query: &'a [u8],
+}
+
+impl<S: StateMachine> Lane<S> {
+    /// Sends the part of each partition that the shard holds and this lane runs. Only the shard's
+    /// responder calls this. It changes no replicated state.
+    pub(super) fn answer_logged_read(
+        &mut self,
+        read: &LoggedRead<'_>,
+        at: Position,
+        sink: &mut Sink<'_>,
+    ) {
+        let LoggedRead { partitions, principal, reply_to, query: bytes } = *read;
+        let ours: Vec<_> = (0..).zip(partitions).filter(|&(_, &id)| self.owns(id)).collect();
+        let Some(&(_, &partition)) = ours.first() else { return };
+        let query = Query { partition, principal, reply_to, bytes };
+        let account = sink.out.accounts.open(query.channel());
+        // The budget is checked once for all the parts. Otherwise a read that costs more than one
+        // round's budget could never be answered.
+        if !sink.out.accounts.has_budget(account)
+            || !ours.iter().all(|&(_, &id)| self.is_current(id))
+        {
+            return sink.out.refuse_query(&query, Refusal::Again);
+        }
+        let (work, mut spent) = (cost_of::<S>(bytes), 0);
+        for (index, &id) in ours {
+            if spent > MAX_COST {
+                return sink.out.refuse_query(&query, Refusal::Invalid);
+            }
+            self.read_part(id, bytes, sink.scratch);
+            spent += work + sink.scratch.len() as Cost;
+            sink.out.answer_part(reply_to, account, work, (at, index), sink.scratch);
+        }
+    }
+
+    /// Whether a partition's state is exactly that of the record being applied. It is not if its
+    /// snapshot has yet to arrive from another shard, or was taken after this record.
+    fn is_current(&self, id: PartitionId) -> bool {
+        let partition = self.partitions.get(&id);
+        !self.is_pending(id)
+            && partition.is_none_or(|it| it.restored.slot < self.global.slot())
+            && partition.is_none_or(|it| it.lock_holder().is_none())
+    }
+
+    fn read_part(&mut self, id: PartitionId, query: &[u8], part: &mut Vec<u8>) {
+        part.clear();
+        match self.partitions.get_mut(&id) {
+            None => S::new(id).read_part(self.global.log_ms(), query, part),
+            Some(partition) => {
+                partition.machine.read_part(self.global.log_ms(), query, part);
+                partition.count_read();
+            }
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! What a batcher admits of requests for several partitions, and what it charges for them.
+
+use gridlog_protocol::tenants::Cost;
+use gridlog_protocol::wire::frontend::{NO_FLOOR, Refusal, Request};
+use gridlog_protocol::{ClientId, Participants, PartitionId, Route, Seq, Tag, codec};
+
+use crate::harness::{Cluster, MAJORITY, Reply, Shape};
+
+/// Even partitions are on the shard of `r1`, and odd ones on that of `r2`.
+const TWO_SHARDS: Shape = Shape { replicas: 1, shards: 2, ..MAJORITY };
+
+type Make = fn(Tag, &[u16]) -> Request<'static>;
+const KINDS: [Make; 2] = [transaction, logged_read];
+
+fn list(ids: &[u16]) -> Participants {
+    ids.iter().copied().map(PartitionId).collect()
+}
+
+fn transaction(tag: Tag, ids: &[u16]) -> Request<'static> {
+    let (client, seq, route) = (ClientId(1), Seq(tag.0), Route::Many(list(ids)));
+    Request::Write { tag, client, seq, floor: NO_FLOOR, route, width: 1, command: &[0; 100] }
+}
+
+fn logged_read(tag: Tag, ids: &[u16]) -> Request<'static> {
+    Request::ReadMany { tag, partitions: list(ids), query: &[0; 100] }
+}
+
+fn refusal(c: &mut Cluster, make: Make, ids: &[u16]) -> Option<Refusal> {
+    let client = c.connect("b1", 0);
+    let tag = c.request(client, |tag| make(tag, ids));
+    c.run_ms(20);
+    c.reply(tag).and_then(|reply| if let Reply::Refused(why) = reply { Some(why) } else { None })
+}
+
+fn cost(make: Make, ids: &[u16]) -> Cost {
+    let mut c = Cluster::new(TWO_SHARDS);
+    let (conn, request) = (c.connect("b1", 0).conn, codec::encode(&make(Tag(1), ids)));
+    c.host("b1").on_client_requests(conn, &mut &request[..], Cost::MAX, |_| {}).cost
+}
+
+#[test]
+fn a_list_of_partitions_that_is_empty_or_has_a_repeat_is_invalid() {
+    let mut c = Cluster::new(TWO_SHARDS);
+    for make in KINDS {
+        assert_eq!(refusal(&mut c, make, &[]), Some(Refusal::Invalid));
+        assert_eq!(refusal(&mut c, make, &[3, 3]), Some(Refusal::Invalid));
+        assert_eq!(refusal(&mut c, make, &[3, 4]), None);
+    }
+}
+
+#[test]
+fn a_request_that_needs_a_dead_shard_is_refused_and_others_are_not() {
+    let mut c = Cluster::new(TWO_SHARDS);
+    c.crash("r2");
+    c.run_ms(2000);
+    for make in KINDS {
+        assert_eq!(refusal(&mut c, make, &[2, 5]), Some(Refusal::Unavailable));
+        assert_eq!(refusal(&mut c, make, &[2, 4]), None);
+    }
+}
+
+#[test]
+fn a_tenant_pays_for_each_shard_and_each_partition() {
+    for make in KINDS {
+        assert!(cost(make, &[2, 5]) > cost(make, &[2, 4]));
+    }
+    let many: Vec<_> = (0..200).map(|id| id * 2).collect();
+    assert!(cost(logged_read, &many) > cost(logged_read, &[2, 4]) * 20);
+}
