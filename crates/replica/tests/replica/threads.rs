@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use gridlog_kv::{Answer, Op, Store};
 use gridlog_protocol::wire::frontend::Response;
+use gridlog_protocol::wire::message::Replies;
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::{NodeId, Slot, codec};
 use gridlog_replica::{Event, Job, Round, Threaded, Tuning};
@@ -54,19 +55,31 @@ impl Driver {
         }
     }
 
-    /// Waits for the next round, all of whose answers must be `expected`.
-    fn tags_answered_with(&mut self, expected: Answer<'_>) -> Vec<u64> {
-        let replies = self.wait_for(|event| match event {
-            Ok(Event::Ran(outcome)) => Some(outcome.replies.clone()),
+    /// Waits for the next round to end, and returns the tags that were answered meanwhile. Each
+    /// answer must be the counter that `expected` gives for its tag.
+    fn tags_answered(&mut self, expected: impl Fn(u64) -> u64) -> Vec<u64> {
+        let mut tags = Vec::new();
+        loop {
+            let (replies, is_end) = self.next_replies();
+            for response in replies.iter().flat_map(|(_, it)| codec::decode_each(&it.bytes)) {
+                let Ok(Response::Result { tag, result }) = response else { panic!("{response:?}") };
+                let counter = expected(tag.0).to_le_bytes();
+                assert_eq!(result, codec::encode(&Answer::Value(Some(&counter))));
+                tags.push(tag.0);
+            }
+            if is_end {
+                return tags;
+            }
+        }
+    }
+
+    /// Waits for replies, and says whether they came with the end of a round.
+    fn next_replies(&mut self) -> (Vec<(NodeId, Replies)>, bool) {
+        self.wait_for(|event| match event {
+            Ok(Event::Replied(replies)) => Some((replies.clone(), false)),
+            Ok(Event::Ran(outcome)) => Some((outcome.replies.clone(), true)),
             _ => None,
-        });
-        let expected = codec::encode(&expected);
-        let responses = replies.iter().flat_map(|(_, replies)| codec::decode_each(&replies.bytes));
-        let tag_of = |response| match response {
-            Ok(Response::Result { tag, result }) if result == expected => tag.0,
-            other => panic!("{other:?} is not {expected:?}"),
-        };
-        responses.map(tag_of).collect()
+        })
     }
 
     fn wait_for<T>(&mut self, wanted: impl Fn(&io::Result<Event>) -> Option<T>) -> T {
@@ -113,29 +126,31 @@ fn threads_reach_the_same_state_hashes_through_checkpoints_and_restarts_with_oth
 fn idle_lanes_answer_a_busy_one_s_reads_once_each_and_from_the_state_of_their_round() {
     const READS: u64 = 4800;
     const IN_FLIGHT: u64 = 3;
-    // So that a round's replies all come with its outcome.
+    // Replies then leave early only when the lanes meet to be balanced.
     let tuning = Tuning { reply_wait: Duration::MAX, ..Tuning::tiny() };
     let mut driver = Driver::load_with(tuning, MemFs::new(), NodeId(2));
     let mut log = Log::new(&Arc::new(membership(1)));
-    let queries: Bytes = (0..READS).flat_map(|tag| get(tag, b"hot")).collect();
+    let tags_of = |round: u64| round * READS..(round + 1) * READS;
+    let queries_of = |round| tags_of(round).flat_map(|tag| get(tag, b"hot")).collect();
     driver.apply(&log);
     driver.wait_for(|event| matches!(event, Ok(Event::Ran(_))).then_some(()));
 
-    let (mut count, mut helped) = (0u64, 0);
+    let (mut count, mut helped, mut answered) = (0u64, 0, Vec::new());
     while helped < 50 {
         assert!(count < 30_000, "the lane has had help in only {helped} rounds");
-        for _ in 0..IN_FLIGHT {
+        for queries in (count..count + IN_FLIGHT).map(queries_of).collect::<Vec<Bytes>>() {
             log.write(Op::Increment { key: b"hot", by: 1 });
             let slots = vec![(log.end(), log.value(log.end()))];
-            let reads = vec![(log.end(), queries.clone())];
+            let reads = vec![(log.end(), queries)];
             driver.executor.submit(Job::Run(Arc::new(Round { slots, reads, ..Round::default() })));
         }
         for _ in 0..IN_FLIGHT {
-            count += 1;
-            let mut tags = driver.tags_answered_with(Answer::Value(Some(&count.to_le_bytes())));
+            answered.extend(driver.tags_answered(|tag| tag / READS + 1));
+            let mut tags: Vec<_> = answered.extract_if(.., |tag| *tag / READS <= count).collect();
             helped += u32::from(!tags.is_sorted());
             tags.sort();
-            assert!(tags.into_iter().eq(0..READS));
+            assert!(tags.into_iter().eq(tags_of(count)));
+            count += 1;
         }
     }
 }
@@ -168,11 +183,7 @@ fn replies_that_leave_early_come_once_each_before_their_round_ends_and_from_its_
             unanswered.extend(tags);
             sent += 1;
         }
-        let (replies, is_end) = driver.wait_for(|event| match event {
-            Ok(Event::Replied(replies)) => Some((replies.clone(), false)),
-            Ok(Event::Ran(outcome)) => Some((outcome.replies.clone(), true)),
-            _ => None,
-        });
+        let (replies, is_end) = driver.next_replies();
         for response in replies.iter().flat_map(|(_, replies)| codec::decode_each(&replies.bytes)) {
             let Ok(Response::Result { tag, result }) = response else { panic!("{response:?}") };
             let count = (tag.0 / READS + 1).to_le_bytes();
