@@ -45,7 +45,7 @@ pub use lane::{Lane, LaneConfig, Leftovers, ReadLimits, lane_of};
 pub use migration::memory_budget::MemoryBudget;
 pub use migration::pending::Backlog;
 pub use output::Output;
-pub use partition::snapshot::Snapshot;
+pub use partition::snapshot::{Snapshot, SnapshotHeader};
 pub use sampler::SAMPLE_PERIOD;
 pub use transaction::waiting_reads::MAX_WAITING_READS;
 

@@ -67,8 +67,35 @@ impl<S: StateMachine> Snapshot<S> {
 
     /// Reads exactly the bytes that [`write_to`](Self::write_to) wrote.
     pub fn read_from(from: &mut dyn BufRead) -> io::Result<Self> {
-        let (id, restored, ledger): (PartitionId, Point, Ledger) =
-            codec::decode(&read_header(from)?).map_err(invalid)?;
+        SnapshotHeader::read_from(from)?.read_state(from)
+    }
+}
+
+/// The start of an encoded snapshot, which tells a reader whether it wants the rest.
+pub struct SnapshotHeader {
+    id: PartitionId,
+    restored: Point,
+    ledger: Ledger,
+}
+
+impl SnapshotHeader {
+    pub fn read_from(from: &mut dyn BufRead) -> io::Result<Self> {
+        let (id, restored, ledger) = codec::decode(&read_header(from)?).map_err(invalid)?;
+        Ok(SnapshotHeader { id, restored, ledger })
+    }
+
+    pub fn partition(&self) -> PartitionId {
+        self.id
+    }
+
+    /// See [`Snapshot::slot`].
+    pub fn slot(&self) -> Slot {
+        self.restored.slot
+    }
+
+    /// Reads the state machine that follows the header.
+    pub fn read_state<S: StateMachine>(self, from: &mut dyn BufRead) -> io::Result<Snapshot<S>> {
+        let SnapshotHeader { id, restored, ledger } = self;
         Ok(Snapshot { id, partition: Partition::restored(S::restore(id, from)?, ledger, restored) })
     }
 }
