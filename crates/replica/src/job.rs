@@ -18,10 +18,14 @@ use crate::migration::{PendingImports, Report, Task};
 
 /// Work that the role gives to its executor.
 ///
-/// Rounds run in order. So do the jobs that change the disk: `Load`, the two wipes, `Plan` and
-/// `Store`. The role never assigns one of those while a round is unfinished.
+/// Rounds run in order. So do the jobs that change the disk: `Unload`, `Load`, the two wipes, `Plan`
+/// and `Store`. The role never assigns one of those while a round is unfinished.
 #[derive(Clone, Debug)]
 pub enum Job {
+    /// Discards the state in memory, ahead of a second `Load`. Reports `Unloaded`. It is a step of
+    /// its own because every thread that built the state must then release its memory, including
+    /// the one that assigns the `Load`.
+    Unload,
     /// Discards the state in memory and loads it from the disk. Reports `Loaded` or `Damaged`.
     Load,
     /// Runs a round on every lane. Reports `Ran`.
@@ -89,6 +93,7 @@ impl Round {
 #[derive(Clone, Debug)]
 #[allow(clippy::large_enum_variant, reason = "the largest variant is by far the most frequent")]
 pub enum Event {
+    Unloaded,
     Loaded(Loaded),
     /// The disk cannot be loaded, for the reason given.
     Damaged(String),

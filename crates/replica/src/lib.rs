@@ -20,6 +20,7 @@
 #[cfg(test)]
 extern crate self as gridlog_replica;
 
+mod allocator;
 mod catch_up;
 mod checkpoint;
 mod job;

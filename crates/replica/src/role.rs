@@ -203,6 +203,7 @@ impl ReplicaRole for Replica {
 
     fn on_event(&mut self, event: Event, cx: &mut JobContext) {
         match event {
+            Event::Unloaded => cx.assign(Job::Load),
             Event::Loaded(loaded) => self.on_loaded(State::Loaded, loaded, cx),
             Event::Damaged(why) => {
                 tracing::error!("the checkpoint is damaged, and will be rebuilt: {why}");
@@ -382,7 +383,7 @@ impl Replica {
         }
         self.state = State::Loading { source };
         self.catch_up = None;
-        cx.assign(Job::Load);
+        cx.assign(Job::Unload);
     }
 
     pub(crate) fn wipe(&mut self, cx: &mut JobContext) {

@@ -72,6 +72,7 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
     /// Does any job on the calling thread.
     pub fn run(&mut self, job: Job) -> io::Result<Option<Event>> {
         Ok(Some(match job {
+            Job::Unload => self.unload(),
             Job::Load => self.load()?,
             Job::Run(round) => {
                 let outcome = self.lanes.run_all(&round);
@@ -121,6 +122,12 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
             Err(error) if is_out_of_space(&error) => Ok(()),
             other => other,
         }
+    }
+
+    fn unload(&mut self) -> Event {
+        self.stop();
+        self.lanes.reset(&self.genesis);
+        Event::Unloaded
     }
 
     fn load(&mut self) -> io::Result<Event> {

@@ -12,54 +12,64 @@ use gridlog_protocol::memory::Budget;
 use crate::Tuning;
 use crate::sync::atomic::AtomicU64;
 
-/// A file smaller than this fraction of the limit never arms the guard.
+/// A clone smaller than this fraction of the limit never arms the guard.
 const NEGLIGIBLE_DIVISOR: u64 = 32;
-const NO_CEILING: u64 = u64::MAX;
 
+/// The guard is *armed* while the state and a full copy of the clone would together pass the limit.
+/// It goes by the latest sizes, since the state can grow many times over during one checkpoint.
 pub(crate) struct CopyGuard {
     limit_bytes: u64,
     resident_bytes: fn() -> u64,
-    /// `NO_CEILING` except while a file is being written, so a wait always ends with that file.
-    ceiling_bytes: AtomicU64,
+    /// The size of the state when it was last measured.
+    state_bytes: AtomicU64,
+    /// Zero except while a clone is being written, so a wait always ends with that clone.
+    clone_bytes: AtomicU64,
 }
 
-/// The guard is armed for as long as this lives.
-pub(crate) struct Armed<'a>(&'a CopyGuard);
+/// The guard counts a clone for as long as this lives.
+pub(crate) struct CountedClone<'a>(&'a CopyGuard);
 
 impl CopyGuard {
     pub fn new(tuning: &Tuning) -> CopyGuard {
         CopyGuard {
             limit_bytes: tuning.state_limit_bytes,
             resident_bytes: tuning.resident_bytes,
-            ceiling_bytes: AtomicU64::new(NO_CEILING),
+            state_bytes: AtomicU64::new(0),
+            clone_bytes: AtomicU64::new(0),
         }
     }
 
-    /// Arms the guard if copies of the file that is about to be written could take the state past
-    /// its limit. A state that is already over the limit, because that was lowered, gets the
-    /// ceiling for its own size: waiting would not make it smaller.
-    pub fn arm(&self, file_bytes: u64, state_bytes: u64) -> Option<Armed<'_>> {
-        let matters = file_bytes > self.limit_bytes / NEGLIGIBLE_DIVISOR
-            && state_bytes + file_bytes > self.limit_bytes;
-        matters.then(|| {
-            let budget = Budget { state_bytes: state_bytes.max(self.limit_bytes) };
-            self.ceiling_bytes.store(budget.checkpoint_ceiling_bytes(), Relaxed);
-            Armed(self)
-        })
+    pub fn on_measured(&self, state_bytes: u64) {
+        self.state_bytes.store(state_bytes, Relaxed);
+    }
+
+    /// Counts the clone that is about to be written. There is at most one at a time.
+    pub fn count_clone(&self, bytes: u64) -> CountedClone<'_> {
+        self.clone_bytes.store(bytes, Relaxed);
+        CountedClone(self)
     }
 
     pub fn is_armed(&self) -> bool {
-        self.ceiling_bytes.load(Relaxed) != NO_CEILING
+        let clone_bytes = self.clone_bytes.load(Relaxed);
+        clone_bytes > self.limit_bytes / NEGLIGIBLE_DIVISOR
+            && self.state_bytes.load(Relaxed) + clone_bytes > self.limit_bytes
     }
 
     /// Whether writes must wait. It asks the operating system only while the guard is armed.
     pub fn is_tripped(&self) -> bool {
-        self.is_armed() && (self.resident_bytes)() > self.ceiling_bytes.load(Relaxed)
+        self.is_armed() && (self.resident_bytes)() > self.ceiling_bytes()
+    }
+
+    /// A state that is already over the limit, because that was lowered, gets the ceiling for its
+    /// own size: waiting would not make it smaller.
+    fn ceiling_bytes(&self) -> u64 {
+        let state_bytes = self.state_bytes.load(Relaxed).max(self.limit_bytes);
+        Budget { state_bytes }.checkpoint_ceiling_bytes()
     }
 }
 
-impl Drop for Armed<'_> {
+impl Drop for CountedClone<'_> {
     fn drop(&mut self) {
-        self.0.ceiling_bytes.store(NO_CEILING, Relaxed);
+        self.0.clone_bytes.store(0, Relaxed);
     }
 }

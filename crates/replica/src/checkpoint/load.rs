@@ -3,30 +3,26 @@
 //! A replica that shares its machine has few lanes, but is of no use until it has loaded. So the
 //! load runs on a temporary set of lanes, which may be larger, and then hands over the partitions.
 
-use std::cmp::Reverse;
-use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use gridlog_execution::{GlobalState, Snapshot};
+use gridlog_execution::GlobalState;
 use gridlog_protocol::wire::catch_up::FileId;
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{PartitionId, Slot, StateMachine};
 use gridlog_storage::Fs;
-use gridlog_storage::checkpoint::{Files, Journal};
+use gridlog_storage::checkpoint::Journal;
 
 use super::journal_writer::JournalWriter;
-use super::outgrown::check_outgrown;
 use super::replay_check::ReplayCheck;
+use super::snapshots::SnapshotReader;
 use crate::job::Loaded;
 use crate::lanes::{Lanes, pending_imports};
-use crate::sync::{Barrier, Mutex, mpsc, thread};
+use crate::sync::{Barrier, mpsc, thread};
 
 /// The lanes are balanced once in this many pages of the journal.
 const PAGES_PER_BALANCE: usize = 32;
-/// A file this large is read by one thread and parsed by another.
-const READ_AHEAD_BYTES: u64 = 256 << 20;
 
 type Page = Arc<[(Slot, Value)]>;
 
@@ -59,7 +55,8 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
         self.journal_writer.placed_at.store(manifest.placed_at().0, Relaxed);
 
         let (mut whole_at, mut outdated) = (manifest.slot(), Vec::new());
-        for snapshot in self.newest_snapshots(present, manifest.slot())? {
+        let reader = SnapshotReader { files, threads: self.parallel.then(|| self.lanes.count()) };
+        for snapshot in reader.read_newest(present.into_iter().collect(), manifest.slot())? {
             let partition = snapshot.partition();
             whole_at = whole_at.max(snapshot.slot());
             if files.get(FileId::Snapshot(partition)).is_some_and(|own| own.slot < snapshot.slot())
@@ -81,34 +78,6 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
             Loaded { slot, epoch, log, whole_at, manifest_slot: manifest.slot(), pending_imports },
             outdated,
         ))
-    }
-
-    fn newest_snapshots(
-        &self,
-        mut ids: Vec<FileId>,
-        manifest_slot: Slot,
-    ) -> io::Result<Vec<Snapshot<S>>> {
-        let present: BTreeSet<_> = ids.iter().copied().collect();
-        // With no manifest, replay starts from the first slot, so no snapshot is required.
-        let is_missing = |id| manifest_slot > Slot::default() && !present.contains(&id);
-        let size_of = |id| self.journal_writer.files.size_on_disk(id).unwrap_or(0);
-        // Largest first, since a large file at the end would leave one thread working alone.
-        ids.sort_by_cached_key(|&id| Reverse(size_of(id)));
-        let (queue, read) = (Mutex::new(ids.into_iter()), Mutex::new(Vec::new()));
-        let next = || queue.lock().next();
-        self.on_each_core(|| {
-            while let Some(id) = next() {
-                let reads_ahead = self.parallel && size_of(id) >= READ_AHEAD_BYTES;
-                let snapshots =
-                    read_snapshots::<S, F>(&self.journal_writer.files, id, reads_ahead, is_missing);
-                read.lock().push(snapshots);
-            }
-        });
-        let files: Vec<_> = read.into_inner().into_iter().collect::<io::Result<_>>()?;
-        let mut snapshots: Vec<_> = files.into_iter().flatten().collect();
-        snapshots.sort_by_key(|snapshot| (snapshot.partition(), Reverse(snapshot.slot())));
-        snapshots.dedup_by_key(|snapshot| snapshot.partition());
-        Ok(snapshots)
     }
 
     fn replay(&self, manifest_slot: Slot, check: &ReplayCheck) -> io::Result<Journal<F>> {
@@ -167,35 +136,4 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
         apply(page.into());
         Ok(journal)
     }
-
-    fn on_each_core(&self, work: impl Fn() + Sync) {
-        if !self.parallel {
-            return work();
-        }
-        thread::scope(|scope| (0..self.lanes.count()).for_each(|_| _ = scope.spawn(&work)));
-    }
-}
-
-fn read_snapshots<S: StateMachine, F: Fs>(
-    files: &Files<F>,
-    id: FileId,
-    reads_ahead: bool,
-    is_missing: impl Fn(FileId) -> bool,
-) -> io::Result<Vec<Snapshot<S>>> {
-    files.read(id, |reader| {
-        if let FileId::Bundle(_) = id {
-            check_outgrown(reader, is_missing)?;
-        }
-        let snapshots =
-            if reads_ahead { reader.read_ahead(parse_snapshots) } else { parse_snapshots(reader) }?;
-        Ok((snapshots.iter().map(Snapshot::slot).max().unwrap_or_default(), snapshots))
-    })
-}
-
-fn parse_snapshots<S: StateMachine>(from: &mut dyn io::BufRead) -> io::Result<Vec<Snapshot<S>>> {
-    let mut snapshots = Vec::new();
-    while !from.fill_buf()?.is_empty() {
-        snapshots.push(Snapshot::read_from(from)?);
-    }
-    Ok(snapshots)
 }

@@ -6,7 +6,7 @@
 //! rate. The lanes keep running meanwhile, because snapshots are copy-on-write clones, and
 //! [`copy_guard`] bounds the memory that the copies take.
 //!
-//! On a restart, [`load`] reads the snapshots and replays the journal. [`outgrown`] detects a
+//! On a restart, [`load`] reads the [`snapshots`] and replays the journal. [`outgrown`] detects a
 //! missing snapshot file, and [`replay_check`] detects a replay that gives a different state.
 //! [`transplant`] uses the same code offline, to restore a backup into a new cluster.
 //!
@@ -20,4 +20,5 @@ mod load;
 mod outgrown;
 pub(crate) mod plan;
 mod replay_check;
+mod snapshots;
 pub(crate) mod transplant;

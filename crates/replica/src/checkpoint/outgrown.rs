@@ -12,7 +12,7 @@ pub(crate) fn write_outgrown(partitions: &[PartitionId], to: &mut dyn Write) -> 
 }
 
 pub(crate) fn check_outgrown(
-    bundle: &mut impl io::Read,
+    bundle: &mut dyn io::Read,
     is_missing: impl Fn(FileId) -> bool,
 ) -> io::Result<()> {
     let mut next = || {

@@ -11,6 +11,7 @@ use gridlog_protocol::{PartitionId, Slot, StateMachine};
 use gridlog_storage::Fs;
 use gridlog_storage::checkpoint::{Pace, bundle_of};
 
+use super::copy_guard::CopyGuard;
 use super::journal_writer::JournalWriter;
 use super::outgrown::write_outgrown;
 use crate::lanes::{Lanes, Survey};
@@ -54,14 +55,20 @@ impl Checkpoint {
         also: Vec<PartitionId>,
     ) -> Checkpoint {
         journal_writer.placed_at.store(global.placed_at().0, Relaxed);
+        journal_writer.copy_guard.on_measured(state_bytes);
         all.sort();
         let mut files = BTreeMap::from([(FileId::Manifest, 0)]);
         for partition in changed.into_iter().chain(also) {
             let (own, bytes) =
                 (FileId::Snapshot(partition), lanes.snapshot(partition).size_bytes());
-            let is_large = journal_writer.files.get(own).is_some()
-                || bytes >= journal_writer.tuning.large_partition_bytes;
-            *files.entry(if is_large { own } else { bundle_of(partition) }).or_default() += bytes;
+            let has_own_file = journal_writer.files.get(own).is_some();
+            let is_large = has_own_file || bytes >= journal_writer.tuning.large_partition_bytes;
+            let bundle = bundle_of(partition);
+            *files.entry(if is_large { own } else { bundle }).or_default() += bytes;
+            // A bundle that the partition leaves is rewritten, or every load would read the old copy.
+            if is_large && !has_own_file && journal_writer.files.get(bundle).is_some() {
+                files.entry(bundle).or_default();
+            }
         }
         let journal_bytes = journal_writer.journal_bytes();
         let files = in_order(files, journal_writer);
@@ -142,12 +149,11 @@ impl Checkpoint {
         journal_writer: &JournalWriter<F>,
         pace: Pace,
     ) -> io::Result<()> {
-        let Some(&(id, bytes)) = self.files.front() else { return Ok(()) };
-        let files = &journal_writer.files;
-        let _armed = journal_writer.copy_guard.arm(bytes, self.state_bytes);
+        let Some(&(id, _)) = self.files.front() else { return Ok(()) };
+        let JournalWriter { files, copy_guard, .. } = journal_writer;
         match id {
             FileId::Snapshot(only) => {
-                files.write(id, pace, |to| write_snapshots(lanes, [only], to))?
+                files.write(id, pace, |to| write_snapshots(lanes, copy_guard, [only], to))?
             }
             FileId::Bundle(_) => {
                 let in_range = self.all.iter().copied().filter(|&it| bundle_of(it) == id);
@@ -155,7 +161,7 @@ impl Checkpoint {
                     in_range.partition(|&it| files.get(FileId::Snapshot(it)).is_none());
                 files.write(id, pace, |to| {
                     write_outgrown(&outgrown, to)?;
-                    write_snapshots(lanes, members, to)
+                    write_snapshots(lanes, copy_guard, members, to)
                 })?;
             }
             FileId::Manifest => {
@@ -186,11 +192,13 @@ fn in_order<F: Fs>(
 /// bounds the memory that copy-on-write can take.
 fn write_snapshots<S: StateMachine>(
     lanes: &Lanes<S>,
+    copy_guard: &CopyGuard,
     partitions: impl IntoIterator<Item = PartitionId>,
     to: &mut dyn Write,
 ) -> io::Result<Slot> {
     partitions.into_iter().try_fold(Slot::default(), |latest, partition| {
         let snapshot = lanes.snapshot(partition);
+        let _counted = copy_guard.count_clone(snapshot.size_bytes());
         let slot = latest.max(snapshot.slot());
         snapshot.write_to(to).map(|()| slot)
     })

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use crate::allocator::return_free_memory;
 use crate::sync::Instant;
 
 /// Some of a migration's memory is freed later and by other threads, so one release is not enough.
@@ -23,15 +24,12 @@ impl Release {
     }
 
     /// Gives memory back if that is due. It may be called as often as is convenient.
-    #[allow(unsafe_code)]
     pub fn tick(&mut self) {
         if let Some(left) = self.due.checked_sub(1)
             && self.last.is_none_or(|last| last.elapsed() >= RELEASE_INTERVAL)
         {
             (self.due, self.last) = (left, Some(Instant::now()));
-            // SAFETY: it takes no pointer, may be called from any thread at any time, and touches
-            // only memory that is already free.
-            unsafe { libmimalloc_sys::mi_collect(true) }
+            return_free_memory();
         }
     }
 }

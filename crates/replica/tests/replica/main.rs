@@ -4,6 +4,7 @@ mod budget;
 mod checkpoints;
 mod deadlines;
 mod divergence;
+mod load_memory;
 mod log;
 mod memory;
 mod rebuilding;

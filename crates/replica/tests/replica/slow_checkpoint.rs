@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
 use gridlog_kv::Op;
+use gridlog_protocol::wire::value::Body;
 use gridlog_protocol::{Moment, NodeId, PartitionId, Slot, StateMachine};
 use gridlog_replica::{Event, Job, Round, Threaded, Tuning};
 use gridlog_storage::MemFs;
@@ -16,14 +17,17 @@ use crate::log::{Log, membership, setup};
 const LIMIT_BYTES: u64 = 1 << 30;
 const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
 
+/// The tests share the statics below, so they take turns.
+static TURN: Mutex<()> = Mutex::new(());
 /// No checkpoint ends while this is locked.
 static GATE: Mutex<()> = Mutex::new(());
 static CHECKPOINTS_BEGUN: AtomicU64 = AtomicU64::new(0);
 static COMMANDS_RUN: AtomicU64 = AtomicU64::new(0);
 static RESIDENT_BYTES: AtomicU64 = AtomicU64::new(0);
+static STATE_BYTES: AtomicU64 = AtomicU64::new(0);
 static TIMES_MEASURED: AtomicU64 = AtomicU64::new(0);
 
-/// A partition that is as large as the limit.
+/// A partition that takes `STATE_BYTES`.
 #[derive(Clone)]
 struct Large;
 
@@ -46,7 +50,7 @@ impl StateMachine for Large {
     }
 
     fn size_bytes(&self) -> u64 {
-        LIMIT_BYTES
+        STATE_BYTES.load(SeqCst)
     }
 
     fn checkpoint(&self, _: &mut dyn io::Write) -> io::Result<()> {
@@ -66,16 +70,30 @@ fn resident_bytes() -> u64 {
 }
 
 #[track_caller]
-fn wait_until(counter: &AtomicU64, count: u64) {
+fn wait_until(is_so: impl Fn() -> bool) {
     let began = Instant::now();
-    while counter.load(SeqCst) < count {
-        assert!(began.elapsed() < GIVE_UP_AFTER, "it never reached {count}");
+    while !is_so() {
+        assert!(began.elapsed() < GIVE_UP_AFTER, "it never happened");
         std::thread::sleep(Duration::from_millis(1));
     }
 }
 
 #[test]
 fn writes_wait_for_a_checkpoint_only_while_the_process_is_past_its_ceiling() {
+    check_that_writes_wait(LIMIT_BYTES);
+}
+
+/// A replica that is catching up can double its state while one snapshot is written.
+#[test]
+fn writes_also_wait_for_a_checkpoint_that_began_when_the_state_was_small() {
+    check_that_writes_wait(LIMIT_BYTES / 3);
+}
+
+/// The state has `first_bytes` when the checkpoint begins, and then grows to the limit.
+fn check_that_writes_wait(first_bytes: u64) {
+    let _turn = TURN.lock();
+    [&CHECKPOINTS_BEGUN, &COMMANDS_RUN, &RESIDENT_BYTES].iter().for_each(|it| it.store(0, SeqCst));
+    STATE_BYTES.store(first_bytes, SeqCst);
     let first = Arc::new(membership(1));
     let tuning = Tuning { state_limit_bytes: LIMIT_BYTES, resident_bytes, ..Tuning::tiny() };
     let (sink, events) = mpsc::channel();
@@ -87,6 +105,8 @@ fn writes_wait_for_a_checkpoint_only_while_the_process_is_past_its_ceiling() {
     let (mut log, mut sent) = (Log::new(&first), 0);
     let mut write = |value: &[u8]| {
         log.write(Op::Put { key: b"key", value });
+        // Enough log time passes for the lanes to measure the state.
+        (0..5).for_each(|_| log.push(Body::Batches(Vec::new())));
         let slots = (1..).map(Slot).zip(log.values.clone()).skip(sent).collect();
         sent = log.values.len();
         executor.submit(Job::Run(Arc::new(Round { slots, ..Round::default() })));
@@ -95,14 +115,17 @@ fn writes_wait_for_a_checkpoint_only_while_the_process_is_past_its_ceiling() {
     // This makes the journal long enough for a checkpoint.
     let closed = GATE.lock();
     write(&[0; 4096]);
-    wait_until(&CHECKPOINTS_BEGUN, 1);
+    wait_until(|| CHECKPOINTS_BEGUN.load(SeqCst) >= 1);
+    STATE_BYTES.store(LIMIT_BYTES, SeqCst);
     write(b"below the ceiling");
-    wait_until(&COMMANDS_RUN, 2);
+    let ran = events.iter().filter(|event| matches!(event, Event::Ran(_))).take(2);
+    assert_eq!((ran.count(), COMMANDS_RUN.load(SeqCst)), (2, 2));
 
     RESIDENT_BYTES.store(2 * LIMIT_BYTES, SeqCst);
     write(b"past the ceiling");
-    wait_until(&TIMES_MEASURED, TIMES_MEASURED.load(SeqCst) + 50);
+    let enough = TIMES_MEASURED.load(SeqCst) + 50;
+    wait_until(|| TIMES_MEASURED.load(SeqCst) >= enough || COMMANDS_RUN.load(SeqCst) > 2);
     assert_eq!(COMMANDS_RUN.load(SeqCst), 2);
     drop(closed);
-    wait_until(&COMMANDS_RUN, 3);
+    wait_until(|| COMMANDS_RUN.load(SeqCst) >= 3);
 }

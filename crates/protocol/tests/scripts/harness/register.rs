@@ -20,6 +20,7 @@ pub struct Register {
 impl Register {
     pub fn run(&mut self, job: Job, me: NodeId) -> Option<Event> {
         match job {
+            Job::Unload => Some(Event::Unloaded),
             Job::Load if self.is_durable => {
                 let log = self.log.first().and_then(|value| LogId::beginning_with(value.stamp));
                 let slot = Slot(self.log.len() as u64);

@@ -1,5 +1,7 @@
 //! An executor with a thread for each lane, one for the journal writer and one for the checkpointer.
 
+mod checkpointing;
+
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::io;
@@ -14,9 +16,9 @@ use gridlog_protocol::{NodeId, StateMachine, Ticket};
 use gridlog_storage::Fs;
 
 use crate::Setup;
-use crate::checkpoint::checkpointer::{Checkpointer, Step};
+use crate::allocator::collect_own_pages;
+use crate::checkpoint::checkpointer::Checkpointer;
 use crate::checkpoint::journal_writer::JournalWriter;
-use crate::checkpoint::plan::Haste;
 use crate::job::{Event, Job, Outcome, Round};
 use crate::lanes::Lanes;
 use crate::lanes::merge::merge;
@@ -34,12 +36,6 @@ const SHORTEST_SAVE_INTERVAL: Duration = Duration::from_millis(5);
 /// How many of the peers' questions are answered between two saves. On a slow disk a save is always
 /// due, and one page for each save would be too slow for a peer to catch up.
 const ANSWERS_BETWEEN_SAVES: usize = 8;
-/// How often the checkpointer checks whether a checkpoint is due.
-const CHECKPOINTER_INTERVAL: Duration = Duration::from_millis(250);
-/// How long to wait before trying a checkpoint again on a disk that was full.
-const FULL_DISK_RETRY: Duration = Duration::from_secs(2);
-/// The most jobs that are done before a checkpoint step that is due.
-const JOBS_BETWEEN_STEPS: usize = 64;
 /// How often a lane that is waiting for a checkpoint looks whether it may go on.
 const MEMORY_POLL: Duration = Duration::from_millis(2);
 const BALANCE_INTERVAL: Duration = Duration::from_millis(500);
@@ -80,6 +76,8 @@ struct Running {
 enum Task {
     Run(Arc<Running>),
     Help(Arc<SharedReads>),
+    /// Release the memory of a state that has been discarded, and then report on this channel.
+    ReleaseMemory(Sender<()>),
 }
 
 /// The task queue of each lane.
@@ -136,7 +134,9 @@ impl Threaded {
         let lanes = Queues::from(lanes);
         let journal_writer =
             crew.hire("journal".to_owned(), &mut threads, Crew::run_journal_writer)?;
-        let work = move |crew: &Crew<S, F>, jobs| crew.run_checkpointer(checkpointer, jobs);
+        let queues = lanes.clone();
+        let work =
+            move |crew: &Crew<S, F>, jobs| crew.run_checkpointer(checkpointer, jobs, &queues);
         let checkpointer = crew.hire("compaction".to_owned(), &mut threads, work)?;
 
         // A send fails only if its thread has ended with an error, which the sink has been given.
@@ -145,7 +145,12 @@ impl Threaded {
             Job::Run(round) => crew.start(round, &lanes, &next_balance),
             Job::Answer { to, ticket, question } => _ = journal_writer.send((to, ticket, question)),
             Job::Hold(hold) => *crew.journal_writer.hold.lock() = hold,
-            Job::Load
+            Job::Load => {
+                // Small rounds run on this thread, so it may have built much of the old state.
+                collect_own_pages();
+                _ = checkpointer.send(job);
+            }
+            Job::Unload
             | Job::Wipe
             | Job::WipeSnapshots
             | Job::Plan { .. }
@@ -225,6 +230,9 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
     /// finishes one last has not yet run its part of the next.
     fn finish(&self, round: &Round, outcome: Outcome) {
         self.journal_writer.offer(&round.slots, &outcome.state_hashes);
+        if let Some(measurement) = &outcome.measurement {
+            self.journal_writer.copy_guard.on_measured(measurement.usage.state_bytes);
+        }
         self.emit(Event::Ran(outcome));
         self.board.unfinished_rounds.fetch_sub(1, AcqRel);
     }
@@ -248,6 +256,10 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
                     ahead.push_back((Instant::now(), Arc::downgrade(&running)));
                 }
                 Task::Help(reads) => self.lanes.help(&reads, &mut output),
+                Task::ReleaseMemory(done) => {
+                    collect_own_pages();
+                    _ = done.send(());
+                }
             }
             self.board.busy_nanos[index].fetch_add(start.elapsed().as_nanos() as u64, Relaxed);
         }
@@ -335,66 +347,6 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
         self.board.journal_bytes_per_second.store(rate, Relaxed);
         Duration::from_secs_f64(SAVE_BYTES / rate.max(1) as f64)
             .clamp(SHORTEST_SAVE_INTERVAL, LONGEST_SAVE_INTERVAL)
-    }
-
-    /// Alternates between jobs and checkpointing, so that neither can starve the other. The next
-    /// checkpoint step has a deadline of its own, which the arrival of a job does not move.
-    fn run_checkpointer(
-        &self,
-        mut checkpointer: Checkpointer<S, F>,
-        jobs: Receiver<Job>,
-    ) -> io::Result<()> {
-        let mut next_step = Instant::now() + CHECKPOINTER_INTERVAL;
-        loop {
-            self.board.is_move_waiting.store(false, Relaxed);
-            match jobs.recv_timeout(next_step.saturating_duration_since(Instant::now())) {
-                Ok(first) => {
-                    let waiting = jobs.try_iter().take(JOBS_BETWEEN_STEPS - 1);
-                    for job in std::iter::once(first).chain(waiting) {
-                        checkpointer.run(job)?.into_iter().for_each(|event| self.emit(event));
-                    }
-                }
-                Err(RecvTimeoutError::Timeout) => {}
-                Err(RecvTimeoutError::Disconnected) => return Ok(()),
-            }
-            if Instant::now() >= next_step {
-                let pause = self.checkpoint_step(&mut checkpointer)?;
-                next_step = Instant::now() + pause;
-            }
-        }
-    }
-
-    /// Writes one file of a checkpoint, if one is due, and returns the pause before the next step.
-    fn checkpoint_step(&self, checkpointer: &mut Checkpointer<S, F>) -> io::Result<Duration> {
-        let mut since = Instant::now();
-        Ok(
-            match checkpointer
-                .checkpoint(&mut |bytes, haste| self.pace(bytes, haste, &mut since))?
-            {
-                Step::Wrote => Duration::ZERO,
-                Step::Idle => CHECKPOINTER_INTERVAL,
-                Step::DiskFull => FULL_DISK_RETRY,
-            },
-        )
-    }
-
-    /// Limits a checkpoint's write rate, by sleeping until `bytes` have taken their share of time.
-    /// It does not sleep while a migration or the lanes are waiting for the checkpoint.
-    fn pace(&self, bytes: u64, haste: Haste, since: &mut Instant) -> io::Result<()> {
-        if self.board.stopping.load(Relaxed) {
-            return Err(io::Error::other("the replica is stopping"));
-        }
-        if let Haste::Leading(lead) = haste
-            && !self.board.is_move_waiting.load(Relaxed)
-            && !self.journal_writer.copy_guard.is_tripped()
-        {
-            let leading = self.board.journal_bytes_per_second.load(Relaxed) * lead;
-            let rate = self.journal_writer.tuning.checkpoint_bytes_per_second.max(leading) as f64;
-            let share = Duration::from_secs_f64(bytes as f64 / rate);
-            thread::sleep(share.saturating_sub(since.elapsed()));
-        }
-        *since = Instant::now();
-        Ok(())
     }
 
     fn emit(&self, event: Event) {

@@ -1,0 +1,102 @@
+//! Reads the newest snapshot of each partition, without ever holding two of the same partition.
+//!
+//! A partition that has grown can be on the disk twice: in a bundle, and in a file of its own.
+//! Either copy may be the newer, and both may be large. A snapshot in a bundle cannot be skipped,
+//! because only its state machine knows where it ends. So the bundles are read first. The header of
+//! each other file then decides whether to drop the bundle's copy or to skip the rest of the file.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, BufRead};
+
+use gridlog_execution::{Snapshot, SnapshotHeader};
+use gridlog_protocol::wire::catch_up::FileId;
+use gridlog_protocol::{PartitionId, Slot, StateMachine};
+use gridlog_storage::Fs;
+use gridlog_storage::checkpoint::Files;
+
+use super::outgrown::check_outgrown;
+use crate::sync::{Mutex, thread};
+
+/// A file this large is read by one thread and parsed by another.
+const READ_AHEAD_BYTES: u64 = 256 << 20;
+
+type Newest<S> = Mutex<BTreeMap<PartitionId, Snapshot<S>>>;
+
+pub(super) struct SnapshotReader<'a, F: Fs> {
+    pub files: &'a Files<F>,
+    /// How many threads to start, or `None` to do everything on the calling one.
+    pub threads: Option<usize>,
+}
+
+impl<F: Fs> SnapshotReader<'_, F> {
+    /// Reads the files in `present`, and returns the snapshots in the order of their partitions.
+    pub fn read_newest<S: StateMachine>(
+        &self,
+        present: BTreeSet<FileId>,
+        manifest_slot: Slot,
+    ) -> io::Result<impl Iterator<Item = Snapshot<S>>> {
+        // With no manifest, replay starts from the first slot, so no snapshot is required.
+        let is_missing = |id| manifest_slot > Slot::default() && !present.contains(&id);
+        let (bundles, own_files) = present.iter().partition(|id| matches!(id, FileId::Bundle(_)));
+        let newest = Newest::default();
+        self.parse_each(bundles, |bundle| {
+            check_outgrown(bundle, is_missing)?;
+            parse_bundle(bundle, &newest)
+        })?;
+        self.parse_each(own_files, |file| parse_own_file(file, &newest))?;
+        Ok(newest.into_inner().into_values())
+    }
+
+    /// Gives each file to `parse`, which returns the latest slot that the file reflects.
+    fn parse_each(
+        &self,
+        mut ids: Vec<FileId>,
+        parse: impl Fn(&mut dyn BufRead) -> io::Result<Slot> + Sync,
+    ) -> io::Result<()> {
+        let size_of = |id| self.files.size_on_disk(id).unwrap_or(0);
+        // Largest first, since a large file at the end would leave one thread working alone.
+        ids.sort_by_cached_key(|&id| Reverse(size_of(id)));
+        let (queue, results) = (Mutex::new(ids.into_iter()), Mutex::new(Vec::new()));
+        let next = || queue.lock().next();
+        self.on_each_thread(|| {
+            while let Some(id) = next() {
+                let reads_ahead = self.threads.is_some() && size_of(id) >= READ_AHEAD_BYTES;
+                let result = self.files.read(id, |file| {
+                    let slot = if reads_ahead { file.read_ahead(&parse) } else { parse(file) }?;
+                    Ok((slot, ()))
+                });
+                results.lock().push(result);
+            }
+        });
+        results.into_inner().into_iter().collect()
+    }
+
+    fn on_each_thread(&self, work: impl Fn() + Sync) {
+        let Some(threads) = self.threads else { return work() };
+        thread::scope(|scope| (0..threads).for_each(|_| _ = scope.spawn(&work)));
+    }
+}
+
+fn parse_bundle<S: StateMachine>(from: &mut dyn BufRead, newest: &Newest<S>) -> io::Result<Slot> {
+    let mut latest = Slot::default();
+    while !from.fill_buf()?.is_empty() {
+        let snapshot = Snapshot::read_from(from)?;
+        latest = latest.max(snapshot.slot());
+        newest.lock().insert(snapshot.partition(), snapshot);
+    }
+    Ok(latest)
+}
+
+fn parse_own_file<S: StateMachine>(from: &mut dyn BufRead, newest: &Newest<S>) -> io::Result<Slot> {
+    let header = SnapshotHeader::read_from(from)?;
+    let (partition, slot) = (header.partition(), header.slot());
+    let bundled = newest.lock().remove(&partition);
+    let snapshot = match bundled.filter(|bundled| bundled.slot() > slot) {
+        // The file is still read to its end, which checks it: a peer may ask for it.
+        Some(newer) => io::copy(from, &mut io::sink()).map(|_| newer)?,
+        None => header.read_state(from)?,
+    };
+    newest.lock().insert(partition, snapshot);
+    Ok(slot)
+}

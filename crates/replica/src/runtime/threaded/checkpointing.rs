@@ -1,0 +1,98 @@
+//! The checkpointer's thread, which does the jobs that change the disk and paces checkpoints.
+
+use std::io;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use gridlog_protocol::StateMachine;
+use gridlog_storage::Fs;
+
+use super::{Crew, Queues, Task};
+use crate::allocator::return_free_memory;
+use crate::checkpoint::checkpointer::{Checkpointer, Step};
+use crate::checkpoint::plan::Haste;
+use crate::job::Job;
+use crate::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use crate::sync::{Instant, thread};
+
+/// How often the checkpointer checks whether a checkpoint is due.
+const CHECKPOINTER_INTERVAL: Duration = Duration::from_millis(250);
+/// How long to wait before trying a checkpoint again on a disk that was full.
+const FULL_DISK_RETRY: Duration = Duration::from_secs(2);
+/// The most jobs that are done before a checkpoint step that is due.
+const JOBS_BETWEEN_STEPS: usize = 64;
+
+impl<S: StateMachine, F: Fs> Crew<S, F> {
+    /// Alternates between jobs and checkpointing, so that neither can starve the other. The next
+    /// checkpoint step has a deadline of its own, which the arrival of a job does not move.
+    pub(super) fn run_checkpointer(
+        &self,
+        mut checkpointer: Checkpointer<S, F>,
+        jobs: Receiver<Job>,
+        lanes: &Queues,
+    ) -> io::Result<()> {
+        let mut next_step = Instant::now() + CHECKPOINTER_INTERVAL;
+        loop {
+            self.board.is_move_waiting.store(false, Relaxed);
+            match jobs.recv_timeout(next_step.saturating_duration_since(Instant::now())) {
+                Ok(first) => {
+                    let waiting = jobs.try_iter().take(JOBS_BETWEEN_STEPS - 1);
+                    for job in std::iter::once(first).chain(waiting) {
+                        if matches!(job, Job::Load) {
+                            release_old_state(lanes);
+                        }
+                        checkpointer.run(job)?.into_iter().for_each(|event| self.emit(event));
+                    }
+                }
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return Ok(()),
+            }
+            if Instant::now() >= next_step {
+                let pause = self.checkpoint_step(&mut checkpointer)?;
+                next_step = Instant::now() + pause;
+            }
+        }
+    }
+
+    /// Writes one file of a checkpoint, if one is due, and returns the pause before the next step.
+    fn checkpoint_step(&self, checkpointer: &mut Checkpointer<S, F>) -> io::Result<Duration> {
+        let mut since = Instant::now();
+        Ok(
+            match checkpointer
+                .checkpoint(&mut |bytes, haste| self.pace(bytes, haste, &mut since))?
+            {
+                Step::Wrote => Duration::ZERO,
+                Step::Idle => CHECKPOINTER_INTERVAL,
+                Step::DiskFull => FULL_DISK_RETRY,
+            },
+        )
+    }
+
+    /// Limits a checkpoint's write rate, by sleeping until `bytes` have taken their share of time.
+    /// It does not sleep while a migration or the lanes are waiting for the checkpoint.
+    fn pace(&self, bytes: u64, haste: Haste, since: &mut Instant) -> io::Result<()> {
+        if self.board.stopping.load(Relaxed) {
+            return Err(io::Error::other("the replica is stopping"));
+        }
+        if let Haste::Leading(lead) = haste
+            && !self.board.is_move_waiting.load(Relaxed)
+            && !self.journal_writer.copy_guard.is_tripped()
+        {
+            let leading = self.board.journal_bytes_per_second.load(Relaxed) * lead;
+            let rate = self.journal_writer.tuning.checkpoint_bytes_per_second.max(leading) as f64;
+            let share = Duration::from_secs_f64(bytes as f64 / rate);
+            thread::sleep(share.saturating_sub(since.elapsed()));
+        }
+        *since = Instant::now();
+        Ok(())
+    }
+}
+
+/// Returns the memory of a discarded state to the system. The load's threads could not use the pages
+/// that the lanes' threads own, so the process would otherwise hold the old state beside the new.
+fn release_old_state(lanes: &Queues) {
+    let (done, reports) = mpsc::channel();
+    let asked = lanes.iter().filter(|lane| lane.send(Task::ReleaseMemory(done.clone())).is_ok());
+    (0..asked.count()).for_each(|_| _ = reports.recv());
+    return_free_memory();
+}
