@@ -100,5 +100,7 @@ The highest peak of any replica in seven runs, three of them on two cores, at a 
 | The same | 256 | 321 | 384 |
 | The same, in one run | 1,400 | 1,705 | 2,000 |
 
+Seven runs were too few. A state transfer could still pass the bound: see [memory during a load](memory-during-a-load.md).
+
 Not bounded by the limit: a volume's image while it is being moved, and a burst of writes of under 4 KiB each, which only
 the batchers' queues hold back. The holes that churn leaves in the allocator's pages are measured above, and not enforced.
