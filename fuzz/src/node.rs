@@ -37,6 +37,7 @@ pub fn membership() -> Arc<Membership> {
         shard: Some(ShardId(0)),
     };
     Arc::new(Membership {
+        log: None,
         epoch: Epoch(0),
         since: Slot(0),
         nodes: [(ME, member)].into(),

@@ -87,17 +87,11 @@ pub fn messages() -> Vec<Vec<u8>> {
         let submits: Vec<_> = value.batches().iter().cloned().map(submit).collect();
         submits.into_iter().chain([
             Message::Acceptor(ToAcceptor::Accept { vote: vote.clone(), progress }),
-            Message::Replica(ToReplica::Chosen {
-                epoch: Epoch(0),
-                slot,
-                value,
-                committed: slot,
-                log: None,
-            }),
+            Message::Replica(ToReplica::Chosen { epoch: Epoch(0), slot, value, committed: slot }),
         ])
     };
     let all = votes.iter().take(20).flat_map(carriers).chain([Message::Membership(next)]);
-    all.map(|message| codec::encode(&Envelope { epoch: Epoch(0), message })).collect()
+    all.map(|message| codec::encode(&Envelope { log: None, epoch: Epoch(0), message })).collect()
 }
 
 pub fn images() -> Vec<Vec<u8>> {

@@ -114,6 +114,7 @@ impl Membership {
         // Only a leader uses this field, and a replay has no leader.
         let next_shard = ShardId::default();
         gridlog_protocol::Membership {
+            log: None,
             epoch,
             since,
             nodes,

@@ -159,6 +159,7 @@ impl File {
         }
         let last_shard = nodes.values().filter_map(|member| member.shard).max();
         let first = Membership {
+            log: None,
             epoch: Epoch::default(),
             since: Slot::default(),
             next_id: NodeId(nodes.keys().last().map_or(0, |last| last.0.saturating_add(1))),

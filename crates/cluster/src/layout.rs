@@ -115,6 +115,7 @@ impl Layout {
         let columns =
             if self.plain { self.plain_nodes(&mut roster) } else { self.nodes(&mut roster) };
         let membership = Membership {
+            log: None,
             epoch: Epoch::default(),
             since: Slot::default(),
             next_id: roster.next_id(),

@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 
 use gridlog_cluster::ConfigError;
-use gridlog_protocol::MachineMismatch;
+use gridlog_protocol::{LogId, MachineMismatch};
 use gridlog_storage::{DataDirError, VoteLogError};
 use gridlog_transport::tls::TlsError;
 
@@ -57,6 +57,11 @@ pub enum NodeError {
          set it up with `gridlog certs`, or pass --insecure"
     )]
     Insecure(SocketAddr),
+    #[error(
+        "this acceptor's votes are of log {votes}, and the membership that it found is of log \
+         {membership}; stop the nodes of the earlier log, and delete the file that caches it"
+    )]
+    MixedLogs { votes: LogId, membership: LogId },
     #[error(transparent)]
     Votes(#[from] VoteLogError),
     #[error("the replica's files failed: {0}; mend the disk, or start with an empty folder")]

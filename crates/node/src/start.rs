@@ -9,7 +9,7 @@ use gridlog_client::Cluster;
 use gridlog_cluster::memory::ClientLimits;
 use gridlog_cluster::{Config, raise_file_limit};
 use gridlog_protocol::{
-    Context, MachineId, Member, Membership, NodeId, Role, Settings, StateMachine,
+    Context, LogId, MachineId, Member, Membership, NodeId, Role, Settings, StateMachine,
 };
 use gridlog_replica::{Host, ReadLimits, Setup, Threaded, Tuning};
 use gridlog_storage::{DataDir, Fs, VoteLog, VoteLogOptions, checkpoint};
@@ -59,6 +59,7 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
 
     let (votes, recovered) = if member.roles.contains(&Role::Acceptor) {
         let (log, recovered) = VoteLog::open(dir.fs(), VoteLogOptions::default(), rand::random())?;
+        check_same_log(recovered.log, &membership)?;
         (Some(VoteWriter::spawn(log, post.clone())?), Some(recovered))
     } else {
         (None, None)
@@ -88,6 +89,16 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
         executor: executor.map_err(NodeError::Replica)?,
         cache: MembershipCache::spawn(dir, post)?,
     })
+}
+
+/// A folder that has lost its copy of the membership may be given an earlier log's by a peer.
+fn check_same_log(votes: Option<LogId>, membership: &Membership) -> Result<(), NodeError> {
+    match votes.zip(membership.log) {
+        Some((votes, membership)) if votes != membership => {
+            Err(NodeError::MixedLogs { votes, membership })
+        }
+        _ => Ok(()),
+    }
 }
 
 pub fn load_certificate(config: &Config, name: &str) -> Result<Option<Tls>, NodeError> {

@@ -14,8 +14,10 @@ use crate::latency::{Histogram, Stage};
 use crate::wire::frontend::Response;
 use crate::wire::message::{Envelope, Message, ToLeader};
 use crate::wire::status::ProcessStatus;
+use crate::wire::value::Stamp;
 use crate::{
-    ConnId, Epoch, Incarnation, Membership, NodeId, Note, Role, Settings, Ticket, Time, codec,
+    ConnId, Epoch, Incarnation, LogId, Membership, NodeId, Note, Role, Settings, Ticket, Time,
+    codec,
 };
 
 const PATIENCE_IN_ROUND_TRIPS: u32 = 3;
@@ -46,6 +48,10 @@ pub struct Context {
     pub wall_ms: u64,
     /// The latest that this node knows of.
     pub membership: Arc<Membership>,
+    /// The log that this node is in. Every message that a role sends or sees is of this log.
+    pub log: Option<LogId>,
+    /// The log that the acceptors were last found to be in.
+    pub acceptors_log: Option<LogId>,
     pub settings: Settings,
     /// The driver drains these, in order.
     pub effects: Vec<Effect>,
@@ -55,6 +61,8 @@ pub struct Context {
     pub(crate) to_self: VecDeque<Envelope>,
     /// A membership that a role has just seen chosen.
     pub(crate) announced: Option<Arc<Membership>>,
+    /// A log whose first slot a role has just seen chosen.
+    pub(crate) begun: Option<LogId>,
     /// The highest epoch that a peer has shown to exist, and when one was last ahead of this node.
     later_epoch: (Epoch, Time),
     /// The size of all answers so far. Whoever asked for them is charged the increase.
@@ -77,6 +85,8 @@ impl Context {
             now: Time::default(),
             wall_ms: 0,
             membership,
+            log: None,
+            acceptors_log: None,
             settings,
             effects: Vec::new(),
             tickets: rng.random::<u64>() >> 1,
@@ -84,6 +94,7 @@ impl Context {
             rng,
             to_self: VecDeque::new(),
             announced: None,
+            begun: None,
             later_epoch: Default::default(),
             answered_bytes: 0,
             round_trip: Duration::ZERO,
@@ -95,7 +106,7 @@ impl Context {
 
     pub fn send(&mut self, to: NodeId, message: Message) {
         self.note(Note::MessagesSent);
-        let envelope = Envelope { epoch: self.membership.epoch, message };
+        let envelope = Envelope { log: self.log, epoch: self.membership.epoch, message };
         match to == self.me {
             true => self.to_self.push_back(envelope),
             false => self.effects.push(Effect::Send(to, envelope)),
@@ -115,6 +126,13 @@ impl Context {
             self.send(node, Message::Membership(next.clone()));
         }
         self.announced = Some(next);
+    }
+
+    /// The first slot has been chosen with this stamp. What is sent from now on names the new log,
+    /// and the host then moves the other roles to it.
+    pub(crate) fn begin_log(&mut self, first: Stamp) {
+        self.log = LogId::beginning_with(first);
+        self.begun = self.log;
     }
 
     /// A message has come from a node that is in this epoch.

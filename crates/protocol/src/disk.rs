@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::disk_history::DiskHistory;
 use crate::wire::message::Progress;
 use crate::wire::vote::{Vote, VoteHeader};
-use crate::{Ballot, FormatId, Incarnation, Membership, Slot, Ticket};
+use crate::{Ballot, FormatId, Incarnation, LogId, Membership, Slot, Ticket};
 
 /// What a disk that has reported itself full should still be able to take.
 pub const RESERVE_BYTES: usize = 4 << 20;
@@ -28,6 +28,8 @@ pub enum Record {
     Formatted(FormatId),
     /// Replaces the earlier history.
     History(DiskHistory),
+    /// The log that this disk belongs to. It comes before any vote beyond the first slot, and any trim.
+    Log(LogId),
 }
 
 /// Jobs take effect in the order given. One that fails is fatal to the process.
@@ -60,6 +62,7 @@ pub struct Recovered {
     /// Set if the disk is whole only because it was formatted.
     pub format: Option<FormatId>,
     pub history: DiskHistory,
+    pub log: Option<LogId>,
     /// The last [`Record::Inherited`], if no synced record has been found damaged since.
     pub heir: Option<Incarnation>,
     pub promised: Ballot,

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use crate::survey::{Download, Expect, Survey};
 use crate::wire::message::{Found, ToLeader};
 use crate::wire::value::Value;
-use crate::{Context, Epoch, LogId, NodeId, Note, Role, ShardId, Slot, Time};
+use crate::{Context, Epoch, NodeId, Note, Role, ShardId, Slot, Time};
 
 const SLOTS_PER_SURVEY: u64 = 4096;
 
@@ -174,10 +174,10 @@ impl Learner {
         }
     }
 
-    pub fn poll(&mut self, log: Option<LogId>, cx: &mut Context) {
+    pub fn poll(&mut self, cx: &mut Context) {
         self.poll_repair(cx);
         if self.first_heard.is_none() && cx.every(&mut self.next_inquiry, cx.patience() / 2) {
-            cx.tell_leaders(ToLeader::Need { slot: self.delivered, log });
+            cx.tell_leaders(ToLeader::Need { slot: self.delivered });
         }
         let next = self.delivered.next();
         if self.has_next() || next > self.known().max(self.wanted) {
@@ -193,7 +193,7 @@ impl Learner {
         let overdue = cx.every(&mut deadline, grace);
         self.stall = Some((next, deadline));
         if overdue && self.committed < next {
-            cx.tell_leaders(ToLeader::Need { slot: self.wanted.max(next), log });
+            cx.tell_leaders(ToLeader::Need { slot: self.wanted.max(next) });
         } else if (overdue || far_behind) && self.repair.is_none() && !self.is_trimmed_past() {
             let through = self.committed.min(next.plus(SLOTS_PER_SURVEY));
             let mut survey = Survey::new(Role::Replica, next, through, cx);

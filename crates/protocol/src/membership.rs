@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterSettings, Epoch, Grid, NodeId, Placement, Setting, ShardId, Slot};
+use crate::{ClusterSettings, Epoch, Grid, LogId, NodeId, Placement, Setting, ShardId, Slot};
 
 #[derive(
     Clone,
@@ -47,9 +47,12 @@ pub struct Member {
 }
 
 /// A membership is chosen in the log, so there is one for each epoch, and whoever holds a later one
-/// may pass it on to anybody.
+/// may pass it on to anybody in that log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {
+    /// The log in which it was chosen. The first membership comes before the log, and has none.
+    /// Filled in by the leader.
+    pub log: Option<LogId>,
     pub epoch: Epoch,
     /// The slot that holds this membership. It governs the slots after it.
     pub since: Slot,

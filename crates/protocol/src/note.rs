@@ -37,6 +37,7 @@ pub enum Note {
     // Acceptor
     VotesCast,
     MessagesFenced,
+    MessagesOfAnotherLog,
     VotesRefusedForSpace,
     VotesCopied,
     Rejoins,

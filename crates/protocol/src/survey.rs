@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use crate::grid::Standing;
 use crate::wire::message::{Listing, Message, ToAcceptor};
 use crate::wire::vote::{Vote, VoteHeader};
-use crate::{Context, Incarnation, LogId, NodeId, Role, ShardId, Slot, Ticket, Time};
+use crate::{Context, Incarnation, NodeId, Role, ShardId, Slot, Ticket, Time};
 
 const SLOTS_PER_FETCH: usize = 512;
 /// A holder that ignores this many fetches in a row is given up on.
@@ -38,8 +38,7 @@ pub(crate) struct Survey {
     pub heard: Time,
     /// The furthest that anyone has trimmed. Nothing can be concluded about slots up to here.
     pub trimmed: Slot,
-    /// The log's ID, if any acceptor has been told it.
-    pub log: Option<LogId>,
+
     pub highest: BTreeMap<Slot, Sighting>,
 }
 
@@ -60,7 +59,7 @@ impl Survey {
             cursors: BTreeMap::new(),
             heard: cx.now,
             trimmed: Slot::default(),
-            log: None,
+
             highest: BTreeMap::new(),
         }
     }
@@ -92,16 +91,16 @@ impl Survey {
             Expect::AnyVoter => page.standing == Standing::Voter,
             Expect::Run(incarnation) => page.incarnation == incarnation,
         };
-        let is_of_another_log = self.log.zip(page.log).is_some_and(|(ours, theirs)| ours != theirs);
+
         let is_awaited = page.ticket == self.ticket && cursor.next == Some(page.from);
-        if !counts || !is_awaited || is_of_another_log {
+        if !counts || !is_awaited {
             return;
         }
         cursor.next = (page.through < self.through).then(|| page.through.next());
         cursor.resend = cx.now;
         self.heard = cx.now;
         self.trimmed = self.trimmed.max(page.trimmed);
-        self.log = self.log.or(page.log);
+
         for vote in page.votes {
             if self.highest.get(&vote.slot).is_none_or(|seen| seen.vote.ballot < vote.ballot) {
                 self.highest.insert(vote.slot, Sighting { vote, holder });

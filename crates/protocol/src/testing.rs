@@ -16,6 +16,7 @@ pub fn proxies(count: u32) -> Context {
         (NodeId(id), Member { name, address, http, zone, roles, shard: None })
     };
     let membership = Membership {
+        log: None,
         epoch: Default::default(),
         since: Default::default(),
         next_id: NodeId(count + 2),

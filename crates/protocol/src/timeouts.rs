@@ -86,3 +86,9 @@ pub(crate) fn vote_transfer_limit(cx: &Context) -> Duration {
 fn patience_with_disks(cx: &Context) -> Duration {
     cx.patience().max(LONGEST_SAVE_INTERVAL)
 }
+
+/// How often a node asks the acceptors which log they are in, while it is in doubt. It also tells
+/// each node of another log about its own this often, at most.
+pub(crate) fn log_inquiry_period(cx: &Context) -> Duration {
+    cx.patience() / 2
+}

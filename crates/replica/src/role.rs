@@ -13,8 +13,8 @@ use gridlog_protocol::wire::message::{Found, Message, ToLeader, ToReplica};
 use gridlog_protocol::wire::status::{ReplicaStatus, Status};
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{
-    ConnId, Context, Epoch, Learner, NodeId, Note, PartitionId, ReplicaRole, ShardId, Slot, Tag,
-    Time,
+    ConnId, Context, Epoch, Learner, LogId, NodeId, Note, PartitionId, ReplicaRole, ShardId, Slot,
+    Tag, Time,
 };
 
 use crate::catch_up::CatchUp;
@@ -103,7 +103,7 @@ impl ReplicaRole for Replica {
         Replica {
             shard,
             state: State::Loading { source: None },
-            log: LogCheck::Unconfirmed(None),
+            log: LogCheck::default(),
             learner: Learner::new(shard, Slot::default(), Epoch::default()),
             from_peer: VecDeque::new(),
             epoch: Epoch::default(),
@@ -134,25 +134,31 @@ impl ReplicaRole for Replica {
         }
     }
 
+    fn log(&self) -> Option<LogId> {
+        self.log.own()
+    }
+
     fn on_message(&mut self, from: NodeId, message: ToReplica, cx: &mut JobContext) {
+        if !self.is_loading() {
+            self.log.adopt(cx.log);
+        }
         let is_peer = cx.membership.nodes.get(&from).is_some_and(|n| n.shard == Some(self.shard));
         // A peer may overwrite its own files with ours, and those may be the only copy of slots
         // that we lack. So only a replica that has caught up may act as a source.
         let may_be_source = is_peer && self.is_sound() && self.has_caught_up();
         match message {
             ToReplica::Chosen { .. } | ToReplica::Committed { .. } if self.is_loading() => {}
-            ToReplica::Chosen { log, .. } | ToReplica::Committed { log, .. }
-                if !self.log.admits(log) => {}
-            ToReplica::Chosen { epoch, slot, value, committed, .. } => {
+
+            ToReplica::Chosen { epoch, slot, value, committed } => {
                 self.learner.on_chosen(epoch, slot, value, committed, cx);
             }
-            ToReplica::Committed { slot, .. } => {
+            ToReplica::Committed { slot } => {
                 self.learner.on_committed(slot);
                 self.next_report = cx.now;
             }
-            ToReplica::Read { epoch, watermark, queries, log } => {
+            ToReplica::Read { epoch, watermark, queries } => {
                 let read = Read { batcher: from, epoch, watermark, queries, arrived: cx.now };
-                self.on_read(read, log, cx);
+                self.on_read(read, cx);
             }
             ToReplica::Ping { sent } => self.on_ping(from, sent, cx),
             ToReplica::StateHashes(state_hashes) if is_peer => {
@@ -162,16 +168,13 @@ impl ReplicaRole for Replica {
                 self.catch_up_source.on_question(from, ticket, question, cx);
             }
             ToReplica::Question { ticket, .. } => {
-                let (answer, log) = (Answer::Unable, self.log.own());
-                cx.send(from, Message::Replica(ToReplica::Answer { ticket, answer, log }));
+                let answer = Answer::Unable;
+                cx.send(from, Message::Replica(ToReplica::Answer { ticket, answer }));
             }
             ToReplica::StillCopying if may_be_source => {
                 self.catch_up_source.hold(Hold::Journal, cx)
             }
-            ToReplica::Answer { ticket, answer, log } => {
-                let is_of_another_log = log.zip(self.log.own()).is_some_and(|(a, b)| a != b);
-                self.on_answer(ticket, if is_of_another_log { Answer::Unable } else { answer }, cx);
-            }
+            ToReplica::Answer { ticket, answer } => self.on_answer(ticket, answer, cx),
             ToReplica::Migration(migration) => self.on_migration(from, migration, cx),
             ToReplica::Receipt(receipt) => self.budgets.windows.on_receipt(from, receipt),
             ToReplica::StateHashes(_) | ToReplica::StillCopying => {}
@@ -184,7 +187,9 @@ impl ReplicaRole for Replica {
         question: Question,
         cx: &mut JobContext,
     ) {
-        let question = self.may_be_copied().then_some(question);
+        // A replica of an earlier log answers too. The backup says which log it wants.
+        let is_fit = matches!(self.state, State::Loaded) && self.state_hashes.is_sound();
+        let question = is_fit.then_some(question);
         self.catch_up_source.on_order(operator, question, cx);
     }
 
@@ -193,10 +198,7 @@ impl ReplicaRole for Replica {
     }
 
     fn on_found(&mut self, from: NodeId, found: Found, cx: &mut JobContext) {
-        if let Found::Listing(page) = &found {
-            self.log.observe(page.log);
-        }
-        if !self.is_loading() && !self.log.is_mismatch() {
+        if !self.is_loading() {
             self.learner.on_found(from, found, cx);
         }
     }
@@ -217,7 +219,7 @@ impl ReplicaRole for Replica {
             Event::Stored { attempt, result } => self.on_stored(attempt, result, cx),
             Event::Migration(report) => self.on_report(report, cx),
             Event::Answered { to, ticket, answer } => {
-                self.catch_up_source.on_answered(to, ticket, answer, self.log.own(), cx);
+                self.catch_up_source.on_answered(to, ticket, answer, cx);
             }
         }
     }
@@ -239,22 +241,19 @@ impl ReplicaRole for Replica {
     }
 
     fn poll(&mut self, cx: &mut JobContext) {
-        if self.log.is_mismatch() {
-            // Sending these hashes would make the replicas of the other log stop as diverged.
-            self.state_hashes.own.clear();
-            self.catch_up = None;
-        } else {
-            self.follow_log(cx);
+        self.log.poll(cx);
+        self.catch_up_source.poll(cx);
+        if cx.log.is_none() || self.log.is_mismatch() {
+            return;
         }
+        self.follow_log(cx);
         self.sweep_reads(cx);
         self.budgets.windows.poll(cx);
         self.state_hashes.poll(self.shard, cx);
-        self.catch_up_source.poll(cx);
         self.exporter.poll(cx);
         let period = DURABILITY_REPORT.period(cx.settings.patience);
         if cx.every(&mut self.next_report, period) {
-            let (durable, log) = (self.durable(), self.log.own());
-            cx.tell_leaders(ToLeader::Checkpointed { durable, log });
+            cx.tell_leaders(ToLeader::Checkpointed { durable: self.durable() });
         }
     }
 
@@ -277,10 +276,12 @@ impl ReplicaRole for Replica {
         status.replica = Some(ReplicaStatus {
             serving,
             diverged: !self.state_hashes.is_sound(),
+            log: self.log.own(),
             of_another_log: self.log.is_mismatch(),
             known: self.learner.known(),
             applied: self.progress.applied,
             durable: self.durable(),
+            on_disk: self.on_disk(),
             backlog: self.backlog(cx),
             state_bytes: self.state_bytes,
             state_limit_bytes: cx.settings.state_limit_bytes,
@@ -296,11 +297,6 @@ impl Replica {
     /// Whether the state is loaded and not known to be wrong. Only then may it be read.
     pub(crate) fn is_sound(&self) -> bool {
         matches!(self.state, State::Loaded) && self.is_trusted()
-    }
-
-    /// Whether its state may be given to a backup or to another shard.
-    pub(crate) fn may_be_copied(&self) -> bool {
-        self.is_sound() && self.log.is_following()
     }
 
     /// Whether nothing has shown its state to be wrong.
@@ -321,14 +317,14 @@ impl Replica {
             State::Damaged(_) | State::Overtaken => {}
         }
         if !self.is_loading() && !self.catch_up.as_ref().is_some_and(CatchUp::is_under_way) {
-            self.learner.poll(self.log.own(), cx);
+            self.learner.poll(cx);
         }
         if !self.is_loading() {
             self.poll_catch_up(cx);
             self.statistics.poll(cx);
             self.load.poll(cx.now);
         }
-        if !self.is_loading() && self.log.is_following() {
+        if !self.is_loading() {
             self.poll_imports(cx);
         }
     }
@@ -358,12 +354,17 @@ impl Replica {
     }
 
     /// The slot that is reported to the leader as durable, which lets it trim the log.
+    fn durable(&self) -> Slot {
+        if self.log.is_mismatch() { Slot::default() } else { self.on_disk() }
+    }
+
+    /// The slot up to which the files on disk can recreate the state.
     ///
     /// A state that may be wrong counts for nothing. After a migration to this shard, only the last
     /// checkpoint counts until a new one includes the imported partitions, because replaying the
     /// journal cannot recreate them.
-    fn durable(&self) -> Slot {
-        match self.is_trusted() {
+    fn on_disk(&self) -> Slot {
+        match self.state_hashes.is_sound() {
             false => Slot::default(),
             true if self.saved.manifest_slot < self.pending_imports.began => {
                 self.saved.durable.min(self.saved.manifest_slot)
@@ -393,7 +394,7 @@ impl Replica {
 
     fn on_loaded(&mut self, state: State, loaded: Loaded, cx: &mut Context) {
         self.state = state;
-        self.log.observe(loaded.log);
+        self.log.adopt(loaded.log);
         self.epoch = loaded.epoch;
         self.whole_at = loaded.whole_at;
         self.progress = Progress::at(loaded.slot);

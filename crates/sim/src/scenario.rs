@@ -217,6 +217,7 @@ pub fn enrol(membership: &mut Membership, roles: &[Role], shard: Option<ShardId>
 
 fn unstaffed(shards: u16, write_quorum: usize, plain: bool) -> Membership {
     Membership {
+        log: None,
         epoch: Epoch::default(),
         since: Slot::default(),
         nodes: BTreeMap::new(),

@@ -56,6 +56,7 @@ fn a_cached_membership_comes_back_unless_it_is_damaged() {
     let dir = DataDir::open(root.path(), &identity(1, "a")).unwrap();
     assert_eq!(dir.cached_membership().unwrap(), None);
     let membership = Membership {
+        log: None,
         epoch: Default::default(),
         since: Default::default(),
         nodes: Default::default(),

@@ -32,11 +32,12 @@ fn vote(slot: u64, round: u64, payload_bytes: usize) -> Record {
 }
 
 fn trim(slot: u64) -> Record {
-    Record::Progress(Progress { committed: Slot(slot), trimmed: Slot(slot), log: None })
+    Record::Progress(Progress { committed: Slot(slot), trimmed: Slot(slot) })
 }
 
 fn membership(since: u64) -> Record {
     let membership = Membership {
+        log: None,
         epoch: Default::default(),
         since: Slot(since),
         nodes: BTreeMap::new(),
@@ -68,6 +69,7 @@ fn model(records: &[Record]) -> (Recovered, Vec<Vote>) {
             Record::Whole => state.format = None,
             Record::Formatted(id) => state.format = Some(id),
             Record::History(history) => state.history = history,
+            Record::Log(log) => state.log = Some(log),
         }
     }
     votes.retain(|&slot, _| slot > state.progress.trimmed);
@@ -444,7 +446,7 @@ fn the_format_and_the_history_of_disks_outlive_the_segment_that_they_were_writte
     let (mut log, _) = open(&fs);
     write(&mut log, &[Record::History(history.clone())]);
     for slot in (1..=200).map(Slot) {
-        let trim = Record::Progress(Progress { committed: slot, trimmed: slot, log: None });
+        let trim = Record::Progress(Progress { committed: slot, trimmed: slot });
         write(&mut log, &[vote(slot.0, 1, 100), trim]);
         log.tend().unwrap();
     }

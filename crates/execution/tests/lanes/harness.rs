@@ -56,6 +56,7 @@ pub fn membership(shards: u16) -> Membership {
         shard: Some(ShardId(shard)),
     };
     Membership {
+        log: None,
         epoch: Epoch(0),
         since: Slot(0),
         nodes: (0..shards).map(|shard| (replica_of(ShardId(shard)), replica(shard))).collect(),

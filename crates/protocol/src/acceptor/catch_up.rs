@@ -58,8 +58,11 @@ impl CatchUp {
             if !self.goal.has_heard_enough(survey, cx) {
                 return cx.due(survey.heard + cx.patience() * 5).then_some(Outcome::Failed);
             }
-            let Survey { trimmed, log, .. } = *survey;
-            ledger.advance(Progress { committed: trimmed, trimmed, log }, cx);
+            // An acceptor that inherits no column has heard from nobody, and so proves nothing.
+            if !matches!(&self.goal, Goal::Inherit { columns, .. } if columns.is_empty()) {
+                ledger.hold_log(cx);
+            }
+            ledger.advance(Progress { committed: survey.trimmed, trimmed: survey.trimmed }, cx);
             let sighted = std::mem::take(&mut survey.highest).into_values();
             let wanted = sighted.filter(|seen| ledger.lacks(seen.vote.slot, seen.vote.ballot));
             self.stage = Stage::Downloading(Download::new(Role::Acceptor, None, wanted));

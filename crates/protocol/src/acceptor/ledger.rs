@@ -6,13 +6,14 @@ use std::time::Duration;
 use crate::disk::{DiskJob, Record, Recovered};
 use crate::wire::message::{Message, Progress};
 use crate::wire::vote::{Vote, VoteHeader};
-use crate::{Ballot, Context, Effect, NodeId, Note, Slot, Ticket, Time};
+use crate::{Ballot, Context, Effect, LogId, NodeId, Note, Slot, Ticket, Time};
 
 const MAX_UNSYNCED_BYTES: usize = 64 << 20;
 /// How far the committed slot on disk may trail. After a power cut, Phase 1 starts from there.
 const PROGRESS_STEP_SLOTS: u64 = 256;
 
 pub(super) struct Ledger {
+    log: Option<LogId>,
     promised: Ballot,
     votes: BTreeMap<Slot, VoteHeader>,
     progress: Progress,
@@ -39,6 +40,7 @@ struct Write {
 impl Ledger {
     pub fn new(disk: Recovered) -> Ledger {
         Ledger {
+            log: disk.log,
             promised: disk.promised,
             highest_synced: disk.votes.iter().map(|vote| vote.slot).max().unwrap_or_default(),
             votes: disk.votes.into_iter().map(|vote| (vote.slot, vote)).collect(),
@@ -49,6 +51,18 @@ impl Ledger {
             syncing: VecDeque::new(),
             unsynced_bytes: 0,
             last_sync_took: Duration::ZERO,
+        }
+    }
+
+    pub fn log(&self) -> Option<LogId> {
+        self.log
+    }
+
+    /// Makes this a disk of the node's log for good, if the node is in one.
+    pub fn hold_log(&mut self, cx: &Context) {
+        if let (None, Some(log)) = (self.log, cx.log) {
+            self.log = Some(log);
+            self.record(Record::Log(log));
         }
     }
 
@@ -109,14 +123,14 @@ impl Ledger {
 
     pub fn advance(&mut self, to: Progress, cx: &mut Context) {
         self.progress.advance(to);
-        let Progress { committed, trimmed, log } = self.progress;
+        let Progress { committed, trimmed } = self.progress;
         let trims = trimmed > self.recorded_progress.trimmed;
         if trims {
             cx.note(Note::Trims);
             self.votes = self.votes.split_off(&trimmed.next());
         }
         let trails = committed.since(self.recorded_progress.committed) >= PROGRESS_STEP_SLOTS;
-        if trims || trails || log != self.recorded_progress.log {
+        if trims || trails {
             self.recorded_progress = self.progress;
             self.record(Record::Progress(self.progress));
         }

@@ -7,6 +7,7 @@
 mod catch_up;
 mod formatting;
 mod ledger;
+mod log_identity;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -92,9 +93,7 @@ impl Acceptor {
         match message {
             ToAcceptor::Accept { vote, progress } => {
                 self.on_progress(progress, cx);
-                if !self.may_be_of_another_log(vote.ballot, progress) {
-                    self.on_accept(from, vote, cx);
-                }
+                self.on_accept(from, vote, cx);
             }
             ToAcceptor::Watermark { ticket } => self.on_watermark(from, ticket, cx),
             ToAcceptor::Progress(progress) => self.on_progress(progress, cx),
@@ -123,24 +122,6 @@ impl Acceptor {
         }
     }
 
-    /// A proxy may have outlived its log. So an acceptor does not learn which log this is from a
-    /// repeated vote, which names no committed slot, or before an election has admitted it.
-    fn on_progress(&mut self, progress: Progress, cx: &mut Context) {
-        let has_joined = self.standing == Standing::Voter || self.ledger.progress().log.is_some();
-        if has_joined && progress.committed > Slot::default() {
-            self.ledger.advance(progress, cx);
-        }
-    }
-
-    /// Whether to ignore a vote that came with `progress`. Until it knows the log's ID, an acceptor
-    /// cannot check one that names a log, so it does not let such a vote raise its promise.
-    fn may_be_of_another_log(&self, ballot: Ballot, progress: Progress) -> bool {
-        match self.ledger.progress().log {
-            None => progress.log.is_some() && ballot > self.ledger.promised(),
-            own => progress.is_of_another_log(own),
-        }
-    }
-
     /// Votes unless a higher ballot has been promised. The reply leaves once the vote is on disk.
     fn on_accept(&mut self, from: NodeId, vote: Vote, cx: &mut Context) {
         let Vote { ballot, slot, .. } = vote;
@@ -148,7 +129,7 @@ impl Acceptor {
             cx.note(Note::MessagesFenced);
             return cx.send(from, Message::Proxy(ToProxy::Ballot(self.ledger.promised())));
         }
-        if self.standing != Standing::Voter || self.ledger.is_congested() {
+        if self.standing != Standing::Voter || self.ledger.is_congested() || !self.trusts(ballot) {
             return;
         }
         if self.disk_full && !self.finds_room_for(&vote) {
@@ -178,8 +159,8 @@ impl Acceptor {
     fn on_watermark(&self, from: NodeId, ticket: Ticket, cx: &mut Context) {
         let is_whole = self.made_whole.is_none_or(|write| self.ledger.is_synced(write));
         if self.standing == Standing::Voter && is_whole {
-            let (slot, log) = (self.ledger.watermark(), self.ledger.progress().log);
-            cx.send(from, Message::Batcher(ToBatcher::Watermark { ticket, slot, log }));
+            let slot = self.ledger.watermark();
+            cx.send(from, Message::Batcher(ToBatcher::Watermark { ticket, slot }));
         }
     }
 
@@ -195,6 +176,7 @@ impl Acceptor {
             incarnation: cx.incarnation,
             standing: self.standing,
             format: self.format,
+            holds_log: self.log().is_some(),
             promised: self.ledger.promised(),
             progress: self.ledger.progress(),
             last_heard: self.last_heard.map(|at| cx.now.since(at)),
@@ -274,7 +256,7 @@ impl Acceptor {
             ticket,
             incarnation: cx.incarnation,
             standing: self.standing,
-            log: self.ledger.progress().log,
+
             trimmed: self.ledger.progress().trimmed,
             from,
             through: in_range.next().map_or(through, |left_out| left_out.slot.previous()),
@@ -326,6 +308,7 @@ impl Acceptor {
         let was_lost = self.standing == Standing::Lost;
         if copier == Some(cx.incarnation) {
             self.standing = Standing::Voter;
+            self.ledger.hold_log(cx);
         } else if was_lost && copier.is_some() && copier == self.heir {
             self.standing = standing_of_whole_disk(cx);
         } else if (moved || !known) && self.standing == Standing::Voter {
@@ -386,6 +369,7 @@ impl Acceptor {
         let Progress { trimmed, .. } = self.ledger.progress();
         status.acceptor = Some(AcceptorStatus {
             standing: self.standing,
+            log: self.log(),
             promised: self.ledger.promised(),
             watermark: self.ledger.watermark(),
             trimmed,

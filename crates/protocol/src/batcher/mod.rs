@@ -156,8 +156,8 @@ impl Batcher {
     pub fn on_message(&mut self, from: NodeId, message: ToBatcher, cx: &mut Context) {
         match message {
             ToBatcher::Logged { ticket } => self.writes.on_logged(ticket, cx),
-            ToBatcher::Watermark { ticket, slot, log } => {
-                self.reads.on_watermark(from, ticket, (slot, log), &mut self.shards, cx);
+            ToBatcher::Watermark { ticket, slot } => {
+                self.reads.on_watermark(from, ticket, slot, &mut self.shards, cx);
             }
             ToBatcher::Returned { queries } => {
                 cx.note(Note::ReadsReturned);
@@ -195,6 +195,12 @@ impl Batcher {
         self.over_budget.on_membership(&cx.membership);
         self.writes.on_membership(cx);
         self.reads.on_membership(&mut self.shards, cx);
+    }
+
+    /// The watermarks that it has are void, and no node of this log has seen what it has sent.
+    pub fn on_log_changed(&mut self, cx: &mut Context) {
+        self.on_membership(cx);
+        self.writes.submit_again(cx);
     }
 
     pub fn poll(&mut self, cx: &mut Context) {

@@ -16,7 +16,7 @@ use super::waiting::{Addressee, Waiting};
 use crate::pace::Pace;
 use crate::wire::message::{Message, ToAcceptor, ToReplica};
 use crate::wire::value::Query;
-use crate::{Context, Epoch, LogId, NodeId, Note, ShardId, Slot, Stage, Ticket, Time, codec};
+use crate::{Context, Epoch, NodeId, Note, ShardId, Slot, Stage, Ticket, Time, codec};
 
 const MAX_ROUNDS: usize = 8;
 const MAX_WAITING_BYTES: usize = 8 << 20;
@@ -46,8 +46,6 @@ struct Round {
     queries: Vec<(Addressee, Bytes)>,
     answered: Vec<NodeId>,
     watermark: Slot,
-    /// The log that the watermark is a slot of.
-    log: Option<LogId>,
 }
 
 impl Reads {
@@ -85,7 +83,7 @@ impl Reads {
         &mut self,
         from: NodeId,
         ticket: Ticket,
-        (slot, log): (Slot, Option<LogId>),
+        slot: Slot,
         shards: &mut Shards,
         cx: &mut Context,
     ) {
@@ -99,7 +97,7 @@ impl Reads {
         }
         round.answered.push(from);
         round.watermark = round.watermark.max(slot);
-        round.log = round.log.or(log);
+
         if !grid.is_read_quorum(|node| round.answered.contains(&node)) {
             return;
         }
@@ -107,11 +105,11 @@ impl Reads {
         self.last_round_took = cx.now.since(round.began);
         cx.time(Stage::ReadRound, self.last_round_took);
         self.queueing.observe(self.last_round_took, cx.now);
-        let (epoch, watermark, log) = (cx.membership.epoch, round.watermark, round.log);
+        let (epoch, watermark) = (cx.membership.epoch, round.watermark);
         // This round began after the earlier rounds' reads had arrived, so it serves them too.
         for (addressee, queries) in self.rounds.drain(..=index).flat_map(|round| round.queries) {
             if let Some(replica) = addressee.replica(shards, cx) {
-                let read = ToReplica::Read { epoch, watermark, queries, log };
+                let read = ToReplica::Read { epoch, watermark, queries };
                 cx.send(replica, Message::Replica(read));
             }
         }
@@ -152,8 +150,8 @@ impl Reads {
         }
         // A new grid may have voted for nothing yet, but all up to its own entry is chosen.
         let watermark = cx.membership.since;
-        let (answered, log) = (Vec::new(), None);
-        self.rounds.push_back(Round { ticket, began: cx.now, queries, answered, watermark, log });
+        let answered = Vec::new();
+        self.rounds.push_back(Round { ticket, began: cx.now, queries, answered, watermark });
     }
 
     fn hedge_delay(&self, cx: &Context) -> Duration {

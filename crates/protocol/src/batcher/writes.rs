@@ -155,6 +155,15 @@ impl Writes {
         self.last_logged_by.clear();
     }
 
+    /// Sends every batch that is not known to be logged, without waiting for its timeout.
+    pub fn submit_again(&mut self, cx: &mut Context) {
+        for (&ticket, unlogged) in &mut self.unlogged {
+            (unlogged.proxy, unlogged.sent) = (self.proxies.pick(cx), cx.now);
+            let batch = unlogged.batch.clone();
+            cx.send(unlogged.proxy, Message::Proxy(ToProxy::Submit { ticket, batch }));
+        }
+    }
+
     pub fn poll(&mut self, shards: &mut Shards, cx: &mut Context) {
         self.proxies.poll(cx, |sent| Message::Proxy(ToProxy::Ping { asker: Role::Batcher, sent }));
         if !self.open.is_empty() && self.pace.is_ready(cx) {

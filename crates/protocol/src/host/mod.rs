@@ -2,12 +2,14 @@
 
 mod clients;
 mod gossip;
+mod log_identity;
 mod replica;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use self::gossip::Gossip;
+use self::log_identity::LogDiscovery;
 use self::replica::Hosted;
 pub use self::replica::{ReplicaContext, ReplicaRole};
 use crate::acceptor::Acceptor;
@@ -20,7 +22,7 @@ use crate::tenants::Tenants;
 use crate::unbatcher::{self, Receipts, Unbatcher};
 use crate::wire::message::{Envelope, Found, Message};
 use crate::wire::status::Status;
-use crate::{ConnId, Context, Effect, Membership, NodeId, Note, Role, Tag, Time};
+use crate::{ConnId, Context, Effect, Epoch, Membership, NodeId, Note, Role, Tag, Time};
 
 /// A driver sets the clocks in [`cx`](Self::cx), reports a round of events, calls
 /// [`poll`](Self::poll), and carries out the effects. The longer the round, the larger the batches.
@@ -37,6 +39,7 @@ pub struct Host<R: ReplicaRole> {
     gate: Gate,
     tenants: Tenants,
     gossip: Gossip,
+    discovery: LogDiscovery,
     next_hello: Time,
     draining_since: Option<Time>,
 }
@@ -53,6 +56,10 @@ impl<R: ReplicaRole> Host<R> {
             cx.membership = later.clone();
             cx.effects.push(Effect::Membership(later));
         }
+        let held = votes.as_ref().and_then(|disk| disk.log);
+        cx.log = held.or(cx.membership.log);
+        cx.acceptors_log = cx.log;
+        assert!(cx.membership.log.is_none_or(|log| Some(log) == cx.log), "a disk is of one log");
         let mut acceptor = votes.map(|disk| Acceptor::new(disk, &cx));
         if let Some(acceptor) = acceptor.as_mut().filter(|_| recorded < cx.membership.epoch) {
             acceptor.on_membership(recorded, &mut cx);
@@ -71,6 +78,7 @@ impl<R: ReplicaRole> Host<R> {
             gate: |_, _, _| false,
             tenants: Tenants::new(&cx),
             gossip: Gossip::default(),
+            discovery: LogDiscovery::default(),
             next_hello: cx.now,
             draining_since: None,
             cx,
@@ -82,8 +90,17 @@ impl<R: ReplicaRole> Host<R> {
         Host { gate, ..self }
     }
 
-    pub fn on_message(&mut self, from: NodeId, Envelope { epoch, message }: Envelope) {
+    pub fn on_message(&mut self, from: NodeId, envelope: Envelope) {
         self.cx.note(Note::MessagesReceived);
+        let is_in_same_log = self.is_in_log_of(from, &envelope);
+        match envelope.message {
+            Message::Log(inquiry) => self.on_log_inquiry(from, envelope.log, inquiry),
+            message if is_in_same_log => self.on_message_in_log(from, envelope.epoch, message),
+            _ => {}
+        }
+    }
+
+    fn on_message_in_log(&mut self, from: NodeId, epoch: Epoch, message: Message) {
         self.unbatcher.iter_mut().for_each(|unbatcher| unbatcher.on_word_from(from, &self.cx));
         if let Message::Membership(membership) = message {
             self.adopt(membership);
@@ -99,6 +116,9 @@ impl<R: ReplicaRole> Host<R> {
             }
         }
         self.dispatch(from, message);
+        if self.cx.begun.is_some() {
+            self.move_to_log(self.cx.begun);
+        }
         if let Some(membership) = self.cx.announced.take() {
             self.adopt(membership);
         }
@@ -112,13 +132,13 @@ impl<R: ReplicaRole> Host<R> {
             Message::Proxy(message) => self.proxy.as_mut()?.on_message(from, message, cx),
             Message::Acceptor(message) => self.acceptor.as_mut()?.on_message(from, message, cx),
             Message::Replica(message) => {
-                self.replica.as_mut()?.call(cx, |it, cx| it.on_message(from, message, cx))
+                self.replica.as_mut()?.deliver(cx, |it, cx| it.on_message(from, message, cx))
             }
             Message::Unbatcher(replies) => unbatcher::on_replies(replies, cx),
             Message::AskReceipt(receipt) => self.receipts.on_ask(from, receipt, cx),
             Message::Found(asker, found) => self.on_found(from, asker, found)?,
             Message::Tenants(census) => self.tenants.on_message(from, census, cx),
-            Message::Membership(_) | Message::Hello => {}
+            Message::Membership(_) | Message::Hello | Message::Log(_) => {}
         }
         Some(())
     }
@@ -129,7 +149,9 @@ impl<R: ReplicaRole> Host<R> {
             Role::Leader => self.leader.as_mut()?.on_found(from, found, cx),
             Role::Proxy => self.proxy.as_mut()?.on_found(found, cx),
             Role::Acceptor => self.acceptor.as_mut()?.on_found(from, found, cx),
-            Role::Replica => self.replica.as_mut()?.call(cx, |it, cx| it.on_found(from, found, cx)),
+            Role::Replica => {
+                self.replica.as_mut()?.deliver(cx, |it, cx| it.on_found(from, found, cx))
+            }
             Role::Batcher | Role::Unbatcher => {}
         }
         Some(())
@@ -137,7 +159,7 @@ impl<R: ReplicaRole> Host<R> {
 
     fn adopt(&mut self, membership: Arc<Membership>) {
         let (before, cx) = (self.cx.membership.epoch, &mut self.cx);
-        if membership.epoch <= before || membership.check().is_err() {
+        if membership.epoch <= before || membership.log != cx.log || membership.check().is_err() {
             return;
         }
         tracing::info!(epoch = %membership.epoch, "the membership has changed");
@@ -149,7 +171,9 @@ impl<R: ReplicaRole> Host<R> {
         self.leader.iter_mut().for_each(|leader| leader.on_membership(cx));
         self.proxy.iter_mut().for_each(|proxy| proxy.on_membership(cx));
         self.acceptor.iter_mut().for_each(|acceptor| acceptor.on_membership(before, cx));
-        self.replica.iter_mut().for_each(|replica| replica.call(cx, |it, cx| it.on_membership(cx)));
+        self.replica
+            .iter_mut()
+            .for_each(|replica| replica.deliver(cx, |it, cx| it.on_membership(cx)));
     }
 
     /// A connection was reset or refused. Only a hint, which makes failover quicker.
@@ -193,6 +217,7 @@ impl<R: ReplicaRole> Host<R> {
             self.cx.take_wake();
             self.say_hello();
             let cx = &mut self.cx;
+            self.discovery.poll(cx);
             self.batcher.iter_mut().for_each(|batcher| batcher.poll(cx));
             let batcher = self.batcher.as_mut();
             self.tenants.poll(|cx| batcher.map(|it| it.take_queues(cx)).unwrap_or_default(), cx);
@@ -226,6 +251,7 @@ impl<R: ReplicaRole> Host<R> {
             self.cx.latencies().map(|(stage, it)| (<&str>::from(stage).into(), it.clone()));
         let mut status = Status {
             epoch: self.cx.membership.epoch,
+            log: self.cx.log,
             counts: counts.collect(),
             latencies: latencies.collect(),
             ..Status::default()
@@ -234,6 +260,7 @@ impl<R: ReplicaRole> Host<R> {
         self.leader.iter().for_each(|leader| leader.status(&mut status));
         self.acceptor.iter().for_each(|acceptor| acceptor.status(&mut status, &self.cx));
         self.replica.iter().for_each(|replica| replica.role.status(&self.cx, &mut status));
+        status.waiting.extend(self.describe_log());
         status
     }
 

@@ -10,7 +10,7 @@ use crate::wire::catch_up::Question;
 use crate::wire::load::Sample;
 use crate::wire::message::{Found, ToReplica};
 use crate::wire::status::Status;
-use crate::{ConnId, Context, Effect, NodeId, PartitionId, Tag};
+use crate::{ConnId, Context, Effect, LogId, NodeId, PartitionId, Tag};
 
 /// The role that is sent chosen slots and reads. Like every role, it does no I/O itself.
 pub trait ReplicaRole {
@@ -20,6 +20,9 @@ pub trait ReplicaRole {
     type Event;
 
     fn new(cx: &mut ReplicaContext<Self::Job>) -> Self;
+
+    /// The log that its state comes from, once it has one. That never changes.
+    fn log(&self) -> Option<LogId>;
 
     fn on_message(&mut self, from: NodeId, message: ToReplica, cx: &mut ReplicaContext<Self::Job>);
 
@@ -89,11 +92,26 @@ impl<R: ReplicaRole> Hosted<R> {
         Hosted { role: R::new(&mut ReplicaContext { cx, jobs: &mut jobs }), jobs }
     }
 
+    /// Passes on something from the node's log, unless the replica's state is of another.
+    pub fn deliver(
+        &mut self,
+        cx: &mut Context,
+        call: impl FnOnce(&mut R, &mut ReplicaContext<R::Job>),
+    ) {
+        if cx.log.is_some() && self.role.log().is_none_or(|own| Some(own) == cx.log) {
+            self.call(cx, call);
+        }
+    }
+
+    /// Runs the replica. What it sends names the log of its state, which may not be the node's.
     pub fn call(
         &mut self,
         cx: &mut Context,
         call: impl FnOnce(&mut R, &mut ReplicaContext<R::Job>),
     ) {
+        let nodes_log = cx.log;
+        cx.log = self.role.log().or(nodes_log);
         call(&mut self.role, &mut ReplicaContext { cx, jobs: &mut self.jobs });
+        cx.log = nodes_log;
     }
 }

@@ -165,8 +165,8 @@ impl Change {
         }
         if cx.every(ask, timeouts::change_save_poll(cx)) {
             for replica in self.copies.iter().flat_map(|&(shard, _)| self.next.replicas_of(shard)) {
-                let (slot, log) = (term.committed(), term.log());
-                cx.send(replica, Message::Replica(ToReplica::Committed { slot, log }));
+                let slot = term.committed();
+                cx.send(replica, Message::Replica(ToReplica::Committed { slot }));
             }
         }
         Step::Wait
@@ -186,8 +186,11 @@ impl Change {
     }
 
     fn entry(&self, term: &Term, cx: &Context) -> Membership {
-        let mut next =
-            Membership { since: term.committed().next(), ..Membership::clone(&self.next) };
+        let mut next = Membership {
+            log: cx.log,
+            since: term.committed().next(),
+            ..Membership::clone(&self.next)
+        };
         let mut seated = cx.membership.grid.seated.clone();
         seated.retain(|&node, _| next.grid.column_of(node).is_some());
         for (&node, heir) in &self.heirs {
@@ -215,7 +218,8 @@ impl Change {
 
     /// Whether `membership` is what the operator asked for.
     fn became(&self, membership: &Membership) -> bool {
-        let mut asked = Membership { since: membership.since, ..Membership::clone(&self.next) };
+        let &Membership { log, since, .. } = membership;
+        let mut asked = Membership { log, since, ..Membership::clone(&self.next) };
         asked.grid.seated = membership.grid.seated.clone();
         asked.grid.known_runs = membership.grid.known_runs.clone();
         asked == *membership

@@ -6,7 +6,7 @@ use crate::disk_history::DiskHistory;
 use crate::grid::Standing;
 use crate::survey::{Expect, Survey};
 use crate::wire::message::{Listing, Message, Progress, Report, ToAcceptor};
-use crate::{Ballot, Context, Incarnation, LogId, NodeId, Role, Slot, Ticket, Time};
+use crate::{Ballot, Context, Incarnation, NodeId, Role, Slot, Ticket, Time};
 
 /// Asks the acceptors how they stand. It changes nothing, so a node that cannot reach a quorum, or
 /// that is alone in missing the leader, disturbs nobody.
@@ -22,12 +22,6 @@ pub(super) struct Probe {
 }
 
 impl Probe {
-    /// The log that the acceptors name. If they differ, it is the one that most of them name.
-    pub fn log(&self) -> Option<LogId> {
-        let named = || self.reports.values().filter_map(|report| report.progress.log);
-        named().max_by_key(|&log| named().filter(|&other| other == log).count())
-    }
-
     pub fn new(cx: &mut Context) -> Probe {
         Probe {
             ticket: cx.ticket(),
@@ -73,11 +67,18 @@ impl Probe {
             let probe = Message::Acceptor(ToAcceptor::Probe { ticket: self.ticket });
             grid.acceptors().for_each(|node| cx.send(node, probe.clone()));
         }
-        if !grid.is_election_quorum(|node| self.standing(node)) {
+        if !grid.is_election_quorum(|node| self.standing(node)) || self.finds_log_gone(cx) {
             return false;
         }
         let settles = *self.settles.get_or_insert(cx.now + cx.patience() / 20);
         grid.acceptors().all(|node| self.has_heard(node)) || cx.due(settles)
+    }
+
+    /// Whether the node is in a log that none of these acceptors holds. Every true quorum has a
+    /// voter for the first slot, or its heir. Blank disks would give out the log's slots again.
+    fn finds_log_gone(&self, cx: &Context) -> bool {
+        let holds = |report: &Report| report.holds_log && report.standing != Standing::Lost;
+        cx.log.is_some() && !self.reports.values().any(holds)
     }
 
     pub fn has_heard(&self, acceptor: NodeId) -> bool {
@@ -109,7 +110,8 @@ impl Probe {
         }
         let grid = &cx.membership.grid;
         if grid.is_election_quorum(|node| self.standing(node)) {
-            return None;
+            let why = "the acceptors that answer have none of this log; were they formatted again?";
+            return self.finds_log_gone(cx).then(|| why.into());
         }
         let names = |standing: Option<Standing>| {
             let nodes = grid.acceptors().filter(|&node| self.standing(node) == standing);
@@ -202,7 +204,6 @@ pub(super) struct Campaign {
 impl Campaign {
     /// Also brings `progress` up to what the acceptors know, so that the survey is short.
     pub fn new(probe: Probe, above: Ballot, progress: &mut Progress, cx: &mut Context) -> Campaign {
-        progress.log = probe.log();
         let reports = probe.reports;
         reports.values().for_each(|report| progress.advance(report.progress));
         progress.committed = progress.committed.max(cx.membership.since.previous());
@@ -214,10 +215,7 @@ impl Campaign {
             leader: cx.me,
             incarnation: cx.incarnation,
         };
-        // If nobody knows the log's ID, the votes for its first slot will tell.
-        let from = if progress.log.is_some() { progress.committed.next() } else { Slot(1) };
-        let mut survey = Survey::new(Role::Leader, from, Slot::MAX, cx);
-        survey.log = progress.log;
+        let survey = Survey::new(Role::Leader, progress.committed.next(), Slot::MAX, cx);
         Campaign {
             roll: Roll { ballot, reports, promised: BTreeMap::new() },
             survey,
@@ -234,19 +232,6 @@ impl Campaign {
 
     pub fn on_listing(&mut self, from: NodeId, page: Listing, cx: &Context) {
         self.survey.on_listing(from, page, cx);
-    }
-
-    /// The log's ID, and the slot that must be committed before that ID is certain.
-    ///
-    /// An acceptor that has trimmed the first slot knows the ID. So if none does, the first slot is
-    /// the one after `trimmed`, and this ballot either recovers its value or fills it.
-    pub fn log_id(&self) -> (LogId, Slot) {
-        if let Some(log) = self.survey.log {
-            return (log, Slot::default());
-        }
-        let first = self.survey.trimmed.next();
-        let recovered = self.survey.highest.get(&first).and_then(|seen| seen.vote.log_if_first);
-        (recovered.unwrap_or(LogId(self.roll.ballot.incarnation)), first)
     }
 
     /// Says whether Phase 1 is complete. Acceptors store `history` with their promises.

@@ -26,9 +26,7 @@ use crate::peers::{DOWN, Pool};
 use crate::wire::frontend::Response;
 use crate::wire::message::{Message, Progress, ToLeader, ToProxy, ToReplica};
 use crate::wire::status::{LeaderStatus, Status};
-use crate::{
-    Ballot, ConnId, Context, LogId, Membership, NodeId, Note, Role, Slot, Tag, Ticket, Time,
-};
+use crate::{Ballot, ConnId, Context, Membership, NodeId, Note, Role, Slot, Tag, Ticket, Time};
 
 pub(crate) struct Leader {
     /// A term goes on while this node probes for its next ballot, so both of these may be set.
@@ -89,11 +87,13 @@ impl Leader {
         match message {
             ToLeader::Ask { ticket } => self.on_ask(from, ticket),
             ToLeader::Chosen { ballot, slot } => self.on_chosen(ballot, slot, cx),
-            ToLeader::AlreadyCommitted { ballot, slot, log } => {
-                self.on_already_committed(ballot, slot, log, cx);
+            ToLeader::AlreadyCommitted { ballot, slot } => {
+                self.on_already_committed(ballot, slot, cx)
             }
-            ToLeader::Need { slot, log } => self.on_need(from, slot, log, cx),
-            ToLeader::Checkpointed { durable, log } => self.on_checkpointed(from, durable, log, cx),
+            ToLeader::Need { slot } => self.on_need(from, slot, cx),
+            ToLeader::Checkpointed { durable } => {
+                self.checkpoints.on_report(from, durable, self.progress.trimmed, cx);
+            }
             ToLeader::DiskFull => self.checkpoints.on_disk_full(cx),
             ToLeader::ProxyPong { sent, backlog, working_on } => {
                 self.proxies.on_pong(from, sent, backlog, cx);
@@ -136,7 +136,7 @@ impl Leader {
         }
         self.chosen.insert(slot);
         if term.committed() > self.progress.committed {
-            (self.progress.committed, self.progress.log) = (term.committed(), term.log());
+            self.progress.committed = term.committed();
             (self.active_at, self.strikes) = (cx.now, 0);
             if matches!(self.election, Some(Election::Probing(Motive::Hole, _))) {
                 // The slot was late, and not lost.
@@ -149,31 +149,11 @@ impl Leader {
     }
 
     /// A watermark may name a slot that only a dead leader ever gave out.
-    fn on_need(&mut self, replica: NodeId, slot: Slot, log: Option<LogId>, cx: &mut Context) {
-        if self.term.is_some() && (log.is_none() || log == self.progress.log) {
-            self.wanted = self.wanted.max(slot);
-        }
-        self.send_committed(replica, cx);
-    }
-
-    /// A checkpoint of another log is no copy of this one. The replica is told which log this is.
-    fn on_checkpointed(
-        &mut self,
-        replica: NodeId,
-        durable: Slot,
-        log: Option<LogId>,
-        cx: &mut Context,
-    ) {
-        self.checkpoints.on_report(replica, durable, log, self.progress.trimmed, cx);
-        if self.progress.is_of_another_log(log) {
-            self.send_committed(replica, cx);
-        }
-    }
-
-    fn send_committed(&self, replica: NodeId, cx: &mut Context) {
+    fn on_need(&mut self, replica: NodeId, slot: Slot, cx: &mut Context) {
         if self.term.is_some() {
-            let Progress { committed: slot, log, .. } = self.progress;
-            cx.send(replica, Message::Replica(ToReplica::Committed { slot, log }));
+            self.wanted = self.wanted.max(slot);
+            let committed = ToReplica::Committed { slot: self.progress.committed };
+            cx.send(replica, Message::Replica(committed));
         }
     }
 
@@ -235,7 +215,7 @@ impl Leader {
         self.proxies.touch(cx);
         self.proxies.poll(cx, |sent| Message::Proxy(ToProxy::Ping { asker: Role::Leader, sent }));
         self.poll_office(cx);
-        self.checkpoints.log = self.progress.log;
+
         if self.term.is_some() && cx.every(&mut self.next_trim, cx.patience() * 2) {
             let point = self.checkpoints.trim_point(cx).min(self.progress.committed);
             self.progress.trimmed = self.progress.trimmed.max(point);

@@ -100,13 +100,7 @@ impl Leader {
     }
 
     /// A proxy has not recovered `slot`, because it is committed. That says nothing of its value.
-    pub(super) fn on_already_committed(
-        &mut self,
-        ballot: Ballot,
-        slot: Slot,
-        log: Option<LogId>,
-        cx: &mut Context,
-    ) {
+    pub(super) fn on_already_committed(&mut self, ballot: Ballot, slot: Slot, cx: &mut Context) {
         let Some(term) = self.term.as_mut().filter(|term| term.ballot() == ballot) else { return };
         if term.ends_epoch_at(slot) {
             // An epoch never commits its own last slot, so a higher ballot chose another value.
@@ -114,7 +108,7 @@ impl Leader {
             tracing::info!(%slot, "deposed, as the change of membership has lost its slot");
             return self.step_down(cx.patience(), cx);
         }
-        term.learn_log(log);
+
         self.on_chosen(ballot, slot, cx);
     }
 
@@ -233,9 +227,7 @@ impl Leader {
 
     fn campaign(&mut self, probe: Probe, cx: &mut Context) {
         probe.record_disks(&mut self.disk_history);
-        if self.progress.log.is_some() && self.progress.log != probe.log() {
-            self.forget_log();
-        }
+
         let campaign = Campaign::new(probe, self.ballot, &mut self.progress, cx);
         (self.ballot, self.active_at) = (campaign.roll.ballot, cx.now);
         self.strikes += 1;
@@ -243,11 +235,21 @@ impl Leader {
         self.election = Some(Election::Campaigning(Box::new(campaign)));
     }
 
-    /// Drops every slot number that it holds, since the log may have begun again. The acceptors may
-    /// only not have been told the ID yet, but forgetting is as safe as a restart of this process.
-    fn forget_log(&mut self) {
-        (self.progress, self.wanted, self.checkpoints) = Default::default();
-        self.chosen.clear();
+    /// Whether its term is the one that `log` is named after.
+    pub fn is_beginning(&self, log: LogId) -> bool {
+        self.term.as_ref().is_some_and(|term| LogId::begun_by(term.ballot()) == log)
+    }
+
+    /// Starts afresh in the node's new log, unless it is this term that has begun it. It keeps its
+    /// ballot, so as never to use one twice, and what it knows of disks, which stays true.
+    pub fn on_log_changed(&mut self, cx: &mut Context) {
+        if cx.log.is_some_and(|log| self.is_beginning(log)) {
+            return;
+        }
+        self.change.take().into_iter().for_each(|change| change.abandon(cx));
+        let (ballot, draining) = (self.ballot, self.draining);
+        let disk_history = std::mem::take(&mut self.disk_history);
+        *self = Leader { ballot, draining, disk_history, ..Leader::new(cx) };
     }
 
     fn take_office(&mut self, cx: &mut Context) {
@@ -263,8 +265,8 @@ impl Leader {
         self.chosen = self.chosen.split_off(&self.progress.committed.next());
         // The last leader may have answered these, and a proxy takes only one slot for an ask.
         self.asks.values_mut().for_each(|(_, open)| *open = false);
-        let term = self.term.insert(Term::new(*won, self.progress.committed, &self.chosen, cx));
-        self.progress.log = term.log();
+        self.term = Some(Term::new(*won, self.progress.committed, &self.chosen, cx));
+
         for proxy in cx.membership.clone().with_role(Role::Proxy) {
             cx.send(proxy, Message::Proxy(ToProxy::Ballot(self.ballot)));
         }

@@ -9,7 +9,7 @@ use crate::survey::Sighting;
 use crate::wire::message::{Message, Progress, ToProxy};
 use crate::wire::value::{Stamp, Value};
 use crate::wire::vote::Vote;
-use crate::{Ballot, Context, LogId, Membership, NodeId, Note, Slot, Ticket, Time};
+use crate::{Ballot, Context, Membership, NodeId, Note, Slot, Ticket, Time};
 
 /// How far past the committed slot a leader may go. This bounds the cost of Phase 1.
 const WINDOW_SLOTS: u64 = 1024;
@@ -18,8 +18,7 @@ const RECOVERY_WINDOW_SLOTS: usize = 12;
 
 pub(super) struct Term {
     pub roll: Roll,
-    /// See [`Campaign::log_id`].
-    log: (LogId, Slot),
+
     /// What Phase 1 left to propose, in slot order.
     inherited: VecDeque<(Slot, Proposal)>,
     /// The last slot of those. Until it is committed, nothing new is given out.
@@ -50,7 +49,7 @@ pub(super) struct Given {
 impl Term {
     /// Keeps whatever may have been chosen and fills the rest, leaving out what is known `chosen`.
     pub fn new(won: Campaign, committed: Slot, chosen: &BTreeSet<Slot>, cx: &mut Context) -> Term {
-        let (log, roll, mut highest) = (won.log_id(), won.roll, won.survey.highest);
+        let (roll, mut highest) = (won.roll, won.survey.highest);
         let current = cx.membership.clone();
         // An earlier epoch's votes beyond its own end are void.
         highest.retain(|_, seen| seen.vote.ballot.epoch == current.epoch);
@@ -76,7 +75,7 @@ impl Term {
         }
         let in_flight = BTreeMap::new();
         let (opening, last, began) = (slot, slot, cx.now);
-        Term { roll, log, inherited, opening, last, last_given_at: began, began, in_flight, ending }
+        Term { roll, inherited, opening, last, last_given_at: began, began, in_flight, ending }
     }
 
     pub fn ballot(&self) -> Ballot {
@@ -101,18 +100,6 @@ impl Term {
         let in_flight = self.in_flight.keys().next();
         let first_open = in_flight.or(self.inherited.front().map(|(slot, _)| slot));
         first_open.map_or(self.last, |slot| slot.previous())
-    }
-
-    /// The log's ID, once its first slot is committed.
-    pub fn log(&self) -> Option<LogId> {
-        let (log, first) = self.log;
-        (self.committed() >= first).then_some(log)
-    }
-
-    /// Takes the ID from a node that knows the first slot to be committed. It replaces the one that
-    /// Phase 1 gave, which holds only if this ballot's value for that slot is the one chosen.
-    pub fn learn_log(&mut self, log: Option<LogId>) {
-        self.log.0 = log.unwrap_or(self.log.0);
     }
 
     pub fn is_open(&self) -> bool {
@@ -164,9 +151,10 @@ impl Term {
         None
     }
 
-    /// Proposes more of what Phase 1 left.
+    /// Proposes more of what Phase 1 left. Until the log has an ID, that is only the first slot.
     pub fn recover(&mut self, proxy: NodeId, progress: Progress, cx: &mut Context) {
-        while self.in_flight.len() < RECOVERY_WINDOW_SLOTS
+        let window = if cx.log.is_some() { RECOVERY_WINDOW_SLOTS } else { 1 };
+        while self.in_flight.len() < window
             && let Some((slot, proposal)) = self.inherited.pop_front()
         {
             let (ballot, stamp) = (self.ballot(), self.stamp(None, cx));

@@ -3,12 +3,10 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use crate::timeouts::{DISK_FULL_REPORT, DURABILITY_REPORT};
-use crate::{Context, LogId, Membership, NodeId, Role, ShardId, Slot, Time};
+use crate::{Context, Membership, NodeId, Role, ShardId, Slot, Time};
 
 #[derive(Default)]
 pub(super) struct Checkpoints {
-    /// The log that is being led. A checkpoint of any other counts for nothing.
-    pub log: Option<LogId>,
     reports: BTreeMap<NodeId, Report>,
     /// What was safe to trim at recent times, oldest first.
     history: VecDeque<(Time, Slot)>,
@@ -18,7 +16,7 @@ pub(super) struct Checkpoints {
 /// What a replica last said was durable.
 struct Report {
     durable: Slot,
-    log: Option<LogId>,
+
     at: Time,
     /// How far the log had been trimmed when this report came, and when the one before it did.
     trimmed: Slot,
@@ -27,16 +25,9 @@ struct Report {
 
 impl Checkpoints {
     /// The latest word counts, not the highest: a disk may have been lost since.
-    pub fn on_report(
-        &mut self,
-        replica: NodeId,
-        durable: Slot,
-        log: Option<LogId>,
-        trimmed: Slot,
-        cx: &Context,
-    ) {
+    pub fn on_report(&mut self, replica: NodeId, durable: Slot, trimmed: Slot, cx: &Context) {
         let trimmed_before = self.reports.get(&replica).map_or(trimmed, |last| last.trimmed);
-        self.reports.insert(replica, Report { durable, log, at: cx.now, trimmed, trimmed_before });
+        self.reports.insert(replica, Report { durable, at: cx.now, trimmed, trimmed_before });
     }
 
     pub fn on_disk_full(&mut self, cx: &Context) {
@@ -45,9 +36,9 @@ impl Checkpoints {
 
     /// What the replica has on its disk, if it has said so lately.
     pub fn durable(&self, replica: NodeId, cx: &Context) -> Option<Slot> {
-        let &Report { durable, log, at, .. } = self.reports.get(&replica)?;
+        let &Report { durable, at, .. } = self.reports.get(&replica)?;
         let is_recent = cx.now.since(at) < DURABILITY_REPORT.lifetime(cx.settings.patience);
-        (is_recent && (log.is_none() || log == self.log)).then_some(durable)
+        is_recent.then_some(durable)
     }
 
     /// Whether the replica keeps up with trimming. It is given one period of its reports to do so,

@@ -132,9 +132,7 @@ impl Proxy {
             return false;
         }
         self.leader = Some(ballot.leader);
-        if self.progress.log.is_some() && progress.log != self.progress.log {
-            self.forget_log(cx);
-        }
+
         if progress.trimmed > self.progress.trimmed {
             // A column that is out of turn, or full, gets no votes for this to ride on.
             for acceptor in cx.membership.clone().grid.acceptors() {
@@ -145,13 +143,10 @@ impl Proxy {
         true
     }
 
-    /// Drops all that came from earlier orders, since the log may have begun again. A leader that
-    /// names no log may only be behind, but forgetting is as safe as a restart of this process.
-    fn forget_log(&mut self, cx: &mut Context) {
-        self.progress = Progress::default();
-        self.recoveries.clear();
-        for round in std::mem::take(&mut self.rounds).into_values().rev() {
-            self.requeue(round.submissions, cx);
+    /// Forgets everything, as a restart would, unless it is this proxy that has begun the log.
+    pub fn on_log_changed(&mut self, cx: &Context) {
+        if cx.begun.is_none() {
+            *self = Proxy { draining: self.draining, ..Proxy::new(cx) };
         }
     }
 
@@ -206,10 +201,13 @@ impl Proxy {
         cx.note(Note::SlotsChosen);
         let span = cx.patience() / 2 + self.columns.quickest(cx) * 4;
         self.chosen.add(vote.value.size_bytes(), span, cx.now);
-        let (epoch, Progress { committed, log, .. }) = (ballot.epoch, self.progress);
+        if cx.log.is_none() {
+            cx.begin_log(vote.value.stamp);
+        }
+        let (epoch, committed) = (ballot.epoch, self.progress.committed);
         for (&shard, replicas) in &self.shards {
             let value = vote.value.for_shard(shard);
-            let chosen = ToReplica::Chosen { epoch, slot, value, committed, log };
+            let chosen = ToReplica::Chosen { epoch, slot, value, committed };
             replicas.iter().for_each(|&replica| cx.send(replica, Message::Replica(chosen.clone())));
         }
         cx.send(ballot.leader, Message::Leader(ToLeader::Chosen { ballot, slot }));
@@ -275,15 +273,8 @@ impl Proxy {
         let was_down = self.columns.pool.delay(acceptor, cx) >= DOWN;
         self.columns.pool.on_pong(acceptor, sent, backlog, cx);
         if was_down && self.columns.pool.delay(acceptor, cx) < DOWN {
-            let progress = self.progress_to_repeat();
-            self.rounds.values().for_each(|round| round.offer(acceptor, progress, cx));
+            self.rounds.values().for_each(|round| round.offer(acceptor, self.progress, cx));
         }
-    }
-
-    /// What goes with a vote that is sent again: the log's ID, and no slots. The vote may have waited
-    /// for any length of time, and an acceptor that was formatted meanwhile would believe them.
-    fn progress_to_repeat(&self) -> Progress {
-        Progress { log: self.progress.log, ..Progress::default() }
     }
 
     pub fn on_link_down(&mut self, peer: NodeId) {
@@ -299,9 +290,9 @@ impl Proxy {
 
     pub fn poll(&mut self, cx: &mut Context) {
         self.columns.pool.poll(cx, |sent| Message::Acceptor(ToAcceptor::Ping { sent }));
-        let progress = self.progress_to_repeat();
+
         for round in self.rounds.values_mut() {
-            round.poll(&mut self.columns, progress, cx);
+            round.poll(&mut self.columns, self.progress, cx);
         }
         self.poll_recoveries(cx);
         if self.queue.is_empty() || !self.has_room() {
@@ -316,9 +307,9 @@ impl Proxy {
 
     fn poll_recoveries(&mut self, cx: &mut Context) {
         // A new leader may know less of what is committed than an old one told this proxy.
-        let (committed, log) = (..=self.progress.committed, self.progress.log);
+        let committed = ..=self.progress.committed;
         for (slot, Recovery { ballot, .. }) in self.recoveries.extract_if(committed, |_, _| true) {
-            let answer = ToLeader::AlreadyCommitted { ballot, slot, log };
+            let answer = ToLeader::AlreadyCommitted { ballot, slot };
             cx.send(ballot.leader, Message::Leader(answer));
         }
         for (&slot, recovery) in &mut self.recoveries {

@@ -24,6 +24,8 @@ pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Envelope {
+    /// The sender's, or `None` if it is in no log yet. Only a node that is in the same acts on it.
+    pub log: Option<LogId>,
     /// The sender's. A node that sees an older one sends back its membership.
     pub epoch: Epoch,
     pub message: Message,
@@ -47,6 +49,21 @@ pub enum Message {
     AskReceipt(Receipt),
     /// Between batchers and leader nodes: which tenants are active.
     Tenants(Census),
+    Log(LogInquiry),
+}
+
+/// How a node finds out which log the acceptors are in. These alone pass between logs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LogInquiry {
+    Ask {
+        ticket: Ticket,
+    },
+    /// From an acceptor. The answer is in the envelope. `is_held` says that the acceptor has that
+    /// ID in its vote log, and has not only been told it.
+    Answer {
+        ticket: Ticket,
+        is_held: bool,
+    },
 }
 
 impl Message {
@@ -73,7 +90,7 @@ impl Message {
             Message::Batcher(message) => matches!(message, ToBatcher::Returned { .. }),
             Message::Replica(_) | Message::Unbatcher(_) | Message::AskReceipt(_) => true,
             Message::Leader(_) | Message::Membership(_) | Message::Hello => false,
-            Message::Tenants(_) => false,
+            Message::Tenants(_) | Message::Log(_) => false,
         }
     }
 }
@@ -85,22 +102,10 @@ pub struct Progress {
     pub committed: Slot,
     /// Every slot up to here is durable on enough replicas of every shard.
     pub trimmed: Slot,
-    /// Which log this is. The leader sets it as soon as the log's first slot is committed.
-    pub log: Option<LogId>,
 }
 
 impl Progress {
-    /// Whether this is known to be of a different log than `log`. An unknown ID matches any.
-    pub fn is_of_another_log(&self, log: Option<LogId>) -> bool {
-        self.log.zip(log).is_some_and(|(ours, theirs)| ours != theirs)
-    }
-
-    /// Merges `to` into this, unless it is of another log, whose slots mean nothing in this one.
     pub fn advance(&mut self, to: Progress) {
-        if self.is_of_another_log(to.log) {
-            return;
-        }
-        self.log = to.log.or(self.log);
         self.committed = self.committed.max(to.committed);
         self.trimmed = self.trimmed.max(to.trimmed);
     }
@@ -111,7 +116,7 @@ pub enum ToBatcher {
     /// From a proxy: the batch is in the log.
     Logged { ticket: Ticket },
     /// From an acceptor: it has acknowledged no vote above this slot.
-    Watermark { ticket: Ticket, slot: Slot, log: Option<LogId> },
+    Watermark { ticket: Ticket, slot: Slot },
     /// From a replica: these reads need a new watermark, from the new membership.
     Returned { queries: Bytes },
     /// From a proxy or a replica that is able to serve. `backlog` is how long work waits there.
@@ -134,9 +139,9 @@ pub enum ToLeader {
     Ask { ticket: Ticket },
     /// From a proxy.
     Chosen { ballot: Ballot, slot: Slot },
-    /// From a proxy that was told to recover a slot which it knows to be committed in `log`. If a
+    /// From a proxy that was told to recover a slot which it knows to be committed. If a
     /// higher ballot committed it, its value may not be the one that `ballot` would have recovered.
-    AlreadyCommitted { ballot: Ballot, slot: Slot, log: Option<LogId> },
+    AlreadyCommitted { ballot: Ballot, slot: Slot },
     /// From a proxy or an acceptor: a higher ballot has been promised.
     Fenced { promised: Ballot },
     /// From an acceptor.
@@ -148,9 +153,9 @@ pub enum ToLeader {
     /// From an acceptor: it holds its inheritance up to `through`.
     Inherited { ticket: Ticket, incarnation: Incarnation, through: Slot },
     /// From a replica that is waiting for `slot`: fill the log that far, and say what is committed.
-    Need { slot: Slot, log: Option<LogId> },
+    Need { slot: Slot },
     /// From a replica, now and then. It could restart from its own disk at `durable`.
-    Checkpointed { durable: Slot, log: Option<LogId> },
+    Checkpointed { durable: Slot },
     /// From an acceptor: trim all that is safe to trim.
     DiskFull,
     /// From a proxy. `backlog` is how long it takes to get a value chosen, and `working_on` is the
@@ -171,6 +176,8 @@ pub struct Report {
     pub standing: Standing,
     /// Set if its disk was formatted, and it has not caught up since.
     pub format: Option<FormatId>,
+    /// Whether it has the ID of the log in its vote log.
+    pub holds_log: bool,
     pub promised: Ballot,
     pub progress: Progress,
     /// How long ago it last made or voted in the promised ballot, if it has in this run.
@@ -236,7 +243,6 @@ pub struct Listing {
     pub ticket: Ticket,
     pub incarnation: Incarnation,
     pub standing: Standing,
-    pub log: Option<LogId>,
     pub trimmed: Slot,
     pub from: Slot,
     pub through: Slot,
@@ -247,12 +253,12 @@ pub struct Listing {
 pub enum ToReplica {
     /// From a proxy: the acceptors of `epoch` chose this value. It has only the broadcast records
     /// and this shard's records.
-    Chosen { epoch: Epoch, slot: Slot, value: Value, committed: Slot, log: Option<LogId> },
+    Chosen { epoch: Epoch, slot: Slot, value: Value, committed: Slot },
     /// From the leader, in answer to [`ToLeader::Need`] or to ask for [`ToLeader::Checkpointed`].
-    Committed { slot: Slot, log: Option<LogId> },
+    Committed { slot: Slot },
     /// From a batcher: [`Query`](crate::wire::value::Query) records, to answer once `watermark` is
     /// applied. The acceptors of `epoch` gave the watermark.
-    Read { epoch: Epoch, watermark: Slot, queries: Bytes, log: Option<LogId> },
+    Read { epoch: Epoch, watermark: Slot, queries: Bytes },
     /// From a batcher.
     Ping { sent: Time },
     /// From a peer of the same shard: its recent state hashes.
@@ -260,7 +266,7 @@ pub enum ToReplica {
     /// From a peer of the same shard that is catching up.
     Question { ticket: Ticket, question: Question },
     /// From the peer that was asked.
-    Answer { ticket: Ticket, answer: Answer, log: Option<LogId> },
+    Answer { ticket: Ticket, answer: Answer },
     /// From a peer that is loading the checkpoint that it copied, and will want the journal next.
     StillCopying,
     /// From a replica of any shard.

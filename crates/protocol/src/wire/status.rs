@@ -9,11 +9,13 @@ use super::load::Loads;
 use super::message::Progress;
 use crate::grid::Standing;
 use crate::latency::Histogram;
-use crate::{Ballot, Epoch, NodeId, PartitionId, Principal, Slot};
+use crate::{Ballot, Epoch, LogId, NodeId, PartitionId, Principal, Slot};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
     pub epoch: Epoch,
+    /// The log that the node is in.
+    pub log: Option<LogId>,
     /// Why the node is not doing its job, and what it is waiting for.
     pub waiting: Vec<String>,
     pub leader: Option<LeaderStatus>,
@@ -48,6 +50,8 @@ pub struct LeaderStatus {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AcceptorStatus {
     pub standing: Standing,
+    /// The log that its votes belong to.
+    pub log: Option<LogId>,
     pub promised: Ballot,
     pub watermark: Slot,
     pub trimmed: Slot,
@@ -61,12 +65,16 @@ pub struct ReplicaStatus {
     pub serving: bool,
     /// It disagreed with its peers, and has stopped answering.
     pub diverged: bool,
+    /// The log that its state comes from.
+    pub log: Option<LogId>,
     /// Its state comes from another log than the cluster's, so it has stopped.
     pub of_another_log: bool,
     /// The highest slot that it knows to be chosen.
     pub known: Slot,
     pub applied: Slot,
     pub durable: Slot,
+    /// As `durable`, but also for a replica of another log, which counts as no copy of this one.
+    pub on_disk: Slot,
     /// Its queueing delay, as it reports it to batchers.
     pub backlog: Duration,
     pub state_bytes: u64,

@@ -179,11 +179,11 @@ fn a_proxy_tells_a_leader_that_knows_less_that_the_slot_to_recover_is_chosen() {
     c.forget_sent();
     let (ballot, holder, slot) = (c.ballot("l1"), c.id("a1"), Slot(1));
     c.lose("p > a Fetch");
-    let progress = Progress { log: c.log_id("l1"), ..Progress::default() };
+    let progress = Progress::default();
     let recover = ToProxy::Recover { ballot, slot, voted: ballot, holder, progress };
     c.inject("l1", "p1", Message::Proxy(recover));
     let answer = c.sent("p1 > l1 AlreadyCommitted").pop().expect("an answer");
-    let committed = ToLeader::AlreadyCommitted { ballot, slot, log: c.log_id("l1") };
+    let committed = ToLeader::AlreadyCommitted { ballot, slot };
     assert_eq!(answer.message(), &Message::Leader(committed));
 }
 
@@ -191,7 +191,7 @@ fn a_proxy_tells_a_leader_that_knows_less_that_the_slot_to_recover_is_chosen() {
 fn a_replica_that_is_far_behind_does_not_spin_over_a_slot_that_no_acceptor_has() {
     let mut c = Cluster::new(MAJORITY);
     c.isolate("l,p");
-    let committed = ToReplica::Committed { slot: Slot(100_000), log: c.log_id("l1") };
+    let committed = ToReplica::Committed { slot: Slot(100_000) };
     c.inject("l1", "r2", Message::Replica(committed));
     c.run_ms(100);
     assert!((1..10).contains(&c.sent("r2 > a1 List").len()));

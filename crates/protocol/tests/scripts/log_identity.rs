@@ -1,12 +1,13 @@
 //! A log that begins again, because every acceptor lost its disk, beside a replica of the old one.
 
-use gridlog_protocol::wire::catch_up::{Answer, Question};
-use gridlog_protocol::wire::message::{Message, Progress, ToAcceptor, ToReplica};
+use gridlog_protocol::wire::catch_up::Question;
+use gridlog_protocol::wire::message::{Envelope, Message, Progress, ToAcceptor, ToReplica};
 use gridlog_protocol::wire::status::ReplicaStatus;
+use gridlog_protocol::wire::value::{Query, ReplyTo};
 use gridlog_protocol::wire::vote::Vote;
-use gridlog_protocol::{FormatId, Incarnation, LogId, Slot, Ticket};
+use gridlog_protocol::{Ballot, ConnId, Epoch, FormatId, LogId, Slot, Tag, Ticket, codec};
 
-use crate::harness::{Cluster, Disk, MAJORITY, Reply};
+use crate::harness::{Cluster, Disk, MAJORITY, Reply, Sent};
 
 const ALL_BUT_R2: [&str; 11] = ["a1", "a2", "a3", "b1", "b2", "l1", "l2", "p1", "p2", "r1", "u1"];
 
@@ -65,11 +66,23 @@ fn a_replica_that_has_not_heard_of_the_new_log_answers_none_of_its_reads() {
     c.run_until("r1 applies the write", |c| c.writes("r1") == ["new"]);
     c.crash("r1");
     assert!(replica(&mut c, "r2").serving);
+    c.forget_sent();
     c.run_ms(1000);
     let read = c.read();
-    c.next("b > r2 Read");
-    c.run_ms(100);
+    c.run_ms(1000);
     assert!(matches!(c.reply(read), Some(Reply::Refused(_))), "{:?}", c.reply(read));
+
+    // The batcher sends it none, so this one is made up.
+    let (partition, principal) = Default::default();
+    let reply_to = ReplyTo { unbatcher: c.id("u1"), conn: ConnId(1), tag: Tag(0) };
+    let queries = codec::encode(&Query { partition, principal, reply_to, bytes: &[] }).into();
+    let read = ToReplica::Read { epoch: Epoch(0), watermark: Slot(1), queries };
+    for log in [c.log_id("a1"), None, c.log_id("r2")] {
+        assert!(c.sent("r2 > u Replies").is_empty());
+        let message = Message::Replica(read.clone());
+        c.deliver(Sent::new("b1", "r2", Envelope { log, epoch: Epoch(0), message }));
+    }
+    assert_eq!(c.sent("r2 > u Replies").len(), 1, "it answers a read of its own log");
 }
 
 #[test]
@@ -89,10 +102,10 @@ fn a_replica_of_an_earlier_log_lends_nothing() {
     let mut c = with_an_old_log();
     begin_again(&mut c);
     let question = ToReplica::Question { ticket: Ticket(1), question: Question::After(Slot(0)) };
-    c.inject("r1", "r2", Message::Replica(question));
-    let answer = c.sent("r2 > r1 Answer").pop().expect("it answers");
-    let Message::Replica(ToReplica::Answer { answer, .. }) = answer.message() else { panic!() };
-    assert_eq!(*answer, Answer::Unable);
+    let (log, message) = (c.log_id("r1"), Message::Replica(question));
+    c.deliver(Sent::new("r1", "r2", Envelope { log, epoch: Epoch(0), message }));
+    c.run_ms(100);
+    assert!(c.sent("r2 > r1 Answer").is_empty());
 }
 
 #[test]
@@ -111,11 +124,13 @@ fn the_id_survives_a_power_cut_that_comes_before_any_acceptor_is_told_it() {
 #[test]
 fn a_deposed_leader_does_not_name_the_log_after_a_first_value_that_was_never_chosen() {
     let mut c = with_a_delayed_order_to_recover_the_first_slot();
-    // The order makes the proxy forget the log, so it must last until `l1` has told it again.
+
     c.lose("p > a Fetch");
     release_the_order(&mut c);
-    assert_eq!(c.log_id("l2"), c.log_id("l1"));
+    assert_eq!(c.log_id("l2"), None, "only an acceptor can tell it, and it hears none");
     assert_log_goes_on(&mut c);
+    c.run_until("l2 joins a log", |c| c.log_id("l2").is_some());
+    assert_eq!(c.log_id("l2"), c.log_id("l1"));
 }
 
 #[test]
@@ -147,7 +162,7 @@ fn with_a_delayed_order_to_recover_the_first_slot() -> Cluster {
     c.start("l1");
     c.run_until("the log has begun", |c| c.applied("r1") > Slot(10));
 
-    // The proxy answers that the slot is committed, before any acceptor tells `l2` it is deposed.
+    // The order reaches the proxy before any acceptor tells `l2` that it is deposed.
     c.heal();
     c.lose("a > l2");
     c.lose("l2 > p");
@@ -208,6 +223,7 @@ fn votes_left_open_in_an_earlier_log_do_not_make_acceptors_trim_the_new_one() {
     let mut c = with_a_trimmed_log();
     leave_votes_open(&mut c);
     c.lose("l > p");
+    c.lose("a > p Log");
     begin_again_beside(&mut c, &["p1", "p2"]);
     c.forget_sent();
     c.run_ms(3000);
@@ -242,11 +258,85 @@ fn an_acceptor_takes_neither_progress_nor_a_vote_from_another_log() {
     c.run_ms(500);
     let accept = c.sent("p > a1 Accept").pop().expect("a vote").message().clone();
     let Message::Acceptor(ToAcceptor::Accept { vote, .. }) = accept else { panic!() };
-    let (slot, log) = (Slot(1000), Some(LogId(Incarnation(u64::MAX))));
-    let progress = Progress { committed: slot, trimmed: slot, log };
+    let (slot, log) = (Slot(1000), Some(LogId(u64::MAX)));
+    let progress = Progress { committed: slot, trimmed: slot };
     let vote = Vote { slot: slot.next(), ..vote };
-    c.inject("p1", "a1", Message::Acceptor(ToAcceptor::Progress(progress)));
-    c.inject("p1", "a1", Message::Acceptor(ToAcceptor::Accept { vote, progress }));
+    for order in [ToAcceptor::Progress(progress), ToAcceptor::Accept { vote, progress }] {
+        for log in [log, None] {
+            let message = Message::Acceptor(order.clone());
+            c.deliver(Sent::new("p1", "a1", Envelope { log, epoch: Epoch(0), message }));
+        }
+    }
     c.run_ms(100);
     assert!(c.acceptor("a1").watermark < slot);
+}
+
+#[test]
+fn a_leader_that_stays_in_office_gives_no_trim_point_to_the_first_voters_of_a_new_log() {
+    let mut c = with_a_trimmed_log();
+    c.hold("l1 > p Propose");
+    let proxy = c.next("l1 > p Propose").to;
+    c.heal();
+    c.isolate(&format!("l1,{proxy}"));
+    c.lose("p > a Accept");
+    begin_again_beside(&mut c, &["l1", &proxy]);
+    c.run_until("the new acceptors vote", |c| ["a1", "a2", "a3"].iter().all(|it| c.is_voter(it)));
+
+    // The old leader's order reaches them before the new log's first slot does.
+    c.heal();
+    c.lose("l2 > *");
+    c.release("l1 > p Propose");
+    assert!(!c.sent(&format!("{proxy} > a Accept")).is_empty());
+    c.heal();
+    c.run_ms(3000);
+    assert_eq!(c.acceptor("a1").trimmed, Slot(0));
+    c.commit("new");
+    let slot = c.applied("r1");
+    let holders = ["a1", "a2", "a3"].map(|it| c.node(it).disk.votes.contains_key(&slot));
+    assert!(holders.iter().filter(|&&holds| holds).count() >= 2, "the write is on no quorum");
+}
+
+#[test]
+fn a_replica_of_an_earlier_log_does_not_change_the_membership_of_the_new_one() {
+    let mut c = with_an_old_log();
+    c.reconfigure(|next| next.settings.session_ttl_ms = 60_000).unwrap();
+    c.run_until("r2 is in the next epoch", |c| c.host("r2").cx.membership.epoch == Epoch(1));
+    c.isolate("r2");
+    begin_again(&mut c);
+    c.heal();
+    c.run_ms(3000);
+    assert!(ALL_BUT_R2.iter().all(|name| c.host(name).cx.membership.epoch == Epoch(0)));
+    assert!(replica(&mut c, "r2").of_another_log);
+    c.commit("new");
+    assert_eq!(c.contents(), "new");
+}
+
+#[test]
+fn formatted_acceptors_that_are_drawn_into_an_earlier_log_do_not_give_out_its_slots_again() {
+    let mut c = with_an_old_log();
+    c.reconfigure(|next| next.settings.session_ttl_ms = 60_000).unwrap();
+    c.run_ms(1000);
+    c.hold("l > a");
+    begin_again(&mut c);
+    c.heal();
+    c.forget_sent();
+    c.run_ms(3000);
+    assert_eq!(c.log_id("a1"), c.log_id("r2"), "`r2` has sent it a membership");
+    assert!(c.sent("l > a Prepare").is_empty());
+    assert!(c.host("l1").status().waiting[0].contains("formatted again"));
+}
+
+#[test]
+fn a_late_proposal_for_the_first_slot_of_an_earlier_log_gets_no_vote() {
+    let mut c = Cluster::formatted(MAJORITY);
+    ALL_BUT_R2.into_iter().for_each(|name| c.start(name));
+    let late = c.next("p > a1 Accept");
+    c.lose("p > a Accept");
+    begin_again(&mut c);
+    let vote = late.proposal().expect("an accept").clone();
+    let vote = Vote { ballot: Ballot { round: 1000, ..vote.ballot }, ..vote };
+    let accept = ToAcceptor::Accept { vote, progress: Progress::default() };
+    assert!(c.is_voter("a1") && c.log_id("a1").is_none());
+    c.inject("p1", "a1", Message::Acceptor(accept));
+    assert!(c.node("a1").disk.votes.is_empty());
 }

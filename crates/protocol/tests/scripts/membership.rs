@@ -142,7 +142,7 @@ fn tempt_a_past_grid(hearer: Option<&str>) -> Cluster {
     c.run_ms(1500);
     images.into_iter().for_each(|(node, image)| c.start_on(node, image));
     for _ in 0..60 {
-        let hello = Envelope { epoch: Epoch(1), message: Message::Hello };
+        let hello = Envelope { log: c.log_id("a1"), epoch: Epoch(1), message: Message::Hello };
         hearer.into_iter().for_each(|node| c.deliver(Sent::new("l1", node, hello.clone())));
         c.run_ms(50);
     }
@@ -167,7 +167,8 @@ fn word_of_a_later_epoch_from_a_node_that_then_dies_only_delays_an_election() {
     c.commit("x");
     c.crash("p2");
     ["a1", "a2", "a3"].into_iter().for_each(|node| c.start(node));
-    c.deliver(Sent::new("p2", "a1", Envelope { epoch: Epoch(1), message: Message::Hello }));
+    let hello = Envelope { log: c.log_id("a1"), epoch: Epoch(1), message: Message::Hello };
+    c.deliver(Sent::new("p2", "a1", hello));
     assert_eq!(c.contents(), "x");
 }
 
@@ -275,6 +276,7 @@ fn a_node_that_finds_its_own_removal_in_its_vote_log_starts_and_says_so() {
 fn an_empty_disk_is_not_made_whole_by_copying_for_a_change_that_does_not_name_that_run() {
     let mut c = Cluster::new(Shape { spares: 1, ..MAJORITY });
     c.start_on("a4", Disk::default());
+    c.run_until("it has joined the log", |c| c.log_id("a4").is_some());
     let stale = ToAcceptor::Inherit { ticket: Ticket(1), columns: vec![0], through: Slot(3) };
     c.inject("l2", "a4", Message::Acceptor(stale));
     assert_eq!(c.node("a4").disk.votes.len(), 3);

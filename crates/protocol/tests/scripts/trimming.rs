@@ -133,9 +133,5 @@ fn take_over() -> Message {
 }
 
 fn trim(through: Slot) -> Message {
-    Message::Acceptor(ToAcceptor::Progress(Progress {
-        committed: through,
-        trimmed: through,
-        log: None,
-    }))
+    Message::Acceptor(ToAcceptor::Progress(Progress { committed: through, trimmed: through }))
 }

@@ -9,7 +9,7 @@ use gridlog_protocol::timeouts::STATE_TRANSFER_HOLD;
 use gridlog_protocol::wire::catch_up::{Answer, Question};
 use gridlog_protocol::wire::frontend::Response;
 use gridlog_protocol::wire::message::{Message, ToReplica};
-use gridlog_protocol::{ConnId, LogId, NodeId, Tag, Ticket, Time};
+use gridlog_protocol::{ConnId, NodeId, Tag, Ticket, Time};
 
 use crate::job::{Hold, Job};
 use crate::role::JobContext;
@@ -61,14 +61,7 @@ impl CatchUpSource {
         self.on_question(cx.me, ticket, question, cx);
     }
 
-    pub fn on_answered(
-        &mut self,
-        to: NodeId,
-        ticket: Ticket,
-        answer: Answer,
-        log: Option<LogId>,
-        cx: &mut JobContext,
-    ) {
+    pub fn on_answered(&mut self, to: NodeId, ticket: Ticket, answer: Answer, cx: &mut JobContext) {
         self.unanswered -= 1;
         if matches!(answer, Answer::Files { .. }) {
             self.hold(Hold::Everything, cx);
@@ -78,7 +71,7 @@ impl CatchUpSource {
         {
             return cx.answer(conn, &Response::ReplicaAnswer { tag, answer });
         }
-        cx.send(to, Message::Replica(ToReplica::Answer { ticket, answer, log }));
+        cx.send(to, Message::Replica(ToReplica::Answer { ticket, answer }));
     }
 
     pub fn hold(&mut self, what: Hold, cx: &mut JobContext) {

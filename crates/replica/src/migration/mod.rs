@@ -75,9 +75,7 @@ pub struct PendingImports {
 impl Replica {
     pub(crate) fn on_migration(&mut self, from: NodeId, migration: Migration, cx: &mut JobContext) {
         match migration {
-            Migration::Order { order, .. } | Migration::Pull { order, .. }
-                if !self.may_be_copied() =>
-            {
+            Migration::Order { order, .. } | Migration::Pull { order, .. } if !self.is_sound() => {
                 send(from, Migration::Unable { order }, cx);
             }
             Migration::Order { order, wanted } => self.exporter.on_order(from, order, wanted, cx),

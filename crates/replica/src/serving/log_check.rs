@@ -1,66 +1,46 @@
-//! Checks that the replica's state comes from the log that the cluster is running. See [`LogId`].
+//! Which log the replica's state comes from. See [`LogId`].
+//!
+//! The host keeps the messages of other logs from the replica. All that is left to do here is to
+//! stop when the cluster has gone on to another log, and to tell the operator.
 
-use gridlog_protocol::LogId;
+use gridlog_protocol::{Context, LogId};
 
-/// Whether the replica's state belongs to the cluster's log.
-///
-/// The replica's own log ID never changes once it is set, and `Mismatch` is final. Only a replica
-/// that is `Following` may give anything to other nodes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum LogCheck {
-    /// No slot or read has confirmed the log since the process started. Holds the ID seen so far.
-    Unconfirmed(Option<LogId>),
-    /// The ID is `None` only while a new log's first slot is not known to be chosen.
-    Following(Option<LogId>),
-    /// The replica does nothing more until it is restarted. In particular it keeps its disk as it
-    /// is, since that may hold the only copy of the earlier log's writes.
-    Mismatch { own: LogId, other: LogId },
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct LogCheck {
+    /// It never changes once it is set.
+    own: Option<LogId>,
+    /// The log that the acceptors are in, as far as the node knows.
+    acceptors: Option<LogId>,
 }
 
 impl LogCheck {
-    /// The log that the replica's state belongs to, or `None` if it knows of no log yet.
+    /// The log that the replica's state belongs to, or `None` if it has followed no log yet.
     pub fn own(self) -> Option<LogId> {
-        match self {
-            LogCheck::Unconfirmed(own) | LogCheck::Following(own) => own,
-            LogCheck::Mismatch { own, .. } => Some(own),
-        }
+        self.own
     }
 
-    pub fn is_following(self) -> bool {
-        matches!(self, LogCheck::Following(_))
+    /// Takes the log of a loaded checkpoint, or of the first message to a replica that had none.
+    pub fn adopt(&mut self, log: Option<LogId>) {
+        self.own = self.own.or(log);
     }
 
+    /// Whether the log has begun again. The replica then keeps its state as it is, since that may
+    /// be the only copy of the earlier log's writes.
     pub fn is_mismatch(self) -> bool {
-        matches!(self, LogCheck::Mismatch { .. })
+        self.own.zip(self.acceptors).is_some_and(|(own, other)| own != other)
     }
 
-    /// Takes note of the log that a loaded checkpoint, or an acceptor, belongs to.
-    pub fn observe(&mut self, log: Option<LogId>) {
-        match (&mut *self, log) {
-            (LogCheck::Mismatch { .. }, _) | (_, None) => {}
-            (LogCheck::Unconfirmed(own) | LogCheck::Following(own), Some(other)) => {
-                let own = *own.get_or_insert(other);
-                if own != other {
-                    *self = LogCheck::Mismatch { own, other };
-                    tracing::error!("{}", self.complaint().expect("it is a mismatch"));
-                }
-            }
+    /// Catches up with what the node has found out, and logs a new mismatch.
+    pub fn poll(&mut self, cx: &Context) {
+        let is_news = self.own.is_some() && self.acceptors != cx.acceptors_log;
+        if is_news {
+            self.acceptors = cx.acceptors_log;
+            self.complaint().inspect(|complaint| tracing::error!("{complaint}"));
         }
-    }
-
-    /// Whether to act on a slot or a read that was sent on behalf of `log`. One that names no log
-    /// may be from a log that is only beginning, so a replica that already has a log ignores it.
-    pub fn admits(&mut self, log: Option<LogId>) -> bool {
-        self.observe(log);
-        let is_admitted = !self.is_mismatch() && log == self.own();
-        if is_admitted {
-            *self = LogCheck::Following(log);
-        }
-        is_admitted
     }
 
     pub fn complaint(self) -> Option<String> {
-        let LogCheck::Mismatch { own, other } = self else { return None };
+        let (own, other) = self.own.zip(self.acceptors).filter(|_| self.is_mismatch())?;
         Some(format!(
             "ANOTHER LOG: this replica followed log {own} and has met log {other}, so the \
              acceptors were formatted again; it has stopped, and its data folder may hold the \

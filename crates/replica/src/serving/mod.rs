@@ -33,7 +33,7 @@ use gridlog_execution::measurement::Measurement;
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::message::{Message, Replies, ToBatcher};
 use gridlog_protocol::wire::value::Value;
-use gridlog_protocol::{Context, LogId, NodeId, Note, Role, Slot, Time};
+use gridlog_protocol::{Context, NodeId, Note, Role, Slot, Time};
 
 use self::reads::Read;
 use super::job::{Job, Outcome, Round};
@@ -95,10 +95,10 @@ impl Replica {
         }
     }
 
-    pub(crate) fn on_read(&mut self, read: Read, log: Option<LogId>, cx: &mut Context) {
+    pub(crate) fn on_read(&mut self, read: Read, cx: &mut Context) {
         if self.is_outdated(&read, cx) {
             read.send_back(cx);
-        } else if !self.is_serving(cx) || !self.log.admits(log) {
+        } else if !self.is_serving(cx) {
             read.refuse(Refusal::Again, cx);
         } else if self.delay(cx.now) > cx.patience() {
             read.refuse(Refusal::Overloaded, cx);
@@ -162,8 +162,7 @@ impl Replica {
         // A replica that is far behind produces votes that were mostly logged long ago, so it sends
         // only those that a repeat shows to be still missing.
         let serving = self.is_serving(cx);
-        let send = serving
-            || round.repeats_votes && self.state_hashes.is_sound() && self.log.is_following();
+        let send = serving || round.repeats_votes && self.state_hashes.is_sound();
         self.submitter.on_votes(outcome.votes, round.repeats_votes, send, cx);
         if let Some(measurement) = outcome.measurement {
             self.on_measured(&measurement, cx);

@@ -35,10 +35,7 @@ impl Shard {
             let query = Query { partition, principal, reply_to: reply_to(principal.0), bytes };
             queries.extend(codec::encode(&query).repeat(times));
         }
-        self.tell(
-            0,
-            ToReplica::Read { epoch: Epoch(0), watermark, queries: queries.into(), log: None },
-        );
+        self.tell(0, ToReplica::Read { epoch: Epoch(0), watermark, queries: queries.into() });
     }
 
     /// How many of a tenant's reads have been answered, and how many refused as overloaded.

@@ -22,13 +22,7 @@ fn mislead(shard: &mut Shard) {
     let slot = other.end();
     shard.tell(
         0,
-        ToReplica::Chosen {
-            epoch: Epoch(0),
-            slot,
-            value: other.value(slot),
-            committed: slot,
-            log: None,
-        },
+        ToReplica::Chosen { epoch: Epoch(0), slot, value: other.value(slot), committed: slot },
     );
     shard.churn(10);
     shard.run_for(Duration::from_secs(1));

@@ -25,10 +25,7 @@ impl Shard {
     }
 
     fn read(&mut self, watermark: Slot) {
-        self.tell(
-            0,
-            ToReplica::Read { epoch: Epoch(0), watermark, queries: get(READ, b"key"), log: None },
-        );
+        self.tell(0, ToReplica::Read { epoch: Epoch(0), watermark, queries: get(READ, b"key") });
     }
 
     fn outcome_of_read(&self) -> Option<Result<Answer<'_>, Refusal>> {
@@ -70,7 +67,7 @@ fn a_read_waits_for_its_watermark_and_has_the_leader_fill_up_to_it() {
     shard.read(watermark);
     shard.run_for(PATIENCE * 3);
     assert_eq!(shard.outcome_of_read(), None);
-    let need = Message::Leader(ToLeader::Need { slot: watermark, log: None });
+    let need = Message::Leader(ToLeader::Need { slot: watermark });
     assert!(shard.outbox.iter().any(|(_, message)| *message == need));
 
     shard.log.write(Op::Put { key: b"key", value: b"new" });

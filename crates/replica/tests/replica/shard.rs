@@ -174,12 +174,9 @@ impl Shard {
         for index in 0..self.nodes.len() {
             for slot in (self.announced.0 + 1..=committed.0).map(Slot) {
                 let value = self.log.value(slot);
-                self.tell(
-                    index,
-                    ToReplica::Chosen { epoch: Epoch(0), slot, value, committed, log: None },
-                );
+                self.tell(index, ToReplica::Chosen { epoch: Epoch(0), slot, value, committed });
             }
-            self.tell(index, ToReplica::Committed { slot: committed, log: None });
+            self.tell(index, ToReplica::Committed { slot: committed });
         }
         self.announced = committed;
         for (from, to, message) in std::mem::take(&mut self.network) {
@@ -197,7 +194,8 @@ impl Shard {
             (Some(_), _) if from != HUB && self.rng.random_bool(self.loss) => {}
             (Some(node), message) => {
                 if let Some(Process { host, .. }) = &mut node.process {
-                    host.on_message(from, Envelope { epoch: host.cx.membership.epoch, message });
+                    let (log, epoch) = (host.cx.log, host.cx.membership.epoch);
+                    host.on_message(from, Envelope { log, epoch, message });
                 }
             }
             (None, Message::Acceptor(question)) => {
@@ -221,7 +219,6 @@ impl Shard {
                 let (incarnation, standing, trimmed) =
                     (Incarnation(1), Standing::Voter, self.trimmed);
                 Found::Listing(Listing {
-                    log: None,
                     ticket,
                     incarnation,
                     standing,

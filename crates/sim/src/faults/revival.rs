@@ -138,7 +138,11 @@ fn keep_in_the_past(group: &[NodeId], hearing: &[NodeId], nodes: &Nodes, env: &m
     // Any member greets its neighbours now and then. These greetings only come more often.
     let present = env.oracle.log.membership().clone();
     let Some(&sender) = present.nodes.keys().find(|it| !group.contains(it)) else { return };
-    let hello = codec::encode(&Envelope { epoch: present.epoch, message: Message::Hello });
+    let hello = codec::encode(&Envelope {
+        log: present.log,
+        epoch: present.epoch,
+        message: Message::Hello,
+    });
     let times = (0..).map(|step| env.now + PATIENCE / 2 * step).take_while(|&at| at < until);
     for at in times.collect::<Vec<_>>() {
         for &node in hearing {

@@ -321,6 +321,7 @@ impl Process {
         match effect {
             Effect::Send(to, envelope) => {
                 disk.audit.on_send(&envelope, &env.oracle.log)?;
+                env.oracle.log.on_named(envelope.log)?;
                 env.oracle.log.on_sent(&envelope.message)?;
                 self.audit_announcement(to, &envelope, env)?;
                 env.send(self.me(), to, &envelope);

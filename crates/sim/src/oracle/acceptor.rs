@@ -83,6 +83,7 @@ impl AcceptorAudit {
             match record {
                 Record::Vote(vote) => log.on_proposed(vote)?,
                 Record::Progress(progress) => log.on_progress(*progress)?,
+                Record::Log(id) => log.on_named(Some(*id))?,
                 _ => {}
             }
             self.unsynced.push_back((ticket, record.clone()));
@@ -106,7 +107,7 @@ impl AcceptorAudit {
                 Record::Progress(progress) => disk.trimmed = disk.trimmed.max(progress.trimmed),
                 Record::Whole | Record::Formatted(_) => disk.whole = true,
                 Record::History(history) => disk.history = history,
-                Record::Membership(_) | Record::Inherited(_) => {}
+                Record::Membership(_) | Record::Inherited(_) | Record::Log(_) => {}
             }
         }
         Ok(())
@@ -129,7 +130,7 @@ impl AcceptorAudit {
         Promiser { holds_the_change, is_whole, was_rolled_back, had_heard }
     }
 
-    pub fn on_send(&mut self, Envelope { epoch, message }: &Envelope, log: &Log) -> Verdict {
+    pub fn on_send(&mut self, Envelope { epoch, message, .. }: &Envelope, log: &Log) -> Verdict {
         let node = self.node;
         match *message {
             Message::Leader(ToLeader::Promise { ballot, .. }) => {

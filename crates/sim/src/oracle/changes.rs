@@ -40,7 +40,7 @@ impl Changes {
 /// Compares all but what the leader fills in.
 fn asks_for(asked: &Membership, made: &Membership) -> bool {
     let filled_in = || {
-        let mut filled = Membership { since: made.since, ..asked.clone() };
+        let mut filled = Membership { log: made.log, since: made.since, ..asked.clone() };
         filled.grid.seated = made.grid.seated.clone();
         filled.grid.known_runs = made.grid.known_runs.clone();
         filled

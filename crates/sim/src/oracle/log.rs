@@ -173,7 +173,7 @@ impl Log {
         Ok(())
     }
 
-    /// Checks what a message says of the membership, the committed slot and the log's ID.
+    /// Checks what a message says of the membership and the committed slot.
     pub fn on_sent(&self, message: &Message) -> Verdict {
         match *message {
             Message::Membership(ref membership) => self.on_adopted(membership),
@@ -185,11 +185,10 @@ impl Log {
             | Message::Acceptor(
                 ToAcceptor::Accept { progress, .. } | ToAcceptor::Progress(progress),
             ) => self.on_progress(progress),
-            Message::Leader(ToLeader::AlreadyCommitted { slot: committed, log, .. })
+            Message::Leader(ToLeader::AlreadyCommitted { slot: committed, .. })
             | Message::Replica(
-                ToReplica::Chosen { committed, log, .. }
-                | ToReplica::Committed { slot: committed, log },
-            ) => self.on_progress(Progress { committed, log, ..Progress::default() }),
+                ToReplica::Chosen { committed, .. } | ToReplica::Committed { slot: committed },
+            ) => self.on_progress(Progress { committed, ..Progress::default() }),
             _ => Ok(()),
         }
     }
@@ -197,13 +196,19 @@ impl Log {
     pub fn on_progress(&self, progress: Progress) -> Verdict {
         let (claimed, end) = (progress.committed.max(progress.trimmed), self.end());
         require!(Agreement, claimed <= end, "{progress:?} runs past the chosen slots, at {end}");
-        self.on_named(progress.log)
+        Ok(())
     }
 
-    /// A node believes that this is the log's ID. A wrong belief would stop every replica.
+    /// The log's ID, once its first slot is chosen.
+    pub fn id(&self) -> Option<LogId> {
+        let (_, first) = self.decided.get(self.restored_at.0 as usize)?;
+        let Ballot { round, incarnation, .. } = first.stamp.ballot;
+        Some(LogId(incarnation.0.wrapping_add(round)))
+    }
+
+    /// A node believes that this is the log's ID. A wrong belief would cut it off from the rest.
     pub fn on_named(&self, log: Option<LogId>) -> Verdict {
-        let first = self.decided.get(self.restored_at.0 as usize);
-        let true_id = first.map(|(_, value)| LogId(value.stamp.ballot.incarnation));
+        let true_id = self.id();
         require!(Agreement, log.is_none() || log == true_id, "log {true_id:?} was named {log:?}");
         Ok(())
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use gridlog_protocol::disk::Record;
 use gridlog_protocol::disk_history::DiskHistory;
 use gridlog_protocol::wire::message::Progress;
-use gridlog_protocol::{Ballot, FormatId, Incarnation, Membership, Slot};
+use gridlog_protocol::{Ballot, FormatId, Incarnation, LogId, Membership, Slot};
 use serde::{Deserialize, Serialize};
 
 /// All that must outlive the segment that it was written in.
@@ -15,6 +15,7 @@ pub struct Summary {
     pub whole: bool,
     pub format: Option<FormatId>,
     pub history: DiskHistory,
+    pub log: Option<LogId>,
     pub heir: Option<Incarnation>,
     pub promised: Ballot,
     pub progress: Progress,
@@ -50,6 +51,7 @@ impl Ledger {
             Record::Whole => (self.summary.whole, self.summary.format) = (true, None),
             Record::Formatted(id) => (self.summary.whole, self.summary.format) = (true, Some(*id)),
             Record::History(history) => self.summary.history.clone_from(history),
+            Record::Log(log) => self.summary.log = Some(*log),
             Record::Inherited(run) => self.summary.heir = Some(*run),
         }
     }
@@ -57,7 +59,7 @@ impl Ledger {
     /// Takes in what a segment's head says of the time before it.
     pub fn resume(&mut self, summary: &Summary) {
         (self.summary.whole, self.summary.heir) = (summary.whole, summary.heir);
-        self.summary.format = summary.format;
+        (self.summary.format, self.summary.log) = (summary.format, summary.log);
         self.summary.history.clone_from(&summary.history);
         self.summary.membership.clone_from(&summary.membership);
         self.promise(summary.promised);

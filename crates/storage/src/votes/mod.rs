@@ -108,7 +108,7 @@ impl<F: Fs> VoteLog<F> {
             return Err(VoteLogError::AlreadyFormatted);
         }
         let (mut log, _) = VoteLog::open(data, options, 0)?;
-        let progress = Record::Progress(Progress { committed: slot, trimmed: slot, log: None });
+        let progress = Record::Progress(Progress { committed: slot, trimmed: slot });
         log.run([DiskJob::Write(Ticket::default(), vec![progress, Record::Formatted(id)])])?;
         if !log.backlog.is_empty() {
             return Err(VoteLogError::NoRoom);

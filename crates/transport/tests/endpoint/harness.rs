@@ -128,6 +128,7 @@ impl Node {
             shard: None,
         };
         self.endpoint.set_membership(&Membership {
+            log: None,
             epoch: Epoch(0),
             since: Slot(0),
             nodes: [(peer, member)].into(),
@@ -180,12 +181,12 @@ pub fn both_until(a: &mut Node, b: &mut Node, mut done: impl FnMut(&mut Node, &m
 }
 
 pub fn urgent(number: u32) -> Envelope {
-    Envelope { epoch: Epoch(number), message: Message::Hello }
+    Envelope { log: None, epoch: Epoch(number), message: Message::Hello }
 }
 
 pub fn bulky(number: u32, bytes: usize) -> Envelope {
     let replies = Replies { runs: Vec::new(), bytes: vec![number as u8; bytes].into() };
-    Envelope { epoch: Epoch(number), message: Message::Unbatcher(replies) }
+    Envelope { log: None, epoch: Epoch(number), message: Message::Unbatcher(replies) }
 }
 
 /// A bare socket, which can misbehave.

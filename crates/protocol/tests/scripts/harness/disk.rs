@@ -56,6 +56,7 @@ impl Disk {
             Record::Inherited(run) => self.rest.heir = Some(run),
             Record::Whole => (self.rest.whole, self.rest.format) = (true, None),
             Record::Formatted(id) => (self.rest.whole, self.rest.format) = (true, Some(id)),
+            Record::Log(log) => self.rest.log = Some(log),
             Record::History(history) => self.rest.history = history,
         }
     }

@@ -172,10 +172,11 @@ impl Cluster {
         self.settle();
     }
 
-    /// Delivers a message that the script has made up.
+    /// Delivers a message that the script has made up, in the receiver's log and epoch.
     pub fn inject(&mut self, from: &str, to: &str, message: Message) {
-        let epoch = self.host(to).cx.membership.epoch;
-        self.deliver(Sent::new(from, to, Envelope { epoch, message }));
+        let cx = &self.host(to).cx;
+        let envelope = Envelope { log: cx.log, epoch: cx.membership.epoch, message };
+        self.deliver(Sent::new(from, to, envelope));
     }
 
     pub fn sent(&self, pattern: &str) -> Vec<Sent> {
@@ -330,8 +331,8 @@ impl Cluster {
         self.host(leader).status().leader.expect("a leader").ballot
     }
 
-    pub fn log_id(&mut self, leader: &str) -> Option<LogId> {
-        self.host(leader).status().leader.expect("a leader").progress.log
+    pub fn log_id(&mut self, name: &str) -> Option<LogId> {
+        self.host(name).status().log
     }
 
     pub fn acceptor(&mut self, name: &str) -> AcceptorStatus {

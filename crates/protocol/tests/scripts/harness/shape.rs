@@ -51,6 +51,7 @@ impl Shape {
         let nodes: BTreeMap<_, _> = (1..).map(NodeId).zip(members).collect();
         let seated: Vec<_> = nodes.keys().copied().take(seats).collect();
         Membership {
+            log: None,
             epoch: Epoch(0),
             since: Slot(0),
             next_id: NodeId(nodes.len() as u32 + 1),

@@ -1,0 +1,57 @@
+//! When an acceptor makes its disk part of a log.
+//!
+//! Its node may join a log on another's word, and that log may be one whose acceptors were all
+//! wiped. So the acceptor *holds* a log, which means that it writes down the ID, only if it helped
+//! to begin that log or has copied votes from its acceptors.
+//!
+//! Invariant: a voter holds the log that its node is in, if that is in one.
+
+use super::Acceptor;
+use crate::grid::Standing;
+use crate::wire::message::Progress;
+use crate::{Ballot, Context, LogId};
+
+impl Acceptor {
+    /// The log that it holds.
+    pub fn log(&self) -> Option<LogId> {
+        self.ledger.log()
+    }
+
+    pub fn is_lost(&self) -> bool {
+        self.standing == Standing::Lost
+    }
+
+    /// Whether `log` is named after the ballot that this disk has promised, or after its vote for
+    /// the first slot. No earlier log can be, since a ballot is promised only by the runs it probed.
+    pub fn helped_to_begin(&self, log: LogId) -> bool {
+        let first = self.ledger.votes_from(self.ledger.progress().trimmed.next()).next();
+        LogId::begun_by(self.ledger.promised()) == log
+            || first.is_some_and(|vote| vote.log_if_first == Some(log))
+    }
+
+    /// Holds the node's new log if it helped to begin it. Otherwise an election of that log must
+    /// admit it, as after a restart.
+    pub fn on_log_changed(&mut self, cx: &Context) {
+        self.next_plea = cx.now;
+        if cx.log.is_some_and(|log| self.helped_to_begin(log)) {
+            return self.ledger.hold_log(cx);
+        }
+        self.catch_up = None;
+        if self.standing == Standing::Voter {
+            self.standing = Standing::Restarted;
+        }
+    }
+
+    /// Whether it may vote in `ballot`, which is at least its promise. A proposal for the first slot
+    /// names no log, and could be a late one for an earlier log. So it needs this disk's promise.
+    pub(super) fn trusts(&self, ballot: Ballot) -> bool {
+        self.log().is_some() || ballot == self.ledger.promised()
+    }
+
+    /// A disk is trimmed only by the log that it holds.
+    pub(super) fn on_progress(&mut self, progress: Progress, cx: &mut Context) {
+        if self.log().is_some() {
+            self.ledger.advance(progress, cx);
+        }
+    }
+}
