@@ -12,13 +12,14 @@
 //! To take a backup, `take` runs a copier from `shard` for each shard. They read from a [`Source`]
 //! and write to a [`Place`], and the [`Manifest`] is written last. To restore one, `restore`
 //! verifies and replays it, and `nodes` makes the new data folders. `release_0_1` converts the
-//! formats of that release.
+//! formats of that release. `salvage` takes a backup from replicas whose acceptors are gone.
 
 mod manifest;
 mod nodes;
 mod place;
 mod release_0_1;
 mod restore;
+mod salvage;
 mod shard;
 mod source;
 mod take;
@@ -27,12 +28,13 @@ use std::io;
 use std::path::PathBuf;
 
 use gridlog_client::{Failure, admin};
-use gridlog_protocol::{MachineMismatch, ShardId, Slot};
+use gridlog_protocol::{LogId, MachineMismatch, ShardId, Slot};
 
 pub use manifest::Manifest;
 pub use nodes::{check_made_for, check_vacant, restore};
 pub use place::Place;
 pub use restore::{Replay, verify};
+pub use salvage::{Salvaged, salvage};
 pub use source::Source;
 pub use take::{Plan, take, take_from};
 
@@ -89,6 +91,13 @@ pub enum Error {
     Stalled { shard: ShardId, why: String },
     #[error("volumes were moving between shards; take the backup again when they have stopped")]
     Moving,
+    #[error(
+        "some nodes are still in the earlier log {0}; stop them to back up the new log, or back \
+         up theirs with --from-replicas --log {0}"
+    )]
+    EarlierLog(LogId),
+    #[error("say with --log which log to back up; the running replicas have: {0}")]
+    WhichLog(String),
     #[error(transparent)]
     Disk(#[from] io::Error),
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use gridlog_client::{Reader, admin};
 use gridlog_protocol::wire::catch_up::{Answer, FileId, FileInfo, Question};
 use gridlog_protocol::wire::value::Value;
-use gridlog_protocol::{Epoch, ShardId, Slot};
+use gridlog_protocol::{Epoch, LogId, ShardId, Slot};
 use indicatif::ProgressBar;
 use xxhash_rust::xxh3::Xxh3;
 
@@ -29,6 +29,8 @@ const MAX_CHECKPOINTS: u32 = 32;
 /// What the copiers of one backup share.
 pub(crate) struct Shared<'a, S> {
     pub id: &'a str,
+    /// Only replicas of this log are read.
+    pub log: LogId,
     /// The epoch in which the backup began. `since` is the slot at which that epoch began.
     pub epoch: Epoch,
     pub since: Slot,
@@ -255,9 +257,12 @@ impl<'a, S: Source> Copier<'a, S> {
         // Skip a replica that may not have checkpointed the partitions that migrated to it. Such a
         // replica does not report the current epoch as durable.
         let status = self.shared.source.status(&membership, replica).await?;
-        let Some(status) = status.replica.filter(|it| it.durable >= membership.since) else {
-            return Err(io::Error::other("its replicas' checkpoints are behind").into());
+        let Some(status) = status.replica.filter(|it| it.log == Some(self.shared.log)) else {
+            return Err(io::Error::other("its replicas are of another log, or of none yet").into());
         };
+        if status.on_disk < membership.since {
+            return Err(io::Error::other("its replicas' checkpoints are behind").into());
+        }
         let hashes = status.state_hashes.into_iter().filter(|_| !status.diverged);
         let reachable = hashes.filter(|hash| hash.slot <= self.shared.goal.get());
         self.copy.state_hash = reachable.chain(self.copy.state_hash).max_by_key(|hash| hash.slot);

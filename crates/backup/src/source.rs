@@ -41,6 +41,8 @@ pub trait Source {
 pub(crate) struct Remote<'a> {
     pub cluster: &'a Cluster,
     pub client: Client,
+    /// The membership of a log that has stopped. Nodes that have left it would give another.
+    pub last_membership: Option<Arc<Membership>>,
 }
 
 impl Source for Remote<'_> {
@@ -51,7 +53,10 @@ impl Source for Remote<'_> {
     }
 
     async fn membership(&self) -> Result<Arc<Membership>, admin::Error> {
-        admin::membership(self.cluster).await
+        match &self.last_membership {
+            Some(last) => Ok(last.clone()),
+            None => admin::membership(self.cluster).await,
+        }
     }
 
     async fn status(&self, membership: &Membership, node: NodeId) -> Result<Status, admin::Error> {

@@ -7,8 +7,9 @@ use std::time::{Duration, SystemTime};
 use futures_util::future::try_join_all;
 use gridlog_client::{Cluster, Failure, Reader, admin};
 use gridlog_cluster::Config;
+use gridlog_protocol::grid::Standing;
 use gridlog_protocol::wire::feed;
-use gridlog_protocol::{PartitionId, Slot};
+use gridlog_protocol::{LogId, Membership, PartitionId, Role, Slot};
 use indicatif::ProgressBar;
 
 use crate::shard::{Copier, Shared};
@@ -37,20 +38,52 @@ pub async fn take(
     progress: &ProgressBar,
 ) -> Result<Manifest, Error> {
     check_machine(config, cluster).await?;
-    let source = Remote { cluster, client: cluster.client().with_timeout(patience) };
+    let source =
+        Remote { cluster, client: cluster.client().with_timeout(patience), last_membership: None };
     let (id, began) = (rand::random(), SystemTime::now());
     take_from(&source, Plan { id, began, config, place, patience, progress }).await
 }
 
 /// As [`take`], but with no network, clock or randomness of its own.
 pub async fn take_from(source: &impl Source, plan: Plan<'_>) -> Result<Manifest, Error> {
-    let Plan { id, began, config, place, patience, progress } = plan;
-    place.check_empty().await?;
-    let taken = began.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    plan.place.check_empty().await?;
     // The slot must be at least 1. A cluster restored at slot 0 would have no trimmed prefix, so a
     // replica with an empty disk would think itself up to date and serve an empty state.
     let present = present(source.reader()).await?.max(Slot(1));
     let membership = source.membership().await?;
+    let log = running_log(source, &membership).await?;
+    copy(source, plan, log, &membership, present).await
+}
+
+/// The log that the acceptors vote in. Replicas of an earlier one may still be up.
+async fn running_log(source: &impl Source, membership: &Membership) -> Result<LogId, Error> {
+    for node in membership.with_role(Role::Acceptor) {
+        let acceptor = match source.status(membership, node).await {
+            Ok(status) => status.acceptor,
+            Err(denied @ admin::Error::Refused(_)) => return Err(denied.into()),
+            Err(_) => continue,
+        };
+        let Some(log) = acceptor.filter(|it| it.standing == Standing::Voter).and_then(|it| it.log)
+        else {
+            continue;
+        };
+        return match membership.log {
+            Some(earlier) if earlier != log => Err(Error::EarlierLog(earlier)),
+            _ => Ok(log),
+        };
+    }
+    Err(admin::Error::Unreachable.into())
+}
+
+/// Copies the replicas of `log` up to one slot, which is `present` or a later one.
+pub(crate) async fn copy(
+    source: &impl Source,
+    Plan { id, began, config, place, patience, progress }: Plan<'_>,
+    log: LogId,
+    membership: &Membership,
+    present: Slot,
+) -> Result<Manifest, Error> {
+    let taken = began.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
     if membership.placement.target.is_some() {
         return Err(Error::Moving);
     }
@@ -59,7 +92,8 @@ pub async fn take_from(source: &impl Source, plan: Plan<'_>) -> Result<Manifest,
     // could need shards that are no longer in the placement.
     let goal = Cell::new(present.max(since));
     let id = format!("{id:016x}");
-    let shared = Shared { id: &id, epoch, since, source, place, patience, progress, goal: &goal };
+    let shared =
+        Shared { id: &id, log, epoch, since, source, place, patience, progress, goal: &goal };
 
     let shards = membership.placement.shards().into_iter();
     let mut copiers: Vec<_> = shards.map(|shard| Copier::new(shard, &shared)).collect();
@@ -92,7 +126,7 @@ pub async fn take_from(source: &impl Source, plan: Plan<'_>) -> Result<Manifest,
 
 /// Makes sure that the machine which the manifest will name is the one that the nodes run. They
 /// check it on every connection, so this only reports a mismatch sooner and more clearly.
-async fn check_machine(config: &Config, cluster: &Cluster) -> Result<(), Error> {
+pub(crate) async fn check_machine(config: &Config, cluster: &Cluster) -> Result<(), Error> {
     assert_eq!(cluster.directory().machine, Some(config.machine), "`cluster` is not of `config`");
     match admin::membership(cluster).await {
         Err(error) if error.is_mismatch() => Err(error.into()),

@@ -1,7 +1,8 @@
 use std::time::Duration;
 
-use gridlog_backup::Place;
+use gridlog_backup::{Place, Salvaged, salvage, take};
 use gridlog_client::Cluster;
+use gridlog_protocol::LogId;
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
 
 use crate::common::{ConfigPath, block_on, say, seconds};
@@ -19,6 +20,13 @@ pub struct Args {
     /// Give up once a shard has given nothing for this long
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
     timeout: Duration,
+    /// Copy what the running replicas have, without any acceptor or leader. This is for a cluster
+    /// whose acceptors are lost, or whose log has begun again
+    #[arg(long)]
+    from_replicas: bool,
+    /// Which log to copy, if the replicas are of more than one
+    #[arg(long, value_name = "ID", requires = "from_replicas")]
+    log: Option<LogId>,
 }
 
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
@@ -26,7 +34,16 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     let cluster = Cluster::new(&config)?;
     let manifest = block_on(async {
         let progress = progress("copying", 0);
-        Ok(gridlog_backup::take(&config, &cluster, &place, args.timeout, &progress).await?)
+        if !args.from_replicas {
+            return Ok(take(&config, &cluster, &place, args.timeout, &progress).await?);
+        }
+        let Salvaged { manifest, log, ends } =
+            salvage(&config, &cluster, args.log, &place, args.timeout, &progress).await?;
+        say!("copied the replicas of log {log}")?;
+        for (shard, end) in ends.into_iter().filter(|&(_, end)| end > manifest.slot) {
+            say!("shard {shard} goes on to slot {end}, but another shard lacks those slots")?;
+        }
+        Ok(manifest)
     })?;
     let size = HumanBytes(manifest.size_bytes());
     Ok(say!("backed up slot {} to {place}: {size}", manifest.slot)?)

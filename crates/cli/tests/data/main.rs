@@ -2,6 +2,7 @@
 
 mod backup;
 mod bucket;
+mod earlier_log;
 mod feed;
 mod formatting;
 mod full;

@@ -103,6 +103,19 @@ async fn membership_at(cluster: &Cluster, address: &str) -> Result<(), Error> {
     Ok(())
 }
 
+/// One node's own membership, which may be of an earlier log than the one that others know.
+pub async fn node_membership(
+    cluster: &Cluster,
+    known: &Membership,
+    node: NodeId,
+) -> Result<Arc<Membership>, Error> {
+    let request = Request::Membership { tag: Tag(0) };
+    match ask(cluster, &known.nodes[&node].address, Some(node), &request, PATIENCE).await? {
+        Response::Membership { membership, .. } => Ok(membership),
+        _ => Err(Error::Unexpected),
+    }
+}
+
 /// `node` must be in `membership`, here and below.
 pub async fn node_status(
     cluster: &Cluster,
