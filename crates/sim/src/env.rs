@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use gridlog_protocol::access::Credentials;
 use gridlog_protocol::wire::message::{Envelope, Message, ToAcceptor, ToLeader};
-use gridlog_protocol::{ClientId, ConnId, NodeId, Time, codec};
+use gridlog_protocol::{ClientId, ConnId, LogId, NodeId, Time, codec};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -40,6 +40,8 @@ pub struct Env {
     /// They are restored when the run has ended.
     pub backups: Vec<Backup>,
     pub oracle: Oracle,
+    /// The oracle of the earlier log, if the log has begun again. Nothing more is chosen there.
+    pub earlier: Option<Oracle>,
     pub counts: BTreeMap<&'static str, u64>,
     /// Of every byte sent, and when.
     pub fingerprint: u64,
@@ -61,6 +63,7 @@ impl Env {
             sessions: BTreeMap::new(),
             backups: Vec::new(),
             oracle: Oracle::new(scenario.first.clone(), scenario.restored_at),
+            earlier: None,
             counts: BTreeMap::new(),
             fingerprint: 0,
             traffic: None,
@@ -75,6 +78,16 @@ impl Env {
         let mut next = Env::new(scenario, rng, self.is_tracing);
         next.oracle.history = std::mem::take(&mut self.oracle.history);
         next
+    }
+
+    pub fn is_earlier(&self, log: Option<LogId>) -> bool {
+        log.is_some() && self.earlier.as_ref().is_some_and(|earlier| earlier.log.id() == log)
+    }
+
+    /// The oracle that judges whatever claims to be of `log`.
+    pub fn oracle_of(&mut self, log: Option<LogId>) -> &mut Oracle {
+        let is_earlier = self.is_earlier(log);
+        self.earlier.as_mut().filter(|_| is_earlier).unwrap_or(&mut self.oracle)
     }
 
     pub fn is_calm(&self) -> bool {

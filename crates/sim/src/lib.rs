@@ -10,6 +10,7 @@
 //! ```
 
 mod agenda;
+mod beginning_again;
 mod campaign;
 mod census;
 mod client;

@@ -100,6 +100,11 @@ impl Network {
         self.cuts.push(cut);
     }
 
+    /// Ends every cut. What one has held back still arrives only when it would have ended.
+    pub fn heal(&mut self) {
+        self.cuts.clear();
+    }
+
     /// When a message and its duplicate arrive.
     pub fn arrivals(
         &self,

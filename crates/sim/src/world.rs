@@ -14,13 +14,13 @@ use crate::client::Client;
 use crate::driver::Actor;
 use crate::env::{Env, PATIENCE};
 use crate::faults::{Nemesis, Nodes};
-use crate::machine;
 use crate::network::Weather;
 use crate::node::Node;
 use crate::oracle::{Verdict, Violation, require};
 use crate::scenario::Scenario;
 use crate::scripts::{Script, check_restore};
 use crate::upkeep::Upkeep;
+use crate::{beginning_again, machine};
 
 /// How long the cluster has to come right.
 const CALM_PATIENCES: u32 = 300;
@@ -30,6 +30,9 @@ const MAX_EVENTS: u64 = 5_000_000;
 
 /// One seed in this many strands votes.
 const STRANDING_PERIOD: u64 = 4;
+
+/// One seed in this many also runs a second world, whose log begins again.
+const BEGINNING_AGAIN_PERIOD: u64 = 4;
 
 /// A run that kept every promise.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -48,7 +51,13 @@ pub fn simulate(seed: u64, trace: bool) -> Result<Run, Violation> {
     let strands_votes = seed % STRANDING_PERIOD == STRANDING_PERIOD - 1;
     let scenario = Scenario { strands_votes, ..Scenario::draw(&mut rng) };
     let world = World::new(Env::new(scenario, rng, trace));
-    World { upkeep: Upkeep::Trimming, ..world }.run_to_end()
+    let mut run = World { upkeep: Upkeep::Trimming, ..world }.run_to_end()?;
+    if seed.is_multiple_of(BEGINNING_AGAIN_PERIOD) {
+        let second = beginning_again::simulate(seed, trace)?;
+        run.fingerprint ^= second.fingerprint;
+        second.counts.into_iter().for_each(|(what, n)| *run.counts.entry(what).or_default() += n);
+    }
+    Ok(run)
 }
 
 /// Runs a small cluster for `length` with no fault but that every message takes about `delay`.

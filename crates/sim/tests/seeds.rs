@@ -22,7 +22,7 @@ const RARE: [(&str, Script); 5] = [
 ];
 
 /// These are counted only when they happen, so a campaign that missed them would not list them.
-const REQUIRED: [&str; 16] = [
+const REQUIRED: [&str; 19] = [
     "backups_in_storm",
     "backups_met_a_move",
     "backups_restored",
@@ -30,9 +30,12 @@ const REQUIRED: [&str; 16] = [
     "feed_replica_lacked",
     "feed_resumed",
     "feed_trimmed",
+    "logs_begun_again",
+    "new_logs_prevented",
     "promises_in_ended_epochs",
     "recoveries_held",
     "recoveries_overtaken",
+    "replicas_of_an_earlier_log",
     "replicas_removed_after_faults",
     "revivals_beyond_guarantees",
     "tenant_borrowed_session",

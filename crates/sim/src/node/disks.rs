@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use gridlog_protocol::disk::{DiskEvent, DiskJob, Recovered};
-use gridlog_protocol::{NodeId, ShardId, Slot};
+use gridlog_protocol::{LogId, NodeId, ShardId, Slot};
 use gridlog_replica::{Event, Inline, Job, Setup};
 use gridlog_storage::{Fs, MemFs, VoteLog, VoteLogOptions};
 use rand::Rng;
@@ -62,23 +62,25 @@ impl Executor {
         Ok(Executor { shard, inline, jobs: VecDeque::new(), whole_at: Slot::default() })
     }
 
-    pub fn run_one(&mut self, env: &mut Env) -> Result<Vec<Event>, Exit> {
+    /// `log` is the one that the replica says it follows. All that it runs must be of that log.
+    pub fn run_one(&mut self, log: Option<LogId>, env: &mut Env) -> Result<Vec<Event>, Exit> {
         let Some(job) = self.jobs.pop_front() else { return Ok(Vec::new()) };
         if let Job::Run(round) = &job {
             for (slot, value) in &round.slots {
-                env.oracle.log.on_applied(*slot, self.shard, value)?;
+                env.oracle_of(log).log.on_applied(*slot, self.shard, value)?;
             }
         }
         let events = self.inline.run(job);
+        let (log, now) = (log.or(events.iter().flatten().find_map(loaded_log)), env.now);
         for execution in machine::take_witnessed() {
             env.count("executions", 1);
-            env.oracle.history.on_execution(execution, env.now)?;
+            env.oracle_of(log).history.on_execution(execution, now)?;
         }
         let events = events?;
         for event in &events {
             match event {
                 Event::Loaded(loaded) => {
-                    env.oracle.log.on_named(loaded.log)?;
+                    env.oracle_of(log).log.on_named(loaded.log)?;
                     self.whole_at = loaded.whole_at;
                 }
                 Event::Ran(outcome) => {
@@ -87,7 +89,7 @@ impl Executor {
                         .iter()
                         .filter(|state_hash| state_hash.slot >= self.whole_at)
                     {
-                        env.oracle.log.on_state_hash(self.shard, *state_hash)?;
+                        env.oracle_of(log).log.on_state_hash(self.shard, *state_hash)?;
                     }
                 }
                 _ => {}
@@ -101,4 +103,9 @@ impl Executor {
         while env.rng.random_bool(0.7) && self.inline.checkpoint()? {}
         Ok(self.inline.save()?)
     }
+}
+
+fn loaded_log(event: &Event) -> Option<LogId> {
+    let Event::Loaded(loaded) = event else { return None };
+    loaded.log
 }

@@ -96,6 +96,21 @@ impl Node {
         self.disk.is_old = true;
     }
 
+    /// Cuts the power, and empties the disk but for the files that `keeps` names.
+    pub fn wipe_except(&mut self, keeps: impl Fn(&str) -> bool, env: &mut Env) {
+        self.stop(Ending::PowerCut, env);
+        let mut files = self.disk.fs.snapshot();
+        files.0.retain(|path, _| keeps(path));
+        self.disk.fs.restore(files);
+        self.disk.membership = self.configured.clone();
+    }
+
+    /// Formats the acceptor of a wiped disk for a new log, in which it owes nothing yet.
+    pub fn format_for_new_log(&mut self, env: &mut Env) {
+        format(&self.disk.fs, FormatId(env.rng.random()), env);
+        self.disk.audit = AcceptorAudit::new(self.id);
+    }
+
     pub fn remembers(&self, acceptor: NodeId) -> bool {
         self.disk.audit.remembers(acceptor)
     }

@@ -8,7 +8,7 @@ use gridlog_protocol::access::Credentials;
 use gridlog_protocol::disk::{DiskEvent, DiskJob};
 use gridlog_protocol::tenants::{Charge, Cost, price};
 use gridlog_protocol::wire::frontend::{Admin, MAX_REQUEST_FRAME_BYTES, Request, Response};
-use gridlog_protocol::wire::message::{Envelope, Message, ToLeader, ToReplica};
+use gridlog_protocol::wire::message::{Envelope, Message, ToLeader};
 use gridlog_protocol::{ConnId, Context, Effect, MachineId, NodeId, Role, Tag, Time, codec};
 use gridlog_replica::Host;
 use gridlog_storage::VoteLogError;
@@ -183,7 +183,13 @@ impl Process {
 
     fn execute(&mut self, env: &mut Env) -> Result<(), Exit> {
         let executor = self.executor.as_mut().expect("only a replica has such jobs");
-        self.inbox.extend(executor.run_one(env)?.into_iter().map(Box::new).map(Input::Replica));
+        self.inbox.extend(
+            executor
+                .run_one(self.host.replica_log(), env)?
+                .into_iter()
+                .map(Box::new)
+                .map(Input::Replica),
+        );
         if !executor.jobs.is_empty() {
             self.schedule_work(Task::Execute, env);
         }
@@ -243,7 +249,7 @@ impl Process {
                 self.host.on_message(from, envelope);
                 if is_overtaken && let Some(leader) = self.host.status().leader {
                     env.count("recoveries_overtaken", 1);
-                    env.oracle.log.on_progress(leader.progress)?;
+                    env.oracle_of(self.host.cx.log).log.on_progress(leader.progress)?;
                 }
             }
             Input::Packet(Packet::LinkDown(peer)) => self.host.on_link_down(peer),
@@ -321,9 +327,7 @@ impl Process {
         match effect {
             Effect::Send(to, envelope) => {
                 disk.audit.on_send(&envelope, &env.oracle.log)?;
-                env.oracle.log.on_named(envelope.log)?;
-                env.oracle.log.on_sent(&envelope.message)?;
-                self.audit_announcement(to, &envelope, env)?;
+                env.oracle_of(envelope.log).log.on_envelope(to, &envelope)?;
                 env.send(self.me(), to, &envelope);
             }
             Effect::Answer(conn, payload) => self.answer(conn, &payload, env),
@@ -347,27 +351,12 @@ impl Process {
                 }
             }
             Effect::Membership(membership) => {
-                env.oracle.log.on_adopted(&membership)?;
+                env.oracle_of(self.host.cx.log).log.on_adopted(&membership)?;
                 disk.membership = membership;
                 env.consider_ambush(self.me(), 2.0);
             }
         }
         Ok(())
-    }
-
-    fn audit_announcement(
-        &self,
-        to: NodeId,
-        envelope: &Envelope,
-        env: &Env,
-    ) -> Result<(), Violation> {
-        let Message::Replica(ToReplica::Chosen { epoch, slot, value, .. }) = &envelope.message
-        else {
-            return Ok(());
-        };
-        let log = &env.oracle.log;
-        let shard = log.memberships().iter().find_map(|it| it.nodes.get(&to)?.shard);
-        log.on_announced(*epoch, *slot, shard.expect("it goes to a replica"), value)
     }
 
     fn answer(&self, conn: ConnId, payload: &[u8], env: &mut Env) {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use gridlog_protocol::wire::message::{
-    Message, Progress, ToAcceptor, ToLeader, ToProxy, ToReplica,
+    Envelope, Message, Progress, ToAcceptor, ToLeader, ToProxy, ToReplica,
 };
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::wire::value::{Stamp, Value};
@@ -147,8 +147,19 @@ impl Log {
         }
     }
 
+    /// Checks all that a message says about the log.
+    pub fn on_envelope(&self, to: NodeId, Envelope { log, message, .. }: &Envelope) -> Verdict {
+        self.on_named(*log)?;
+        self.on_sent(message)?;
+        let Message::Replica(ToReplica::Chosen { epoch, slot, value, .. }) = message else {
+            return Ok(());
+        };
+        let shard = self.memberships.iter().find_map(|it| it.nodes.get(&to)?.shard);
+        self.on_announced(*epoch, *slot, shard.expect("it goes to a replica"), value)
+    }
+
     /// A proxy says that `epoch` chose this.
-    pub fn on_announced(&self, epoch: Epoch, slot: Slot, shard: ShardId, value: &Value) -> Verdict {
+    fn on_announced(&self, epoch: Epoch, slot: Slot, shard: ShardId, value: &Value) -> Verdict {
         let decided = self.decided.get(slot.0 as usize - 1);
         if decided.is_some_and(|(governing, _)| epoch < *governing) {
             return Ok(());
@@ -174,7 +185,7 @@ impl Log {
     }
 
     /// Checks what a message says of the membership and the committed slot.
-    pub fn on_sent(&self, message: &Message) -> Verdict {
+    fn on_sent(&self, message: &Message) -> Verdict {
         match *message {
             Message::Membership(ref membership) => self.on_adopted(membership),
             Message::Proxy(
