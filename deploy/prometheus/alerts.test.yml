@@ -47,6 +47,19 @@ tests:
           - exp_labels: {job: gridlog, node: bad, severity: critical}
             exp_annotations: {summary: "bad disagrees with the other replicas, and has stopped answering."}
 
+  - name: LogBeganAgain
+    interval: 1m
+    input_series:
+      - {series: 'gridlog_replica_of_another_log{job="gridlog",node="old"}', values: 0x4 1x25}
+      - {series: 'gridlog_replica_of_another_log{job="gridlog",node="new"}', values: 0x30}
+    alert_rule_test:
+      - {alertname: GridlogLogBeganAgain, eval_time: 4m}
+      - alertname: GridlogLogBeganAgain
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: gridlog, node: old, severity: critical}
+            exp_annotations: {summary: "old holds the state of another log than the cluster's. Keep its folder."}
+
   - name: RequestsRefused
     interval: 1m
     input_series:
