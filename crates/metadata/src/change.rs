@@ -1,10 +1,9 @@
 //! What the change feed says of a write, and which watchers hear of it.
 
-use gridlog_machine::codec;
 use gridlog_machine::feed::Scope;
 use serde::{Deserialize, Serialize};
 
-use crate::api::{Answer, Op, decode_outcome, partition_of, volume_of};
+use crate::api::{Answer, Op, Reply, decode_command, decode_reply, partition_of, volume_of};
 
 /// A write that succeeded. `P` is the type of its paths.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,8 +65,12 @@ pub fn scope_of(path: &str) -> Scope {
 
 /// What a command did, given its result.
 pub(crate) fn of<'a>(command: &'a [u8], result: &[u8]) -> Option<Change<&'a str>> {
-    let answer = decode_outcome(result).ok()?.ok()?;
-    Some(match (codec::decode(command).ok()?, answer) {
+    let answer = match decode_reply(result).ok()? {
+        Reply::Ok(answer) => answer,
+        Reply::PartlyImported(imported, _) => Answer::Imported(imported),
+        _ => return None,
+    };
+    Some(match (decode_command(command).ok()?.0, answer) {
         (Op::Mkdir { path, .. }, Answer::Created { id }) => Change::Mkdir { path, id },
         (Op::Create { path, size, .. }, Answer::Created { id }) => {
             Change::Create { path, id, size: size.unwrap_or(0) }

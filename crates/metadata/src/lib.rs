@@ -1,12 +1,14 @@
 //! A file namespace with leases and quotas. It knows nothing of Paxos.
 //!
 //! [`api`] is what clients see, and [`Namespace`] is the state machine. Below it, `namespace` has
-//! the rules, `store` keeps the books, and `tree` holds one directory's entries.
+//! the rules, `layout` says which partition has which part of a split directory, `store` has this
+//! partition's directories, and `tree` holds one directory's entries.
 
 mod access;
 pub mod api;
 mod batch;
 mod change;
+mod layout;
 mod namespace;
 mod path;
 mod search;
@@ -16,5 +18,5 @@ mod tree;
 pub use access::stays_within;
 pub use batch::{ImportBatch, ImportItem, NewEntry};
 pub use change::{Change, scope_of};
-pub use namespace::Namespace;
+pub use namespace::{Namespace, check_invariants};
 pub use path::Path;

@@ -19,6 +19,12 @@ impl<'a> Path<'a> {
         if is_valid { Ok(Path(text)) } else { Err(Error::Invalid) }
     }
 
+    /// A path made of names that were checked when they were stored. It may be longer than a client
+    /// could give, since renames move names out of reach.
+    pub(crate) fn of_stored(text: &'a str) -> Self {
+        Path(text)
+    }
+
     /// Empty for `/`.
     pub fn as_str(self) -> &'a str {
         self.0
@@ -44,6 +50,16 @@ impl<'a> Path<'a> {
     pub fn split_last(self) -> Option<(Path<'a>, &'a str)> {
         let slash = last_slash(self.0.as_bytes())?;
         Some((Path(&self.0[..slash]), &self.0[slash + 1..]))
+    }
+
+    /// The path without its last name. `/` is its own parent.
+    pub fn parent(self) -> Path<'a> {
+        self.split_last().map_or(self, |(parent, _)| parent)
+    }
+
+    /// The last name, which is empty for `/`.
+    pub fn name(self) -> &'a str {
+        self.split_last().map_or("", |(_, name)| name)
     }
 
     pub fn volume(self) -> Option<&'a str> {

@@ -1,14 +1,26 @@
 //! Imports, which create many entries in one command. Each entry takes one of the command's
 //! positions as its ID. Names that exist are skipped, and the import stops at the first error.
+//!
+//! In a split volume it also stops at the first entry that this partition does not own, or has no
+//! escrow for. The client library then sends the rest where it belongs.
 
 use gridlog_machine::{Moment, Position, codec};
 
 use super::Namespace;
-use super::entry::new_record;
-use crate::api::{Answer, Error, Imported, Kind, MAX_NUMBER, Outcome};
+use super::command::Refusal;
+use super::entry::{check_space, new_record};
+use crate::api::{Answer, Error, Imported, Kind, MAX_NUMBER, Reply};
 use crate::path::Path;
 use crate::store::{DirectoryId, Usage};
 use crate::{ImportItem, NewEntry};
+
+/// An import that is well formed.
+pub struct Import<'a> {
+    volume: Path<'a>,
+    count: u32,
+    /// None of them is empty.
+    runs: Vec<Run<'a>>,
+}
 
 /// Consecutive entries for one directory. Its path is resolved, and its ancestors' usage is
 /// updated, once for all of them.
@@ -17,66 +29,107 @@ struct Run<'a> {
     entries: Vec<NewEntry<'a>>,
 }
 
-impl Namespace {
-    pub(super) fn import(&mut self, at: Moment, volume: Path, count: u32, items: &[u8]) -> Outcome {
-        let runs = parse_runs(volume, items)?;
-        let entries: usize = runs.iter().map(|run| run.entries.len()).sum();
-        if entries != count as usize || count > at.width {
-            return Err(Error::Invalid);
+/// The first entry of an import, which is all of it that a transaction carries out.
+pub struct FirstEntry<'a> {
+    path: String,
+    pub entry: NewEntry<'a>,
+    pub is_last: bool,
+}
+
+impl<'a> Import<'a> {
+    /// Decodes and validates the whole command, so that a malformed one changes nothing.
+    pub fn parse(volume: Path<'a>, count: u32, items: &'a [u8]) -> Result<Self, Error> {
+        let mut runs = Vec::new();
+        let mut run = Run { directory: volume, entries: Vec::new() };
+        for item in codec::decode_each(items) {
+            match item.map_err(|_| Error::Invalid)? {
+                ImportItem::In(directory) => {
+                    let directory = Path::parse(directory)?;
+                    if directory.volume() != volume.volume() {
+                        return Err(Error::Invalid);
+                    }
+                    runs.push(std::mem::replace(&mut run, Run { directory, entries: Vec::new() }));
+                }
+                ImportItem::Entry(entry) if is_valid(run.directory, entry) => {
+                    run.entries.push(entry);
+                }
+                ImportItem::Entry(_) => return Err(Error::Invalid),
+            }
         }
-        self.store.resolve(volume)?;
-        let mut progress = Imported::default();
-        let mut runs = runs.iter().filter(|run| !run.entries.is_empty());
-        let stopped = runs.try_for_each(|run| self.import_run(at, run, &mut progress)).err();
-        Ok(Answer::Imported(Imported { stopped, ..progress }))
+        runs.push(run);
+        runs.retain(|run| !run.entries.is_empty());
+        let entries: usize = runs.iter().map(|run| run.entries.len()).sum();
+        let is_sound = volume.depth() == 1 && entries == count as usize;
+        if is_sound { Ok(Import { volume, count, runs }) } else { Err(Error::Invalid) }
     }
 
-    fn import_run(&mut self, at: Moment, run: &Run, progress: &mut Imported) -> Result<(), Error> {
-        let parent = self.store.resolve(run.directory)?;
-        let room = self.store.room(parent, DirectoryId::ROOT);
-        let mut added = Usage::ZERO;
-        let finished = run.entries.iter().try_for_each(|&entry| {
-            let place = self.store.place(parent, entry.name);
-            if place.occupant.is_some() {
-                progress.skipped += 1;
-                return Ok(());
-            }
-            let position = Position(at.position.0 + u64::from(progress.created + progress.skipped));
-            let record = new_record(Moment { position, ..at }, entry, room - added)?;
-            added = added + self.store.set_uncharged(&place, Some(&record)).1;
-            progress.created += 1;
-            Ok(())
-        });
-        self.store.charge(parent, DirectoryId::ROOT, Usage::ZERO, added);
-        finished
+    pub fn first(&self) -> Option<FirstEntry<'a>> {
+        let Run { directory, entries } = self.runs.first()?;
+        let path = format!("{}/{}", directory.as_str(), entries[0].name);
+        Some(FirstEntry { path, entry: entries[0], is_last: self.count == 1 })
     }
 }
 
-/// Decodes and validates the whole command, so that a malformed one changes nothing.
-fn parse_runs<'a>(volume: Path<'a>, items: &'a [u8]) -> Result<Vec<Run<'a>>, Error> {
-    if volume.depth() != 1 {
-        return Err(Error::Invalid);
+impl FirstEntry<'_> {
+    pub fn path(&self) -> Path<'_> {
+        Path::of_stored(&self.path)
     }
-    let mut runs = Vec::new();
-    let mut run = Run { directory: volume, entries: Vec::new() };
-    for item in codec::decode_each(items) {
-        match item.map_err(|_| Error::Invalid)? {
-            ImportItem::In(directory) => {
-                let directory = Path::parse(directory)?;
-                if directory.volume() != volume.volume() {
-                    return Err(Error::Invalid);
-                }
-                runs.push(std::mem::replace(&mut run, Run { directory, entries: Vec::new() }));
-            }
-            ImportItem::Entry(entry) if is_valid(run.directory, entry) => run.entries.push(entry),
-            ImportItem::Entry(_) => return Err(Error::Invalid),
-        }
-    }
-    runs.push(run);
-    Ok(runs)
 }
 
 fn is_valid(directory: Path<'_>, entry: NewEntry<'_>) -> bool {
     let max_size = if entry.kind == Kind::File { MAX_NUMBER } else { 0 };
     directory.can_hold(entry.name) && entry.size <= max_size && entry.mtime_ms <= Some(MAX_NUMBER)
+}
+
+/// The reply of an import that made this progress, and then ended in this way.
+pub fn import_reply(progress: Imported, ending: Result<(), Refusal>) -> Reply {
+    match ending {
+        Ok(()) => Reply::Ok(Answer::Imported(progress)),
+        Err(Refusal::Error(error)) => {
+            Reply::Ok(Answer::Imported(Imported { stopped: Some(error), ..progress }))
+        }
+        Err(Refusal::Redirect(why)) if progress == Imported::default() => Reply::Redirect(why),
+        Err(Refusal::Redirect(why)) => Reply::PartlyImported(progress, Some(why)),
+    }
+}
+
+impl Namespace {
+    pub(super) fn import(&mut self, at: Moment, import: &Import<'_>) -> Result<Reply, Refusal> {
+        if import.count > at.width {
+            return Err(Error::Invalid.into());
+        }
+        self.resolve(import.volume)?;
+        let mut progress = Imported::default();
+        let ending = import.runs.iter().try_for_each(|run| self.import_run(at, run, &mut progress));
+        Ok(import_reply(progress, ending))
+    }
+
+    fn import_run(&mut self, at: Moment, run: &Run, done: &mut Imported) -> Result<(), Refusal> {
+        let parent = self.resolve(run.directory)?;
+        let mut room = self.free_room(parent, DirectoryId::ROOT);
+        let mut uncharged = Usage::ZERO;
+        let ending = run.entries.iter().try_for_each(|&entry| {
+            let place = self.place(parent, entry.name)?;
+            if place.occupant.is_some() {
+                done.skipped += 1;
+                return Ok(());
+            }
+            let position = Position(at.position.0 + u64::from(done.created + done.skipped));
+            let record = new_record(Moment { position, ..at }, entry);
+            if !record.weight().fits(room) {
+                return Err(self.lack_of_room(
+                    parent,
+                    DirectoryId::ROOT,
+                    uncharged + record.weight(),
+                ));
+            }
+            check_space(at.growth, None, Some(&record))?;
+            self.store.set_uncharged(&place, Some(&record));
+            (uncharged, room) = (uncharged + record.weight(), room - record.weight());
+            done.created += 1;
+            Ok(())
+        });
+        self.store.charge(parent, DirectoryId::ROOT, Usage::ZERO, uncharged);
+        ending
+    }
 }

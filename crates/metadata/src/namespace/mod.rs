@@ -1,41 +1,70 @@
 //! The namespace as a state machine, with the rules that `docs/namespace.md` states.
 //!
-//! This file decodes and validates each operation, and dispatches it. [`entry`] has the writes to
-//! one entry, [`rename`] and [`import`] the writes to several, and [`read`] the queries.
-//! [`transaction`] has the commands for two partitions, and [`header`] prefetches for operations
-//! that are about to run. The data itself is in the [`Store`].
+//! **Invariant: at every log position, the partitions together hold exactly the true tree.** Where
+//! an entry lives never shows in an answer. A partition that cannot give the true answer alone
+//! gives a [redirect](crate::api::Redirect) and changes nothing.
 //!
-//! A write first decides its outcome without changing anything, and then commits, which cannot
-//! fail. A cross-partition transaction takes the same two steps, and exchanges read sets through
-//! the log between them. An import takes them for each entry, so it can stop partway.
+//! - The rules: [`command`] validates an operation, [`entry`], [`rename`] and [`import`] are the
+//!   writes, and [`read`] and [`list`] the queries.
+//! - One tree on many partitions: [`ownership`] says what this partition may speak for, and
+//!   [`placeholders`] keeps the paths to it. [`routes`] tells clients where things are.
+//! - [`transaction`] has the writes that involve several partitions, including those that split a
+//!   directory and move its ranges. [`locks`] says what each must have to itself.
+//! - [`quota`] keeps nested quotas exact across partitions.
+//! - [`invariants`] states all that must hold, as a check that tests run.
+//!
+//! A write first decides its outcome without changing anything, and then applies it, which cannot
+//! fail. An import takes these steps for each entry, so it can stop partway.
 
+mod checkpoint;
+mod command;
 mod entry;
 mod header;
 mod import;
+mod invariants;
+mod list;
+mod locks;
+mod ownership;
+mod placeholders;
+mod quota;
 mod read;
+mod release_0_1;
 mod rename;
+mod routes;
 mod transaction;
 
 use std::io;
 use std::ops::ControlFlow;
 
 use gridlog_machine::{
-    Growth, Moment, Participant, PartitionId, Reading, Route, StateMachine, codec,
+    Actions, Locks, Moment, Participant, PartitionId, Reading, Rules, StateMachine, Tally,
+    Transaction, Voting, codec,
 };
 
+use self::command::{Command, Refusal};
 use self::header::OperationHeader;
-use crate::api::{Answer, Error, MAX_NAME_BYTES, MAX_NUMBER, Op, Outcome};
+use self::import::Import;
+pub use self::invariants::check_invariants;
+use self::quota::{Counts, Pending};
+use self::rename::Rename;
+use crate::api::{Error, Op, Redirect, Reply, decode_command, redirect_in};
 use crate::change::{self, Change};
-use crate::path::Path;
+use crate::layout::Layout;
 use crate::search::count_slashes;
-use crate::store::{self, DirectoryId, Store, Usage};
+use crate::store::{self, EntryId, Store, Usage};
 
-/// One partition of the namespace. It holds the volumes, or top-level directories, whose names hash
-/// to it. Partition 0 instead holds the catalogue, which lists all volumes.
+/// One partition of the namespace.
+///
+/// It is the *home partition* of the volumes, or top-level directories, whose names hash to it. It
+/// holds all of such a volume until that is split, and may hold ranges of any volume. Partition 0
+/// instead holds the catalogue, which lists all volumes.
 #[derive(Clone)]
 pub struct Namespace {
     partition: PartitionId,
     store: Store,
+    layout: Layout,
+    pending: Pending,
+    counts: Counts,
 }
 
 impl StateMachine for Namespace {
@@ -44,12 +73,56 @@ impl StateMachine for Namespace {
     const SHARED_PARTITION: Option<PartitionId> = Some(crate::api::ROOT_PARTITION);
 
     fn new(partition: PartitionId) -> Self {
-        Namespace { partition, store: Store::new() }
+        let (layout, pending, counts) = Default::default();
+        Namespace { partition, store: Store::new(), layout, pending, counts }
     }
 
     fn apply(&mut self, at: Moment, command: &[u8], result: &mut Vec<u8>) {
-        let outcome = self.admit(command).and_then(|(op, path)| self.write(at, op, path));
-        codec::append(&outcome, result);
+        codec::append(&self.write(at, command).unwrap_or_else(Reply::from), result);
+    }
+
+    fn locks(command: &[u8], is_transaction: bool, locks: &mut Locks) {
+        locks::add(command, is_transaction, locks);
+    }
+
+    fn vote(&mut self, at: Moment, transaction: &Transaction<'_>, actions: &mut Actions) -> Voting {
+        self.cast_vote(at, transaction, actions)
+    }
+
+    fn tally(at: Moment, transaction: &Transaction<'_>) -> Tally {
+        transaction::tally(at, transaction)
+    }
+
+    fn commit(
+        &mut self,
+        at: Moment,
+        transaction: &Transaction<'_>,
+        result: &mut Vec<u8>,
+        actions: &mut Actions,
+    ) {
+        codec::append(&self.commit_transaction(at, transaction, actions), result);
+    }
+
+    fn abort(&mut self, transaction: &Transaction<'_>, _: &mut Actions) {
+        self.release(transaction.position);
+    }
+
+    fn on_message(
+        &mut self,
+        at: Moment,
+        from: PartitionId,
+        to: &[PartitionId],
+        message: &[u8],
+        actions: &mut Actions,
+    ) {
+        self.on_count_message(at, from, to, message, actions);
+    }
+
+    /// Every attempt at an anchored write has the same sequence number, so a redirect must not use
+    /// the number up.
+    fn is_stored(command: &[u8], result: &[u8]) -> bool {
+        redirect_in(result).is_none()
+            || !decode_command(command).is_ok_and(|(_, options)| options.is_anchored)
     }
 
     fn read_set_in_release_0_1(
@@ -69,14 +142,23 @@ impl StateMachine for Namespace {
         read_sets: [&[u8]; 2],
         result: &mut Vec<u8>,
     ) {
-        codec::append(&self.commit_transaction(participant, command, read_sets), result);
+        codec::append(&self.commit_read_sets(participant, command, read_sets), result);
     }
 
     fn read(&self, log_ms: u64, query: &[u8], result: &mut Vec<u8>) {
-        let answered =
-            self.admit(query).and_then(|(op, path)| self.query(log_ms, op, path, result));
-        if let Err(error) = answered {
-            codec::append::<Outcome>(&Err(error), result);
+        let query = Command::parse(query).map_err(Refusal::from);
+        if let Err(refusal) = query.and_then(|query| self.query(log_ms, query, result)) {
+            codec::append(&Reply::from(refusal), result);
+        }
+    }
+
+    fn read_part(&self, log_ms: u64, query: &[u8], result: &mut Vec<u8>) {
+        if let Ok(Command { op: Op::List { after, limit, .. }, path, .. }) = Command::parse(query)
+            && let Some(part) = self.page_part(log_ms, path, after, limit)
+        {
+            codec::append(&part, result);
+        } else {
+            self.read(log_ms, query, result);
         }
     }
 
@@ -115,12 +197,17 @@ impl StateMachine for Namespace {
         store::prefetch(&mut requests);
     }
 
+    fn has_routes(&self) -> bool {
+        let volumes = self.layout.children(EntryId::ROOT);
+        volumes.values().any(|&volume| self.layout[volume].row.ledger.is_some())
+    }
+
     fn digest(&self) -> u64 {
-        self.store.digest()
+        self.store.digest().wrapping_add(self.layout.digest())
     }
 
     fn size_bytes(&self) -> u64 {
-        self.store.size_bytes()
+        self.store.size_bytes() + self.layout.size_bytes()
     }
 
     fn checkpoint(&self, to: &mut dyn io::Write) -> io::Result<()> {
@@ -128,79 +215,36 @@ impl StateMachine for Namespace {
     }
 
     fn into_checkpoint(self, to: &mut dyn io::Write) -> io::Result<()> {
-        self.store.into_checkpoint(to)
+        checkpoint::write(self, to)
     }
 
     fn restore(partition: PartitionId, from: &mut dyn io::BufRead) -> io::Result<Self> {
-        Ok(Namespace { partition, store: Store::restore(from)? })
+        checkpoint::read(partition, from)
     }
 }
 
 impl Namespace {
-    /// Decodes an operation that should be for this partition alone.
-    fn admit<'a>(&self, bytes: &'a [u8]) -> Result<(Op<'a>, Path<'a>), Error> {
-        let (op, path) = parse(bytes)?;
-        if op.route() == Route::One(self.partition) { Ok((op, path)) } else { Err(Error::Invalid) }
-    }
-
-    fn write(&mut self, at: Moment, op: Op<'_>, path: Path<'_>) -> Outcome {
-        match op {
-            Op::Stat { .. } | Op::List { .. } | Op::QuotaGet { .. } => Err(Error::Invalid),
-            Op::Rename { .. } => self.rename(at, &rename::Rename::parse(op, path)?),
-            Op::Import { count, items, .. } => self.import(at, path, count, items),
+    /// Carries out a command that was sent to this partition alone.
+    #[inline]
+    fn write(&mut self, at: Moment, command: &[u8]) -> Result<Reply, Refusal> {
+        let Command { op, path, .. } = match at.rules {
+            Rules::Current => Command::parse(command)?,
+            Rules::Release01 => self.admit_in_release_0_1(command)?,
+        };
+        let answer = match op {
+            Op::Import { count, items, .. } => {
+                return self.import(at, &Import::parse(path, count, items)?);
+            }
+            Op::Rename { .. } => self.rename(at, &Rename::parse(op, path)?),
             Op::QuotaSet { names, bytes, .. } => {
                 self.set_quota(at, path, Usage::limited_to(names, bytes))
             }
-            _ if path.is_root() => Err(entry::refusal_at_root(op)),
-            _ => {
-                let place = self.store.locate(path)?;
-                let record = self.decide(at, op, &place)?;
-                self.store.set(&place, record.as_ref());
-                Ok(entry::answer(op, record))
+            Op::Split { .. } | Op::Transfer { .. } | Op::Merge { .. } => {
+                Err(Redirect::NeedsHome.into())
             }
-        }
-    }
-
-    /// Sets a directory's quota. Its first quota takes memory, and so is refused when memory has
-    /// run out. A volume is exempt, since that is just when an operator wants to limit it.
-    fn set_quota(&mut self, at: Moment, path: Path<'_>, limits: Usage) -> Outcome {
-        let holder = self.quota_holder(path)?;
-        let is_first =
-            limits != Usage::UNLIMITED && self.store.directory(holder).limits() == Usage::UNLIMITED;
-        if at.growth == Growth::Stopped && is_first && path.depth() > 1 {
-            return Err(Error::NoSpace);
-        }
-        self.store.set_limits(holder, limits);
-        Ok(Answer::Done)
-    }
-
-    /// The directory whose quota `path` names. `/` is spread over every partition, so it has none.
-    fn quota_holder(&self, path: Path<'_>) -> Result<DirectoryId, Error> {
-        if path.is_root() { Err(Error::Invalid) } else { self.store.resolve(path) }
-    }
-}
-
-/// Decodes an operation, and checks its path and its numbers.
-fn parse(bytes: &[u8]) -> Result<(Op<'_>, Path<'_>), Error> {
-    let op = codec::decode(bytes).map_err(|_| Error::Invalid)?;
-    if is_in_range(op) { Ok((op, Path::parse(op.path())?)) } else { Err(Error::Invalid) }
-}
-
-fn is_in_range(op: Op<'_>) -> bool {
-    let fit = |numbers: &[Option<u64>]| numbers.iter().all(|&number| number <= Some(MAX_NUMBER));
-    match op {
-        Op::Create { size, .. } => fit(&[size]),
-        Op::SetAttr { size, if_version, token, .. } => fit(&[size, if_version, token]),
-        Op::Delete { if_version, token, .. } => fit(&[if_version, token]),
-        Op::Rename { token, to_token, .. } => fit(&[token, to_token]),
-        Op::LeaseAcquire { ttl_ms, .. } => ttl_ms != 0 && fit(&[Some(ttl_ms)]),
-        Op::LeaseRenew { token, ttl_ms, .. } => ttl_ms != Some(0) && fit(&[Some(token), ttl_ms]),
-        Op::LeaseRelease { token, .. } => fit(&[Some(token)]),
-        Op::QuotaSet { names, bytes, .. } => fit(&[names, bytes]),
-        Op::List { after, limit, .. } => {
-            limit != Some(0) && after.is_none_or(|after| after.len() <= MAX_NAME_BYTES)
-        }
-        Op::Mkdir { .. } | Op::Stat { .. } | Op::QuotaGet { .. } | Op::Import { .. } => true,
-        _ => false,
+            _ if op.is_read() => Err(Error::Invalid.into()),
+            _ => self.write_entry(at, op, path),
+        };
+        answer.map(Reply::Ok)
     }
 }

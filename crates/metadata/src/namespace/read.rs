@@ -1,23 +1,21 @@
-//! Queries. `stat` and `list` copy names and attributes from the pages straight into the answer,
-//! in the encoding of an [`Outcome`].
+//! Dispatches queries, and answers `stat`. Attributes are copied from the store's pages straight
+//! into the answer, in the encoding of an [`Outcome`].
 
 use std::ops::ControlFlow;
 
 use gridlog_machine::{Reading, StateMachine, codec};
 
+use super::command::{Command, Refusal};
 use super::{Namespace, OperationHeader};
 use crate::api::{
-    Answer, Attributes, DEFAULT_DIRECTORY_MODE, Error, Kind, MAX_PAGE_ENTRIES, MAX_PATH_BYTES, Op,
-    Outcome, Quota, ROOT_PARTITION,
+    Answer, Attributes, DEFAULT_DIRECTORY_MODE, Error, Kind, MAX_PATH_BYTES, Op, Outcome,
+    ROOT_PARTITION, Redirect,
 };
 use crate::path::Path;
 use crate::store::{self, Packed};
-use crate::tree::{Tree, split_cell};
 
-/// The encoded prefixes of `Ok(Answer::Stat(..))` and `Ok(Answer::Page { .. })`. Every test that
-/// decodes one of these answers checks them.
+/// The encoded prefix of `Ok(Answer::Stat(..))`. Every test that decodes that answer checks it.
 const OK_STAT: [u8; 2] = [0, 4];
-const OK_PAGE: [u8; 2] = [0, 5];
 
 const USUAL_PAGE_BYTES: usize = 8 << 10;
 
@@ -36,15 +34,16 @@ const ROOT: Attributes = Attributes {
 ///
 /// Prefetching for a `stat` already finds its entry, so most are answered from that without
 /// validating the path. This is safe because a path that leads to an entry consists of names that
-/// were validated when they were stored. It is also in a volume of this partition, unless this is
-/// the catalogue. So only its length remains to be checked.
+/// were validated when they were stored. This partition also owns the entry, unless it is a
+/// placeholder or this is the catalogue. So only the path's length remains to be checked.
 pub(super) fn read_all(
     readings: &[Reading<'_, Namespace>],
     mut answer: impl FnMut(usize, &[u8]) -> ControlFlow<()>,
 ) {
     let mut requests = Vec::with_capacity(readings.len());
     let mut start = |&Reading { machine, query, .. }| {
-        let (Namespace { store, partition }, before): (&Namespace, _) = (machine, requests.len());
+        let (Namespace { store, partition, .. }, before): (&Namespace, _) =
+            (machine, requests.len());
         let (header, rest) = OperationHeader::of(query)?;
         header.add_prefetch_requests(store, &mut requests);
         let is_stat = matches!((header, rest), (OperationHeader::Stat(path), []) if path.len() <= MAX_PATH_BYTES);
@@ -57,8 +56,10 @@ pub(super) fn read_all(
     for (index, (reading, stat)) in readings.iter().zip(stats).enumerate() {
         result.clear();
         match stat.and_then(|request| requests[request].found()) {
-            Some(found) => append_stat(found, reading.log_ms, &mut result),
-            None => reading.machine.read(reading.log_ms, reading.query, &mut result),
+            Some(found) if !found.is_placeholder() => {
+                append_stat(found, reading.log_ms, &mut result)
+            }
+            _ => reading.machine.read(reading.log_ms, reading.query, &mut result),
         }
         if answer(index, &result).is_break() {
             return;
@@ -67,36 +68,40 @@ pub(super) fn read_all(
 }
 
 impl Namespace {
-    /// Appends the answer to a query to `result`, or appends nothing and returns an error.
+    /// Appends the answer to a query to `result`, or appends nothing and returns a refusal.
     pub(super) fn query(
         &self,
         log_ms: u64,
-        op: Op<'_>,
-        path: Path<'_>,
+        Command { op, path, .. }: Command<'_>,
         result: &mut Vec<u8>,
-    ) -> Result<(), Error> {
-        match op {
-            Op::Stat { .. } => match path.split_last() {
-                None => codec::append::<Outcome>(&Ok(Answer::Stat(ROOT)), result),
-                Some((parent, name)) => {
-                    let found = self.store.get(self.store.resolve(parent)?, name);
-                    append_stat(found.ok_or(Error::NotFound)?, log_ms, result);
-                }
-            },
-            Op::List { after, limit, .. } => {
-                let entries = &self.store.directory(self.store.resolve(path)?).entries;
-                let limit = limit.map_or(MAX_PAGE_ENTRIES, |limit| limit.min(MAX_PAGE_ENTRIES));
-                append_page(entries, after.unwrap_or(""), limit, log_ms, result);
+    ) -> Result<(), Refusal> {
+        let answer = match op {
+            Op::Stat { .. } if path.is_root() => Answer::Stat(ROOT),
+            Op::Stat { .. } => return self.stat(path).map(|it| append_stat(it, log_ms, result)),
+            Op::List { after, limit, .. } => return self.list(log_ms, path, after, limit, result),
+            Op::QuotaGet { .. } => self.quota(path)?,
+            Op::Routes { after, .. } => self.routes(path, after.unwrap_or(""))?,
+            Op::Holders { .. } => self.holders(path)?,
+            Op::Table { after, .. } => self.table(path, after)?,
+            Op::Survey { start, end, most_bytes, .. } => {
+                self.survey(path, start, end, most_bytes)?
             }
-            Op::QuotaGet { .. } => {
-                let directory = self.store.directory(self.quota_holder(path)?);
-                let ((names, bytes), used) = (directory.limits().limits(), directory.used);
-                let quota = Quota { names, bytes, used_names: used.names, used_bytes: used.bytes };
-                codec::append::<Outcome>(&Ok(Answer::Quota(quota)), result);
-            }
-            _ => return Err(Error::Invalid),
-        }
+            Op::Holdings { after } => self.holdings(after),
+            _ => return Err(Error::Invalid.into()),
+        };
+        codec::append::<Outcome>(&Ok(answer), result);
         Ok(())
+    }
+
+    fn stat(&self, path: Path<'_>) -> Result<Packed<'_>, Refusal> {
+        let (parent, name) = path.split_last().ok_or(Error::Invalid)?;
+        match self.store.get(self.resolve(parent)?, name) {
+            None => Err(self.if_owner(path, Error::NotFound)),
+            Some(found) if found.is_placeholder() || self.partition == ROOT_PARTITION => {
+                Err(Redirect::Misrouted.into())
+            }
+            Some(found) => Ok(found),
+        }
     }
 }
 
@@ -104,48 +109,4 @@ impl Namespace {
 fn append_stat(found: Packed<'_>, log_ms: u64, result: &mut Vec<u8>) {
     result.extend_from_slice(&OK_STAT);
     found.append_attributes(log_ms, result);
-}
-
-fn append_page(entries: &Tree, after: &str, limit: u32, log_ms: u64, result: &mut Vec<u8>) {
-    result.extend_from_slice(&OK_PAGE);
-    let count_at = result.len();
-    result.push(0);
-    let (mut count, limit) = (0, limit as usize);
-    let scanned = entries.scan_leaves(after.as_bytes(), &mut |page, first| {
-        let end = page.len().min(first + limit - count);
-        count += end - first;
-        append_entries(page.cells(first..end), log_ms, result);
-        if end < page.len() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-    });
-    codec::append(&scanned.is_break(), result);
-
-    // The count precedes the entries but is known only now. One byte was reserved for it, which is
-    // usually enough.
-    let mut buffer = [0; 5];
-    match postcard::to_slice(&count, &mut buffer).expect("a count fits in five bytes") {
-        &mut [byte] => result[count_at] = byte,
-        bytes => drop(result.splice(count_at..=count_at, bytes.iter().copied())),
-    }
-}
-
-/// Appends entries from one page of the tree. A stored cell is usually byte for byte the encoding
-/// of its entry in the answer, so consecutive cells are copied at once.
-fn append_entries(
-    (cells, ends): (&[u8], impl Iterator<Item = usize>),
-    log_ms: u64,
-    result: &mut Vec<u8>,
-) {
-    const LONGEST_WITH_ONE_BYTE_OF_LENGTH: usize = 127;
-    let (mut copied, mut start) = (0, 0);
-    for end in ends {
-        let (name, value) = split_cell(&cells[start..end]);
-        if name.len() > LONGEST_WITH_ONE_BYTE_OF_LENGTH || !Packed(value).is_just_attributes() {
-            result.extend_from_slice(&cells[copied..start]);
-            codec::append(serde_bytes::Bytes::new(name), result);
-            Packed(value).append_attributes(log_ms, result);
-            copied = end;
-        }
-        start = end;
-    }
-    result.extend_from_slice(&cells[copied..]);
 }

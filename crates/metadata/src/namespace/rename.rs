@@ -1,14 +1,18 @@
-//! Renames. The source and the target are each summarized on their own, and [`Rename::judge`]
-//! decides from the two summaries. So the rules are the same whether or not they share a partition.
+//! The rules for renames, and the rename within one partition.
+//!
+//! The rules are pure functions of the entries at the two ends, so a
+//! [rename between partitions](super::transaction) uses them too. They run in the order that
+//! decides between errors: [`Rename::check`], then the quotas, then [`Rename::check_space`].
 
-use gridlog_machine::{Growth, Moment};
-use serde::{Deserialize, Serialize};
+use gridlog_machine::{Growth, Moment, Rules};
 
 use super::Namespace;
+use super::command::Refusal;
 use super::entry::{check_growth, check_token};
-use crate::api::{Answer, Error, Kind, Op, Outcome};
+use super::ownership::Found;
+use crate::api::{Answer, Error, Kind, Op};
 use crate::path::Path;
-use crate::store::{DirectoryId, Grant, Place, Record, Usage};
+use crate::store::{DirectoryId, Place, Usage};
 
 pub struct Rename<'a> {
     pub from: Path<'a>,
@@ -18,32 +22,13 @@ pub struct Rename<'a> {
     to_token: Option<u64>,
 }
 
-/// A summary of the existing entry at the source or the target of a rename.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct End {
-    pub record: Record,
-    live_grant: Option<Grant>,
-    weight: Usage,
-}
-
-/// A summary of a rename's target: the entry that it would replace, and the limits that apply
-/// there.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Target {
-    occupant: Option<End>,
-    /// What is left of the quotas that the entry would newly count against.
-    room: Usage,
-    growth: Growth,
-}
-
-impl End {
-    pub fn at(place: &Place<'_>, log_ms: u64) -> Option<End> {
-        place.occupant.map(|occupant| End {
-            record: occupant.record,
-            live_grant: occupant.record.live_grant(log_ms),
-            weight: occupant.weight,
-        })
-    }
+/// A rename that has passed the checks which come before the quotas.
+pub struct Move {
+    pub source: Found,
+    pub replaced: Option<Found>,
+    pub weight: Usage,
+    /// By how much usage rises in the directories that are above the target but not the source.
+    pub growth: Usage,
 }
 
 impl<'a> Rename<'a> {
@@ -58,89 +43,125 @@ impl<'a> Rename<'a> {
         Ok(Rename { from, to, replace, token, to_token })
     }
 
-    /// Decides whether the rename is allowed, and returns the record that is to move.
-    pub fn judge(&self, source: Option<End>, target: &Target) -> Result<Record, Error> {
-        let source = source.ok_or(Error::NotFound)?;
-        if target.occupant.is_some() && !self.replace {
-            return Err(Error::Exists);
-        }
-        if self.from == self.to {
-            return Ok(source.record);
-        }
-        self.check_shape(&source, target.occupant)?;
-
-        let crosses = self.from.volume() != self.to.volume();
-        match source.record.kind {
-            Kind::Directory if crosses => return Err(Error::CrossVolume),
-            Kind::File if crosses && self.to.depth() == 1 => return Err(Error::Invalid),
-            _ => {}
-        }
-        check_token(source.live_grant, self.token)?;
-        check_token(target.occupant.and_then(|end| end.live_grant), self.to_token)?;
-        let freed = target.occupant.map_or(Usage::ZERO, |end| end.weight);
-        (source.weight - freed).within(target.room)?;
-        self.check_space(&source, target, crosses)?;
-        Ok(source.record)
+    pub fn crosses_volumes(&self) -> bool {
+        self.from.volume() != self.to.volume()
     }
 
-    /// Refuses what would make the target's volume larger while it is out of memory.
-    fn check_space(&self, source: &End, target: &Target, crosses: bool) -> Result<(), Error> {
-        let name_bytes = |path: Path<'_>| path.split_last().map_or(0, |(_, name)| name.len());
-        let is_refused = match (target.occupant, crosses) {
-            (Some(old), true) => return check_growth(target.growth, &old.record, &source.record),
-            (None, true) => target.growth != Growth::Allowed,
-            // The volume loses one name and one record, and gains nothing.
-            (Some(_), false) => false,
-            (None, false) => {
-                target.growth == Growth::Stopped && name_bytes(self.to) > name_bytes(self.from)
-            }
-        };
-        if is_refused { Err(Error::NoSpace) } else { Ok(()) }
+    /// The depth of the lowest directory above both ends. Usage cannot rise there or higher up, so
+    /// those quotas are not checked.
+    pub fn common_depth(&self) -> usize {
+        self.from.parent().shared_depth(self.to.parent())
+    }
+
+    /// Checks the rename against the entries at its ends. Returns `None` if it succeeds by doing
+    /// nothing.
+    #[inline]
+    pub fn check(
+        &self,
+        log_ms: u64,
+        rules: Rules,
+        source: Option<Found>,
+        replaced: Option<Found>,
+    ) -> Result<Option<Move>, Refusal> {
+        let source = source.ok_or(Error::NotFound)?;
+        if replaced.is_some() && !self.replace {
+            return Err(Error::Exists.into());
+        }
+        if self.from == self.to {
+            return Ok(None);
+        }
+        self.check_shape(&source, replaced.as_ref())?;
+        self.check_volumes(source.record.kind, rules)?;
+        check_token(source.record.live_grant(log_ms), self.token)?;
+        check_token(replaced.and_then(|old| old.record.live_grant(log_ms)), self.to_token)?;
+        let weight = source.weight()?;
+        let freed = replaced.map_or(Ok(Usage::ZERO), |old| old.weight())?;
+        Ok(Some(Move { source, replaced, weight, growth: weight - freed }))
     }
 
     /// Refuses what rename(2) refuses, such as moving a directory into itself or replacing one that
     /// is not empty.
-    fn check_shape(&self, source: &End, replaced: Option<End>) -> Result<(), Error> {
+    fn check_shape(&self, source: &Found, replaced: Option<&Found>) -> Result<(), Refusal> {
         if self.to.is_below(self.from) {
-            return Err(Error::Invalid);
+            return Err(Error::Invalid.into());
         }
         if self.from.is_below(self.to) {
-            return Err(Error::NotEmpty);
+            return Err(Error::NotEmpty.into());
         }
         let Some(replaced) = replaced else { return Ok(()) };
         match (source.record.kind, replaced.record.kind) {
-            (Kind::Directory, Kind::File) => Err(Error::NotADirectory),
-            (Kind::File, Kind::Directory) => Err(Error::IsADirectory),
-            _ if replaced.weight.names > 1 => Err(Error::NotEmpty),
+            (Kind::Directory, Kind::File) => Err(Error::NotADirectory.into()),
+            (Kind::File, Kind::Directory) => Err(Error::IsADirectory.into()),
+            _ if replaced.has_entries()? => Err(Error::NotEmpty.into()),
             _ => Ok(()),
         }
+    }
+
+    /// A rename never makes, moves or replaces a volume, and no directory leaves its volume.
+    fn check_volumes(&self, kind: Kind, _rules: Rules) -> Result<(), Error> {
+        if !self.crosses_volumes() {
+            return Ok(());
+        }
+        let names_a_volume = self.from.depth() == 1 || self.to.depth() == 1;
+        match kind {
+            Kind::Directory => Err(Error::CrossVolume),
+            Kind::File if names_a_volume => Err(Error::Invalid),
+            _ => Ok(()),
+        }
+    }
+
+    /// Refuses what would take more memory in the target's partition, if it has none left.
+    /// `is_arriving` says that the entry comes from another volume or another partition.
+    pub fn check_space(
+        &self,
+        growth: Growth,
+        moved: &Move,
+        is_arriving: bool,
+    ) -> Result<(), Error> {
+        let is_refused = match (moved.replaced, is_arriving) {
+            (Some(old), true) if moved.growth.names == 0 => {
+                return check_growth(growth, &old.record, &moved.source.record);
+            }
+            (_, true) => growth != Growth::Allowed,
+            // The volume loses one name and one record, and gains nothing.
+            (Some(_), false) => false,
+            (None, false) => {
+                growth == Growth::Stopped && self.to.name().len() > self.from.name().len()
+            }
+        };
+        if is_refused { Err(Error::NoSpace) } else { Ok(()) }
     }
 }
 
 impl Namespace {
-    /// Renames within this partition.
-    pub(super) fn rename(&mut self, at: Moment, rename: &Rename<'_>) -> Outcome {
-        let from = self.store.locate(rename.from)?;
-        let to = self.store.locate(rename.to)?;
-        let common = if from.parent == to.parent {
-            to.parent
-        } else {
-            // If one path is below the other this is too low, but then the rename is refused.
-            let levels =
-                (rename.to.depth() - 1).saturating_sub(rename.from.shared_depth(rename.to));
-            self.store.ancestor(to.parent, levels)
-        };
-        rename.judge(End::at(&from, at.log_ms), &self.target(at, &to, common))?;
-        if rename.from != rename.to {
+    /// Carries out a rename that needs no other partition.
+    pub(super) fn rename(&mut self, at: Moment, rename: &Rename<'_>) -> Result<Answer, Refusal> {
+        let (from, to) = (self.locate(rename.from)?, self.locate(rename.to)?);
+        if let Some(moved) =
+            rename.check(at.log_ms, at.rules, self.found(&from), self.found(&to))?
+        {
+            let common = self.common_ancestor(rename, &from, &to);
+            self.check_room(to.parent, common, moved.growth)?;
+            rename.check_space(at.growth, &moved, rename.crosses_volumes())?;
             self.store.rename(&from, &to, common);
         }
         Ok(Answer::Done)
     }
 
-    /// Summarizes the target. `common` is the lowest common ancestor of the source and the target.
-    /// Usage cannot rise there or above, so those quotas are not checked.
-    pub(super) fn target(&self, at: Moment, place: &Place<'_>, common: DirectoryId) -> Target {
-        let room = self.store.room(place.parent, common);
-        Target { occupant: End::at(place, at.log_ms), room, growth: at.growth }
+    pub(super) fn common_ancestor(
+        &self,
+        rename: &Rename<'_>,
+        from: &Place<'_>,
+        to: &Place<'_>,
+    ) -> DirectoryId {
+        if from.parent == to.parent {
+            return to.parent;
+        }
+        self.ancestor_at(rename.common_depth(), rename.to, to)
+    }
+
+    /// The directory at `depth` above `place`, which is that of `path`.
+    pub(super) fn ancestor_at(&self, depth: usize, path: Path, place: &Place) -> DirectoryId {
+        self.store.ancestor(place.parent, path.depth() - 1 - depth)
     }
 }

@@ -2,7 +2,7 @@
 
 use gridlog_machine::cache::fetch_line;
 
-use super::{DirectoryId, Usage};
+use super::{DirectoryId, EntryId, Usage};
 use crate::tree::Tree;
 
 /// As much as fits in 64 bytes with the rest of what a lookup reads.
@@ -64,7 +64,22 @@ impl Directory {
         self.extras.as_ref().map_or(Usage::UNLIMITED, |extras| extras.limits)
     }
 
+    #[inline]
+    pub fn id(&self) -> EntryId {
+        EntryId(self.id)
+    }
+
+    /// How much more its limits allow.
+    #[inline]
+    pub fn room(&self) -> Usage {
+        self.limits().min(Usage::MOST) - self.used
+    }
+
     pub(super) fn set_limits(&mut self, limits: Usage) {
+        if let Some(extras) = self.extras.as_mut().filter(|_| limits != Usage::UNLIMITED) {
+            extras.limits = limits;
+            return;
+        }
         let long_name = self.extras.take().map(|extras| extras.long_name).unwrap_or_default();
         self.set_extras(limits, long_name);
     }

@@ -10,14 +10,13 @@ mod hints;
 mod prefetch;
 mod record;
 mod restore;
-#[allow(dead_code)]
 mod subtrees;
 mod table;
 mod usage;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::api::{Error, Kind, MAX_NUMBER};
+use crate::api::{Error, Kind};
 use crate::path::Path;
 use crate::tree::ENTRY_OVERHEAD_BYTES;
 pub use directory::Directory;
@@ -25,8 +24,7 @@ use hints::{Hints, PathHash};
 pub use prefetch::{PrefetchRequest, Reach, prefetch};
 use record::PackBuffer;
 pub use record::{Grant, Packed, Record};
-#[allow(unused_imports)]
-pub use subtrees::{Exported, Extent, Names, Subtrees};
+pub use subtrees::{Extent, Names, Subtrees};
 use table::Table;
 pub use usage::Usage;
 
@@ -37,6 +35,16 @@ pub struct DirectoryId(u32);
 
 impl DirectoryId {
     pub const ROOT: DirectoryId = DirectoryId(0);
+}
+
+gridlog_machine::id! {
+    /// The ID of a directory as clients see it. Unlike a [`DirectoryId`], it is the same in every
+    /// partition and on every replica, and never changes.
+    EntryId(u64)
+}
+
+impl EntryId {
+    pub const ROOT: EntryId = EntryId(0);
 }
 
 /// A name in a directory, and what has it now. It is stale once that entry changes.
@@ -61,6 +69,11 @@ impl Occupant {
     pub fn has_entries(&self) -> bool {
         self.weight.names > 1
     }
+
+    /// What its entry adds to the store's digest.
+    pub fn digest(&self) -> u64 {
+        self.summary.digest
+    }
 }
 
 /// A sum over the logical contents, so that it follows each change in constant time and does not
@@ -81,12 +94,8 @@ impl Summary {
 
     fn of_limits(directory: &Directory) -> Summary {
         let limits = directory.limits();
-        if limits == Usage::UNLIMITED {
-            return Summary::default();
-        }
-        let limits = [limits.names.to_le_bytes(), limits.bytes.to_le_bytes()];
-        let digest = xxh3_64_with_seed(limits.as_flattened(), directory.id);
-        Summary { digest, bytes: Directory::LIMITS_BYTES as u64 }
+        let bytes = if limits == Usage::UNLIMITED { 0 } else { Directory::LIMITS_BYTES as u64 };
+        Summary { digest: limits_digest(directory.id(), limits), bytes }
     }
 
     fn add(&mut self, other: Summary) {
@@ -98,6 +107,15 @@ impl Summary {
         self.digest = self.digest.wrapping_sub(other.digest);
         self.bytes -= other.bytes;
     }
+}
+
+/// What a directory's limits add to the store's digest.
+pub fn limits_digest(directory: EntryId, limits: Usage) -> u64 {
+    if limits == Usage::UNLIMITED {
+        return 0;
+    }
+    let limits = [limits.names.to_le_bytes(), limits.bytes.to_le_bytes()];
+    xxh3_64_with_seed(limits.as_flattened(), directory.0)
 }
 
 #[derive(Clone)]
@@ -183,17 +201,18 @@ impl Store {
         Place { parent, name, occupant }
     }
 
-    /// How much more may be put in `directory`, judging by the limits from there up to `stop`,
-    /// whose own limit is left out.
-    pub fn room(&self, mut directory: DirectoryId, stop: DirectoryId) -> Usage {
-        const CEILING: Usage = Usage { names: MAX_NUMBER, bytes: MAX_NUMBER };
-        let mut room = Usage::UNLIMITED;
-        while directory != stop {
-            let here = self.directory(directory);
-            room = room.min(here.limits().min(CEILING) - here.used);
-            directory = here.parent;
-        }
-        room
+    /// The directories from `id` up to, but not including, `stop`.
+    #[inline]
+    pub fn upwards(
+        &self,
+        mut id: DirectoryId,
+        stop: DirectoryId,
+    ) -> impl Iterator<Item = &Directory> {
+        std::iter::from_fn(move || {
+            let directory = (id != stop).then(|| self.directory(id))?;
+            id = directory.parent;
+            Some(directory)
+        })
     }
 
     pub fn ancestor(&self, directory: DirectoryId, levels: usize) -> DirectoryId {
@@ -272,7 +291,7 @@ impl Store {
 
     fn weight(&self, record: &Record, contents: Option<DirectoryId>) -> Usage {
         let below = contents.map_or(Usage::ZERO, |id| self.directory(id).used);
-        Usage { names: 1, bytes: record.size } + below
+        record.weight() + below
     }
 
     fn write(&mut self, place: &Place<'_>, entry: Option<(&Record, Option<DirectoryId>)>) {

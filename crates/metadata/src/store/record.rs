@@ -7,7 +7,7 @@
 use gridlog_machine::codec;
 use serde::{Deserialize, Serialize};
 
-use super::DirectoryId;
+use super::{DirectoryId, EntryId, Usage};
 use crate::api::{Attributes, Kind, Lease, MAX_NUMBER};
 
 /// Two flags, two 32-bit numbers and seven 64-bit ones, as varints.
@@ -40,6 +40,23 @@ pub struct Grant {
 }
 
 impl Record {
+    /// What stands for a split directory whose entry another partition owns, so that paths through
+    /// it can be resolved here. It is marked by version 0, which no true entry has.
+    pub fn placeholder(EntryId(id): EntryId) -> Record {
+        let kind = Kind::Directory;
+        Record { kind, id, size: 0, mode: 0, owner: 0, mtime_ms: 0, version: 0, grant: None }
+    }
+
+    pub fn is_placeholder(&self) -> bool {
+        self.version == 0
+    }
+
+    /// What the entry itself counts for in the directories above.
+    #[inline]
+    pub fn weight(&self) -> Usage {
+        Usage { names: u64::from(!self.is_placeholder()), bytes: self.size }
+    }
+
     /// Log time is rounded down, so a lease lives through its last millisecond, lest it be short.
     pub fn live_grant(&self, log_ms: u64) -> Option<Grant> {
         self.grant.filter(|grant| log_ms <= grant.ends_ms)
@@ -166,6 +183,12 @@ impl<'a> Packed<'a> {
             _ => end_of(FIELDS_BEFORE_GRANT) + GRANT_BYTES,
         };
         bytes + DATE_BYTES.saturating_sub(mtime_bytes)
+    }
+
+    /// See [`Record::placeholder`]. A directory's record ends in its version and its lack of a grant.
+    #[inline]
+    pub fn is_placeholder(self) -> bool {
+        self.is_directory() && self.logical().ends_with(&[0, 0])
     }
 
     /// Whether these bytes are the encoded [`Attributes`], at any time.

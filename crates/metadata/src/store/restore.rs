@@ -260,7 +260,7 @@ impl Run {
                     record.pack(children.next(), &mut buffer)
                 }
             };
-            used = used + Usage { names: 1, bytes: record.size };
+            used = used + record.weight();
             summary.add(Summary::of_entry(self.parent_id, name, packed));
             leaf.push(name, packed.0).map_err(out_of_order)?;
         }

@@ -1,7 +1,7 @@
 //! Input that no honest client or replica would send.
 
 use gridlog_machine::{Participant, PartitionId, Route, StateMachine, codec};
-use gridlog_metadata::api::{Error, MAX_NUMBER, Op, ROOT_PARTITION, partition_of};
+use gridlog_metadata::api::{Error, MAX_NUMBER, Op, ROOT_PARTITION, Redirect, Reply, partition_of};
 use gridlog_metadata::{ImportBatch, NewEntry};
 use rand::prelude::*;
 
@@ -56,10 +56,9 @@ fn numbers_out_of_range_are_invalid() {
 }
 
 #[test]
-fn a_command_sent_the_wrong_way_is_invalid() {
+fn a_command_sent_the_wrong_way_does_nothing_or_what_it_should() {
     let mut chooser = Chooser::new(1);
-    let mut service = chooser.busy_service();
-    let digest = service.digest();
+    let service = chooser.busy_service();
     let ids = [ROOT_PARTITION, partition_of("/v"), partition_of("/w"), PartitionId(9)];
     let pairs = ids.iter().flat_map(|&a| ids.iter().map(move |&b| (a, b)));
     let routes: Vec<_> =
@@ -71,11 +70,21 @@ fn a_command_sent_the_wrong_way_is_invalid() {
             let is_right = *route == op.route()
                 && (as_read == op.is_read() || matches!(route, Route::Many(_)));
             if !is_right {
-                assert_eq!(service.send(route.clone(), as_read, &command), Err(Error::Invalid));
+                let mut trial = service.clone();
+                let reply = trial.send(route.clone(), as_read, &command);
+                if !matches!(
+                    reply,
+                    Reply::Err(Error::Invalid) | Reply::Redirect(Redirect::Misrouted)
+                ) {
+                    let mut rightly = service.clone();
+                    assert_eq!(reply, rightly.run(op).into(), "{op:?} on {route:?}");
+                    assert_eq!(trial.digest(), rightly.digest());
+                } else {
+                    assert_eq!(trial.digest(), service.digest());
+                }
             }
         }
     }
-    assert_eq!(service.digest(), digest);
 }
 
 #[test]
@@ -93,7 +102,7 @@ fn garbled_commands_get_answers_and_leave_the_books_right() {
             let op: Op<'_> = codec::decode(&honest).unwrap();
             let garbled = garble(honest.clone(), &mut chooser.rng);
             service.at.width = op.width();
-            let _ = service.send(op.route(), op.is_read(), &garbled);
+            service.send(op.route(), op.is_read(), &garbled);
         }
         round_trip(&service);
         service.audit("/");

@@ -1,5 +1,5 @@
 use gridlog_machine::{Growth, MAX_COMMAND_BYTES, codec};
-use gridlog_metadata::api::{Answer, Error, Imported, Op};
+use gridlog_metadata::api::{Answer, Error, Imported, Op, Reply};
 use gridlog_metadata::{ImportBatch, NewEntry};
 
 use crate::service::*;
@@ -59,7 +59,7 @@ fn an_import_with_one_bad_part_does_nothing() {
     service.at.width = 3;
     assert_eq!(
         service.send(batch.op().route(), false, &codec::encode(&batch.op())),
-        Err(Error::Invalid)
+        Reply::Err(Error::Invalid)
     );
     assert_eq!(service.audit("/"), (2, 0));
 }

@@ -54,12 +54,15 @@ impl Chooser {
         let (command, digest) = (self.command(), service.digest());
         service.at.log_ms += 1;
         let outcome = service.run(codec::decode(&command).unwrap());
-        match outcome {
-            Ok(Answer::Leased { token }) => self.tokens.push(token),
-            Ok(_) => {}
-            Err(_) => assert_eq!(service.digest(), digest),
-        }
+        self.learn(&outcome);
+        assert!(outcome.is_ok() || service.digest() == digest);
         (command, outcome)
+    }
+
+    pub fn learn(&mut self, outcome: &Outcome) {
+        if let Ok(Answer::Leased { token }) = outcome {
+            self.tokens.push(*token);
+        }
     }
 
     pub fn busy_service(&mut self) -> Service {

@@ -2,16 +2,20 @@
 
 use std::collections::BTreeMap;
 
-use gridlog_machine::{
-    Moment, Participant, PartitionId, Position, Reading, Route, StateMachine, codec,
-};
+use gridlog_machine::{Moment, PartitionId, Position, Reading, Route, StateMachine, codec};
 use gridlog_metadata::Namespace;
 use gridlog_metadata::api::*;
+
+use crate::log::Log;
 
 #[derive(Clone)]
 pub struct Service {
     pub partitions: BTreeMap<PartitionId, Namespace>,
+    /// The moment of the next record.
     pub at: Moment,
+    pub log: Log,
+    /// What [`run`](Self::run) adds to each command.
+    pub options: Options,
 }
 
 /// Asks in both ways, and with the hints as they are both before and after.
@@ -29,10 +33,25 @@ fn read(machine: &Namespace, log_ms: u64, query: &[u8]) -> Vec<u8> {
     result
 }
 
+pub fn decode_exactly(result: &[u8]) -> Reply {
+    let reply = decode_reply(result).unwrap();
+    assert_eq!(codec::encode(&reply), result);
+    reply
+}
+
+pub fn outcome(reply: Reply) -> Outcome {
+    decode_outcome(&codec::encode(&reply)).unwrap_or_else(|_| panic!("{reply:?} is no outcome"))
+}
+
 impl Service {
     pub fn new() -> Service {
         let at = Moment::new(Position(1), 1, 0, 7);
-        Service { partitions: BTreeMap::new(), at }
+        Service {
+            partitions: BTreeMap::new(),
+            at,
+            log: Log::default(),
+            options: Options::default(),
+        }
     }
 
     /// Paths that end in a slash are directories, and the rest are files of 10 bytes.
@@ -48,50 +67,37 @@ impl Service {
         self.partitions.entry(id).or_insert_with(|| Namespace::new(id))
     }
 
+    /// Sends an operation, and follows any redirects.
     pub fn run(&mut self, op: Op<'_>) -> Outcome {
-        self.at.width = op.width();
-        self.send(op.route(), op.is_read(), &codec::encode(&op))
+        outcome(self.follow(op, op.route()))
     }
 
-    pub fn send(&mut self, route: Route, as_read: bool, bytes: &[u8]) -> Outcome {
+    /// Sends any bytes on any route, once.
+    pub fn send(&mut self, route: Route, as_read: bool, bytes: &[u8]) -> Reply {
         let (at, mut result) = (self.at, Vec::new());
-        let home = route.first();
-        Namespace::prefetch(&[(self.partition(home), bytes)]);
+        Namespace::prefetch(&[(self.partition(route.first()), bytes)]);
         match route {
             Route::One(id) if as_read => result = read(self.partition(id), at.log_ms, bytes),
-            Route::One(id) => self.partition(id).apply(at, bytes, &mut result),
-            Route::Many(ref pair) => {
-                let (first, second) = (pair[0], pair[1]);
-                let a =
-                    self.partition(first).read_set_in_release_0_1(at, Participant::First, bytes);
-                let b =
-                    self.partition(second).read_set_in_release_0_1(at, Participant::Second, bytes);
-                let mut echo = Vec::new();
-                self.partition(first).commit_in_release_0_1(
-                    at,
-                    Participant::First,
-                    bytes,
-                    [&a, &b],
-                    &mut result,
-                );
-                self.partition(second).commit_in_release_0_1(
-                    at,
-                    Participant::Second,
-                    bytes,
-                    [&a, &b],
-                    &mut echo,
-                );
-                assert_eq!(result, echo, "the two sides disagree");
+            Route::One(id) => {
+                assert!(!self.is_locked(&[id], bytes, false), "the write would wait for a lock");
+                let at = self.next_command();
+                self.partition(id).apply(at, bytes, &mut result);
+                self.end_record();
+            }
+            Route::Many(participants) => {
+                let transaction = self.begin_bytes(&participants, bytes);
+                return self.finish(transaction);
             }
         }
-        self.at.position.0 += u64::from(at.width);
-        let outcome = decode_outcome(&result).unwrap();
-        assert_eq!(codec::encode(&outcome), result);
-        outcome
+        decode_exactly(&result)
     }
 
     pub fn digest(&self) -> u64 {
         self.partitions.values().map(Namespace::digest).fold(0, u64::wrapping_add)
+    }
+
+    pub fn logical_digest(&self) -> u64 {
+        self.partitions.values().map(Namespace::logical_digest).fold(0, u64::wrapping_add)
     }
 
     pub fn stat(&mut self, path: &str) -> Result<Attributes, Error> {

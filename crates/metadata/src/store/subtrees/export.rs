@@ -8,16 +8,10 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
 
 use super::{Contents, Names, to_name};
-use crate::store::{Directory, DirectoryId, Packed, Store, Usage};
+use crate::store::{Directory, DirectoryId, Packed, Store};
 
 /// The empty name, which ends a directory.
 const END: u8 = 0;
-
-pub struct Exported {
-    pub bytes: Vec<u8>,
-    /// What the entries count for in the directories above. A split directory counts one name.
-    pub weight: Usage,
-}
 
 /// The longest start of a range that fits in a limit.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -40,17 +34,16 @@ impl Store {
         names: Names<'_>,
         most_bytes: usize,
         is_split: impl Fn(&Directory) -> bool,
-    ) -> Option<Exported> {
-        let (mut writer, mut weight) = (Writer::new(self, most_bytes), Usage::ZERO);
+    ) -> Option<Vec<u8>> {
+        let mut writer = Writer::new(self, most_bytes);
         let written = self.scan_children(directory, names, |name, packed| {
             let contents = packed.contents().filter(|&child| !is_split(self.directory(child)));
-            weight = weight + self.weight(&packed.unpack(), contents);
             writer.entry(name, packed, contents)
         });
         written.continue_value()?;
         writer.end_directory().continue_value()?;
         writer.waiting_directories().continue_value()?;
-        Some(Exported { bytes: writer.bytes, weight })
+        Some(writer.bytes)
     }
 
     /// Finds where a range that begins as `names` does must end for its export to fit.

@@ -28,7 +28,7 @@ use std::ops::Bound;
 use serde::{Deserialize, Serialize};
 
 use super::checkpoint::Limits;
-pub use export::{Exported, Extent};
+pub use export::Extent;
 pub use parse::Subtrees;
 
 /// Some neighbouring names in a directory, whether or not they exist.

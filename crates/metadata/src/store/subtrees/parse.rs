@@ -52,7 +52,7 @@ impl<'a> Subtrees<'a> {
         (bytes.is_empty() && subtrees.weight().bytes <= MAX_NUMBER).then_some(subtrees)
     }
 
-    /// The same as [`Exported::weight`](super::Exported::weight).
+    /// What the entries count for in the directories above. A split directory counts one name.
     pub fn weight(&self) -> Usage {
         self.directories[0].used + Usage { names: self.split_children.len() as u64, bytes: 0 }
     }
@@ -85,7 +85,8 @@ impl<'a> Subtrees<'a> {
             let encoded: &[u8] = codec::take(bytes).ok()?;
             let record: Record = codec::decode(encoded).ok()?;
             let is_canonical = Packed::of_file(encoded).is_some();
-            if name <= last_name || !is_encoded_name(name) || !record.is_sound() || !is_canonical {
+            let is_entry = record.is_sound() && !record.is_placeholder();
+            if name <= last_name || !is_encoded_name(name) || !is_entry || !is_canonical {
                 return None;
             }
             last_name = name;

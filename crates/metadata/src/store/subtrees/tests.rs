@@ -63,11 +63,11 @@ fn assert_accounts_are_right(store: &Store) {
 
 fn transfer(from: &mut Store, to: &mut Store, names: Names<'_>, most_bytes: usize) -> usize {
     let exported = from.export_subtrees(at(from, "/v"), names, most_bytes, never).unwrap();
-    let subtrees = Subtrees::parse(&exported.bytes).unwrap();
-    assert!(subtrees.is_within(names) && subtrees.weight() == exported.weight);
+    let subtrees = Subtrees::parse(&exported).unwrap();
+    assert!(subtrees.is_within(names));
     to.insert_subtrees(at(to, "/v"), &subtrees);
     assert!(from.remove_subtrees(at(from, "/v"), names, never).is_empty());
-    exported.bytes.len()
+    exported.len()
 }
 
 #[test]
@@ -129,7 +129,7 @@ fn a_very_deep_directory_arrives_under_a_new_name_as_a_local_rename_leaves_it() 
     let mut from = Store::restore(&mut &checkpoint(&from)[..]).unwrap();
     let volume = at(&from, "/v");
     let exported = from.export_subtrees(volume, Names::only("d"), UNLIMITED_BYTES, never).unwrap();
-    let renamed = Subtrees::parse(&exported.bytes).unwrap().renamed("e").unwrap();
+    let renamed = Subtrees::parse(&exported).unwrap().renamed("e").unwrap();
     to.insert_subtrees(at(&to, "/v"), &renamed);
 
     from.rename(&from.place(volume, "d"), &from.place(volume, "e"), volume);
@@ -147,8 +147,8 @@ fn of_a_split_child_only_the_entry_is_exported_and_it_is_left_to_the_caller() {
     let (volume, all) = (at(&from, "/v"), Names::range("", None));
     let split = |directory: &Directory| directory.name() == b"split";
     let exported = from.export_subtrees(volume, all, 1000, split).unwrap();
-    let subtrees = Subtrees::parse(&exported.bytes).unwrap();
-    assert_eq!((exported.weight.names, subtrees.weight().names), (3, 3));
+    let subtrees = Subtrees::parse(&exported).unwrap();
+    assert_eq!(subtrees.weight().names, 3);
     assert!(matches!(subtrees.split_children(), [("split", Record { id: 3, .. })]));
 
     to.insert_subtrees(at(&to, "/v"), &subtrees);
@@ -163,7 +163,7 @@ fn damaged_bytes_are_refused_or_leave_a_sound_store() {
     let rng = &mut StdRng::seed_from_u64(3);
     let from = random_volume(rng, 100);
     let all = Names::range("", None);
-    let bytes = from.export_subtrees(at(&from, "/v"), all, UNLIMITED_BYTES, never).unwrap().bytes;
+    let bytes = from.export_subtrees(at(&from, "/v"), all, UNLIMITED_BYTES, never).unwrap();
     for _ in 0..5000 {
         let (mut damaged, mut to) = (bytes.clone(), empty_volume());
         *damaged.choose_mut(rng).unwrap() = [0, 1, 0x80, rng.random()][rng.random_range(0..4)];

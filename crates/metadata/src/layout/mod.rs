@@ -1,0 +1,230 @@
+//! What one partition knows about split directories.
+//!
+//! A split directory's names are divided into [`Ranges`], each owned by one partition. An entry and
+//! everything below it live in that partition, unless the entry is itself split, in which case only
+//! its attributes do. Every ancestor of a split directory is split.
+//!
+//! A volume's home partition knows all its split directories, with the owner of every range: that
+//! is the routing table. Any other partition knows a split directory only if it owns the
+//! directory's entry, or a range in it or below it, and then it knows only its own ranges.
+//!
+//! This module is the data structure alone. It is keyed by the directories' IDs, so a rename
+//! touches nothing below the directory that moves.
+
+mod ranges;
+mod totals;
+mod walk;
+
+use std::collections::BTreeMap;
+
+use foldhash::HashMap;
+use gridlog_machine::codec;
+use serde::{Deserialize, Serialize};
+use triomphe::Arc;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+pub use self::ranges::Ranges;
+pub use self::totals::Totals;
+use crate::store::{Directory, EntryId, Usage};
+
+/// Estimates of the memory that a split directory takes beside its name, and a range beside its
+/// start. They include the indexes and the totals.
+const DIRECTORY_BYTES: usize = 640;
+const RANGE_BYTES: usize = 64;
+
+/// A row of the routing table: all that is stored about one split directory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Row {
+    pub id: EntryId,
+    /// [`EntryId::ROOT`] for a volume.
+    pub parent: EntryId,
+    pub name: String,
+    pub ranges: Ranges,
+    /// Present exactly at the home partition.
+    pub ledger: Option<Ledger>,
+}
+
+/// The home partition's account of a split directory's quota.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ledger {
+    pub limits: Usage,
+    /// An upper bound on the holders' usage plus their escrow.
+    pub granted: Usage,
+}
+
+#[derive(Clone)]
+pub struct SplitDirectory {
+    pub row: Row,
+    /// The split directories in it that this partition knows.
+    pub children: BTreeMap<String, EntryId>,
+    pub totals: Totals,
+}
+
+/// A clone takes constant time. The first change after it copies the index, but not the rows.
+#[derive(Clone, Default)]
+pub struct Layout(Arc<Index>);
+
+#[derive(Clone, Default)]
+struct Index {
+    directories: HashMap<EntryId, Arc<SplitDirectory>>,
+    volumes: BTreeMap<String, EntryId>,
+    digest: u64,
+    bytes: u64,
+}
+
+impl Layout {
+    pub fn is_empty(&self) -> bool {
+        self.0.directories.is_empty()
+    }
+
+    pub fn digest(&self) -> u64 {
+        self.0.digest
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.0.bytes
+    }
+
+    #[inline]
+    pub fn get(&self, id: EntryId) -> Option<&SplitDirectory> {
+        self.0.directories.get(&id).map(|directory| &**directory)
+    }
+
+    /// What is known about a directory of the store, if it is split. A split directory always has
+    /// limits there, so most directories need no lookup.
+    #[inline]
+    pub fn of(&self, directory: &Directory) -> Option<&SplitDirectory> {
+        if directory.limits() == Usage::UNLIMITED { None } else { self.get(directory.id()) }
+    }
+
+    /// The split directories in `parent`, which may be the root.
+    pub fn children(&self, parent: EntryId) -> &BTreeMap<String, EntryId> {
+        if parent == EntryId::ROOT { &self.0.volumes } else { &self[parent].children }
+    }
+
+    /// Adds a directory, whose parent must be known.
+    pub fn insert(&mut self, row: Row) {
+        let (id, totals) = (row.id, Totals::of(&row.ranges));
+        let directory = SplitDirectory { row, children: BTreeMap::new(), totals };
+        let old = self.index().directories.insert(id, Arc::new(directory));
+        assert!(old.is_none(), "a directory is split only once");
+        self.link(id);
+    }
+
+    /// Removes a directory, which must have no children here.
+    pub fn remove(&mut self, id: EntryId) {
+        assert!(self[id].children.is_empty(), "children are removed before their parent");
+        self.unlink(id);
+        self.index().directories.remove(&id);
+        if self.is_empty() {
+            *self = Layout::default();
+        }
+    }
+
+    pub fn rename(&mut self, id: EntryId, parent: EntryId, name: &str) {
+        self.unlink(id);
+        let row = &mut self.directory_mut(id).row;
+        (row.parent, row.name) = (parent, name.into());
+        self.link(id);
+    }
+
+    pub fn set_ranges(&mut self, id: EntryId, ranges: Ranges) {
+        self.unlink(id);
+        let SplitDirectory { row, totals, .. } = self.directory_mut(id);
+        totals.add(&Totals::of(&ranges));
+        totals.remove(&Totals::of(&row.ranges));
+        row.ranges = ranges;
+        self.link(id);
+    }
+
+    pub fn set_ledger(&mut self, id: EntryId, ledger: Option<Ledger>) {
+        let row = &mut self.directory_mut(id).row;
+        let before = row.ledger_digest();
+        row.ledger = ledger;
+        let change = row.ledger_digest().wrapping_sub(before);
+        self.index().digest = self.digest().wrapping_add(change);
+    }
+
+    /// Enters a directory in its parent's children, its ancestors' totals and the summary.
+    fn link(&mut self, id: EntryId) {
+        let directory = self.0.directories[&id].clone();
+        let row = &directory.row;
+        self.children_mut(row.parent).insert(row.name.clone(), id);
+        self.change_totals(row.parent, |totals| totals.add(&directory.totals));
+        let index = self.index();
+        index.digest = index.digest.wrapping_add(row.digest());
+        index.bytes += row.size_bytes();
+    }
+
+    /// The inverse of [`link`](Self::link).
+    fn unlink(&mut self, id: EntryId) {
+        let directory = self.0.directories[&id].clone();
+        let row = &directory.row;
+        self.children_mut(row.parent).remove(&row.name);
+        self.change_totals(row.parent, |totals| totals.remove(&directory.totals));
+        let index = self.index();
+        index.digest = index.digest.wrapping_sub(row.digest());
+        index.bytes -= row.size_bytes();
+    }
+
+    /// Changes the totals of `id` and of each directory above it.
+    fn change_totals(&mut self, mut id: EntryId, change: impl Fn(&mut Totals)) {
+        while id != EntryId::ROOT {
+            let directory = self.directory_mut(id);
+            change(&mut directory.totals);
+            id = directory.row.parent;
+        }
+    }
+
+    fn children_mut(&mut self, parent: EntryId) -> &mut BTreeMap<String, EntryId> {
+        match parent {
+            EntryId::ROOT => &mut self.index().volumes,
+            _ => &mut self.directory_mut(parent).children,
+        }
+    }
+
+    fn directory_mut(&mut self, id: EntryId) -> &mut SplitDirectory {
+        Arc::make_mut(self.index().directories.get_mut(&id).expect("the directory is split"))
+    }
+
+    fn index(&mut self) -> &mut Index {
+        Arc::make_mut(&mut self.0)
+    }
+}
+
+impl std::ops::Index<EntryId> for Layout {
+    type Output = SplitDirectory;
+
+    fn index(&self, id: EntryId) -> &SplitDirectory {
+        self.get(id).expect("the directory is split")
+    }
+}
+
+/// Parents must come before their children.
+impl FromIterator<Row> for Layout {
+    fn from_iter<I: IntoIterator<Item = Row>>(rows: I) -> Layout {
+        let mut layout = Layout::default();
+        rows.into_iter().for_each(|row| layout.insert(row));
+        layout
+    }
+}
+
+impl Row {
+    fn digest(&self) -> u64 {
+        let placement = codec::encode(&(self.parent, &self.name, &self.ranges));
+        xxh3_64_with_seed(&placement, self.id.0).wrapping_add(self.ledger_digest())
+    }
+
+    /// The ledger is hashed apart from the ranges, since it changes far more often.
+    fn ledger_digest(&self) -> u64 {
+        self.ledger.map_or(0, |Ledger { limits, granted }| {
+            let numbers = [limits.names, limits.bytes, granted.names, granted.bytes];
+            xxh3_64_with_seed(numbers.map(u64::to_le_bytes).as_flattened(), self.id.0)
+        })
+    }
+
+    fn size_bytes(&self) -> u64 {
+        let ranges: usize = self.ranges.iter().map(|range| RANGE_BYTES + range.start.len()).sum();
+        (DIRECTORY_BYTES + 2 * self.name.len() + ranges) as u64
+    }
+}

@@ -1,0 +1,105 @@
+//! The division of one directory's names into ranges.
+
+use gridlog_machine::PartitionId;
+use serde::{Deserialize, Serialize};
+
+/// The start of each range, with its owner if that is known. A range ends where the next starts.
+///
+/// Invariant: the first starts at `""`, the starts rise, and neighbours have different owners.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ranges(Vec<(Box<str>, Option<PartitionId>)>);
+
+/// The names from `start` up to, but not including, `end`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NameRange<'a> {
+    pub start: &'a str,
+    /// `None` for a directory's last range.
+    pub end: Option<&'a str>,
+    pub owner: Option<PartitionId>,
+}
+
+impl Ranges {
+    /// One range of all names.
+    pub fn whole(owner: Option<PartitionId>) -> Ranges {
+        Ranges(vec![("".into(), owner)])
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    /// The index of the range that contains `name`.
+    #[inline]
+    pub fn index_of(&self, name: &str) -> usize {
+        self.0.partition_point(|(start, _)| **start <= *name) - 1
+    }
+
+    #[inline]
+    pub fn get(&self, index: usize) -> NameRange<'_> {
+        let (start, owner) = &self.0[index];
+        NameRange { start, end: self.0.get(index + 1).map(|(end, _)| &**end), owner: *owner }
+    }
+
+    #[inline]
+    pub fn containing(&self, name: &str) -> NameRange<'_> {
+        self.get(self.index_of(name))
+    }
+
+    /// The owner of all the names `start..end`, if they lie in one range.
+    pub fn owner_of_all(&self, start: &str, end: Option<&str>) -> Option<PartitionId> {
+        let range = self.containing(start);
+        let fits = range.end.is_none_or(|limit| end.is_some_and(|end| end <= limit));
+        range.owner.filter(|_| fits)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = NameRange<'_>> {
+        (0..self.len()).map(|index| self.get(index))
+    }
+
+    /// These ranges, with the names `start..end` given to `owner`. `start` must be before `end`.
+    pub fn with(&self, start: &str, end: Option<&str>, owner: Option<PartitionId>) -> Ranges {
+        let all = || self.iter().map(|range| (range.start, range.owner));
+        let before = all().take_while(|&(other, _)| other < start);
+        let resumed = end.map(|end| (end, self.containing(end).owner));
+        let after = all().filter(|&(other, _)| end.is_some_and(|end| other > end));
+        Ranges::coalesced(before.chain([(start, owner)]).chain(resumed).chain(after))
+    }
+
+    /// These ranges as a partition other than the home knows them: it knows only its own.
+    pub fn known_to(&self, partition: PartitionId) -> Ranges {
+        let own = |owner: Option<PartitionId>| owner.filter(|&owner| owner == partition);
+        Ranges::coalesced(self.iter().map(|range| (range.start, own(range.owner))))
+    }
+
+    fn coalesced<'a>(ranges: impl Iterator<Item = (&'a str, Option<PartitionId>)>) -> Ranges {
+        let mut ranges: Vec<_> = ranges.collect();
+        ranges.dedup_by_key(|(_, owner)| *owner);
+        Ranges(ranges.into_iter().map(|(start, owner)| (start.into(), owner)).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const A: Option<PartitionId> = Some(PartitionId(1));
+    const B: Option<PartitionId> = Some(PartitionId(2));
+
+    #[test]
+    fn a_range_is_cut_out_and_coalesces_when_it_is_given_back() {
+        let ranges = Ranges::whole(A).with("g", Some("p"), B);
+        let owners = ["", "fz", "g", "oz", "p"].map(|name| ranges.containing(name).owner);
+        assert_eq!(owners, [A, A, B, B, A]);
+        assert_eq!(ranges.with("g", Some("p"), A), Ranges::whole(A));
+        assert_eq!(ranges.with("", Some("g"), B).with("p", None, B), Ranges::whole(B));
+    }
+
+    #[test]
+    fn names_that_cross_a_boundary_have_no_one_owner() {
+        let ranges = Ranges::whole(A).with("g", Some("p"), B);
+        assert_eq!(ranges.owner_of_all("g", Some("p")), B);
+        assert_eq!(ranges.owner_of_all("q", None), A);
+        assert_eq!(ranges.owner_of_all("g", Some("pa")), None);
+        assert_eq!(ranges.owner_of_all("g", None), None);
+    }
+}

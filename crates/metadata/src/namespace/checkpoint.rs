@@ -1,0 +1,70 @@
+//! A partition as a stream of bytes.
+//!
+//! ```text
+//! checkpoint = preamble? │ the store's checkpoint
+//! preamble   = TAG │ length: u64 │ the layout, reservations and counts │ checksum: u64
+//! ```
+//!
+//! A partition that knows no split directory, and has nothing reserved, writes no preamble. So its
+//! checkpoint is just what release 0.1 wrote.
+
+use std::io::{self, BufRead, Read, Write};
+
+use gridlog_machine::{PartitionId, codec};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Namespace;
+use super::quota::{Counts, Pending};
+use crate::layout::Row;
+use crate::store::{EntryId, Store};
+
+/// It differs from the first byte of a store's checkpoint.
+const TAG: u8 = 2;
+
+#[derive(Default, Serialize, Deserialize)]
+struct Preamble {
+    /// Parents come before their children.
+    rows: Vec<Row>,
+    pending: Pending,
+    counts: Counts,
+}
+
+pub fn write(namespace: Namespace, to: &mut dyn Write) -> io::Result<()> {
+    let Namespace { partition: _, store, layout, pending, counts } = namespace;
+    if !layout.is_empty() || !pending.is_empty() {
+        let rows = layout.below(EntryId::ROOT).map(|directory| directory.row.clone()).collect();
+        let preamble = codec::encode(&Preamble { rows, pending, counts });
+        to.write_all(&[TAG])?;
+        to.write_all(&(preamble.len() as u64).to_le_bytes())?;
+        to.write_all(&preamble)?;
+        to.write_all(&xxh3_64(&preamble).to_le_bytes())?;
+    }
+    store.into_checkpoint(to)
+}
+
+pub fn read(partition: PartitionId, from: &mut dyn BufRead) -> io::Result<Namespace> {
+    let has_preamble = from.fill_buf()?.first() == Some(&TAG);
+    let Preamble { rows, pending, counts } =
+        if has_preamble { read_preamble(from)? } else { Preamble::default() };
+    let (layout, store) = (rows.into_iter().collect(), Store::restore(from)?);
+    Ok(Namespace { partition, store, layout, pending, counts })
+}
+
+fn read_preamble(from: &mut dyn BufRead) -> io::Result<Preamble> {
+    from.consume(size_of_val(&TAG));
+    let (length, mut bytes) = (read_u64(from)?, Vec::new());
+    from.take(length).read_to_end(&mut bytes)?;
+    let is_intact = read_u64(from)? == xxh3_64(&bytes);
+    is_intact.then(|| codec::decode(&bytes).ok()).flatten().ok_or_else(|| {
+        io::Error::new(
+            io::ErrorKind::InvalidData,
+            "cannot restore a namespace: its layout is damaged",
+        )
+    })
+}
+
+fn read_u64(from: &mut dyn BufRead) -> io::Result<u64> {
+    let mut bytes = [0; 8];
+    from.read_exact(&mut bytes).map(|()| u64::from_le_bytes(bytes))
+}

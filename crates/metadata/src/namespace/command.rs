@@ -1,0 +1,97 @@
+//! Decodes and validates operations, and says why one was not carried out.
+
+use serde::{Deserialize, Serialize};
+
+use crate::api::{
+    Answer, Error, MAX_NAME_BYTES, MAX_NUMBER, Op, Options, ROOT_PARTITION, Redirect, Reply,
+    decode_command,
+};
+use crate::path::Path;
+
+/// An operation whose first path and whose numbers are valid.
+#[derive(Clone, Copy)]
+pub struct Command<'a> {
+    pub op: Op<'a>,
+    pub path: Path<'a>,
+    pub options: Options,
+}
+
+/// Why an operation has no effect. An error is for the user, and a redirect for the client library.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    Error(Error),
+    Redirect(Redirect),
+}
+
+impl<'a> Command<'a> {
+    #[inline]
+    pub fn parse(bytes: &'a [u8]) -> Result<Self, Error> {
+        let (op, options) = decode_command(bytes).map_err(|_| Error::Invalid)?;
+        if !is_in_range(op) {
+            return Err(Error::Invalid);
+        }
+        Ok(Command { op, path: Path::parse(op.path())?, options })
+    }
+}
+
+fn is_in_range(op: Op<'_>) -> bool {
+    let fit = |numbers: &[Option<u64>]| numbers.iter().all(|&number| number <= Some(MAX_NUMBER));
+    let is_short = |after: Option<&str>| after.is_none_or(|after| after.len() <= MAX_NAME_BYTES);
+    match op {
+        Op::Create { size, .. } => fit(&[size]),
+        Op::SetAttr { size, if_version, token, .. } => fit(&[size, if_version, token]),
+        Op::Delete { if_version, token, .. } => fit(&[if_version, token]),
+        Op::Rename { token, to_token, .. } => fit(&[token, to_token]),
+        Op::LeaseAcquire { ttl_ms, .. } => ttl_ms != 0 && fit(&[Some(ttl_ms)]),
+        Op::LeaseRenew { token, ttl_ms, .. } => ttl_ms != Some(0) && fit(&[Some(token), ttl_ms]),
+        Op::LeaseRelease { token, .. } => fit(&[Some(token)]),
+        Op::QuotaSet { names, bytes, .. } => fit(&[names, bytes]),
+        Op::List { after, limit, .. } => limit != Some(0) && is_short(after),
+        Op::Routes { after, .. } => is_short(after),
+        Op::Transfer { start, end, to, .. } => is_range(start, end) && to != ROOT_PARTITION,
+        Op::Survey { start, end, .. } => is_range(start, end),
+        Op::Table { after, .. } | Op::Holdings { after } => {
+            after.is_none_or(|path| path.starts_with('/'))
+        }
+        Op::Mkdir { .. }
+        | Op::Stat { .. }
+        | Op::QuotaGet { .. }
+        | Op::Import { .. }
+        | Op::Split { .. }
+        | Op::Merge { .. }
+        | Op::Holders { .. } => true,
+    }
+}
+
+/// A boundary need not be a name, but it has no NUL. That byte separates the names in a lock's key,
+/// so such a boundary would fall between an entry and what is below it.
+fn is_range(start: &str, end: Option<&str>) -> bool {
+    let is_boundary = |name: &str| name.len() <= MAX_NAME_BYTES && !name.contains('\0');
+    is_boundary(start) && end.is_none_or(|end| is_boundary(end) && start < end)
+}
+
+impl From<Error> for Refusal {
+    fn from(error: Error) -> Refusal {
+        Refusal::Error(error)
+    }
+}
+
+impl From<Redirect> for Refusal {
+    fn from(redirect: Redirect) -> Refusal {
+        Refusal::Redirect(redirect)
+    }
+}
+
+impl From<Refusal> for Reply {
+    fn from(refusal: Refusal) -> Reply {
+        match refusal {
+            Refusal::Error(error) => Reply::Err(error),
+            Refusal::Redirect(redirect) => Reply::Redirect(redirect),
+        }
+    }
+}
+
+#[inline]
+pub fn reply(result: Result<Answer, Refusal>) -> Reply {
+    result.map_or_else(Reply::from, Reply::Ok)
+}

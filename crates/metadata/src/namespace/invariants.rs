@@ -1,0 +1,166 @@
+//! All that must be true of the partitions of one namespace, at any one log position.
+//!
+//! The check visits every entry, so it is for tests and simulations.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow::Continue;
+
+use gridlog_machine::PartitionId;
+
+use super::Namespace;
+use crate::api::{ROOT_PARTITION, partition_of};
+use crate::layout::{Ledger, Row, SplitDirectory, Totals};
+use crate::path::Path;
+use crate::store::{DirectoryId, EntryId, Packed, Record, Usage, limits_digest};
+
+type Partitions<'a> = BTreeMap<PartitionId, &'a Namespace>;
+type Checked = Result<(), String>;
+
+macro_rules! require {
+    ($condition:expr, $($message:tt)+) => {
+        if !$condition {
+            return Err(format!($($message)+));
+        }
+    };
+}
+
+/// Checks that these partitions together hold exactly one well-formed tree, and that their routing
+/// tables, usage and escrow agree with it. They must all be at the same log position, and none that
+/// has any contents may be left out. Transactions may be undecided.
+pub fn check_invariants<'a>(partitions: impl IntoIterator<Item = &'a Namespace>) -> Checked {
+    let all: Partitions<'_> = partitions.into_iter().map(|it| (it.partition, it)).collect();
+    check_catalogue(&all)?;
+    for (id, partition) in &all {
+        let in_partition = |problem| format!("partition {id}: {problem}");
+        partition.check_store().map_err(in_partition)?;
+        for split in partition.layout.below(EntryId::ROOT) {
+            let path = partition.layout.path_of(split.row.id);
+            let checked = partition.check_split(split, Path::of_stored(&path), &all);
+            checked.map_err(|problem| in_partition(format!("{path}: {problem}")))?;
+        }
+    }
+    Ok(())
+}
+
+fn check_catalogue(all: &Partitions<'_>) -> Checked {
+    let (mut copies, mut volumes) = (BTreeMap::new(), BTreeMap::new());
+    for (&id, partition) in all {
+        let entries = partition.entries(DirectoryId::ROOT).into_iter();
+        let records = entries.map(|(name, record, _)| (name, record));
+        let to = if id == ROOT_PARTITION { &mut copies } else { &mut volumes };
+        to.extend(records.filter(|(_, record)| !record.is_placeholder()));
+    }
+    require!(copies == volumes, "the catalogue has {copies:?}, but the volumes are {volumes:?}");
+    Ok(())
+}
+
+impl Namespace {
+    /// A hash of the true entries and limits in this partition. Its wrapping sum over all partitions
+    /// does not depend on how the tree is split, and equals that of the digests if it is not.
+    pub fn logical_digest(&self) -> u64 {
+        self.layout.below(EntryId::ROOT).fold(self.store.digest(), |digest, split| {
+            let (id, path) = (split.row.id, self.layout.path_of(split.row.id));
+            let entry = self.known_place(Path::of_stored(&path)).occupant.expect("it is known");
+            let share = self.store.directory(self.directory_of(id)).limits();
+            digest
+                .wrapping_sub(if entry.record.is_placeholder() { entry.digest() } else { 0 })
+                .wrapping_sub(limits_digest(id, share))
+                .wrapping_add(split.row.ledger.map_or(0, |it| limits_digest(id, it.limits)))
+        })
+    }
+
+    /// Whether nothing is reserved or being counted, as must be so once all transactions have ended
+    /// and all messages have arrived.
+    pub fn is_idle(&self) -> bool {
+        self.pending.is_empty() && self.counts.is_idle()
+    }
+
+    fn entries(&self, directory: DirectoryId) -> Vec<(String, Record, Option<DirectoryId>)> {
+        let mut entries = Vec::new();
+        _ = self.store.directory(directory).entries.scan_from::<()>(&[], |name, value| {
+            let name = String::from_utf8_lossy(name).into_owned();
+            entries.push((name, Packed(value).unpack(), Packed(value).contents()));
+            Continue(())
+        });
+        entries
+    }
+
+    /// The store has just the entries that this partition owns, and placeholders for split
+    /// directories. Every directory's usage is the sum of what is below it.
+    fn check_store(&self) -> Checked {
+        let mut directories = vec![(DirectoryId::ROOT, String::new())];
+        while let Some((id, path)) = directories.pop() {
+            let (directory, mut used) = (self.store.directory(id), Usage::ZERO);
+            for (name, record, contents) in self.entries(id) {
+                let is_owned = self.place(id, &name).is_ok() || self.partition == ROOT_PARTITION;
+                let split = contents.and_then(|contents| self.split(contents));
+                let is_placed =
+                    |it: &SplitDirectory| (it.row.parent, &it.row.name) == (directory.id(), &name);
+                require!(is_owned != record.is_placeholder(), "{path}/{name}: owned is {is_owned}");
+                require!(split.map_or(is_owned, is_placed), "{path}/{name} is not in the layout");
+                used = used + record.weight();
+                if let Some(contents) = contents {
+                    used = used + self.store.directory(contents).used;
+                    directories.push((contents, format!("{path}/{name}")));
+                }
+            }
+            let reserved = self.pending.reserved.total(directory.id());
+            require!(path.is_empty() || used == directory.used, "{path} has a usage of {used:?}");
+            require!(reserved.fits(directory.room()), "{path} has no room for {reserved:?}");
+        }
+        Ok(())
+    }
+
+    /// What this partition knows of a split directory is what its home knows.
+    fn check_split(&self, split: &SplitDirectory, path: Path, all: &Partitions<'_>) -> Checked {
+        let SplitDirectory { row, children, totals } = split;
+        let entry = self.store.locate(path).ok().and_then(|place| place.occupant);
+        let entry = entry.filter(|it| it.record.id == row.id.0).ok_or("it is not in the store")?;
+        let directory = self.store.directory(self.directory_of(row.id));
+        let (share, is_holder) = (directory.limits(), totals.is_held_by(self.partition));
+        require!(share.fits(Usage::MOST), "its share of {share:?} is impossible");
+        require!(directory.used.where_nonzero(share).fits(share), "its share is too small");
+        require!(is_holder || share == Usage::ZERO, "it has escrow that no count would find");
+
+        let mut sum = Totals::of(&row.ranges);
+        children.values().for_each(|&child| sum.add(&self.layout[child].totals));
+        require!(sum == *totals, "its totals are {totals:?}, and should be {sum:?}");
+
+        let home = all.get(&partition_of(path.as_str())).ok_or("its home is missing")?;
+        let truth = &home.layout.find(path).ok_or("its home does not know it")?.row;
+        if home.partition == self.partition {
+            return self.check_table_row(split, path, all);
+        }
+        let ranges = truth.ranges.known_to(self.partition);
+        require!(*row == Row { ranges, ledger: None, ..truth.clone() }, "its home has {truth:?}");
+        let is_needed = is_holder || !entry.record.is_placeholder();
+        require!(is_needed, "nothing needs its placeholder");
+        Ok(())
+    }
+
+    /// Every partition that the routing table names has its part, and the granted total bounds
+    /// their claims.
+    fn check_table_row(&self, split: &SplitDirectory, path: Path, all: &Partitions) -> Checked {
+        let row = &split.row;
+        let Ledger { limits, granted } = row.ledger.ok_or("its home has no ledger")?;
+        require!(row.ranges.iter().all(|range| range.owner.is_some()), "a range has no owner");
+        let knower = |id| all.get(&id).filter(|it| it.layout.get(row.id).is_some());
+        require!(self.layout.owner(path).and_then(knower).is_some(), "its entry is missing");
+
+        let (mut claims, mut shares) = (Usage::ZERO, Usage::ZERO);
+        for id in split.totals.holders() {
+            let holder = knower(id).ok_or(format!("its holder {id} does not know it"))?;
+            let directory = holder.store.directory(holder.directory_of(row.id));
+            claims = claims + directory.limits().max(directory.used);
+            shares = shares + directory.limits();
+        }
+        require!(claims.fits(granted), "the claims of {claims:?} exceed the grants of {granted:?}");
+        let promised = self.pending.promised.total(row.id);
+        let spendable = (granted + promised).where_nonzero(shares + promised);
+        require!(
+            spendable.fits(limits.min(Usage::MOST)),
+            "{spendable:?} may be used, of {limits:?}"
+        );
+        Ok(())
+    }
+}

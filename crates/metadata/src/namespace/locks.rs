@@ -1,0 +1,65 @@
+//! The keys that each operation locks.
+//!
+//! A path's key is the path with each `/` replaced by the byte 0, which no name contains. In that
+//! order an entry is followed at once by everything below it. So a subtree is one range of keys,
+//! and so is a range of a directory's names with their subtrees.
+
+use gridlog_machine::Locks;
+
+use super::command::Command;
+use super::import::Import;
+use crate::api::Op;
+use crate::path::Path;
+
+/// What follows a path's key to make the first key below the path, and the first after its subtree.
+const SEPARATOR: u8 = 0;
+const AFTER_SUBTREE: u8 = 1;
+
+/// A command that is invalid, or names `/`, changes nothing and so locks nothing.
+pub fn add(command: &[u8], is_transaction: bool, locks: &mut Locks) {
+    let Ok(Command { op, path, .. }) = Command::parse(command) else { return };
+    match op {
+        _ if op.is_read() || path.is_root() => {}
+        Op::SetAttr { .. }
+        | Op::LeaseAcquire { .. }
+        | Op::LeaseRenew { .. }
+        | Op::LeaseRelease { .. } => add_entry(path, locks),
+        // On its own it looks at the reservations below. A transaction waits for them to end.
+        Op::QuotaSet { .. } if !is_transaction => add_entry(path, locks),
+        Op::Rename { to, .. } => {
+            if let Some(to) = Path::parse(to).ok().filter(|to| !to.is_root()) {
+                add_subtree(path, locks);
+                add_subtree(to, locks);
+            }
+        }
+        Op::Import { count, items, .. } if is_transaction => {
+            if let Some(first) = Import::parse(path, count, items).ok().and_then(|it| it.first()) {
+                add_subtree(first.path(), locks);
+            }
+        }
+        Op::Transfer { start, end, .. } => add_names(path, start, end, locks),
+        _ => add_subtree(path, locks),
+    }
+}
+
+fn add_entry(path: Path<'_>, locks: &mut Locks) {
+    locks.add_key_with(|key| append_key(path, key));
+}
+
+fn add_subtree(path: Path<'_>, locks: &mut Locks) {
+    locks.add_up_to_suffix_with(|key| append_key(path, key), &[AFTER_SUBTREE]);
+}
+
+/// Locks a range of a directory's names, whether or not they exist, and all that is below them.
+fn add_names(directory: Path<'_>, start: &str, end: Option<&str>, locks: &mut Locks) {
+    let boundary = |name: Option<&str>, key: &mut Vec<u8>| {
+        append_key(directory, key);
+        key.push(if name.is_some() { SEPARATOR } else { AFTER_SUBTREE });
+        key.extend_from_slice(name.unwrap_or("").as_bytes());
+    };
+    locks.add_range_with(|key| boundary(Some(start), key), |key| boundary(end, key));
+}
+
+fn append_key(path: Path<'_>, key: &mut Vec<u8>) {
+    key.extend(path.as_str().bytes().map(|byte| if byte == b'/' { SEPARATOR } else { byte }));
+}

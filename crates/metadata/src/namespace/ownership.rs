@@ -1,0 +1,90 @@
+//! Finds entries in the store, and refuses to speak for those that another partition owns.
+//!
+//! The store has the entries that this partition owns, and a [placeholder](super::placeholders) for
+//! each split directory above them. So an entry that is found, and is no placeholder, is the true
+//! one. Only a miss needs a look at the layout, to tell "there is none" from "it is not here".
+
+use serde::{Deserialize, Serialize};
+
+use super::Namespace;
+use super::command::Refusal;
+use crate::api::{Error, ROOT_PARTITION, Redirect, partition_of};
+use crate::layout::SplitDirectory;
+use crate::path::Path;
+use crate::store::{DirectoryId, Place, Record, Usage};
+
+/// An entry, as the rules for writes need to know it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Found {
+    pub record: Record,
+    /// What it counts for in the directories above, with all that is below it. For a split
+    /// directory that is unknown, except in a transaction that includes all its holders.
+    pub weight: Option<Usage>,
+}
+
+impl Found {
+    pub fn weight(&self) -> Result<Usage, Refusal> {
+        self.weight.ok_or(Redirect::NeedsHolders.into())
+    }
+
+    pub fn has_entries(&self) -> Result<bool, Refusal> {
+        Ok(self.weight()?.names > 1)
+    }
+}
+
+impl Namespace {
+    /// The directory at `path`. If it is split, this partition may own none of it.
+    #[inline]
+    pub(super) fn resolve(&self, path: Path<'_>) -> Result<DirectoryId, Refusal> {
+        // The catalogue's volumes are copies, with nothing in them.
+        if self.partition == ROOT_PARTITION && !path.is_root() {
+            return Err(Redirect::Misrouted.into());
+        }
+        self.store.resolve(path).map_err(|error| self.if_owner(path, error))
+    }
+
+    /// As [`resolve`](Self::resolve), for operations that make no sense on `/`.
+    pub(super) fn resolve_below_root(&self, path: Path<'_>) -> Result<DirectoryId, Refusal> {
+        if path.is_root() { Err(Error::Invalid.into()) } else { self.resolve(path) }
+    }
+
+    /// The refusal for a path that leads nowhere in the store: `error` if that is the truth.
+    pub(super) fn if_owner(&self, path: Path<'_>, error: Error) -> Refusal {
+        let is_owner = self.layout.owner(path) == Some(self.partition);
+        if is_owner { error.into() } else { Redirect::Misrouted.into() }
+    }
+
+    /// The place that `path` names, if this partition owns it. `/` has none, and is `Invalid`.
+    #[inline]
+    pub(super) fn locate<'a>(&self, path: Path<'a>) -> Result<Place<'a>, Refusal> {
+        let (parent, name) = path.split_last().ok_or(Error::Invalid)?;
+        self.place(self.resolve(parent)?, name)
+    }
+
+    /// The place of `name` in `parent`, if this partition owns it.
+    #[inline]
+    pub(super) fn place<'a>(
+        &self,
+        parent: DirectoryId,
+        name: &'a str,
+    ) -> Result<Place<'a>, Refusal> {
+        let is_owned = match self.split(parent) {
+            Some(split) => split.row.ranges.containing(name).owner == Some(self.partition),
+            None => parent != DirectoryId::ROOT || partition_of(name) == self.partition,
+        };
+        if is_owned { Ok(self.store.place(parent, name)) } else { Err(Redirect::Misrouted.into()) }
+    }
+
+    /// What is known about a directory of the store, if it is split.
+    #[inline]
+    pub(super) fn split(&self, directory: DirectoryId) -> Option<&SplitDirectory> {
+        if self.layout.is_empty() { None } else { self.layout.of(self.store.directory(directory)) }
+    }
+
+    #[inline]
+    pub(super) fn found(&self, place: &Place<'_>) -> Option<Found> {
+        let occupant = place.occupant.as_ref()?;
+        let is_split = occupant.contents.is_some_and(|contents| self.split(contents).is_some());
+        Some(Found { record: occupant.record, weight: (!is_split).then_some(occupant.weight) })
+    }
+}

@@ -1,0 +1,116 @@
+//! Keeps the store and the layout in step as a partition gains and loses split directories.
+//!
+//! Each split directory that the layout knows is a directory in the store, with the part of its
+//! contents that this partition owns. Its entry there is the true one if this partition owns that
+//! too. Otherwise it is a *placeholder*, which has only the ID and weighs nothing.
+//!
+//! Invariant: a placeholder exists only at the home partition, which has one for every split
+//! directory whose entry it does not own, or above a range that this partition owns.
+
+use gridlog_machine::Actions;
+
+use super::Namespace;
+use crate::layout::{Ranges, Row};
+use crate::path::Path;
+use crate::store::{DirectoryId, EntryId, Place, Record, Usage};
+
+impl Namespace {
+    /// Where a split directory that this partition knows is in the store.
+    pub(super) fn directory_of(&self, id: EntryId) -> DirectoryId {
+        self.known_directory(Path::of_stored(&self.layout.path_of(id)))
+    }
+
+    /// The directory at a path that a lock, or the layout, guarantees to be in the store.
+    pub(super) fn known_directory(&self, path: Path<'_>) -> DirectoryId {
+        self.store.resolve(path).expect("the directory is in the store")
+    }
+
+    /// The place of a path whose parent is known to be in the store, whoever owns it.
+    pub(super) fn known_place<'a>(&self, path: Path<'a>) -> Place<'a> {
+        self.store.locate(path).expect("the parent is in the store")
+    }
+
+    /// Makes, changes or deletes the entry at a [known place](Self::known_place).
+    pub(super) fn set_entry(&mut self, path: Path<'_>, record: Option<&Record>) {
+        self.store.set(&self.known_place(path), record);
+    }
+
+    /// Makes the split directories along `path`, which have these IDs, known here. Returns the last.
+    pub(super) fn add_placeholders(&mut self, path: Path<'_>, ids: &[EntryId]) -> DirectoryId {
+        let directories = path.names().zip(ids);
+        directories
+            .fold(DirectoryId::ROOT, |parent, (name, &id)| self.add_placeholder(parent, name, id))
+    }
+
+    /// Makes a split directory known here, unless it is already.
+    pub(super) fn add_placeholder(
+        &mut self,
+        parent: DirectoryId,
+        name: &str,
+        id: EntryId,
+    ) -> DirectoryId {
+        let is_new = self.layout.get(id).is_none();
+        if is_new {
+            let place = self.store.place(parent, name);
+            assert!(place.occupant.is_none(), "no other entry has a split directory's name");
+            self.store.set_uncharged(&place, Some(&Record::placeholder(id)));
+        }
+        let contents = self.store.get(parent, name).and_then(|entry| entry.contents());
+        let directory = contents.expect("a split directory that is known is in the store");
+        if is_new {
+            self.store.set_limits(directory, Usage::ZERO);
+            let (parent, ranges) = (self.store.directory(parent).id(), Ranges::whole(None));
+            self.layout.insert(Row { id, parent, name: name.into(), ranges, ledger: None });
+        }
+        directory
+    }
+
+    /// Gives a split directory its true entry, or with `None` leaves a placeholder in its place.
+    pub(super) fn set_split_entry(&mut self, id: EntryId, record: Option<Record>) {
+        let path = self.layout.path_of(id);
+        self.set_entry(Path::of_stored(&path), Some(&record.unwrap_or(Record::placeholder(id))));
+    }
+
+    /// Removes a split directory that has nothing in it here, with its entry or its placeholder.
+    pub(super) fn remove_split(&mut self, id: EntryId, actions: &mut Actions) {
+        let parent = self.layout[id].row.parent;
+        self.forget_counts(id, actions);
+        self.erase(id);
+        self.prune_upwards(parent);
+    }
+
+    /// Prunes a directory and each one above it, after a range or a child has left it.
+    pub(super) fn prune_upwards(&mut self, id: EntryId) {
+        let ids: Vec<_> = self.layout.upwards(id).map(|directory| directory.row.id).collect();
+        ids.into_iter().for_each(|id| self.prune(id));
+    }
+
+    /// If this partition is no longer a holder of the directory, it gives up its escrow there,
+    /// which no count would find. It removes the placeholder too, if nothing needs it.
+    pub(super) fn prune(&mut self, id: EntryId) {
+        let split = &self.layout[id];
+        if split.totals.is_held_by(self.partition) {
+            return;
+        }
+        let is_needed = split.row.ledger.is_some() || !split.children.is_empty();
+        let path = self.layout.path_of(id);
+        let entry = self.known_place(Path::of_stored(&path)).occupant.expect("it is known");
+        self.store.set_limits(entry.contents.expect("it is a directory"), Usage::ZERO);
+        if entry.record.is_placeholder() && !is_needed {
+            self.erase(id);
+        }
+    }
+
+    fn erase(&mut self, id: EntryId) {
+        self.set_entry(Path::of_stored(&self.layout.path_of(id)), None);
+        self.remove_row(id);
+    }
+
+    /// Makes a directory unknown to the layout.
+    pub(super) fn remove_row(&mut self, id: EntryId) {
+        self.layout.remove(id);
+        if self.layout.is_empty() {
+            self.counts = Default::default();
+        }
+    }
+}

@@ -1,0 +1,354 @@
+//! Counts, which find the exact usage of split directories.
+//!
+//! The home partition logs a message to the directories' holders. All get it at one position, and
+//! each reports its usage and its claim as of there. So the sums are exact for that position,
+//! though no write ever pauses. A count may also *recall* the holders' escrow.
+//!
+//! Counts run on demand. A `quota_get`, or a write for which there seems to be no room, waits for
+//! the first count that is positioned after it began to wait. All who wait share one round of
+//! messages, and rounds are spaced by how many reports they cost.
+//!
+//! Messages may come late or twice. That is harmless, because every delivery of a count is a true
+//! count at its own position, and a report names the position that it is for.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gridlog_machine::{Actions, MAX_PARTICIPANTS, Moment, PartitionId, Position, Voting, codec};
+use serde::{Deserialize, Serialize};
+
+use super::quota_answer;
+use crate::api::{Redirect, Reply};
+use crate::layout::Ledger;
+use crate::namespace::Namespace;
+use crate::namespace::command::reply;
+use crate::path::Path;
+use crate::store::{EntryId, Usage};
+
+/// After a round, the next waits a millisecond for each so many holders that this one asked.
+const REPORTS_PER_MS: usize = 8;
+/// The most directories in one round, which keeps a report well within one message.
+const MAX_ROUND_DIRECTORIES: usize = 4096;
+
+#[derive(Serialize, Deserialize)]
+enum Message {
+    /// From the home partition to the holders of these directories.
+    Count(BTreeMap<EntryId, Purpose>),
+    /// From a holder to the home partition, about the count that it got at `position`.
+    Report { position: Position, parts: Vec<Part> },
+    /// From the home partition to itself. A state machine has no timers, so this is how it waits.
+    Tick,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Purpose {
+    Measure,
+    /// Also take back all escrow that is not reserved.
+    Recall,
+}
+
+/// One holder's part of a directory.
+#[derive(Serialize, Deserialize)]
+struct Part {
+    directory: EntryId,
+    used: Usage,
+    claim: Usage,
+}
+
+/// A split directory's true usage and limits, as of a count's position.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Measurement {
+    pub directory: EntryId,
+    pub used: Usage,
+    pub limits: Usage,
+}
+
+/// The home partition's counts, and the transactions that wait for them.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Counts {
+    /// At most one for each directory. One that waits for a dead holder delays no other.
+    running: BTreeMap<EntryId, Count>,
+    waiters: BTreeMap<Position, Waiter>,
+    /// The results for transactions that have been woken.
+    results: BTreeMap<Position, Measurement>,
+    next_round_ms: u64,
+    is_ticking: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+enum Count {
+    Sent(Purpose),
+    Delivered(Tally),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Tally {
+    position: Position,
+    purpose: Purpose,
+    /// The holders that have yet to report, in order.
+    awaited: Vec<PartitionId>,
+    measured: Measurement,
+    /// The claims that were reported, and the grants that have committed since `position`.
+    granted: Usage,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Waiter {
+    directory: EntryId,
+    purpose: Purpose,
+    since: Position,
+}
+
+impl Counts {
+    pub fn is_idle(&self) -> bool {
+        self.running.is_empty() && self.waiters.is_empty() && self.results.is_empty()
+    }
+
+    /// Ends a transaction's wait, and returns the result if it has come.
+    pub fn take_result(&mut self, transaction: Position) -> Option<Measurement> {
+        self.waiters.remove(&transaction);
+        self.results.remove(&transaction)
+    }
+
+    pub(super) fn is_recalling(&self, directory: EntryId) -> bool {
+        self.running.get(&directory).is_some_and(|count| match count {
+            Count::Sent(purpose) | Count::Delivered(Tally { purpose, .. }) => {
+                *purpose == Purpose::Recall
+            }
+        })
+    }
+
+    /// A grant that commits after a count's position is in none of its reports.
+    pub(super) fn add_grant(&mut self, directory: EntryId, amount: Usage) {
+        if let Some(Count::Delivered(tally)) = self.running.get_mut(&directory) {
+            tally.granted = tally.granted + amount;
+        }
+    }
+
+    /// The directories that somebody waits for, and that are not being counted.
+    fn wanted(&self) -> BTreeMap<EntryId, Purpose> {
+        let mut wanted = BTreeMap::new();
+        for waiter in self.waiters.values().filter(|it| !self.running.contains_key(&it.directory)) {
+            let purpose = wanted.entry(waiter.directory).or_insert(waiter.purpose);
+            *purpose = waiter.purpose.max(*purpose);
+        }
+        wanted
+    }
+}
+
+/// Waiting for a count.
+impl Namespace {
+    /// The vote on a `quota_get` that was sent to this partition as a transaction.
+    pub(in crate::namespace) fn vote_on_quota_get(
+        &mut self,
+        at: Moment,
+        transaction: Position,
+        path: Path<'_>,
+        actions: &mut Actions,
+    ) -> Voting {
+        let answer = match self.counts.take_result(transaction) {
+            Some(count) => Ok(quota_answer(count.limits, count.used)),
+            None => self.quota(path),
+        };
+        let reply = reply(answer);
+        if reply == Reply::Redirect(Redirect::NeedsHome)
+            && let Some(split) = self.layout.find(path).filter(|split| split.row.ledger.is_some())
+        {
+            self.wait(at, transaction, split.row.id, Purpose::Measure, actions);
+            return Voting::Wait;
+        }
+        Voting::Answer(codec::encode(&reply))
+    }
+
+    pub(super) fn await_recall(
+        &mut self,
+        at: Moment,
+        transaction: Position,
+        directory: EntryId,
+        actions: &mut Actions,
+    ) {
+        self.wait(at, transaction, directory, Purpose::Recall, actions);
+    }
+
+    fn wait(
+        &mut self,
+        at: Moment,
+        transaction: Position,
+        directory: EntryId,
+        purpose: Purpose,
+        actions: &mut Actions,
+    ) {
+        self.counts.waiters.insert(transaction, Waiter { directory, purpose, since: at.commit });
+        if !self.counts.running.contains_key(&directory) {
+            self.start_round(at, actions);
+        }
+    }
+
+    /// Drops the counts of a directory and of those below it, which is about to be renamed, merged
+    /// or deleted. Their waiters wake to look at their paths again.
+    pub(in crate::namespace) fn forget_counts(&mut self, top: EntryId, actions: &mut Actions) {
+        let is_affected = |id| self.layout.upwards(id).any(|directory| directory.row.id == top);
+        self.counts.running.retain(|&directory, _| !is_affected(directory));
+        let woken = self.counts.waiters.extract_if(.., |_, waiter| is_affected(waiter.directory));
+        woken.for_each(|(transaction, _)| actions.wake(transaction));
+    }
+}
+
+/// The exchange of messages.
+impl Namespace {
+    pub(in crate::namespace) fn on_count_message(
+        &mut self,
+        at: Moment,
+        from: PartitionId,
+        to: &[PartitionId],
+        message: &[u8],
+        actions: &mut Actions,
+    ) {
+        let Ok(message) = codec::decode(message) else { return };
+        match message {
+            Message::Count(directories) => {
+                self.report(at, from, &directories, actions);
+                if from == self.partition {
+                    self.begin_tallies(at, to, &directories);
+                    self.start_round(at, actions);
+                }
+            }
+            Message::Report { position, parts } => {
+                let finished: BTreeMap<_, _> =
+                    parts.iter().filter_map(|part| self.add_part(from, position, part)).collect();
+                if !finished.is_empty() {
+                    self.finish(&finished, actions);
+                    self.start_round(at, actions);
+                }
+            }
+            Message::Tick => {
+                // Each tick counts as a millisecond, so the wait ends even if log time stands still.
+                self.counts.next_round_ms = self.counts.next_round_ms.saturating_sub(1);
+                self.counts.is_ticking = false;
+                self.start_round(at, actions);
+            }
+        }
+    }
+
+    /// Starts the counts that are wanted, or if it is too soon, arranges to be called again.
+    fn start_round(&mut self, at: Moment, actions: &mut Actions) {
+        let is_too_soon = at.log_ms < self.counts.next_round_ms;
+        if is_too_soon && self.counts.is_ticking {
+            return;
+        }
+        let (directories, holders) = self.next_round();
+        if directories.is_empty() {
+            return;
+        }
+        if is_too_soon {
+            self.counts.is_ticking = true;
+            return actions.send(&[], codec::encode(&Message::Tick));
+        }
+        let sent =
+            directories.iter().map(|(&directory, &purpose)| (directory, Count::Sent(purpose)));
+        self.counts.running.extend(sent);
+        self.counts.next_round_ms = at.log_ms + holders.len().div_ceil(REPORTS_PER_MS) as u64;
+        actions.send(&Vec::from_iter(holders), codec::encode(&Message::Count(directories)));
+    }
+
+    /// As many of the wanted directories as one message can count, and their holders.
+    fn next_round(&self) -> (BTreeMap<EntryId, Purpose>, BTreeSet<PartitionId>) {
+        let (mut directories, mut holders) = (BTreeMap::new(), BTreeSet::new());
+        for (directory, purpose) in self.counts.wanted().into_iter().take(MAX_ROUND_DIRECTORIES) {
+            let more = self.layout[directory].totals.holders();
+            if holders.len() + more.len() < MAX_PARTICIPANTS {
+                holders.extend(more);
+                directories.insert(directory, purpose);
+            }
+        }
+        (directories, holders)
+    }
+
+    /// Reports on those of the directories that this partition holds a part of.
+    fn report(
+        &mut self,
+        at: Moment,
+        home: PartitionId,
+        directories: &BTreeMap<EntryId, Purpose>,
+        actions: &mut Actions,
+    ) {
+        let mut parts = Vec::new();
+        for (&directory, &purpose) in directories {
+            if !self.layout.get(directory).is_some_and(|it| it.totals.is_held_by(self.partition)) {
+                continue;
+            }
+            let id = self.directory_of(directory);
+            let (mut share, used) =
+                (self.store.directory(id).limits(), self.store.directory(id).used);
+            if purpose == Purpose::Recall {
+                share = share.min(used + self.pending.reserved.total(directory));
+                self.store.set_limits(id, share);
+            }
+            parts.push(Part { directory, used, claim: share.max(used) });
+        }
+        if !parts.is_empty() {
+            actions.send(&[home], codec::encode(&Message::Report { position: at.commit, parts }));
+        }
+    }
+
+    /// Notes the position of a count that this partition sent. If a range has meanwhile moved to a
+    /// partition that the count does not reach, the directory is left for the next round.
+    fn begin_tallies(
+        &mut self,
+        at: Moment,
+        recipients: &[PartitionId],
+        directories: &BTreeMap<EntryId, Purpose>,
+    ) {
+        let recipients = BTreeSet::from_iter(recipients);
+        for (&directory, &purpose) in directories {
+            if !matches!(self.counts.running.get(&directory), Some(Count::Sent(_))) {
+                continue;
+            }
+            self.counts.running.remove(&directory);
+            let awaited: Vec<_> = self.layout[directory].totals.holders().collect();
+            if awaited.iter().all(|holder| recipients.contains(holder)) {
+                let limits = self.ledger(directory).limits;
+                let measured = Measurement { directory, used: Usage::ZERO, limits };
+                let (position, granted) = (at.commit, Usage::ZERO);
+                let tally = Tally { position, purpose, awaited, measured, granted };
+                self.counts.running.insert(directory, Count::Delivered(tally));
+            }
+        }
+    }
+
+    /// Adds a holder's part to its count, and returns the count if that completes it.
+    fn add_part(
+        &mut self,
+        holder: PartitionId,
+        position: Position,
+        part: &Part,
+    ) -> Option<(EntryId, Tally)> {
+        let Count::Delivered(tally) = self.counts.running.get_mut(&part.directory)? else {
+            return None;
+        };
+        let index =
+            tally.awaited.binary_search(&holder).ok().filter(|_| tally.position == position)?;
+        tally.awaited.remove(index);
+        tally.measured.used = tally.measured.used + part.used;
+        tally.granted = tally.granted + part.claim;
+        let finished = tally.awaited.is_empty().then(|| tally.clone())?;
+        self.counts.running.remove(&part.directory);
+        Some((part.directory, finished))
+    }
+
+    /// Tightens the granted totals, and wakes the transactions that these counts serve.
+    fn finish(&mut self, finished: &BTreeMap<EntryId, Tally>, actions: &mut Actions) {
+        for (&directory, tally) in finished {
+            let Ledger { limits, granted } = self.ledger(directory);
+            let granted = granted.min(tally.granted);
+            self.layout.set_ledger(directory, Some(Ledger { limits, granted }));
+        }
+        let Counts { waiters, results, .. } = &mut self.counts;
+        waiters.retain(|&transaction, waiter| {
+            let serves = |it: &&Tally| it.position > waiter.since && it.purpose >= waiter.purpose;
+            let Some(tally) = finished.get(&waiter.directory).filter(serves) else { return true };
+            results.insert(transaction, tally.measured);
+            actions.wake(transaction);
+            false
+        });
+    }
+}

@@ -1,0 +1,170 @@
+//! The queries that say where entries live. Clients route by them, and the planner plans by them.
+
+use std::collections::VecDeque;
+use std::ops::ControlFlow::{Break, Continue};
+
+use gridlog_machine::StateMachine;
+
+use super::Namespace;
+use super::command::Refusal;
+use crate::api::{
+    Answer, DirectoryRoutes, Error, Holding, MAX_TRANSFER_BYTES, ROOT_PARTITION, Range, Redirect,
+    Survey, partition_of,
+};
+use crate::layout::SplitDirectory;
+use crate::path::Path;
+use crate::store::{DirectoryId, Extent, Names};
+
+/// Roughly the most bytes of routes that are given beyond those asked for.
+const ROUTES_BYTES: usize = 16 << 10;
+/// The most ranges of one directory in an answer about routes.
+const RANGES_PER_DIRECTORY: usize = 256;
+/// A page of the table, or of a partition's holdings, ends once it has roughly this many bytes.
+const PAGE_BYTES: usize = 128 << 10;
+/// The bytes that a range takes in an answer, beside its start.
+const RANGE_BYTES: usize = 4;
+
+impl Namespace {
+    /// Answers with the ranges round `path` in each split directory on it. It adds their
+    /// neighbours and children, so that one miss teaches a client many routes.
+    pub(super) fn routes(&self, path: Path<'_>, after: &str) -> Result<Answer, Refusal> {
+        self.check_is_home(path)?;
+        let (mut routes, mut bytes) = (Vec::new(), 0);
+        // The directories whose children are still to be added, the deepest on the path first.
+        let mut parents = VecDeque::new();
+        for (directory, name) in self.layout.along(path).zip(path.names().skip(1).chain([after])) {
+            let most = if bytes < ROUTES_BYTES { RANGES_PER_DIRECTORY } else { 1 };
+            let first = directory.row.ranges.index_of(name).saturating_sub(most / 4);
+            routes.push(self.routes_of(directory, first, most, &mut bytes));
+            parents.push_front((directory, name));
+        }
+        let on_path: Vec<_> = parents.iter().rev().map(|(directory, _)| directory.row.id).collect();
+        while let Some((parent, name)) = parents.pop_front() {
+            let (earlier, later) = (..name.to_owned(), name.to_owned()..);
+            for (_, id) in parent.children.range(later).chain(parent.children.range(earlier)) {
+                if bytes >= ROUTES_BYTES {
+                    return Ok(Answer::Routes(routes));
+                }
+                if !on_path.contains(id) {
+                    routes.push(self.routes_of(
+                        &self.layout[*id],
+                        0,
+                        RANGES_PER_DIRECTORY,
+                        &mut bytes,
+                    ));
+                    parents.push_back((&self.layout[*id], ""));
+                }
+            }
+        }
+        Ok(Answer::Routes(routes))
+    }
+
+    pub(super) fn holders(&self, path: Path<'_>) -> Result<Answer, Refusal> {
+        self.check_is_home(path)?;
+        let below = self.layout.find(path).into_iter().flat_map(|split| split.totals.holders());
+        let mut all: Vec<_> = below.chain(self.layout.owner(path)).collect();
+        all.push(self.partition);
+        all.sort_unstable();
+        all.dedup();
+        Ok(Answer::Holders(all))
+    }
+
+    pub(super) fn table(&self, volume: Path<'_>, after: Option<&str>) -> Result<Answer, Refusal> {
+        self.check_is_home(volume)?;
+        let after = after.map(Path::of_stored);
+        if volume.depth() != 1 || after.is_some_and(|after| after.volume() != volume.volume()) {
+            return Err(Error::Invalid.into());
+        }
+        let mut next =
+            after.map_or(self.layout.find(volume), |after| self.layout.next_after(after));
+        let (mut directories, mut bytes) = (Vec::new(), 0);
+        while let Some(directory) = next.filter(|_| bytes < PAGE_BYTES) {
+            let routes = self.routes_of(directory, 0, usize::MAX, &mut bytes);
+            next = self.layout.next_after(Path::of_stored(&routes.path));
+            directories.push(routes);
+        }
+        Ok(Answer::Table { directories, more: next.is_some() })
+    }
+
+    pub(super) fn survey(
+        &self,
+        path: Path<'_>,
+        start: &str,
+        end: Option<&str>,
+        most_bytes: u32,
+    ) -> Result<Answer, Refusal> {
+        let directory = self.resolve_below_root(path)?;
+        let owner = self.split(directory).map(|split| split.row.ranges.owner_of_all(start, end));
+        if owner.is_some_and(|owner| owner != Some(self.partition)) {
+            return Err(Redirect::Misrouted.into());
+        }
+        let (names, most) = (Names::range(start, end), MAX_TRANSFER_BYTES.min(most_bytes as usize));
+        let Extent { end, bytes, entries, first_is_too_large } =
+            self.store.survey_subtrees(directory, names, most, |it| self.layout.of(it).is_some());
+        Ok(Answer::Survey(Survey { end, bytes, entries, first_is_too_large }))
+    }
+
+    /// Lists every volume of which this partition has a part, and the split directories it knows.
+    pub(super) fn holdings(&self, after: Option<&str>) -> Answer {
+        let (mut holdings, mut bytes) = (Vec::new(), 0);
+        let mut next = self.next_holding(Path::of_stored(after.unwrap_or("")));
+        while let Some(holding) = next.take_if(|_| bytes < PAGE_BYTES) {
+            let ranges = holding.ranges.iter().flatten();
+            bytes += holding.path.len() + RANGE_BYTES;
+            bytes += ranges.map(|(start, _)| 2 * start.len() + RANGE_BYTES).sum::<usize>();
+            next = self.next_holding(Path::of_stored(&holding.path));
+            holdings.push(holding);
+        }
+        Answer::Holdings { holdings, size_bytes: self.size_bytes(), more: next.is_some() }
+    }
+
+    fn next_holding(&self, after: Path<'_>) -> Option<Holding> {
+        let path = match self.layout.next_after(after) {
+            Some(directory) => self.layout.path_of(directory.row.id),
+            None => self.next_volume(after.volume().unwrap_or(""))?,
+        };
+        let directory = self.known_directory(Path::of_stored(&path));
+        let ranges = self.split(directory).map(|split| {
+            let own = split.row.ranges.iter().filter(|range| range.owner == Some(self.partition));
+            own.map(|range| (range.start.into(), range.end.map(Into::into))).collect()
+        });
+        Some(Holding { path, ranges, entries: self.store.directory(directory).used.names })
+    }
+
+    /// The path of the first volume here whose name is greater than `after`.
+    fn next_volume(&self, after: &str) -> Option<String> {
+        let volumes = &self.store.directory(DirectoryId::ROOT).entries;
+        let next = volumes.scan_from(after.as_bytes(), |name, _| match name == after.as_bytes() {
+            true => Continue(()),
+            false => Break(format!("/{}", String::from_utf8_lossy(name))),
+        });
+        next.break_value().filter(|_| self.partition != ROOT_PARTITION)
+    }
+
+    /// At most `most` of a directory's ranges, from the one at `first`. Adds their size to `bytes`.
+    fn routes_of(
+        &self,
+        SplitDirectory { row, .. }: &SplitDirectory,
+        first: usize,
+        most: usize,
+        bytes: &mut usize,
+    ) -> DirectoryRoutes {
+        let ranges: Vec<_> = (first..row.ranges.len())
+            .take(most)
+            .map(|index| row.ranges.get(index))
+            .map(|it| Range { start: it.start.into(), owner: it.owner.expect("home knows all") })
+            .collect();
+        let end = row.ranges.get(first + ranges.len() - 1).end.map(Into::into);
+        let path = self.layout.path_of(row.id);
+        *bytes += path.len() + ranges.iter().map(|it| RANGE_BYTES + it.start.len()).sum::<usize>();
+        DirectoryRoutes { path, ranges, end }
+    }
+
+    fn check_is_home(&self, path: Path<'_>) -> Result<(), Refusal> {
+        match path.volume() {
+            None => Err(Error::Invalid.into()),
+            Some(volume) if partition_of(volume) == self.partition => Ok(()),
+            Some(_) => Err(Redirect::Misrouted.into()),
+        }
+    }
+}

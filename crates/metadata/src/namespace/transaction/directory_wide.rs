@@ -1,0 +1,166 @@
+//! The rename of a split directory.
+//!
+//! Nothing below the directory changes its owner. Each holder moves its own part to the new path,
+//! the entry passes to the target's owner, and the home partition moves the directory in its routing
+//! table. So the cost depends on the number of partitions, and not of files.
+//!
+//! The target's parent must be split, since every ancestor of a split directory is. Between volumes
+//! with different homes, the directory's part of the routing table travels in the old home's vote.
+
+use gridlog_machine::{Actions, MAX_VOTE_BYTES, Transaction};
+
+use super::Halt;
+use super::rename::Effect;
+use super::votes::{Ancestors, End, Evidence, Fact, Statement};
+use crate::api::{MAX_HOLDERS, MAX_RANGES, MAX_SPLIT_DIRECTORIES, Redirect, partition_of};
+use crate::layout::Row;
+use crate::namespace::Namespace;
+use crate::namespace::quota::Shortfall;
+use crate::namespace::rename::{Move, Rename};
+use crate::store::{DirectoryId, EntryId, Usage};
+
+/// Leaves room in the old home's vote for whatever else it says.
+const MAX_ROWS_BYTES: usize = MAX_VOTE_BYTES - (128 << 10);
+
+pub struct SplitMove<'a> {
+    /// The directories above the target, from its volume down.
+    ancestors: &'a [EntryId],
+    /// The directory and those below it, if they pass to another home partition.
+    rows: Option<&'a [Row]>,
+}
+
+fn changes_home(rename: &Rename<'_>) -> bool {
+    partition_of(rename.from.as_str()) != partition_of(rename.to.as_str())
+}
+
+impl Namespace {
+    /// States what the home partitions know, unless this one can see that the source is not split.
+    pub(super) fn state_table_for_rename(
+        &self,
+        rename: &Rename<'_>,
+        transaction: &Transaction<'_>,
+        vote: &mut Statement,
+    ) {
+        if self.layout.is_empty() {
+            return;
+        }
+        let source = self.layout.find(rename.from).filter(|split| split.row.ledger.is_some());
+        if source.is_some() || rename.crosses_volumes() {
+            self.state_ancestors(rename.to, rename.to.parent(), transaction, vote);
+        }
+        if let Some(top) = source.filter(|_| changes_home(rename)) {
+            let all = [top].into_iter().chain(self.layout.below(top.row.id));
+            vote.say_within(MAX_ROWS_BYTES, Fact::Rows(all.map(|it| it.row.clone()).collect()));
+        }
+    }
+}
+
+/// Decides a rename whose source is split, and whose holders have all voted.
+pub fn judge<'a>(
+    rename: &Rename<'_>,
+    moved: &Move,
+    evidence: &'a Evidence<'a>,
+) -> Result<SplitMove<'a>, Halt> {
+    if evidence.home(rename.to).is_err() {
+        return Err(Redirect::NeedsHolders.into());
+    }
+    let ancestors = evidence.ancestors.as_ref().ok_or(Redirect::NeedsSplit)?;
+    let rows = evidence.rows.as_deref();
+    let lacks_rows = changes_home(rename) && rows.is_none();
+    if lacks_rows || rename.crosses_volumes() && !fits_in_table(ancestors, evidence) {
+        return Err(Redirect::TableFull.into());
+    }
+    // The usage arrives in many partitions, so no one's escrow can pay for it.
+    let growing = &ancestors.ids[rename.common_depth()..];
+    if !growing.is_empty() && moved.growth != Usage::ZERO {
+        let (lacking, wish) = (moved.growth, Usage::ZERO);
+        let shortfalls = growing.iter().map(|&directory| Shortfall { directory, lacking, wish });
+        evidence.check_grant(rename.to, shortfalls.collect())?;
+    }
+    Ok(SplitMove { ancestors: &ancestors.ids, rows })
+}
+
+fn fits_in_table(Ancestors { size, most_holders, .. }: &Ancestors, evidence: &Evidence) -> bool {
+    let added = evidence.split(End::Source).map(|split| split.size).unwrap_or_default();
+    size.directories + added.directories <= MAX_SPLIT_DIRECTORIES
+        && size.ranges + added.ranges <= MAX_RANGES
+        && *most_holders <= MAX_HOLDERS
+}
+
+impl Namespace {
+    /// Applies this participant's share. Whatever was at the target has been removed.
+    pub(super) fn move_split_directory(
+        &mut self,
+        effect: &Effect<'_>,
+        &SplitMove { ancestors, rows }: &SplitMove<'_>,
+        actions: &mut Actions,
+    ) {
+        let Effect { rename, moved, target_owner, .. } = effect;
+        let (record, id) = (moved.source.record, EntryId(moved.source.record.id));
+        let old_parent = self.layout.get(id).map(|split| split.row.parent);
+        let is_new_home = self.partition == partition_of(rename.to.as_str());
+        if old_parent.is_none() && !is_new_home && self.partition != *target_owner {
+            return;
+        }
+        let parent = self.add_placeholders(rename.to.parent(), ancestors);
+        let old_entry_weight = if old_parent.is_some() {
+            self.forget_counts(id, actions);
+            self.move_own_part(rename, id)
+        } else {
+            self.add_placeholder(parent, rename.to.name(), id);
+            Usage::ZERO
+        };
+        self.set_split_entry(id, (self.partition == *target_owner).then_some(record));
+        self.shift_shares_to_target(effect, old_entry_weight);
+        match rows {
+            Some(rows) if is_new_home => self.adopt_rows(rows),
+            Some(_) if self.layout[id].row.ledger.is_some() => self.give_up_rows(id),
+            _ => {}
+        }
+        self.prune_upwards(id);
+        old_parent.into_iter().for_each(|parent| self.prune_upwards(parent));
+    }
+
+    /// Moves the directory in the store and the layout. Returns what its entry weighed here.
+    fn move_own_part(&mut self, rename: &Rename<'_>, id: EntryId) -> Usage {
+        let (from, to) = (self.known_place(rename.from), self.known_place(rename.to));
+        self.layout.rename(id, self.store.directory(to.parent).id(), to.name);
+        self.store.rename(&from, &to, self.common_ancestor(rename, &from, &to));
+        from.occupant.expect("the directory is known").record.weight()
+    }
+
+    /// Leaves this partition's escrow as it was in every directory above the target. What their
+    /// shares gain, over all participants, is exactly what the home partition granted.
+    fn shift_shares_to_target(&mut self, effect: &Effect<'_>, old_entry_weight: Usage) {
+        let Effect { rename, moved, target_owner, .. } = effect;
+        let place = self.known_place(rename.to);
+        let arrived = place.occupant.expect("the directory has moved here");
+        let is_owner = self.partition == *target_owner;
+        let replaced = moved.replaced.filter(|_| is_owner);
+        let freed = replaced.map_or(Usage::ZERO, |replaced| replaced.record.weight());
+        let common = self.ancestor_at(rename.common_depth(), rename.to, &place);
+        self.shift_shares(place.parent, common, freed, arrived.weight);
+        self.shift_shares(common, DirectoryId::ROOT, old_entry_weight, arrived.record.weight());
+    }
+
+    /// Becomes the home of these directories. The first is known here already.
+    fn adopt_rows(&mut self, rows: &[Row]) {
+        for row in rows {
+            if self.layout.get(row.id).is_none() {
+                self.add_placeholder(self.directory_of(row.parent), &row.name, row.id);
+            }
+            self.layout.set_ranges(row.id, row.ranges.clone());
+            self.layout.set_ledger(row.id, row.ledger);
+        }
+    }
+
+    /// Ceases to be the home of `top` and the directories below it, and keeps only its own ranges.
+    fn give_up_rows(&mut self, top: EntryId) {
+        let below: Vec<_> = self.layout.below(top).map(|split| split.row.id).collect();
+        for &id in below.iter().chain([&top]) {
+            self.layout.set_ranges(id, self.layout[id].row.ranges.known_to(self.partition));
+            self.layout.set_ledger(id, None);
+        }
+        below.into_iter().rev().for_each(|id| self.prune(id));
+    }
+}

@@ -1,0 +1,113 @@
+//! A write to one entry, as a transaction. There are four reasons for one:
+//!
+//! - The entry is a volume's, which the catalogue must copy.
+//! - The write is anchored at a home partition that does not own the entry.
+//! - The owner lacks escrow, which the home partition must grant.
+//! - It deletes a split directory, and only all its holders can show that it is empty.
+
+use gridlog_machine::{Actions, Moment, PartitionId, Transaction};
+
+use super::votes::{End, Evidence, Fact, Owned, Statement};
+use super::{Halt, Request};
+use crate::api::{Error, Imported, Op, ROOT_PARTITION, Redirect, Reply};
+use crate::namespace::Namespace;
+use crate::namespace::entry::{
+    answer, check_space, growth, is_copied_to_catalogue, new_record, next_record,
+};
+use crate::namespace::import::{FirstEntry, import_reply};
+use crate::path::Path;
+use crate::store::{DirectoryId, Record};
+
+pub struct Effect<'a> {
+    path: Path<'a>,
+    owner: PartitionId,
+    /// `None` deletes the entry.
+    record: Option<Record>,
+}
+
+impl Namespace {
+    /// Returns whether this partition owns the entry.
+    pub(super) fn state_entry(
+        &self,
+        request: &Request<'_>,
+        transaction: &Transaction<'_>,
+        vote: &mut Statement,
+    ) -> bool {
+        let path = request.target();
+        if let (Request::Import(_), Some(volume)) = (request, path.volume())
+            && self.place(DirectoryId::ROOT, volume).is_ok_and(|place| place.occupant.is_none())
+        {
+            vote.say(Fact::NoVolume);
+        }
+        self.state_path(End::Target, path, transaction, vote).is_some()
+    }
+}
+
+pub fn judge<'a>(
+    at: Moment,
+    op: Op<'_>,
+    path: Path<'a>,
+    evidence: &Evidence<'_>,
+) -> Result<(super::Effect<'a>, Reply), Halt> {
+    let is_volume = path.depth() == 1;
+    if is_volume && is_copied_to_catalogue(op) && !evidence.includes(ROOT_PARTITION) {
+        return Err(Redirect::Misrouted.into());
+    }
+    let target = evidence.entry(End::Target)?;
+    let record = next_record(at, op, is_volume, target.found.as_ref())?;
+    let effect = check_limits(path, target, record, evidence)?;
+    Ok((effect, Reply::Ok(answer(op, record))))
+}
+
+/// An import that is sent as a transaction carries out only its first entry. That gets the owner
+/// escrow for the others, and stops at exactly the right one if a quota is full.
+pub fn judge_import<'a>(
+    at: Moment,
+    first: &'a FirstEntry<'_>,
+    evidence: &Evidence<'_>,
+) -> Result<(super::Effect<'a>, Reply), Halt> {
+    if evidence.has_no_volume {
+        return Err(Error::NotFound.into());
+    }
+    let none = Imported::default();
+    let attempt = || match evidence.entry(End::Target)? {
+        Owned { found: Some(_), .. } => Ok((super::Effect::None, Imported { skipped: 1, ..none })),
+        free => check_limits(first.path(), free, Some(new_record(at, first.entry)), evidence)
+            .map(|effect| (effect, Imported { created: 1, ..none })),
+    };
+    match attempt() {
+        Ok((effect, done)) if first.is_last => Ok((effect, import_reply(done, Ok(())))),
+        Ok((effect, done)) => Ok((effect, Reply::PartlyImported(done, None))),
+        Err(Halt::Refused(why)) => Ok((super::Effect::None, import_reply(none, Err(why)))),
+        Err(question) => Err(question),
+    }
+}
+
+/// Checks the quotas, and then the memory, that a new record for the entry needs.
+fn check_limits<'a>(
+    path: Path<'a>,
+    Owned { owner, found, .. }: Owned,
+    record: Option<Record>,
+    evidence: &Evidence<'_>,
+) -> Result<super::Effect<'a>, Halt> {
+    let (old, new) = (found.as_ref().map(|found| &found.record), record.as_ref());
+    if path.depth() > 1 {
+        evidence.check_room(path, owner, growth(old, new))?;
+    } else if old.is_none() {
+        check_space(evidence.growth(ROOT_PARTITION), old, new)?;
+    }
+    check_space(evidence.growth(owner), old, new)?;
+    Ok(super::Effect::Entry(Effect { path, owner, record }))
+}
+
+impl Namespace {
+    pub(super) fn apply_entry(&mut self, effect: &Effect<'_>, actions: &mut Actions) {
+        let &Effect { path, owner, record } = effect;
+        let is_catalogue = self.partition == ROOT_PARTITION && path.depth() == 1;
+        match self.layout.find(path) {
+            Some(split) if record.is_none() => self.remove_split(split.row.id, actions),
+            _ if self.partition == owner || is_catalogue => self.set_entry(path, record.as_ref()),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,292 @@
+//! Writes that involve several partitions.
+//!
+//! 1. Once it holds the [locks](super::locks), each participant votes with the [facts](votes) that
+//!    it knows: the entry if it owns it, its part of a split directory, the routing table if it is
+//!    the home. The locks keep those facts true until the commit point.
+//! 2. [`judge`] decides from the votes. It is a pure function, so all participants agree. It runs
+//!    the same rules as a write in one partition, at the log time of the latest vote. Instead of
+//!    deciding it may ask one participant for [room](super::quota), and then runs again.
+//! 3. At the commit point each participant applies its share of the [`Effect`].
+//!
+//! No participant is trusted to be the right one. Roles follow from the votes, so a missing owner
+//! makes everybody answer with a redirect, and a superfluous participant has nothing to say or do.
+//!
+//! Each kind of write has a file, with those three steps in order: [`entry`], [`rename`] and
+//! [`directory_wide`], [`limits`], [`split`] and [`transfer`].
+
+mod directory_wide;
+mod entry;
+mod limits;
+mod rename;
+mod split;
+mod transfer;
+mod votes;
+
+use gridlog_machine::{Actions, Moment, PartitionId, Position, Tally, Transaction, Voting};
+
+use self::transfer::Transfer;
+use self::votes::{End, Evidence, Fact, Statement};
+use super::Namespace;
+use super::command::{Command, Refusal};
+use super::import::{FirstEntry, Import};
+use super::quota::{Room, Shortfall};
+use super::rename::Rename;
+use crate::api::{Answer, Error, MAX_CARRIED_BYTES, Op, Redirect, Reply, partition_of};
+use crate::path::Path;
+use crate::store::Usage;
+
+/// A valid command, by the kind of transaction that it is.
+enum Request<'a> {
+    Entry(Op<'a>, Path<'a>),
+    Import(FirstEntry<'a>),
+    Rename { rename: Rename<'a>, most_carried_bytes: usize },
+    QuotaSet(Path<'a>, Usage),
+    QuotaGet(Path<'a>),
+    Split { path: Path<'a>, most_split_directories: u32 },
+    Merge(Path<'a>),
+    Transfer(Transfer<'a>),
+}
+
+/// What changes at the commit point.
+enum Effect<'a> {
+    None,
+    Entry(entry::Effect<'a>),
+    Rename(rename::Effect<'a>),
+    Limits(limits::Effect<'a>),
+    Split(split::Split<'a>),
+    Merge(split::Merge<'a>),
+    Transfer(transfer::Effect<'a>),
+}
+
+/// Why the votes so far do not let a write go ahead.
+enum Halt {
+    Refused(Refusal),
+    Ask(PartitionId, Question),
+}
+
+enum Question {
+    /// To the target's owner: reserve exactly this much room.
+    Reserve(Usage),
+    /// To the target's home partition: grant this room.
+    Grant(Vec<Shortfall>),
+}
+
+impl<R: Into<Refusal>> From<R> for Halt {
+    fn from(refusal: R) -> Halt {
+        Halt::Refused(refusal.into())
+    }
+}
+
+impl<'a> Request<'a> {
+    fn parse(at: Moment, command: &'a [u8]) -> Result<Self, Error> {
+        let Command { op, path, options } = Command::parse(command)?;
+        Ok(match op {
+            _ if path.is_root() => return Err(super::entry::refusal_at_root(op)),
+            Op::Import { count, items, .. } if count <= at.width => {
+                Request::Import(Import::parse(path, count, items)?.first().ok_or(Error::Invalid)?)
+            }
+            Op::Rename { .. } => Request::Rename {
+                rename: Rename::parse(op, path)?,
+                most_carried_bytes: options.most_carried_bytes.min(MAX_CARRIED_BYTES) as usize,
+            },
+            Op::QuotaSet { names, bytes, .. } => {
+                Request::QuotaSet(path, Usage::limited_to(names, bytes))
+            }
+            Op::QuotaGet { .. } => Request::QuotaGet(path),
+            Op::Split { most_split_directories, .. } => {
+                Request::Split { path, most_split_directories }
+            }
+            Op::Merge { .. } => Request::Merge(path),
+            Op::Transfer { start, end, to, .. } => {
+                Request::Transfer(Transfer { directory: path, start, end, to })
+            }
+            _ if op.is_read() || matches!(op, Op::Import { .. }) => return Err(Error::Invalid),
+            _ => Request::Entry(op, path),
+        })
+    }
+
+    /// The path that is written. For a rename that is its target.
+    fn target(&self) -> Path<'_> {
+        match self {
+            Request::Import(first) => first.path(),
+            Request::Rename { rename, .. } => rename.to,
+            Request::Transfer(Transfer { directory: path, .. })
+            | Request::Entry(_, path)
+            | Request::QuotaSet(path, _)
+            | Request::QuotaGet(path)
+            | Request::Split { path, .. }
+            | Request::Merge(path) => *path,
+        }
+    }
+}
+
+/// Decides the outcome from the votes, or says whom to ask what.
+fn judge<'a>(
+    at: Moment,
+    request: &'a Request<'a>,
+    evidence: &'a Evidence<'a>,
+) -> Result<(Effect<'a>, Reply), Halt> {
+    let effect = match *request {
+        Request::Entry(op, path) => return entry::judge(at, op, path, evidence),
+        Request::Import(ref first) => return entry::judge_import(at, first, evidence),
+        Request::Rename { ref rename, .. } => rename::judge(at, rename, evidence)?,
+        Request::QuotaSet(path, limits) => limits::judge(path, limits, evidence)?,
+        // Only a sole participant is asked this, and it answers without a vote.
+        Request::QuotaGet(_) => return Err(Error::Invalid.into()),
+        Request::Split { path, most_split_directories: most } => {
+            split::judge_split(path, most, evidence)?
+        }
+        Request::Merge(path) => split::judge_merge(path, evidence)?,
+        Request::Transfer(ref transfer) => transfer::judge(transfer, evidence)?,
+    };
+    Ok((effect, Reply::Ok(Answer::Done)))
+}
+
+pub fn tally(at: Moment, transaction: &Transaction<'_>) -> Tally {
+    let Ok(request) = Request::parse(at, transaction.command) else { return Tally::Commit };
+    match judge(at, &request, &Evidence::of(transaction)) {
+        Err(Halt::Ask(participant, _)) => Tally::Ask(participant),
+        Ok(_) | Err(Halt::Refused(_)) => Tally::Commit,
+    }
+}
+
+impl Namespace {
+    pub(super) fn cast_vote(
+        &mut self,
+        at: Moment,
+        transaction: &Transaction<'_>,
+        actions: &mut Actions,
+    ) -> Voting {
+        match Request::parse(at, transaction.command) {
+            Err(_) => Voting::Cast(Vec::new()),
+            Ok(Request::QuotaGet(path)) if transaction.participants.len() == 1 => {
+                self.vote_on_quota_get(at, transaction.position, path, actions)
+            }
+            Ok(request) if transaction.votes.is_empty() => {
+                self.first_vote(at, transaction, &request).cast()
+            }
+            Ok(request) => self.later_vote(at, transaction, &request, actions),
+        }
+    }
+
+    fn first_vote(
+        &mut self,
+        at: Moment,
+        transaction: &Transaction,
+        request: &Request,
+    ) -> Statement {
+        let mut vote = Statement::new(at.growth);
+        let owns_every_end = match request {
+            Request::Entry(..) | Request::Import(_) => {
+                self.state_entry(request, transaction, &mut vote)
+            }
+            Request::Rename { rename, most_carried_bytes } => {
+                self.state_rename(rename, *most_carried_bytes, transaction, &mut vote)
+            }
+            Request::QuotaSet(path, _) | Request::Split { path, .. } | Request::Merge(path) => {
+                self.state_directory(*path, transaction, &mut vote);
+                false
+            }
+            Request::Transfer(transfer) => {
+                self.state_transfer(transfer, transaction, &mut vote);
+                false
+            }
+            Request::QuotaGet(_) => false,
+        };
+        // The owner of everything knows the exact need already, which saves a trip through the log.
+        if owns_every_end {
+            let evidence = Evidence::of_one(transaction, self.partition, &vote);
+            if let Err(Halt::Ask(_, Question::Reserve(need))) = judge(at, request, &evidence) {
+                vote.say(Fact::Room(self.reserve_for(transaction.position, request, need)));
+            }
+        }
+        vote
+    }
+
+    fn later_vote(
+        &mut self,
+        at: Moment,
+        transaction: &Transaction<'_>,
+        request: &Request<'_>,
+        actions: &mut Actions,
+    ) -> Voting {
+        let mut vote = Statement::default();
+        match judge(at, request, &Evidence::of(transaction)) {
+            Err(Halt::Ask(_, Question::Reserve(need))) => {
+                vote.say(Fact::Room(self.reserve_for(transaction.position, request, need)));
+            }
+            Err(Halt::Ask(_, Question::Grant(shortfalls))) => {
+                match self.grant(at, transaction.position, &shortfalls, actions) {
+                    Some(grant) => vote.say(Fact::Grant(grant)),
+                    None => return Voting::Wait,
+                }
+            }
+            // A lease ran out while this partition waited, which settles it. Any vote will do.
+            Ok(_) | Err(Halt::Refused(_)) => {}
+        }
+        vote.cast()
+    }
+
+    fn reserve_for(&mut self, transaction: Position, request: &Request<'_>, need: Usage) -> Room {
+        let (path, place) = (request.target(), self.known_place(request.target()));
+        let depth = match request {
+            Request::Rename { rename, .. } => rename.common_depth(),
+            _ => 0,
+        };
+        self.reserve(transaction, place.parent, self.ancestor_at(depth, path, &place), need)
+    }
+
+    pub(super) fn commit_transaction(
+        &mut self,
+        at: Moment,
+        transaction: &Transaction<'_>,
+        actions: &mut Actions,
+    ) -> Reply {
+        self.release(transaction.position);
+        let request = match Request::parse(at, transaction.command) {
+            Ok(request) => request,
+            Err(error) => return Reply::Err(error),
+        };
+        let evidence = Evidence::of(transaction);
+        self.apply_grant(request.target(), &evidence);
+        match judge(at, &request, &evidence) {
+            Ok((effect, reply)) => {
+                self.apply_effect(effect, actions);
+                reply
+            }
+            Err(Halt::Refused(refusal)) => refusal.into(),
+            // The tally would have asked. Every participant finds the same, so this is safe.
+            Err(Halt::Ask(..)) => Reply::Redirect(Redirect::Busy),
+        }
+    }
+
+    /// A grant holds whatever the outcome is, so that the next write need not ask again.
+    fn apply_grant(&mut self, target: Path<'_>, evidence: &Evidence<'_>) {
+        let Some(Ok(grant)) = &evidence.grant else { return };
+        if self.partition == partition_of(target.as_str()) {
+            self.record_grant(grant);
+        }
+        let is_owner = evidence.entry(End::Target).is_ok_and(|it| it.owner == self.partition);
+        if is_owner && matches!(evidence.room, Some(Room::Short(_))) {
+            self.receive_grant(grant);
+        }
+    }
+
+    fn apply_effect(&mut self, effect: Effect<'_>, actions: &mut Actions) {
+        match effect {
+            Effect::None => {}
+            Effect::Entry(effect) => self.apply_entry(&effect, actions),
+            Effect::Rename(effect) => self.apply_rename(&effect, actions),
+            Effect::Limits(effect) => self.apply_limits(&effect),
+            Effect::Split(effect) => self.apply_split(&effect),
+            Effect::Merge(effect) => self.apply_merge(&effect, actions),
+            Effect::Transfer(effect) => self.apply_transfer(&effect),
+        }
+    }
+
+    /// Gives up all that a transaction has reserved or waits for.
+    pub(super) fn release(&mut self, transaction: Position) {
+        self.pending.release(transaction);
+        self.counts.take_result(transaction);
+    }
+}

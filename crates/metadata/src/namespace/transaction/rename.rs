@@ -1,0 +1,147 @@
+//! A rename as a transaction.
+//!
+//! A file, or a small directory with everything in it, travels in the vote of the source's owner.
+//! The target's owner votes at the same time, so it reserves some room without knowing the need.
+//! That is nearly always enough, and the rename then takes one vote from each.
+//!
+//! A larger directory is split first. Then it is renamed where it is, [directory-wide].
+//!
+//! [directory-wide]: super::directory_wide
+
+use gridlog_machine::{Actions, Moment, PartitionId, Transaction};
+
+use super::Halt;
+use super::directory_wide::{self, SplitMove};
+use super::votes::{End, Evidence, Fact, Statement};
+use crate::api::{Kind, Redirect};
+use crate::namespace::Namespace;
+use crate::namespace::rename::{Move, Rename};
+use crate::store::{DirectoryId, Names, Place, Subtrees, Usage};
+
+pub struct Effect<'a> {
+    pub rename: &'a Rename<'a>,
+    pub moved: Move,
+    source_owner: PartitionId,
+    pub target_owner: PartitionId,
+    cargo: Cargo<'a>,
+}
+
+/// What passes from the source to the target.
+enum Cargo<'a> {
+    /// One partition owns both.
+    Nothing,
+    File,
+    Directory(&'a [u8]),
+    SplitDirectory(SplitMove<'a>),
+}
+
+impl Namespace {
+    /// Returns whether this partition owns both ends.
+    pub(super) fn state_rename(
+        &mut self,
+        rename: &Rename<'_>,
+        most_carried_bytes: usize,
+        transaction: &Transaction<'_>,
+        vote: &mut Statement,
+    ) -> bool {
+        let from = self.state_path(End::Source, rename.from, transaction, vote);
+        let to = self.state_path(End::Target, rename.to, transaction, vote);
+        self.state_table_for_rename(rename, transaction, vote);
+        match (from, to) {
+            (Some(from), None) => self.state_small_directory(&from, most_carried_bytes, vote),
+            (None, Some(to)) => {
+                let common = self.ancestor_at(rename.common_depth(), rename.to, &to);
+                let room = self.reserve_in_advance(transaction.position, to.parent, common);
+                vote.say(Fact::Room(room));
+            }
+            _ => {}
+        }
+        from.is_some() && to.is_some()
+    }
+
+    fn state_small_directory(&self, place: &Place<'_>, most_bytes: usize, vote: &mut Statement) {
+        let names = Names::only(place.name);
+        if let Some(contents) = place.occupant.and_then(|occupant| occupant.contents)
+            && self.split(contents).is_none()
+            && let Some(exported) =
+                self.store.export_subtrees(place.parent, names, most_bytes, |_| false)
+        {
+            vote.say(Fact::Subtrees(&exported));
+        }
+    }
+}
+
+pub fn judge<'a>(
+    at: Moment,
+    rename: &'a Rename<'a>,
+    evidence: &'a Evidence<'a>,
+) -> Result<super::Effect<'a>, Halt> {
+    let (source, target) = (evidence.entry(End::Source)?, evidence.entry(End::Target)?);
+    // Leases are judged now, and not as of a vote, since a reader may have seen one end meanwhile.
+    let Some(moved) = rename.check(at.log_ms, at.rules, source.found, target.found)? else {
+        return Ok(super::Effect::None);
+    };
+    let cargo = match moved.source.record.kind {
+        _ if source.is_split => {
+            Cargo::SplitDirectory(directory_wide::judge(rename, &moved, evidence)?)
+        }
+        _ if source.owner == target.owner => Cargo::Nothing,
+        Kind::File => Cargo::File,
+        Kind::Directory => Cargo::Directory(evidence.subtrees.ok_or(Redirect::NeedsSplit)?),
+    };
+    if !source.is_split && rename.common_depth() < rename.to.depth() - 1 {
+        evidence.check_room(rename.to, target.owner, moved.growth)?;
+    }
+    let travels = matches!(cargo, Cargo::File | Cargo::Directory(_));
+    let is_arriving = travels || rename.crosses_volumes();
+    rename.check_space(evidence.growth(target.owner), &moved, is_arriving)?;
+    let (source_owner, target_owner) = (source.owner, target.owner);
+    Ok(super::Effect::Rename(Effect { rename, moved, source_owner, target_owner, cargo }))
+}
+
+impl Namespace {
+    pub(super) fn apply_rename(&mut self, effect: &Effect<'_>, actions: &mut Actions) {
+        let Effect { rename, moved, source_owner, target_owner, cargo } = effect;
+        if moved.replaced.is_some_and(|replaced| replaced.record.kind == Kind::Directory) {
+            match self.layout.find(rename.to) {
+                Some(split) => self.remove_split(split.row.id, actions),
+                None if self.partition == *target_owner => self.set_entry(rename.to, None),
+                None => {}
+            }
+        }
+        match cargo {
+            Cargo::SplitDirectory(split) => self.move_split_directory(effect, split, actions),
+            Cargo::Nothing if self.partition == *source_owner => {
+                let (from, to) = (self.known_place(rename.from), self.known_place(rename.to));
+                self.store.rename(&from, &to, self.common_ancestor(rename, &from, &to));
+            }
+            _ if self.partition == *source_owner => self.send_entry(effect),
+            _ if self.partition == *target_owner => self.receive_entry(effect),
+            _ => {}
+        }
+    }
+
+    /// The directories above both ends keep their usage, so there the share goes with the entry.
+    /// In the others that the entry leaves, its room becomes escrow.
+    fn send_entry(&mut self, Effect { rename, moved, cargo, .. }: &Effect<'_>) {
+        let place = self.known_place(rename.from);
+        let common = self.ancestor_at(rename.common_depth(), rename.from, &place);
+        self.shift_shares(common, DirectoryId::ROOT, moved.weight, Usage::ZERO);
+        match cargo {
+            Cargo::File => self.store.set(&place, None),
+            _ => _ = self.store.remove_subtrees(place.parent, Names::only(place.name), |_| false),
+        }
+    }
+
+    fn receive_entry(&mut self, Effect { rename, moved, cargo, .. }: &Effect<'_>) {
+        let place = self.known_place(rename.to);
+        let common = self.ancestor_at(rename.common_depth(), rename.to, &place);
+        self.shift_shares(common, DirectoryId::ROOT, Usage::ZERO, moved.weight);
+        if let Cargo::Directory(bytes) = cargo {
+            let subtrees = Subtrees::parse(bytes).and_then(|it| it.renamed(place.name));
+            self.store.insert_subtrees(place.parent, &subtrees.expect("a replica exported them"));
+        } else {
+            self.store.set(&place, Some(&moved.source.record));
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! Range transfers, which move some neighbouring names of a split directory to another partition.
+//!
+//! The entries travel in the source's vote, with everything below them. Of a split child only the
+//! entry moves. The source removes them, the destination inserts them and the home partition
+//! updates the routing table, all at the commit point. The lock covers the whole range, so a name
+//! that is created meanwhile is not left behind.
+
+use gridlog_machine::{Growth, PartitionId, Transaction};
+
+use super::Halt;
+use super::votes::{Evidence, Fact, Statement};
+use crate::api::{
+    Error, MAX_HOLDERS, MAX_RANGES, MAX_RANGES_PER_DIRECTORY, MAX_TRANSFER_BYTES, Redirect,
+};
+use crate::layout::SplitDirectory;
+use crate::namespace::Namespace;
+use crate::namespace::command::Refusal;
+use crate::path::Path;
+use crate::store::{Directory, DirectoryId, EntryId, Names, Subtrees, Usage};
+
+pub struct Transfer<'a> {
+    pub directory: Path<'a>,
+    pub start: &'a str,
+    pub end: Option<&'a str>,
+    pub to: PartitionId,
+}
+
+pub struct Effect<'a> {
+    transfer: &'a Transfer<'a>,
+    from: PartitionId,
+    /// The directory and those above it, from the volume down.
+    ids: &'a [EntryId],
+    subtrees: &'a [u8],
+}
+
+impl Transfer<'_> {
+    fn names(&self) -> Names<'_> {
+        Names::range(self.start, self.end)
+    }
+}
+
+impl Namespace {
+    pub(super) fn state_transfer(
+        &self,
+        transfer: &Transfer<'_>,
+        transaction: &Transaction<'_>,
+        vote: &mut Statement,
+    ) {
+        let &Transfer { directory: path, start, end, to } = transfer;
+        let Some(split) = self.layout.find(path) else { return };
+        let Some(owner) = split.row.ranges.owner_of_all(start, end) else { return };
+        if split.row.ledger.is_some() {
+            vote.say(Fact::RangeOwner(self.check_table(split, transfer).map(|()| owner)));
+            self.state_ancestors(path, path, transaction, vote);
+        }
+        if owner == self.partition && owner != to {
+            let (directory, names) = (self.known_directory(path), transfer.names());
+            let is_split = |child: &Directory| self.layout.of(child).is_some();
+            let exported =
+                self.store.export_subtrees(directory, names, MAX_TRANSFER_BYTES, is_split);
+            exported.iter().for_each(|exported| vote.say(Fact::Subtrees(exported)));
+        }
+    }
+
+    /// A full table still allows the transfers that do not make it larger. Transfers that are
+    /// undecided are not counted, so the table may pass its limits by a few.
+    fn check_table(&self, split: &SplitDirectory, transfer: &Transfer<'_>) -> Result<(), Refusal> {
+        let volume = &self.layout.upwards(split.row.id).last().unwrap_or(split).totals;
+        let ranges = split.row.ranges.with(transfer.start, transfer.end, Some(transfer.to)).len();
+        let has_too_many_ranges = ranges > split.row.ranges.len()
+            && (ranges > MAX_RANGES_PER_DIRECTORY || volume.ranges() >= MAX_RANGES);
+        let has_too_many_holders =
+            !volume.is_held_by(transfer.to) && volume.holders().len() >= MAX_HOLDERS;
+        let is_full = has_too_many_ranges || has_too_many_holders;
+        if is_full { Err(Redirect::TableFull.into()) } else { Ok(()) }
+    }
+}
+
+pub fn judge<'a>(
+    transfer: &'a Transfer<'a>,
+    evidence: &'a Evidence<'a>,
+) -> Result<super::Effect<'a>, Halt> {
+    let from = evidence.range_owner.ok_or(Redirect::Misrouted)??;
+    if from == transfer.to {
+        return Ok(super::Effect::None);
+    }
+    if !evidence.includes(from) || !evidence.includes(transfer.to) {
+        return Err(Redirect::Misrouted.into());
+    }
+    let subtrees = evidence.subtrees.ok_or(Redirect::TooLarge)?;
+    if evidence.growth(transfer.to) != Growth::Allowed {
+        return Err(Error::NoSpace.into());
+    }
+    let ids = &evidence.ancestors.as_ref().expect("the home partition stated both").ids;
+    Ok(super::Effect::Transfer(Effect { transfer, from, ids, subtrees }))
+}
+
+impl Namespace {
+    pub(super) fn apply_transfer(&mut self, effect: &Effect<'_>) {
+        let &Effect { transfer, from, ids, .. } = effect;
+        let id = *ids.last().expect("a directory that is split is not the root");
+        if self.partition == transfer.to {
+            self.receive_range(effect);
+        } else if self.partition == from {
+            self.send_range(transfer, id);
+        }
+        let Some(split) = self.layout.get(id) else { return };
+        let knows_owner = self.partition == transfer.to || split.row.ledger.is_some();
+        let owner = knows_owner.then_some(transfer.to);
+        self.layout.set_ranges(id, split.row.ranges.with(transfer.start, transfer.end, owner));
+        if self.partition == from {
+            self.prune_upwards(id);
+        }
+    }
+
+    fn receive_range(&mut self, &Effect { transfer, ids, subtrees, .. }: &Effect<'_>) {
+        let subtrees = Subtrees::parse(subtrees).filter(|it| it.is_within(transfer.names()));
+        let subtrees = subtrees.expect("a replica exported them");
+        let directory = self.add_placeholders(transfer.directory, ids);
+        self.shift_shares(directory, DirectoryId::ROOT, Usage::ZERO, subtrees.weight());
+        self.store.insert_subtrees(directory, &subtrees);
+        for &(name, record) in subtrees.split_children() {
+            let id = EntryId(record.id);
+            self.add_placeholder(self.known_directory(transfer.directory), name, id);
+            self.set_split_entry(id, Some(record));
+        }
+    }
+
+    fn send_range(&mut self, transfer: &Transfer<'_>, id: EntryId) {
+        let directory = self.known_directory(transfer.directory);
+        let used = self.store.directory(directory).used;
+        let is_split = |child: &Directory| self.layout.of(child).is_some();
+        for name in self.store.remove_subtrees(directory, transfer.names(), is_split) {
+            let child = self.layout[id].children[&name];
+            self.set_split_entry(child, None);
+            self.prune(child);
+        }
+        let directory = self.known_directory(transfer.directory);
+        let lost = used - self.store.directory(directory).used;
+        self.shift_shares(directory, DirectoryId::ROOT, lost, Usage::ZERO);
+    }
+}

@@ -1,0 +1,319 @@
+//! What participants say in their votes, and what all the votes together show.
+//!
+//! A vote is a sequence of [`Fact`]s. Each participant states those that it is in a position to
+//! know, and [`Evidence`] collects them.
+
+use std::collections::BTreeSet;
+
+use gridlog_machine::{Growth, PartitionId, Transaction, Voting, codec};
+use serde::{Deserialize, Serialize};
+
+use super::{Halt, Question};
+use crate::api::{Error, Redirect, partition_of};
+use crate::layout::{Ledger, Row, SplitDirectory};
+use crate::namespace::Namespace;
+use crate::namespace::command::Refusal;
+use crate::namespace::ownership::Found;
+use crate::namespace::quota::{Amounts, Room, Shortfall};
+use crate::path::Path;
+use crate::store::{EntryId, Place, Usage};
+
+/// Enough for the vote on a rename of a file.
+const USUAL_VOTE_BYTES: usize = 96;
+
+/// Which of a write's paths a fact is about. Only a rename has a source.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum End {
+    Source,
+    Target,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Fact<'a> {
+    /// From anybody: its partition is out of memory.
+    Growth(Growth),
+    /// From a path's owner: the entry there, or why the path leads nowhere.
+    Entry(End, Result<Option<Found>, Error>),
+    /// From the target's owner: the limits of the unsplit directory there.
+    Limits(Usage),
+    /// From the target's owner: the room that it has reserved. A later one replaces this.
+    Room(Room),
+    /// From the source's owner: the entries that move, if they are not too large.
+    Subtrees(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// From anybody who knows the path to be a split directory: the usage that it holds below.
+    Part(End, Usage),
+    /// From the home partition: the path is a split directory.
+    Split(End, SplitState),
+    /// From the home partition: the directory that is written in is split.
+    Ancestors(Ancestors),
+    /// From the home partition: who owns the names that are to be transferred.
+    RangeOwner(Result<PartitionId, Refusal>),
+    /// From the home partition: the source's part of the routing table, for another home.
+    Rows(Vec<Row>),
+    /// From the home partition: the volume does not exist.
+    NoVolume,
+    /// From the home partition, in a later vote: the room that it grants.
+    Grant(Result<Amounts, Refusal>),
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct SplitState {
+    pub ledger: Ledger,
+    /// Whether every holder is a participant, which makes the transaction directory-wide.
+    pub has_all_holders: bool,
+    /// The owner of its only range, if it has one range and no split child.
+    pub sole_owner: Option<PartitionId>,
+    /// Its part of the routing table.
+    pub size: TableSize,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Ancestors {
+    /// The directory that is written in, and those above it, from the volume down.
+    pub ids: Vec<EntryId>,
+    /// The volume's routing table.
+    pub size: TableSize,
+    /// How many holders the volume would have if every participant became one.
+    pub most_holders: usize,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct TableSize {
+    pub directories: u32,
+    pub ranges: u32,
+}
+
+impl TableSize {
+    pub fn of(SplitDirectory { totals, .. }: &SplitDirectory) -> TableSize {
+        TableSize { directories: totals.directories, ranges: totals.ranges() }
+    }
+}
+
+/// A vote that is being written.
+#[derive(Default)]
+pub struct Statement(Vec<u8>);
+
+impl Statement {
+    pub fn new(growth: Growth) -> Statement {
+        let mut statement = Statement(Vec::with_capacity(USUAL_VOTE_BYTES));
+        if growth != Growth::Allowed {
+            statement.say(Fact::Growth(growth));
+        }
+        statement
+    }
+
+    pub fn say(&mut self, fact: Fact<'_>) {
+        codec::append(&fact, &mut self.0);
+    }
+
+    /// Says nothing if the vote would then be longer than `most_bytes`.
+    pub fn say_within(&mut self, most_bytes: usize, fact: Fact<'_>) {
+        let before = self.0.len();
+        self.say(fact);
+        if self.0.len() > most_bytes {
+            self.0.truncate(before);
+        }
+    }
+
+    pub fn cast(self) -> Voting {
+        Voting::Cast(self.0)
+    }
+}
+
+/// The facts that most kinds of transaction need.
+impl Namespace {
+    /// States what this partition knows about `path`, and returns its place if it owns that.
+    pub(super) fn state_path<'a>(
+        &self,
+        end: End,
+        path: Path<'a>,
+        transaction: &Transaction<'_>,
+        vote: &mut Statement,
+    ) -> Option<Place<'a>> {
+        let place = self.locate(path);
+        let split = match &place {
+            Ok(place) => {
+                vote.say(Fact::Entry(end, Ok(self.found(place))));
+                place.occupant.and_then(|occupant| self.split(occupant.contents?))
+            }
+            Err(Refusal::Error(error)) => {
+                vote.say(Fact::Entry(end, Err(*error)));
+                None
+            }
+            Err(Refusal::Redirect(_)) => self.layout.find(path),
+        };
+        if let Some(split) = split {
+            vote.say(Fact::Part(end, self.store.directory(self.known_directory(path)).used));
+            if let Some(ledger) = split.row.ledger {
+                vote.say(Fact::Split(end, SplitState::of(split, ledger, transaction)));
+            }
+        }
+        place.ok()
+    }
+
+    /// If this is the home partition of `volume`, and `directory` is split or is `/`, says so.
+    pub(super) fn state_ancestors(
+        &self,
+        volume: Path<'_>,
+        directory: Path<'_>,
+        transaction: &Transaction<'_>,
+        vote: &mut Statement,
+    ) {
+        if partition_of(volume.as_str()) != self.partition {
+            return;
+        }
+        let ids: Vec<_> = self.layout.along(directory).map(|split| split.row.id).collect();
+        if ids.len() == directory.depth() {
+            let volume = ids.first().map(|&id| &self.layout[id]);
+            let holders = volume.into_iter().flat_map(|volume| volume.totals.holders());
+            let all = BTreeSet::from_iter(holders.chain(transaction.participants.iter().copied()));
+            let size = volume.map(TableSize::of).unwrap_or_default();
+            vote.say(Fact::Ancestors(Ancestors { ids, size, most_holders: all.len() }));
+        }
+    }
+}
+
+impl SplitState {
+    fn of(split: &SplitDirectory, ledger: Ledger, transaction: &Transaction<'_>) -> SplitState {
+        let participants = BTreeSet::from_iter(transaction.participants);
+        SplitState {
+            ledger,
+            has_all_holders: split.totals.holders().all(|holder| participants.contains(&holder)),
+            sole_owner: split
+                .row
+                .ranges
+                .owner_of_all("", None)
+                .filter(|_| split.children.is_empty()),
+            size: TableSize::of(split),
+        }
+    }
+}
+
+/// All the facts in a transaction's votes.
+#[derive(Default)]
+pub struct Evidence<'a> {
+    participants: &'a [PartitionId],
+    ends: [EndEvidence; 2],
+    out_of_memory: Vec<(PartitionId, Growth)>,
+    pub limits: Option<Usage>,
+    pub room: Option<Room>,
+    pub subtrees: Option<&'a [u8]>,
+    pub ancestors: Option<Ancestors>,
+    pub range_owner: Option<Result<PartitionId, Refusal>>,
+    pub rows: Option<Vec<Row>>,
+    pub has_no_volume: bool,
+    pub grant: Option<Result<Amounts, Refusal>>,
+}
+
+#[derive(Default)]
+struct EndEvidence {
+    entry: Option<Result<Owned, Error>>,
+    split: Option<SplitState>,
+    /// The sum of the parts.
+    used: Usage,
+}
+
+/// A path whose parent exists, with its owner and the entry that is there.
+#[derive(Clone, Copy)]
+pub struct Owned {
+    pub owner: PartitionId,
+    pub found: Option<Found>,
+    pub is_split: bool,
+}
+
+impl<'a> Evidence<'a> {
+    pub fn of(transaction: &Transaction<'a>) -> Self {
+        let mut evidence = Evidence { participants: transaction.participants, ..Self::default() };
+        transaction.votes.iter().for_each(|vote| evidence.add(vote.voter, &vote.bytes));
+        evidence
+    }
+
+    /// What one vote shows by itself.
+    pub fn of_one(transaction: &Transaction<'a>, voter: PartitionId, vote: &'a Statement) -> Self {
+        let mut evidence = Evidence { participants: transaction.participants, ..Self::default() };
+        evidence.add(voter, &vote.0);
+        evidence
+    }
+
+    fn add(&mut self, voter: PartitionId, vote: &'a [u8]) {
+        for fact in codec::decode_each(vote) {
+            match fact.expect("votes come from replicas, and not from clients") {
+                Fact::Growth(growth) => self.out_of_memory.push((voter, growth)),
+                Fact::Entry(end, entry) => {
+                    let owned = |found: Option<Found>| {
+                        let is_split = found.is_some_and(|found| found.weight.is_none());
+                        Owned { owner: voter, found, is_split }
+                    };
+                    let other = self.ends[end as usize].entry.replace(entry.map(owned));
+                    assert!(other.is_none(), "a path has one owner");
+                }
+                Fact::Part(end, used) => {
+                    self.ends[end as usize].used = self.ends[end as usize].used + used;
+                }
+                Fact::Split(end, state) => self.ends[end as usize].split = Some(state),
+                Fact::Limits(limits) => self.limits = Some(limits),
+                Fact::Room(room) => self.room = Some(room),
+                Fact::Subtrees(bytes) => self.subtrees = Some(bytes),
+                Fact::Ancestors(ancestors) => self.ancestors = Some(ancestors),
+                Fact::RangeOwner(owner) => self.range_owner = Some(owner),
+                Fact::Rows(rows) => self.rows = Some(rows),
+                Fact::NoVolume => self.has_no_volume = true,
+                Fact::Grant(grant) => self.grant = Some(grant),
+            }
+        }
+    }
+
+    /// What the owner of a path said. A split directory has a weight if all its holders voted.
+    pub fn entry(&self, end: End) -> Result<Owned, Refusal> {
+        let mut owned = self.ends[end as usize].entry.ok_or(Redirect::Misrouted)??;
+        if let Some(found) = owned.found.as_mut().filter(|_| owned.is_split) {
+            found.weight = self.usage_below(end).map(|used| found.record.weight() + used);
+        }
+        Ok(owned)
+    }
+
+    /// What the home partition said, if it took part and the path is a split directory.
+    pub fn split(&self, end: End) -> Option<SplitState> {
+        self.ends[end as usize].split
+    }
+
+    /// The exact usage of a split directory, if all its holders voted.
+    pub fn usage_below(&self, end: End) -> Option<Usage> {
+        self.split(end).filter(|it| it.has_all_holders).map(|_| self.ends[end as usize].used)
+    }
+
+    pub fn growth(&self, participant: PartitionId) -> Growth {
+        let stated = self.out_of_memory.iter().find(|(voter, _)| *voter == participant);
+        stated.map_or(Growth::Allowed, |&(_, growth)| growth)
+    }
+
+    pub fn includes(&self, partition: PartitionId) -> bool {
+        self.participants.contains(&partition)
+    }
+
+    /// The home partition of `path`, which must take part.
+    pub fn home(&self, path: Path<'_>) -> Result<PartitionId, Refusal> {
+        let home = partition_of(path.as_str());
+        if self.includes(home) { Ok(home) } else { Err(Redirect::NeedsHome.into()) }
+    }
+
+    /// Checks that the owner of `target` has room for `need`, reserved or granted.
+    pub fn check_room(&self, target: Path, owner: PartitionId, need: Usage) -> Result<(), Halt> {
+        match &self.room {
+            _ if need == Usage::ZERO => Ok(()),
+            Some(Room::Reserved(room)) if need.fits(*room) => Ok(()),
+            None | Some(Room::Reserved(_)) => Err(Halt::Ask(owner, Question::Reserve(need))),
+            Some(Room::Short(shortfalls)) => self.check_grant(target, shortfalls.clone()),
+            Some(Room::Refused(refusal)) => Err((*refusal).into()),
+        }
+    }
+
+    /// Checks that the home partition of `target` has granted what is lacking.
+    pub fn check_grant(&self, target: Path<'_>, shortfalls: Vec<Shortfall>) -> Result<(), Halt> {
+        match &self.grant {
+            None => Err(Halt::Ask(self.home(target)?, Question::Grant(shortfalls))),
+            Some(Ok(_)) => Ok(()),
+            Some(Err(refusal)) => Err((*refusal).into()),
+        }
+    }
+}
