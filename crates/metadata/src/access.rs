@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use gridlog_machine::Route;
 use gridlog_machine::feed::Question;
-use gridlog_machine::{Route, codec};
 
-use crate::api::{Op, partition_of, volume_of};
+use crate::api::{Op, decode_command, partition_of, volume_of};
 use crate::{Path, scope_of};
 
 /// Whether an encoded operation or watch, sent on `route`, touches only `volumes`.
@@ -20,7 +20,7 @@ pub fn stays_within(volumes: &BTreeSet<String>, route: &Route, request: &[u8]) -
             && granted(path)
             && (scope, route) == (scope_of(path), &Route::One(partition_of(path)));
     }
-    let Ok(op) = codec::decode::<Op<'_>>(request) else { return false };
+    let Ok((op, _)) = decode_command(request) else { return false };
     let lands_within = match op {
         Op::Rename { to, .. } => granted(to),
         _ => true,
