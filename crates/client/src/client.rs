@@ -11,6 +11,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
 use crate::pipeline::CLOSE_TIMEOUT;
+use crate::routing::RouteCache;
 use crate::{
     Call, Cluster, Failure, Identity, OpenedSession, Options, Pipeline, Token, decode_parts,
 };
@@ -28,6 +29,8 @@ pub struct Client {
     jobs: mpsc::Sender<Job>,
     machine: Option<MachineId>,
     timeout: Duration,
+    /// For a [`Namespace`](crate::Namespace) that is made from this client.
+    pub(crate) routes: RouteCache,
 }
 
 type Reply = oneshot::Sender<Result<Vec<u8>, Failure>>;
@@ -44,8 +47,8 @@ impl Client {
     /// It must be made inside a tokio runtime, where it works until its last clone is dropped.
     pub fn new(cluster: &Cluster, options: Options) -> Client {
         let (jobs, inbox) = mpsc::channel(QUEUED_JOBS);
-        let client =
-            Client { jobs, machine: cluster.directory().machine, timeout: options.timeout };
+        let (machine, routes) = (cluster.directory().machine, cluster.routes().clone());
+        let client = Client { jobs, machine, timeout: options.timeout, routes };
         let pipeline = cluster.pipeline(options);
         let mut worker = Worker { pipeline, inbox, replies: HashMap::new(), last_token: 0 };
         tokio::spawn(poll_fn(move |cx| worker.poll(cx)));
@@ -63,7 +66,8 @@ impl Client {
                 let _ = reply.send(answer(call.with_bytes(&bytes).0));
             }
         };
-        (Client { jobs, machine: None, timeout: Options::default().timeout }, serving)
+        let (timeout, routes) = (Options::default().timeout, RouteCache::default());
+        (Client { jobs, machine: None, timeout, routes }, serving)
     }
 
     /// The same client, with another limit on how long each request is retried.
@@ -136,7 +140,15 @@ impl Client {
     }
 
     pub async fn call(&self, call: Call<'_>) -> Result<Vec<u8>, Failure> {
-        let deadline = Instant::now() + self.timeout();
+        self.call_within(call, self.timeout()).await
+    }
+
+    pub(crate) async fn call_within(
+        &self,
+        call: Call<'_>,
+        timeout: Duration,
+    ) -> Result<Vec<u8>, Failure> {
+        let deadline = Instant::now() + timeout;
         let turn =
             timeout_at(deadline, self.jobs.reserve()).await.map_err(|_| Failure::Overloaded)?;
         let (reply, outcome) = oneshot::channel();

@@ -12,6 +12,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
 use crate::core::Directory;
+use crate::routing::RouteCache;
 use crate::{Client, Options, Pipeline};
 
 /// Where a cluster is, and what has been learned about it. Make one for a process, and clone it.
@@ -19,6 +20,7 @@ use crate::{Client, Options, Pipeline};
 pub struct Cluster {
     directory: Arc<Directory>,
     tls: Option<Tls>,
+    routes: RouteCache,
     pub(crate) acting_for: Option<Principal>,
 }
 
@@ -39,7 +41,12 @@ impl Cluster {
             .with_machine(config.machine)
             .with_genesis(config.genesis());
         directory.learn(config.membership());
-        Cluster { directory: Arc::new(directory), tls, acting_for: None }
+        Cluster {
+            directory: Arc::new(directory),
+            tls,
+            routes: RouteCache::default(),
+            acting_for: None,
+        }
     }
 
     /// From a `cluster.toml`.
@@ -51,7 +58,12 @@ impl Cluster {
     pub fn from_seeds(machine: MachineId, seeds: impl IntoIterator<Item: Into<String>>) -> Cluster {
         let seeds = seeds.into_iter().map(Into::into).collect();
         let directory = Directory::new(None, seeds, Settings::default()).with_machine(machine);
-        Cluster { directory: Arc::new(directory), tls: None, acting_for: None }
+        Cluster {
+            directory: Arc::new(directory),
+            tls: None,
+            routes: RouteCache::default(),
+            acting_for: None,
+        }
     }
 
     /// Calls the cluster over TLS from now on, as the holder of this certificate.
@@ -62,6 +74,16 @@ impl Cluster {
     /// Opens and uses sessions as `principal`. Nodes heed this only from a gateway's certificate.
     pub fn acting_for(self, principal: Principal) -> Cluster {
         Cluster { acting_for: Some(principal), ..self }
+    }
+
+    /// Routes namespace operations by `routes` from now on, and no longer by the cache that it
+    /// shared with its clones.
+    pub fn with_routes(self, routes: RouteCache) -> Cluster {
+        Cluster { routes, ..self }
+    }
+
+    pub fn routes(&self) -> &RouteCache {
+        &self.routes
     }
 
     pub fn directory(&self) -> &Arc<Directory> {

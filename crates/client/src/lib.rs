@@ -14,6 +14,8 @@
 //! Each layer is built on the next:
 //!
 //! - [`Namespace`] speaks the metadata service's types, and can [`watch`](Namespace::watch) them.
+//! - [`NamespacePipeline`] sends the same operations from one task, at the highest rate.
+//! - [`routing`] finds the partitions that own an operation's paths, for both of those.
 //! - [`Client`] sends bytes to any state machine, and is shared between tasks.
 //! - [`Pipeline`] belongs to one task, and costs no channel, lock or allocation for a request.
 //! - [`core::Session`] makes every decision, and has no sockets or clock.
@@ -25,8 +27,10 @@ mod client;
 mod cluster;
 pub mod core;
 mod namespace;
+mod namespace_pipeline;
 mod pipeline;
 mod reader;
+pub mod routing;
 mod watch;
 
 pub use gridlog_metadata::api;
@@ -37,6 +41,7 @@ pub use self::client::Client;
 pub use self::cluster::Cluster;
 pub use self::core::{Call, Failure, Full, Identity, OpenedSession, Options, Token, decode_parts};
 pub use self::namespace::{Error, Namespace};
+pub use self::namespace_pipeline::NamespacePipeline;
 pub use self::pipeline::Pipeline;
 pub use self::reader::Reader;
 pub use self::watch::{Change, Event, Feed, Watch, WatchError};

@@ -2,18 +2,22 @@
 
 use std::time::Duration;
 
-use gridlog_metadata::api::{self, Answer, Attributes, Entry, Op, Quota};
+use gridlog_metadata::api::{self, Answer, Attributes, Entry, Op, Quota, Redirect, Reply};
 use gridlog_protocol::wire::frontend::NO_FLOOR;
-use gridlog_protocol::{MachineId, MachineMismatch, Seq, codec};
+use gridlog_protocol::{MachineId, MachineMismatch, Seq};
 
-use crate::{Call, Client, Failure, Identity};
+use crate::pipeline::now;
+use crate::routing::{CallerNumber, Limits, Operation, RouteCache, Step};
+use crate::{Client, Failure, Identity};
 
 /// Volumes, directories, files, leases and quotas.
 ///
 /// [`execute`](Self::execute) takes any operation. The other methods are its common cases.
+/// Each finds the partitions that own its paths, and the client's timeout covers all its steps.
 #[derive(Clone, Debug)]
 pub struct Namespace {
     client: Client,
+    limits: Limits,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
@@ -28,6 +32,10 @@ pub enum Error {
          and the cluster's `machine` and release"
     )]
     Unreadable,
+    /// A split, a transfer or a survey does not fit the volume's layout, and changed nothing. No
+    /// other operation fails in this way.
+    #[error("the volume's layout does not allow that ({})", <&str>::from(.0))]
+    Layout(Redirect),
     /// Nothing was sent.
     #[error("the cluster {0}")]
     OtherMachine(#[from] MachineMismatch),
@@ -40,14 +48,14 @@ impl Error {
             Error::Rejected(rejected) => rejected.into(),
             Error::Failed(failure) => failure.into(),
             Error::Unreadable => Failure::Unknown.into(),
-            Error::OtherMachine(_) => Failure::Invalid.into(),
+            Error::Layout(_) | Error::OtherMachine(_) => Failure::Invalid.into(),
         }
     }
 
     /// Whether it is certain that the operation had no effect and never will.
     pub fn is_definite(self) -> bool {
         match self {
-            Error::Rejected(_) | Error::OtherMachine(_) => true,
+            Error::Rejected(_) | Error::Layout(_) | Error::OtherMachine(_) => true,
             Error::Failed(failure) => failure.is_definite(),
             Error::Unreadable => false,
         }
@@ -56,7 +64,7 @@ impl Error {
 
 impl From<Client> for Namespace {
     fn from(client: Client) -> Namespace {
-        Namespace { client }
+        Namespace { client, limits: Limits::default() }
     }
 }
 
@@ -75,11 +83,22 @@ impl Namespace {
         &self.client
     }
 
+    /// The routes that it shares with the other clients of its [`Cluster`](crate::Cluster).
+    pub fn routes(&self) -> &RouteCache {
+        &self.client.routes
+    }
+
+    /// Lowers the limits that its commands carry, which is for tests.
+    pub fn with_limits(self, limits: Limits) -> Namespace {
+        Namespace { limits, ..self }
+    }
+
     pub async fn execute(&self, op: Op<'_>) -> Result<Answer, Error> {
         self.execute_as(None, op).await
     }
 
-    /// With an identity, a write runs at most once however many processes repeat it.
+    /// With an identity, a write runs at most once however many processes repeat it. The exception
+    /// is an import into a split volume: a repeat of that skips the entries that exist by then.
     pub async fn execute_as(
         &self,
         identity: Option<Identity>,
@@ -99,16 +118,29 @@ impl Namespace {
         if let Some(machine) = self.client.machine() {
             machine.must_be(MachineId::of::<gridlog_metadata::Namespace>())?;
         }
-        let (route, width, command) = (op.route(), op.width(), &codec::encode(&op)[..]);
-        let call = match identity {
-            _ if op.is_read() => {
-                Call::Read { partition: api::partition_of(op.path()), query: command }
+        let number = identity.map(|identity| CallerNumber { identity, floor });
+        let operation = Operation::new(op, number, self.limits, now() + self.client.timeout());
+        match api::decode_reply(&self.run(operation).await?) {
+            Ok(Reply::Ok(answer)) => Ok(answer),
+            Ok(Reply::Err(error)) => Err(error.into()),
+            Ok(Reply::Redirect(why)) => Err(Error::Layout(why)),
+            _ => Err(Error::Unreadable),
+        }
+    }
+
+    async fn run(&self, mut operation: Operation) -> Result<Vec<u8>, Failure> {
+        let deadline = operation.deadline();
+        loop {
+            let now = now();
+            match operation.next(self.routes(), now) {
+                Step::Send(call) => {
+                    let outcome = self.client.call_within(call, deadline.since(now)).await;
+                    operation.on_outcome(self.routes(), outcome);
+                }
+                Step::Pause(until) => tokio::time::sleep(until.since(now)).await,
+                Step::Done(outcome) => return outcome,
             }
-            Some(identity) => Call::WriteAs { identity, floor, route, width, command },
-            None => Call::Write { route, width, command },
-        };
-        let result = self.client.call(call).await?;
-        Ok(api::decode_outcome(&result).map_err(|_| Error::Unreadable)??)
+        }
     }
 
     /// Makes a directory, or at the top level a volume. Returns its ID.

@@ -18,6 +18,7 @@ use tokio::time::Sleep;
 
 use crate::cluster::Stream;
 use crate::core::{Link, LinkId, OnDone, Session};
+use crate::routing::Router;
 use crate::{Call, Cluster, Failure, Full, Options, Token};
 
 const READ_BYTES: usize = 256 << 10;
@@ -30,6 +31,10 @@ pub(crate) const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Sessions that share a directory must share a clock.
 static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+
+pub(crate) fn now() -> Time {
+    Time(ORIGIN.elapsed().as_micros() as u64)
+}
 
 thread_local! {
     /// One for the thread, so that tens of thousands of sessions stay small.
@@ -139,6 +144,16 @@ impl Pipeline {
     pub fn poll_drive(
         &mut self,
         cx: &mut Context<'_>,
+        on_done: impl FnMut(Token, Result<&[u8], Failure>),
+    ) -> Poll<()> {
+        self.poll_drive_with(None, cx, on_done)
+    }
+
+    /// The same, for a session whose requests come from `router`.
+    pub(crate) fn poll_drive_with(
+        &mut self,
+        mut router: Option<&mut Router>,
+        cx: &mut Context<'_>,
         mut on_done: impl FnMut(Token, Result<&[u8], Failure>),
     ) -> Poll<()> {
         let mut progress = Poll::Pending;
@@ -148,10 +163,14 @@ impl Pipeline {
         };
         loop {
             // Reading comes first, so that time which this task lost is not blamed on a node.
-            let now = Time(ORIGIN.elapsed().as_micros() as u64);
+            let now = now();
             self.read(now, cx, &mut on_done);
-            let wake = self.session.poll(now, &mut on_done);
-            let is_settled = self.write(cx) && !self.session.has_more_to_send();
+            let next_step = (router.as_mut())
+                .map_or(Time::NEVER, |router| router.poll(&mut self.session, now, &mut on_done));
+            let wake = self.session.poll(now, &mut on_done).min(next_step);
+            let is_settled = self.write(cx)
+                && !self.session.has_more_to_send()
+                && !router.as_ref().is_some_and(|router| router.has_work(&self.session));
             if is_settled && self.poll_timer(now, wake, cx).is_pending() {
                 return progress;
             }

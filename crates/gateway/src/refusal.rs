@@ -33,9 +33,10 @@ fn nearest_code(error: Error) -> Code {
         ) => Code::FailedPrecondition,
         Error::Rejected(VersionMismatch) => Code::Aborted,
         Error::Rejected(QuotaExceeded | NoSpace) => Code::ResourceExhausted,
-        Error::Rejected(Invalid) | Error::Failed(Failure::Invalid) | Error::OtherMachine(_) => {
-            Code::InvalidArgument
-        }
+        Error::Rejected(Invalid)
+        | Error::Failed(Failure::Invalid)
+        | Error::Layout(_)
+        | Error::OtherMachine(_) => Code::InvalidArgument,
         Error::Failed(Failure::Denied) => Code::PermissionDenied,
         // Proxies retry `UNAVAILABLE` by themselves, so only what had no effect may have that code.
         Error::Failed(Failure::Overloaded | Failure::Unavailable) => Code::Unavailable,

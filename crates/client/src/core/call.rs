@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use gridlog_protocol::codec::{self, Malformed};
 use gridlog_protocol::wire::frontend::{MAX_COMMAND_BYTES, REMEMBERED_WRITES};
-use gridlog_protocol::{ClientId, Participants, PartitionId, Route, Seq};
+use gridlog_protocol::{ClientId, Participants, PartitionId, Route, Seq, Time};
 
 /// Chosen by the caller, and handed back with the outcome.
 pub type Token = u64;
@@ -143,6 +143,20 @@ impl Failure {
     pub fn is_definite(self) -> bool {
         !matches!(self, Failure::Unknown | Failure::SessionExpired)
     }
+}
+
+/// Chooses the outcomes that a session [diverts](super::Session::divert).
+pub type ShouldDivert = fn(Token, Result<&[u8], Failure>) -> bool;
+
+/// A finished read or write, with all that is needed to send it somewhere else.
+#[derive(Debug)]
+pub struct Diverted {
+    pub token: Token,
+    pub route: Route,
+    /// The command or query.
+    pub bytes: Vec<u8>,
+    pub deadline: Time,
+    pub outcome: Result<Vec<u8>, Failure>,
 }
 
 /// The request was not taken.

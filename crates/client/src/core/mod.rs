@@ -30,7 +30,9 @@ use gridlog_protocol::wire::frontend::Response;
 use gridlog_protocol::{ClientId, NodeId, Principal, Time, codec};
 
 use self::alarm::Alarm;
-pub use self::call::{Call, Failure, Full, Identity, OpenedSession, Options, Token};
+pub use self::call::{
+    Call, Diverted, Failure, Full, Identity, OpenedSession, Options, ShouldDivert, Token,
+};
 pub use self::directory::Directory;
 pub use self::link::{Link, LinkId};
 use self::parts::Part;
@@ -89,6 +91,25 @@ impl Session {
     pub(crate) fn abandon_all_and_close(&mut self, timeout: Duration) {
         self.requests.abandon_all();
         self.requests.close_own_session(timeout, Token::default());
+    }
+
+    /// From now on, the reads and writes whose outcomes `should_divert` chooses are kept for
+    /// [`take_diverted`](Self::take_diverted), and not passed to `on_done`. So a layer that resends
+    /// a few requests need not keep a copy of every one.
+    pub fn divert(&mut self, should_divert: ShouldDivert) {
+        self.requests.should_divert = Some(should_divert);
+    }
+
+    pub fn has_diverted(&self) -> bool {
+        !self.requests.diverted.is_empty()
+    }
+
+    pub fn take_diverted(&mut self) -> Option<Diverted> {
+        self.requests.diverted.pop_front()
+    }
+
+    pub fn options(&self) -> &Options {
+        &self.requests.options
     }
 
     pub fn has_room(&self) -> bool {

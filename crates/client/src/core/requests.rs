@@ -15,10 +15,12 @@ use super::numbering::Numbering;
 use super::parts::{Part, Parts};
 use super::steering::Demand;
 use super::window::{Kind, Number, Stage, StoredRoute, Window};
-use super::{Call, Failure, Full, OnDone, OpenedSession, Options, Token};
+use super::{Call, Diverted, Failure, Full, OnDone, OpenedSession, Options, ShouldDivert, Token};
 
 pub struct Requests {
     pub options: Options,
+    pub should_divert: Option<ShouldDivert>,
+    pub diverted: VecDeque<Diverted>,
     settings: Settings,
     window: Window,
     parts: Parts,
@@ -52,6 +54,8 @@ impl Requests {
             // One more, for opening the session.
             window: Window::new(options.window + 1),
             parts: Parts::default(),
+            should_divert: None,
+            diverted: VecDeque::new(),
             fresh: Vec::new(),
             queue: VecDeque::new(),
             parked: Vec::new(),
@@ -143,6 +147,7 @@ impl Requests {
         let tags: Vec<_> = self.window.iter_mut().map(|pending| pending.first).collect();
         tags.into_iter().for_each(|tag| self.window.remove(tag));
         (self.parts, self.fresh, self.queue, self.parked, self.is_opening) = Default::default();
+        self.diverted.clear();
     }
 
     /// Starts the clocks of the requests that are new.
@@ -382,8 +387,12 @@ impl Requests {
         if let Kind::ReadMany { .. } = pending.kind {
             self.parts.forget(pending.first);
         }
+        if self.should_divert.is_some_and(|should_divert| should_divert(token, outcome)) {
+            self.diverted.push_back(self.window.divert(tag, outcome));
+        } else {
+            on_done(token, outcome);
+        }
         self.window.remove(tag);
-        on_done(token, outcome);
     }
 }
 

@@ -7,7 +7,7 @@ use gridlog_protocol::{ClientId, Participants, PartitionId, Route, Seq, Tag, Tim
 use super::backoff::Refusals;
 use super::shelf::{Shelf, Span};
 use super::vacancies::Vacancies;
-use super::{Failure, Identity, Token};
+use super::{Diverted, Failure, Identity, Token};
 
 /// A tag is a place in the window and a count of the tags that the place has used. Each attempt
 /// takes a new one, so a response says which attempt it is for, and a late one matches nothing.
@@ -206,6 +206,22 @@ impl Window {
             Kind::OpenOwnSession => Request::OpenProvisionalSession { tag },
             Kind::CloseSession(client) => Request::CloseSession { tag, client },
         }
+    }
+
+    /// Copies a request that has finished with `outcome`.
+    #[cold]
+    pub fn divert(&self, request: Tag, outcome: Result<&[u8], Failure>) -> Diverted {
+        let Pending { kind, token, deadline, bytes, .. } = self.places[self.place_of(request)];
+        let mut bytes = self.shelf.get(bytes);
+        let route = match kind {
+            Kind::Read(partition) | Kind::Write { route: StoredRoute::One(partition), .. } => {
+                Route::One(partition)
+            }
+            // Nothing is kept of a request that was invalid, or that is not for a partition.
+            _ => Route::Many(codec::take(&mut bytes).unwrap_or_default()),
+        };
+        let outcome = outcome.map(<[u8]>::to_vec);
+        Diverted { token, route, bytes: bytes.to_vec(), deadline, outcome }
     }
 
     #[inline]

@@ -1,0 +1,132 @@
+//! Which partitions an operation is sent to, by a routing table.
+
+use gridlog_metadata::Path;
+use gridlog_metadata::api::{Op, partition_of};
+use gridlog_protocol::{Participants, PartitionId, Route};
+
+use super::import::first_entry;
+use super::page::first_name_after;
+use super::table::{Directory, Table};
+
+/// What an operation needs beside the owners of its paths. Redirects add to it.
+#[derive(Clone, Debug, Default)]
+pub struct Needs {
+    /// Every attempt goes to the home partition first, which stores the result.
+    pub is_anchored: bool,
+    /// It is a transaction that includes the home partition of each of its paths.
+    pub homes: bool,
+    /// The further participants of a directory-wide transaction.
+    pub holders: Participants,
+}
+
+/// A read has a [`Route::One`], unless it is a `quota_get` that needs a count.
+#[inline]
+pub fn route(table: &Table, op: Op<'_>, needs: &Needs) -> Route {
+    let owner = first_owner(table, op);
+    let other = match op {
+        Op::QuotaGet { path } if needs.homes => return Route::many([partition_of(path)]),
+        Op::Rename { to, .. } => entry_owner(table, to),
+        Op::Transfer { to, .. } => to,
+        Op::QuotaSet { path, .. } if needs.homes => entry_owner(table, path),
+        // The entry of a volume is also in the partition that lists the volumes.
+        Op::Mkdir { .. } | Op::SetAttr { .. } | Op::Delete { .. } if is_volume(op.path()) => {
+            *op.route().partitions().last().expect("a route is never empty")
+        }
+        _ => owner,
+    };
+    let changes_table = matches!(op, Op::Split { .. } | Op::Transfer { .. } | Op::Merge { .. });
+    let is_transaction = needs.homes || changes_table;
+    if owner == other && !is_transaction && !needs.is_anchored {
+        return Route::One(owner);
+    }
+    let home = (needs.is_anchored || changes_table).then(|| partition_of(op.path()));
+    let mut participants = Participants::distinct(home.into_iter().chain([owner, other]));
+    if needs.homes {
+        let homes = paths_of(op).map(partition_of);
+        homes.chain(needs.holders.iter().copied()).for_each(|it| participants.add(it));
+    }
+    match *participants {
+        [only] if !is_transaction => Route::One(only),
+        _ => Route::Many(participants),
+    }
+}
+
+pub fn paths_of(op: Op<'_>) -> impl Iterator<Item = &str> {
+    let to = if let Op::Rename { to, .. } = op { Some(to) } else { None };
+    [op.path()].into_iter().chain(to)
+}
+
+/// The questions whose answers say where `op` must go: a path, and a name that its children follow.
+pub fn questions_for(op: Op<'_>) -> Vec<(String, Option<String>)> {
+    let ask = |path: &str, after: Option<&str>| (path.to_owned(), after.map(str::to_owned));
+    match op {
+        Op::List { path, after, .. } => vec![ask(path, after)],
+        Op::Transfer { path, start, .. } | Op::Survey { path, start, .. } => {
+            vec![ask(path, Some(name_near(start)))]
+        }
+        Op::Import { path, items, .. } => match first_entry(path, items) {
+            Some((directory, name)) => vec![(format!("{directory}/{name}"), None)],
+            None => vec![ask(path, None)],
+        },
+        _ => paths_of(op).map(|path| ask(path, None)).collect(),
+    }
+}
+
+/// A name such that the names which follow it begin at `start`, or just beyond it.
+pub fn name_near(start: &str) -> &str {
+    start.strip_suffix('\0').unwrap_or(start)
+}
+
+pub fn split_directory<'a>(table: &'a Table, path: &str) -> Option<&'a Directory> {
+    table.walk(Path::parse(path).ok()?).directory
+}
+
+/// The owner of the entry `name` in `directory`.
+pub fn child_owner(table: &Table, directory: &str, name: &str) -> PartitionId {
+    owner_within(table, directory, |split| split.owner_of(name))
+}
+
+#[inline]
+fn first_owner(table: &Table, op: Op<'_>) -> PartitionId {
+    match op {
+        Op::List { path, after, .. } => {
+            owner_within(table, path, |split| split.owner_of(&first_name_after(after)))
+        }
+        Op::Transfer { path, start, .. } | Op::Survey { path, start, .. } => {
+            child_owner(table, path, start)
+        }
+        Op::Import { path, items, .. } => match first_entry(path, items) {
+            Some((directory, name)) => child_owner(table, directory, name),
+            None => partition_of(path),
+        },
+        // The home partition keeps the limits of a split directory.
+        Op::QuotaGet { path } | Op::QuotaSet { path, .. } => owner_within(table, path, |_| None),
+        Op::Routes { .. } | Op::Holders { .. } | Op::Table { .. } | Op::Holdings { .. } => {
+            partition_of(op.path())
+        }
+        _ => entry_owner(table, op.path()),
+    }
+}
+
+/// An invalid path goes to its home partition, which refuses it.
+#[inline]
+fn entry_owner(table: &Table, path: &str) -> PartitionId {
+    let owner = Path::parse(path).ok().and_then(|path| table.walk(path).owner);
+    owner.unwrap_or_else(|| partition_of(path))
+}
+
+/// The owner of something inside `directory`, which `if_split` chooses if the directory is split.
+#[inline]
+fn owner_within(
+    table: &Table,
+    directory: &str,
+    if_split: impl FnOnce(&Directory) -> Option<PartitionId>,
+) -> PartitionId {
+    let walk = Path::parse(directory).ok().map(|path| table.walk(path));
+    let owner = walk.and_then(|walk| walk.directory.map_or(walk.owner, if_split));
+    owner.unwrap_or_else(|| partition_of(directory))
+}
+
+fn is_volume(path: &str) -> bool {
+    path.len() == 1 + gridlog_metadata::api::volume_of(path).len()
+}

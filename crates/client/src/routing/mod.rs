@@ -1,0 +1,25 @@
+//! Takes each namespace operation to the partitions that own its paths. It has no sockets, clock or
+//! threads.
+//!
+//! A volume may be spread over many partitions, and its home partition keeps the routing table. A
+//! client routes by a [`RouteCache`], which may be stale or incomplete: a partition that cannot
+//! carry out a request changes nothing, and answers with a [redirect](crate::api::Redirect) that
+//! says what is needed. An [`Operation`] takes the steps that follow, so that callers never see one.
+//!
+//! [`Namespace`](crate::Namespace) runs one `Operation` for each call. A [`Router`] runs many on
+//! one [`Session`](crate::core::Session), and makes one only when a first attempt is redirected.
+
+mod cache;
+mod counts;
+mod destination;
+mod import;
+mod operation;
+mod page;
+mod router;
+mod table;
+
+pub use self::cache::RouteCache;
+pub use self::counts::Counts;
+pub use self::import::ImportGroups;
+pub use self::operation::{CallerNumber, Limits, Operation, Step};
+pub use self::router::{MAX_TOKEN, Router};

@@ -1,0 +1,289 @@
+//! One operation, from its first attempt to its outcome.
+//!
+//! **At most once.** A partition stores a redirect as the result of the write's sequence number, so
+//! that number can never run, and the next attempt takes a new one. A write that its caller numbered
+//! is *anchored* instead: every attempt has the same number and goes to the home partition first,
+//! which stores only the true result.
+//!
+//! **Progress.** Once an operation has asked for routes, it goes by the answers that it got itself.
+//! So other operations cannot hold it back by evicting or overwriting the shared cache.
+
+mod redirects;
+mod tasks;
+
+use std::collections::VecDeque;
+
+use gridlog_metadata::api::{
+    self, Answer, MAX_CARRIED_BYTES, MAX_SPLIT_DIRECTORIES, Op, Outcome, Reply, decode_reply,
+    partition_of,
+};
+use gridlog_protocol::{Participants, Route, Seq, Time, codec};
+
+use self::tasks::Task;
+use super::RouteCache;
+use super::cache::Permit;
+use super::counts::{Counted, Event};
+use super::destination::{self, Needs, split_directory};
+use super::import::Remainder;
+use super::table::Table;
+use crate::{Call, Failure, Identity};
+
+/// Call [`next`](Self::next) and do what it says, until it says [`Step::Done`]. At most one request
+/// is in flight, and its outcome must be passed to [`on_outcome`](Self::on_outcome) first.
+#[derive(Debug)]
+pub struct Operation {
+    /// The encoded operation and its options. For an import, only the part that is being sent.
+    command: Vec<u8>,
+    number: Option<CallerNumber>,
+    limits: Limits,
+    deadline: Time,
+    needs: Needs,
+    /// What must be done before the next attempt. The request in flight is that of the first task,
+    /// or an attempt if there is none.
+    tasks: VecDeque<Task>,
+    /// The encoded request of the first task.
+    request: Vec<u8>,
+    /// Where the last attempt went.
+    tried: Option<Route>,
+    /// The answers to its own questions about routes, since it was last misrouted.
+    own_routes: Option<Table>,
+    permit: Option<Permit>,
+    progress: Progress,
+    /// How many attempts and tasks have failed since it last made progress.
+    setbacks: u32,
+    /// What to report at the deadline.
+    excuse: Failure,
+    /// Whether an earlier step may have had an effect, or may yet have one.
+    is_in_doubt: bool,
+    counted: Counted,
+}
+
+/// The number that a caller gave its write. See [`Call::WriteAs`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CallerNumber {
+    pub identity: Identity,
+    pub floor: Seq,
+}
+
+/// Limits that travel in commands. Tests lower them, so that small trees take every slow path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limits {
+    /// A larger directory is split before it is renamed between partitions.
+    pub most_carried_bytes: u32,
+    /// A rename splits nothing in a volume that has this many split directories.
+    pub most_split_directories: u32,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Step<'a> {
+    /// Send this, and let it fail at the operation's deadline.
+    Send(Call<'a>),
+    /// Call [`Operation::next`] again at this time.
+    Pause(Time),
+    /// The result is an encoded [`Outcome`]. Only an operation [about the layout](Op::is_about_layout)
+    /// can end with a redirect instead.
+    Done(Result<Vec<u8>, Failure>),
+}
+
+/// What the operations that are answered in parts have gathered.
+#[derive(Debug)]
+enum Progress {
+    None,
+    /// A page spans ranges, so attempts are logged reads to these partitions.
+    Page(Participants),
+    Import(Remainder),
+}
+
+impl Default for Limits {
+    fn default() -> Limits {
+        Limits {
+            most_carried_bytes: MAX_CARRIED_BYTES,
+            most_split_directories: MAX_SPLIT_DIRECTORIES,
+        }
+    }
+}
+
+impl Operation {
+    /// A read ignores `number`. An import uses it only for its first step, at the home partition,
+    /// which is the only step unless the volume is split.
+    pub fn new(
+        op: Op<'_>,
+        number: Option<CallerNumber>,
+        limits: Limits,
+        deadline: Time,
+    ) -> Operation {
+        let number = number.filter(|_| !op.is_read());
+        let is_import = matches!(op, Op::Import { .. });
+        let is_anchored = number.is_some() && !is_import;
+        let mut command = codec::encode(&op);
+        if !op.is_read() && !is_import {
+            let most_carried_bytes = limits.most_carried_bytes;
+            api::Options { is_anchored, most_carried_bytes }.append_to(&mut command);
+        }
+        let needs = Needs { is_anchored, ..Needs::default() };
+        Operation { number, limits, needs, ..Operation::encoded(command, deadline) }
+    }
+
+    /// `command` must be an encoded operation.
+    pub(super) fn encoded(command: Vec<u8>, deadline: Time) -> Operation {
+        Operation {
+            command,
+            number: None,
+            limits: Limits::default(),
+            deadline,
+            needs: Needs::default(),
+            tasks: VecDeque::new(),
+            request: Vec::new(),
+            tried: None,
+            own_routes: None,
+            permit: None,
+            progress: Progress::None,
+            setbacks: 0,
+            excuse: Failure::Unavailable,
+            is_in_doubt: false,
+            counted: Counted::default(),
+        }
+    }
+
+    /// Records that the first attempt has been sent already, and counted if it was a transaction.
+    pub(super) fn sent_on(mut self, route: Route) -> Operation {
+        if matches!(route, Route::Many(_)) {
+            self.counted.insert(Event::Transaction);
+        }
+        Operation { tried: Some(route), ..self }
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.deadline
+    }
+
+    pub fn next(&mut self, cache: &RouteCache, now: Time) -> Step<'_> {
+        loop {
+            if let Some(Task::Finish(outcome)) = self.tasks.pop_front_if(|it| it.is_finish()) {
+                return Step::Done(outcome.map_err(|failure| self.verdict(failure)));
+            }
+            if now >= self.deadline {
+                return Step::Done(Err(self.verdict(self.excuse)));
+            }
+            match self.tasks.front() {
+                None => return Step::Send(self.attempt(cache)),
+                Some(task) if task.is_request() => return Step::Send(self.send_task(cache)),
+                Some(_) => {
+                    if let Some(until) = self.run_local_task(cache, now) {
+                        return Step::Pause(until.min(self.deadline));
+                    }
+                }
+            }
+        }
+    }
+
+    pub fn on_outcome(&mut self, cache: &RouteCache, outcome: Result<Vec<u8>, Failure>) {
+        self.permit = None;
+        match (self.tasks.pop_front(), outcome) {
+            (None, Ok(result)) => self.on_result(cache, result),
+            (Some(task), Ok(result)) => self.on_task_result(cache, task, &result),
+            // A count and a split are writes, but nobody can tell whether they ran.
+            (task, Err(failure))
+                if !failure.is_definite() && (task.is_some() || op_of(&self.command).is_read()) =>
+            {
+                self.tasks.clear();
+                self.note_setback();
+            }
+            (_, Err(failure)) => self.finish(Err(failure)),
+        }
+    }
+
+    fn attempt(&mut self, cache: &RouteCache) -> Call<'_> {
+        if let Progress::Page(owners) = &self.progress {
+            return Call::ReadMany { partitions: owners.clone(), query: &self.command };
+        }
+        if self.tried.is_none()
+            && let Op::QuotaGet { path } = op_of(&self.command)
+        {
+            let table = cache.table();
+            self.needs.homes =
+                split_directory(&table, path).is_some_and(|it| it.hints.take_count());
+        }
+        let route = self.route(cache);
+        if matches!(route, Route::Many(_)) {
+            self.count(cache, Event::Transaction);
+        }
+        self.tried = Some(route.clone());
+        let (op, command) = (op_of(&self.command), &self.command[..]);
+        match (route, self.number) {
+            (Route::One(partition), _) if op.is_read() => Call::Read { partition, query: command },
+            (route, Some(CallerNumber { identity, floor })) => {
+                Call::WriteAs { identity, floor, route, width: op.width(), command }
+            }
+            (route, None) => Call::Write { route, width: op.width(), command },
+        }
+    }
+
+    fn route(&self, cache: &RouteCache) -> Route {
+        let op = op_of(&self.command);
+        let is_split = |path| cache.may_be_split(partition_of(path));
+        match &self.own_routes {
+            // An import under its caller's number.
+            _ if self.number.is_some() && !self.needs.is_anchored => op.route(),
+            Some(table) => destination::route(table, op, &self.needs),
+            None if destination::paths_of(op).any(is_split) => {
+                destination::route(&cache.table(), op, &self.needs)
+            }
+            None => destination::route(&Table::default(), op, &self.needs),
+        }
+    }
+
+    fn on_result(&mut self, cache: &RouteCache, result: Vec<u8>) {
+        if matches!(self.progress, Progress::Page(_)) {
+            return self.on_page_parts(cache, &result);
+        }
+        if matches!(self.progress, Progress::None) && is_outcome(&result) {
+            return self.finish(Ok(result));
+        }
+        if !self.needs.is_anchored {
+            self.number = None;
+        }
+        match decode_reply(&result) {
+            Ok(Reply::Redirect(redirect)) => self.on_redirect(cache, redirect),
+            Ok(Reply::PartlyImported(step, redirect)) => self.on_imported(cache, step, redirect),
+            Ok(Reply::Ok(Answer::Imported(step))) => self.on_imported(cache, step, None),
+            Ok(Reply::Err(error)) => {
+                let step = api::Imported { stopped: Some(error), ..Default::default() };
+                self.on_imported(cache, step, None);
+            }
+            _ => self.finish(Ok(result)),
+        }
+    }
+
+    fn finish(&mut self, outcome: Result<Vec<u8>, Failure>) {
+        self.tasks.push_front(Task::Finish(outcome));
+    }
+
+    fn answer(&mut self, outcome: Outcome) {
+        self.finish(Ok(codec::encode(&outcome)));
+    }
+
+    /// What the caller is told if the operation is given up because of `failure`.
+    fn verdict(&self, failure: Failure) -> Failure {
+        if failure.is_definite() && self.is_in_doubt { Failure::Unknown } else { failure }
+    }
+
+    fn count(&mut self, cache: &RouteCache, event: Event) {
+        if self.counted.insert(event) {
+            cache.counters().count(event);
+        }
+    }
+}
+
+/// Whether a result is for the caller, and not a reply that only this library understands.
+#[inline]
+pub(super) fn is_outcome(result: &[u8]) -> bool {
+    /// The first byte of an encoded [`Reply::Err`]. That of a [`Reply::Ok`] is lower.
+    const ERR: u8 = 1;
+    result.first().is_none_or(|&variant| variant <= ERR)
+}
+
+#[inline]
+pub(super) fn op_of(mut command: &[u8]) -> Op<'_> {
+    codec::take(&mut command).expect("a command starts with an encoded operation")
+}

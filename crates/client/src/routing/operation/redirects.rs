@@ -1,0 +1,202 @@
+//! What an operation does about each reply that is not its outcome.
+
+use gridlog_metadata::api::{Answer, Imported, Op, Redirect, Reply};
+use gridlog_protocol::{MAX_PARTICIPANTS, Participants, codec};
+
+use super::tasks::Task;
+use super::{Operation, Progress, op_of};
+use crate::Failure;
+use crate::routing::RouteCache;
+use crate::routing::counts::Event;
+use crate::routing::destination::{
+    child_owner, name_near, paths_of, questions_for, split_directory,
+};
+use crate::routing::import::Remainder;
+use crate::routing::page::{Joined, first_name_after, join};
+use crate::routing::table::Table;
+
+/// How many owners a page that spans ranges is first asked of. Each may send a whole page.
+const FIRST_OWNERS_PER_PAGE: usize = 2;
+/// How many times as many are asked after each attempt that leaves a gap.
+const OWNERS_GROWTH: usize = 4;
+/// After this many, every holder of the directory is asked, which works however its ranges move.
+const SETBACKS_BEFORE_ALL_HOLDERS: u32 = 5;
+
+impl Operation {
+    pub(super) fn on_redirect(&mut self, cache: &RouteCache, redirect: Redirect) {
+        self.count(cache, Event::Redirected(redirect));
+        // The redirect was not stored, so a late copy of this attempt may still run.
+        self.is_in_doubt |= self.needs.is_anchored;
+        if self.is_for_caller(redirect) {
+            return self.finish(Ok(codec::encode(&Reply::Redirect(redirect))));
+        }
+        self.excuse = Failure::Unavailable;
+        self.note_setback();
+        match redirect {
+            Redirect::Misrouted => self.on_misrouted(),
+            Redirect::NeedsHome => self.on_needs_home(cache),
+            Redirect::NeedsHolders => self.ask_for_holders(),
+            Redirect::NeedsSplit => {
+                self.ask_for_routes();
+                self.tasks.push_back(Task::PlanSplits);
+                if matches!(op_of(&self.command), Op::Rename { .. }) {
+                    self.ask_for_holders();
+                }
+            }
+            Redirect::SpansRanges => self.on_spans_ranges(cache),
+            Redirect::Busy => {
+                self.excuse = Failure::Overloaded;
+                self.tasks = [Task::pause_after(self.setbacks)].into();
+            }
+            Redirect::TableFull | Redirect::TooLarge => self.finish(Err(Failure::Overloaded)),
+        }
+    }
+
+    /// Whether the caller has asked for something about the layout that cannot be done.
+    fn is_for_caller(&self, redirect: Redirect) -> bool {
+        let op = op_of(&self.command);
+        match redirect {
+            Redirect::TableFull | Redirect::TooLarge => op.is_about_layout(),
+            // Fresh routes have not helped, so the names are not in one range.
+            Redirect::Misrouted => {
+                matches!(op, Op::Transfer { .. } | Op::Survey { .. }) && self.own_routes.is_some()
+            }
+            _ => false,
+        }
+    }
+
+    fn on_misrouted(&mut self) {
+        // The directory is no longer split, so it needs no count.
+        if matches!(op_of(&self.command), Op::QuotaGet { .. }) {
+            self.needs.homes = false;
+        }
+        self.own_routes = None;
+        self.tasks.push_back(Task::AwaitRoutes { waits: 0 });
+    }
+
+    fn on_needs_home(&mut self, cache: &RouteCache) {
+        self.needs.homes = true;
+        let (Op::QuotaGet { path } | Op::QuotaSet { path, .. }) = op_of(&self.command) else {
+            return;
+        };
+        // These two go straight to the home partition once the cache knows the directory.
+        if split_directory(&cache.table(), path).is_none() {
+            self.ask_for_routes();
+        }
+        self.tasks.push_back(Task::NoteCountNeeded);
+    }
+
+    pub(super) fn ask_for_routes(&mut self) {
+        let questions = questions_for(op_of(&self.command)).into_iter();
+        self.tasks.extend(questions.map(|(path, after)| Task::AskRoutes { path, after }));
+    }
+
+    fn ask_for_holders(&mut self) {
+        self.needs.homes = true;
+        let paths = paths_of(op_of(&self.command));
+        self.tasks.extend(paths.map(|path| Task::AskHolders(path.into())));
+    }
+
+    fn on_spans_ranges(&mut self, cache: &RouteCache) {
+        let Op::List { path, after, .. } = op_of(&self.command) else { return };
+        let (path, start) = (path.to_owned(), first_name_after(after));
+        let first = self.tried.iter().map(|route| route.first());
+        self.progress = Progress::Page(first.collect());
+        let table = cache.table();
+        let usual = split_directory(&table, &path).map_or(0, |it| it.hints.owners_per_page());
+        let owners = usual.max(FIRST_OWNERS_PER_PAGE);
+        if !self.add_page_owners(&table, &start, owners) {
+            self.ask_for_routes();
+            self.tasks.push_back(Task::AddPageOwners { start, owners });
+        }
+    }
+
+    pub(super) fn on_page_parts(&mut self, cache: &RouteCache, parts: &[u8]) {
+        let Op::List { path, after, limit } = op_of(&self.command) else { unreachable!() };
+        match join(parts, after, limit) {
+            Ok(Joined::Whole(outcome, owners)) => {
+                if let Some(directory) = split_directory(&cache.table(), path) {
+                    directory.hints.note_owners_per_page(owners);
+                }
+                self.answer(outcome);
+            }
+            Ok(Joined::Gap(start)) => self.on_gap(cache, path.to_owned(), start),
+            Err(_) => self.note_setback(),
+        }
+    }
+
+    /// The next attempt asks more owners, and all the former ones again.
+    fn on_gap(&mut self, cache: &RouteCache, path: String, start: String) {
+        self.note_setback();
+        let Progress::Page(asked) = &self.progress else { unreachable!() };
+        let (owners, table) = (asked.len() * OWNERS_GROWTH, cache.table());
+        if self.setbacks >= SETBACKS_BEFORE_ALL_HOLDERS {
+            self.tasks.push_back(Task::AskHolders(path));
+        } else if asked.contains(&child_owner(&table, &path, &start)) {
+            let after = Some(name_near(&start).to_owned());
+            self.tasks.push_back(Task::AskRoutes { path, after });
+            self.tasks.push_back(Task::AddPageOwners { start, owners });
+        } else {
+            self.add_page_owners(&table, &start, owners);
+        }
+    }
+
+    /// Adds the owners of the names from `start` on, until the page has `most`. Returns whether it
+    /// added any.
+    pub(super) fn add_page_owners(&mut self, table: &Table, start: &str, most: usize) -> bool {
+        let Progress::Page(owners) = &mut self.progress else { return false };
+        let (path, before) = (op_of(&self.command).path(), owners.len());
+        let later = split_directory(table, path).into_iter().flat_map(|it| it.owners_from(start));
+        for owner in [child_owner(table, path, start)].into_iter().chain(later) {
+            if owners.len() >= most.min(MAX_PARTICIPANTS) {
+                break;
+            }
+            owners.add(owner);
+        }
+        owners.len() > before
+    }
+
+    /// Keeps the former holders too while there is room, since ranges often move back to them.
+    pub(super) fn add_holders(&mut self, holders: &[gridlog_protocol::PartitionId]) {
+        /// Room for the owners and home partitions that a route has beside its holders.
+        const OTHER_PARTICIPANTS: usize = 4;
+        let list = match &mut self.progress {
+            Progress::Page(owners) => owners,
+            _ => &mut self.needs.holders,
+        };
+        let all = holders.iter().chain(list.iter().rev()).copied();
+        let mut newest_first = Participants::distinct(all).to_vec();
+        newest_first.truncate(MAX_PARTICIPANTS - OTHER_PARTICIPANTS);
+        *list = newest_first.into_iter().rev().collect();
+    }
+
+    /// An import has dealt with some of the entries that were sent, or has stopped for good.
+    pub(super) fn on_imported(
+        &mut self,
+        cache: &RouteCache,
+        step: Imported,
+        redirect: Option<Redirect>,
+    ) {
+        if let (Progress::None, Op::Import { path, items, .. }) =
+            (&self.progress, op_of(&self.command))
+        {
+            self.progress = Progress::Import(Remainder::new(path, items));
+        }
+        let Progress::Import(rest) = &mut self.progress else {
+            return self.finish(Ok(codec::encode(&Reply::PartlyImported(step, redirect))));
+        };
+        rest.advance(step);
+        if rest.is_finished() {
+            let done = rest.done;
+            return self.answer(Ok(Answer::Imported(done)));
+        }
+        self.is_in_doubt |= step.created > 0;
+        (self.needs, self.own_routes, self.setbacks) = Default::default();
+        // As a transaction, an import deals with only one entry.
+        let most_entries = if redirect == Some(Redirect::NeedsHome) { 1 } else { usize::MAX };
+        self.command = rest.next_command(&cache.table(), most_entries);
+        if let Some(redirect) = redirect {
+            self.on_redirect(cache, redirect);
+        }
+    }
+}

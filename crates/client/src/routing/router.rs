@@ -1,0 +1,185 @@
+//! Runs many operations on one [`Session`].
+//!
+//! A first attempt goes straight to the session, under its caller's token, and the router keeps
+//! nothing of it. Only if it is redirected does the session hand the request back, and the router
+//! make an [`Operation`] of it.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::time::Duration;
+
+use gridlog_metadata::api::Op;
+use gridlog_protocol::{Route, Time, codec};
+
+use super::counts::Event;
+use super::destination::{self, Needs};
+use super::operation::{is_outcome, op_of};
+use super::{Operation, RouteCache, Step};
+use crate::core::{Diverted, OnDone, Session};
+use crate::{Call, Failure, Full, Token};
+
+/// The largest token that a caller may use. The router keeps the others for its own requests.
+pub const MAX_TOKEN: Token = Token::MAX >> 1;
+
+/// After each [`Session::on_bytes`] or [`Session::poll`] that leaves
+/// [diverted](Session::has_diverted) outcomes, call [`poll`](Self::poll), and then poll the session
+/// again. Outcomes come from all three calls.
+pub struct Router {
+    cache: RouteCache,
+    /// The operations that have left the fast path, each with its caller's token.
+    operations: Vec<Option<(Token, Operation)>>,
+    vacant: Vec<usize>,
+    /// Commands that start off the fast path, and get their deadlines at the next poll.
+    fresh: Vec<(Token, Vec<u8>)>,
+    /// Every operation is in one of these two, or has a request in the session.
+    ready: VecDeque<usize>,
+    paused: BinaryHeap<Reverse<(Time, usize)>>,
+    command: Vec<u8>,
+}
+
+impl Router {
+    /// From now on, `session` must be given requests only through this router.
+    pub fn new(cache: RouteCache, session: &mut Session) -> Router {
+        session.divert(|token, outcome| token > MAX_TOKEN || !outcome.map_or(true, is_outcome));
+        let (operations, vacant, fresh, ready, paused, command) = Default::default();
+        Router { cache, operations, vacant, fresh, ready, paused, command }
+    }
+
+    /// The operations that are unfinished, whether or not they have a request in the session.
+    #[inline]
+    pub fn in_flight(&self, session: &Session) -> usize {
+        session.in_flight() + self.fresh.len() + self.ready.len() + self.paused.len()
+    }
+
+    #[inline]
+    pub fn has_room(&self, session: &Session) -> bool {
+        session.has_room() && self.in_flight(session) < session.options().window
+    }
+
+    #[inline]
+    pub fn submit(&mut self, session: &mut Session, op: Op<'_>, token: Token) -> Result<(), Full> {
+        let mut command = std::mem::take(&mut self.command);
+        command.clear();
+        codec::append(&op, &mut command);
+        let taken = match op {
+            _ if op.is_about_layout() || op.width() > 1 => {
+                self.submit_slowly(session, &command, token)
+            }
+            _ => self.submit_encoded(session, op.route(), op.is_read(), &command, token),
+        };
+        self.command = command;
+        taken
+    }
+
+    /// For a caller that has encoded the operation, and knows its [`Op::route`] and
+    /// [`Op::is_read`]. It must be one position wide, and not about the layout.
+    #[inline]
+    pub fn submit_encoded(
+        &mut self,
+        session: &mut Session,
+        mut route: Route,
+        is_read: bool,
+        command: &[u8],
+        token: Token,
+    ) -> Result<(), Full> {
+        assert!(token <= MAX_TOKEN, "the token is too large");
+        if !self.has_room(session) {
+            return Err(Full);
+        }
+        if route.partitions().iter().any(|&home| self.cache.may_be_split(home)) {
+            route = match op_of(command) {
+                // It may have to be sent as a write.
+                Op::QuotaGet { .. } => return self.submit_slowly(session, command, token),
+                op => destination::route(&self.cache.table(), op, &Needs::default()),
+            };
+        }
+        let call = match route {
+            Route::One(partition) if is_read => Call::Read { partition, query: command },
+            Route::One(_) => Call::Write { route, width: 1, command },
+            Route::Many(_) => {
+                self.cache.counters().count(Event::Transaction);
+                Call::Write { route, width: 1, command }
+            }
+        };
+        session.submit(call, token)
+    }
+
+    fn submit_slowly(
+        &mut self,
+        session: &Session,
+        command: &[u8],
+        token: Token,
+    ) -> Result<(), Full> {
+        self.has_room(session).then(|| self.fresh.push((token, command.into()))).ok_or(Full)
+    }
+
+    /// Takes every step that is due, and returns when to poll next if nothing else happens.
+    pub fn poll(&mut self, session: &mut Session, now: Time, on_done: &mut impl OnDone) -> Time {
+        while let Some(diverted) = session.take_diverted() {
+            self.on_diverted(diverted);
+        }
+        while let Some((token, command)) = self.fresh.pop() {
+            let index =
+                self.insert(token, Operation::encoded(command, now + session.options().timeout));
+            self.ready.push_back(index);
+        }
+        while let Some(&Reverse((_, index))) = self.paused.peek().filter(|it| it.0.0 <= now) {
+            self.paused.pop();
+            self.ready.push_back(index);
+        }
+        // A session that is full has requests in flight, whose outcomes lead to another poll.
+        while session.has_room()
+            && let Some(index) = self.ready.pop_front()
+        {
+            self.advance(index, session, now, on_done);
+        }
+        self.paused.peek().map_or(Time::NEVER, |&Reverse((until, _))| until)
+    }
+
+    /// Whether a poll would do something now.
+    pub fn has_work(&self, session: &Session) -> bool {
+        session.has_diverted() || (!self.ready.is_empty() && session.has_room())
+    }
+
+    fn on_diverted(&mut self, Diverted { token, route, bytes, deadline, outcome }: Diverted) {
+        let index = match token.checked_sub(MAX_TOKEN + 1) {
+            Some(index) => index as usize,
+            None => self.insert(token, Operation::encoded(bytes, deadline).sent_on(route)),
+        };
+        let (_, operation) = self.operations[index].as_mut().expect("it awaited this outcome");
+        operation.on_outcome(&self.cache, outcome);
+        self.ready.push_back(index);
+    }
+
+    fn insert(&mut self, token: Token, operation: Operation) -> usize {
+        let index = self.vacant.pop().unwrap_or_else(|| {
+            self.operations.push(None);
+            self.operations.len() - 1
+        });
+        self.operations[index] = Some((token, operation));
+        index
+    }
+
+    fn advance(
+        &mut self,
+        index: usize,
+        session: &mut Session,
+        now: Time,
+        on_done: &mut impl OnDone,
+    ) {
+        let (token, operation) = self.operations[index].as_mut().expect("it is unfinished");
+        let left: Duration = operation.deadline().since(now);
+        match operation.next(&self.cache, now) {
+            Step::Send(call) => {
+                let taken = session.submit_within(call, left, MAX_TOKEN + 1 + index as Token);
+                taken.expect("there was room");
+            }
+            Step::Pause(until) => self.paused.push(Reverse((until, index))),
+            Step::Done(outcome) => {
+                on_done(*token, outcome.as_deref().map_err(|&failure: &Failure| failure));
+                self.operations[index] = None;
+                self.vacant.push(index);
+            }
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! Imports into a split volume.
+
+use gridlog_client::Failure;
+use gridlog_client::api::{Answer, Error, Imported, Redirect, Reply};
+use gridlog_client::routing::RouteCache;
+use gridlog_metadata::{ImportBatch, NewEntry};
+
+use crate::script::Sent::*;
+use crate::script::*;
+
+fn cache() -> RouteCache {
+    cache_of([slice("/v", &[("", 1), ("m", 2)]), slice("/v/s", &[("", 1), ("m", 3)])])
+}
+
+/// Paths that end in a slash are directories.
+fn batch(paths: &[&str]) -> ImportBatch {
+    let mut batch = ImportBatch::new("/v");
+    for path in paths {
+        let (directory, name) = path.trim_end_matches('/').rsplit_once('/').unwrap();
+        let entry =
+            if path.ends_with('/') { NewEntry::directory(name) } else { NewEntry::file(name, 1) };
+        assert!(batch.push(directory, entry));
+    }
+    batch
+}
+
+fn created(created: u32) -> Imported {
+    Imported { created, ..Imported::default() }
+}
+
+#[test]
+fn an_import_goes_on_in_order_from_where_each_partition_stopped() {
+    let all = batch(&["/v/a", "/v/x/", "/v/x/1", "/v/x/2", "/v/x/3", "/v/b", "/v/z"]);
+    let mut script = Script::new(&cache(), all.op());
+    let partly = |count, redirect| Reply::PartlyImported(created(count), Some(redirect));
+    script.expect(Write(1), all.op(), partly(1, Redirect::Misrouted));
+    let run = batch(&["/v/x/", "/v/x/1", "/v/x/2", "/v/x/3"]);
+    script.expect(Write(2), run.op(), partly(2, Redirect::NeedsHome));
+    let whole = |imported| Reply::Ok(Answer::Imported(imported));
+    script.expect(Transaction(vec![2, home()]), batch(&["/v/x/2"]).op(), whole(created(1)));
+    script.expect(Write(2), batch(&["/v/x/3"]).op(), whole(Imported { skipped: 1, ..created(0) }));
+    let stopped = Some(Error::QuotaExceeded);
+    script.expect(Write(1), batch(&["/v/b"]).op(), whole(Imported { stopped, ..created(0) }));
+    assert_eq!(script.outcome(), Ok(whole(Imported { created: 4, skipped: 1, stopped })));
+}
+
+#[test]
+fn an_import_that_has_created_something_never_says_that_nothing_was_done() {
+    let all = batch(&["/v/a", "/v/z"]);
+    let mut script = Script::new(&cache(), all.op());
+    script.expect(Write(1), all.op(), Reply::PartlyImported(created(1), None));
+    script.send();
+    script.deliver(Err(Failure::Overloaded));
+    assert_eq!(script.outcome(), Err(Failure::Unknown));
+}
+
+#[test]
+fn a_numbered_import_uses_its_number_only_at_the_home_partition() {
+    let all = batch(&["/v/a"]);
+    let mut script = Script::numbered(&cache(), all.op(), Some(NUMBER));
+    script.expect(Numbered(Write(home()).into()), all.op(), MISROUTED);
+    script.expect_request(Write(1), all.op());
+}
+
+#[test]
+fn grouping_keeps_each_entry_behind_its_directory() {
+    let all = batch(&["/v/z", "/v/s/", "/v/s/x/", "/v/a/", "/v/s/x/1", "/v/s/a", "/v/a/z"]);
+    let grouped = cache().group_by_owner(&all);
+    assert_eq!(grouped.first.op(), batch(&["/v/s/"]).op());
+    let expected =
+        [&["/v/a/", "/v/s/a", "/v/a/z"][..], &["/v/z"], &["/v/s/x/", "/v/s/x/1"]].map(batch);
+    assert!(grouped.groups.iter().map(ImportBatch::op).eq(expected.iter().map(ImportBatch::op)));
+}

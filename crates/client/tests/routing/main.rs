@@ -1,0 +1,7 @@
+//! Operations against scripted partitions, step by step.
+
+mod imports;
+mod outcomes;
+mod pages;
+mod routes;
+mod script;
