@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use gridlog_client::routing::Counts;
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 use strum::EnumCount;
@@ -34,6 +35,16 @@ pub struct Tally {
     /// How long the things that scripts time took, by name. Those given up count as refused.
     #[serde(default)]
     pub timed: BTreeMap<String, Side>,
+    #[serde(default)]
+    pub routing: Routing,
+}
+
+/// How many operations took more than one request to one partition.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Routing {
+    pub transactions: u64,
+    /// By the kind of redirect. An operation counts once under each kind that it got.
+    pub redirected: BTreeMap<String, u64>,
 }
 
 /// The latencies of the writes, of the reads, or of one thing that scripts time.
@@ -98,6 +109,23 @@ impl Side {
     }
 }
 
+impl Routing {
+    pub fn between(before: &Counts, after: &Counts) -> Routing {
+        let since = |(&kind, count): (&&str, &u64)| (kind.into(), count - before.redirected[kind]);
+        Routing {
+            transactions: after.transactions - before.transactions,
+            redirected: after.redirected.iter().map(since).filter(|it| it.1 > 0).collect(),
+        }
+    }
+
+    fn add(&mut self, other: &Routing) {
+        self.transactions += other.transactions;
+        for (kind, count) in &other.redirected {
+            *self.redirected.entry(kind.clone()).or_default() += count;
+        }
+    }
+}
+
 impl Tally {
     pub fn new(length_ms: u64) -> Tally {
         Tally {
@@ -113,6 +141,7 @@ impl Tally {
             generator_cpu_ns: 0,
             timeline: vec![Tick::default(); length_ms.div_ceil(TICK_MS) as usize],
             timed: BTreeMap::new(),
+            routing: Routing::default(),
         }
     }
 
@@ -214,6 +243,7 @@ impl Tally {
         self.wrong_examples.extend_from_slice(&other.wrong_examples);
         self.wrong_examples.truncate(EXAMPLES);
         self.generator_cpu_ns += other.generator_cpu_ns;
+        self.routing.add(&other.routing);
         for (name, its) in &other.timed {
             self.timed.entry(name.clone()).or_insert_with(|| Side::new(0)).add(its);
         }

@@ -5,6 +5,7 @@ use std::fmt::{self, Display, Formatter};
 use indicatif::{HumanBytes, HumanCount};
 
 use super::{Digests, Figures, LATENCY_LIMIT_MS, Point, Report, Timing};
+use crate::tally::Routing;
 
 const MAX_NAMES: usize = 8;
 
@@ -134,6 +135,13 @@ impl Report {
         }
     }
 
+    fn write_routing(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Routing { transactions, redirected } = &self.run.raw.routing;
+        let kinds = redirected.iter().map(|(kind, &count)| format!("{} {kind}", HumanCount(count)));
+        let redirects = kinds.reduce(|all, kind| all + ", " + &kind).unwrap_or("none".into());
+        writeln!(f, "routing   {} transactions; redirected: {redirects}", HumanCount(*transactions))
+    }
+
     fn write_checks(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let tally = &self.run.raw;
         let too_few =
@@ -144,6 +152,7 @@ impl Report {
             self.writes_changed * 100.0,
             self.mean_page_entries,
         )?;
+        self.write_routing(f)?;
         writeln!(
             f,
             "answers   {} checked, {} of them for linearizability; {} wrong",

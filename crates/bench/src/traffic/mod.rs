@@ -76,6 +76,7 @@ impl Verb {
 
 pub struct Request<Expectation> {
     pub verb: Verb,
+    /// Where it goes unless its volumes are split. The client library knows if they are.
     pub route: Route,
     /// What must be remembered of the request in order to check its answer.
     pub expectation: Expectation,

@@ -1,6 +1,7 @@
 //! One thread of a generator: it sends requests when they are due, and counts what comes back.
 
 mod scripts;
+mod sender;
 
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
@@ -13,17 +14,18 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use gridlog_client::{Cluster, Failure, Options, Pipeline, Token};
-use gridlog_protocol::Route;
+use gridlog_client::routing::RouteCache;
+use gridlog_client::{Cluster, Failure, Options, Token};
 use rustix::time::{ClockId, clock_gettime};
 
 use self::scripts::ShortLivedClients;
+use self::sender::{Sender, Service};
 use super::alarm::Alarm;
 use super::packets::Packets;
 use super::{Plan, Trial};
 use crate::random::hash;
 use crate::schedule::Schedule;
-use crate::tally::{Offset, Tally};
+use crate::tally::{Offset, Routing, Tally};
 use crate::traffic::{Fate, MILLISECOND, Nanos, Request, SECOND, Traffic, Verb};
 use crate::unix_time;
 
@@ -51,6 +53,7 @@ pub struct Worker<T: Traffic> {
     /// The connection that was last sent on.
     turn: usize,
     short_lived: ShortLivedClients,
+    routes: RouteCache,
     alarm: Alarm,
     command: Vec<u8>,
 }
@@ -77,7 +80,7 @@ struct Outstanding<Expectation> {
 }
 
 struct Connection {
-    pipeline: RefCell<Pipeline>,
+    pipeline: RefCell<Sender>,
     task: Cell<Option<Waker>>,
 }
 
@@ -132,7 +135,7 @@ impl<T: Traffic> ThreadState<T> {
 
     /// Handles one arrival: it starts a script, or sends a request on `pipeline`.
     #[inline]
-    fn send(&mut self, due: Nanos, now: Nanos, command: &mut Vec<u8>, pipeline: &mut Pipeline) {
+    fn send(&mut self, due: Nanos, now: Nanos, command: &mut Vec<u8>, pipeline: &mut Sender) {
         if !self.traffic.start_script(due) {
             command.clear();
             let request = self.traffic.next(now, command);
@@ -160,16 +163,11 @@ impl<T: Traffic> ThreadState<T> {
         due: Nanos,
         now: Nanos,
         command: &[u8],
-        pipeline: &mut Pipeline,
+        pipeline: &mut Sender,
     ) {
         let (verb, route) = (request.verb, request.route.clone());
         let token = self.register(request, due);
-        let taken = match route {
-            Route::One(partition) if verb.is_read() => {
-                pipeline.submit_read(partition, command, token)
-            }
-            _ => pipeline.submit_write(route, 1, command, token),
-        };
+        let taken = pipeline.submit(route, verb.is_read(), command, token);
         if taken.is_err() {
             self.settle(token, now, Err(Failure::Overloaded));
         }
@@ -187,7 +185,7 @@ impl<T: Traffic> ThreadState<T> {
 }
 
 impl Connection {
-    fn new(pipeline: Pipeline) -> Rc<Connection> {
+    fn new(pipeline: Sender) -> Rc<Connection> {
         Rc::new(Connection { pipeline: pipeline.into(), task: Cell::new(None) })
     }
 
@@ -199,7 +197,7 @@ impl Connection {
     }
 
     async fn open<T: Traffic + 'static>(
-        mut pipeline: Pipeline,
+        mut pipeline: Sender,
         state: Rc<RefCell<ThreadState<T>>>,
     ) -> Result<Rc<Connection>> {
         let opened = tokio::time::timeout(CONNECT_WITHIN, pipeline.prepare()).await.ok();
@@ -215,7 +213,7 @@ impl Connection {
         poll_fn(|cx| {
             self.task.set(Some(cx.waker().clone()));
             let (mut state, mut pipeline) = (state.borrow_mut(), self.pipeline.borrow_mut());
-            let _ = pipeline.poll_drive(cx, |token, outcome| state.receive(token, outcome));
+            pipeline.drive(cx, |token, outcome| state.receive(token, outcome));
             state.settle_received();
             state.has_driven = true;
             Poll::Pending
@@ -242,7 +240,9 @@ impl<T: Traffic + 'static> Worker<T> {
             origin,
             start: 0,
         }));
-        let clients = &plan.workload.clients;
+        let (clients, service) = (&plan.workload.clients, Service::of(&plan.workload));
+        // Threads that shared a cache would contend for its lock.
+        let cluster = cluster.clone().with_routes(RouteCache::default());
         let options = |connection| Options {
             window: clients.in_flight as usize,
             timeout: Duration::from_millis(clients.timeout_ms),
@@ -250,14 +250,25 @@ impl<T: Traffic + 'static> Worker<T> {
             home: Some(plan.home_of(connection)),
         };
         let connections = stream::iter(0..plan.connections)
-            .map(|number| Connection::open(cluster.pipeline(options(number)), state.clone()))
+            .map(|number| Sender::new(service, &cluster, options(number)))
+            .map(|pipeline| Connection::open(pipeline, state.clone()))
             .buffer_unordered(CONNECTING_AT_ONCE)
             .try_collect()
             .await?;
+        let routes = cluster.routes().clone();
         let short_lived =
-            ShortLivedClients::new(cluster.clone(), Options { home: None, ..options(0) });
+            ShortLivedClients::new(service, cluster, Options { home: None, ..options(0) });
         let alarm = Alarm::new()?;
-        Ok(Worker { plan, state, connections, turn: 0, short_lived, alarm, command: Vec::new() })
+        Ok(Worker {
+            plan,
+            state,
+            connections,
+            turn: 0,
+            short_lived,
+            routes,
+            alarm,
+            command: Vec::new(),
+        })
     }
 
     /// Returns once every request has had its outcome, and every script has ended.
@@ -273,14 +284,15 @@ impl<T: Traffic + 'static> Worker<T> {
         let first = from.saturating_sub(trial.warmup_ms * MILLISECOND);
         let arrivals = trial.rate * self.state.borrow().traffic.arrivals_per_request();
         let schedule = Schedule::new(first, arrivals, self.plan.workload.bursts, self.plan.seed);
+        let routing = routing_during(self.routes.clone(), start, length);
         let work = async {
             self.offer(schedule, to).await?;
             self.drain().await
         };
-        let (offered, cpu_ns) = tokio::join!(work, thread_cpu(start, length));
+        let (offered, cpu_ns, routing) = tokio::join!(work, thread_cpu(start, length), routing);
         offered?;
         let tally = std::mem::replace(&mut self.state.borrow_mut().tally, Tally::new(0));
-        Ok(Tally { generator_cpu_ns: cpu_ns, ..tally })
+        Ok(Tally { generator_cpu_ns: cpu_ns, routing, ..tally })
     }
 
     /// Lets the scripts that have started run to their ends, and waits for every outcome.
@@ -372,6 +384,14 @@ impl<T: Traffic + 'static> Worker<T> {
         }
         sent
     }
+}
+
+/// What the operations that use `routes` meet in a stretch of time.
+async fn routing_during(routes: RouteCache, start: Instant, length: Duration) -> Routing {
+    tokio::time::sleep_until(start.into()).await;
+    let before = routes.counts();
+    tokio::time::sleep_until((start + length).into()).await;
+    Routing::between(&before, &routes.counts())
 }
 
 /// The CPU time that this thread uses in a stretch of time, the kernel's share included.

@@ -7,6 +7,7 @@ use std::rc::Rc;
 use gridlog_client::{Cluster, Options};
 use tokio::task::{JoinHandle, JoinSet};
 
+use super::sender::{Sender, Service};
 use super::{Connection, ThreadState, Worker};
 use crate::traffic::{Action, Nanos, Traffic, Via};
 
@@ -16,6 +17,7 @@ const MAX_SHORT_LIVED_CLIENTS: usize = 128;
 
 /// The connections and sessions that scripts have opened for themselves.
 pub struct ShortLivedClients {
+    service: Service,
     cluster: Cluster,
     options: Options,
     /// Each with the task that drives it.
@@ -24,8 +26,14 @@ pub struct ShortLivedClients {
 }
 
 impl ShortLivedClients {
-    pub fn new(cluster: Cluster, options: Options) -> ShortLivedClients {
-        ShortLivedClients { cluster, options, open: HashMap::new(), closing: JoinSet::new() }
+    pub fn new(service: Service, cluster: Cluster, options: Options) -> ShortLivedClients {
+        ShortLivedClients {
+            service,
+            cluster,
+            options,
+            open: HashMap::new(),
+            closing: JoinSet::new(),
+        }
     }
 
     /// The library connects, and opens the session, when the first request needs it.
@@ -39,7 +47,8 @@ impl ShortLivedClients {
             if self.open.len() + self.closing.len() >= MAX_SHORT_LIVED_CLIENTS {
                 return None;
             }
-            let connection = Connection::new(self.cluster.pipeline(self.options.clone()));
+            let pipeline = Sender::new(self.service, &self.cluster, self.options.clone());
+            let connection = Connection::new(pipeline);
             let task = tokio::task::spawn_local(connection.clone().drive(state.clone()));
             self.open.insert(id, (connection, task));
         }
