@@ -1,7 +1,9 @@
 //! One import command: running it, and finding the entries that it did not create.
 
 use anyhow::{Context, bail};
+use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use gridlog_client::routing::ImportGroups;
 use gridlog_client::{Error, Namespace};
 use gridlog_metadata::api::{self, Answer, Imported, MAX_NUMBER, Op};
 use gridlog_metadata::{ImportBatch, ImportItem, NewEntry};
@@ -59,28 +61,13 @@ impl Batch {
 
     /// Returns how many entries it created. It goes on past those that can never be created, and
     /// fails on an error that an operator can remove, such as a quota.
+    ///
+    /// In a split volume, each partition's entries go in a command of their own, all at once.
     pub async fn run(&self, namespace: &Namespace) -> anyhow::Result<u64> {
-        let (mut remaining, mut total) = (self.entries.clone(), 0);
-        while !remaining.is_empty() {
-            let Imported { created, skipped, stopped } = import(namespace, &remaining).await?;
-            total += u64::from(created);
-            let Some(error) = stopped else { break };
-            let mut rest = entries_of(&remaining).skip((created + skipped) as usize);
-            let (directory, entry) = rest.next().ok_or(Error::Unreadable)?;
-            let path = escape::word(format!("{directory}/{}", entry.name));
-            match error {
-                api::Error::NotADirectory => {}
-                api::Error::QuotaExceeded
-                    if overflows_volume(namespace, directory, entry).await? =>
-                {
-                    bail!("{path}: {VOLUME_OVERFLOWS}")
-                }
-                _ => bail!("{path}: {error}"),
-            }
-            let rest = rest.filter(|&(its, _)| !is_within(its, directory));
-            remaining = batch_of(remaining.op().path(), rest);
-        }
-        Ok(total)
+        let ImportGroups { first, groups } = namespace.routes().group_by_owner(&self.entries);
+        let created = import_all(namespace, first).await?;
+        let groups = groups.into_iter().map(|group| import_all(namespace, group));
+        Ok(created + try_join_all(groups).await?.iter().sum::<u64>())
     }
 
     /// Reconciles each listed entry with the namespace, once the batch has run, and returns those
@@ -97,6 +84,29 @@ impl Batch {
             .try_collect()
             .await
     }
+}
+
+/// Returns how many entries it created.
+async fn import_all(namespace: &Namespace, mut remaining: ImportBatch) -> anyhow::Result<u64> {
+    let mut total = 0;
+    while !remaining.is_empty() {
+        let Imported { created, skipped, stopped } = import(namespace, &remaining).await?;
+        total += u64::from(created);
+        let Some(error) = stopped else { break };
+        let mut rest = entries_of(&remaining).skip((created + skipped) as usize);
+        let (directory, entry) = rest.next().ok_or(Error::Unreadable)?;
+        let path = escape::word(format!("{directory}/{}", entry.name));
+        match error {
+            api::Error::NotADirectory => {}
+            api::Error::QuotaExceeded if overflows_volume(namespace, directory, entry).await? => {
+                bail!("{path}: {VOLUME_OVERFLOWS}")
+            }
+            _ => bail!("{path}: {error}"),
+        }
+        let rest = rest.filter(|&(its, _)| !is_within(its, directory));
+        remaining = batch_of(remaining.op().path(), rest);
+    }
+    Ok(total)
 }
 
 async fn import(namespace: &Namespace, batch: &ImportBatch) -> anyhow::Result<Imported> {
