@@ -9,7 +9,7 @@ use crate::checkpoints::round_trip;
 use crate::random::Chooser;
 use crate::service::*;
 
-fn garble(mut bytes: Vec<u8>, rng: &mut StdRng) -> Vec<u8> {
+pub fn garble(mut bytes: Vec<u8>, rng: &mut StdRng) -> Vec<u8> {
     let at = rng.random_range(0..bytes.len());
     match rng.random_range(0..5) {
         0 => bytes.truncate(at),

@@ -75,6 +75,10 @@ impl Service {
         near.any(|it| locks(&it.command, true).conflicts_with(&locks(command, is_transaction)))
     }
 
+    pub fn is_undecided(&self, transaction: Position) -> bool {
+        self.log.undecided.contains_key(&transaction)
+    }
+
     /// Logs a transaction's command. Its participants cast their votes, which are not yet logged.
     pub fn begin(&mut self, participants: &[PartitionId], op: Op<'_>) -> Position {
         self.at.width = op.width();

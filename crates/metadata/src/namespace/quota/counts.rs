@@ -36,7 +36,7 @@ enum Message {
     /// From a holder to the home partition, about the count that it got at `position`.
     Report { position: Position, parts: Vec<Part> },
     /// From the home partition to itself. A state machine has no timers, so this is how it waits.
-    Tick,
+    Tick { sent_ms: u64 },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -220,9 +220,10 @@ impl Namespace {
                     self.start_round(at, actions);
                 }
             }
-            Message::Tick => {
-                // Each tick counts as a millisecond, so the wait ends even if log time stands still.
-                self.counts.next_round_ms = self.counts.next_round_ms.saturating_sub(1);
+            Message::Tick { sent_ms } => {
+                // A tick counts as at least a millisecond, so a wait takes a bounded number of them.
+                let lag_ms = u64::from(at.log_ms == sent_ms);
+                self.counts.next_round_ms = self.counts.next_round_ms.saturating_sub(lag_ms);
                 self.counts.is_ticking = false;
                 self.start_round(at, actions);
             }
@@ -241,7 +242,7 @@ impl Namespace {
         }
         if is_too_soon {
             self.counts.is_ticking = true;
-            return actions.send(&[], codec::encode(&Message::Tick));
+            return actions.send(&[], codec::encode(&Message::Tick { sent_ms: at.log_ms }));
         }
         let sent =
             directories.iter().map(|(&directory, &purpose)| (directory, Count::Sent(purpose)));

@@ -9,13 +9,13 @@
 
 use gridlog_machine::{Actions, MAX_VOTE_BYTES, Transaction};
 
-use super::Halt;
 use super::rename::Effect;
 use super::votes::{Ancestors, End, Evidence, Fact, Statement};
+use super::{Halt, Question};
 use crate::api::{MAX_HOLDERS, MAX_RANGES, MAX_SPLIT_DIRECTORIES, Redirect, partition_of};
 use crate::layout::Row;
 use crate::namespace::Namespace;
-use crate::namespace::quota::Shortfall;
+use crate::namespace::quota::{Room, Shortfall};
 use crate::namespace::rename::{Move, Rename};
 use crate::store::{DirectoryId, EntryId, Usage};
 
@@ -70,14 +70,28 @@ pub fn judge<'a>(
     if lacks_rows || rename.crosses_volumes() && !fits_in_table(ancestors, evidence) {
         return Err(Redirect::TableFull.into());
     }
-    // The usage arrives in many partitions, so no one's escrow can pay for it.
-    let growing = &ancestors.ids[rename.common_depth()..];
-    if !growing.is_empty() && moved.growth != Usage::ZERO {
-        let (lacking, wish) = (moved.growth, Usage::ZERO);
-        let shortfalls = growing.iter().map(|&directory| Shortfall { directory, lacking, wish });
-        evidence.check_grant(rename.to, shortfalls.collect())?;
-    }
+    check_room(&ancestors.ids[rename.common_depth()..], rename, moved.growth, evidence)?;
     Ok(SplitMove { ancestors: &ancestors.ids, rows })
+}
+
+/// The usage arrives in many partitions, so nobody's escrow can pay for it, and the home partition
+/// must grant it all. The target's owner first gives up what it reserved in advance, which might be
+/// just the room that is needed.
+fn check_room(
+    growing: &[EntryId],
+    rename: &Rename<'_>,
+    growth: Usage,
+    evidence: &Evidence<'_>,
+) -> Result<(), Halt> {
+    if growing.is_empty() || growth == Usage::ZERO {
+        return Ok(());
+    }
+    if matches!(evidence.room, Some(Room::Reserved(room)) if room != Usage::ZERO) {
+        let owner = evidence.entry(End::Target)?.owner;
+        return Err(Halt::Ask(owner, Question::Reserve(Usage::ZERO)));
+    }
+    let shortfall = |&directory| Shortfall { directory, lacking: growth, wish: Usage::ZERO };
+    evidence.check_grant(rename.to, growing.iter().map(shortfall).collect())
 }
 
 fn fits_in_table(Ancestors { size, most_holders, .. }: &Ancestors, evidence: &Evidence) -> bool {

@@ -1,37 +1,36 @@
 //! Random operations on a tree whose layout keeps changing, against one that is never split.
 
-use gridlog_machine::{Moment, PartitionId, Route, StateMachine, codec};
-use gridlog_metadata::api::*;
-use gridlog_metadata::{Namespace, check_invariants};
+use gridlog_machine::{Moment, StateMachine};
+use gridlog_metadata::check_invariants;
 use rand::prelude::*;
 
+use super::*;
 use crate::client::split;
 use crate::random::Chooser;
-use crate::service::{Service, outcome};
 
-/// Splits or merges a random directory, or moves some of its names. It may well be refused.
-pub fn change_layout(chooser: &mut Chooser, service: &mut Service) {
+const BOUNDARIES: [&str; 5] = ["", ".é", "a", "aa", "ab"];
+
+fn transfer(path: &str, index: usize, to: PartitionId) -> Op<'_> {
+    Op::Transfer { path, start: BOUNDARIES[index], end: BOUNDARIES.get(index + 1).copied(), to }
+}
+
+/// Splits or merges a directory, or moves some of its names. It may well be refused.
+pub fn layout_change<'a>(rng: &mut StdRng, path: &'a str) -> Op<'a> {
+    let to = *[A, B, home(), partition_of("/w")].choose(rng).unwrap();
+    match rng.random_range(0..4) {
+        0 => split(path),
+        1 => Op::Merge { path },
+        _ => transfer(path, rng.random_range(0..BOUNDARIES.len()), to),
+    }
+}
+
+fn change_layout(chooser: &mut Chooser, service: &mut Service) {
     let path = &chooser.path();
-    let boundaries = ["", ".é", "a", "aa", "ab"];
-    let first = chooser.rng.random_range(0..boundaries.len());
-    let (start, end) = (boundaries[first], boundaries.get(first + 1).copied());
-    let partitions = [PartitionId(1), PartitionId(2), partition_of("/v"), partition_of("/w")];
-    let to = *partitions.choose(&mut chooser.rng).unwrap();
-    let attempt = |service: &mut Service, op| {
+    let (change, owner) = (layout_change(&mut chooser.rng, path), service.owner(path));
+    let gathered = if matches!(change, Op::Merge { .. }) { BOUNDARIES.len() } else { 0 };
+    for op in (0..gathered).map(|index| transfer(path, index, owner)).chain([change]) {
         let route = service.route_with_homes(op);
         service.send(route, false, &codec::encode(&op));
-    };
-    match chooser.rng.random_range(0..8) {
-        0..2 => attempt(service, split(path)),
-        2..6 => attempt(service, Op::Transfer { path, start, end, to }),
-        _ => {
-            let to = service.owner(path);
-            for (index, &start) in boundaries.iter().enumerate() {
-                let end = boundaries.get(index + 1).copied();
-                attempt(service, Op::Transfer { path, start, end, to });
-            }
-            attempt(service, Op::Merge { path });
-        }
     }
 }
 
@@ -73,12 +72,10 @@ fn compare(seed: u64, steps: usize) {
         assert_eq!(spread.logical_digest(), unsplit.digest(), "seed {seed}: {write:?}");
         check_invariants(spread.partitions.values()).unwrap();
     }
-    spread.deliver_all();
-    assert!(spread.partitions.values().all(Namespace::is_idle));
+    spread.assert_idle();
 }
 
 #[test]
 fn where_entries_live_never_shows_in_an_answer() {
-    let seeds = std::env::var("SEEDS").map_or(32, |seeds| seeds.parse().unwrap());
-    (0..seeds).for_each(|seed| compare(seed, 2000));
+    (0..seeds(32)).for_each(|seed| compare(seed, 2000));
 }

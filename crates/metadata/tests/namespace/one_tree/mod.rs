@@ -4,16 +4,23 @@
 //! checkpoint. So each also shows that outcomes depend on nothing but the log.
 
 mod comparison;
+mod counts;
+mod directory_wide;
+mod escrow;
+mod misuse;
+mod pages;
+mod ranges;
 mod renames;
 
 use gridlog_machine::{PartitionId, Route, codec};
 use gridlog_metadata::Namespace;
 use gridlog_metadata::api::*;
 
-use crate::service::Service;
+use crate::service::*;
 
 const A: PartitionId = PartitionId(1);
 const B: PartitionId = PartitionId(2);
+const C: PartitionId = PartitionId(3);
 const DONE: Reply = Reply::Ok(Answer::Done);
 
 /// Makes these paths as [`Service::with`] does, and splits `/v`. The names before `m` go to `A` and
@@ -27,7 +34,37 @@ fn spread(paths: &[&str]) -> Service {
     service
 }
 
+/// How many seeds a random test runs. The variable `SEEDS` asks for more than usual.
+fn seeds(usual: u64) -> u64 {
+    std::env::var("SEEDS").map_or(usual, |seeds| seeds.parse().unwrap())
+}
+
+fn home() -> PartitionId {
+    partition_of("/v")
+}
+
+fn redirect(why: Redirect) -> Reply {
+    Reply::Redirect(why)
+}
+
+fn limit_names(path: &str, names: u64) -> Op<'_> {
+    Op::QuotaSet { path, names: Some(names), bytes: None }
+}
+
 impl Service {
+    /// How many votes and messages it takes to carry out `op`, starting at its owners.
+    fn cost_of(&mut self, op: Op<'_>) -> (usize, usize) {
+        let (votes, deliveries, route) = (self.log.votes, self.log.deliveries, self.route(op));
+        assert!(matches!(self.follow(op, route), Reply::Ok(_)), "{op:?}");
+        (self.log.votes - votes, self.log.deliveries - deliveries)
+    }
+
+    /// Creates files with this prefix until a quota refuses one, and says how many it made.
+    fn fill(&mut self, prefix: &str) -> usize {
+        let mut outcomes = (0..1000).map(|n| self.run(create(&format!("{prefix}{n}"), 0)));
+        outcomes.position(|outcome| outcome == Err(Error::QuotaExceeded)).unwrap()
+    }
+
     /// Sends an operation to one partition, and follows no redirect.
     fn send_to(&mut self, id: PartitionId, op: Op<'_>) -> Reply {
         self.at.width = op.width();

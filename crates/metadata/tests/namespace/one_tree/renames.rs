@@ -1,7 +1,6 @@
 //! Renames between partitions.
 
 use super::*;
-use crate::service::*;
 
 #[test]
 fn room_that_a_rename_has_reserved_is_not_given_to_another_write() {
@@ -24,4 +23,115 @@ fn an_aborted_rename_changes_nothing_and_gives_its_room_back() {
     assert_eq!(service.digest(), digest);
     service.assert_idle();
     assert!(service.run(create("/v/q/b", 0)).is_ok());
+}
+
+#[test]
+fn a_file_takes_one_vote_from_each_owner_and_no_escrow_above_both_ends() {
+    let mut service = spread(&["/v/a"]);
+    assert_eq!(service.send_to(B, create("/v/z", 0)), redirect(Redirect::NeedsHome));
+    assert_eq!(service.cost_of(rename("/v/a", "/v/z")), (2, 0));
+    assert_eq!(service.used("/v"), (1, 10));
+}
+
+#[test]
+fn a_rename_within_a_full_directory_frees_no_room() {
+    let mut service = spread(&[]);
+    service.limit("/v", Some(40), None);
+    assert_eq!(service.fill("/v/a"), 40);
+    service.run(delete("/v/a0")).unwrap();
+    service.run(rename("/v/a1", "/v/z1")).unwrap();
+    assert_eq!(service.fill("/v/b") + service.fill("/v/y"), 1);
+}
+
+#[test]
+fn a_file_larger_than_the_room_reserved_in_advance_takes_a_second_vote() {
+    let mut service = spread(&["/v/a", "/v/b", "/v/q/"]);
+    service.limit("/v/q", None, Some(15));
+    assert_eq!(service.cost_of(rename("/v/a", "/v/q/a")), (3, 0));
+    assert_eq!(service.run(rename("/v/b", "/v/q/b")), Err(Error::QuotaExceeded));
+    assert_eq!(service.run(rename("/v/b", "/v/q/a")), Ok(Answer::Done));
+}
+
+#[test]
+fn renames_that_need_each_others_room_do_not_wait_for_each_other() {
+    let mut service = spread(&["/v/q/"]);
+    service.run(create("/v/a", 1000)).unwrap();
+    service.run(create("/v/b", 1000)).unwrap();
+    service.limit("/v/q", None, Some(1000));
+    let first = service.begin(&[A, B], rename("/v/a", "/v/q/a"));
+    let second = service.begin(&[A, B], rename("/v/b", "/v/q/b"));
+    assert_eq!(service.log_votes(first), Some(redirect(Redirect::Busy)));
+    assert_eq!(service.log_votes(second), Some(DONE));
+    service.assert_idle();
+}
+
+#[test]
+fn a_limit_is_not_lowered_under_a_reservation() {
+    let mut service = spread(&["/v/a", "/v/q/"]);
+    let renaming = service.begin(&[A, B], rename("/v/a", "/v/q/a"));
+    assert_eq!(service.send_to(B, limit_names("/v/q", 0)), redirect(Redirect::NeedsHome));
+    assert!(service.is_locked(&[B], &codec::encode(&limit_names("/v/q", 0)), true));
+    assert_eq!(service.finish(renaming), DONE);
+}
+
+#[test]
+fn a_lease_that_a_reader_saw_end_does_not_come_back_at_the_commit_point() {
+    let mut service = spread(&["/v/a"]);
+    let token = Some(service.acquire("/v/a", 100).unwrap());
+    let op = Op::Rename { from: "/v/a", to: "/v/z", replace: false, token, to_token: None };
+    let renaming = service.begin(&[A, B], op);
+    service.at.log_ms += 101;
+    assert_eq!(service.stat("/v/a").unwrap().lease, None);
+    assert_eq!(service.finish(renaming), Reply::Err(Error::LeaseLost));
+}
+
+#[test]
+fn the_token_of_a_lease_given_in_a_transaction_is_its_commit_point() {
+    let mut service = spread(&["/v/a"]);
+    let leasing = service.begin(&[home(), A], Op::LeaseAcquire { path: "/v/a", ttl_ms: 10 });
+    assert_eq!(service.finish(leasing), Reply::Ok(Answer::Leased { token: leasing.0 + 2 }));
+}
+
+#[test]
+fn a_small_directory_travels_with_its_leases_and_quotas() {
+    let mut service = spread(&["/v/d/", "/v/d/e/", "/v/d/e/f"]);
+    service.limit("/v/d/e", Some(1), None);
+    service.acquire("/v/d/e/f", 100).unwrap();
+    let file = service.stat("/v/d/e/f");
+    assert_eq!(service.cost_of(rename("/v/d", "/v/z")), (2, 0));
+    assert_eq!((service.owner("/v/z/e/f"), service.stat("/v/z/e/f")), (B, file));
+    assert_eq!(service.run(create("/v/z/e/g", 0)), Err(Error::QuotaExceeded));
+}
+
+#[test]
+fn a_directory_that_is_too_large_to_travel_is_split_and_stays_where_it_is() {
+    let mut service = spread(&["/v/d/", "/v/d/f", "/v/y/"]);
+    service.options.most_carried_bytes = 20;
+    assert_eq!(service.run(rename("/v/d", "/v/y/d")), Ok(Answer::Done));
+    assert_eq!((service.owner("/v/y/d"), service.owner("/v/y/d/f")), (B, A));
+    assert_eq!(service.audit("/v"), (3, 10));
+}
+
+#[test]
+fn nothing_arrives_in_a_partition_that_is_out_of_memory() {
+    let mut service = spread(&["/v/a", "/v/d/", "/v/d/f", "/v/y/", "/v/z"]);
+    service.log.out_of_memory.push(B);
+    let range = Op::Transfer { path: "/v", start: "", end: Some("m"), to: B };
+    for op in [rename("/v/a", "/v/n"), rename("/v/d", "/v/y"), range] {
+        assert_eq!(service.run(op), Err(Error::NoSpace), "{op:?}");
+    }
+    assert_eq!(service.run(rename("/v/a", "/v/z")), Ok(Answer::Done));
+    service.split("/v/y");
+    service.transfer("/v", "m", None, C);
+}
+
+#[test]
+fn a_redirect_does_not_use_up_the_number_of_an_anchored_write() {
+    use gridlog_machine::StateMachine;
+    let (plain, misrouted) = (codec::encode(&delete("/v/a")), redirect(Redirect::Misrouted));
+    let mut anchored = plain.clone();
+    Options { is_anchored: true, ..Options::default() }.append_to(&mut anchored);
+    let is_stored = |command, reply| Namespace::is_stored(command, &codec::encode(reply));
+    assert!(is_stored(&plain, &misrouted) && is_stored(&anchored, &DONE));
+    assert!(!is_stored(&anchored, &misrouted));
 }

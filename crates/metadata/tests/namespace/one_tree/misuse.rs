@@ -1,0 +1,76 @@
+//! Transactions that overlap, abort, name any partitions and carry damaged commands.
+
+use gridlog_machine::Position;
+use gridlog_metadata::{ImportBatch, NewEntry, check_invariants};
+use rand::prelude::*;
+
+use super::comparison::layout_change;
+use super::*;
+use crate::garbage::garble;
+use crate::random::Chooser;
+
+fn any_command(chooser: &mut Chooser) -> Vec<u8> {
+    let path = &chooser.path();
+    let mut command = match chooser.rng.random_range(0..12) {
+        0..3 => codec::encode(&layout_change(&mut chooser.rng, path)),
+        3 => codec::encode(&Op::QuotaGet { path }),
+        4 => {
+            let mut batch = ImportBatch::new(&format!("/{}", volume_of(path)));
+            assert!(["a", "ab"].iter().all(|name| batch.push(path, NewEntry::file(name, 9))));
+            codec::encode(&batch.op())
+        }
+        _ => chooser.command(),
+    };
+    let most_carried_bytes = chooser.rng.random_range(0..100);
+    Options { is_anchored: false, most_carried_bytes }.append_to(&mut command);
+    if chooser.rng.random_bool(0.1) { garble(command, &mut chooser.rng) } else { command }
+}
+
+/// Starts a command on any partitions, unless it would wait for a lock.
+fn start(chooser: &mut Chooser, service: &mut Service) -> Option<Position> {
+    let command = any_command(chooser);
+    let mut all = vec![ROOT_PARTITION, A, B, home(), partition_of("/w")];
+    all.shuffle(&mut chooser.rng);
+    all.truncate(*[1, 1, 2, 4, 5, 5, 5, 5].choose(&mut chooser.rng).unwrap());
+    service.at.width = 2;
+    service.send(Route::One(all[0]), true, &command);
+    if all.len() == 1 && chooser.rng.random() {
+        if !service.is_locked(&all, &command, false) {
+            service.send(Route::One(all[0]), false, &command);
+        }
+        return None;
+    }
+    (!service.is_locked(&all, &command, true)).then(|| service.begin_bytes(&all, &command))
+}
+
+fn run(seed: u64) {
+    let (mut chooser, mut service, mut undecided) =
+        (Chooser::new(seed), Service::new(), Vec::new());
+    for _ in 0..20_000 {
+        service.at.log_ms += 1;
+        let some = undecided.choose(&mut chooser.rng).copied();
+        match (chooser.rng.random_range(0..100), some) {
+            (0, Some(transaction)) => service.abort(transaction),
+            (1..65, Some(transaction)) => _ = service.log_vote(transaction),
+            (65..80, _) if !service.log.messages.is_empty() => {
+                let index = chooser.rng.random_range(0..service.log.messages.len());
+                let letter = service.log.messages[index].clone();
+                if chooser.rng.random_bool(0.8) {
+                    service.log.messages.remove(index);
+                }
+                service.deliver(&letter);
+            }
+            _ => undecided.extend(start(&mut chooser, &mut service)),
+        }
+        undecided.retain(|&transaction| service.is_undecided(transaction));
+        check_invariants(service.partitions.values()).unwrap_or_else(|why| panic!("{seed}: {why}"));
+    }
+    undecided.into_iter().for_each(|transaction| drop(service.finish(transaction)));
+    service.assert_idle();
+    crate::checkpoints::round_trip(&service).audit("/");
+}
+
+#[test]
+fn the_participants_always_agree_and_the_invariants_always_hold() {
+    (0..seeds(8)).for_each(run);
+}
