@@ -8,6 +8,7 @@ use std::sync::Arc;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use gridlog_cluster::Config;
 use gridlog_execution::GlobalState;
+use gridlog_execution::release_0_1::Unfinished;
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::{Membership, NodeId, ShardId, StateMachine};
 use gridlog_replica::{Recipients, Setup, SourceShard, Tuning};
@@ -51,7 +52,8 @@ pub async fn verify(
 }
 
 /// Writes the checkpoints of `targets`, which are replicas in `config`. It holds one of the old
-/// shards at a time in memory, and its files in the folder `scratch`.
+/// shards at a time in memory, and its files in the folder `scratch`. From a backup of release 0.1
+/// it also holds the partitions that were in the middle of a transaction.
 pub(crate) async fn write_checkpoints<S: StateMachine>(
     place: &Place,
     manifest: &Manifest,
@@ -89,6 +91,7 @@ impl Replay<'_> {
         scratch: &F,
     ) -> Result<(), Error> {
         let (Replay { place, manifest, .. }, mut global) = (self, None);
+        let mut unfinished = Unfinished::default();
         for copy in &manifest.shards {
             let files = scratch.folder(&copy.shard.to_string())?;
             let source_shard = load::<S, F>(self, copy, files.clone()).await?;
@@ -97,9 +100,12 @@ impl Replay<'_> {
             source_shard
                 .snapshots()
                 .ok_or_else(lacking)?
-                .try_for_each(|snapshot| recipients.give(&snapshot))?;
+                .filter_map(|snapshot| unfinished.sift(snapshot))
+                .try_for_each(|snapshot| recipients.give(snapshot))?;
             files.list()?.iter().try_for_each(|name| files.remove(name))?;
         }
+        let stuck = |id| incoherent(place, format!("lacks a vote that partition {id} waits for"));
+        unfinished.finish().map_err(stuck)?.into_iter().try_for_each(|it| recipients.give(it))?;
         let global = global.ok_or_else(|| incoherent(place, "has no shards".into()))?;
         Ok(recipients.finish(global)?)
     }

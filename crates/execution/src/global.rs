@@ -8,8 +8,8 @@ use gridlog_protocol::memory::{MemoryReport, ShardMemory};
 use gridlog_protocol::wire::frontend::{NO_FLOOR, Refusal};
 use gridlog_protocol::wire::value::{Body, Command, ShardRecords, Value};
 use gridlog_protocol::{
-    ClientId, ClusterSettings, Epoch, Growth, LogId, Membership, Moment, PartitionId, PartitionSet,
-    Placement, Position, Principal, Rules, Seq, ShardId, Slot, codec,
+    ClientId, ClusterSettings, Epoch, Growth, LogId, Membership, Moment, NodeId, PartitionId,
+    PartitionSet, Placement, Position, Principal, Rules, Seq, ShardId, Slot, codec,
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -17,15 +17,14 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::bulk::{BulkLimiter, is_bulk};
 use crate::clock::LogClock;
 use crate::feed::Watches;
-use crate::release_0_1::SessionRules;
+use crate::release_0_1::Replay;
 use crate::session::window::ResultLimit;
 use crate::session::{Sessions, Term};
-use crate::transaction::undecided::Undecided;
 
 /// One lane's copy of the global state.
 ///
 /// Invariant: at a given slot it is the same on every lane of every replica of a shard. Between
-/// shards, only `log_digest`, `bulk`, `gained_at` and `lost_at` differ.
+/// shards, only `log_digest`, `bulk`, `submitter`, `gained_at` and `lost_at` differ.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GlobalState {
     /// Set by the first slot that is applied after genesis or a restore.
@@ -50,9 +49,10 @@ pub struct GlobalState {
     pub(crate) log_digest: u64,
     pub(crate) sessions: Sessions,
     pub(crate) watches: Watches,
-    pub(crate) undecided: Undecided,
+    /// The replica of the shard that was last named as a responder. It decides no result.
+    pub(crate) submitter: Option<NodeId>,
     /// Is present only while a restore replays a journal of release 0.1.
-    pub(crate) release_0_1: Option<Box<SessionRules>>,
+    pub(crate) release_0_1: Option<Box<Replay>>,
 }
 
 /// How a change of placement alters what a shard holds or follows.
@@ -82,7 +82,7 @@ impl GlobalState {
             log_digest: 0,
             sessions: Sessions::new(first),
             watches: Watches::default(),
-            undecided: Undecided::default(),
+            submitter: None,
             release_0_1: None,
         }
     }
@@ -96,7 +96,6 @@ impl GlobalState {
             next_position: Position(self.next_position.0 + POSITIONS_SKIPPED_AT_RESTORE),
             clock: self.clock.reborn(),
             wall_ms: self.wall_ms,
-            undecided: self.undecided,
             ..GlobalState::genesis(first)
         }
     }
@@ -104,9 +103,9 @@ impl GlobalState {
     /// Converts this state for use by `shard`, if that shard is vacant. A vacant shard has no
     /// partitions, so its replicas can start from the global state of any other.
     pub fn for_vacant(self, shard: ShardId) -> Option<GlobalState> {
-        let (gained_at, lost_at, log_digest, bulk) = Default::default();
+        let (gained_at, lost_at, log_digest, bulk, submitter) = Default::default();
         let is_vacant = self.placement.is_vacant(shard);
-        is_vacant.then_some(GlobalState { gained_at, lost_at, log_digest, bulk, ..self })
+        is_vacant.then_some(GlobalState { gained_at, lost_at, log_digest, bulk, submitter, ..self })
     }
 
     /// The log that this state comes from.
@@ -183,8 +182,8 @@ impl GlobalState {
         self.wall_ms = value.stamp.wall_ms;
         self.log_digest = digest(self.log_digest, value, shard);
         self.sessions.remove_some_expired(self.log_ms());
-        if let Some(rules) = &mut self.release_0_1 {
-            rules.enter(&self.sessions, value, shard, self.clock.now_ms());
+        if let Some(replay) = &mut self.release_0_1 {
+            replay.sessions.enter(&self.sessions, value, shard, self.clock.now_ms());
         }
         let mut reshuffle = None;
         if let Body::Reconfigure(next) = &value.body {
@@ -195,7 +194,7 @@ impl GlobalState {
             self.memory = memory_under(next, std::mem::take(&mut self.memory));
         }
         if self.placement.is_vacant(shard) {
-            (self.log_digest, self.bulk) = Default::default();
+            (self.log_digest, self.bulk, self.submitter) = Default::default();
         }
         reshuffle
     }
@@ -207,6 +206,16 @@ impl GlobalState {
         self.gained_at = if gained.is_empty() { self.gained_at } else { self.slot };
         self.lost_at = if lost.is_empty() { self.lost_at } else { self.slot };
         Reshuffle { gained, lost }
+    }
+
+    /// The replica that submits the votes and messages which these records cause: their responder.
+    /// A replica's own batches name itself, since it cannot tell which of another shard's replicas are
+    /// alive. In those shards, the replica that was named last carries on.
+    pub(crate) fn name_submitter(&mut self, records: &ShardRecords) -> Option<NodeId> {
+        if self.memory(records.shard).is_some_and(|shard| shard.has_replica(records.responder)) {
+            self.submitter = Some(records.responder);
+        }
+        self.submitter
     }
 
     /// Gives out `width` positions, and returns the first.
@@ -230,7 +239,7 @@ impl GlobalState {
         tenant: Principal,
         term: Term,
     ) -> Result<(), Refusal> {
-        let Some(rules) = &mut self.release_0_1 else {
+        let Some(Replay { sessions: rules, .. }) = self.release_0_1.as_deref_mut() else {
             return self.sessions.open(client, tenant, term);
         };
         rules.open(&mut self.sessions, client, tenant, term).then_some(()).ok_or(Refusal::Again)
@@ -239,7 +248,7 @@ impl GlobalState {
     pub(crate) fn renew_session(&mut self, client: ClientId, tenant: Principal, floor: Seq) {
         let (now_ms, ttl_ms) = (self.log_ms(), self.settings.session_ttl_ms);
         if self.sessions.renew(client, tenant, floor, now_ms, ttl_ms)
-            && let Some(rules) = &mut self.release_0_1
+            && let Some(Replay { sessions: rules, .. }) = self.release_0_1.as_deref_mut()
         {
             rules.on_renewed(&mut self.sessions, client, now_ms + ttl_ms);
         }

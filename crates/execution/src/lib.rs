@@ -16,7 +16,7 @@
 //! share in `global`, and runs commands in each `partition`. Each feature has a module of its own:
 //!
 //! - `session` makes a retried command run at most once.
-//! - `transaction` runs commands that touch two partitions.
+//! - `transaction` runs commands for several partitions, and carries messages between partitions.
 //! - `migration` moves partitions between shards.
 //! - `feed` records changes for watchers.
 //! - [`budget`] limits each tenant's reads, and `bulk` limits how fast imports grow a shard.
@@ -39,7 +39,7 @@ mod transaction;
 pub use feed::{DEFAULT_FEED_BYTES, DEFAULT_FEED_PAGE_COST};
 pub use global::GlobalState;
 pub use gridlog_protocol::log_format::{
-    MAX_KEPT_RESULT_BYTES, MAX_KEPT_RESULTS, MAX_LOCK_QUEUE_COMMANDS, MAX_UNDECIDED,
+    MAX_KEPT_RESULT_BYTES, MAX_KEPT_RESULTS, MAX_LOCK_QUEUE_COMMANDS,
 };
 pub use lane::{Lane, LaneConfig, Leftovers, ReadLimits, lane_of};
 pub use migration::memory_budget::MemoryBudget;
@@ -47,7 +47,7 @@ pub use migration::pending::Backlog;
 pub use output::Output;
 pub use partition::snapshot::{Snapshot, SnapshotHeader};
 pub use sampler::SAMPLE_PERIOD;
-pub use transaction::waiting_reads::MAX_WAITING_READS;
+pub use transaction::outbox::Submission;
 
 /// Seeded the same in every process, so that a simulated run replays exactly.
 type Hasher = foldhash::fast::FixedState;

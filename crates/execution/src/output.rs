@@ -1,24 +1,24 @@
-//! What a lane produces: replies for clients, transaction votes for the log, state hashes and
+//! What a lane produces: replies for clients, votes and messages for the log, state hashes and
 //! charges to the read budget.
 
 use std::mem::take;
-use std::time::Duration;
 
 use foldhash::fast::RandomState;
+use gridlog_machine::Locks;
 use gridlog_protocol::wire::frontend::{Refusal, Response};
 use gridlog_protocol::wire::load::Sample;
 use gridlog_protocol::wire::message::Replies;
 use gridlog_protocol::wire::receipt::Channel;
 use gridlog_protocol::wire::status::StateHash;
-use gridlog_protocol::wire::value::{Batch, Query, ReplyTo};
-use gridlog_protocol::{ConnId, NodeId, PartitionId, Position, codec};
+use gridlog_protocol::wire::value::{Query, ReplyTo};
+use gridlog_protocol::{ConnId, NodeId, Position, codec};
 use indexmap::IndexMap;
 
 use crate::budget::accounts::{AccountId, Accounts};
 use crate::budget::{Charges, Cost};
 use crate::partition::Arrival;
 use crate::sampler::Sampler;
-use crate::transaction::vote::TransactionVotes;
+use crate::transaction::outbox::Submission;
 
 /// A message is closed once it is this large.
 pub(crate) const MESSAGE_BYTES: usize = 512 << 10;
@@ -46,9 +46,12 @@ pub struct Output {
     pub(crate) sampler: Sampler,
     /// The size of the changes that have been recorded for the feed during the current slot.
     pub(crate) recorded_bytes: u64,
-    pub(crate) votes: TransactionVotes,
-    pub(crate) moved_queues: Vec<(PartitionId, Duration)>,
-    pub(crate) joined_queues: Vec<(PartitionId, Duration)>,
+    pub(crate) submissions: Vec<Submission>,
+    /// Whether this replica is the one to submit what the present records cause.
+    pub(crate) is_submitter: bool,
+    pub(crate) has_unsettled: bool,
+    /// A reusable buffer for one command's locks.
+    pub(crate) locks: Locks,
     pub(crate) state_hashes: Vec<StateHash>,
 }
 
@@ -90,20 +93,16 @@ impl Output {
         self.accounts.charges()
     }
 
-    /// Takes the batches of transaction votes. Submit them to a proxy at once, because partitions
-    /// stay locked until the votes are in the log.
-    pub fn take_votes(&mut self) -> Vec<Batch> {
-        take(&mut self.votes).into_batches()
+    /// Takes the votes, aborts and messages. Submit them to a proxy at once, because keys stay locked
+    /// until they are in the log.
+    pub fn take_submissions(&mut self) -> Vec<Submission> {
+        take(&mut self.submissions)
     }
 
-    /// The lock queues that have moved, each with the log time between its first and last command.
-    pub fn take_moved_queues(&mut self) -> Vec<(PartitionId, Duration)> {
-        take(&mut self.moved_queues)
-    }
-
-    /// The same for the queues in which a new transaction has had to wait behind earlier slots.
-    pub fn take_joined_queues(&mut self) -> Vec<(PartitionId, Duration)> {
-        take(&mut self.joined_queues)
+    /// Whether, since the last call, a partition was seen to wait for a record to appear in the log.
+    /// It may be another replica that submits the record.
+    pub fn take_has_unsettled(&mut self) -> bool {
+        take(&mut self.has_unsettled)
     }
 
     /// Takes this lane's part of each state hash. A replica's `state` is the wrapping sum over its
@@ -225,11 +224,16 @@ impl Sink<'_> {
         }
     }
 
-    /// Queues a transaction vote for the log. Every replica submits every vote, so that the failure
-    /// of one does not keep a partition locked for longer.
-    pub fn submit(&mut self, vote_record: &[u8]) {
-        if self.me.is_some() {
-            self.out.votes.push(vote_record);
+    /// Queues a record for the log, if this replica is the one to do so. Its peers submit the record
+    /// only if it is late.
+    pub fn submit(&mut self, record: impl FnOnce() -> Submission) {
+        if self.me.is_some() && self.out.is_submitter {
+            self.out.submissions.push(record());
         }
+    }
+
+    /// The same sink, or one that sends no replies and submits nothing.
+    pub fn muted_unless(&mut self, is_heard: bool) -> Sink<'_> {
+        Sink { me: self.me.filter(|_| is_heard), out: self.out, scratch: self.scratch }
     }
 }

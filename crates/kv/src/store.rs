@@ -2,7 +2,10 @@
 
 use std::io;
 
-use gridlog_machine::{Growth, Moment, Participant, PartitionId, Route, StateMachine, codec};
+use gridlog_machine::{
+    Actions, Growth, Locks, Moment, Participant, PartitionId, Route, StateMachine, Transaction,
+    Voting, codec,
+};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -26,7 +29,7 @@ struct Totals {
     size_bytes: u64,
 }
 
-/// What one side of a swap tells the other.
+/// What one participant in a swap tells the other.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 enum Offer<'a> {
     Nothing,
@@ -69,41 +72,45 @@ impl StateMachine for Store {
         codec::append(&answer, result);
     }
 
-    /// A side that finds the command invalid states nothing, and so vetoes it.
-    fn read_set_in_release_0_1(
-        &self,
-        at: Moment,
-        participant: Participant,
-        command: &[u8],
-    ) -> Vec<u8> {
-        let offer =
-            self.swapped_key(participant, command).map(|key| Offer::new(self.get(key), at.growth));
-        offer.map_or(Vec::new(), |offer| codec::encode(&offer))
+    fn locks(command: &[u8], _is_transaction: bool, locks: &mut Locks) {
+        match Op::parse(command) {
+            Some(Op::Put { key, .. } | Op::Delete { key } | Op::Increment { key, .. }) => {
+                locks.add_key(key);
+            }
+            Some(Op::Swap { first, second }) => {
+                [first, second].iter().for_each(|it| locks.add_key(it))
+            }
+            Some(Op::Get { .. }) | None => {}
+        }
+    }
+
+    fn vote(&mut self, at: Moment, swap: &Transaction<'_>, _: &mut Actions) -> Voting {
+        Voting::Cast(
+            self.role_in(swap).map_or(Vec::new(), |role| self.offer(at, role, swap.command)),
+        )
+    }
+
+    fn commit(&mut self, _: Moment, swap: &Transaction<'_>, result: &mut Vec<u8>, _: &mut Actions) {
+        let answer = match (self.role_in(swap), swap.votes) {
+            (Some(role), [one, other]) => self.swap(role, swap.command, [&one.bytes, &other.bytes]),
+            _ => Answer::Invalid,
+        };
+        codec::append(&answer, result);
+    }
+
+    fn read_set_in_release_0_1(&self, at: Moment, role: Participant, command: &[u8]) -> Vec<u8> {
+        self.offer(at, role, command)
     }
 
     fn commit_in_release_0_1(
         &mut self,
         _: Moment,
-        participant: Participant,
+        role: Participant,
         command: &[u8],
-        read_sets: [&[u8]; 2],
+        offers: [&[u8]; 2],
         result: &mut Vec<u8>,
     ) {
-        let answer =
-            match (self.swapped_key(participant, command), read_sets.map(codec::decode::<Offer>)) {
-                (Some(_), [Ok(one), Ok(other)]) if one.refuses(other) || other.refuses(one) => {
-                    Answer::NoRoom
-                }
-                (Some(key), [Ok(first), Ok(second)]) => {
-                    self.set(
-                        key,
-                        if participant == Participant::First { second } else { first }.value(),
-                    );
-                    Answer::Done
-                }
-                _ => Answer::Invalid,
-            };
-        codec::append(&answer, result);
+        codec::append(&self.swap(role, command, offers), result);
     }
 
     fn read(&self, _log_ms: u64, query: &[u8], result: &mut Vec<u8>) {
@@ -155,7 +162,33 @@ impl Store {
         Op::parse(request).filter(|op| op.route() == Route::One(self.partition))
     }
 
-    /// This side's key, if the command really is a swap with this partition on that side.
+    /// Which of a swap's two participants this is. The client chose them, so there may be others.
+    fn role_in(&self, swap: &Transaction<'_>) -> Option<Participant> {
+        let &[first, _] = swap.participants else { return None };
+        Some(if first == self.partition { Participant::First } else { Participant::Second })
+    }
+
+    /// An encoded [`Offer`]. A participant that finds the command invalid says nothing, which vetoes it.
+    fn offer(&self, at: Moment, role: Participant, command: &[u8]) -> Vec<u8> {
+        let offer = self.swapped_key(role, command).map(|key| Offer::new(self.get(key), at.growth));
+        offer.map_or(Vec::new(), |offer| codec::encode(&offer))
+    }
+
+    /// Takes the value that the other participant has offered, unless either refuses.
+    fn swap(&mut self, role: Participant, command: &[u8], offers: [&[u8]; 2]) -> Answer<'static> {
+        let (Some(key), [Ok(first), Ok(second)]) =
+            (self.swapped_key(role, command), offers.map(codec::decode::<Offer>))
+        else {
+            return Answer::Invalid;
+        };
+        if first.refuses(second) || second.refuses(first) {
+            return Answer::NoRoom;
+        }
+        self.set(key, if role == Participant::First { second } else { first }.value());
+        Answer::Done
+    }
+
+    /// This participant's key, if the command really is a swap with this partition in that role.
     fn swapped_key<'a>(&self, participant: Participant, command: &'a [u8]) -> Option<&'a [u8]> {
         let op = Op::parse(command)?;
         let route = op.route();

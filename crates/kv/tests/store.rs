@@ -1,5 +1,7 @@
 use gridlog_kv::{Answer, Op, PARTITIONS, Store, partition_of};
-use gridlog_machine::{Growth, Moment, Participant, PartitionId, Position, Route, StateMachine};
+use gridlog_machine::{
+    Actions, Growth, Moment, PartitionId, Position, Route, StateMachine, Transaction, Vote, Voting,
+};
 
 const NOW: Moment = Moment::new(Position(1), 1, 0, 0);
 
@@ -23,25 +25,18 @@ impl Stores {
         match route {
             Route::One(id) if op.is_read() => self.at(id).read(0, &bytes, &mut result),
             Route::One(id) => self.at(id).apply(at, &bytes, &mut result),
-            Route::Many(ref pair) => {
-                let (first, second) = (pair[0], pair[1]);
-                let one = self.at(first).read_set_in_release_0_1(at, Participant::First, &bytes);
-                let other =
-                    self.at(second).read_set_in_release_0_1(at, Participant::Second, &bytes);
-                self.at(first).commit_in_release_0_1(
-                    at,
-                    Participant::First,
-                    &bytes,
-                    [&one, &other],
-                    &mut result,
-                );
-                self.at(second).commit_in_release_0_1(
-                    at,
-                    Participant::Second,
-                    &bytes,
-                    [&one, &other],
-                    &mut Vec::new(),
-                );
+            Route::Many(ref participants) => {
+                let (position, actions) = (at.position, &mut Actions::default());
+                let swap = Transaction { position, command: &bytes, participants, votes: &[] };
+                let vote = |&voter| match self.at(voter).vote(at, &swap, actions) {
+                    Voting::Cast(vote) => Vote { voter, position, bytes: vote.into() },
+                    other => panic!("a store always casts a vote, but said {other:?}"),
+                };
+                let votes: &Vec<_> = &participants.iter().map(vote).collect();
+                for &id in participants.iter().rev() {
+                    result.clear();
+                    self.at(id).commit(at, &Transaction { votes, ..swap }, &mut result, actions);
+                }
             }
         }
         assert_eq!(Answer::decode(&result), Ok(answer));

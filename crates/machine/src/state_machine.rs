@@ -107,11 +107,6 @@ pub trait StateMachine: Clone + Send + Sync + 'static {
     /// name is. Data passes to a new version through a backup: see [`restores`](Self::restores).
     const VERSION: u32;
 
-    /// The partition that every tenant's cross-partition transactions may need, if there is one.
-    /// Replicas refuse, for a retry, a transaction that would keep it locked for long. To change
-    /// this, raise [`VERSION`](Self::VERSION).
-    const SHARED_PARTITION: Option<PartitionId> = None;
-
     /// Whether a backup made by that version of this machine can be restored. It can if
     /// [`restore`](Self::restore) reads that version's checkpoints, and the commands that it
     /// accepted or refused still have the same effects, because a backup's journal is replayed.

@@ -188,7 +188,7 @@ fn tuning(config: &Config, settings: &Settings) -> Tuning {
         backlog_bytes: budget.slot_buffer_bytes() as usize,
         pending_backlog_bytes: budget.migration_backlog_bytes() as usize,
         migration_chunk_bytes: budget.migration_chunk_bytes(),
-        reads: ReadLimits { answer_bytes: buffer_bytes / 2, queue_bytes: buffer_bytes / 2 },
+        reads: ReadLimits { answer_bytes: buffer_bytes / 2, queue_bytes: buffer_bytes / 4 },
         feed_bytes: asked.unwrap_or(modest),
         ..usual
     }

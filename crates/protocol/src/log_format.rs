@@ -42,20 +42,24 @@ pub const REMEMBERED_WRITES: usize = 1024;
 
 // Cross-partition transactions.
 
-/// No more commands than this wait in one partition's lock queue. The bound is per partition
-/// because a bound per lane or shard would let placement show in the answers.
-pub const MAX_LOCK_QUEUE_COMMANDS: usize = 1 << 13;
-/// The same limit for the bytes of those commands.
-pub const MAX_LOCK_QUEUE_BYTES: usize = 2 << 20;
-/// No more transactions than this wait for a participant's vote in the whole cluster. It is the
-/// full lock queues of 32 partitions, so a few that wait for a dead shard stop no others.
-pub const MAX_UNDECIDED: usize = 1 << 18;
-/// A transaction is backlogged if each of its partitions already has this many of its tenant's
-/// waiting for a vote. One for the shared partition never joins a longer queue. Queued transactions
-/// commit one for each trip through the log, so this is enough to keep a partition busy.
-pub const SHORT_QUEUE: u32 = 16;
-/// One tenant has no more backlogged transactions than this, an eighth of [`MAX_UNDECIDED`].
-pub const MAX_BACKLOGGED_PER_TENANT: u32 = 1 << 15;
+/// One partition's lock queue holds no more commands than this, and one tenant gets at most half.
+/// The bound is per partition because a bound per lane or shard would let placement show in the
+/// answers.
+pub const MAX_LOCK_QUEUE_COMMANDS: usize = 1 << 14;
+/// The same limit for the bytes of those commands, their locks and their votes.
+pub const MAX_LOCK_QUEUE_BYTES: usize = 32 << 20;
+/// What a queued command counts for beside those bytes: in itself, for each participant and for
+/// each lock. They are about what these take in memory.
+pub const QUEUED_COMMAND_BYTES: usize = 384;
+pub const QUEUED_PARTICIPANT_BYTES: usize = 64;
+pub const QUEUED_LOCK_BYTES: usize = 144;
+/// A transaction aborts when its votes add up to more than this.
+pub const MAX_TRANSACTION_VOTE_BYTES: usize = 4 << 20;
+/// A transaction is refused if it would wait for one that has been undecided for longer than this.
+pub const LONGEST_JOINED_WAIT_MS: u64 = 250;
+/// Replicas submit an abort for a transaction that has been undecided for this much log time. Only
+/// the logged abort has an effect, so this alone may change without a new version.
+pub const TRANSACTION_TIMEOUT_MS: u64 = 1000;
 
 // Bulk commands, on a shard whose memory limit is in the log.
 
@@ -91,6 +95,8 @@ pub const POSITIONS_SKIPPED_AT_RESTORE: u64 = 1 << 42;
 
 #[cfg(test)]
 mod tests {
+    use gridlog_machine::{MAX_LATER_VOTES, MAX_VOTE_BYTES};
+
     use super::*;
     use crate::{ClusterSettings, PartitionId};
 
@@ -108,9 +114,12 @@ mod tests {
         let results =
             (MAX_KEPT_RESULTS, MAX_KEPT_RESULT_BYTES, INLINE_RESULT_BYTES, REMEMBERED_WRITES);
         assert_eq!(results, (16_384, 4_194_304, 16, 1024), "{ADVICE}");
-        let transactions = (MAX_LOCK_QUEUE_COMMANDS, MAX_LOCK_QUEUE_BYTES, MAX_UNDECIDED);
-        assert_eq!(transactions, (8192, 2_097_152, 262_144), "{ADVICE}");
-        assert_eq!((SHORT_QUEUE, MAX_BACKLOGGED_PER_TENANT), (16, 32_768), "{ADVICE}");
+        let queue = (MAX_LOCK_QUEUE_COMMANDS, MAX_LOCK_QUEUE_BYTES, LONGEST_JOINED_WAIT_MS);
+        assert_eq!(queue, (16_384, 33_554_432, 250), "{ADVICE}");
+        let queued = (QUEUED_COMMAND_BYTES, QUEUED_PARTICIPANT_BYTES, QUEUED_LOCK_BYTES);
+        assert_eq!(queued, (384, 64, 144), "{ADVICE}");
+        let votes = (MAX_VOTE_BYTES, MAX_LATER_VOTES, MAX_TRANSACTION_VOTE_BYTES);
+        assert_eq!(votes, (1_048_576, 8, 4_194_304), "{ADVICE}");
         let bulk = (GROWTH_PER_POSITION_BYTES, LEAST_BYTES_PER_POSITION, BULK_BYTES);
         assert_eq!(bulk, (64, 8, 4096), "{ADVICE}");
         let rate = (BULK_INTERVAL_MS, BULK_INTERVALS_TO_THE_LIMIT, LEAST_BULK_INTERVAL_BYTES);

@@ -2,17 +2,17 @@
 //! role assigns [`Job`]s, and the executor reports [`Event`]s.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
+use gridlog_execution::Submission;
 use gridlog_execution::budget::{Budget, Charges};
 use gridlog_execution::measurement::Measurement;
 use gridlog_protocol::wire::catch_up::{Answer, FileInfo, Question};
 use gridlog_protocol::wire::load::Sample;
 use gridlog_protocol::wire::message::Replies;
 use gridlog_protocol::wire::status::StateHash;
-use gridlog_protocol::wire::value::{Batch, Value};
-use gridlog_protocol::{Epoch, LogId, NodeId, PartitionId, Slot, Ticket};
+use gridlog_protocol::wire::value::Value;
+use gridlog_protocol::{Epoch, LogId, NodeId, Slot, Ticket};
 
 use crate::migration::{PendingImports, Report, Task};
 
@@ -74,8 +74,9 @@ pub struct Round {
     pub slots: Vec<(Slot, Value)>,
     /// Batches of reads, each with its watermark. This round or an earlier one applies that slot.
     pub reads: Vec<(Slot, Bytes)>,
-    /// Whether to output again every transaction vote that has not yet appeared in the log.
-    pub repeat_votes: bool,
+    /// Asks for the votes, aborts and messages that were made in or before this slot, and have not
+    /// yet appeared in the log.
+    pub repeat_through: Option<Slot>,
     pub budget: Budget,
     /// The lanes have reads deferred from earlier rounds, so this one is more work than its size
     /// suggests.
@@ -138,12 +139,12 @@ pub struct Loaded {
 #[derive(Clone, Debug, Default)]
 pub struct Outcome {
     pub replies: Vec<(NodeId, Replies)>,
-    /// Batches of [`Broadcast::TransactionVote`](gridlog_protocol::wire::value::Broadcast::TransactionVote) records.
-    pub votes: Vec<Batch>,
-    /// The lock queues that have moved, each with the log time between its first and last command.
-    pub moved_queues: Vec<(PartitionId, Duration)>,
-    /// The same for those in which a new transaction has had to wait.
-    pub joined_queues: Vec<(PartitionId, Duration)>,
+    /// The new votes, aborts and messages that this replica was named to submit.
+    pub submissions: Vec<Submission>,
+    /// Those that [`Round::repeat_through`] asked for, with aborts for transactions that timed out.
+    pub late_submissions: Vec<Submission>,
+    /// Whether any partition was seen to wait for a record to appear in the log.
+    pub has_unsettled: bool,
     pub state_hashes: Vec<StateHash>,
     /// The state is measured only in some rounds.
     pub measurement: Option<Measurement>,

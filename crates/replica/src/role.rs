@@ -22,7 +22,6 @@ use crate::catch_up::source::CatchUpSource;
 use crate::job::{Event, Hold, Job, Loaded, Saved};
 use crate::migration::statistics::PartitionStatistics;
 use crate::migration::{Exporter, Importer, PendingImports};
-use crate::serving::backpressure::LockQueues;
 use crate::serving::budget::Budgets;
 use crate::serving::client_memory::TenantMemory;
 use crate::serving::load::LoadMeter;
@@ -59,7 +58,6 @@ pub struct Replica {
     pub(crate) memory: MemoryReporter,
     pub(crate) reads: Reads,
     pub(crate) budgets: Budgets,
-    pub(crate) lock_queues: LockQueues,
     pub(crate) state_hashes: StateHashes,
     pub(crate) submitter: Submitter,
     pub(crate) tenants: TenantMemory,
@@ -114,7 +112,6 @@ impl ReplicaRole for Replica {
             memory: MemoryReporter::default(),
             reads: Reads::default(),
             budgets: Budgets::default(),
-            lock_queues: LockQueues::default(),
             state_hashes: StateHashes::default(),
             submitter: Submitter::default(),
             tenants: TenantMemory::default(),
@@ -226,6 +223,7 @@ impl ReplicaRole for Replica {
 
     fn on_membership(&mut self, cx: &mut JobContext) {
         self.learner.on_membership();
+        self.submitter.on_membership();
         self.state_hashes.on_membership(self.shard, cx);
         for read in self.reads.take_if(|read| read.epoch < cx.membership.epoch) {
             read.send_back(cx);

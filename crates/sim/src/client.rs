@@ -59,10 +59,10 @@ impl Client {
             if !self.driver.session.has_room() {
                 break;
             }
-            let Some((request, op)) = self.workload.next(env) else { break };
+            let Some((request, op, plan)) = self.workload.next(env) else { break };
             let id = env.oracle.history.on_request(request.clone(), env.now);
             env.trace(format_args!("client {} request {id}: {request:?}", self.driver.index));
-            let command = &codec::encode(&Command { id, op: &op });
+            let command = &codec::encode(&Command { id, op: &op, plan });
             let call = match request {
                 Request::Read(partition) => Call::Read { partition, query: &[] },
                 Request::ReadMany(partitions) => Call::ReadMany { partitions, query: &[] },

@@ -65,6 +65,9 @@ pub struct Scenario {
     pub closes_early: bool,
     pub read_share: f64,
     pub pair_share: f64,
+    /// Whether commands lock only some keys, and transactions have any number of participants, later
+    /// votes, messages and aborts. Otherwise each locks everything, and a transaction has two.
+    pub varies_commands: bool,
     pub partitions: u16,
     /// Whether the commands also carry operations on the namespace.
     pub uses_namespace: bool,
@@ -123,6 +126,7 @@ impl Scenario {
             closes_early: true,
             read_share: pick(rng, [0.1, 0.5, 0.8]),
             pair_share: pick(rng, [0.0, 0.1, 0.5]),
+            varies_commands: true,
             partitions: rng.random_range(2..=6),
             uses_namespace: rng.random_bool(0.15),
             scripts: draw_scripts(rng),
@@ -165,6 +169,7 @@ impl Scenario {
             closes_early: false,
             read_share: 0.77,
             pair_share: 0.0,
+            varies_commands: false,
             partitions: 4 * shards,
             uses_namespace: false,
             scripts: Vec::new(),

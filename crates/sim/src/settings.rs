@@ -19,7 +19,7 @@ use crate::scenario::pick;
 /// So little that a shard is soon out of memory.
 pub const TINY_STATE_LIMIT_BYTES: u64 = 2_000;
 /// A lane answers one read a round, defers a few more and refuses the rest.
-const TINY_READ_LIMITS: ReadLimits = ReadLimits { answer_bytes: 1, queue_bytes: 64 << 10 };
+const TINY_READ_LIMITS: ReadLimits = ReadLimits { answer_bytes: 1, queue_bytes: 32 << 10 };
 
 /// What a node or a client reads from its configuration at this start.
 pub fn draw_settings(env: &mut Env) -> Settings {

@@ -5,13 +5,17 @@ use std::collections::BTreeSet;
 use gridlog_check::generator::Generator;
 use gridlog_protocol::{Participants, PartitionId, Route};
 use rand::Rng;
+use rand::seq::SliceRandom;
 
 use crate::env::Env;
+use crate::machine::Plan;
 use crate::oracle::Request;
 use crate::scenario::Scenario;
 
 /// A logged read is of one partition and at most this many others.
 const MOST_OTHER_PARTS: usize = 4;
+
+const MOST_PARTICIPANTS: usize = 5;
 
 /// Random requests during the storm. Then the finale: a write and a read of every partition that
 /// was used, each repeated until it is answered.
@@ -26,8 +30,8 @@ impl Workload {
         Workload { generator: Generator::new("g", seed), finale: None }
     }
 
-    /// A request, and the operation on the namespace that it carries.
-    pub fn next(&mut self, env: &mut Env) -> Option<(Request, Vec<u8>)> {
+    /// A request, with the operation on the namespace that it carries or else its plan.
+    pub fn next(&mut self, env: &mut Env) -> Option<(Request, Vec<u8>, Plan)> {
         if env.is_calm() {
             let finale = self.finale.get_or_insert_with(|| {
                 let used: BTreeSet<_> =
@@ -36,7 +40,7 @@ impl Workload {
                     .flat_map(|&it| [Request::Read(it), Request::Write(Route::One(it))])
                     .collect()
             });
-            return finale.pop().map(|request| (request, Vec::new()));
+            return finale.pop().map(|request| (request, Vec::new(), Plan::default()));
         }
         let Env { rng, scenario, .. } = env;
         if scenario.uses_namespace {
@@ -45,7 +49,7 @@ impl Workload {
                 Route::One(partition) if op.get().is_read() => Request::Read(partition),
                 route => Request::Write(route),
             };
-            return Some((request, op.bytes().to_vec()));
+            return Some((request, op.bytes().to_vec(), Plan::default()));
         }
         let [one, other] = [(); 2].map(|()| PartitionId(rng.random_range(1..=scenario.partitions)));
         let request = if rng.random_bool(scenario.read_share) {
@@ -55,7 +59,12 @@ impl Workload {
         } else {
             Request::Write(Route::One(one))
         };
-        Some((request, Vec::new()))
+        Some(match request {
+            Request::Write(route) if scenario.varies_commands => {
+                vary(route, scenario.partitions, rng)
+            }
+            _ => (request, Vec::new(), Plan::default()),
+        })
     }
 
     pub fn on_failed(&mut self, request: Request) {
@@ -77,4 +86,15 @@ fn read_of(first: PartitionId, scenario: &Scenario, rng: &mut impl Rng) -> Reque
         partitions.add(PartitionId(rng.random_range(1..=scenario.partitions)));
     }
     Request::ReadMany(partitions)
+}
+
+/// Gives a write a plan of its own, and gives half of the transactions other participants.
+fn vary(mut route: Route, partitions: u16, rng: &mut impl Rng) -> (Request, Vec<u8>, Plan) {
+    if matches!(route, Route::Many(_)) && rng.random() {
+        let mut all: Vec<_> = (1..=partitions).map(PartitionId).collect();
+        all.shuffle(rng);
+        route = Route::many(all.into_iter().take(rng.random_range(1..=MOST_PARTICIPANTS)));
+    }
+    let plan = Plan::draw(route.partitions().len(), rng);
+    (Request::Write(route), Vec::new(), plan)
 }

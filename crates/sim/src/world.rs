@@ -151,7 +151,8 @@ impl World {
             env.count("revivals_beyond_guarantees", 1);
             return Ok(Run { counts: env.counts, fingerprint: env.fingerprint });
         }
-        env.oracle.history.check_pairs()?;
+        env.oracle.history.check_participants()?;
+        env.oracle.transactions.check_messages(&env.oracle.history)?;
         env.oracle.changes.check(&env.oracle.log)?;
         env.oracle.check_watches()?;
         for backup in std::mem::take(&mut env.backups) {
@@ -226,7 +227,9 @@ impl World {
         if !self.env.is_calm() {
             return Ok(());
         }
-        if self.actors.iter().all(|actor| actor.is_finished()) {
+        if self.actors.iter().all(|actor| actor.is_finished())
+            && self.env.oracle.transactions.unfinished().is_none()
+        {
             let slot = *self.final_slot.get_or_insert(self.env.oracle.log.end());
             let mut members = self.env.oracle.log.membership().nodes.keys();
             if members.all(|&node| self.is_mended(node, slot)) {
@@ -262,7 +265,9 @@ impl World {
         let log = &self.env.oracle.log;
         let stuck = match self.actors.iter().position(|actor| !actor.is_finished()) {
             Some(index) => format!("actor {index} waits"),
-            None => format!("a node has not mended, or upkeep is at {:?}", self.upkeep),
+            None => self.env.oracle.transactions.unfinished().unwrap_or_else(|| {
+                format!("a node has not mended, or upkeep is at {:?}", self.upkeep)
+            }),
         };
         let mut text =
             format!("{stuck}; the log ends at {}; {:?}", log.end(), log.membership().grid);

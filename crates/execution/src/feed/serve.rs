@@ -70,14 +70,14 @@ impl<S: StateMachine> Lane<S> {
     }
 
     /// The change lists in `scope` that have entries beyond `after`, and the position up to which
-    /// they are complete. That stops short of any lock holder, whose change has yet to be recorded.
+    /// they are complete. An undecided transaction will be recorded at a later position than that.
     fn sources(
         &self,
         scope: Scope,
         after: Option<Position>,
     ) -> Result<(Vec<&Changes>, Position), Miss> {
         let recorded_after = self.global.watches.recorded_after(scope).ok_or(Miss::NotRecording)?;
-        let mut ready = self.global.last_position();
+        let ready = self.global.last_position();
         let after = after.unwrap_or(ready);
         if after > ready {
             return Err(Miss::EndsAt(ready));
@@ -87,9 +87,6 @@ impl<S: StateMachine> Lane<S> {
             Scope::One(id) => self.partitions.get(&id).into_iter().collect(),
             Scope::All => owned.map(|(_, partition)| partition).collect(),
         };
-        for queued in partitions.iter().filter_map(|partition| partition.lock_holder()) {
-            ready = ready.min(Position(queued.at.position.0 - 1));
-        }
         let records = partitions.into_iter().filter_map(Partition::changes);
         let sources: Vec<_> = records.filter(|changes| changes.last() > after).collect();
         let kept_after = sources.iter().map(|it| it.dropped()).fold(recorded_after, Position::max);
@@ -178,7 +175,7 @@ fn merge<S: StateMachine>(
     let (mut cost, mut last, mut shown) = (0, after, Vec::new());
     while let Some(Reverse((position, index, change))) = heads.pop() {
         heads.extend(next_of(index));
-        // Both participants of a transaction record it, so skip the second copy.
+        // Every participant of a transaction records it, so skip the other copies.
         if position == last {
             continue;
         }

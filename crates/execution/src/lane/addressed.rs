@@ -2,12 +2,14 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use gridlog_protocol::wire::addressed::{Addressed, Envelope, Opened};
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::{NodeId, Position, StateMachine};
 
 use super::Lane;
 use super::logged_read::LoggedRead;
+use crate::migration::pending::Record;
 use crate::output::Sink;
 
 impl<S: StateMachine> Lane<S> {
@@ -30,11 +32,33 @@ impl<S: StateMachine> Lane<S> {
         if epoch != self.global.epoch() {
             return self.refuse_misaddressed(envelope, &record, responder, sink);
         }
-        if let Addressed::Read { ref partitions, principal, reply_to, query } = record
-            && sink.speaks_for(responder)
-        {
-            let read = LoggedRead { partitions, principal, reply_to, query };
-            self.answer_logged_read(&read, Position(position), sink);
+        let (recipients, position) = (envelope.recipients(), Position(position));
+        match record {
+            Addressed::Transaction { participants, command } => {
+                let transaction = (&participants, &command);
+                self.apply_transaction(recipients, transaction, position, responder, sink);
+            }
+            Addressed::Vote { transaction, voter, turn, vote } => {
+                // A slice of the batch would keep all of it in memory. The recipients share one copy.
+                let vote = Bytes::copy_from_slice(vote);
+                let record =
+                    |now| Record::Vote { now, transaction, voter, turn, vote: vote.clone() };
+                self.apply_submitted(recipients, position, record, sink);
+            }
+            Addressed::Abort { transaction } => {
+                let record = |now| Record::Abort { now, transaction };
+                self.apply_submitted(recipients, position, record, sink);
+            }
+            Addressed::Message { to, number, message } => {
+                let record = |now| Record::Message { now, to: to.clone(), number, message };
+                self.apply_submitted(recipients, position, record, sink);
+            }
+            Addressed::Read { ref partitions, principal, reply_to, query } => {
+                if sink.speaks_for(responder) {
+                    let read = LoggedRead { partitions, principal, reply_to, query };
+                    self.answer_logged_read(&read, position, sink);
+                }
+            }
         }
     }
 

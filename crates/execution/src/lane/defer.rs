@@ -10,7 +10,6 @@ use crate::Output;
 use crate::budget::accounts::Phase;
 use crate::budget::deferred::{Chunk, DeferredReads, FlowId};
 use crate::budget::{Budget, Charges, Cost, MAX_ROUNDS};
-use crate::transaction::waiting_reads::WaitingReads;
 
 /// How much memory all of a replica's lanes give to reads. Reads are not state, so replicas may
 /// differ in this.
@@ -18,20 +17,20 @@ use crate::transaction::waiting_reads::WaitingReads;
 pub struct ReadLimits {
     /// For the answers of all the rounds that are under way.
     pub answer_bytes: usize,
-    /// Half is for reads that are over budget, and half for those that wait for a lock.
+    /// For the reads that are over budget.
     pub queue_bytes: usize,
 }
 
 impl Default for ReadLimits {
     fn default() -> ReadLimits {
-        ReadLimits { answer_bytes: 128 << 20, queue_bytes: 128 << 20 }
+        ReadLimits { answer_bytes: 128 << 20, queue_bytes: 64 << 20 }
     }
 }
 
 impl ReadLimits {
-    /// The size of each of the two kinds of queue, in one of `lanes`.
+    /// The size of the queue in one of `lanes`.
     pub(super) fn bytes_per_queue(self, lanes: usize) -> usize {
-        self.queue_bytes / 2 / lanes
+        self.queue_bytes / lanes
     }
 }
 
@@ -39,8 +38,7 @@ impl<S: StateMachine> Lane<S> {
     /// Call this before the lane is given any reads.
     pub fn with_read_limits(self, read_limits: ReadLimits) -> Self {
         let bytes = read_limits.bytes_per_queue(self.config.count);
-        let (waiting, deferred) = (WaitingReads::new(bytes), DeferredReads::new(bytes));
-        Lane { read_limits, waiting, deferred, ..self }
+        Lane { read_limits, deferred: DeferredReads::new(bytes), ..self }
     }
 
     /// Gives every tenant a fresh budget on the thread that writes to `out`.

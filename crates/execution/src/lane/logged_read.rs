@@ -59,9 +59,7 @@ impl<S: StateMachine> Lane<S> {
     /// snapshot has yet to arrive from another shard, or was taken after this record.
     fn is_current(&self, id: PartitionId) -> bool {
         let partition = self.partitions.get(&id);
-        !self.is_pending(id)
-            && partition.is_none_or(|it| it.restored.slot < self.global.slot())
-            && partition.is_none_or(|it| it.lock_holder().is_none())
+        !self.is_pending(id) && partition.is_none_or(|it| it.restored.slot < self.global.slot())
     }
 
     fn read_part(&mut self, id: PartitionId, query: &[u8], part: &mut Vec<u8>) {

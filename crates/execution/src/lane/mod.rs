@@ -26,7 +26,7 @@ use gridlog_protocol::client_memory::{self, Holdings};
 use gridlog_protocol::memory::Usage;
 use gridlog_protocol::wire::record::{Record, Records};
 use gridlog_protocol::wire::status::StateHash;
-use gridlog_protocol::wire::value::{Batch, Value};
+use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{Epoch, NodeId, PartitionId, PartitionSet, ShardId, Slot, StateMachine};
 use indexmap::IndexMap;
 
@@ -40,8 +40,6 @@ use crate::measurement::{ClientMemory, Measurement};
 use crate::migration::pending::PendingPartitions;
 use crate::output::Sink;
 use crate::partition::{Partition, Point};
-use crate::transaction::vote::TransactionVotes;
-use crate::transaction::waiting_reads::WaitingReads;
 use crate::{
     DEFAULT_FEED_BYTES, DEFAULT_FEED_PAGE_COST, GlobalState, Hasher, MemoryBudget, Output, Snapshot,
 };
@@ -52,8 +50,6 @@ const STATE_HASH_INTERVAL_MS: u64 = 500;
 const SWEEP_INTERVAL_MS: u64 = 1000;
 /// The most bytes of encoded records that are prefetched at once.
 const MOST_FETCHED_BYTES: usize = 64 << 10;
-/// The most transaction votes that are offered for resending at once.
-const MAX_RESENT_VOTES: usize = 1 << 14;
 
 /// Where a lane runs. Nothing here may decide a result: whatever does is in the [`GlobalState`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,7 +74,6 @@ pub struct Lane<S> {
     /// about whether it runs them.
     pub(crate) exceptions: PartitionSet,
     pub(crate) read_limits: ReadLimits,
-    pub(crate) waiting: WaitingReads,
     pub(crate) deferred: DeferredReads,
     pub(crate) pending: Option<PendingPartitions>,
     pub(crate) backlog_budget: MemoryBudget,
@@ -111,7 +106,6 @@ impl<S: StateMachine> Lane<S> {
             partitions: IndexMap::default(),
             exceptions: PartitionSet::default(),
             read_limits,
-            waiting: WaitingReads::new(queue_bytes),
             deferred: DeferredReads::new(queue_bytes),
             pending: None,
             backlog_budget: MemoryBudget::new(usize::MAX),
@@ -130,20 +124,10 @@ impl<S: StateMachine> Lane<S> {
         self.run(slots, Some(self.config.me), out);
     }
 
-    /// Applies the next slots without answering their writes or submitting their transaction votes,
+    /// Applies the next slots without answering their writes or submitting any records,
     /// as when a replica replays its journal.
     pub fn replay(&mut self, slots: &[(Slot, Value)], out: &mut Output) {
         self.run(slots, None, out);
-    }
-
-    /// The transaction votes that this lane has cast and not yet seen in the log. A submission can
-    /// be lost, so the caller should resubmit them periodically.
-    pub fn unconfirmed_votes(&self) -> Vec<Batch> {
-        let mut votes = TransactionVotes::default();
-        let live = self.partitions.iter().filter(|&(&id, _)| self.is_live(id));
-        let all = live.flat_map(|(_, partition)| partition.unconfirmed_votes());
-        all.take(MAX_RESENT_VOTES).for_each(|vote_record| votes.push(vote_record));
-        votes.into_batches()
     }
 
     pub fn global(&self) -> &GlobalState {
@@ -212,7 +196,7 @@ impl<S: StateMachine> Lane<S> {
     /// copy-on-write, and copies the ledger.
     pub fn snapshot(&self, partition: PartitionId) -> Option<Snapshot<S>> {
         let now = if self.is_live(partition) { self.now() } else { Point::default() };
-        self.partitions.get(&partition).map(|state| Snapshot::of(partition, state, now))
+        self.partitions.get(&partition).map(|state| Snapshot::of(state, now))
     }
 
     /// Restores a partition from a snapshot. The snapshot may be ahead of the lane, which then
@@ -241,7 +225,6 @@ impl<S: StateMachine> Lane<S> {
                 self.apply_batch(batch, &mut upcoming, sink);
             }
             self.scratch = scratch;
-            self.answer_waiting_reads(out);
             self.bound_backlogs();
             self.bound_feed(std::mem::take(&mut out.recorded_bytes));
             self.keep_time(before_ms, out);

@@ -12,7 +12,7 @@ use gridlog_protocol::{PartitionId, Reading, Slot, StateMachine, codec};
 use super::{Lane, records_of};
 use crate::Output;
 use crate::budget::accounts::{AccountId, cost_of};
-use crate::partition::{PREFETCH_GROUP, Partition};
+use crate::partition::PREFETCH_GROUP;
 
 /// The work that [`Lane::read_shared`] could not do without changing the lane. Pass it to
 /// [`Lane::settle`].
@@ -46,9 +46,9 @@ struct Member<'a> {
 
 impl<S: StateMachine> Lane<S> {
     /// Takes batches of encoded [`Query`] records, each with a watermark that the lane must have
-    /// applied, and answers those that are for this lane. A query for a locked partition may be
-    /// answered during a later slot instead, and one that is over budget by
-    /// [`read_deferred`](Self::read_deferred).
+    /// applied, and answers those that are for this lane. A query never waits for a lock, since a
+    /// transaction changes nothing before its commit point. One that is over budget is answered by
+    /// [`read_deferred`](Self::read_deferred) instead.
     pub fn read(&mut self, batches: &[(Slot, Bytes)], out: &mut Output) {
         let leftovers = self.read_shared(batches, out);
         self.settle(leftovers, out);
@@ -64,7 +64,7 @@ impl<S: StateMachine> Lane<S> {
             for query in ours.filter_map(Record::query) {
                 let account = out.accounts.open(query.channel());
                 if out.accounts.can_read(account)
-                    && let Some((partition, reading)) = self.plain_reading(&query, watermark)
+                    && let Some((partition, reading)) = self.plain_reading(&query)
                 {
                     group.members.push(Member { query, watermark, account, partition });
                     group.readings.push(reading);
@@ -88,7 +88,7 @@ impl<S: StateMachine> Lane<S> {
             if out.accounts.has_reserve(account) && lane.deferred.is_only_behind_other_flows(query)
             {
                 let before = out.accounts.total();
-                lane.answer(query, watermark, account, out);
+                lane.answer(query, account, out);
                 out.accounts.charge_reserve(account, out.accounts.total() - before);
             } else if !lane.deferred.push(query, watermark, out.accounts.budget.now) {
                 out.refuse_query(query, Refusal::Overloaded);
@@ -106,26 +106,13 @@ impl<S: StateMachine> Lane<S> {
         for (query, watermark) in Record::each(&queries).filter_map(Record::query).zip(watermarks) {
             let account = out.accounts.open(query.channel());
             match out.accounts.can_read(account) {
-                true => self.answer(&query, watermark, account, out),
+                true => self.answer(&query, account, out),
                 false => on_over_budget(self, &query, watermark, out),
             }
         }
     }
 
-    /// Answers the reads that were waiting for locks which have now been released.
-    pub(super) fn answer_waiting_reads(&mut self, out: &mut Output) {
-        let locked_at = |id| Some(self.partitions.get(&id)?.lock_holder()?.slot);
-        let mut queries = Vec::new();
-        for read in self.waiting.take_ready(locked_at) {
-            codec::append(&read.query(), &mut queries);
-        }
-        if !queries.is_empty() {
-            // These reads no longer conflict with any queued command, so they need no watermark.
-            self.read(&[(Slot::default(), queries.into())], out);
-        }
-    }
-
-    fn answer(&mut self, query: &Query<'_>, watermark: Slot, account: AccountId, out: &mut Output) {
+    fn answer(&mut self, query: &Query<'_>, account: AccountId, out: &mut Output) {
         if !self.can_answer_for(query.partition) {
             return out.refuse_query(query, Refusal::Again);
         }
@@ -138,16 +125,21 @@ impl<S: StateMachine> Lane<S> {
             let work = cost_of::<S>(query.bytes) + self.answer_feed(query.partition, question);
             return out.answer_query(query, account, work, &self.scratch);
         }
-        let mut answer = std::mem::take(&mut self.scratch);
-        match self.consult(query, watermark, &mut answer) {
-            Ok(()) => {
-                self.partitions.entry(query.partition).and_modify(Partition::count_read);
-                out.answer_query(query, account, cost_of::<S>(query.bytes), &answer);
+        self.scratch.clear();
+        match self.partitions.get_mut(&query.partition) {
+            None => {
+                S::new(query.partition).read(self.global.log_ms(), query.bytes, &mut self.scratch)
             }
-            Err(locked_at) if self.waiting.push(query, watermark, locked_at) => {}
-            Err(_) => out.refuse_query(query, Refusal::Overloaded),
+            Some(partition) => {
+                partition.count_read();
+                partition.machine.read(
+                    partition.log_ms(&self.global),
+                    query.bytes,
+                    &mut self.scratch,
+                );
+            }
         }
-        self.scratch = answer;
+        out.answer_query(query, account, cost_of::<S>(query.bytes), &self.scratch);
     }
 
     #[inline]
@@ -156,37 +148,14 @@ impl<S: StateMachine> Lane<S> {
     }
 
     /// The fast path: the index of the query's partition and the arguments for reading it. Returns
-    /// `None` for a feed question, or if the partition is absent or locked against this read.
+    /// `None` for a feed question, or if the partition is absent.
     #[inline]
-    fn plain_reading<'a>(
-        &'a self,
-        query: &Query<'a>,
-        watermark: Slot,
-    ) -> Option<(usize, Reading<'a, S>)> {
+    fn plain_reading<'a>(&'a self, query: &Query<'a>) -> Option<(usize, Reading<'a, S>)> {
         let (index, _, partition) = self.partitions.get_full(&query.partition)?;
-        let is_plain = self.can_answer_for(query.partition)
-            && Question::decode(query.bytes).is_none()
-            && partition.obstacle(watermark).is_none();
+        let is_plain =
+            self.can_answer_for(query.partition) && Question::decode(query.bytes).is_none();
         let (machine, log_ms) = (&partition.machine, partition.log_ms(&self.global));
         is_plain.then_some((index, Reading { machine, log_ms, query: query.bytes }))
-    }
-
-    /// Gets the state machine's answer, or else the slot of the command that the query must wait for.
-    fn consult(
-        &self,
-        query: &Query<'_>,
-        watermark: Slot,
-        answer: &mut Vec<u8>,
-    ) -> Result<(), Slot> {
-        answer.clear();
-        match self.partitions.get(&query.partition) {
-            None => S::new(query.partition).read(self.global.log_ms(), query.bytes, answer),
-            Some(partition) => match partition.obstacle(watermark) {
-                Some(locked_at) => return Err(locked_at),
-                None => partition.machine.read(partition.log_ms(&self.global), query.bytes, answer),
-            },
-        }
-        Ok(())
     }
 }
 

@@ -53,11 +53,11 @@ impl<S: StateMachine> Lane<S> {
     }
 
     /// Gives a partition to another lane of the same replica, which must have been given the same
-    /// slots and reads so far. Returns false if reads may be waiting for it here, because it is locked
-    /// or they were over budget, or if partitions are on their way from another shard.
+    /// slots and reads so far. Its lock queue goes with it. Returns false if reads that were over
+    /// budget are waiting for it here, or if partitions are on their way from another shard.
     pub fn hand_over(&mut self, id: PartitionId, to: &mut Lane<S>) -> bool {
         assert_eq!(self.global.slot(), to.global.slot(), "lanes meet at one slot");
-        let is_free = self.partitions.get(&id).is_some_and(|it| it.lock_holder().is_none())
+        let is_free = self.partitions.contains_key(&id)
             && !self.deferred.has_any_for(id)
             && !self.has_pending()
             && !to.has_pending();

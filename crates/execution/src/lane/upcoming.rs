@@ -56,9 +56,8 @@ impl<'a> Upcoming<'a> {
         self.announced.pop_front().expect("the lane goes through the same slices")
     }
 
-    /// Decodes the next group of commands and prefetches for them. It does not prefetch for a
-    /// locked partition, whose commands run later, or for commands that a snapshot already
-    /// includes.
+    /// Decodes the next group of commands and prefetches for them. It does not prefetch for
+    /// commands that a snapshot already includes.
     fn announce<S: StateMachine>(&mut self, lane: &Lane<S>) {
         let mut group = Vec::with_capacity(PREFETCH_GROUP);
         self.announced.reserve(PREFETCH_GROUP);
@@ -76,7 +75,6 @@ impl<'a> Upcoming<'a> {
             for step in ours.take(wanted) {
                 if let Step::Command(placed) = step
                     && let Some(partition) = lane.partitions.get(&placed.partition)
-                    && partition.lock_holder().is_none()
                     && partition.restored.slot < slot
                 {
                     partition.prefetch_results(placed.command.client);

@@ -36,6 +36,8 @@ impl<S: StateMachine> Lane<S> {
         }
 
         for shard_records in batch.records_for(self.config.shard) {
+            sink.out.is_submitter =
+                self.global.name_submitter(shard_records) == Some(self.config.me);
             let held_back = self.global.hold_back_bulk(shard_records);
             while let Some(step) = upcoming.next_for_shard(self) {
                 let placed = match step {
@@ -85,11 +87,13 @@ impl<S: StateMachine> Lane<S> {
             Broadcast::Renew { principal, client, floor } => {
                 self.global.renew_session(client, principal, floor);
             }
-            Broadcast::Transaction { partitions, responder, command } => {
-                self.apply_transaction(partitions, &command, position, responder, sink);
+            Broadcast::TransactionInRelease01 { partitions, responder, command } => {
+                self.apply_transaction_of_release_0_1(
+                    partitions, &command, position, responder, sink,
+                );
             }
-            Broadcast::TransactionVote { partitions, position, participant, vote } => {
-                self.apply_vote(partitions, position, participant, vote, sink);
+            Broadcast::VoteInRelease01 { partitions, position, participant, vote } => {
+                self.apply_vote_of_release_0_1(partitions, position, participant, vote, sink);
             }
             Broadcast::Moving { partition, responder, command } => {
                 self.apply_moving(partition, &command, position, responder, sink);
@@ -158,7 +162,7 @@ impl<S: StateMachine> Lane<S> {
         }
     }
 
-    /// Checks a broadcast command for `partition`, and refuses it unless this shard holds or
+    /// Checks a broadcast or addressed command for `partition`, and refuses it unless this shard holds or
     /// follows that partition. If the partition is still pending, the client is told to retry, but
     /// the command is returned all the same: it belongs in the backlog.
     pub(crate) fn receive(
@@ -230,7 +234,7 @@ impl<S: StateMachine> Lane<S> {
     /// The partition, which is created on first use. Returns `None` if it was restored from a
     /// snapshot that already includes this slot.
     #[inline]
-    fn enter(&mut self, id: PartitionId) -> Option<&mut Partition<S>> {
+    pub(crate) fn enter(&mut self, id: PartitionId) -> Option<&mut Partition<S>> {
         self.partitions.entry(id).or_insert_with(|| Partition::new(id)).enter(self.global.slot())
     }
 }

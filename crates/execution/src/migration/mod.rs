@@ -149,8 +149,9 @@ impl<S: StateMachine> Lane<S> {
                 let old = std::mem::replace(partition, empty);
                 // Queued commands will run on the destination shard, whose replicas are not their
                 // responders. So tell the clients to retry.
-                for queued in old.queued().filter(|it| is_heard && it.responder == self.config.me) {
-                    out.answer(queued.reply_to, Err(Refusal::Again));
+                let unanswered = old.queued().filter(|it| it.is_first()).map(|it| &it.arrival);
+                for arrival in unanswered.filter(|it| is_heard && it.responder == self.config.me) {
+                    out.answer(arrival.reply_to, Err(Refusal::Again));
                 }
                 self.departed.push(old.machine);
             }

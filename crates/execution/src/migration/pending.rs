@@ -3,21 +3,39 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
+use gridlog_machine::Participants;
 use gridlog_protocol::{PartitionId, PartitionSet, Position, Slot, StateMachine, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::output::{Output, Sink};
-use crate::partition::{Arrival, Partition};
-use crate::transaction::vote::Participation;
+use crate::partition::{Arrival, Partition, RecordContext};
+use crate::transaction::queued::Kind;
 
 /// A log record for one partition, together with all that it needs from the global state. It
 /// therefore has the same effect whenever it is run.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Record<'a> {
     Command(Arrival, #[serde(borrow, with = "serde_bytes")] &'a [u8]),
-    Transaction(Arrival, #[serde(borrow, with = "serde_bytes")] &'a [u8], Participation),
-    OwnVote(Slot, Position),
-    OtherVote(Slot, Position, #[serde(borrow, with = "serde_bytes")] &'a [u8]),
+    Transaction(Arrival, #[serde(borrow, with = "serde_bytes")] &'a [u8], Participants),
+    Vote {
+        now: RecordContext,
+        transaction: Position,
+        voter: u16,
+        turn: u8,
+        vote: Bytes,
+    },
+    Abort {
+        now: RecordContext,
+        transaction: Position,
+    },
+    Message {
+        now: RecordContext,
+        to: Participants,
+        number: u64,
+        #[serde(borrow, with = "serde_bytes")]
+        message: &'a [u8],
+    },
 }
 
 /// The partitions that a lane is waiting for, and the backlogs of those that it runs.
@@ -39,31 +57,39 @@ pub(crate) struct PendingPartitions {
 pub struct Backlog(Vec<u8>);
 
 impl Record<'_> {
-    pub fn slot(&self) -> Slot {
-        match *self {
-            Record::Command(Arrival { slot, .. }, _)
-            | Record::Transaction(Arrival { slot, .. }, ..)
-            | Record::OwnVote(slot, _)
-            | Record::OtherVote(slot, ..) => slot,
+    fn context(&self) -> RecordContext {
+        match self {
+            Record::Command(arrival, _) | Record::Transaction(arrival, ..) => arrival.context(),
+            Record::Vote { now, .. } | Record::Abort { now, .. } | Record::Message { now, .. } => {
+                *now
+            }
         }
     }
 
-    /// Whether this is a transaction vote. A vote never creates a partition, since it refers to an
+    /// Whether this is a vote or an abort. Those never create a partition, since they refer to an
     /// earlier command.
     pub fn is_vote(&self) -> bool {
-        matches!(self, Record::OwnVote(..) | Record::OtherVote(..))
+        matches!(self, Record::Vote { .. } | Record::Abort { .. })
     }
 
     pub fn run<S: StateMachine>(self, partition: &mut Partition<S>, sink: &mut Sink<'_>) {
-        let Some(partition) = partition.enter(self.slot()) else { return };
+        let now = self.context();
+        let Some(partition) = partition.enter(now.slot) else { return };
         match self {
             Record::Command(arrival, command) => partition.on_command(&arrival, command, sink),
-            Record::Transaction(arrival, command, participation) => {
-                partition.on_transaction(arrival, command, participation, sink);
+            Record::Transaction(arrival, command, participants) => {
+                partition.participate(now, sink, |it| {
+                    it.on_command(&arrival, command, Kind::Transaction, &participants);
+                });
             }
-            Record::OwnVote(_, position) => partition.on_own_vote(position),
-            Record::OtherVote(_, position, vote) => {
-                partition.on_other_vote(position, vote, sink);
+            Record::Vote { transaction, voter, turn, vote, .. } => {
+                partition.participate(now, sink, |it| it.on_vote(transaction, voter, turn, &vote));
+            }
+            Record::Abort { transaction, .. } => {
+                partition.participate(now, sink, |it| it.on_abort(transaction));
+            }
+            Record::Message { to, number, message, .. } => {
+                partition.participate(now, sink, |it| it.on_message(&to, number, message));
             }
         }
     }
@@ -137,7 +163,7 @@ impl Backlog {
     }
 
     /// Runs the records and discards their output. Replies are not this replica's to send, and
-    /// transaction votes stay in the outbox, from which they are resent.
+    /// the partition remembers its votes and messages, which are submitted when they are late.
     pub(crate) fn run<S: StateMachine>(self, partition: &mut Partition<S>) {
         let sink = &mut Sink { me: None, out: &mut Output::default(), scratch: &mut Vec::new() };
         for record in codec::decode_each::<Record>(&self.0) {

@@ -1,20 +1,19 @@
-//! One partition: a state machine, with the bookkeeping that makes its commands run at most once
-//! and in log order.
+//! One partition: a state machine, with the bookkeeping that makes its commands run at most once.
 //!
-//! A command reaches a [`Partition`] with an [`Arrival`]. It runs at once, unless a cross-partition
-//! transaction has locked the partition, in which case it joins the lock queue. The bookkeeping is
-//! in the [`Ledger`], which [`snapshot`] saves together with the state machine. The partition's
-//! steps in a transaction are in [`crate::transaction`].
+//! A command reaches a [`Partition`] with an [`Arrival`]. It runs at once, unless it conflicts with a
+//! lock that a transaction holds, in which case it joins the lock queue. The bookkeeping is in the
+//! [`Ledger`], which [`snapshot`] saves together with the state machine. The partition's steps in a
+//! transaction are in [`crate::transaction`].
 
 pub(crate) mod snapshot;
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::HashSet;
 
 use gridlog_protocol::wire::feed::Entry;
-use gridlog_protocol::wire::frontend::{NO_FLOOR, Refusal};
+use gridlog_protocol::wire::frontend::NO_FLOOR;
 use gridlog_protocol::wire::value::ReplyTo;
 use gridlog_protocol::{
-    ClientId, Moment, NodeId, PartitionId, Position, Principal, Seq, Slot, StateMachine,
+    ClientId, Moment, NodeId, PartitionId, Principal, Rules, Seq, Slot, StateMachine,
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -22,9 +21,11 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::feed::Changes;
 use crate::output::Sink;
 use crate::session::results::Results;
-use crate::session::window::{ResultLimit, Verdict};
-use crate::transaction::lock_queue::{LockQueue, Queued};
-use crate::{GlobalState, Hasher};
+use crate::session::window::{ResultLimit, Verdict, Window};
+use crate::transaction::lock_queue::LockQueue;
+use crate::transaction::outbox::Outbox;
+use crate::transaction::queued::Queued;
+use crate::{GlobalState, Hasher, release_0_1};
 
 /// How many commands or queries have their cache misses overlapped.
 pub(crate) const PREFETCH_GROUP: usize = 64;
@@ -34,10 +35,11 @@ const WRITE_WORK: u64 = 3;
 
 /// A partition as a lane runs it. `machine` and `ledger` are its state, and the rest is local.
 ///
-/// Invariant: it is locked exactly when its lock queue is not empty. Records at or before
-/// `restored` are already reflected in the state, and are never applied again.
+/// Invariant: records at or before `restored` are already reflected in the state, and are never
+/// applied again.
 #[derive(Clone)]
 pub(crate) struct Partition<S> {
+    pub id: PartitionId,
     pub machine: S,
     pub ledger: Ledger,
     /// The last slot that may have changed it.
@@ -53,19 +55,28 @@ pub(crate) struct Partition<S> {
 }
 
 /// The part of a partition's state that is not the state machine's.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Ledger {
     pub results: Results,
-    pub queue: LockQueue,
-    /// This partition's encoded transaction votes, kept for resending until the log has the vote or
-    /// the other participant's abort. Each is for a transaction that is
-    /// [`Undecided`](crate::transaction::undecided::Undecided), which bounds their number.
-    pub outbox: BTreeMap<Position, Vec<u8>>,
+    /// Is absent if the partition has had no transaction lately.
+    pub queue: Option<Box<LockQueue>>,
+    pub outbox: Outbox,
     pub changes: Option<Box<Changes>>,
+    /// Is present only during a restore, and is never saved.
+    pub release_0_1: Option<Box<release_0_1::Queue>>,
 }
 
-/// The context of a command, captured from the global state at the command's own slot. A command
-/// may wait in a lock queue or a backlog, and this makes its result independent of when it runs.
+/// The context of a log record, captured from the global state at the record's own slot. A record
+/// may wait in the backlog of a pending partition, and this makes its effect independent of that.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct RecordContext {
+    pub slot: Slot,
+    pub at: Moment,
+    /// Whether the change feed should record what takes effect here.
+    pub watched: bool,
+}
+
+/// The same for a record that is a command, with who sent it and where the answer goes.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Arrival {
     pub slot: Slot,
@@ -90,15 +101,33 @@ pub(crate) struct Point {
     pub log_ms: u64,
 }
 
+impl Arrival {
+    pub fn context(&self) -> RecordContext {
+        RecordContext { slot: self.slot, at: self.at, watched: self.watched }
+    }
+}
+
+impl RecordContext {
+    /// The moment of an earlier command that goes on at this record. It keeps only its positions.
+    pub fn moment_of(&self, arrival: &Arrival) -> Moment {
+        Moment { position: arrival.at.position, width: arrival.at.width, ..self.at }
+    }
+
+    /// An earlier command's arrival, for taking effect at this record.
+    pub fn resume(&self, arrival: &Arrival) -> Arrival {
+        Arrival { slot: self.slot, at: self.moment_of(arrival), watched: self.watched, ..*arrival }
+    }
+}
+
 impl<S: StateMachine> Partition<S> {
     pub fn new(id: PartitionId) -> Self {
         let (ledger, restored) = (Ledger::default(), Point::default());
-        Partition::restored(S::new(id), ledger, restored)
+        Partition::restored(id, S::new(id), ledger, restored)
     }
 
-    pub fn restored(machine: S, ledger: Ledger, restored: Point) -> Self {
+    pub fn restored(id: PartitionId, machine: S, ledger: Ledger, restored: Point) -> Self {
         let changed = restored.slot;
-        Partition { machine, ledger, changed, restored, work: 0, ops: 0, run_bytes: 0 }
+        Partition { id, machine, ledger, changed, restored, work: 0, ops: 0, run_bytes: 0 }
     }
 
     /// Notes that a record of `slot` is for this partition. Returns `None` if the record must be
@@ -110,20 +139,20 @@ impl<S: StateMachine> Partition<S> {
         (slot > self.restored.slot).then_some(self)
     }
 
-    /// The transaction that holds the partition's lock, which is at the front of the lock queue.
+    /// Whether it waits for any record to appear in the log.
     #[inline]
-    pub fn lock_holder(&self) -> Option<&Arrival> {
-        self.ledger.queue.front()
+    pub fn is_unsettled(&self) -> bool {
+        self.has_queue() || !self.ledger.outbox.is_empty()
     }
 
-    /// The slot of the lock holder, if a read with this watermark must wait for it.
-    ///
-    /// A transaction above the watermark was not acknowledged when the read began, so the read may
-    /// be ordered before it. One at or below the watermark may already have been committed and
-    /// acknowledged by the other participant.
     #[inline]
-    pub fn obstacle(&self, watermark: Slot) -> Option<Slot> {
-        self.lock_holder().map(|queued| queued.slot).filter(|&slot| slot <= watermark)
+    fn has_queue(&self) -> bool {
+        self.ledger.queue.as_ref().is_some_and(|queue| !queue.is_empty())
+    }
+
+    #[inline]
+    pub fn count_write(&mut self) {
+        self.work += WRITE_WORK;
     }
 
     #[inline]
@@ -132,8 +161,8 @@ impl<S: StateMachine> Partition<S> {
         self.ops += 1;
     }
 
-    pub fn queued(&self) -> impl Iterator<Item = &Arrival> {
-        self.ledger.queue.arrivals()
+    pub fn queued(&self) -> impl Iterator<Item = &Queued> {
+        self.ledger.queue.iter().flat_map(|queue| queue.iter())
     }
 
     #[inline]
@@ -141,17 +170,15 @@ impl<S: StateMachine> Partition<S> {
         self.ledger.results.prefetch(client);
     }
 
-    /// Runs a single-partition command, or queues it if the partition is locked.
+    /// Runs a command for this partition alone, or queues it if it conflicts with a held lock.
     #[inline]
     pub fn on_command(&mut self, arrival: &Arrival, command: &[u8], sink: &mut Sink<'_>) {
-        if self.lock_holder().is_none() {
-            self.run(arrival, command, sink);
-        } else if self.ledger.queue.is_full() {
-            sink.answer(arrival, Err(Refusal::Again));
+        if self.has_queue() {
+            self.on_write_beside_queue(arrival, command, sink);
+        } else if arrival.at.rules == Rules::Release01 {
+            self.on_write_in_release_0_1(arrival, command, sink);
         } else {
-            let queued =
-                Queued { arrival: *arrival, command: command.to_vec(), participation: None };
-            self.ledger.queue.push_back(queued);
+            self.run(arrival, command, sink);
         }
     }
 
@@ -159,13 +186,10 @@ impl<S: StateMachine> Partition<S> {
         self.ledger.changes.as_deref()
     }
 
-    /// The log time at which to read the state machine. While the partition is locked this stays at
-    /// the lock holder's time, so that a read cannot see a lease expire that a queued command
-    /// renews.
+    /// The log time at which to read the state machine. A snapshot may be ahead of the lane.
     #[inline]
     pub fn log_ms(&self, global: &GlobalState) -> u64 {
-        self.lock_holder()
-            .map_or(global.log_ms().max(self.restored.log_ms), |queued| queued.at.log_ms)
+        global.log_ms().max(self.restored.log_ms)
     }
 
     /// Frees the results that the sessions show to be of no more use.
@@ -177,19 +201,21 @@ impl<S: StateMachine> Partition<S> {
         }
         // A queued command runs with the floor that it had when it was logged, even if its session
         // has ended since. So its client's results are left alone.
-        let Ledger { results, queue, .. } = &mut self.ledger;
-        let queued: HashSet<ClientId, Hasher> = queue.arrivals().map(|it| it.client).collect();
-        results.sweep(|client| match queued.contains(&client) {
+        let storing = self.queued().filter(|it| it.is_first()).map(|it| &it.arrival);
+        let old = self.ledger.release_0_1.iter().flat_map(|queue| queue.arrivals());
+        let queued: HashSet<ClientId, Hasher> = storing.chain(old).map(|it| it.client).collect();
+        self.ledger.results.sweep(|client| match queued.contains(&client) {
             true => Some(NO_FLOOR),
             false => global.sessions.floor(client, global.log_ms()),
         });
-        queue.shrink();
+        self.ledger.queue.take_if(|queue| queue.is_empty());
     }
 
     /// The memory that tenants hold here in stored results and queued commands, in any order and
     /// with repeats.
     pub fn holdings(&self) -> impl Iterator<Item = (Principal, u64)> {
-        self.ledger.results.holdings().chain(self.ledger.queue.holdings())
+        let queued = self.ledger.queue.iter().flat_map(|queue| queue.holdings());
+        self.ledger.results.holdings().chain(queued)
     }
 
     /// The state machine's digest mixed with the partition's ID, or zero if it is empty.
@@ -202,16 +228,15 @@ impl<S: StateMachine> Partition<S> {
 
     pub fn size_bytes(&self) -> u64 {
         self.machine.size_bytes()
-            + self.ledger.results.size_bytes()
-            + self.ledger.queue.size_bytes()
-            + self.unconfirmed_votes().map(|vote_record| vote_record.len() as u64).sum::<u64>()
+            + self.holdings().map(|(_, bytes)| bytes).sum::<u64>()
+            + self.ledger.outbox.size_bytes()
             + self.changes().map_or(0, Changes::size_bytes)
     }
 
     /// Executes a command and stores its result, or answers a retry from the stored result.
     #[inline]
     pub fn run(&mut self, arrival: &Arrival, command: &[u8], sink: &mut Sink<'_>) {
-        self.work += WRITE_WORK;
+        self.count_write();
         self.run_bytes += command.len() as u64;
         let mut window = self.ledger.results.window(arrival.client, arrival.tenant);
         match window.admit(arrival.seq, arrival.floor, arrival.result_limit) {
@@ -220,15 +245,33 @@ impl<S: StateMachine> Partition<S> {
             Verdict::Run => {
                 sink.scratch.clear();
                 self.machine.apply(arrival.at, command, sink.scratch);
-                sink.answer(arrival, Ok(window.keep(arrival.seq, arrival.floor, sink.scratch)));
+                keep_and_answer::<S>(&mut window, arrival, command, sink);
                 drop(window);
                 self.record(arrival, command, sink);
             }
         }
     }
 
-    /// Records a command that has just run for the change feed. Its result must be in
-    /// `sink.scratch`.
+    /// Answers a command that is a repeat or must be refused. Returns false if it should run.
+    pub fn answer_without_running(&mut self, arrival: &Arrival, sink: &mut Sink<'_>) -> bool {
+        let mut window = self.ledger.results.window(arrival.client, arrival.tenant);
+        let outcome = match window.admit(arrival.seq, arrival.floor, arrival.result_limit) {
+            Verdict::Run => return false,
+            Verdict::Repeat(result) => Ok(result),
+            Verdict::Refuse(why) => Err(why),
+        };
+        sink.repeat(arrival, outcome);
+        true
+    }
+
+    /// Ends a transaction whose result is in `sink.scratch`.
+    pub fn store_and_answer(&mut self, arrival: &Arrival, command: &[u8], sink: &mut Sink<'_>) {
+        let mut window = self.ledger.results.window(arrival.client, arrival.tenant);
+        keep_and_answer::<S>(&mut window, arrival, command, sink);
+    }
+
+    /// Records a command that has just run for the change feed, at its commit point. Its result must
+    /// be in `sink.scratch`.
     #[inline]
     pub fn record(&mut self, arrival: &Arrival, command: &[u8], sink: &mut Sink<'_>) {
         if !arrival.watched {
@@ -237,9 +280,26 @@ impl<S: StateMachine> Partition<S> {
         let mut change = Vec::with_capacity(command.len().min(256));
         S::describe_change(command, sink.scratch, &mut change);
         if !change.is_empty() {
-            let entry = Entry { position: arrival.at.position, change: &change };
+            let entry = Entry { position: arrival.at.commit, change: &change };
             self.ledger.changes.get_or_insert_default().push(entry);
             sink.out.recorded_bytes += change.len() as u64;
         }
+    }
+}
+
+/// Answers with the result in `sink.scratch`, and stores it unless the state machine says not to.
+#[inline]
+fn keep_and_answer<S: StateMachine>(
+    window: &mut Window,
+    arrival: &Arrival,
+    command: &[u8],
+    sink: &mut Sink<'_>,
+) {
+    if S::is_stored(command, sink.scratch) {
+        sink.answer(arrival, Ok(window.keep(arrival.seq, arrival.floor, sink.scratch)));
+    } else {
+        let result = std::mem::take(sink.scratch);
+        sink.answer(arrival, Ok(&result));
+        *sink.scratch = result;
     }
 }

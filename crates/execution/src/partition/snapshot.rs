@@ -2,37 +2,53 @@
 
 use std::io::{self, BufRead, Read, Write};
 
-use gridlog_protocol::{PartitionId, Slot, StateMachine, codec};
+use gridlog_protocol::{Moment, PartitionId, Position, Slot, StateMachine, codec};
 
-use crate::partition::{Ledger, Partition, Point};
-use crate::{Backlog, release_0_1};
+use crate::output::Sink;
+use crate::partition::{Ledger, Partition, Point, RecordContext};
+use crate::transaction::lock_queue::LockQueue;
+use crate::transaction::queued::Queued;
+use crate::{Backlog, Output, release_0_1};
 
 /// The version of a snapshot's header. A snapshot begins with eight bytes: seven for the length of
 /// the header, and one for this.
-const HEADER_VERSION: u8 = 1;
+const HEADER_VERSION: u8 = 2;
 const VERSION_SHIFT: u32 = 56;
 
 /// A partition's whole state at one slot: its state machine, stored results, lock queue,
-/// unconfirmed votes and recorded changes. It names no shard or lane, so any lane that runs the
+/// unconfirmed records and recorded changes. It names no shard or lane, so any lane that runs the
 /// partition may install it.
 #[derive(Clone)]
 pub struct Snapshot<S> {
-    id: PartitionId,
     /// Its `restored` is the point at which the snapshot was taken.
     partition: Partition<S>,
 }
 
 impl<S: StateMachine> Snapshot<S> {
-    pub(crate) fn of(id: PartitionId, partition: &Partition<S>, now: Point) -> Self {
+    pub(crate) fn of(partition: &Partition<S>, now: Point) -> Self {
         let restored = partition.restored.max(now);
-        Snapshot {
-            id,
-            partition: Partition { changed: restored.slot, restored, ..partition.clone() },
-        }
+        Snapshot { partition: Partition { changed: restored.slot, restored, ..partition.clone() } }
     }
 
     pub(crate) fn into_partition(self) -> Partition<S> {
         self.partition
+    }
+
+    pub(crate) fn partition_mut(&mut self) -> &mut Partition<S> {
+        &mut self.partition
+    }
+
+    /// Aborts the undecided transactions and drops the waiting writes, for a restore. It must be
+    /// done to every partition, as of one slot. Messages that are outstanding will still be sent.
+    pub fn abort_undecided(&mut self) {
+        if self.partition.is_unsettled() {
+            // Nothing votes or commits, so the moment is never shown to the state machine.
+            let at = Moment::new(Position::default(), 1, self.partition.restored.log_ms, 0);
+            let now = RecordContext { slot: self.slot(), at, watched: false };
+            let sink =
+                &mut Sink { me: None, out: &mut Output::default(), scratch: &mut Vec::new() };
+            self.partition.participate(now, sink, |participant| participant.abort_all());
+        }
     }
 
     /// Runs the records that the partition has missed. The snapshot is then ahead of its own
@@ -42,7 +58,7 @@ impl<S: StateMachine> Snapshot<S> {
     }
 
     pub fn partition(&self) -> PartitionId {
-        self.id
+        self.partition.id
     }
 
     /// The snapshot reflects every slot up to this one, and none after.
@@ -58,7 +74,11 @@ impl<S: StateMachine> Snapshot<S> {
     /// Encodes the snapshot. It makes many small writes and adds no checksum, so the caller should
     /// buffer and checksum the stream.
     pub fn write_to(self, to: &mut dyn Write) -> io::Result<()> {
-        let head = codec::encode(&(self.id, self.partition.restored, &self.partition.ledger));
+        let Partition { id, restored, ledger, .. } = &self.partition;
+        assert!(ledger.release_0_1.is_none(), "a restore finishes the old release's transactions");
+        let queued: Vec<_> = self.partition.queued().collect();
+        let Ledger { results, outbox, changes, .. } = ledger;
+        let head = codec::encode(&(id, restored, results, queued, outbox, changes));
         let prefix = u64::from(HEADER_VERSION) << VERSION_SHIFT | head.len() as u64;
         to.write_all(&prefix.to_le_bytes())?;
         to.write_all(&head)?;
@@ -75,13 +95,34 @@ impl<S: StateMachine> Snapshot<S> {
 pub struct SnapshotHeader {
     id: PartitionId,
     restored: Point,
+    /// It lacks the lock queue, which only the state machine can rebuild from `queued`.
     ledger: Ledger,
+    queued: Vec<Queued>,
 }
 
 impl SnapshotHeader {
     pub fn read_from(from: &mut dyn BufRead) -> io::Result<Self> {
-        let (id, restored, ledger) = codec::decode(&read_header(from)?).map_err(invalid)?;
-        Ok(SnapshotHeader { id, restored, ledger })
+        let mut prefix = [0; 8];
+        from.read_exact(&mut prefix)?;
+        let prefix = u64::from_le_bytes(prefix);
+        let mut header = Vec::new();
+        from.take(prefix & ((1 << VERSION_SHIFT) - 1)).read_to_end(&mut header)?;
+        match (prefix >> VERSION_SHIFT) as u8 {
+            HEADER_VERSION => {
+                let (id, restored, results, queued, outbox, changes) =
+                    codec::decode(&header).map_err(invalid)?;
+                let ledger = Ledger { results, outbox, changes, ..Ledger::default() };
+                Ok(SnapshotHeader { id, restored, ledger, queued })
+            }
+            0 => {
+                let (id, restored, ledger) =
+                    release_0_1::upgrade_header(&header).map_err(invalid)?;
+                Ok(SnapshotHeader { id, restored, ledger, queued: Vec::new() })
+            }
+            unknown => {
+                Err(invalid(format!("a snapshot has a header of the unknown version {unknown}")))
+            }
+        }
     }
 
     pub fn partition(&self) -> PartitionId {
@@ -95,24 +136,12 @@ impl SnapshotHeader {
 
     /// Reads the state machine that follows the header.
     pub fn read_state<S: StateMachine>(self, from: &mut dyn BufRead) -> io::Result<Snapshot<S>> {
-        let SnapshotHeader { id, restored, ledger } = self;
-        Ok(Snapshot { id, partition: Partition::restored(S::restore(id, from)?, ledger, restored) })
-    }
-}
-
-/// Reads a snapshot's header, and converts it to the current encoding if it is older.
-fn read_header(from: &mut dyn BufRead) -> io::Result<Vec<u8>> {
-    let mut prefix = [0; 8];
-    from.read_exact(&mut prefix)?;
-    let prefix = u64::from_le_bytes(prefix);
-    let mut header = Vec::new();
-    from.take(prefix & ((1 << VERSION_SHIFT) - 1)).read_to_end(&mut header)?;
-    match (prefix >> VERSION_SHIFT) as u8 {
-        HEADER_VERSION => Ok(header),
-        0 => release_0_1::upgrade_header(&header).map_err(invalid),
-        unknown => {
-            Err(invalid(format!("a snapshot has a header of the unknown version {unknown}")))
+        let SnapshotHeader { id, restored, mut ledger, queued } = self;
+        if !queued.is_empty() {
+            let queue = LockQueue::restore::<S>(queued);
+            ledger.queue = Some(Box::new(queue.ok_or_else(|| invalid("a lock queue is damaged"))?));
         }
+        Ok(Snapshot { partition: Partition::restored(id, S::restore(id, from)?, ledger, restored) })
     }
 }
 

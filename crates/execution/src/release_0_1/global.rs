@@ -4,16 +4,16 @@ use std::collections::{BTreeMap, VecDeque};
 
 use gridlog_protocol::memory::ShardMemory;
 use gridlog_protocol::{
-    ClientId, ClusterSettings, Epoch, Membership, Participant, Placement, Position, Principal, Seq,
-    ShardId, Slot,
+    ClientId, ClusterSettings, Epoch, Membership, Placement, Position, Principal, Seq, ShardId,
+    Slot,
 };
 use serde::Deserialize;
 
-use super::SessionRules;
+use super::transactions::Undecided;
+use super::{Replay, SessionRules};
 use crate::clock::LogClock;
 use crate::feed::Watches;
 use crate::session::{Sessions, Term};
-use crate::transaction::undecided::Undecided;
 
 /// The [`crate::GlobalState`] of release 0.1, which had no settings in the log.
 #[derive(Deserialize)]
@@ -32,7 +32,7 @@ pub struct GlobalState {
     sessions: BTreeMap<ClientId, OldSession>,
     session_reviews: VecDeque<(u64, ClientId)>,
     watches: Watches,
-    undecided: BTreeMap<Position, Option<Participant>>,
+    undecided: Undecided,
 }
 
 #[derive(Deserialize)]
@@ -76,8 +76,11 @@ impl GlobalState {
             log_digest: self.log_digest,
             sessions,
             watches: self.watches,
-            undecided: Undecided::of_release_0_1(self.undecided),
-            release_0_1: Some(Box::new(SessionRules::new(self.session_reviews))),
+            submitter: None,
+            release_0_1: Some(Box::new(Replay {
+                sessions: SessionRules::new(self.session_reviews),
+                undecided: self.undecided,
+            })),
         }
     }
 }
@@ -89,5 +92,5 @@ pub fn genesis(first: &Membership) -> crate::GlobalState {
 
 /// How many commands the replay has refused, and might have run under a longer session TTL.
 pub fn late_commands(replayed: &crate::GlobalState) -> u64 {
-    replayed.release_0_1.as_ref().map_or(0, |rules| rules.late_commands)
+    replayed.release_0_1.as_ref().map_or(0, |replay| replay.sessions.late_commands)
 }

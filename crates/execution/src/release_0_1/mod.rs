@@ -12,12 +12,25 @@
 //! - A stopped shard refused less. See [`gridlog_protocol::Growth::StoppedInRelease01`].
 //! - Bulk commands were never held back. Nor are they now until a replica has logged its memory
 //!   limit, which that release never did.
+//! - Commands for two partitions locked them whole, and had no commit point. See `transactions`.
 
 mod global;
 mod sessions;
 mod snapshot;
+mod transactions;
+
+use serde::{Deserialize, Serialize};
 
 pub use global::{GlobalState, genesis, late_commands};
 pub use sessions::MAX_SESSIONS;
-pub(crate) use sessions::SessionRules;
+use sessions::SessionRules;
 pub(crate) use snapshot::upgrade_header;
+pub(crate) use transactions::Queue;
+pub use transactions::Unfinished;
+
+/// The part of the global state that exists only while a journal of release 0.1 is being replayed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Replay {
+    pub sessions: SessionRules,
+    undecided: transactions::Undecided,
+}

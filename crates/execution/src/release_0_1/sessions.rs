@@ -75,9 +75,10 @@ impl SessionRules {
 fn writers(value: &Value, shard: ShardId) -> impl Iterator<Item = ClientId> {
     value.batches().iter().flat_map(move |batch| {
         let broadcast = codec::decode_each(&batch.broadcast).filter_map(|record| match record {
-            Ok(Broadcast::Transaction { command, .. } | Broadcast::Moving { command, .. }) => {
-                Some(command)
-            }
+            Ok(
+                Broadcast::TransactionInRelease01 { command, .. }
+                | Broadcast::Moving { command, .. },
+            ) => Some(command),
             _ => None,
         });
         let own =

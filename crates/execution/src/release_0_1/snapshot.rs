@@ -1,37 +1,47 @@
 //! The header of a partition's snapshot, as release 0.1 encoded it.
 //!
-//! It differs from the present one in not naming the tenants of results and queued commands, nor
-//! the latter's limit on results. A restore ends every session, so it does not matter who is
-//! charged.
+//! It does not name the tenants of results and queued commands. A restore ends every session, so it
+//! does not matter who is charged.
 
 use std::collections::BTreeMap;
 
 use gridlog_protocol::codec::{self, Malformed};
 use gridlog_protocol::wire::value::ReplyTo;
 use gridlog_protocol::{
-    ClientId, Moment, NodeId, PartitionId, Position, Principal, Rules, Seq, Slot,
+    ClientId, Growth, Moment, NodeId, PartitionId, Position, Principal, Rules, Seq, Slot,
 };
 use serde::{Deserialize, Serialize};
 
+use super::transactions::{Participation, Queue};
 use crate::feed::Changes;
-use crate::partition::Point;
+use crate::partition::{self, Point};
 use crate::session::window::ResultLimit;
-use crate::transaction::vote::Participation;
 
-/// Gives the same header in the present encoding.
-pub(crate) fn upgrade_header(header: &[u8]) -> Result<Vec<u8>, Malformed> {
-    codec::decode::<(PartitionId, Point, Ledger)>(header).map(|old| codec::encode(&old))
+pub(crate) fn upgrade_header(
+    header: &[u8],
+) -> Result<(PartitionId, Point, partition::Ledger), Malformed> {
+    let (id, point, old) = codec::decode::<(PartitionId, Point, Ledger)>(header)?;
+    let has_queue = !old.queue.is_empty() || !old.outbox.is_empty();
+    let commands = old.queue.into_iter().map(|(arrival, bytes, it)| (arrival.upgrade(), bytes, it));
+    let ledger = partition::Ledger {
+        results: codec::decode(&codec::encode(&old.results))?,
+        changes: old.changes.map(Box::new),
+        release_0_1: has_queue.then(|| Box::new(Queue::new(commands.collect(), old.outbox))),
+        ..partition::Ledger::default()
+    };
+    Ok((id, point, ledger))
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 struct Ledger {
     results: BTreeMap<ClientId, Window>,
     queue: Vec<(Arrival, Vec<u8>, Option<Participation>)>,
-    queue_bytes: usize,
+    _queue_bytes: usize,
     outbox: BTreeMap<Position, Vec<u8>>,
     changes: Option<Changes>,
 }
 
+/// It decodes from the old encoding, and encodes to the present one.
 #[derive(Serialize, Deserialize)]
 struct Window {
     floor: Seq,
@@ -41,28 +51,34 @@ struct Window {
     tenant: Principal,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 struct Arrival {
     slot: Slot,
-    #[serde(deserialize_with = "moment")]
-    at: Moment,
+    at: (Position, u32, u64, u64, Growth),
     client: ClientId,
-    #[serde(skip_deserializing)]
-    tenant: Principal,
     seq: Seq,
     floor: Seq,
     responder: NodeId,
     reply_to: ReplyTo,
     watched: bool,
-    #[serde(skip_deserializing, default = "count_only")]
-    result_limit: ResultLimit,
 }
 
-fn count_only() -> ResultLimit {
-    ResultLimit::Count
-}
-
-fn moment<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Moment, D::Error> {
-    let (position, width, log_ms, wall_ms, growth) = Deserialize::deserialize(from)?;
-    Ok(Moment { growth, rules: Rules::Release01, ..Moment::new(position, width, log_ms, wall_ms) })
+impl Arrival {
+    fn upgrade(self) -> partition::Arrival {
+        let Arrival { slot, at, client, seq, floor, responder, reply_to, watched } = self;
+        let (position, width, log_ms, wall_ms, growth) = at;
+        let rules = Rules::Release01;
+        partition::Arrival {
+            slot,
+            at: Moment { growth, rules, ..Moment::new(position, width, log_ms, wall_ms) },
+            client,
+            tenant: Principal::default(),
+            seq,
+            floor,
+            responder,
+            reply_to,
+            watched,
+            result_limit: ResultLimit::Count,
+        }
+    }
 }

@@ -81,10 +81,6 @@ impl Results {
     pub fn holdings(&self) -> impl Iterator<Item = (Principal, u64)> {
         self.holdings.0.iter().copied()
     }
-
-    pub fn size_bytes(&self) -> u64 {
-        self.holdings().map(|(_, bytes)| bytes).sum()
-    }
 }
 
 #[inline]

@@ -1,85 +1,111 @@
-//! Takes a transaction's command and votes from the log to the participants that a lane runs.
+//! A lane's part in transactions. It takes their records to the recipients that it runs, and finds
+//! the records that its partitions are still waiting to see in the log.
 
+use gridlog_machine::Participants;
+use gridlog_protocol::log_format::TRANSACTION_TIMEOUT_MS;
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::value::Command;
-use gridlog_protocol::{NodeId, Participant, PartitionId, Position, StateMachine};
+use gridlog_protocol::{NodeId, PartitionId, Position, Slot, StateMachine};
 
-use super::vote::Participation;
+use super::outbox::Submission;
+use super::queued::{Kind, Queued, Stage};
+use crate::Output;
 use crate::lane::Lane;
 use crate::migration::pending::Record;
 use crate::output::Sink;
+use crate::partition::{Partition, RecordContext};
 
-const PARTICIPANTS: [Participant; 2] = [Participant::First, Participant::Second];
+/// A lane repeats about this much at most at one time. What is left out waits for the next.
+const MAX_REPEATED_BYTES: u64 = 4 << 20;
 
 impl<S: StateMachine> Lane<S> {
-    /// Passes a transaction to those of its participants that this lane runs. Both are admitted or
-    /// refused from the global state alone, so they agree without communicating.
+    /// Passes a transaction to those of `recipients` that this lane runs. The checks here use only
+    /// the global state, so all participants pass or fail them alike, and need not say so.
     pub(crate) fn apply_transaction(
         &mut self,
-        partitions: [PartitionId; 2],
-        command: &Command<'_>,
+        recipients: impl Iterator<Item = PartitionId>,
+        (participants, command): (&Participants, &Command<'_>),
         position: Position,
         responder: NodeId,
         sink: &mut Sink<'_>,
     ) {
-        let admitted = self.admit_transaction(partitions, command, position);
-        for (id, participant) in partitions.into_iter().zip(PARTICIPANTS) {
-            // Only the first participant answers.
-            let me = sink.me.filter(|_| participant == Participant::First);
-            let voice = &mut Sink { me, out: sink.out, scratch: sink.scratch };
-            if !self.runs(id) {
+        let (Some(&first), is_valid) = (participants.first(), participants.is_valid()) else {
+            return;
+        };
+        for id in recipients {
+            if !self.takes_records_for(id) || !participants.contains(&id) {
                 continue;
-            } else if let Err(why) = admitted {
-                voice.refuse(responder, command.reply_to, why);
+            }
+            let answering = &mut sink.muted_unless(id == first && self.owns(id));
+            if !is_valid {
+                answering.refuse(responder, command.reply_to, Refusal::Invalid);
             } else if let Some(arrival) =
-                self.receive(id, partitions[0], command, position, responder, voice)
+                self.receive(id, first, command, position, responder, answering)
             {
-                let participation = Participation::new(partitions, participant);
-                self.deliver(id, Record::Transaction(arrival, command.bytes, participation), sink);
+                let record = Record::Transaction(arrival, command.bytes, participants.clone());
+                self.deliver(id, record, &mut sink.muted_unless(self.owns(id)));
             }
         }
     }
 
-    /// Decides whether a transaction may begin, and counts it as undecided. Every lane does this,
-    /// even if it runs neither participant, to keep the global state the same everywhere.
-    fn admit_transaction(
+    /// Passes a vote, an abort or a message to those of `recipients` that this lane runs.
+    pub(crate) fn apply_submitted<'a>(
         &mut self,
-        [first, second]: [PartitionId; 2],
-        command: &Command<'_>,
+        recipients: impl Iterator<Item = PartitionId>,
         position: Position,
-    ) -> Result<(), Refusal> {
-        if first == second || command.width == 0 {
-            return Err(Refusal::Invalid);
-        }
-        self.global.sessions.judge(command, first, self.global.log_ms())?;
-        let claim = if self.global.release_0_1.is_some() {
-            None
-        } else {
-            let (tenant, shared) = (command.principal, S::SHARED_PARTITION);
-            let claim = self.global.undecided.claim(tenant, [first, second], shared);
-            Some(claim.ok_or(Refusal::Again)?)
-        };
-        self.global.undecided.begin(position, claim).then_some(()).ok_or(Refusal::Again)
-    }
-
-    pub(crate) fn apply_vote(
-        &mut self,
-        partitions: [PartitionId; 2],
-        position: Position,
-        author: Participant,
-        vote: &[u8],
+        record: impl Fn(RecordContext) -> Record<'a>,
         sink: &mut Sink<'_>,
     ) {
-        self.global.undecided.on_vote(position, author, vote);
-        let slot = self.global.slot();
-        for (id, participant) in partitions.into_iter().zip(PARTICIPANTS) {
-            if self.runs(id) && self.global.placement().sees(self.config.shard, id) {
-                let record = match participant == author {
-                    true => Record::OwnVote(slot, position),
-                    false => Record::OtherVote(slot, position, vote),
-                };
-                self.deliver(id, record, sink);
+        for id in recipients {
+            if self.takes_records_for(id) {
+                let holder = self.global.placement().shard_of(id);
+                let at = self.global.moment(holder, id, position, 1);
+                let (slot, watched) = (self.global.slot(), self.global.watches.covers(id));
+                let record = record(RecordContext { slot, at, watched });
+                // A shard that only follows a partition leaves the talking to the one that holds it.
+                self.deliver(id, record, &mut sink.muted_unless(holder == self.config.shard));
             }
+        }
+    }
+
+    fn takes_records_for(&self, id: PartitionId) -> bool {
+        self.runs(id) && self.global.placement().sees(self.config.shard, id)
+    }
+
+    /// Outputs again the records that were made in or before the slot `through` and are not in the
+    /// log yet, and an abort for each transaction that has timed out. Every replica should call this
+    /// periodically for as long as [`Output::take_has_unsettled`] says so.
+    pub fn repeat_submissions(&self, through: Slot, out: &mut Output) {
+        let mut bytes = 0;
+        let unsettled = self.partitions.iter().filter(|(_, partition)| partition.is_unsettled());
+        for (_, partition) in unsettled.filter(|&(&id, _)| self.is_live(id)) {
+            out.has_unsettled = true;
+            let late = partition.late_submissions(through, self.global.log_ms());
+            out.submissions.extend(late.take_while(|submission| {
+                let had_room = bytes < MAX_REPEATED_BYTES;
+                bytes += submission.size_bytes();
+                had_room
+            }));
+        }
+    }
+}
+
+impl<S: StateMachine> Partition<S> {
+    fn late_submissions(&self, through: Slot, now_ms: u64) -> impl Iterator<Item = Submission> {
+        let late = self.ledger.outbox.iter().filter(move |(slot, _)| *slot <= through);
+        let votes = self.queued().filter_map(move |queued| queued.late_record(through, now_ms));
+        votes.chain(late.map(|(_, submission)| submission.clone()))
+    }
+}
+
+impl Queued {
+    fn late_record(&self, through: Slot, now_ms: u64) -> Option<Submission> {
+        let has_timed_out = self.kind == Kind::Transaction
+            && now_ms.saturating_sub(self.arrival.at.log_ms) >= TRANSACTION_TIMEOUT_MS;
+        match &self.stage {
+            _ if has_timed_out || self.wants_abort => Some(self.abort_record()),
+            Stage::Cast { vote, slot } if *slot <= through => Some(self.vote_record(vote)),
+            _ => None,
         }
     }
 }

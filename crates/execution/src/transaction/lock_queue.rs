@@ -1,105 +1,245 @@
-//! The lock queue: the commands that wait while a cross-partition transaction has their partition
-//! locked.
+//! One partition's lock queue: its undecided transactions, and the writes that wait for them.
+//!
+//! A transaction is granted its locks when no earlier command in the queue conflicts with it. That
+//! rules out deadlock, since the oldest undecided transaction is granted on every participant.
+//!
+//! A write for one partition joins the queue only if it conflicts with a *granted* lock. It is free
+//! when no earlier transaction conflicts with it, and it blocks later ones until it has run. Writes
+//! never block each other, so all that waited for one transaction run one trip after it.
+//!
+//! A blocked command watches just one of the commands that block it, and is looked at again only
+//! when that one leaves. So a long queue for one key costs no more for each record than a short one.
+//! Which one it watches may differ between replicas, and has no effect on when it is unblocked.
 
-use std::collections::VecDeque;
-use std::time::Duration;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use gridlog_protocol::log_format::{MAX_LOCK_QUEUE_BYTES, MAX_LOCK_QUEUE_COMMANDS};
-use gridlog_protocol::{Position, Principal};
-use serde::{Deserialize, Serialize};
+use gridlog_machine::{KeyRange, Locks};
+use gridlog_protocol::log_format::{LONGEST_JOINED_WAIT_MS, QUEUED_LOCK_BYTES};
+use gridlog_protocol::{ClientId, Position, Principal, Seq, StateMachine};
+use smallvec::SmallVec;
 
-use super::vote::Participation;
+use super::interval_tree::{Interval, IntervalTree, Owner};
+use super::queued::{Kind, Queued, Stage};
+use super::shares::Shares;
 use crate::partition::Arrival;
 
-/// A waiting command. It has a `participation` if it is itself a transaction.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Queued {
-    pub arrival: Arrival,
-    #[serde(with = "serde_bytes")]
-    pub command: Vec<u8>,
-    pub participation: Option<Participation>,
-}
-
-/// One partition's waiting commands. The transaction at the front holds the lock.
-///
-/// Invariant: `commands` is in log order, and `bytes` is the total length of their encodings. The
-/// order rules out deadlock: the oldest unfinished transaction is at the front of every queue that
-/// it is in, so it can always proceed.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+/// Invariant: every other field follows from `entries`. Each entry's locks are in exactly one of the
+/// three trees. A blocked entry is in `ready`, or in `watchers` under an entry that blocks it.
+#[derive(Clone, Debug, Default)]
 pub(crate) struct LockQueue {
-    commands: VecDeque<Queued>,
-    bytes: usize,
+    entries: BTreeMap<Position, Box<Entry>>,
+    granted: IntervalTree,
+    blocked: IntervalTree,
+    writes: IntervalTree,
+    /// Pairs of a command and a later one that waits for it.
+    watchers: BTreeSet<(Position, Position)>,
+    /// The commands that may be able to go on. It is empty between records.
+    ready: BTreeSet<Position>,
+    /// The sequence numbers of the commands whose results this partition will store. Clients choose
+    /// them, so the hasher is seeded at random. Their order is never used.
+    numbers: HashSet<(ClientId, Seq), foldhash::fast::RandomState>,
+    shares: Shares,
 }
 
-impl Queued {
-    fn size_bytes(&self) -> usize {
-        size_of::<Queued>()
-            + self.command.len()
-            + self.participation.as_ref().map_or(0, Participation::read_set_bytes)
-    }
+#[derive(Clone, Debug)]
+struct Entry {
+    queued: Queued,
+    locks: SmallVec<[Interval; 2]>,
+    watched: Option<Position>,
 }
 
 impl LockQueue {
-    pub fn front(&self) -> Option<&Arrival> {
-        self.commands.front().map(|queued| &queued.arrival)
+    /// Rebuilds a queue from the commands in a snapshot. Returns `None` if those are damaged.
+    pub fn restore<S: StateMachine>(commands: Vec<Queued>) -> Option<LockQueue> {
+        let is_sound = commands.iter().all(Queued::is_sound)
+            && commands.is_sorted_by(|before, after| before.position() < after.position());
+        let (mut queue, mut locks) = (LockQueue::default(), Locks::default());
+        for queued in is_sound.then_some(commands)? {
+            let (position, is_blocked) = (queued.position(), queued.stage == Stage::Blocked);
+            locks.clear();
+            S::locks(&queued.command, queued.kind == Kind::Transaction, &mut locks);
+            queue.push(queued, &locks);
+            if is_blocked && queue.is_free(position) {
+                queue.ready.insert(position);
+            }
+        }
+        Some(queue)
     }
 
-    pub fn arrivals(&self) -> impl Iterator<Item = &Arrival> {
-        self.commands.iter().map(|queued| &queued.arrival)
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
     }
 
-    /// The log time between the first command and the last.
-    pub fn length(&self) -> Duration {
-        let ends = self.front().zip(self.commands.back().map(|queued| &queued.arrival));
-        Duration::from_millis(
-            ends.map_or(0, |(first, last)| last.at.log_ms.saturating_sub(first.at.log_ms)),
-        )
+    /// The commands, in log order.
+    pub fn iter(&self) -> impl Iterator<Item = &Queued> {
+        self.entries.values().map(|entry| &entry.queued)
     }
 
-    pub fn is_full(&self) -> bool {
-        self.commands.len() >= MAX_LOCK_QUEUE_COMMANDS || self.bytes >= MAX_LOCK_QUEUE_BYTES
+    pub fn get(&self, position: Position) -> Option<&Queued> {
+        self.entries.get(&position).map(|entry| &entry.queued)
     }
 
-    pub fn push_back(&mut self, queued: Queued) {
-        self.bytes += queued.command.len();
-        self.commands.push_back(queued);
+    /// Whether another command with this sequence number is undecided. It may be for other keys, so
+    /// the locks would not keep the two apart, and both would store a result.
+    #[inline]
+    pub fn has_number_of(&self, arrival: &Arrival) -> bool {
+        self.numbers.contains(&(arrival.client, arrival.seq))
     }
 
-    pub fn push_front(&mut self, queued: Queued) {
-        self.bytes += queued.command.len();
-        self.commands.push_front(queued);
+    #[inline]
+    pub fn has_granted_locks(&self) -> bool {
+        !self.granted.is_empty()
     }
 
-    pub fn pop_front(&mut self) -> Option<Queued> {
-        let queued = self.commands.pop_front();
-        queued.inspect(|queued| self.bytes -= queued.command.len())
+    #[inline]
+    pub fn conflicts_with_granted(&self, locks: &Locks) -> bool {
+        locks.ranges().any(|range| self.granted.find(range, |_| true).is_some())
     }
 
-    pub fn shrink(&mut self) {
-        self.commands.shrink_to(2 * self.commands.len());
+    /// Whether a transaction with these locks would wait behind one that has been here for long.
+    /// It would probably time out, and until then would keep its other participants' keys locked.
+    pub fn is_congested(&self, locks: &Locks, now_ms: u64) -> bool {
+        let is_old = |owner: Owner| now_ms.saturating_sub(owner.log_ms) > LONGEST_JOINED_WAIT_MS;
+        let trees = [&self.granted, &self.blocked];
+        locks.ranges().any(|range| trees.iter().any(|tree| tree.find(range, is_old).is_some()))
     }
 
-    /// The commands at the front that can run without waiting for a vote.
-    pub fn runnable(&self) -> impl Iterator<Item = &Queued> {
-        self.commands
-            .iter()
-            .take_while(|it| it.participation.as_ref().is_none_or(|it| it.theirs.is_some()))
+    pub fn has_room_for_command(&self, tenant: Principal) -> bool {
+        self.shares.has_room_for_command(tenant)
     }
 
-    /// The progress of the transaction at `position`, if it is still queued.
-    pub fn participation_at(&mut self, position: Position) -> Option<&mut Participation> {
-        let index = self.commands.partition_point(|queued| queued.arrival.at.position < position);
-        let queued = self.commands.get_mut(index)?;
-        queued.participation.as_mut().filter(|_| queued.arrival.at.position == position)
+    pub fn has_room_for_votes(&self, tenant: Principal) -> bool {
+        self.shares.has_room_for_votes(tenant)
     }
 
-    /// The memory of each command, with the tenant that sent it.
+    /// Adds the newest command. If it is blocked, the caller must ask whether it
+    /// [is free](Self::is_free).
+    pub fn push(&mut self, queued: Queued, locks: &Locks) {
+        let locks = locks.ranges().map(Interval::new).collect();
+        let entry = Box::new(Entry { queued, locks, watched: None });
+        let arrival = &entry.queued.arrival;
+        self.shares.add(arrival.tenant, entry.size_bytes());
+        if entry.queued.is_first() {
+            self.numbers.insert((arrival.client, arrival.seq));
+        }
+        entry.insert_into(self.tree_of(&entry.queued));
+        self.entries.insert(entry.queued.position(), entry);
+    }
+
+    /// Whether a command that is or would be at `position` has nothing to wait for.
+    pub fn would_be_free(&self, kind: Kind, position: Position, locks: &Locks) -> bool {
+        self.find_blocker(kind, position, locks.ranges()).is_none()
+    }
+
+    /// Whether a blocked command has nothing left to wait for. If it has, it will be
+    /// [ready](Self::pop_ready) when that may have changed.
+    pub fn is_free(&mut self, position: Position) -> bool {
+        let entry = &self.entries[&position];
+        let ranges = entry.locks.iter().map(Interval::range);
+        let blocker = self.find_blocker(entry.queued.kind, position, ranges);
+        self.watchers.extend(blocker.map(|blocker| (blocker, position)));
+        self.entries.get_mut(&position).expect("it is queued").watched = blocker;
+        blocker.is_none()
+    }
+
+    /// Grants the locks of a blocked command that is free.
+    pub fn unblock(&mut self, position: Position) {
+        let entry = self.entries.get_mut(&position).expect("it is queued");
+        entry.queued.stage = Stage::Asked;
+        if entry.queued.kind == Kind::Transaction {
+            entry.remove_from(&mut self.blocked);
+            entry.insert_into(&mut self.granted);
+        }
+    }
+
+    /// Changes a command's votes or stage. It must neither block nor unblock the command.
+    pub fn update<T>(
+        &mut self,
+        position: Position,
+        change: impl FnOnce(&mut Queued) -> T,
+    ) -> Option<T> {
+        let queued = &mut self.entries.get_mut(&position)?.queued;
+        let old_bytes = queued.size_bytes();
+        let outcome = change(queued);
+        self.shares.resize(queued.arrival.tenant, old_bytes, queued.size_bytes());
+        Some(outcome)
+    }
+
+    /// Takes a command out, and releases its locks and its number.
+    pub fn remove(&mut self, position: Position) -> Option<Queued> {
+        let entry = self.entries.remove(&position)?;
+        let arrival = &entry.queued.arrival;
+        self.shares.remove(arrival.tenant, entry.size_bytes());
+        if entry.queued.is_first() {
+            self.numbers.remove(&(arrival.client, arrival.seq));
+        }
+        entry.remove_from(self.tree_of(&entry.queued));
+        if let Some(watched) = entry.watched {
+            self.watchers.remove(&(watched, position));
+        }
+        let own = (position, position)..=(position, Position(u64::MAX));
+        self.ready.extend(self.watchers.extract_if(own, |_| true).map(|(_, watcher)| watcher));
+        Some(entry.queued)
+    }
+
+    /// Makes a transaction ready, if its state machine has put off its vote.
+    pub fn wake(&mut self, position: Position) {
+        if self.get(position).is_some_and(|queued| queued.stage == Stage::Asked) {
+            self.ready.insert(position);
+        }
+    }
+
+    /// The oldest command that may be able to go on. The order makes the outcome the same on every
+    /// replica, whatever each command was watching.
+    pub fn pop_ready(&mut self) -> Option<Position> {
+        self.ready.pop_first()
+    }
+
+    /// The memory of each tenant's commands.
     pub fn holdings(&self) -> impl Iterator<Item = (Principal, u64)> {
-        self.commands.iter().map(|queued| (queued.arrival.tenant, queued.size_bytes() as u64))
+        self.shares.holdings()
     }
 
-    pub fn size_bytes(&self) -> u64 {
-        let spare = (self.commands.capacity() - self.commands.len()) * size_of::<Queued>();
-        (spare + self.commands.iter().map(Queued::size_bytes).sum::<usize>()) as u64
+    fn find_blocker<'a>(
+        &self,
+        kind: Kind,
+        position: Position,
+        ranges: impl Iterator<Item = KeyRange<'a>>,
+    ) -> Option<Position> {
+        let trees: &[_] = match kind {
+            Kind::Write => &[&self.granted, &self.blocked],
+            Kind::Transaction => &[&self.granted, &self.blocked, &self.writes],
+        };
+        let is_earlier = |owner: Owner| owner.position < position;
+        let found = ranges.flat_map(|range| trees.iter().map(move |it| it.find(range, is_earlier)));
+        found.flatten().max().map(|owner| owner.position)
+    }
+
+    fn tree_of(&mut self, queued: &Queued) -> &mut IntervalTree {
+        match (queued.kind, &queued.stage) {
+            (Kind::Write, _) => &mut self.writes,
+            (Kind::Transaction, Stage::Blocked) => &mut self.blocked,
+            (Kind::Transaction, _) => &mut self.granted,
+        }
+    }
+}
+
+impl Entry {
+    fn owner(&self) -> Owner {
+        Owner { position: self.queued.position(), log_ms: self.queued.arrival.at.log_ms }
+    }
+
+    fn insert_into(&self, tree: &mut IntervalTree) {
+        self.locks.iter().for_each(|lock| tree.insert(lock, self.owner()));
+    }
+
+    fn remove_from(&self, tree: &mut IntervalTree) {
+        self.locks.iter().for_each(|lock| tree.remove(lock, self.owner()));
+    }
+
+    fn size_bytes(&self) -> usize {
+        let locks = self.locks.iter().map(|lock| QUEUED_LOCK_BYTES + lock.key_bytes());
+        self.queued.size_bytes() + locks.sum::<usize>()
     }
 }

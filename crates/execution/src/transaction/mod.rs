@@ -1,19 +1,22 @@
-//! Cross-partition transactions: commands for two partitions, which may be on different shards.
+//! Cross-partition transactions, and messages between partitions. [`gridlog_machine::transaction`]
+//! describes them as a state machine sees them.
 //!
-//! There is no coordinator. The command is a broadcast record, so both participants see it at the
-//! same position, and each puts it in its [`lock_queue`]. When it reaches the front, the
-//! participant logs a [`vote`] with its read set, and stays locked. Once the other's vote has come
-//! through the log, both have the same two read sets, and each commits its own part. A participant
-//! votes to abort if its queue is full, or if the command is a retry or must be refused. Then
-//! neither commits.
+//! There is no coordinator. A transaction's command and votes are log records that all its
+//! participants get at the same positions. So all of them see the same deciding record: either the
+//! vote that settles the tally, or an abort that comes before it. Replicas submit those records, but
+//! a partition acts only on what the log delivers, and never on a timer or on what it has submitted.
 //!
-//! [`delivery`] takes the records from a lane to the participants, and [`participant`] is what each
-//! does with them. [`undecided`] bounds how many transactions are under way, and [`waiting_reads`]
-//! holds the reads that a lock delays.
+//! - [`delivery`] takes records from a lane to its partitions, and [`participant`] is what a
+//!   partition does with them.
+//! - [`lock_queue`] holds a partition's undecided transactions and waiting writes, each of which is
+//!   a [`queued`] command. It finds conflicts in an [`interval_tree`], and divides its room between
+//!   tenants by [`shares`].
+//! - [`outbox`] has what a partition wants logged.
 
 mod delivery;
+mod interval_tree;
 pub(crate) mod lock_queue;
+pub(crate) mod outbox;
 mod participant;
-pub(crate) mod undecided;
-pub(crate) mod vote;
-pub(crate) mod waiting_reads;
+pub(crate) mod queued;
+mod shares;

@@ -1,196 +1,300 @@
-//! What one partition does in a cross-partition transaction: it locks, votes and commits.
+//! What one partition does about transactions: it locks, votes, tallies, and commits or aborts.
 
-use gridlog_protocol::wire::frontend::Refusal;
-use gridlog_protocol::{Participant, PartitionId, Position, StateMachine, codec};
+use bytes::Bytes;
+use gridlog_machine::{Actions, Locks, MAX_VOTE_BYTES, Participants, Tally, Voting};
+use gridlog_protocol::log_format::MAX_TRANSACTION_VOTE_BYTES;
+use gridlog_protocol::wire::frontend::{NO_FLOOR, Refusal};
+use gridlog_protocol::{Position, StateMachine};
 
-use super::lock_queue::Queued;
-use super::vote::{Participation, Vote};
+use super::lock_queue::LockQueue;
+use super::queued::{Kind, Queued, Stage};
 use crate::output::Sink;
-use crate::partition::{Arrival, PREFETCH_GROUP, Partition};
-use crate::session::window::Verdict;
+use crate::partition::{Arrival, Partition, RecordContext};
+
+/// A partition while it applies one record. The lock queue is out of the ledger meanwhile.
+pub(crate) struct Participant<'a, 'b, S> {
+    partition: &'a mut Partition<S>,
+    queue: Box<LockQueue>,
+    now: RecordContext,
+    actions: Actions,
+    sink: &'a mut Sink<'b>,
+}
 
 impl<S: StateMachine> Partition<S> {
-    /// Adds a transaction to the lock queue, or votes to abort it if the queue is full.
-    pub fn on_transaction(
+    /// Applies one record, and then lets every command go on that it has unblocked or woken.
+    pub fn participate<'b>(
         &mut self,
-        arrival: Arrival,
+        now: RecordContext,
+        sink: &mut Sink<'b>,
+        apply: impl FnOnce(&mut Participant<'_, 'b, S>),
+    ) {
+        self.count_write();
+        let (queue, actions) = (self.ledger.queue.take().unwrap_or_default(), Actions::default());
+        let mut participant = Participant { partition: self, queue, now, actions, sink };
+        apply(&mut participant);
+        participant.settle();
+        self.ledger.queue = Some(participant.queue);
+        sink.out.has_unsettled |= self.is_unsettled();
+    }
+
+    /// Takes a write for this partition alone while its lock queue is not empty.
+    pub fn on_write_beside_queue(
+        &mut self,
+        arrival: &Arrival,
         command: &[u8],
-        participation: Participation,
         sink: &mut Sink<'_>,
     ) {
-        if self.ledger.queue.is_full() {
-            if participation.participant == Participant::First {
-                sink.answer(&arrival, Err(Refusal::Again));
-            }
-            return self.cast_vote(&arrival, &participation, &Vote::Abort, sink);
+        let queue = self.ledger.queue.as_deref().expect("the queue is not empty");
+        if queue.has_number_of(arrival) {
+            return sink.answer(arrival, Err(Refusal::Again));
         }
-        let id = participation.own_partition();
-        self.ledger.queue.push_back(Queued {
-            arrival,
-            command: command.to_vec(),
-            participation: Some(participation),
+        let is_blocked = queue.has_granted_locks() && {
+            sink.out.locks.clear();
+            S::locks(command, false, &mut sink.out.locks);
+            queue.conflicts_with_granted(&sink.out.locks)
+        };
+        if !is_blocked {
+            return self.run(arrival, command, sink);
+        }
+        let alone = [self.id].into();
+        self.participate(arrival.context(), sink, |it| {
+            it.on_command(arrival, command, Kind::Write, &alone);
         });
-        self.drain(sink);
-        let length = self.ledger.queue.length();
-        if !length.is_zero() && Self::takes_backpressure(id) {
-            sink.out.joined_queues.push((id, length));
+    }
+
+    /// Refuses a command if its client has raised its floor above it while it waited. A client that
+    /// gives no floor cannot do that. Its floor rises by itself as later writes overtake this one,
+    /// which is no reason to refuse: the lock on its number shows that it has not run.
+    fn refuse_if_abandoned(&mut self, queued: &Queued, sink: &mut Sink<'_>) -> bool {
+        queued.is_first()
+            && queued.arrival.floor != NO_FLOOR
+            && self.answer_without_running(&queued.arrival, sink)
+    }
+}
+
+impl<S: StateMachine> Participant<'_, '_, S> {
+    /// Adds a command to the lock queue, or refuses it.
+    pub fn on_command(
+        &mut self,
+        arrival: &Arrival,
+        command: &[u8],
+        kind: Kind,
+        participants: &Participants,
+    ) {
+        let mut queued = Queued::new(*arrival, command, kind, participants, self.partition.id);
+        let (position, mut locks) = (queued.position(), std::mem::take(&mut self.sink.out.locks));
+        locks.clear();
+        S::locks(command, kind == Kind::Transaction, &mut locks);
+        let is_free = self.queue.would_be_free(kind, position, &locks);
+        if queued.is_first() && self.partition.answer_without_running(arrival, self.sink) {
+            self.submit_abort(&queued);
+        } else if !self.admits(&queued, &locks, is_free) {
+            self.submit_abort(&queued);
+            self.tell_to_retry(&queued);
+        } else if is_free {
+            queued.stage = Stage::Asked;
+            self.queue.push(queued, &locks);
+            self.vote(position);
+        } else {
+            self.queue.push(queued, &locks);
+            self.try_to_unblock(position);
         }
+        self.sink.out.locks = locks;
     }
 
-    /// Backpressure on the shared partition would let one tenant shut out the others.
-    fn takes_backpressure(id: PartitionId) -> bool {
-        Some(id) != S::SHARED_PARTITION
+    fn admits(&self, queued: &Queued, locks: &Locks, is_free: bool) -> bool {
+        let is_congested = || self.queue.is_congested(locks, self.now.at.log_ms);
+        self.queue.has_room_for_command(queued.arrival.tenant)
+            && !(queued.is_first() && self.queue.has_number_of(&queued.arrival))
+            && (is_free || queued.kind == Kind::Write || !is_congested())
     }
 
-    /// Stops resending this partition's vote, which has appeared in the log.
-    pub fn on_own_vote(&mut self, position: Position) {
-        self.ledger.outbox.remove(&position);
-    }
-
-    /// Takes the other participant's vote, and runs whatever that unblocks. Duplicates are ignored.
-    pub fn on_other_vote(&mut self, position: Position, vote: &[u8], sink: &mut Sink<'_>) {
-        if Vote::is_abort(vote) {
-            self.ledger.outbox.remove(&position);
+    /// Takes a vote from the log. A repeat is ignored, as is a vote on a transaction that has ended.
+    pub fn on_vote(&mut self, position: Position, voter: u16, turn: u8, vote: &Bytes) {
+        let logged_at = self.now.at.commit;
+        let add = |queued: &mut Queued| queued.add_vote(voter, turn, logged_at, vote);
+        if self.queue.update(position, add) != Some(true) {
+            return;
         }
-        if let Some(participation) = self.ledger.queue.participation_at(position)
-            && participation.theirs.is_none()
-        {
-            participation.theirs = codec::decode(vote).ok();
-            let id = participation.own_partition();
-            let is_first = self.lock_holder().is_some_and(|first| first.at.position == position);
-            self.drain(sink);
-            if is_first && Self::takes_backpressure(id) {
-                sink.out.moved_queues.push((id, self.ledger.queue.length()));
+        let queued = self.queue.get(position).expect("it has just been updated");
+        if queued.kind == Kind::Write {
+            return self.run_write(position);
+        }
+        // Every participant counts the same votes, so all of them abort here.
+        if queued.vote_bytes() > MAX_TRANSACTION_VOTE_BYTES {
+            return self.abort(position);
+        }
+        if queued.has_all_first_votes() {
+            match S::tally(self.now.moment_of(&queued.arrival), &queued.as_transaction()) {
+                Tally::Commit => return self.commit(position),
+                Tally::Ask(voter) => match self.queue.update(position, |it| it.give_turn_to(voter))
+                {
+                    Some(true) => self.queue.wake(position),
+                    _ => return self.abort(position),
+                },
             }
         }
+        self.bound_votes(position);
     }
 
-    pub fn unconfirmed_votes(&self) -> impl Iterator<Item = &[u8]> {
-        self.ledger.outbox.values().map(Vec::as_slice)
+    pub fn on_abort(&mut self, position: Position) {
+        self.partition.ledger.outbox.confirm_abort(position);
+        self.abort(position);
     }
 
-    /// Runs queued commands until the queue is empty, or a transaction must wait for the other
-    /// vote.
-    fn drain(&mut self, sink: &mut Sink<'_>) {
-        let mut announced = 0;
+    /// `to` begins with the sender.
+    pub fn on_message(&mut self, to: &Participants, number: u64, message: &[u8]) {
+        let Some(&from) = to.first() else { return };
+        if from == self.partition.id {
+            self.partition.ledger.outbox.confirm_message(number);
+        }
+        self.partition.machine.on_message(self.now.at, from, to, message, &mut self.actions);
+    }
+
+    /// Drops every command in the queue without running it, for a restore. Every other participant
+    /// does the same as of the same position, so no abort needs to be logged.
+    pub fn abort_all(&mut self) {
+        let positions: Vec<_> = self.queue.iter().map(Queued::position).collect();
+        positions.into_iter().for_each(|position| self.abort(position));
+        self.partition.ledger.outbox.forget_aborts();
+    }
+
+    fn settle(&mut self) {
         loop {
-            if announced == 0 {
-                announced = self.prefetch_queued();
-            }
-            announced = announced.saturating_sub(1);
-            let Some(mut queued) = self.ledger.queue.pop_front() else { return };
-            match &mut queued.participation {
-                None => self.run(&queued.arrival, &queued.command, sink),
-                Some(participation) => {
-                    if participation.ours.is_none()
-                        && !self.begin(&queued.arrival, &queued.command, participation, sink)
-                    {
-                        continue;
-                    }
-                    if participation.theirs.is_none() {
-                        return self.ledger.queue.push_front(queued);
-                    }
-                    self.commit(&queued.arrival, &queued.command, participation, sink);
+            for message in self.actions.take_messages() {
+                let Partition { id, ledger, .. } = self.partition;
+                if let Some(submission) = ledger.outbox.add_message(*id, message, self.now.slot) {
+                    self.sink.submit(|| submission);
                 }
             }
-        }
-    }
-
-    /// Prefetches for the next group of queued commands that can run, and returns their number.
-    fn prefetch_queued(&self) -> usize {
-        let next = self.ledger.queue.runnable().take(PREFETCH_GROUP);
-        let upcoming: Vec<_> = next
-            .inspect(|queued| self.prefetch_results(queued.arrival.client))
-            .map(|queued| (&self.machine, &queued.command[..]))
-            .collect();
-        S::prefetch(&upcoming);
-        upcoming.len()
-    }
-
-    /// Casts this participant's vote. Returns false if it voted to abort, which ends the
-    /// transaction here. Only the first participant stores results, so only it can recognize a
-    /// retry.
-    fn begin(
-        &mut self,
-        arrival: &Arrival,
-        command: &[u8],
-        participation: &mut Participation,
-        sink: &mut Sink<'_>,
-    ) -> bool {
-        if participation.participant == Participant::First
-            && self.answer_without_running(arrival, sink)
-        {
-            self.cast_vote(arrival, participation, &Vote::Abort, sink);
-            return false;
-        }
-        let read_set =
-            self.machine.read_set_in_release_0_1(arrival.at, participation.participant, command);
-        self.cast_vote(arrival, participation, &Vote::ReadSet(read_set.clone()), sink);
-        participation.ours = Some(read_set);
-        true
-    }
-
-    /// Answers a command that is a repeat or must be refused. Returns false if it should run.
-    fn answer_without_running(&mut self, arrival: &Arrival, sink: &mut Sink<'_>) -> bool {
-        let mut window = self.ledger.results.window(arrival.client, arrival.tenant);
-        let outcome = match window.admit(arrival.seq, arrival.floor, arrival.result_limit) {
-            Verdict::Run => return false,
-            Verdict::Repeat(result) => Ok(result),
-            Verdict::Refuse(why) => Err(why),
-        };
-        sink.repeat(arrival, outcome);
-        true
-    }
-
-    /// Submits a vote and keeps it for resending, unless the other participant has already aborted.
-    fn cast_vote(
-        &mut self,
-        arrival: &Arrival,
-        participation: &Participation,
-        vote: &Vote,
-        sink: &mut Sink<'_>,
-    ) {
-        if !matches!(participation.theirs, Some(Vote::Abort)) {
-            let vote_record = participation.vote_record(arrival.at.position, vote);
-            sink.submit(&vote_record);
-            self.ledger.outbox.insert(arrival.at.position, vote_record);
-        }
-    }
-
-    /// Commits a transaction for which both participants sent read sets. If the other aborted,
-    /// nothing changes and the client is told to retry.
-    fn commit(
-        &mut self,
-        arrival: &Arrival,
-        command: &[u8],
-        participation: &Participation,
-        sink: &mut Sink<'_>,
-    ) {
-        let (Some(ours), Some(Vote::ReadSet(theirs))) =
-            (&participation.ours, &participation.theirs)
-        else {
-            if participation.participant == Participant::First {
-                sink.answer(arrival, Err(Refusal::Again));
+            self.actions.take_woken().into_iter().for_each(|position| self.queue.wake(position));
+            let Some(position) = self.queue.pop_ready() else { return };
+            match self.queue.get(position).map(|queued| &queued.stage) {
+                Some(Stage::Blocked) => self.try_to_unblock(position),
+                Some(Stage::Asked) => self.vote(position),
+                Some(Stage::Cast { .. } | Stage::Voted) | None => {}
             }
+        }
+    }
+
+    fn try_to_unblock(&mut self, position: Position) {
+        if !self.queue.is_free(position) {
             return;
+        }
+        let queued = self.queue.get(position).expect("it is blocked");
+        if self.partition.refuse_if_abandoned(queued, self.sink) {
+            let queued = self.queue.remove(position).expect("it is blocked");
+            return self.submit_abort(&queued);
+        }
+        self.queue.unblock(position);
+        self.vote(position);
+    }
+
+    fn vote(&mut self, position: Position) {
+        let queued = self.queue.get(position).expect("it has been asked");
+        let (at, transaction) = (self.now.moment_of(&queued.arrival), queued.as_transaction());
+        let voting = match queued.kind {
+            Kind::Write => return self.cast(position, Bytes::new()),
+            Kind::Transaction => self.partition.machine.vote(at, &transaction, &mut self.actions),
         };
-        let read_sets: [&[u8]; 2] = if participation.participant == Participant::First {
-            [ours, theirs]
-        } else {
-            [theirs, ours]
-        };
-        sink.scratch.clear();
-        self.machine.commit_in_release_0_1(
-            arrival.at,
-            participation.participant,
-            command,
-            read_sets,
-            sink.scratch,
-        );
-        self.record(arrival, command, sink);
-        if participation.participant == Participant::First {
-            let mut window = self.ledger.results.window(arrival.client, arrival.tenant);
-            sink.answer(arrival, Ok(window.keep(arrival.seq, arrival.floor, sink.scratch)));
+        let has_room = || self.queue.has_room_for_votes(queued.arrival.tenant);
+        match voting {
+            Voting::Wait => {}
+            Voting::Cast(vote) if vote.len() <= MAX_VOTE_BYTES && has_room() => {
+                self.cast(position, vote.into());
+            }
+            Voting::Answer(result) if queued.participants().len() == 1 => {
+                let queued = self.queue.remove(position).expect("it has been asked");
+                *self.sink.scratch = result;
+                self.partition.store_and_answer(&queued.arrival, &queued.command, self.sink);
+            }
+            Voting::Cast(_) | Voting::Answer(_) | Voting::Abort => self.withdraw(position),
+        }
+    }
+
+    fn cast(&mut self, position: Position, vote: Bytes) {
+        self.queue.update(position, |queued| {
+            self.sink.submit(|| queued.vote_record(&vote));
+            queued.stage = Stage::Cast { vote, slot: self.now.slot };
+        });
+    }
+
+    /// Aborts a transaction if the votes that wait here have filled its tenant's share.
+    fn bound_votes(&mut self, position: Position) {
+        let queued = self.queue.get(position).expect("it is undecided");
+        if queued.wants_abort || self.queue.has_room_for_votes(queued.arrival.tenant) {
+            return;
+        }
+        if queued.owes_vote() {
+            return self.withdraw(position);
+        }
+        // The last vote may yet be logged before the abort, so the others must be kept until then.
+        self.sink.submit(|| queued.abort_record());
+        self.queue.update(position, |queued| queued.wants_abort = true);
+    }
+
+    /// Aborts a transaction without waiting for the log. That is safe only because it lacks a vote
+    /// from this partition, which will now never be cast.
+    fn withdraw(&mut self, position: Position) {
+        let queued = self.queue.remove(position).expect("it is undecided");
+        assert!(queued.owes_vote(), "a participant that has voted waits for the outcome");
+        self.submit_abort(&queued);
+        self.undo(&queued);
+    }
+
+    fn submit_abort(&mut self, queued: &Queued) {
+        if queued.participants().len() > 1 {
+            let abort = queued.abort_record();
+            self.partition.ledger.outbox.add_abort(queued.position(), &abort, self.now.slot);
+            self.sink.submit(|| abort);
+        }
+    }
+
+    fn abort(&mut self, position: Position) {
+        if let Some(queued) = self.queue.remove(position) {
+            self.undo(&queued);
+        }
+    }
+
+    fn undo(&mut self, queued: &Queued) {
+        if queued.kind == Kind::Transaction && queued.stage != Stage::Blocked {
+            self.partition.machine.abort(&queued.as_transaction(), &mut self.actions);
+        }
+        self.tell_to_retry(queued);
+    }
+
+    fn tell_to_retry(&mut self, queued: &Queued) {
+        if queued.is_first() {
+            self.sink.answer(&queued.arrival, Err(Refusal::Again));
+        }
+    }
+
+    fn commit(&mut self, position: Position) {
+        let queued = self.queue.remove(position).expect("it is undecided");
+        let (arrival, result) = (self.now.resume(&queued.arrival), &mut *self.sink.scratch);
+        result.clear();
+        let transaction = queued.as_transaction();
+        self.partition.machine.commit(arrival.at, &transaction, result, &mut self.actions);
+        self.finish(&queued, &arrival);
+    }
+
+    fn run_write(&mut self, position: Position) {
+        let queued = self.queue.remove(position).expect("it is waiting");
+        if self.partition.refuse_if_abandoned(&queued, self.sink) {
+            return;
+        }
+        let arrival = self.now.resume(&queued.arrival);
+        self.sink.scratch.clear();
+        self.partition.machine.apply(arrival.at, &queued.command, self.sink.scratch);
+        self.finish(&queued, &arrival);
+    }
+
+    /// Records and answers a command that has just taken effect.
+    fn finish(&mut self, queued: &Queued, arrival: &Arrival) {
+        self.partition.run_bytes += (queued.command.len() + queued.vote_bytes()) as u64;
+        self.partition.record(arrival, &queued.command, self.sink);
+        if queued.is_first() {
+            self.partition.store_and_answer(arrival, &queued.command, self.sink);
         }
     }
 }

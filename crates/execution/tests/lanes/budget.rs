@@ -232,7 +232,7 @@ fn all_tenants_together_stay_within_the_memory_for_answers_and_each_is_served() 
 
 #[test]
 fn a_flood_fills_only_its_share_of_the_queue_and_the_rest_is_refused() {
-    let limits = ReadLimits { queue_bytes: 512 * KIB, ..ReadLimits::default() };
+    let limits = ReadLimits { queue_bytes: 256 * KIB, ..ReadLimits::default() };
     let mut rounds = Rounds::new().limited_to(limits);
     let flood = rounds.ask_for(NOISY, 1, 64 * KIB, 50_000);
     let other_volume = rounds.ask_for(NOISY, 2, 64 * KIB, 20);
@@ -315,19 +315,16 @@ fn feed_questions_are_charged_for_the_changes_that_they_scan() {
 }
 
 #[test]
-fn one_tenant_cannot_take_the_places_of_reads_that_wait_for_a_lock() {
+fn reads_of_a_locked_partition_take_no_room_in_any_queue() {
     let mut cluster = Cluster::<Filler>::new(1, 1);
     let client = cluster.open();
     cluster.write(&Write::new(client, 1, two(1, 2)));
-    let limits = ReadLimits { queue_bytes: 4 * MIB, ..ReadLimits::default() };
+    let limits = ReadLimits { queue_bytes: 0, ..ReadLimits::default() };
     let mut rounds = Rounds::of(cluster).limited_to(limits);
-    let many = rounds.ask(NOISY, 1, &[], 10_000);
-    let large = rounds.ask(NOISY, 2, &[0; 4096], 1000);
+    let many = rounds.ask(NOISY, 1, &[], 1000);
     let quiet = rounds.ask(QUIET, 1, &[], 1);
     rounds.run();
-    assert!(rounds.refused(&many) > 0 && rounds.refused(&large) > 0);
-    rounds.cluster.settle();
-    assert_eq!(rounds.cluster.replies[&Tag(quiet.start)], Reply::Result(Vec::new()));
+    assert_eq!([rounds.answered(&many), rounds.answered(&quiet)], [1000, 1]);
 }
 
 #[test]

@@ -73,22 +73,33 @@ fn a_command_that_is_logged_twice_is_one_change() {
         cluster.settle();
     }
     let page = ask(&mut cluster, 1, Scope::All, 1).unwrap();
-    assert_eq!((page.changes, page.through), (vec![2, 4], 5));
+    assert_eq!((page.changes, page.through), (vec![2, 6], 9));
 }
 
 #[test]
-fn a_page_stops_short_of_a_command_in_the_lock_queue() {
+fn a_page_passes_undecided_commands_and_they_are_in_a_later_one() {
     let (mut cluster, client) = watched(2, 1, Scope::All);
     for (seq, route) in [(1, one(1)), (2, two(1, 2)), (3, one(1)), (4, one(3))] {
         write(&mut cluster, client, seq, route);
     }
-    for scope in [FIRST, Scope::All] {
+    for (scope, changes) in [(FIRST, vec![2]), (Scope::All, vec![2, 5])] {
         let page = ask(&mut cluster, 1, scope, 1).unwrap();
-        assert_eq!((page.changes, page.through), (vec![2], 2));
+        assert_eq!((page.changes, page.through), (changes, 5));
     }
     cluster.settle();
-    assert_eq!(ask(&mut cluster, 1, Scope::All, 2).unwrap().changes, [3, 4, 5]);
-    assert_eq!(ask(&mut cluster, 2, Scope::All, 2).unwrap().changes, [3]);
+    assert_eq!(ask(&mut cluster, 1, Scope::All, 5).unwrap().changes, [7, 8]);
+    assert_eq!(ask(&mut cluster, 2, Scope::All, 5).unwrap().changes, [7]);
+}
+
+#[test]
+fn a_watch_that_begins_before_the_commit_point_sees_the_transaction() {
+    let mut cluster = Cluster::<Probe>::new(1, 1);
+    let client = cluster.open();
+    write(&mut cluster, client, 1, two(1, 2));
+    cluster.add_broadcast(Broadcast::Watch(FIRST));
+    cluster.tick(0);
+    cluster.settle();
+    assert_eq!(ask(&mut cluster, 1, FIRST, 2).unwrap().changes, [4]);
 }
 
 #[test]

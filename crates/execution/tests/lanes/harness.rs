@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use gridlog_execution::budget::{Budget, Deferred};
-use gridlog_execution::{GlobalState, Lane, LaneConfig, Output};
+use gridlog_execution::{GlobalState, Lane, LaneConfig, Output, Submission};
+use gridlog_protocol::wire::addressed::Addressed;
+use gridlog_protocol::wire::builder::BatchBuilder;
 use gridlog_protocol::wire::frontend::{Refusal, Response};
 use gridlog_protocol::wire::value::*;
 use gridlog_protocol::*;
@@ -34,14 +36,13 @@ pub struct Cluster<S> {
     pub membership: Membership,
     pub lanes: Vec<Lane<S>>,
     pub log: Vec<Value>,
-    /// Transaction votes that the lanes have submitted, and that the test has yet to log.
-    pub votes: Vec<Vec<u8>>,
+    /// Votes, aborts and messages that the lanes have submitted, and that the test has yet to log.
+    pub votes: Vec<Submission>,
     pub replies: BTreeMap<Tag, Reply>,
     /// The sum of every lane's state digest at each mark.
     pub state_hashes: BTreeMap<Slot, u64>,
     /// The records for the next slot.
-    pub batch: Batch,
-    by_shard: BTreeMap<ShardId, Vec<u8>>,
+    pub batch: BatchBuilder,
     clock_ms: u64,
     last_tag: Tag,
 }
@@ -109,8 +110,7 @@ impl<S: StateMachine> Cluster<S> {
             votes: Vec::new(),
             replies: BTreeMap::new(),
             state_hashes: BTreeMap::new(),
-            batch: Batch::default(),
-            by_shard: BTreeMap::new(),
+            batch: BatchBuilder::default(),
             clock_ms: 0,
             last_tag: Tag(0),
         }
@@ -164,15 +164,16 @@ impl<S: StateMachine> Cluster<S> {
     }
 
     pub fn add_broadcast(&mut self, record: Broadcast<'_>) {
-        self.batch.width += record.width();
-        self.batch.broadcast_width += record.width();
-        self.add_broadcast_bytes(&codec::encode(&record));
+        self.batch.push_broadcast(&record);
     }
 
-    pub fn add_broadcast_bytes(&mut self, bytes: &[u8]) {
-        let mut global = Vec::from(std::mem::take(&mut self.batch.broadcast));
-        global.extend_from_slice(bytes);
-        self.batch.broadcast = global.into();
+    pub fn add_addressed(&mut self, recipients: &[PartitionId], record: &Addressed<'_>) {
+        let Membership { placement, epoch, .. } = &self.membership;
+        self.batch.push_addressed(recipients, record, placement, *epoch);
+    }
+
+    pub fn add_vote(&mut self, vote: &Submission) {
+        self.add_addressed(vote.recipients(), &vote.record());
     }
 
     pub fn add(&mut self, write: &Write) -> Tag {
@@ -182,9 +183,9 @@ impl<S: StateMachine> Cluster<S> {
         let command = Command { reply_to, principal, client, seq, floor, width: 1, bytes };
         let partition = route.first();
         let shard = self.membership.placement.shard_of(partition);
-        if let [_, second] = *route.partitions() {
-            let (partitions, responder) = ([partition, second], replica_of(shard));
-            self.add_broadcast(Broadcast::Transaction { partitions, responder, command });
+        if let Route::Many(participants) = route {
+            let recipients = Participants::distinct(participants.iter().copied());
+            self.add_addressed(&recipients, &Addressed::Transaction { participants, command });
         } else if self.membership.placement.is_moving(partition) {
             self.add_broadcast(Broadcast::Moving {
                 partition,
@@ -192,13 +193,7 @@ impl<S: StateMachine> Cluster<S> {
                 command,
             });
         } else {
-            let placed = Placed {
-                partition,
-                offset: self.batch.width - self.batch.broadcast_width,
-                command,
-            };
-            codec::append(&placed, self.by_shard.entry(shard).or_default());
-            self.batch.width += 1;
+            self.batch.push_command(shard, partition, command);
         }
         reply_to.tag
     }
@@ -213,14 +208,7 @@ impl<S: StateMachine> Cluster<S> {
     /// Logs what has been added, `ms` after the slot before.
     pub fn tick(&mut self, ms: u64) {
         self.clock_ms += ms;
-        let mut batch = std::mem::take(&mut self.batch);
-        for (shard, commands) in std::mem::take(&mut self.by_shard) {
-            batch.by_shard.push(ShardRecords {
-                shard,
-                responder: replica_of(shard),
-                commands: commands.into(),
-            });
-        }
+        let batch = self.batch.seal(replica_of);
         self.apply(Value {
             stamp: stamp(1, Some(self.clock_ms)),
             body: Body::Batches(vec![batch]),
@@ -236,14 +224,25 @@ impl<S: StateMachine> Cluster<S> {
         self.tick(0);
     }
 
-    /// Logs transaction votes until there are no more.
-    pub fn settle(&mut self) {
+    /// Logs what the lanes submit until there is no more. Returns the number of trips through the log.
+    pub fn settle(&mut self) -> u32 {
+        let mut trips = 0;
         while !self.votes.is_empty() {
-            for vote_record in std::mem::take(&mut self.votes) {
-                self.add_broadcast_bytes(&vote_record);
-            }
-            self.tick(0);
+            self.trip(0);
+            trips += 1;
         }
+        trips
+    }
+
+    /// Logs what the lanes have submitted so far, `ms` after the slot before.
+    pub fn trip(&mut self, ms: u64) {
+        std::mem::take(&mut self.votes).iter().for_each(|vote| self.add_vote(vote));
+        self.tick(ms);
+    }
+
+    /// What the lanes would submit again, if all that is not in the log were late.
+    pub fn late(&self) -> Vec<Submission> {
+        late(&self.lanes)
     }
 
     pub fn apply(&mut self, value: Value) {
@@ -319,8 +318,8 @@ impl<S: StateMachine> Cluster<S> {
             *sum = sum.wrapping_add(state_hash.state);
         }
         // Sorted, so that the log is the same whichever lanes they came from.
-        self.votes.extend(records(out.take_votes()));
-        self.votes.sort();
+        self.votes.extend(out.take_submissions());
+        self.votes.sort_by_cached_key(codec::encode);
     }
 }
 
@@ -344,8 +343,10 @@ pub fn replies(out: &mut Output) -> Vec<(Tag, Reply)> {
     all
 }
 
-/// The common records of `batches`, each encoded by itself.
-pub fn records(batches: Vec<Batch>) -> Vec<Vec<u8>> {
-    let each = batches.iter().flat_map(|batch| codec::decode_each::<Broadcast>(&batch.broadcast));
-    each.map(|record| codec::encode(&record.unwrap())).collect()
+pub fn late<S: StateMachine>(lanes: &[Lane<S>]) -> Vec<Submission> {
+    let mut out = Output::default();
+    lanes.iter().for_each(|lane| lane.repeat_submissions(Slot::MAX, &mut out));
+    let mut late = out.take_submissions();
+    late.sort_by_cached_key(codec::encode);
+    late
 }

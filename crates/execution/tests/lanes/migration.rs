@@ -8,7 +8,7 @@ use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::value::{Body, Broadcast, Value};
 use gridlog_protocol::{ClientId, Growth, PartitionId, Placement, ShardId, codec};
 
-use crate::harness::{Cluster, Write, one, replica_of, stamp, two};
+use crate::harness::{Cluster, Reply, Write, one, replica_of, stamp, two};
 use crate::probe::Probe;
 
 const MOVING: PartitionId = PartitionId(1);
@@ -130,10 +130,10 @@ fn a_command_that_is_queued_as_the_move_ends_commits_on_the_new_shard() {
     admit(&mut cluster, snapshot);
     cluster.votes.clear();
     finish(&mut cluster);
-    assert_eq!(cluster.refusal(first), Some(Refusal::Again));
+    assert_eq!(cluster.replies.remove(&first), Some(Reply::Refused(Refusal::Again)));
 
-    let unconfirmed = cluster.lanes.iter().flat_map(|lane| lane.unconfirmed_votes()).collect();
-    cluster.votes = crate::harness::records(unconfirmed);
+    cluster.votes = cluster.late();
+    cluster.settle();
     let retry = cluster.write(&transaction);
     cluster.settle();
     assert_eq!((cluster.seen(retry).runs, cluster.runs(1), cluster.runs(3)), (2, 2, 1));

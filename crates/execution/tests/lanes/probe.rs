@@ -2,10 +2,9 @@
 
 use std::io;
 
+use gridlog_machine::{Actions, Transaction};
 use gridlog_protocol::{Moment, Participant, PartitionId, StateMachine, codec};
 use serde::{Deserialize, Serialize};
-
-pub const SHARED: u16 = 60_000;
 
 #[derive(Clone)]
 pub struct Probe {
@@ -24,7 +23,6 @@ pub struct Seen {
 impl StateMachine for Probe {
     const NAME: &'static str = "probe";
     const VERSION: u32 = 1;
-    const SHARED_PARTITION: Option<PartitionId> = Some(PartitionId(SHARED));
 
     fn new(_: PartitionId) -> Probe {
         Probe { runs: 0 }
@@ -33,6 +31,10 @@ impl StateMachine for Probe {
     fn apply(&mut self, at: Moment, _: &[u8], result: &mut Vec<u8>) {
         self.runs += 1;
         codec::append(&Seen { runs: self.runs, log_ms: at.log_ms, at: Some(at) }, result);
+    }
+
+    fn commit(&mut self, at: Moment, _: &Transaction<'_>, result: &mut Vec<u8>, _: &mut Actions) {
+        self.apply(at, &[], result);
     }
 
     fn commit_in_release_0_1(

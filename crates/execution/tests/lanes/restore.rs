@@ -7,7 +7,7 @@ use gridlog_protocol::{PartitionId, ShardId, Slot, StateMachine, codec};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::harness::{Cluster, Write, lanes, one, records, replies, two};
+use crate::harness::{Cluster, Write, lanes, late, one, replies, two};
 use crate::probe::Probe;
 use crate::workload::{SLOTS, Service, play};
 
@@ -88,7 +88,7 @@ fn staggered_snapshots_restore_exactly<S: Service>() {
         let digests: BTreeMap<_, _> = restored.iter().flat_map(Lane::digests).collect();
         assert_eq!(digests, cluster.digests(), "seed {seed}");
         assert_eq!(restored[0].global(), cluster.lanes[1].global());
-        assert!(restored.iter().all(|lane| lane.unconfirmed_votes().is_empty()));
+        assert!(late(&restored).is_empty());
     }
 }
 
@@ -111,7 +111,7 @@ fn votes_that_were_never_logged_are_offered_again_after_a_restore() {
     disk.save(&cluster.lanes);
 
     cluster.lanes = disk.load(2);
-    cluster.votes = cluster.lanes.iter().flat_map(|l| records(l.unconfirmed_votes())).collect();
+    cluster.votes = cluster.late();
     cluster.settle();
     assert_eq!((cluster.seen(tag).runs, cluster.runs(2)), (1, 1));
 }
@@ -140,8 +140,8 @@ fn a_replay_answers_nobody_but_keeps_its_votes() {
 
     let mut out = Output::default();
     lane.replay(&(1..).map(Slot).zip(cluster.log.clone()).collect::<Vec<_>>(), &mut out);
-    assert!(out.take_replies().is_empty() && out.take_votes().is_empty());
-    assert_eq!(records(lane.unconfirmed_votes()), cluster.votes);
+    assert!(out.take_replies().is_empty() && out.take_submissions().is_empty());
+    assert_eq!(late(&[lane]), cluster.votes);
 }
 
 #[test]

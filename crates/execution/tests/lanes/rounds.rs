@@ -2,10 +2,9 @@
 
 use gridlog_execution::{GlobalState, Output};
 use gridlog_metadata::Namespace;
-use gridlog_protocol::wire::value::{Query, ReplyTo};
-use gridlog_protocol::{ConnId, NodeId, PartitionId, ShardId, Slot, StateMachine, Tag, codec};
+use gridlog_protocol::{ShardId, Slot, StateMachine};
 
-use crate::harness::{Cluster, OWNER, Write, lanes, one, replies, two};
+use crate::harness::{Cluster, Write, lanes, one, replies};
 use crate::probe::Probe;
 use crate::workload::play;
 
@@ -46,25 +45,4 @@ fn a_shards_records_may_end_anywhere_in_a_group_that_is_fetched_together() {
     }
     assert_eq!(cluster.runs(1), (0..140).sum());
     assert_rounds_do_not_show(&cluster);
-}
-
-#[test]
-fn each_batch_of_reads_in_a_round_keeps_its_own_watermark() {
-    let mut cluster = Cluster::<Probe>::new(1, 1);
-    let (client, before) = (cluster.open(), cluster.slot());
-    cluster.write(&Write::new(client, 1, two(1, 2)));
-    let held = cluster.slot();
-
-    let read = |tag, watermark, partition| {
-        let reply_to = ReplyTo { unbatcher: NodeId(100), conn: ConnId(0), tag: Tag(tag) };
-        let query =
-            Query { partition: PartitionId(partition), principal: OWNER, reply_to, bytes: &[] };
-        (watermark, codec::encode(&query).into())
-    };
-    // Partition 3 has never been used, so its reads are put aside with those that must wait.
-    let round = [read(0, before, 3), read(1, held, 1), read(2, before, 1), read(3, held, 2)];
-    let mut out = Output::default();
-    cluster.lanes[0].read(&round, &mut out);
-    let answered: Vec<_> = replies(&mut out).into_iter().map(|(tag, _)| tag).collect();
-    assert_eq!(answered, [Tag(2), Tag(0)]);
 }

@@ -21,10 +21,11 @@ fn broadcast_records_take_their_positions_before_the_shards_records() {
     let client = cluster.open();
     let tags = [(1, one(1)), (2, two(4, 5)), (3, one(2))]
         .map(|(seq, route)| cluster.add(&Write::new(client, seq, route)));
+    let opening = cluster.add_open();
     cluster.tick(0);
     cluster.settle();
-    assert_eq!(client.0, 1);
-    assert_eq!(tags.map(|tag| cluster.seen(tag).at.unwrap().position.0), [3, 2, 4]);
+    assert_eq!([client.0, cluster.opened(opening).0], [1, 2]);
+    assert_eq!(tags.map(|tag| cluster.seen(tag).at.unwrap().position.0), [3, 4, 5]);
 }
 
 #[test]

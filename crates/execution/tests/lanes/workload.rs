@@ -92,7 +92,7 @@ pub fn play<S: Service>(
         }
         for vote_record in std::mem::take(&mut cluster.votes) {
             if rng.random_bool(0.7) {
-                cluster.add_broadcast_bytes(&vote_record);
+                cluster.add_vote(&vote_record);
                 if rng.random_bool(0.8) {
                     continue;
                 }

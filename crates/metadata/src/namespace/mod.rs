@@ -70,7 +70,6 @@ pub struct Namespace {
 impl StateMachine for Namespace {
     const NAME: &'static str = "metadata";
     const VERSION: u32 = 1;
-    const SHARED_PARTITION: Option<PartitionId> = Some(crate::api::ROOT_PARTITION);
 
     fn new(partition: PartitionId) -> Self {
         let (layout, pending, counts) = Default::default();

@@ -2,7 +2,6 @@
 
 mod admission;
 mod deferrals;
-mod lock_queues;
 mod outbox;
 mod over_budget;
 mod pressure;
@@ -22,7 +21,6 @@ use foldhash::HashMap;
 
 use self::admission::{Admission, ByKind, Usage};
 use self::deferrals::Deferrals;
-use self::lock_queues::LockQueues;
 use self::over_budget::OverBudget;
 use self::pressure::Pressure;
 use self::reads::Reads;
@@ -49,7 +47,6 @@ pub(crate) struct Batcher {
     shards: Shards,
     admission: ByKind<Admission>,
     over_budget: OverBudget,
-    lock_queues: LockQueues,
     deferrals: Deferrals,
     watches: Watches,
     /// That of the connection which is being read. It shows when the batcher itself is too busy.
@@ -123,7 +120,6 @@ impl Batcher {
             shards: Shards::new(cx),
             admission: ByKind::default(),
             over_budget: OverBudget::default(),
-            lock_queues: LockQueues::default(),
             deferrals: Deferrals::default(),
             watches: Watches::default(),
             intake: Pressure::None,
@@ -166,11 +162,10 @@ impl Batcher {
             ToBatcher::Pong { role: Role::Proxy, sent, backlog, .. } => {
                 self.writes.proxies.on_pong(from, sent, backlog, cx);
             }
-            ToBatcher::Pong { sent, backlog, over_budget, long_lock_queues, deferred, .. } => {
+            ToBatcher::Pong { sent, backlog, over_budget, deferred, .. } => {
                 self.deferrals.on_report(from, deferred, cx);
                 self.shards.on_pong(from, sent, backlog, cx);
                 self.over_budget.on_report(from, over_budget, cx);
-                self.lock_queues.on_report(from, long_lock_queues, cx);
             }
         }
     }

@@ -111,10 +111,9 @@ impl Batcher {
             unreachable!("only writes come here")
         };
         let mut pressure = self.socket_pressure(from);
-        let Batcher { clients, writes, shards, admission, over_budget, lock_queues, .. } = self;
+        let Batcher { clients, writes, shards, admission, over_budget, .. } = self;
         let sender = attached(clients, from.conn)?;
         check(bytes.len() <= MAX_COMMAND_BYTES && route.is_valid())?;
-        check(matches!(route, Route::One(_)) || route.partitions().len() == 2)?;
         let first = route.first();
         check((1..=bytes.len().max(1)).contains(&(width as usize)) && floor <= seq)?;
         let shard = shards.home_of(first, cx);
@@ -124,9 +123,6 @@ impl Batcher {
             // Otherwise the other participants would hold their locks until the transaction timed out.
             pressure =
                 pressure.max(addressees.insert(shards.addressees(participants, cx)).pressure);
-            // A queue that waits for a dead shard is long too, but `unavailable` says more.
-            pressure.must_be_below(Pressure::Stuck)?;
-            lock_queues.admit(participants, cx)?;
         }
         let (usage, participants) = (&mut sender.usage.writes, route.partitions().len());
         admission.writes.admit(

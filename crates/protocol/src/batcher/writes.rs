@@ -90,12 +90,8 @@ impl Writes {
             }
             Route::One(partition) => self.open.push_command(shard, partition, command),
             Route::Many(ref participants) => {
-                let responder = shards.pick(shard, cx).unwrap_or(cx.me);
-                self.push_broadcast(&Broadcast::Transaction {
-                    partitions: [participants[0], participants[1]],
-                    responder,
-                    command,
-                });
+                let record = Addressed::Transaction { participants: participants.clone(), command };
+                self.push_addressed(participants, &record, shards, cx);
             }
         }
         self.seal_if_full(shards, cx);

@@ -36,6 +36,11 @@ pub struct ShardMemory {
 }
 
 impl ShardMemory {
+    /// Whether the node is one of the shard's replicas.
+    pub fn has_replica(&self, node: NodeId) -> bool {
+        self.replicas.contains_key(&node)
+    }
+
     #[inline]
     pub fn in_force(&self) -> &Restriction {
         &self.in_force

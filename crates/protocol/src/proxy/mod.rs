@@ -261,7 +261,6 @@ impl Proxy {
             sent,
             backlog,
             over_budget: Vec::new(),
-            long_lock_queues: Vec::new(),
             deferred: None,
         };
         cx.send(from, Message::Batcher(pong));

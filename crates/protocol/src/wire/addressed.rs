@@ -23,19 +23,19 @@ pub enum Addressed<'a> {
         command: Command<'a>,
     },
     /// One participant's vote, for all the participants. Each casts a first vote in turn 0, and
-    /// later votes are numbered from 1.
+    /// later votes are numbered from 1. `voter` is an index into the participants.
     Vote {
         transaction: Position,
-        voter: PartitionId,
+        voter: u16,
         turn: u8,
         #[serde(borrow, with = "serde_bytes")]
         vote: &'a [u8],
     },
     /// Ends a transaction that is still undecided, for all its participants.
-    Abort { transaction: Position, voter: PartitionId },
-    /// From one state machine to others, and to itself. `number` tells the sender which arrived.
+    Abort { transaction: Position },
+    /// From one state machine to others, and to itself. The sender comes first in `to`, and
+    /// `number` tells it which message has arrived.
     Message {
-        from: PartitionId,
         to: Participants,
         number: u64,
         #[serde(borrow, with = "serde_bytes")]

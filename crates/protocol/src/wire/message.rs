@@ -15,8 +15,8 @@ use super::vote::{Vote, VoteHeader};
 use crate::disk_history::DiskHistory;
 use crate::grid::Standing;
 use crate::{
-    Ballot, ConnId, Epoch, FormatId, Incarnation, LogId, Membership, NodeId, PartitionId,
-    Principal, Role, ShardId, Slot, Ticket, Time,
+    Ballot, ConnId, Epoch, FormatId, Incarnation, LogId, Membership, NodeId, Principal, Role,
+    ShardId, Slot, Ticket, Time,
 };
 
 /// No encoded [`Envelope`] is larger.
@@ -128,7 +128,6 @@ pub enum ToBatcher {
         sent: Time,
         backlog: Duration,
         over_budget: Vec<Principal>,
-        long_lock_queues: Vec<PartitionId>,
         deferred: Option<(Principal, Duration)>,
     },
 }

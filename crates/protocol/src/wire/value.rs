@@ -105,15 +105,15 @@ pub enum Broadcast<'a> {
         client: ClientId,
         floor: Seq,
     },
-    /// A command for two partitions. `responder` holds the first.
-    Transaction {
+    /// A command for two partitions, in a journal of release 0.1. Nothing writes it now.
+    TransactionInRelease01 {
         partitions: [PartitionId; 2],
         responder: NodeId,
         #[serde(borrow)]
         command: Command<'a>,
     },
-    /// What one side of the spanning command at `position` has to tell the other.
-    TransactionVote {
+    /// One participant's vote on such a command, which is at `position`.
+    VoteInRelease01 {
         partitions: [PartitionId; 2],
         position: Position,
         participant: Participant,
@@ -169,14 +169,13 @@ impl Broadcast<'_> {
     pub fn width(&self) -> u32 {
         match self {
             Broadcast::OpenSession { .. } | Broadcast::OpenProvisionalSession { .. } => 1,
-            Broadcast::Transaction { command, .. } | Broadcast::Moving { command, .. } => {
-                command.width
-            }
+            Broadcast::TransactionInRelease01 { command, .. }
+            | Broadcast::Moving { command, .. } => command.width,
             Broadcast::Renew { .. }
             | Broadcast::CloseSession { .. }
             | Broadcast::Reserve { .. }
             | Broadcast::SessionCapacity { .. }
-            | Broadcast::TransactionVote { .. }
+            | Broadcast::VoteInRelease01 { .. }
             | Broadcast::MemoryInRelease01 { .. }
             | Broadcast::Memory(_)
             | Broadcast::Watch(_) => 0,

@@ -17,7 +17,6 @@ fn offer(c: &mut Cluster, load: &[(Client, usize)], backlog_ms: u64) -> Vec<usiz
         sent,
         backlog,
         over_budget: Vec::new(),
-        long_lock_queues: Vec::new(),
         deferred: None,
     };
     c.inject("r1", "b1", Message::Batcher(pong));

@@ -6,7 +6,6 @@ mod fencing;
 mod formatting;
 mod harness;
 mod holes;
-mod lock_queues;
 mod log_identity;
 mod membership;
 mod missed_epochs;

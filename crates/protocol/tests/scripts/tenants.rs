@@ -118,14 +118,8 @@ fn report(
     deferred: Option<(Principal, Duration)>,
 ) {
     let (sent, backlog) = (c.host("b1").cx.now, Duration::from_millis(backlog_ms));
-    let pong = ToBatcher::Pong {
-        role: Role::Replica,
-        sent,
-        backlog,
-        over_budget: Vec::new(),
-        long_lock_queues: Vec::new(),
-        deferred,
-    };
+    let pong =
+        ToBatcher::Pong { role: Role::Replica, sent, backlog, over_budget: Vec::new(), deferred };
     c.inject(replica, "b1", Message::Batcher(pong));
 }
 

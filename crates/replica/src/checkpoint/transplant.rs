@@ -118,10 +118,12 @@ impl<F: Fs> Recipients<F> {
         Recipients { first, replicas, scratch, bundles: BTreeSet::new() }
     }
 
-    /// Writes a partition for those replicas of its new shard that are among the recipients.
-    pub fn give<S: StateMachine>(&mut self, snapshot: &Snapshot<S>) -> io::Result<()> {
+    /// Writes a partition for those replicas of its new shard that are among the recipients. Its
+    /// undecided transactions are aborted first.
+    pub fn give<S: StateMachine>(&mut self, mut snapshot: Snapshot<S>) -> io::Result<()> {
         let shard = self.first.placement.shard_of(snapshot.partition());
         let Some(replicas) = self.replicas.get(&shard) else { return Ok(()) };
+        snapshot.abort_undecided();
         if snapshot.size_bytes() >= Tuning::default().large_partition_bytes {
             let fill = |to: &mut dyn Write| snapshot.clone().write_to(to).map(|()| snapshot.slot());
             let own = FileId::Snapshot(snapshot.partition());
@@ -135,7 +137,7 @@ impl<F: Fs> Recipients<F> {
             self.scratch.open(&name)
         }?;
         let mut bytes = Vec::new();
-        snapshot.clone().write_to(&mut bytes)?;
+        snapshot.write_to(&mut bytes)?;
         file.append(&bytes)
     }
 

@@ -23,9 +23,9 @@ pub(crate) fn merge(parts: Vec<Outcome>) -> Outcome {
     for part in parts {
         part.replies.into_iter().for_each(|(to, some)| replies.entry(to).or_default().push(some));
         state_hashes.extend(part.state_hashes);
-        whole.votes.extend(part.votes);
-        whole.moved_queues.extend(part.moved_queues);
-        whole.joined_queues.extend(part.joined_queues);
+        whole.submissions.extend(part.submissions);
+        whole.late_submissions.extend(part.late_submissions);
+        whole.has_unsettled |= part.has_unsettled;
         measurements.extend(part.measurement);
         whole.charges.add(part.charges);
         whole.samples.extend(part.samples);

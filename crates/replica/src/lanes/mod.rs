@@ -177,13 +177,14 @@ impl<S: StateMachine> Lanes<S> {
         done.replies.extend(output.take_replies());
         done.charges.add(lane.charges(output));
         done.samples.extend(output.take_samples());
-        let (fresh, state_hashes) = (output.take_votes(), output.take_state_hashes());
+        let (submissions, state_hashes) = (output.take_submissions(), output.take_state_hashes());
+        round.repeat_through.inspect(|&through| lane.repeat_submissions(through, output));
         let is_measured = gauge.is_due_after(&round.slots, lane.global().log_ms());
         Outcome {
             replies: done.replies,
-            votes: if round.repeat_votes { lane.unconfirmed_votes() } else { fresh },
-            moved_queues: output.take_moved_queues(),
-            joined_queues: output.take_joined_queues(),
+            submissions,
+            late_submissions: output.take_submissions(),
+            has_unsettled: output.take_has_unsettled(),
             state_hashes,
             measurement: is_measured.then(|| lane.measure()),
             pending_imports: pending_imports(lane),

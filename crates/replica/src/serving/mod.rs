@@ -8,13 +8,11 @@
 //!   flight.
 //! - [`budget`] limits each tenant's read work in a round, and [`windows`] limits its answers in
 //!   flight to each unbatcher.
-//! - [`backpressure`] detects overload from cross-partition transactions.
-//! - [`submit`] sends the replica's own records to the log: transaction votes, and the reports that
+//! - [`submit`] sends the replica's own records to the log: votes and messages, and the reports that
 //!   [`memory`] and [`client_memory`] decide on.
 //! - [`state_hashes`] and [`log_check`] stop a replica whose state differs from its peers' or comes
 //!   from another log.
 
-pub(crate) mod backpressure;
 pub(crate) mod budget;
 pub(crate) mod client_memory;
 pub(crate) mod load;
@@ -50,8 +48,7 @@ const MAX_LAG_IN_PATIENCES: u32 = 20;
 impl Replica {
     /// The queueing delay that batchers use for admission control.
     pub(crate) fn backlog(&self, cx: &Context) -> Duration {
-        let in_lock_queues = self.lock_queues.backlog(self.budgets.is_contended(cx), cx);
-        self.delay(cx.now).max(self.progress.lag(cx.now)).max(in_lock_queues)
+        self.delay(cx.now).max(self.progress.lag(cx.now))
     }
 
     pub(crate) fn is_serving(&self, cx: &Context) -> bool {
@@ -82,15 +79,8 @@ impl Replica {
         if self.is_serving(cx) {
             let (backlog, over_budget) = (self.backlog(cx), self.tenants.usage.over_budget.clone());
             let deferred = self.budgets.longest_deferred(cx);
-            let long_lock_queues = self.lock_queues.long(self.budgets.is_contended(cx), cx);
-            let pong = ToBatcher::Pong {
-                role: Role::Replica,
-                sent,
-                backlog,
-                over_budget,
-                long_lock_queues,
-                deferred,
-            };
+            let pong =
+                ToBatcher::Pong { role: Role::Replica, sent, backlog, over_budget, deferred };
             cx.send(batcher, Message::Batcher(pong));
         }
     }
@@ -126,14 +116,15 @@ impl Replica {
             let mut round = Round::default();
             self.take_slots(&mut round, cx);
             self.take_reads(&mut round, cx);
-            round.repeat_votes = self.submitter.should_repeat(cx);
-            let is_empty = round.slots.is_empty() && round.reads.is_empty() && !round.repeat_votes;
+            round.repeat_through = self.submitter.take_due_repeat(self.progress.dispatched, cx);
+            let is_repeat = round.repeat_through.is_some();
+            let is_empty = round.slots.is_empty() && round.reads.is_empty() && !is_repeat;
             if is_empty && !self.should_resume_reads(cx) {
                 return;
             }
             round.budget = self.budgets.for_round(cx);
             round.has_deferred_reads = self.budgets.has_deferred_reads();
-            self.progress.start_round(cx.now, round.repeat_votes);
+            self.progress.start_round(cx.now, is_repeat);
             cx.assign(Job::Run(Arc::new(round)));
         }
     }
@@ -150,8 +141,6 @@ impl Replica {
         cx.note_many(Note::SlotsApplied, self.progress.applied.since(before));
         self.pending_imports = outcome.pending_imports;
         self.load.on_samples(outcome.samples, cx.now);
-        self.lock_queues.on_joined(&outcome.joined_queues, cx);
-        self.lock_queues.on_moved(&outcome.moved_queues, cx);
         for state_hash in
             outcome.state_hashes.into_iter().filter(|state_hash| state_hash.slot >= self.whole_at)
         {
@@ -159,11 +148,20 @@ impl Replica {
         }
         self.send_replies(outcome.replies, cx);
         self.budgets.on_charges(outcome.charges, cx.now.since(round.first_since), cx);
-        // A replica that is far behind produces votes that were mostly logged long ago, so it sends
+        self.submitter.on_round(
+            self.progress.applied,
+            outcome.has_unsettled,
+            round.repeats_votes,
+            cx,
+        );
+        // A replica that is far behind makes votes that were mostly logged long ago, so it sends
         // only those that a repeat shows to be still missing.
-        let serving = self.is_serving(cx);
-        let send = serving || round.repeats_votes && self.state_hashes.is_sound();
-        self.submitter.on_votes(outcome.votes, round.repeats_votes, send, cx);
+        if !outcome.submissions.is_empty() && self.is_serving(cx) {
+            self.submitter.submit_fresh(submit::address(outcome.submissions, cx), cx);
+        }
+        if !outcome.late_submissions.is_empty() && self.state_hashes.is_sound() {
+            self.submitter.submit_late(submit::address(outcome.late_submissions, cx), cx);
+        }
         if let Some(measurement) = outcome.measurement {
             self.on_measured(&measurement, cx);
         }

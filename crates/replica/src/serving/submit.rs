@@ -1,11 +1,21 @@
-//! Sends the records that a replica itself puts in the log: its votes on cross-partition
-//! transactions, and reports of its memory. Either may be logged late, or twice.
+//! Sends the records that a replica itself puts in the log: its partitions' votes, aborts and
+//! messages, and reports of its memory. Any of them may be logged late, or twice.
+//!
+//! Every replica of a shard makes the same votes, but only the one that a batcher has named submits
+//! them at once. It may have failed, or its batch may be lost. So while anything is unsettled, every
+//! replica looks periodically for what has been missing from the log for a whole period, and repeats it.
 
+use std::time::Duration;
+
+use gridlog_execution::Submission;
 use gridlog_execution::budget::MAX_ROUNDS;
 use gridlog_protocol::memory::MemoryReport;
 use gridlog_protocol::wire::message::{Message, ToProxy};
 use gridlog_protocol::wire::value::{Batch, Broadcast};
-use gridlog_protocol::{Context, NodeId, Note, Role, Time, codec};
+use gridlog_protocol::{Context, NodeId, Note, Role, Slot, Time, codec};
+
+/// A record is repeated between one and two periods after it was made.
+const REPEAT_PERIODS_PER_TIMEOUT: u32 = 2;
 
 #[derive(Default)]
 pub(crate) struct Submitter {
@@ -15,12 +25,17 @@ pub(crate) struct Submitter {
     /// advances, so that their retries visit every proxy, whichever ones are dead.
     repeats: Turn,
     reports: Turn,
-    /// Some votes may not have appeared in the log yet.
-    votes_pending: bool,
-    /// How many more repeats must find no votes before `votes_pending` can be cleared. Rounds that
-    /// were in flight during a load or an import may not have seen the new partitions.
+    /// Is present while some partition may be waiting for a record to appear in the log.
+    next_repeat: Option<Repeat>,
+    /// How many more repeats must find nothing unsettled before they can stop. Rounds that were in
+    /// flight during a load or an import may not have seen the new partitions.
     stale_repeats: usize,
-    next_repeat: Time,
+}
+
+struct Repeat {
+    due: Time,
+    /// What was made in or before this slot will be late by then.
+    through: Slot,
 }
 
 /// A round-robin cursor over the proxies. It is offset by the node's ID, to spread the load.
@@ -28,35 +43,47 @@ pub(crate) struct Submitter {
 pub(crate) struct Turn(usize);
 
 impl Submitter {
-    /// Schedules a repeat, since a loaded or imported partition may wait for a vote that was never
+    /// Schedules a repeat, since a loaded or imported partition may wait for a record that was never
     /// sent.
     pub fn on_loaded(&mut self) {
-        (self.votes_pending, self.stale_repeats) = (true, MAX_ROUNDS);
+        self.next_repeat = Some(Repeat { due: Time::default(), through: Slot::MAX });
+        self.stale_repeats = MAX_ROUNDS;
     }
 
-    /// Whether the next round should output all unconfirmed votes again.
-    pub fn should_repeat(&mut self, cx: &mut Context) -> bool {
-        self.votes_pending && cx.every(&mut self.next_repeat, cx.patience())
+    /// Repeats everything at once, since what was addressed under the old epoch will be ignored.
+    pub fn on_membership(&mut self) {
+        if let Some(next) = &mut self.next_repeat {
+            *next = Repeat { due: Time::default(), through: Slot::MAX };
+        }
     }
 
-    /// Handles the votes of one round, and submits them if `send` is set. If `repeated` is set,
-    /// they are all the votes that are still unconfirmed.
-    pub fn on_votes(&mut self, votes: Vec<Batch>, repeated: bool, send: bool, cx: &mut Context) {
-        if votes.is_empty() {
-            self.votes_pending &= !repeated || self.stale_repeats > 0;
-            self.stale_repeats = self.stale_repeats.saturating_sub(repeated.into());
-            return;
+    /// If a repeat is due, returns the last slot whose records the next round should repeat.
+    pub fn take_due_repeat(&mut self, dispatched: Slot, cx: &mut Context) -> Option<Slot> {
+        let Repeat { due, through } = self.next_repeat.as_mut()?;
+        cx.every(due, repeat_period(cx)).then(|| std::mem::replace(through, dispatched))
+    }
+
+    /// Starts or stops the repeats after a round that ended at the slot `applied`. Only a round that
+    /// was a repeat has looked at every partition.
+    pub fn on_round(&mut self, applied: Slot, has_unsettled: bool, was_repeat: bool, cx: &Context) {
+        if has_unsettled {
+            self.next_repeat
+                .get_or_insert(Repeat { due: cx.now + repeat_period(cx), through: applied });
+        } else if was_repeat && self.stale_repeats == 0 {
+            self.next_repeat = None;
         }
-        if !std::mem::replace(&mut self.votes_pending, true) {
-            self.next_repeat = cx.now + cx.patience();
-        }
-        if repeated {
+        self.stale_repeats = self.stale_repeats.saturating_sub(was_repeat.into());
+    }
+
+    pub fn submit_fresh(&mut self, batches: Vec<Batch>, cx: &mut Context) {
+        batches.into_iter().for_each(|batch| self.fresh.submit(batch, cx));
+    }
+
+    pub fn submit_late(&mut self, batches: Vec<Batch>, cx: &mut Context) {
+        if !batches.is_empty() {
             cx.note(Note::TransactionVotesRepeated);
-        }
-        if send {
-            let turn = if repeated { self.repeats.advance() } else { self.fresh };
-            votes.into_iter().for_each(|batch| turn.submit(batch, cx));
-            self.fresh = turn;
+            self.fresh = self.repeats.advance();
+            self.submit_fresh(batches, cx);
         }
     }
 
@@ -72,6 +99,15 @@ impl Submitter {
             self.fresh.advance();
         }
     }
+}
+
+/// Addresses records to shards under the newest epoch that this node knows.
+pub(crate) fn address(submissions: Vec<Submission>, cx: &Context) -> Vec<Batch> {
+    Submission::into_batches(submissions, &cx.membership.placement, cx.membership.epoch, cx.me)
+}
+
+fn repeat_period(cx: &Context) -> Duration {
+    cx.patience() / REPEAT_PERIODS_PER_TIMEOUT
 }
 
 impl Turn {

@@ -5,6 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use gridlog_execution::{GlobalState, Lane, LaneConfig, Output};
 use gridlog_kv::{Op, Store, partition_of};
+use gridlog_protocol::wire::addressed::Addressed;
+use gridlog_protocol::wire::builder::BatchBuilder;
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::wire::value::*;
 use gridlog_protocol::*;
@@ -59,6 +61,19 @@ pub fn get(tag: u64, key: &[u8]) -> Bytes {
     let bytes = &codec::encode(&Op::Get { key });
     let (partition, principal) = (partition_of(key), Principal::default());
     codec::encode(&Query { partition, principal, reply_to: reply_to(tag), bytes }).into()
+}
+
+pub fn transaction(
+    participants: Participants,
+    command: Command<'_>,
+    placement: &Placement,
+    epoch: Epoch,
+    responder: impl FnMut(ShardId) -> NodeId,
+) -> Batch {
+    let (mut batch, recipients) = (BatchBuilder::default(), participants.clone());
+    let record = Addressed::Transaction { participants, command };
+    batch.push_addressed(&recipients, &record, placement, epoch);
+    batch.seal(responder)
 }
 
 pub struct Log {
@@ -125,9 +140,13 @@ impl Log {
                 let by_shard = vec![ShardRecords { shard: SHARD, responder, commands }];
                 self.push(Body::Batches(vec![Batch { width: 1, by_shard, ..Batch::default() }]));
             }
-            Route::Many(ref pair) => {
-                let (a, b) = (pair[0], pair[1]);
-                self.broadcast(&Broadcast::Transaction { partitions: [a, b], responder, command });
+            Route::Many(participants) => {
+                let global = self.reference.global();
+                let batch =
+                    transaction(participants, command, global.placement(), global.epoch(), |_| {
+                        responder
+                    });
+                self.push(Body::Batches(vec![batch]));
             }
         }
     }

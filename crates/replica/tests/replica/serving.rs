@@ -1,5 +1,6 @@
 //! Reads, pings and the votes of cross-partition transactions.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -144,15 +145,26 @@ fn votes_go_to_one_proxy_after_another_until_they_are_logged_even_across_a_resta
 }
 
 #[test]
-fn queued_commands_are_a_backlog_only_while_their_lock_queue_moves() {
+fn a_long_lock_queue_is_no_reason_to_shed_the_shards_other_requests() {
     let mut shard = Shard::new(1);
     (0..40).for_each(|_| shard.log.write(Op::Swap { first: b"a", second: b"b" }));
-    shard.run_for(PATIENCE * 3);
     for _ in 0..20 {
+        shard.run_for(PATIENCE / 4);
         shard.log_submitted();
-        shard.run_for(PATIENCE / 10);
+        assert_eq!(shard.ping(), Some(Duration::ZERO));
     }
-    assert_eq!(shard.ping(), Some(PATIENCE * 2));
+}
+
+#[test]
+fn one_replica_submits_a_vote_and_its_peers_repeat_it_within_a_timeout() {
+    let mut shard = Shard::new(3);
+    shard.run_for(PATIENCE * 5);
+    shard.take_submitted();
+    shard.log.write(Op::Swap { first: b"key", second: b"other" });
+    shard.run_until(|shard| (0..3).all(|it| shard.replica(it).applied == shard.log.end()));
+    shard.tick();
+    assert_eq!(shard.take_submitted().len(), 1);
     shard.run_for(PATIENCE);
-    assert_eq!(shard.ping(), Some(Duration::ZERO));
+    let senders = shard.take_submitted().into_iter().map(|(_, batch)| batch.by_shard[0].responder);
+    assert_eq!(senders.collect::<BTreeSet<_>>().len(), 3);
 }

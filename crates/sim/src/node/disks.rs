@@ -72,9 +72,9 @@ impl Executor {
         }
         let events = self.inline.run(job);
         let (log, now) = (log.or(events.iter().flatten().find_map(loaded_log)), env.now);
-        for execution in machine::take_witnessed() {
-            env.count("executions", 1);
-            env.oracle_of(log).history.on_execution(execution, now)?;
+        for event in machine::take_witnessed() {
+            env.count(event.name(), 1);
+            env.oracle_of(log).on_event(event, now)?;
         }
         let events = events?;
         for event in &events {

@@ -34,9 +34,9 @@ impl Watched {
         let runs = history.executions_between(subject.scope, *after, *through);
         let is_shown =
             |id| machine::is_change(id) && machine::matches(subject.filter.as_bytes(), id);
-        // Both sides of a cross-partition command have the same position.
+        // All participants of a transaction have the same commit point.
         let expected: BTreeMap<_, _> =
-            runs.filter(|run| is_shown(run.id)).map(|run| (run.at.position, run.id)).collect();
+            runs.filter(|run| is_shown(run.id)).map(|run| (run.at.commit, run.id)).collect();
         let expected = Vec::from_iter(expected);
         require!(
             ChangeFeed,
@@ -76,8 +76,7 @@ impl Oracle {
         Watched { subject: watch.subject, after, through, changes }.check(&self.history)
     }
 
-    /// For the end of a run: a command that was waiting for its other partition when a watcher went
-    /// past its position has run by now.
+    /// For the end of a run: every command whose position a watcher went past has run by now.
     pub fn check_watches(&self) -> Verdict {
         self.watches.iter().try_for_each(|watch| watch.check(&self.history))
     }

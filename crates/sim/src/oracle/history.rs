@@ -1,6 +1,6 @@
 //! Holds what clients are told against what the replicas ran.
 //!
-//! Positions put all commands in one order. So linearizability needs no search: each request only
+//! Commit points put all commands in one order. So linearizability needs no search: each request only
 //! has to come after everything that any client had seen when it was made.
 
 mod logged_read;
@@ -19,6 +19,15 @@ pub enum Request {
     Read(PartitionId),
     ReadMany(Participants),
     Write(Route),
+}
+
+impl Request {
+    fn written(&self) -> &[PartitionId] {
+        match self {
+            Request::Read(_) | Request::ReadMany(_) => &[],
+            Request::Write(route) => route.partitions(),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -45,8 +54,8 @@ struct Attempt {
     is_refused: bool,
     /// Its sender has no right to make it.
     is_forbidden: bool,
-    /// On the first partition of its route, and on the second.
-    runs: [Option<Execution>; 2],
+    /// On each partition of its route.
+    runs: Vec<Option<Execution>>,
 }
 
 #[derive(Default)]
@@ -58,13 +67,13 @@ struct Partition {
 
 impl Partition {
     fn count_through(&self, position: Position) -> usize {
-        self.executions.partition_point(|run| run.at.position <= position)
+        self.executions.partition_point(|run| run.at.commit <= position)
     }
 }
 
 impl History {
     pub fn on_request(&mut self, request: Request, now: Time) -> RequestId {
-        let (after, runs) = (self.seen, [None; 2]);
+        let (after, runs) = (self.seen, vec![None; request.written().len()]);
         let (is_refused, is_forbidden) = (false, false);
         self.attempts.push(Attempt { request, made: now, after, is_refused, is_forbidden, runs });
         self.attempts.len() as RequestId - 1
@@ -108,14 +117,14 @@ impl History {
 
     /// The partitions that any allowed write was meant for.
     pub fn written(&self) -> impl Iterator<Item = PartitionId> {
-        let routes =
-            self.attempts.iter().filter(|it| !it.is_forbidden).map(|attempt| {
-                match attempt.request {
-                    Request::Read(_) | Request::ReadMany(_) => [None, None],
-                    Request::Write(ref route) => participants(route),
-                }
-            });
-        routes.flatten().flatten()
+        let allowed = self.attempts.iter().filter(|it| !it.is_forbidden);
+        allowed.flat_map(|attempt| attempt.request.written()).copied()
+    }
+
+    /// Whether the partition has run a command at this position or a later one.
+    pub fn has_passed(&self, partition: PartitionId, position: Position) -> bool {
+        let last = self.partitions.get(&partition).and_then(|it| it.executions.last());
+        last.is_some_and(|last| last.at.commit >= position)
     }
 
     pub fn on_execution(&mut self, run: Execution, now: Time) -> Verdict {
@@ -126,11 +135,11 @@ impl History {
         }
         let last = partition.executions.last();
         let follows = run.before == last.map_or(Tip::default(), |last| last.after)
-            && last.is_none_or(|last| last.at.position < run.at.position);
+            && last.is_none_or(|last| last.at.commit < run.at.commit);
         require!(Agreement, follows, "{run:?} does not follow {last:?}");
         let runs_forward = last.is_none_or(|last| last.at.log_ms <= run.at.log_ms);
         require!(LogTime, runs_forward, "{run:?} is earlier than {last:?}");
-        let was_missed = run.at.position <= partition.complete_through;
+        let was_missed = run.at.commit <= partition.complete_through;
         require!(Linearizability, !was_missed, "a read should have seen {run:?}");
         partition.executions.push(run);
         self.on_first_execution(run, now)
@@ -140,19 +149,18 @@ impl History {
         let Attempt { request, made, after, is_refused, is_forbidden, runs } =
             &mut self.attempts[run.id as usize];
         require!(Authorization, !*is_forbidden, "{run:?} was forbidden");
-        let Request::Write(route) = request else { unreachable!("a read carries no command") };
-        let participant = participants(route).iter().position(|&it| it == Some(run.partition));
-        require!(Agreement, participant.is_some(), "{run:?} was meant for {route:?}");
+        let participant = request.written().iter().position(|&it| it == run.partition);
+        require!(Agreement, participant.is_some(), "{run:?} was meant for {request:?}");
         let participant = participant.unwrap_or_default();
         let earlier = runs[participant].replace(run);
         require!(AtMostOnce, earlier.is_none(), "{run:?} has run before: {earlier:?}");
         require!(DefiniteRefusal, !*is_refused, "{run:?} was refused");
         require!(Linearizability, run.at.position > after.position, "{run:?} precedes {after:?}");
         require!(LogTime, run.at.log_ms >= after.log_ms, "{run:?} is earlier than {after:?}");
-        let essence = |it: Execution| (it.at.position, it.at.log_ms, it.read_sets);
-        let agrees = runs[1 - participant].is_none_or(|other| essence(other) == essence(run))
-            && run.read_sets.is_none_or(|read_sets| read_sets[participant] == run.before);
-        require!(Atomicity, agrees, "the sides differ: {runs:?}");
+        let essence = |it: &Execution| (it.at.position, it.at.commit, it.at.log_ms, it.votes);
+        let agree = runs.iter().flatten().all(|other| essence(other) == essence(&run));
+        require!(Atomicity, agree, "the participants differ: {runs:?}");
+        require!(Atomicity, run.is_sound, "{run:?} lacked a vote, or its locks did not hold");
         self.lag_us = self.lag_us.max(made.0 as i64 - run.at.log_ms as i64 * 1000);
         self.check_log_time(run.at.log_ms, now)
     }
@@ -171,7 +179,7 @@ impl History {
         now: Time,
     ) -> Verdict {
         let attempt = &mut self.attempts[id as usize];
-        let runs = attempt.runs;
+        let runs = attempt.runs.clone();
         let is_authorized_rightly = match attempt.is_forbidden {
             true => outcome.is_err(),
             false => outcome != Err(Failure::Denied),
@@ -180,7 +188,7 @@ impl History {
         match (outcome, attempt.request.clone()) {
             (Err(failure), _) => {
                 attempt.is_refused = failure.is_definite();
-                let is_true = !attempt.is_refused || runs == [None; 2];
+                let is_true = !attempt.is_refused || runs.iter().all(Option::is_none);
                 require!(DefiniteRefusal, is_true, "{failure:?} was said of {runs:?}");
                 let is_fair = failure != Failure::Invalid;
                 require!(Progress, is_fair, "request {id} was sound, but got {failure:?}");
@@ -190,7 +198,7 @@ impl History {
                 let told = codec::decode::<Tip>(result).ok();
                 let run = runs[0].filter(|run| Some(run.after) == told);
                 require!(Durability, run.is_some(), "write {id} was told {told:?}, not {runs:?}");
-                run.inspect(|run| self.see(run.at.position, run.at.log_ms));
+                run.inspect(|run| self.see(run.at.commit, run.at.log_ms));
                 Ok(())
             }
             (Ok(result), Request::ReadMany(partitions)) => {
@@ -212,11 +220,11 @@ impl History {
             .split_at((got.tip.length as usize).min(partition.executions.len()));
         let is_real = got.tip == seen.last().map_or(Tip::default(), |last| last.after);
         require!(Linearizability, is_real, "partition {id} was never {got:?}");
-        let missed = unseen.first().filter(|next| next.at.position <= after.position);
+        let missed = unseen.first().filter(|next| next.at.commit <= after.position);
         require!(Linearizability, missed.is_none(), "{got:?} misses {missed:?}, before {after:?}");
         partition.complete_through = partition.complete_through.max(after.position);
         let (position, log_ms) =
-            seen.last().map(|it| (it.at.position, it.at.log_ms)).unwrap_or_default();
+            seen.last().map(|it| (it.at.commit, it.at.log_ms)).unwrap_or_default();
         let runs_forward = got.log_ms >= after.log_ms.max(log_ms);
         require!(LogTime, runs_forward, "{got:?} of partition {id} is earlier than {after:?}");
         self.see(position, got.log_ms);
@@ -229,22 +237,15 @@ impl History {
         self.seen.log_ms = self.seen.log_ms.max(log_ms);
     }
 
-    /// No command may have run on one side only, if the other side has gone past it.
-    pub fn check_pairs(&self) -> Verdict {
-        for attempt in &self.attempts {
-            let (other, run) = match (&attempt.request, attempt.runs) {
-                (Request::Write(Route::Many(pair)), [Some(run), None]) => (pair[1], run),
-                (Request::Write(Route::Many(pair)), [None, Some(run)]) => (pair[0], run),
-                _ => continue,
-            };
-            let last = self.partitions.get(&other).and_then(|it| it.executions.last());
-            let is_pending = last.is_none_or(|last| last.at.position < run.at.position);
-            require!(Atomicity, is_pending, "partition {other} passed over {run:?}");
+    /// No participant may have gone past the point at which another committed, without committing.
+    pub fn check_participants(&self) -> Verdict {
+        for Attempt { request, runs, .. } in &self.attempts {
+            let Some(run) = runs.iter().flatten().next() else { continue };
+            for (&other, _) in request.written().iter().zip(runs).filter(|(_, it)| it.is_none()) {
+                let has_passed = self.has_passed(other, run.at.commit);
+                require!(Atomicity, !has_passed, "partition {other} passed over {run:?}");
+            }
         }
         Ok(())
     }
-}
-
-fn participants(route: &Route) -> [Option<PartitionId>; 2] {
-    [0, 1].map(|index| route.partitions().get(index).copied())
 }

@@ -9,10 +9,11 @@ mod feed;
 mod history;
 mod log;
 mod revival;
+mod transactions;
 
 use std::sync::Arc;
 
-use gridlog_protocol::{Membership, Slot};
+use gridlog_protocol::{Membership, Slot, Time};
 
 pub use self::acceptor::AcceptorAudit;
 pub use self::changes::Changes;
@@ -21,6 +22,8 @@ use self::feed::Watched;
 pub use self::history::{History, Request};
 pub use self::log::Log;
 pub use self::revival::{Promiser, Revivals};
+use self::transactions::{Ending, Transactions};
+use crate::machine::Event;
 
 /// What a run can be found to have broken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,7 +36,8 @@ pub enum Promise {
     AtMostOnce,
     /// A write or a change of membership that definitely failed has no effect.
     DefiniteRefusal,
-    /// A command for two partitions runs on both or on neither.
+    /// A transaction commits on all its participants at one position, or on none, and its locks
+    /// hold until then. A message reaches all its recipients at one position.
     Atomicity,
     /// Log time never runs backwards, or faster than true time.
     LogTime,
@@ -63,6 +67,7 @@ pub type Verdict = Result<(), Violation>;
 pub struct Oracle {
     pub log: Log,
     pub history: History,
+    pub transactions: Transactions,
     pub changes: Changes,
     pub revivals: Revivals,
     watches: Vec<Watched>,
@@ -73,10 +78,34 @@ impl Oracle {
         Oracle {
             log: Log::new(first, restored_at),
             history: History::default(),
+            transactions: Transactions::default(),
             changes: Changes::default(),
             revivals: Revivals::default(),
             watches: Vec::new(),
         }
+    }
+
+    pub fn on_event(&mut self, event: Event, now: Time) -> Verdict {
+        let transactions = &mut self.transactions;
+        match event {
+            Event::Ran(run) => {
+                self.history.on_execution(run, now)?;
+                if run.votes.is_some() {
+                    transactions.on_ended(run.partition, run.at.position, Ending::Committed)?;
+                }
+            }
+            Event::Asked { partition, transaction, .. } => {
+                transactions.on_asked(partition, transaction)
+            }
+            Event::Aborted { partition, transaction } => {
+                transactions.on_ended(partition, transaction, Ending::Aborted)?;
+            }
+            Event::Sent(message) => transactions.on_sent(message),
+            Event::Received { partition, message, at, to } => {
+                transactions.on_received(partition, message, at, &to);
+            }
+        }
+        Ok(())
     }
 }
 

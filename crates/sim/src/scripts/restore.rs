@@ -17,14 +17,14 @@ use rand::{Rng, SeedableRng};
 use super::{Backup, Io, Script};
 use crate::driver::Caller;
 use crate::env::Env;
-use crate::machine::{self, Chain, Reading, Tip};
+use crate::machine::{self, Chain, Event, Reading, Tip};
 use crate::oracle::{Verdict, Violation, require};
 use crate::scenario::Scenario;
 use crate::world::World;
 
 /// `old` is the world that the backup was taken in, after its end. The restored cluster must hold
-/// exactly the commands of the slots up to the backup's. That includes cross-partition commands that
-/// were under way at that slot, which it has to finish as the old cluster did.
+/// exactly the commands of the slots up to the backup's. A transaction that was undecided at that
+/// slot must have been aborted on all its participants.
 pub fn check_restore(backup: &Backup, old: &mut Env) -> Verdict {
     let (slot, log) = (backup.manifest.slot, &old.oracle.log);
     require!(Backup, slot <= log.end(), "a backup is of slot {slot}, which was never chosen");
@@ -40,7 +40,8 @@ pub fn check_restore(backup: &Backup, old: &mut Env) -> Verdict {
     let mut world = World::new(env);
     world.actors.push(Box::new(reader));
     world.provision();
-    fill_disks(backup, &mut world)?;
+    let aborts = fill_disks(backup, &mut world)?;
+    old.count("restores_with_aborts", (aborts > 0).into());
     let mut env = world.settle().map_err(|Violation { promise, detail }| Violation {
         promise,
         detail: format!("after a restore at slot {slot}: {detail}"),
@@ -48,11 +49,14 @@ pub fn check_restore(backup: &Backup, old: &mut Env) -> Verdict {
     old.oracle.history = std::mem::take(&mut env.oracle.history);
     old.absorb(&env.fingerprint.to_le_bytes());
     old.count("backups_restored", 1);
-    old.count("restores_with_open_commands", (env.counts.get("executions") > Some(&0)).into());
     Ok(())
 }
 
-fn fill_disks(Backup { place, manifest, config, .. }: &Backup, world: &mut World) -> Verdict {
+/// Returns how many aborts the restore has made.
+fn fill_disks(
+    Backup { place, manifest, config, .. }: &Backup,
+    world: &mut World,
+) -> Result<usize, Violation> {
     let first = world.env.scenario.first.clone();
     let folders = first.nodes.iter().filter_map(|(id, member)| {
         Some((member.shard?, world.nodes[id].disk.fs.folder("replica").expect("a new disk works")))
@@ -65,10 +69,12 @@ fn fill_disks(Backup { place, manifest, config, .. }: &Backup, world: &mut World
         replay.onto::<Chain, _>(recipients, &MemFs::new()).await
     };
     let outcome = restored.now_or_never().expect("memory never makes it wait");
-    // The replay has threads of its own, so this one has seen only some of what ran.
-    machine::take_witnessed();
+    // The replay has threads of its own, so this one has seen only some of what ran. It has seen
+    // the aborts, which the oracle must not be told of: the old cluster may have committed them.
+    let events = machine::take_witnessed();
+    let aborts = events.iter().rev().take_while(|it| matches!(it, Event::Aborted { .. })).count();
     require!(Backup, outcome.is_ok(), "the backup of slot {}: {outcome:?}", manifest.slot);
-    Ok(())
+    Ok(aborts)
 }
 
 async fn read_back(io: Io, expected: BTreeMap<PartitionId, Tip>) -> Verdict {
@@ -78,8 +84,12 @@ async fn read_back(io: Io, expected: BTreeMap<PartitionId, Tip>) -> Verdict {
                 break answer;
             }
         };
-        let found = codec::decode::<Reading>(&answer).ok().map(|reading| reading.tip);
-        require!(Backup, found == Some(tip), "partition {partition} is at {found:?}, not {tip:?}");
+        let found = codec::decode::<Reading>(&answer).ok().map(|it| (it.tip, it.undecided));
+        require!(
+            Backup,
+            found == Some((tip, 0)),
+            "partition {partition} is at {found:?}, not {tip:?}"
+        );
     }
     Ok(())
 }

@@ -22,7 +22,7 @@ use super::line::{self, Line};
 use super::{Io, Script};
 use crate::driver::{Caller, principal_of};
 use crate::env::{Env, PATIENCE};
-use crate::machine::Command;
+use crate::machine::{Command, Plan};
 use crate::oracle::{self, Verdict, require};
 use crate::scenario::pick;
 
@@ -139,7 +139,7 @@ impl Tenant {
             false => env.oracle.history.on_forbidden_request(recorded, env.now),
         });
         let id = id.await;
-        let bytes = codec::encode(&Command { id, op: &codec::encode(&op) });
+        let bytes = codec::encode(&Command { id, op: &codec::encode(&op), plan: Plan::default() });
         let outcome = self.io.call(bytes, move |command| match (request, identity) {
             (oracle::Request::Read(partition), _) => Call::Read { partition, query: command },
             (oracle::Request::ReadMany(partitions), _) => {

@@ -17,7 +17,7 @@ fn command(bytes: &[u8]) -> Command<'_> {
 }
 
 fn vote(voter: PartitionId, vote: &[u8]) -> Addressed<'_> {
-    Addressed::Vote { transaction: Position(1 << 40), voter, turn: 0, vote }
+    Addressed::Vote { transaction: Position(1 << 40), voter: voter.0, turn: 0, vote }
 }
 
 /// The addressed records that a shard is sent, each with its recipients there.

@@ -58,7 +58,7 @@ fn run_rounds(workload: &mut Workload, replicas: &mut [&mut Replica], count: usi
     for _ in 0..count {
         let round = workload.round();
         for replica in &mut *replicas {
-            workload.append(replica.run(&round));
+            workload.submit(replica.run(&round));
         }
         let pause_ms = [0, 0, 20, 200][workload.rng.random_range(0..4)];
         thread::sleep(Duration::from_millis(pause_ms));

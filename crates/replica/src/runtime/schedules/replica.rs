@@ -7,12 +7,13 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use gridlog_execution::Submission;
 use gridlog_kv::Store;
 use gridlog_protocol::wire::catch_up::{Answer, Question};
 use gridlog_protocol::wire::frontend::Response;
 use gridlog_protocol::wire::message::Replies;
 use gridlog_protocol::wire::status::StateHash;
-use gridlog_protocol::wire::value::{Batch, Broadcast, Value};
+use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{NodeId, ShardId, Slot, Tag, Ticket, codec};
 use gridlog_storage::MemFs;
 use rand::Rng;
@@ -88,7 +89,7 @@ impl Replica {
     }
 
     /// Submits a round, and returns the votes that it must produce.
-    pub fn run(&mut self, round: &Arc<Round>) -> Vec<Batch> {
+    pub fn run(&mut self, round: &Arc<Round>) -> Vec<Submission> {
         self.run_until(|replica| replica.unfinished.len() < MAX_ROUNDS_IN_FLIGHT);
         let Some(Event::Ran(expected)) = self.oracle.run(Job::Run(round.clone())).unwrap().pop()
         else {
@@ -100,7 +101,7 @@ impl Replica {
         }
         self.log.extend(round.slots.iter().cloned());
         self.state_hashes.extend(&expected.state_hashes);
-        let votes = expected.votes.clone();
+        let votes = expected.submissions.clone();
         self.votes.extend(sorted(&votes));
         self.unfinished.push_back(expected);
         self.submit(Job::Run(round.clone()));
@@ -221,7 +222,7 @@ impl Replica {
         let missing = self.unanswered.values().flatten().find(|&&(round, _)| round <= ended);
         assert_eq!(missing, None, "a round ended without one of its replies");
         assert_eq!(outcome.state_hashes, expected.state_hashes, "the state hashes differ");
-        let votes = sorted(&outcome.votes);
+        let votes = sorted(&outcome.submissions);
         if self.is_receiving_partitions {
             // When it votes depends on timing, but what it votes does not.
             assert!(
@@ -229,7 +230,7 @@ impl Replica {
                 "the oracle cast no such vote"
             );
         } else {
-            assert_eq!(votes, sorted(&expected.votes), "the votes differ");
+            assert_eq!(votes, sorted(&expected.submissions), "the votes differ");
         }
     }
 
@@ -254,11 +255,9 @@ fn by_tag(replies: &[(NodeId, Replies)]) -> impl Iterator<Item = (Tag, Vec<u8>)>
     })
 }
 
-/// Each lane makes batches of its own, so only their records can be compared.
-fn sorted(batches: &[Batch]) -> Vec<Vec<u8>> {
-    let records =
-        batches.iter().flat_map(|batch| codec::decode_each::<Broadcast>(&batch.broadcast));
-    let mut encoded: Vec<_> = records.map(|record| codec::encode(&record.unwrap())).collect();
+/// The order of the submissions depends on which lanes made them.
+fn sorted(submissions: &[Submission]) -> Vec<Vec<u8>> {
+    let mut encoded: Vec<_> = submissions.iter().map(codec::encode).collect();
     encoded.sort();
     encoded
 }

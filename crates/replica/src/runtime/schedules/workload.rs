@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use gridlog_execution::Submission;
 use gridlog_kv::{Op, partition_of};
 use gridlog_protocol::wire::value::*;
 use gridlog_protocol::*;
@@ -68,7 +69,12 @@ impl Workload {
     }
 
     /// Puts a replica's votes on cross-partition commands into the log.
-    pub fn append(&mut self, batches: Vec<Batch>) {
+    pub fn submit(&mut self, votes: Vec<Submission>) {
+        let Membership { placement, epoch, .. } = &self.membership;
+        self.append(Submission::into_batches(votes, placement, *epoch, log::HUB));
+    }
+
+    fn append(&mut self, batches: Vec<Batch>) {
         if !batches.is_empty() {
             self.push(Body::Batches(batches));
         }
@@ -116,9 +122,10 @@ impl Workload {
         let shard = self.membership.placement.shard_of(partition);
         let responder = replica_of(shard);
         match op.route() {
-            Route::Many(ref pair) => {
-                let (a, b) = (pair[0], pair[1]);
-                self.global(&Broadcast::Transaction { partitions: [a, b], responder, command });
+            Route::Many(participants) => {
+                let Membership { placement, epoch, .. } = &self.membership;
+                let batch = log::transaction(participants, command, placement, *epoch, replica_of);
+                self.append(vec![batch]);
             }
             Route::One(_) if self.membership.placement.is_moving(partition) => {
                 self.global(&Broadcast::Moving { partition, responder, command });

@@ -13,7 +13,7 @@ fn a_repeated_vote_reaches_the_live_one_of_two_proxies() {
         let (mut submitter, mut cx) = (Submitter::default(), two_proxies());
         submitter.on_link_down(dead, &cx);
         for _ in 0..2 {
-            submitter.on_votes(vec![Batch::default()], true, true, &mut cx);
+            submitter.submit_late(vec![Batch::default()], &mut cx);
             submitter.on_link_down(dead, &cx);
         }
         assert!(cx.effects.iter().any(|it| matches!(it, Effect::Send(to, _) if *to != dead)));
@@ -26,8 +26,8 @@ fn a_repeated_vote_reaches_the_live_proxy_though_fresh_ones_go_there_between_the
         let (mut submitter, mut cx) = (Submitter::default(), two_proxies());
         let mut repeat_reaches_it = || {
             submitter.on_link_down(dead, &cx);
-            submitter.on_votes(vec![Batch::default()], false, true, &mut cx);
-            submitter.on_votes(vec![Batch::default()], true, true, &mut cx);
+            submitter.submit_fresh(vec![Batch::default()], &mut cx);
+            submitter.submit_late(vec![Batch::default()], &mut cx);
             matches!(cx.effects.pop(), Some(Effect::Send(to, _)) if to != dead)
         };
         assert!(repeat_reaches_it() || repeat_reaches_it());
@@ -39,16 +39,16 @@ fn a_repeat_does_not_stay_with_a_dead_proxy_that_a_memory_report_has_turned_to()
     let (mut submitter, mut cx) = (Submitter::default(), two_proxies());
     let dead = submitter.fresh.proxy(&cx);
     submitter.on_link_down(dead, &cx);
-    submitter.on_votes(vec![Batch::default()], false, true, &mut cx);
+    submitter.submit_fresh(vec![Batch::default()], &mut cx);
     REPORT(&mut submitter, &mut cx);
-    submitter.on_votes(vec![Batch::default()], true, true, &mut cx);
+    submitter.submit_late(vec![Batch::default()], &mut cx);
     assert!(matches!(cx.effects.pop(), Some(Effect::Send(to, _)) if to != dead));
 }
 
 type Event = fn(&mut Submitter, &mut Context);
 
-const FRESH: Event = |it, cx| it.on_votes(vec![Batch::default()], false, true, cx);
-const REPEAT: Event = |it, cx| it.on_votes(vec![Batch::default()], true, true, cx);
+const FRESH: Event = |it, cx| it.submit_fresh(vec![Batch::default()], cx);
+const REPEAT: Event = |it, cx| it.submit_late(vec![Batch::default()], cx);
 const REPORT: Event = |it, cx| {
     let (shard, replica, restriction) = (ShardId(0), cx.me, Restriction::All);
     let report = MemoryReport { shard, replica, measured_ms: 0, limit_bytes: 0, restriction };

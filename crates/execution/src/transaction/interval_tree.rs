@@ -1,0 +1,300 @@
+//! Finds the commands whose locks overlap a range of keys.
+//!
+//! This is the usual interval tree: an AVL tree sorted by start, in which each node knows the
+//! greatest end below it. A lock queue asks only about the commands that came *before* a given one,
+//! and thousands may lock the same key. So each node also knows the oldest and newest command below
+//! it, which the libraries do not offer. A search then takes logarithmic time for each *different*
+//! range that contains its start. In a hierarchy, those are the start's ancestors.
+
+use std::cmp::Ordering;
+use std::sync::Arc;
+
+use gridlog_machine::KeyRange;
+use gridlog_protocol::Position;
+
+/// Once a search has a result, it visits at most this many more nodes for a newer one.
+const VISITS_FOR_A_NEWER_OWNER: u32 = 48;
+
+/// A [`KeyRange`] that owns its keys, and is cheap to clone.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Interval {
+    /// The start, followed by the end if there is one.
+    keys: Arc<[u8]>,
+    start_len: usize,
+}
+
+/// The command that an interval belongs to. Both fields rise in log order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Owner {
+    pub position: Position,
+    pub log_ms: u64,
+}
+
+/// A multiset of intervals, each with its owner.
+#[derive(Clone, Debug, Default)]
+pub(super) struct IntervalTree {
+    root: Link,
+}
+
+type Link = Option<Box<Node>>;
+
+/// Invariant: the heights of the two children differ by at most one, and the last four fields
+/// describe the node together with all that is below it.
+#[derive(Clone, Debug)]
+struct Node {
+    interval: Interval,
+    owner: Owner,
+    children: [Link; 2],
+    height: u8,
+    ends_last: Interval,
+    oldest: Owner,
+    newest: Owner,
+}
+
+impl Interval {
+    pub fn new(range: KeyRange<'_>) -> Interval {
+        let keys = range.start.iter().chain(range.end.unwrap_or_default()).copied().collect();
+        Interval { keys, start_len: range.start.len() }
+    }
+
+    #[inline]
+    pub fn range(&self) -> KeyRange<'_> {
+        let (start, end) = self.keys.split_at(self.start_len);
+        KeyRange { start, end: (!end.is_empty()).then_some(end) }
+    }
+
+    pub fn key_bytes(&self) -> usize {
+        self.keys.len()
+    }
+
+    fn ends_after(&self, other: &Interval) -> bool {
+        other.range().end.is_some_and(|theirs| self.range().end.is_none_or(|ours| ours > theirs))
+    }
+}
+
+impl IntervalTree {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.root.is_none()
+    }
+
+    pub fn insert(&mut self, interval: &Interval, owner: Owner) {
+        insert(&mut self.root, interval, owner);
+    }
+
+    /// Panics unless that interval was inserted for that owner.
+    pub fn remove(&mut self, interval: &Interval, owner: Owner) {
+        remove(&mut self.root, interval, owner);
+    }
+
+    /// An owner that `is_old_enough` and has an interval that overlaps `range`. Whatever is older
+    /// than an owner that is old enough must be old enough too.
+    ///
+    /// Whether there is a result depends only on the contents. *Which* owner it is depends on the
+    /// shape of the tree, and is usually the newest.
+    #[inline]
+    pub fn find(
+        &self,
+        range: KeyRange<'_>,
+        is_old_enough: impl Fn(Owner) -> bool,
+    ) -> Option<Owner> {
+        let visits_left = VISITS_FOR_A_NEWER_OWNER;
+        let mut search = Search { range, is_old_enough, found: None, visits_left };
+        search.visit(self.root.as_deref()?);
+        search.found
+    }
+}
+
+struct Search<'a, F> {
+    range: KeyRange<'a>,
+    is_old_enough: F,
+    found: Option<Owner>,
+    visits_left: u32,
+}
+
+impl<F: Fn(Owner) -> bool> Search<'_, F> {
+    fn visit(&mut self, node: &Node) {
+        let is_of_use = self.visits_left > 0
+            && self.found < Some(node.newest)
+            && (self.is_old_enough)(node.oldest)
+            && node.ends_last.range().end.is_none_or(|end| self.range.start < end);
+        if !is_of_use {
+            return;
+        }
+        self.visits_left -= u32::from(self.found.is_some());
+        let own = node.interval.range();
+        if (self.is_old_enough)(node.owner) && own.overlaps(&self.range) {
+            self.found = self.found.max(Some(node.owner));
+        }
+        let [left, right] = node.children.each_ref().map(Option::as_deref);
+        let right = right.filter(|_| self.range.end.is_none_or(|end| own.start < end));
+        let is_left_newer = left.map(|it| it.newest) > right.map(|it| it.newest);
+        let newer_first = if is_left_newer { [left, right] } else { [right, left] };
+        newer_first.into_iter().flatten().for_each(|child| self.visit(child));
+    }
+}
+
+fn insert(link: &mut Link, interval: &Interval, owner: Owner) {
+    let Some(node) = link else { return *link = Some(Node::leaf(interval, owner)) };
+    let side = usize::from(node.place_of(interval, owner).is_ge());
+    insert(&mut node.children[side], interval, owner);
+    rebalance(node);
+}
+
+fn remove(link: &mut Link, interval: &Interval, owner: Owner) {
+    let node = link.as_mut().expect("the interval is in the tree");
+    match node.place_of(interval, owner) {
+        Ordering::Less => remove(&mut node.children[0], interval, owner),
+        Ordering::Greater => remove(&mut node.children[1], interval, owner),
+        Ordering::Equal if node.children[1].is_none() => return *link = node.children[0].take(),
+        Ordering::Equal => (node.interval, node.owner) = remove_first(&mut node.children[1]),
+    }
+    rebalance(node);
+}
+
+fn remove_first(link: &mut Link) -> (Interval, Owner) {
+    let mut node = link.take().expect("the subtree is not empty");
+    if node.children[0].is_none() {
+        *link = node.children[1].take();
+        return (node.interval, node.owner);
+    }
+    let first = remove_first(&mut node.children[0]);
+    rebalance(link.insert(node));
+    first
+}
+
+/// Restores a node's invariant after one insertion or removal below it.
+fn rebalance(node: &mut Box<Node>) {
+    let [left, right] = node.heights();
+    if left.abs_diff(right) <= 1 {
+        return node.summarize();
+    }
+    let tall = usize::from(right > left);
+    let child = node.children[tall].as_mut().expect("the taller side is not empty");
+    if child.heights()[1 - tall] > child.heights()[tall] {
+        rotate(child, 1 - tall);
+    }
+    rotate(node, tall);
+}
+
+/// Lifts the child on `side` into the node's place.
+fn rotate(node: &mut Box<Node>, side: usize) {
+    let mut child = node.children[side].take().expect("there is a child to lift");
+    node.children[side] = child.children[1 - side].take();
+    node.summarize();
+    let lowered = std::mem::replace(node, child);
+    node.children[1 - side] = Some(lowered);
+    node.summarize();
+}
+
+impl Node {
+    fn leaf(interval: &Interval, owner: Owner) -> Box<Node> {
+        let (interval, ends_last, children) = (interval.clone(), interval.clone(), [None, None]);
+        Box::new(Node {
+            interval,
+            owner,
+            children,
+            height: 1,
+            ends_last,
+            oldest: owner,
+            newest: owner,
+        })
+    }
+
+    /// Where an interval belongs relative to this node. Equal ranges lie together, in log order.
+    fn place_of(&self, interval: &Interval, owner: Owner) -> Ordering {
+        let (theirs, ours) = (interval.range(), self.interval.range());
+        (theirs.start, theirs.end, owner).cmp(&(ours.start, ours.end, self.owner))
+    }
+
+    fn heights(&self) -> [u8; 2] {
+        self.children.each_ref().map(|child| child.as_ref().map_or(0, |it| it.height))
+    }
+
+    fn summarize(&mut self) {
+        let mut ends_last = &self.interval;
+        (self.height, self.oldest, self.newest) = (1, self.owner, self.owner);
+        for child in self.children.iter().flatten() {
+            self.height = self.height.max(child.height + 1);
+            self.oldest = self.oldest.min(child.oldest);
+            self.newest = self.newest.max(child.newest);
+            if child.ends_last.ends_after(ends_last) {
+                ends_last = &child.ends_last;
+            }
+        }
+        if !Arc::ptr_eq(&self.ends_last.keys, &ends_last.keys) {
+            self.ends_last = ends_last.clone();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    fn owner(position: u64) -> Owner {
+        Owner { position: Position(position), log_ms: 0 }
+    }
+
+    fn interval(start: u16, end: Option<u16>) -> Interval {
+        let end = end.map(u16::to_be_bytes);
+        Interval::new(KeyRange { start: &start.to_be_bytes(), end: end.as_ref().map(|it| &it[..]) })
+    }
+
+    fn any_interval(rng: &mut SmallRng) -> Interval {
+        let (start, most) = (rng.random_range(0..300), [1, 3, 40][rng.random_range(0..3)]);
+        interval(start, rng.random_bool(0.99).then(|| start + rng.random_range(1..=most)))
+    }
+
+    #[test]
+    fn a_search_agrees_with_a_scan() {
+        let (rng, mut tree) = (&mut SmallRng::seed_from_u64(1), IntervalTree::default());
+        let mut all: Vec<(Interval, Owner)> = Vec::new();
+        for step in 1..20_000 {
+            if rng.random_range(0..200) < all.len() {
+                let (interval, owner) = all.swap_remove(rng.random_range(0..all.len()));
+                tree.remove(&interval, owner);
+            } else {
+                let new = (any_interval(rng), owner(step));
+                // A command may lock the same range twice.
+                for _ in 0..rng.random_range(1..=2) {
+                    tree.insert(&new.0, new.1);
+                    all.push(new.clone());
+                }
+            }
+            let (asked, before) =
+                (any_interval(rng), step.saturating_sub(rng.random_range(0..300)));
+            let is_match = |(it, by): &&(Interval, Owner)| {
+                *by < owner(before) && it.range().overlaps(&asked.range())
+            };
+            let matches: Vec<_> = all.iter().filter(is_match).map(|it| it.1).collect();
+            let found = tree.find(asked.range(), |it| it < owner(before));
+            assert!(found.map_or(matches.is_empty(), |it| matches.contains(&it)), "step {step}");
+        }
+    }
+
+    #[test]
+    fn a_search_among_thousands_of_conflicts_visits_few_and_finds_the_one_just_ahead() {
+        let mut tree = IntervalTree::default();
+        let (wide, hot) = (interval(0, None), interval(500, Some(501)));
+        for position in 1..=8000 {
+            let own = interval(position as u16, Some(position as u16 + 1));
+            tree.insert([&hot, &own, &hot, &wide][position as usize % 4], owner(position));
+        }
+        for before in (1..=8000).step_by(2) {
+            let questions = Cell::new(0);
+            let found = tree.find(hot.range(), |it| {
+                questions.set(questions.get() + 1);
+                it < owner(before)
+            });
+            assert_eq!(found.is_some(), before > 1);
+            assert!(questions.get() < 300, "{questions:?} before {before}");
+        }
+        assert_eq!(tree.find(hot.range(), |_| true), Some(owner(8000)));
+    }
+}

@@ -1,0 +1,182 @@
+//! The records that partitions want logged: votes, aborts and messages.
+//!
+//! A submission can be lost, so a partition remembers each until the log delivers it. A vote is
+//! remembered with its [`Queued`](super::queued::Queued) command, and the rest in the [`Outbox`].
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use gridlog_machine::{MAX_PARTICIPANTS, MAX_VOTE_BYTES, Message, Participants};
+use gridlog_protocol::wire::addressed::Addressed;
+use gridlog_protocol::wire::builder::BatchBuilder;
+use gridlog_protocol::wire::message::MAX_MESSAGE_BYTES;
+use gridlog_protocol::wire::value::Batch;
+use gridlog_protocol::{Epoch, NodeId, PartitionId, Placement, Position, Slot};
+use serde::{Deserialize, Serialize};
+
+use crate::output::MESSAGE_BYTES;
+
+/// A partition remembers aborts of at most this total size. One that is forgotten is still submitted
+/// once. If it is then lost, the transaction's other participants wait for their timeout.
+const MAX_REMEMBERED_ABORT_BYTES: u64 = 1 << 20;
+/// About what a [`Submission`] takes in a map, apart from its recipients and payload.
+const SUBMISSION_BYTES: usize = 160;
+/// The limit on all the copies of one record in a batch.
+const MAX_COPIES_BYTES: u64 = MAX_MESSAGE_BYTES as u64 / 2;
+
+/// A record that a replica should put in the log. It is addressed to shards only when it is sent,
+/// since the placement may change before that.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Submission {
+    /// For a message, the sender comes first.
+    recipients: Participants,
+    body: Body,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Body {
+    Vote { transaction: Position, voter: u16, turn: u8, vote: Bytes },
+    Abort { transaction: Position },
+    Message { number: u64, message: Bytes },
+}
+
+/// A partition's messages and aborts that have yet to appear in the log, each with the slot during
+/// which it was made.
+///
+/// Invariant: `abort_bytes` is the size of `aborts`, and no message's number is ever used again.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Outbox {
+    messages: BTreeMap<u64, (Slot, Submission)>,
+    next_number: u64,
+    /// For the transactions that this partition has refused, and has no other trace of.
+    aborts: BTreeMap<Position, (Slot, Submission)>,
+    abort_bytes: u64,
+}
+
+impl Submission {
+    pub(super) fn vote(
+        participants: &Participants,
+        transaction: Position,
+        voter: u16,
+        turn: u8,
+        vote: &Bytes,
+    ) -> Submission {
+        let body = Body::Vote { transaction, voter, turn, vote: vote.clone() };
+        Submission { recipients: participants.clone(), body }
+    }
+
+    pub(super) fn abort(participants: &Participants, transaction: Position) -> Submission {
+        Submission { recipients: participants.clone(), body: Body::Abort { transaction } }
+    }
+
+    pub fn recipients(&self) -> &[PartitionId] {
+        &self.recipients
+    }
+
+    pub fn record(&self) -> Addressed<'_> {
+        match self.body {
+            Body::Vote { transaction, voter, turn, ref vote } => {
+                Addressed::Vote { transaction, voter, turn, vote }
+            }
+            Body::Abort { transaction } => Addressed::Abort { transaction },
+            Body::Message { number, ref message } => {
+                Addressed::Message { to: self.recipients.clone(), number, message }
+            }
+        }
+    }
+
+    /// Roughly how much memory it takes.
+    pub fn size_bytes(&self) -> u64 {
+        let payload = match &self.body {
+            Body::Vote { vote: bytes, .. } | Body::Message { message: bytes, .. } => bytes.len(),
+            Body::Abort { .. } => 0,
+        };
+        (SUBMISSION_BYTES + size_of_val(self.recipients()) + payload) as u64
+    }
+
+    /// Packs records into batches of bounded size. `placement` must be that of `epoch`.
+    pub fn into_batches(
+        submissions: impl IntoIterator<Item = Submission>,
+        placement: &Placement,
+        epoch: Epoch,
+        sender: NodeId,
+    ) -> Vec<Batch> {
+        let (mut builder, mut batches) = (BatchBuilder::default(), Vec::new());
+        for submission in submissions.into_iter().filter(|it| it.fits_in_a_batch(placement)) {
+            builder.push_addressed(&submission.recipients, &submission.record(), placement, epoch);
+            if builder.size_bytes() >= MESSAGE_BYTES {
+                batches.push(builder.seal(|_| sender));
+            }
+        }
+        batches.extend((!builder.is_empty()).then(|| builder.seal(|_| sender)));
+        batches
+    }
+
+    /// Each shard gets a copy, so a large vote for very many shards may be more than a link can
+    /// carry. It is left out, and its transaction times out.
+    fn fits_in_a_batch(&self, placement: &Placement) -> bool {
+        let shards = || self.recipients.iter().flat_map(|&it| placement.shards_seeing(it));
+        let fits = |copies: usize| copies as u64 * self.size_bytes() <= MAX_COPIES_BYTES;
+        fits(2 * self.recipients.len()) || fits(shards().collect::<BTreeSet<_>>().len())
+    }
+}
+
+impl Outbox {
+    /// Numbers a message and remembers it. Returns the record to submit.
+    ///
+    /// One that the log cannot carry is dropped, since a panic would stop every replica for good.
+    pub fn add_message(
+        &mut self,
+        from: PartitionId,
+        message: Message,
+        slot: Slot,
+    ) -> Option<Submission> {
+        let recipients = Participants::distinct([from].into_iter().chain(message.to));
+        let fits = recipients.len() <= MAX_PARTICIPANTS && message.bytes.len() <= MAX_VOTE_BYTES;
+        debug_assert!(fits, "a message is too large, or has too many recipients");
+        if !fits {
+            return None;
+        }
+        let number = self.next_number;
+        self.next_number = number.wrapping_add(1);
+        let body = Body::Message { number, message: message.bytes };
+        let submission = Submission { recipients, body };
+        self.messages.insert(number, (slot, submission.clone()));
+        Some(submission)
+    }
+
+    pub fn confirm_message(&mut self, number: u64) {
+        self.messages.remove(&number);
+    }
+
+    pub fn add_abort(&mut self, transaction: Position, abort: &Submission, slot: Slot) {
+        if self.abort_bytes < MAX_REMEMBERED_ABORT_BYTES {
+            self.abort_bytes += abort.size_bytes();
+            self.aborts.insert(transaction, (slot, abort.clone()));
+        }
+    }
+
+    /// Any participant's abort will do.
+    pub fn confirm_abort(&mut self, transaction: Position) {
+        if let Some((_, abort)) = self.aborts.remove(&transaction) {
+            self.abort_bytes = self.abort_bytes.saturating_sub(abort.size_bytes());
+        }
+    }
+
+    pub fn forget_aborts(&mut self) {
+        (self.aborts, self.abort_bytes) = Default::default();
+    }
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.messages.is_empty() && self.aborts.is_empty()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &(Slot, Submission)> {
+        self.aborts.values().chain(self.messages.values())
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.iter().map(|(_, submission)| submission.size_bytes()).sum()
+    }
+}
