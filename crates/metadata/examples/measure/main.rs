@@ -7,12 +7,14 @@
 
 mod forest;
 mod harness;
+mod transactions;
 
 use std::time::{Duration, Instant};
 
-use gridlog_machine::{Moment, Participant, PartitionId, Position, Route, StateMachine};
+use gridlog_machine::{PartitionId, Route, StateMachine};
 use gridlog_metadata::Namespace;
 use harness::{Harness, Request, Subject};
+use transactions::Namespaces;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -21,8 +23,7 @@ const PREFETCH_GROUP: usize = 32;
 const TURNOVERS: usize = 3;
 
 struct Partitions {
-    namespaces: Vec<Option<Namespace>>,
-    at: Moment,
+    namespaces: Namespaces,
     prefetches: bool,
     result: Vec<u8>,
 }
@@ -43,48 +44,27 @@ impl Partitions {
         let mut upcoming = Vec::with_capacity(PREFETCH_GROUP);
         for Request { route, bytes, .. } in group {
             let id = route.first();
-            upcoming.extend(self.namespaces[usize::from(id.0)].as_ref().zip(Some(&bytes[..])));
+            upcoming.extend(self.namespaces.all[usize::from(id.0)].as_ref().zip(Some(&bytes[..])));
         }
         Namespace::prefetch(&upcoming);
     }
 
     fn serve_one(&mut self, Request { route, is_read, bytes }: &Request) {
-        self.at.position.0 += 1;
-        let (at, mut result) = (self.at, std::mem::take(&mut self.result));
+        let (at, result) = (self.namespaces.next_moment(), &mut self.result);
         result.clear();
-        match *route {
-            Route::One(id) if *is_read => self.get(id).read(at.log_ms, bytes, &mut result),
-            Route::One(id) => self.get(id).apply(at, bytes, &mut result),
-            Route::Many(ref pair) => {
-                let (first, second) = (pair[0], pair[1]);
-                let participants = [(first, Participant::First), (second, Participant::Second)];
-                let [a, b] = participants.map(|(id, participant)| {
-                    self.get(id).read_set_in_release_0_1(at, participant, bytes)
-                });
-                for (id, participant) in participants {
-                    self.get(id).commit_in_release_0_1(
-                        at,
-                        participant,
-                        bytes,
-                        [&a, &b],
-                        &mut result,
-                    );
-                }
-            }
+        match route {
+            &Route::One(id) if *is_read => self.namespaces.get(id).read(at.log_ms, bytes, result),
+            &Route::One(id) => self.namespaces.get(id).apply(at, bytes, result),
+            Route::Many(participants) => self.namespaces.transact(participants, bytes, result),
         }
-        assert_eq!(result[0], 0, "{:?}", gridlog_metadata::api::decode_outcome(&result));
-        self.result = result;
-    }
-
-    fn get(&mut self, id: PartitionId) -> &mut Namespace {
-        self.namespaces[usize::from(id.0)].get_or_insert_with(|| Namespace::new(id))
+        assert_eq!(result[0], 0, "{:?}", gridlog_metadata::api::decode_reply(result));
     }
 
     fn time_checkpoints(&self, files: u64) {
         let (mut writing, mut reading) = (Duration::ZERO, Duration::ZERO);
         let (mut written, mut estimated) = (0, 0);
         let (mut image, mut restored) = (Vec::new(), Vec::new());
-        for namespace in self.namespaces.iter().flatten() {
+        for namespace in self.namespaces.all.iter().flatten() {
             image.clear();
             let start = Instant::now();
             namespace.checkpoint(&mut image).unwrap();
@@ -107,13 +87,8 @@ impl Partitions {
 }
 
 fn main() {
-    let mut partitions = Partitions {
-        namespaces: vec![None; 1 << 16],
-        // As in a cluster that has run for a while, so that ids are not unfairly short.
-        at: Moment::new(Position(1 << 36), 1, 1 << 30, 1_800_000_000_000),
-        prefetches: false,
-        result: Vec::new(),
-    };
+    let mut partitions =
+        Partitions { namespaces: Namespaces::new(), prefetches: false, result: Vec::new() };
     let mut harness = Harness::from_args();
     harness.load(&mut partitions);
     for prefetches in [false, true] {
