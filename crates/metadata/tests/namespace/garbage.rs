@@ -77,7 +77,7 @@ fn a_command_sent_the_wrong_way_does_nothing_or_what_it_should() {
                     Reply::Err(Error::Invalid) | Reply::Redirect(Redirect::Misrouted)
                 ) {
                     let mut rightly = service.clone();
-                    assert_eq!(reply, rightly.run(op).into(), "{op:?} on {route:?}");
+                    assert_eq!(reply, rightly.repeat(op, &trial).into(), "{op:?} on {route:?}");
                     assert_eq!(trial.digest(), rightly.digest());
                 } else {
                     assert_eq!(trial.digest(), service.digest());

@@ -72,6 +72,20 @@ impl Service {
         outcome(self.follow(op, op.route()))
     }
 
+    /// Runs, in volumes that are not split, the operation that `other` has just run. It does so as
+    /// if at the same moment, so that it gives the same IDs and tokens.
+    pub fn repeat(&mut self, op: Op<'_>, other: &Service) -> Outcome {
+        self.at = other.log.last_write.filter(|_| !op.is_read()).unwrap_or(other.at);
+        let (at, mut result) = (self.at, Vec::new());
+        match op.route() {
+            Route::One(id) if !op.is_read() => {
+                self.partition(id).apply(at, &codec::encode(&op), &mut result);
+                decode_outcome(&result).unwrap()
+            }
+            _ => self.run(op),
+        }
+    }
+
     /// Sends any bytes on any route, once.
     pub fn send(&mut self, route: Route, as_read: bool, bytes: &[u8]) -> Reply {
         let (at, mut result) = (self.at, Vec::new());

@@ -1,6 +1,5 @@
 //! Random operations on a tree whose layout keeps changing, against one that is never split.
 
-use gridlog_machine::{Moment, StateMachine};
 use gridlog_metadata::check_invariants;
 use rand::prelude::*;
 
@@ -34,15 +33,6 @@ fn change_layout(chooser: &mut Chooser, service: &mut Service) {
     }
 }
 
-/// Runs a write on the unsplit tree as if at the same moment, so that it gives the same IDs.
-fn replay(unsplit: &mut Service, at: Moment, op: Op<'_>) -> Outcome {
-    unsplit.at = at;
-    let Route::One(id) = op.route() else { return unsplit.run(op) };
-    let mut result = Vec::new();
-    unsplit.partition(id).apply(at, &codec::encode(&op), &mut result);
-    decode_outcome(&result).unwrap()
-}
-
 fn compare(seed: u64, steps: usize) {
     let (mut chooser, mut unsplit, mut spread) =
         (Chooser::new(seed), Service::new(), Service::new());
@@ -61,11 +51,7 @@ fn compare(seed: u64, steps: usize) {
             let is_anchored = !op.is_read() && chooser.rng.random_bool(0.2);
             let route = if is_anchored { spread.route_with_homes(op) } else { op.route() };
             let actual = outcome(spread.follow(op, route));
-            unsplit.at.log_ms = spread.at.log_ms;
-            let expected = match spread.log.last_write {
-                Some(at) if !op.is_read() => replay(&mut unsplit, at, op),
-                _ => unsplit.run(op),
-            };
+            let expected = unsplit.repeat(op, &spread);
             assert_eq!(actual, expected, "seed {seed}: {op:?}");
             chooser.learn(&actual);
         }
