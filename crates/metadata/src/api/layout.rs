@@ -9,6 +9,11 @@ use serde::{Deserialize, Serialize};
 
 /// The most split directories in one volume.
 pub const MAX_SPLIT_DIRECTORIES: u32 = 32_768;
+/// The most names in the path of a split directory. A change to one costs its depth, so without a
+/// limit a chain of them could make one command take seconds.
+pub const MAX_SPLIT_DEPTH: usize = 128;
+/// The most split directories that one rename takes to another home partition.
+pub const MAX_REHOMED_DIRECTORIES: u32 = 4096;
 /// The most ranges in one volume.
 pub const MAX_RANGES: u32 = 131_072;
 /// The most ranges in one directory, which keeps its part of the routing table within one answer.

@@ -1,5 +1,4 @@
-//! Ways to move through the tree of split directories. None of them recurses, since renames can
-//! make the tree arbitrarily deep.
+//! Ways to move through the tree of split directories.
 
 use std::iter::successors;
 use std::ops::Bound::{Excluded, Unbounded};
@@ -53,6 +52,15 @@ impl Layout {
             stack.extend(directory.children.values());
             Some(directory)
         })
+    }
+
+    /// How many levels of split directories there are below `id`.
+    pub fn height(&self, id: EntryId) -> usize {
+        let next_level = |level: &Vec<EntryId>| {
+            let children = level.iter().flat_map(|&id| self[id].children.values().copied());
+            Some(Vec::from_iter(children)).filter(|level| !level.is_empty())
+        };
+        successors(Some(vec![id]), next_level).count() - 1
     }
 
     /// The split directory that follows `path` in its volume, depth first and in the order of the

@@ -12,8 +12,11 @@ use gridlog_machine::{Actions, MAX_VOTE_BYTES, Transaction};
 use super::rename::Effect;
 use super::votes::{Ancestors, End, Evidence, Fact, Statement};
 use super::{Halt, Question};
-use crate::api::{MAX_HOLDERS, MAX_RANGES, MAX_SPLIT_DIRECTORIES, Redirect, partition_of};
-use crate::layout::Row;
+use crate::api::{
+    MAX_HOLDERS, MAX_RANGES, MAX_REHOMED_DIRECTORIES, MAX_SPLIT_DEPTH, MAX_SPLIT_DIRECTORIES,
+    Redirect, partition_of,
+};
+use crate::layout::{Row, SplitDirectory};
 use crate::namespace::Namespace;
 use crate::namespace::quota::{Room, Shortfall};
 use crate::namespace::rename::{Move, Rename};
@@ -48,10 +51,21 @@ impl Namespace {
         if source.is_some() || rename.crosses_volumes() {
             self.state_ancestors(rename.to, rename.to.parent(), transaction, vote);
         }
-        if let Some(top) = source.filter(|_| changes_home(rename)) {
+        let Some(top) = source else { return };
+        if self.would_be_too_deep(top, rename) {
+            vote.say(Fact::TooDeep);
+        } else if changes_home(rename) && top.totals.directories <= MAX_REHOMED_DIRECTORIES {
             let all = [top].into_iter().chain(self.layout.below(top.row.id));
             vote.say_within(MAX_ROWS_BYTES, Fact::Rows(all.map(|it| it.row.clone()).collect()));
         }
+    }
+
+    /// The first two conditions usually save the walk.
+    fn would_be_too_deep(&self, top: &SplitDirectory, rename: &Rename<'_>) -> bool {
+        let depth = rename.to.depth();
+        depth > rename.from.depth()
+            && depth + top.totals.directories as usize - 1 > MAX_SPLIT_DEPTH
+            && depth + self.layout.height(top.row.id) > MAX_SPLIT_DEPTH
     }
 }
 
@@ -63,6 +77,9 @@ pub fn judge<'a>(
 ) -> Result<SplitMove<'a>, Halt> {
     if evidence.home(rename.to).is_err() {
         return Err(Redirect::NeedsHolders.into());
+    }
+    if evidence.is_too_deep {
+        return Err(Redirect::TableFull.into());
     }
     let ancestors = evidence.ancestors.as_ref().ok_or(Redirect::NeedsSplit)?;
     let rows = evidence.rows.as_deref();

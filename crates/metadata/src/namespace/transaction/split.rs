@@ -14,7 +14,9 @@ use gridlog_machine::{Actions, PartitionId};
 use super::limits::directory;
 use super::votes::{End, Evidence};
 use super::{Effect, Halt};
-use crate::api::{Error, MAX_RANGES, MAX_SPLIT_DIRECTORIES, Redirect, partition_of};
+use crate::api::{
+    Error, MAX_RANGES, MAX_SPLIT_DEPTH, MAX_SPLIT_DIRECTORIES, Redirect, partition_of,
+};
 use crate::layout::{Ledger, Ranges, Row};
 use crate::namespace::Namespace;
 use crate::namespace::quota::first_share;
@@ -46,7 +48,8 @@ pub fn judge_split<'a>(
     evidence.home(path)?;
     let table = evidence.ancestors.as_ref().ok_or(Redirect::NeedsSplit)?.size;
     let most_directories = most_directories.min(MAX_SPLIT_DIRECTORIES);
-    if table.directories >= most_directories || table.ranges >= MAX_RANGES {
+    let is_full = table.directories >= most_directories || table.ranges >= MAX_RANGES;
+    if is_full || path.depth() > MAX_SPLIT_DEPTH {
         return Err(Redirect::TableFull.into());
     }
     let (id, used) = (EntryId(found.record.id), found.weight()? - found.record.weight());

@@ -50,6 +50,8 @@ pub enum Fact<'a> {
     RangeOwner(Result<PartitionId, Refusal>),
     /// From the home partition: the source's part of the routing table, for another home.
     Rows(Vec<Row>),
+    /// From the home partition: a split directory would be deeper than it may be.
+    TooDeep,
     /// From the home partition: the volume does not exist.
     NoVolume,
     /// From the home partition, in a later vote: the room that it grants.
@@ -201,6 +203,7 @@ pub struct Evidence<'a> {
     pub ancestors: Option<Ancestors>,
     pub range_owner: Option<Result<PartitionId, Refusal>>,
     pub rows: Option<Vec<Row>>,
+    pub is_too_deep: bool,
     pub has_no_volume: bool,
     pub grant: Option<Result<Amounts, Refusal>>,
 }
@@ -257,6 +260,7 @@ impl<'a> Evidence<'a> {
                 Fact::Ancestors(ancestors) => self.ancestors = Some(ancestors),
                 Fact::RangeOwner(owner) => self.range_owner = Some(owner),
                 Fact::Rows(rows) => self.rows = Some(rows),
+                Fact::TooDeep => self.is_too_deep = true,
                 Fact::NoVolume => self.has_no_volume = true,
                 Fact::Grant(grant) => self.grant = Some(grant),
             }

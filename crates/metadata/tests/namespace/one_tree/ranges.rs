@@ -61,6 +61,27 @@ fn directories_are_split_from_the_top_and_within_the_limit() {
 }
 
 #[test]
+fn neither_splits_nor_renames_nest_split_directories_beyond_the_limit() {
+    let mut service = spread(&["/v/e/", "/v/e/f/"]);
+    service.log.is_checked = false;
+    let at_depth = |depth: usize| format!("/v{}", "/d".repeat(depth - 1));
+    for depth in 2..=MAX_SPLIT_DEPTH + 1 {
+        service.run(mkdir(&at_depth(depth))).unwrap();
+        let reply = service.follow(split(&at_depth(depth)), Route::many([home(), A]));
+        assert_eq!(
+            reply,
+            if depth <= MAX_SPLIT_DEPTH { DONE } else { redirect(Redirect::TableFull) }
+        );
+    }
+    service.split("/v/e");
+    service.split("/v/e/f");
+    let mut move_under =
+        |depth| service.follow(rename("/v/e", &(at_depth(depth) + "/e")), Route::One(A));
+    assert_eq!(move_under(MAX_SPLIT_DEPTH - 1), redirect(Redirect::TableFull));
+    assert_eq!(move_under(MAX_SPLIT_DEPTH - 2), DONE);
+}
+
+#[test]
 fn a_transfer_that_is_too_large_or_spans_ranges_is_refused() {
     let mut service = spread(&["/v/d/"]);
     service.log.is_checked = false;
