@@ -162,7 +162,7 @@ fn one_replica_submits_a_vote_and_its_peers_repeat_it_within_a_timeout() {
     shard.take_submitted();
     shard.log.write(Op::Swap { first: b"key", second: b"other" });
     shard.run_until(|shard| (0..3).all(|it| shard.replica(it).applied == shard.log.end()));
-    shard.tick();
+    shard.run_for(PATIENCE / 4);
     assert_eq!(shard.take_submitted().len(), 1);
     shard.run_for(PATIENCE);
     let senders = shard.take_submitted().into_iter().map(|(_, batch)| batch.by_shard[0].responder);
