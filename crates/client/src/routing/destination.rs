@@ -5,7 +5,6 @@ use gridlog_metadata::api::{Op, partition_of};
 use gridlog_protocol::{Participants, PartitionId, Route};
 
 use super::import::first_entry;
-use super::page::first_name_after;
 use super::table::{Directory, Table};
 
 /// What an operation needs beside the owners of its paths. Redirects add to it.
@@ -62,7 +61,7 @@ pub fn questions_for(op: Op<'_>) -> Vec<(String, Option<String>)> {
     match op {
         Op::List { path, after, .. } => vec![ask(path, after)],
         Op::Transfer { path, start, .. } | Op::Survey { path, start, .. } => {
-            vec![ask(path, Some(name_near(start)))]
+            vec![ask(path, Some(start))]
         }
         Op::Import { path, items, .. } => match first_entry(path, items) {
             Some((directory, name)) => vec![(format!("{directory}/{name}"), None)],
@@ -70,11 +69,6 @@ pub fn questions_for(op: Op<'_>) -> Vec<(String, Option<String>)> {
         },
         _ => paths_of(op).map(|path| ask(path, None)).collect(),
     }
-}
-
-/// A name such that the names which follow it begin at `start`, or just beyond it.
-pub fn name_near(start: &str) -> &str {
-    start.strip_suffix('\0').unwrap_or(start)
 }
 
 pub fn split_directory<'a>(table: &'a Table, path: &str) -> Option<&'a Directory> {
@@ -89,9 +83,8 @@ pub fn child_owner(table: &Table, directory: &str, name: &str) -> PartitionId {
 #[inline]
 fn first_owner(table: &Table, op: Op<'_>) -> PartitionId {
     match op {
-        Op::List { path, after, .. } => {
-            owner_within(table, path, |split| split.owner_of(&first_name_after(after)))
-        }
+        // A boundary has no NUL, so the least string that follows `after` is in the same range.
+        Op::List { path, after, .. } => child_owner(table, path, after.unwrap_or_default()),
         Op::Transfer { path, start, .. } | Op::Survey { path, start, .. } => {
             child_owner(table, path, start)
         }

@@ -13,11 +13,6 @@ pub enum Joined {
     Gap(String),
 }
 
-/// The least string that sorts after `after`, where a page begins.
-pub fn first_name_after(after: Option<&str>) -> String {
-    after.map_or_else(String::new, |after| [after, "\0"].concat())
-}
-
 /// Joins the result of one logged read. The parts of different reads must never be combined, since
 /// the directory may have changed between them.
 pub fn join(result: &[u8], after: Option<&str>, limit: Option<u32>) -> Result<Joined, Malformed> {
@@ -31,7 +26,7 @@ pub fn join(result: &[u8], after: Option<&str>, limit: Option<u32>) -> Result<Jo
         }
     }
     let limit = limit.map_or(MAX_PAGE_ENTRIES, |limit| limit.min(MAX_PAGE_ENTRIES));
-    Ok(join_ranges(ranges, first_name_after(after), limit as usize))
+    Ok(join_ranges(ranges, after.unwrap_or_default().into(), limit as usize))
 }
 
 fn join_ranges(mut ranges: Vec<(ListedRange, usize)>, mut cursor: String, limit: usize) -> Joined {

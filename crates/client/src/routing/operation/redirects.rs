@@ -1,18 +1,16 @@
 //! What an operation does about each reply that is not its outcome.
 
 use gridlog_metadata::api::{Answer, Imported, Op, Redirect, Reply};
-use gridlog_protocol::{MAX_PARTICIPANTS, Participants, codec};
+use gridlog_protocol::{MAX_PARTICIPANTS, Participants, PartitionId, codec};
 
 use super::tasks::Task;
 use super::{Operation, Progress, op_of};
 use crate::Failure;
 use crate::routing::RouteCache;
 use crate::routing::counts::Event;
-use crate::routing::destination::{
-    child_owner, name_near, paths_of, questions_for, split_directory,
-};
+use crate::routing::destination::{child_owner, paths_of, questions_for, split_directory};
 use crate::routing::import::Remainder;
-use crate::routing::page::{Joined, first_name_after, join};
+use crate::routing::page::{Joined, join};
 use crate::routing::table::Table;
 
 /// How many owners a page that spans ranges is first asked of. Each may send a whole page.
@@ -99,7 +97,7 @@ impl Operation {
 
     fn on_spans_ranges(&mut self, cache: &RouteCache) {
         let Op::List { path, after, .. } = op_of(&self.command) else { return };
-        let (path, start) = (path.to_owned(), first_name_after(after));
+        let (path, start) = (path.to_owned(), after.unwrap_or_default().to_owned());
         let first = self.tried.iter().map(|route| route.first());
         self.progress = Progress::Page(first.collect());
         let table = cache.table();
@@ -133,7 +131,7 @@ impl Operation {
         if self.setbacks >= SETBACKS_BEFORE_ALL_HOLDERS {
             self.tasks.push_back(Task::AskHolders(path));
         } else if asked.contains(&child_owner(&table, &path, &start)) {
-            let after = Some(name_near(&start).to_owned());
+            let after = Some(start.clone());
             self.tasks.push_back(Task::AskRoutes { path, after });
             self.tasks.push_back(Task::AddPageOwners { start, owners });
         } else {
@@ -157,7 +155,7 @@ impl Operation {
     }
 
     /// Keeps the former holders too while there is room, since ranges often move back to them.
-    pub(super) fn add_holders(&mut self, holders: &[gridlog_protocol::PartitionId]) {
+    pub(super) fn add_holders(&mut self, holders: &[PartitionId]) {
         /// Room for the owners and home partitions that a route has beside its holders.
         const OTHER_PARTICIPANTS: usize = 4;
         let list = match &mut self.progress {
