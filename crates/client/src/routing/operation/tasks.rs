@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gridlog_metadata::Path;
-use gridlog_metadata::api::{Answer, Error, Op, Redirect, Reply, decode_reply, partition_of};
+use gridlog_metadata::api::{Answer, Op, Redirect, Reply, decode_reply, partition_of};
 use gridlog_protocol::{PartitionId, Route, Time, codec};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -173,12 +173,6 @@ impl Operation {
             (Task::Split { .. }, Ok(Reply::Ok(_))) => {}
             (Task::Split { .. }, Ok(Reply::Redirect(Redirect::TableFull))) => {
                 self.on_redirect(cache, Redirect::TableFull);
-            }
-            (Task::Split { .. }, Ok(Reply::Err(Error::NoSpace))) if self.is_in_doubt => {
-                self.finish(Err(Failure::Unknown));
-            }
-            (Task::Split { .. }, Ok(Reply::Err(Error::NoSpace))) => {
-                self.answer(Err(Error::NoSpace))
             }
             // The tree has changed. The next attempt finds out how, and what it needs now.
             _ => self.tasks.retain(|task| !matches!(task, Task::Split { .. })),
