@@ -63,14 +63,9 @@ impl Default for Namespace {
 impl Namespace {
     /// Runs any operation but an import, which it calls invalid.
     pub fn execute(&mut self, op: Op<'_>, at: Circumstances) -> Outcome {
-        if !paths::is_well_formed(op) {
-            return Err(Error::Invalid);
-        }
         match op {
-            Op::Stat { path } => self.stat(path, at.log_ms).map(Answer::Stat),
-            Op::List { path, after, limit } => self.list(path, after, limit, at.log_ms),
-            Op::QuotaGet { path: "/" } => Err(Error::Invalid),
-            Op::QuotaGet { path } => self.directory(path).map(|_| Answer::Quota(self.quota(path))),
+            _ if op.is_read() => self.read(op, at.log_ms),
+            _ if !paths::is_well_formed(op) => Err(Error::Invalid),
             _ => {
                 let mut next = self.clone();
                 let answer = next.write(op, at)?;
@@ -83,6 +78,24 @@ impl Namespace {
                 Ok(answer)
             }
         }
+    }
+
+    /// Answers `stat`, `list` or `quota_get`.
+    pub fn read(&self, op: Op<'_>, log_ms: u64) -> Outcome {
+        match op {
+            _ if !paths::is_well_formed(op) => Err(Error::Invalid),
+            Op::Stat { path } => self.stat(path, log_ms).map(Answer::Stat),
+            Op::List { path, after, limit } => self.list(path, after, limit, log_ms),
+            Op::QuotaGet { path } if path != "/" => {
+                self.directory(path).map(|_| Answer::Quota(self.quota(path)))
+            }
+            _ => Err(Error::Invalid),
+        }
+    }
+
+    /// Every entry, `/` included.
+    pub fn paths(&self) -> impl Iterator<Item = (&str, Kind)> {
+        self.nodes.iter().map(|(path, node)| (path.as_str(), node.attributes(0).kind))
     }
 
     pub fn stat(&self, path: &str, log_ms: u64) -> Result<Attributes, Error> {

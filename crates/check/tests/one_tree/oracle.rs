@@ -1,0 +1,327 @@
+//! Judges every result against the reference model, which is one unsplit tree.
+//!
+//! A write is run on the model at its commit point, and must have the same result. A read, and a
+//! refusal for quota, must be right for one of the model's states between request and answer.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use gridlog_check::history::OwnedOp;
+use gridlog_check::model::{Circumstances, Namespace as Model};
+use gridlog_metadata::api::{
+    Answer, Error, Imported, Kind, Op, Outcome, Reply, decode_command, decode_reply, volume_of,
+};
+use gridlog_metadata::{ImportItem, NewEntry};
+use gridlog_protocol::{Moment, Position, codec};
+
+use crate::client::Finished;
+use crate::spy::{Execution, IS_SHORT_OF_MEMORY, OperationId};
+
+pub struct Oracle {
+    /// Every state that the model has had, with the log time. The *clock* is an index into this.
+    states: Vec<(Rc<Model>, u64)>,
+    operations: Vec<Record>,
+    last_commit: Position,
+    /// The kinds of outcome and the slow paths that have been seen.
+    pub reached: BTreeSet<String>,
+}
+
+struct Record {
+    op: OwnedOp,
+    began: usize,
+    /// How many have sent it, less those who were told that it had no effect and never will. Only
+    /// an anchored write has more than one.
+    callers: u32,
+    /// Its result at its commit point. For an import, the sum of its steps so far.
+    outcome: Option<Outcome>,
+}
+
+impl Oracle {
+    pub fn new() -> Oracle {
+        let (operations, last_commit, reached) = Default::default();
+        Oracle { states: vec![Default::default()], operations, last_commit, reached }
+    }
+
+    pub fn clock(&self) -> usize {
+        self.states.len() - 1
+    }
+
+    pub fn model(&self) -> &Model {
+        &self.states[self.clock()].0
+    }
+
+    pub fn op(&self, id: OperationId) -> &OwnedOp {
+        &self.operations[id as usize].op
+    }
+
+    pub fn reach(&mut self, what: impl Into<String>) {
+        self.reached.insert(what.into());
+    }
+
+    pub fn begin(&mut self, op: OwnedOp) -> OperationId {
+        let began = self.clock();
+        self.operations.push(Record { op, began, callers: 0, outcome: None });
+        self.operations.len() as OperationId - 1
+    }
+
+    pub fn add_caller(&mut self, id: OperationId) {
+        self.operations[id as usize].callers += 1;
+    }
+
+    /// Takes in what one slot has executed, on all shards.
+    pub fn on_slot(&mut self, mut executions: Vec<Execution>, log_ms: u64) {
+        if log_ms != self.states[self.clock()].1 {
+            self.states.push((self.states[self.clock()].0.clone(), log_ms));
+        }
+        executions.sort_by_key(|it| it.at.commit);
+        for reports in executions.chunk_by(|a, b| a.at.commit == b.at.commit) {
+            let first = &reports[0];
+            let agrees = |it: &Execution| (it.at, &it.result) == (first.at, &first.result);
+            let is_unanimous = reports.len() == first.participants && reports.iter().all(agrees);
+            assert!(
+                is_unanimous,
+                "the participants differ about {:?}: {reports:?}",
+                self.op(first.operation)
+            );
+            assert!(std::mem::replace(&mut self.last_commit, first.at.commit) < first.at.commit);
+            self.on_execution(first);
+        }
+    }
+
+    fn on_execution(&mut self, execution: &Execution) {
+        let Execution { at, operation: id, ref command, ref result, .. } = *execution;
+        let (op, reply) = (decode_command(command).unwrap().0, decode_reply(result).unwrap());
+        if crate::is_tracing() {
+            println!(
+                "{} ms, {}: #{id} {op:?} on {}: {reply:?}",
+                at.log_ms, at.commit, execution.participants
+            );
+        }
+        self.note_paths(execution, op, &reply);
+        match (op, reply) {
+            (_, Reply::Redirect(_)) => {}
+            _ if op.is_about_layout() || op.is_read() => {}
+            (Op::Import { path, items, .. }, reply) => self.on_import(id, at, (path, items), reply),
+            (_, Reply::Ok(answer)) => self.on_write(id, at, op, Ok(answer)),
+            (_, Reply::Err(error)) => self.on_write(id, at, op, Err(error)),
+            (_, reply) => panic!("{op:?} got {reply:?}"),
+        }
+    }
+
+    fn note_paths(&mut self, execution: &Execution, op: Op<'_>, reply: &Reply) {
+        let verb = verb_of(op);
+        let how = match reply {
+            Reply::Ok(_) => "Ok".into(),
+            Reply::Err(error) => format!("{error:?}"),
+            Reply::Redirect(why) => format!("{why:?}"),
+            Reply::PartlyImported(_, why) => format!("partly {why:?}"),
+            Reply::PagePart(_) => unreachable!(),
+        };
+        let place = if execution.is_transaction { "transaction" } else { "local" };
+        self.reach(format!("{place} {verb} {how}"));
+        if execution.later_votes > 0 {
+            self.reach(format!("{} later votes", execution.later_votes));
+        }
+        if !execution.is_transaction && execution.at.commit != execution.at.position {
+            self.reach("a local write that waited");
+        }
+        if let (Op::Rename { from, to, .. }, Reply::Ok(_)) = (op, reply)
+            && self
+                .model()
+                .paths()
+                .any(|(path, _)| path.strip_prefix(from).is_some_and(|it| it.starts_with('/')))
+        {
+            let span = if volume_of(from) == volume_of(to) { "within" } else { "between" };
+            let participants = execution.participants.min(5);
+            self.reach(format!("a full directory renamed {span} volumes by {participants}"));
+        }
+    }
+
+    fn on_write(&mut self, id: OperationId, at: Moment, op: Op<'_>, outcome: Outcome) {
+        let record = &mut self.operations[id as usize];
+        assert_eq!(record.op.get(), op);
+        assert!(record.callers > 0, "#{id} {op:?} ran after a definite failure");
+        assert_eq!(record.outcome.replace(outcome.clone()), None, "#{id} {op:?} ran twice");
+        let number = if matches!(op, Op::LeaseAcquire { .. }) { at.commit } else { at.position };
+        self.run(id, op, circumstances(number.0, at), &outcome);
+    }
+
+    /// Runs a write on the model, where it must have the real one's outcome.
+    fn run(&mut self, id: OperationId, op: Op<'_>, at: Circumstances, real: &Outcome) {
+        // Which writes need memory depends on the layout, so only the lack of an effect is judged.
+        if *real == Err(Error::NoSpace) && IS_SHORT_OF_MEMORY.get() {
+            return;
+        }
+        let mut next = self.model().clone();
+        let expected = next.execute(op, at);
+        if *real == Err(Error::QuotaExceeded) && expected != *real {
+            self.reach("a refusal for quota that was right earlier");
+            return self.assert_was_right(id, op, real, self.operations[id as usize].began);
+        }
+        assert_eq!(*real, expected, "#{id} {op:?} at {at:?} on {:?}", self.model());
+        if expected.is_ok() {
+            self.states.push((next.into(), at.log_ms));
+        }
+    }
+
+    #[track_caller]
+    fn assert_was_right(&self, id: OperationId, op: Op<'_>, real: &Outcome, since: usize) {
+        let outcome_in = |(model, log_ms): &(Rc<Model>, u64)| {
+            let at =
+                Circumstances { number: 0, log_ms: *log_ms, wall_ms: 0, has_free_memory: true };
+            if op.is_read() {
+                model.read(op, at.log_ms)
+            } else {
+                Model::clone(model).execute(op, at)
+            }
+        };
+        let mut possible = self.states[since..].iter().map(outcome_in);
+        if !possible.clone().rev().any(|outcome| outcome == *real) {
+            let (first, last) = (possible.next(), possible.next_back());
+            panic!(
+                "#{id} {op:?} got {real:?}, but went from {first:?} to {last:?} on {:?}",
+                self.model()
+            );
+        }
+    }
+
+    /// One step of an import is the same as making its entries one by one.
+    fn on_import(
+        &mut self,
+        id: OperationId,
+        at: Moment,
+        (volume, items): (&str, &[u8]),
+        reply: Reply,
+    ) {
+        let record = &self.operations[id as usize];
+        let Op::Import { items: all_items, .. } = record.op.get() else { panic!("not an import") };
+        let before = match record.outcome {
+            Some(Ok(Answer::Imported(before))) => before,
+            _ => Imported::default(),
+        };
+        let (sent, all) = (entries(volume, items), entries(volume, all_items));
+        let rest = &all[(before.created + before.skipped) as usize..];
+        assert!(rest.starts_with(&sent) && before.stopped.is_none(), "#{id} lost its place");
+        let step = match reply {
+            Reply::Ok(Answer::Imported(step)) | Reply::PartlyImported(step, _) => step,
+            Reply::Err(error) => {
+                assert_eq!(self.model().stat(volume, 0), Err(error));
+                Imported { stopped: Some(error), ..Imported::default() }
+            }
+            _ => panic!("#{id} got {reply:?}"),
+        };
+        assert!(record.callers > 0 || step.created == 0, "#{id} ran after a definite failure");
+        self.run_import(id, at, &sent, step);
+        let (created, skipped) = (before.created + step.created, before.skipped + step.skipped);
+        self.operations[id as usize].outcome = Some(match reply {
+            Reply::Err(error) if created + skipped == 0 => Err(error),
+            _ => Ok(Answer::Imported(Imported { created, skipped, ..step })),
+        });
+    }
+
+    fn run_import(
+        &mut self,
+        id: OperationId,
+        at: Moment,
+        sent: &[(String, Kind, u64)],
+        step: Imported,
+    ) {
+        let (done, mut created) = ((step.created + step.skipped) as usize, 0);
+        for (index, &(ref path, kind, size)) in sent.iter().enumerate().take(done + 1) {
+            let op = match kind {
+                Kind::File => Op::Create { path, size: Some(size), mode: None, owner: None },
+                Kind::Directory => Op::Mkdir { path, mode: None, owner: None },
+            };
+            let number = at.position.0 + index as u64;
+            let outcome = match step.stopped {
+                Some(error) if index == done => Err(error),
+                None if index == done => break,
+                _ if self.model().stat(path, 0).is_ok() => Err(Error::Exists),
+                _ => Ok(Answer::Created { id: number }),
+            };
+            created += u32::from(outcome.is_ok());
+            self.run(id, op, circumstances(number, at), &outcome);
+        }
+        assert_eq!(created, step.created, "#{id} miscounted");
+    }
+
+    /// Judges what a caller was told. Returns the outcome, if it got one.
+    pub fn on_finished(
+        &mut self,
+        Finished { id, asked_at, outcome, .. }: Finished,
+    ) -> Option<Outcome> {
+        let owned = self.op(id).clone();
+        let (op, reply) = (owned.get(), outcome.map(|result| decode_reply(&result).unwrap()));
+        if crate::is_tracing() {
+            println!("    #{id} {op:?} is told {reply:?}");
+        }
+        let outcome = match reply {
+            Ok(Reply::Ok(answer)) => Ok(answer),
+            Ok(Reply::Err(error)) => Err(error),
+            Ok(Reply::Redirect(_)) if op.is_about_layout() => return None,
+            Ok(reply) => panic!("the caller of {op:?} saw {reply:?}"),
+            Err(failure) => {
+                self.reach(format!(
+                    "{} fails as {failure:?}",
+                    if op.is_read() { "a read" } else { "a write" }
+                ));
+                assert!(failure.is_definite() || !op.is_read(), "a read is in doubt");
+                if failure.is_definite() {
+                    self.rule_out(id);
+                }
+                return None;
+            }
+        };
+        match op {
+            _ if op.is_about_layout() => {}
+            _ if op.is_read() => self.assert_was_right(id, op, &outcome, asked_at),
+            _ => assert_eq!(self.operations[id as usize].outcome.as_ref(), Some(&outcome), "#{id}"),
+        }
+        Some(outcome)
+    }
+
+    fn rule_out(&mut self, id: OperationId) {
+        let record = &mut self.operations[id as usize];
+        record.callers -= 1;
+        let had_effect = match &record.outcome {
+            Some(Ok(Answer::Imported(imported))) => imported.created > 0,
+            outcome => outcome.is_some(),
+        };
+        assert!(record.callers > 0 || !had_effect, "#{id} ran, and failed definitely");
+    }
+}
+
+fn circumstances(number: u64, at: Moment) -> Circumstances {
+    Circumstances { number, log_ms: at.log_ms, wall_ms: at.wall_ms, has_free_memory: true }
+}
+
+/// The path, kind and size of each entry of an import.
+fn entries<'a>(mut directory: &'a str, items: &'a [u8]) -> Vec<(String, Kind, u64)> {
+    let mut entries = Vec::new();
+    for item in codec::decode_each(items) {
+        match item.unwrap() {
+            ImportItem::In(path) => directory = path,
+            ImportItem::Entry(NewEntry { name, kind, size, .. }) => {
+                entries.push((format!("{directory}/{name}"), kind, size));
+            }
+        }
+    }
+    entries
+}
+
+pub fn verb_of(op: Op<'_>) -> &'static str {
+    match op {
+        Op::Mkdir { .. } => "mkdir",
+        Op::Create { .. } => "create",
+        Op::SetAttr { .. } => "set_attr",
+        Op::Delete { .. } => "delete",
+        Op::Rename { .. } => "rename",
+        Op::LeaseAcquire { .. } | Op::LeaseRenew { .. } | Op::LeaseRelease { .. } => "lease",
+        Op::QuotaSet { .. } => "quota_set",
+        Op::Import { .. } => "import",
+        Op::Split { .. } => "split",
+        Op::Transfer { .. } => "transfer",
+        Op::Merge { .. } => "merge",
+        _ => "read",
+    }
+}

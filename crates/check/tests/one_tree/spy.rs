@@ -1,0 +1,200 @@
+//! The real namespace, in a wrapper that reports where each command takes effect.
+//!
+//! Two clients may send the same bytes, so the test puts the number of its operation in front of
+//! every command. The wrapper takes that off again. It also stands in for the replicas' memory
+//! reports, by telling some partitions at some times that they may not grow.
+
+use std::cell::{Cell, RefCell};
+use std::io;
+use std::ops::ControlFlow;
+
+use gridlog_machine::{
+    Actions, Growth, Locks, Moment, PartitionId, Reading, StateMachine, Tally, Transaction, Voting,
+};
+use gridlog_metadata::Namespace;
+
+/// The number of an operation. The repeats of an anchored write share one.
+pub type OperationId = u32;
+
+/// A query that hands the test a copy of the partition.
+pub const INSPECT: &[u8] = b"\x7finspect";
+
+#[derive(Clone)]
+pub struct Spy(PartitionId, Namespace);
+
+/// One partition's result for a command.
+#[derive(Clone, Debug)]
+pub struct Execution {
+    pub at: Moment,
+    pub operation: OperationId,
+    pub command: Vec<u8>,
+    pub result: Vec<u8>,
+    /// How many partitions must report it.
+    pub participants: usize,
+    /// How many votes followed the first ones.
+    pub later_votes: usize,
+    pub is_transaction: bool,
+}
+
+/// What the partitions have reported since the test last looked.
+#[derive(Default)]
+pub struct Reports {
+    pub executions: Vec<Execution>,
+    pub copies: Vec<Namespace>,
+    /// Slow paths that leave no trace in a result.
+    pub events: Vec<&'static str>,
+}
+
+thread_local! {
+    static REPORTS: RefCell<Reports> = RefCell::default();
+    pub static IS_SHORT_OF_MEMORY: Cell<bool> = const { Cell::new(false) };
+}
+
+impl Spy {
+    /// In a run that is short of memory, each partition is stopped for 20 ms in every 100.
+    fn adjust(&self, at: Moment) -> Moment {
+        let is_stopped = (at.log_ms + u64::from(self.0.0)) % 100 < 20 && IS_SHORT_OF_MEMORY.get();
+        if is_stopped { Moment { growth: Growth::Stopped, ..at } } else { at }
+    }
+}
+
+pub fn take_reports() -> Reports {
+    REPORTS.take()
+}
+
+pub fn numbered(operation: OperationId, command: &[u8]) -> Vec<u8> {
+    [&operation.to_le_bytes(), command].concat()
+}
+
+fn split(command: &[u8]) -> (OperationId, &[u8]) {
+    let (number, command) = command.split_first_chunk().expect("every command is numbered");
+    (OperationId::from_le_bytes(*number), command)
+}
+
+fn inner<'a>(transaction: &Transaction<'a>) -> Transaction<'a> {
+    Transaction { command: split(transaction.command).1, ..*transaction }
+}
+
+fn note(event: &'static str) {
+    REPORTS.with_borrow_mut(|reports| reports.events.push(event));
+}
+
+fn report(at: Moment, command: &[u8], result: &[u8], transaction: Option<&Transaction<'_>>) {
+    let (operation, command) = split(command);
+    let participants = transaction.map_or(1, |it| it.participants.len());
+    let execution = Execution {
+        at,
+        operation,
+        command: command.into(),
+        result: result.into(),
+        participants,
+        later_votes: transaction.map_or(0, |it| it.votes.len() - participants),
+        is_transaction: transaction.is_some(),
+    };
+    REPORTS.with_borrow_mut(|reports| reports.executions.push(execution));
+}
+
+impl StateMachine for Spy {
+    const NAME: &str = Namespace::NAME;
+    const VERSION: u32 = Namespace::VERSION;
+
+    fn new(partition: PartitionId) -> Spy {
+        Spy(partition, Namespace::new(partition))
+    }
+
+    fn apply(&mut self, at: Moment, command: &[u8], result: &mut Vec<u8>) {
+        let start = result.len();
+        self.1.apply(self.adjust(at), split(command).1, result);
+        report(at, command, &result[start..], None);
+    }
+
+    fn locks(command: &[u8], is_transaction: bool, locks: &mut Locks) {
+        Namespace::locks(split(command).1, is_transaction, locks);
+    }
+
+    fn vote(&mut self, at: Moment, transaction: &Transaction<'_>, actions: &mut Actions) -> Voting {
+        let voting = self.1.vote(self.adjust(at), &inner(transaction), actions);
+        match voting {
+            Voting::Cast(_) => {}
+            Voting::Abort => note("a vote to abort"),
+            Voting::Wait => note("a vote that waits"),
+            Voting::Answer(_) => note("an answer without a vote"),
+        }
+        voting
+    }
+
+    fn tally(at: Moment, transaction: &Transaction<'_>) -> Tally {
+        Namespace::tally(at, &inner(transaction))
+    }
+
+    fn commit(
+        &mut self,
+        at: Moment,
+        transaction: &Transaction<'_>,
+        result: &mut Vec<u8>,
+        actions: &mut Actions,
+    ) {
+        let start = result.len();
+        self.1.commit(self.adjust(at), &inner(transaction), result, actions);
+        report(at, transaction.command, &result[start..], Some(transaction));
+    }
+
+    fn abort(&mut self, transaction: &Transaction<'_>, actions: &mut Actions) {
+        note("an abort");
+        self.1.abort(&inner(transaction), actions);
+    }
+
+    fn on_message(
+        &mut self,
+        at: Moment,
+        from: PartitionId,
+        to: &[PartitionId],
+        message: &[u8],
+        actions: &mut Actions,
+    ) {
+        note("a message");
+        self.1.on_message(self.adjust(at), from, to, message, actions);
+    }
+
+    fn is_stored(command: &[u8], result: &[u8]) -> bool {
+        Namespace::is_stored(split(command).1, result)
+    }
+
+    fn read(&self, log_ms: u64, query: &[u8], result: &mut Vec<u8>) {
+        if query == INSPECT {
+            return REPORTS.with_borrow_mut(|it| it.copies.push(self.1.clone()));
+        }
+        // The fast path, which answers groups of queries, must agree with the plain one.
+        let start = result.len();
+        self.1.read(log_ms, query, result);
+        Namespace::read_all(&[Reading { machine: &self.1, log_ms, query }], |_, fast| {
+            assert_eq!(
+                fast,
+                &result[start..],
+                "{:?}",
+                gridlog_metadata::api::decode_command(query)
+            );
+            ControlFlow::Continue(())
+        });
+    }
+
+    fn read_part(&self, log_ms: u64, query: &[u8], result: &mut Vec<u8>) {
+        self.1.read_part(log_ms, query, result);
+    }
+
+    fn digest(&self) -> u64 {
+        self.1.digest()
+    }
+
+    fn size_bytes(&self) -> u64 {
+        self.1.size_bytes()
+    }
+
+    fn checkpoint(&self, to: &mut dyn io::Write) -> io::Result<()> {
+        self.1.checkpoint(to)
+    }
+
+    fn restore(partition: PartitionId, from: &mut dyn io::BufRead) -> io::Result<Spy> {
+        Ok(Spy(partition, Namespace::restore(partition, from)?))
+    }
+}

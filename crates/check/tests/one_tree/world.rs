@@ -1,0 +1,278 @@
+//! One seeded run: clients, a shuffler and faults, on the toy log.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use gridlog_check::history::OwnedOp;
+use gridlog_client::routing::{CallerNumber, Limits, Operation, RouteCache};
+use gridlog_client::{Failure, Identity};
+use gridlog_metadata::api::{Kind, MAX_CARRIED_BYTES, MAX_SPLIT_DIRECTORIES, Op};
+use gridlog_metadata::{Namespace, check_invariants};
+use gridlog_protocol::wire::frontend::{NO_FLOOR, Response};
+use gridlog_protocol::{ClientId, ConnId, Seq, Tag, codec};
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::client::{Client, Finished};
+use crate::log::{Faults, Log, Request};
+use crate::oracle::Oracle;
+use crate::shards::Shards;
+use crate::spy::{IS_SHORT_OF_MEMORY, OperationId};
+use crate::workload::{Shuffler, Workload};
+
+/// An operation that has not ended after this long, in the run's own time, makes no progress.
+const LONG_TIMEOUT: Duration = Duration::from_secs(60);
+/// The shuffler is the first client.
+const SHUFFLER: usize = 0;
+
+/// What differs from one run to the next.
+#[derive(Clone, Debug)]
+pub struct Conditions {
+    pub shards: u16,
+    pub clients: usize,
+    pub operations_per_client: usize,
+    pub shuffles_at_once: usize,
+    pub faults: Faults,
+    pub limits: Limits,
+    pub sets_quotas: bool,
+    pub is_short_of_memory: bool,
+    /// The chance, in each slot, of each of a restart, a restore, a new epoch and a long stall.
+    pub upsets: f64,
+}
+
+pub struct World {
+    pub oracle: Oracle,
+    conditions: Conditions,
+    log: Log,
+    rng: SmallRng,
+    clients: Vec<Client>,
+    workload: Workload,
+    shuffler: Shuffler,
+    /// The session that all clients share for anchored writes, and those writes by their numbers.
+    shared_session: ClientId,
+    anchored: Vec<OperationId>,
+    /// The operations that were given little time, and may fail for that reason.
+    hurried: BTreeSet<OperationId>,
+}
+
+impl Conditions {
+    pub fn random(rng: &mut SmallRng) -> Conditions {
+        fn one_of<T: Copy>(rng: &mut SmallRng, choices: &[T]) -> T {
+            *choices.choose(rng).expect("there are choices")
+        }
+        Conditions {
+            shards: rng.random_range(1..=3),
+            clients: rng.random_range(1..=6),
+            operations_per_client: rng.random_range(1..=4),
+            shuffles_at_once: one_of(rng, &[1, 1, 2, 3]),
+            faults: Faults {
+                loss: one_of(rng, &[0.0, 0.0, 0.01, 0.04]),
+                repetition: one_of(rng, &[0.0, 0.05, 0.2]),
+                delay_slots: one_of(rng, &[0, 1, 1, 3]),
+            },
+            limits: Limits {
+                most_carried_bytes: one_of(rng, &[0, 60, 200, MAX_CARRIED_BYTES]),
+                most_split_directories: one_of(
+                    rng,
+                    &[3, 12, MAX_SPLIT_DIRECTORIES, MAX_SPLIT_DIRECTORIES],
+                ),
+            },
+            sets_quotas: rng.random_bool(0.8),
+            is_short_of_memory: rng.random_bool(0.15),
+            upsets: one_of(rng, &[0.0, 0.001, 0.005]),
+        }
+    }
+}
+
+impl World {
+    pub fn new(seed: u64, conditions: Conditions) -> World {
+        let mut rng = SmallRng::seed_from_u64(!seed);
+        let mut log = Log::new(Shards::new(conditions.shards), SmallRng::from_rng(&mut rng));
+        let mut client = |number| {
+            // One cache keeps next to nothing.
+            let cache =
+                if number == 3 { RouteCache::with_capacity(600) } else { RouteCache::default() };
+            Client::new(ConnId(number as u64), open_session(&mut log), cache)
+        };
+        let clients = (0..=conditions.clients).map(&mut client).collect();
+        let shared_session = open_session(&mut log);
+        log.faults = conditions.faults;
+        IS_SHORT_OF_MEMORY.set(conditions.is_short_of_memory);
+        World {
+            oracle: Oracle::new(),
+            workload: Workload::new(rng.random(), conditions.sets_quotas),
+            shuffler: Shuffler::new(rng.random(), conditions.limits.most_split_directories),
+            conditions,
+            log,
+            rng,
+            clients,
+            shared_session,
+            anchored: Vec::new(),
+            hurried: BTreeSet::new(),
+        }
+    }
+
+    /// Keeps every client and the shuffler busy for this many slots, and then lets them finish.
+    pub fn storm(&mut self, slots: u64) {
+        for _ in 0..slots {
+            for client in SHUFFLER + 1..self.clients.len() {
+                if self.clients[client].in_flight() < self.conditions.operations_per_client {
+                    self.start_random(client);
+                }
+            }
+            self.stir();
+        }
+        self.drain();
+    }
+
+    /// Reads back the whole tree and every directory's usage.
+    pub fn finish(mut self) -> BTreeSet<String> {
+        let paths: Vec<_> =
+            self.oracle.model().paths().map(|(path, kind)| (path.to_owned(), kind)).collect();
+        for (path, _) in paths.iter().filter(|(_, kind)| *kind == Kind::Directory) {
+            for op in [Op::List { path, after: None, limit: None }, Op::QuotaGet { path }] {
+                let id = self.oracle.begin(op.into());
+                self.start(1, id, None, LONG_TIMEOUT);
+            }
+        }
+        self.drain();
+        self.wait_until_idle();
+        self.check_invariants();
+        for counts in self.clients.iter().map(|client| client.cache.counts()) {
+            let met = counts.redirected.into_iter().filter(|&(_, count)| count > 0);
+            met.for_each(|(kind, _)| self.oracle.reach(format!("redirect {kind}")));
+        }
+        self.oracle.reached
+    }
+
+    fn drain(&mut self) {
+        while self.clients.iter().any(|client| client.in_flight() > 0) {
+            self.turn(2);
+        }
+    }
+
+    /// No reservation, count or transaction may outlive the requests that caused it.
+    fn wait_until_idle(&mut self) {
+        let deadline = self.log.now() + LONG_TIMEOUT;
+        while self.log.shards.is_unsettled()
+            || !self.log.shards.copies().iter().all(Namespace::is_idle)
+        {
+            assert!(self.log.now() < deadline, "the partitions never became idle");
+            self.turn(10);
+        }
+    }
+
+    fn start_random(&mut self, client: usize) {
+        let timeout = if self.rng.random_ratio(1, 20) {
+            Duration::from_millis(self.rng.random_range(1..60))
+        } else {
+            LONG_TIMEOUT
+        };
+        // A repeat is most often of a write that is still in flight elsewhere.
+        if !self.anchored.is_empty() && self.rng.random_ratio(1, 8) {
+            let age =
+                if self.rng.random() { 1 } else { self.rng.random_range(1..=self.anchored.len()) };
+            let index = self.anchored.len() - age;
+            return self.start(client, self.anchored[index], Some(index), timeout);
+        }
+        let op = self.workload.next(self.oracle.model());
+        let may_anchor = !op.get().is_read() && !matches!(op.get(), Op::Import { .. });
+        let is_anchored = may_anchor && self.rng.random_ratio(1, 4);
+        let id = self.oracle.begin(op);
+        self.anchored.extend(is_anchored.then_some(id));
+        self.start(client, id, is_anchored.then(|| self.anchored.len() - 1), timeout);
+    }
+
+    fn start(
+        &mut self,
+        client: usize,
+        id: OperationId,
+        anchored: Option<usize>,
+        timeout: Duration,
+    ) {
+        let number = anchored.map(|index| CallerNumber {
+            identity: Identity { client: self.shared_session, seq: Seq(index as u64 + 1) },
+            floor: NO_FLOOR,
+        });
+        self.oracle.add_caller(id);
+        self.hurried.extend((timeout < LONG_TIMEOUT).then_some(id));
+        let (op, deadline) = (self.oracle.op(id).get(), self.log.now() + timeout);
+        self.clients[client]
+            .start(id, Operation::new(op, number, self.conditions.limits, deadline));
+    }
+
+    /// One slot, with the shuffler at work and perhaps an upset.
+    fn stir(&mut self) {
+        if self.rng.random_ratio(1, 200) {
+            self.shuffler.is_gathering = self.rng.random_ratio(1, 3);
+        }
+        if self.clients[SHUFFLER].in_flight() < self.conditions.shuffles_at_once
+            && let Some(op) = self.shuffler.next(self.oracle.model())
+        {
+            let id = self.oracle.begin(op);
+            self.start(SHUFFLER, id, None, LONG_TIMEOUT);
+        }
+        let [restarts, restores, reconfigures, stalls] = [4.0, 1.0, 1.0, 1.0]
+            .map(|weight| self.rng.random_bool(weight * self.conditions.upsets));
+        if restarts {
+            let shard = self.rng.random_range(0..self.log.shards.count());
+            self.log.shards.restart(shard, self.rng.random_range(1..=3));
+        }
+        if restores {
+            self.log.shards.restore_backup();
+        }
+        if reconfigures {
+            self.log.reconfigure();
+        }
+        // A stall outlasts a transaction's timeout, and most leases.
+        let elapsed_ms = if stalls { 1100 } else { self.rng.random_range(0..4) };
+        self.turn(elapsed_ms);
+    }
+
+    fn turn(&mut self, elapsed_ms: u64) {
+        let turn = self.log.turn(elapsed_ms);
+        let has_committed = turn.reports.executions.iter().any(|it| it.is_transaction);
+        self.oracle.on_slot(turn.reports.executions, self.log.shards.log_ms());
+        turn.reports.events.into_iter().for_each(|event| self.oracle.reach(event));
+        if self.rng.random_ratio(1, if has_committed { 3 } else { 20 }) || crate::is_tracing() {
+            self.check_invariants();
+        }
+        for (conn, bytes) in turn.replies {
+            self.clients[conn.0 as usize].on_replies(&bytes, self.log.now());
+        }
+        for client in 0..self.clients.len() {
+            for finished in self.clients[client].poll(&mut self.log, self.oracle.clock()) {
+                self.on_finished(finished);
+            }
+        }
+    }
+
+    fn on_finished(&mut self, finished: Finished) {
+        let (id, op): (_, OwnedOp) = (finished.id, self.oracle.op(finished.id).clone());
+        if let Err(failure) = finished.outcome {
+            let may_find_table_full = matches!(op.get(), Op::Rename { .. })
+                && self.conditions.limits.most_split_directories < MAX_SPLIT_DIRECTORIES
+                && matches!(failure, Failure::Overloaded | Failure::Unknown)
+                && !finished.is_late;
+            assert!(self.hurried.contains(&id) || may_find_table_full, "#{id} {op:?}: {failure:?}");
+        }
+        if let Some(outcome) = &self.oracle.on_finished(finished) {
+            self.workload.learn(op.get(), outcome);
+            self.shuffler.learn(op.get(), outcome);
+        }
+    }
+
+    fn check_invariants(&mut self) {
+        check_invariants(&self.log.shards.copies()).unwrap();
+    }
+}
+
+fn open_session(log: &mut Log) -> ClientId {
+    log.send(ConnId(0), Tag(0), Request::OpenSession);
+    log.turn(1);
+    match codec::decode(&log.turn(1).replies[0].1) {
+        Ok(Response::SessionOpened { client, .. }) => client,
+        other => panic!("no session: {other:?}"),
+    }
+}
