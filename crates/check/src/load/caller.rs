@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use gridlog_client::routing::{Limits, RouteCache};
 use gridlog_client::{Client, Cluster, Failure, Identity, Namespace, Options};
+use gridlog_metadata::api::MAX_CARRIED_BYTES;
 use gridlog_protocol::Seq;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -53,7 +55,15 @@ pub struct Caller {
 impl Caller {
     pub fn new(cluster: &Cluster, number: u32, manner: Manner, seed: u64) -> Caller {
         let count = if manner == Manner::Insistent { 2 } else { 1 };
-        let clients = (0..count).map(|_| Client::new(cluster, manner.options()).into()).collect();
+        // Every other caller splits any directory that it renames between partitions.
+        let most_carried_bytes = if number.is_multiple_of(2) { MAX_CARRIED_BYTES } else { 0 };
+        let limits = Limits { most_carried_bytes, ..Limits::default() };
+        let client = |_| {
+            // With a cache each, the attempts at one write may take different routes.
+            let cluster = cluster.clone().with_routes(RouteCache::default());
+            Namespace::from(Client::new(&cluster, manner.options())).with_limits(limits)
+        };
+        let clients = (0..count).map(client).collect();
         Caller { number, manner, clients, identity: None, rng: StdRng::seed_from_u64(seed) }
     }
 
