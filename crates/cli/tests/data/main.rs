@@ -10,6 +10,7 @@ mod ledger;
 mod machines;
 mod moves;
 mod refusals;
+mod routing;
 mod site;
 mod tenants;
 mod timeouts;

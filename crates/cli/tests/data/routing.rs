@@ -1,0 +1,117 @@
+//! The client library on a volume that is spread over two shards.
+
+use std::collections::BTreeSet;
+
+use gridlog_client::api::{self, Answer, Op};
+use gridlog_client::routing::RouteCache;
+use gridlog_client::{Cluster, Identity, Namespace, NamespacePipeline, Options};
+use gridlog_protocol::{PartitionId, Seq};
+
+use crate::site::{Site, sharded, succeed};
+
+const FILES: u64 = 3000;
+
+/// `/v` has ten ranges, one for each first digit of a name.
+async fn spread_site() -> Site {
+    let site = Site::new(&sharded(2)).await;
+    site.files.mkdir("/v").await.unwrap();
+    let split = Op::Split { path: "/v", most_split_directories: api::MAX_SPLIT_DIRECTORIES };
+    site.files.execute(split).await.unwrap();
+    for digit in 0..10 {
+        move_names(&site, &digit.to_string(), None, 1 + 6001 * digit).await;
+    }
+    site
+}
+
+async fn move_names(site: &Site, start: &str, end: Option<&str>, to: u16) {
+    site.files.execute(Op::Transfer { path: "/v", start, end, to: PartitionId(to) }).await.unwrap();
+}
+
+fn with_empty_cache(site: &Site) -> Cluster {
+    site.cluster.clone().with_routes(RouteCache::default())
+}
+
+async fn names_in(files: &Namespace, path: &str) -> Vec<String> {
+    let mut names = Vec::<String>::new();
+    loop {
+        let (entries, more) = files.list(path, names.last().map(String::as_str)).await.unwrap();
+        names.extend(entries.into_iter().map(|entry| entry.name));
+        if !more {
+            return names;
+        }
+    }
+}
+
+fn sorted_numbers() -> Vec<String> {
+    (0..FILES).map(|number| number.to_string()).collect::<BTreeSet<_>>().into_iter().collect()
+}
+
+#[tokio::test]
+async fn a_pipeline_that_knows_no_routes_learns_them_once_and_answers_each_operation_once() {
+    let site = spread_site().await;
+    let cluster = with_empty_cache(&site);
+    let options = Options { window: 500, timeout: crate::site::LONG, ..Options::default() };
+    let (mut pipeline, mut sent, mut answered) =
+        (NamespacePipeline::new(&cluster, options), 0, BTreeSet::new());
+    while sent < FILES || pipeline.in_flight() > 0 {
+        while sent < FILES && pipeline.has_room() {
+            let path = &format!("/v/{sent}");
+            pipeline
+                .submit(Op::Create { path, size: Some(1), mode: None, owner: None }, sent)
+                .unwrap();
+            sent += 1;
+        }
+        assert!(pipeline.in_flight() <= 500);
+        pipeline
+            .drive(|token, result| {
+                let outcome = api::decode_outcome(result.unwrap()).unwrap();
+                assert!(matches!(outcome, Ok(Answer::Created { .. })), "{outcome:?}");
+                assert!(answered.insert(token));
+            })
+            .await;
+    }
+    assert!(answered.into_iter().eq(0..FILES));
+    assert_eq!(cluster.routes().counts().redirected["misrouted"], 500, "only the first window");
+
+    pipeline.submit(Op::QuotaGet { path: "/v" }, 0).unwrap();
+    let mut outcome = None;
+    pipeline.drive(|_, result| outcome = api::decode_outcome(result.unwrap()).ok()).await;
+    assert!(matches!(outcome, Some(Ok(Answer::Quota(quota))) if quota.used_bytes == FILES));
+    assert_eq!(
+        names_in(&Namespace::from(with_empty_cache(&site).client()), "/v").await,
+        sorted_numbers()
+    );
+}
+
+#[tokio::test]
+async fn a_numbered_write_runs_once_though_its_path_moves_between_the_repeats() {
+    let site = spread_site().await;
+    let client = site.files.client().open_session().await.unwrap();
+    let op = Op::Create { path: "/v/5", size: None, mode: None, owner: None };
+    let repeat = async || {
+        let files = Namespace::from(with_empty_cache(&site).client());
+        files.execute_as(Some(Identity { client, seq: Seq(1) }), op).await
+    };
+    let first = repeat().await.unwrap();
+    move_names(&site, "5", Some("6"), 7).await;
+    site.files.delete("/v/5").await.unwrap();
+    assert_eq!(repeat().await, Ok(first));
+    assert_eq!(site.files.stat("/v/5").await, Err(api::Error::NotFound.into()));
+}
+
+#[tokio::test]
+async fn a_listing_is_imported_into_every_range_and_a_large_directory_moves_between_them() {
+    let site = spread_site().await;
+    let paths = (0..FILES).flat_map(|number| [format!("{number}"), format!("1big/{number:0>40}")]);
+    let listing: String = paths.map(|path| format!("/v/{path}\0")).collect();
+    std::fs::write(site.dir.path().join("listing"), listing).unwrap();
+    succeed(site.command("import").arg(site.dir.path().join("listing")));
+    assert_eq!(site.files.quota_get("/v").await.unwrap().used_names, 2 * FILES + 1);
+
+    let files = Namespace::from(with_empty_cache(&site).client());
+    files.rename("/v/1big", "/v/9big").await.unwrap();
+    assert_eq!(files.routes().counts().redirected["needs_split"], 1);
+    assert_eq!(names_in(&site.files, "/v/9big").await.len() as u64, FILES);
+    assert_eq!(site.files.stat("/v/1big").await, Err(api::Error::NotFound.into()));
+    site.check_replicas_agree().await;
+}
