@@ -19,6 +19,7 @@ use gridlog_protocol::{NodeId, Role, ShardId, Slot, Time};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use crate::agenda::{Event, Packet};
 use crate::client::Client;
 use crate::driver::Actor;
 use crate::env::{Env, PATIENCE};
@@ -145,8 +146,12 @@ fn survive(node: &mut Node, everyone: &[NodeId], env: &mut Env) {
     }
 }
 
-/// Sessions do not outlive their log. What the earlier clients have sent is still on its way.
+/// Does as the operator is told to, since a session must not outlive its log. What the earlier
+/// clients have sent stays in the batchers.
 fn replace_clients(World { env, actors, .. }: &mut World) {
+    for (conn, connection) in std::mem::take(&mut env.connections) {
+        env.agenda.add(env.now, Event::Arrival(connection.node, Packet::FromClient(conn, None)));
+    }
     actors.fill_with(|| Box::new(Gone));
     env.scenario.clients *= 2;
     for index in actors.len()..env.scenario.clients {

@@ -32,7 +32,9 @@ use crate::tenants::{Admitted, Paths, Queued, Queues};
 use crate::wire::frontend::{Refusal, Request};
 use crate::wire::message::ToBatcher;
 use crate::wire::value::{Broadcast, ReplyTo};
-use crate::{ClientId, ConnId, Context, Epoch, NodeId, Note, Principal, Role, Seq, Tag, Time};
+use crate::{
+    ClientId, ConnId, Context, Epoch, LogId, NodeId, Note, Principal, Role, Seq, Tag, Time,
+};
 
 /// A busy session is renewed in the log this many times within the session TTL.
 const RENEWALS_PER_TTL: u32 = 100;
@@ -192,10 +194,17 @@ impl Batcher {
         self.reads.on_membership(&mut self.shards, cx);
     }
 
-    /// The watermarks that it has are void, and no node of this log has seen what it has sent.
-    pub fn on_log_changed(&mut self, cx: &mut Context) {
-        self.on_membership(cx);
-        self.writes.submit_again(cx);
+    /// The node has left the log `before`, or has joined its first.
+    pub fn on_log_changed(&mut self, before: Option<LogId>, cx: &mut Context) {
+        if before.is_some() {
+            // Its batches name sessions of that log, whose IDs may be other clients' in the next.
+            let clients = std::mem::take(&mut self.clients);
+            *self = Batcher { clients, ..Batcher::new(cx) };
+        } else {
+            // Its watermarks are void, and no node of this log has seen what it has sent.
+            self.on_membership(cx);
+            self.writes.submit_again(cx);
+        }
     }
 
     pub fn poll(&mut self, cx: &mut Context) {

@@ -167,8 +167,10 @@ impl<R: ReplicaRole> Host<R> {
         }
         let cx = &mut self.cx;
         let LogDiscovery { early, .. } = std::mem::take(&mut self.discovery);
+        // A proxy that has begun the log has already put the node in it.
+        let before = cx.log.filter(|_| cx.begun.is_none());
         (cx.log, cx.acceptors_log) = (log, log);
-        self.batcher.iter_mut().for_each(|batcher| batcher.on_log_changed(cx));
+        self.batcher.iter_mut().for_each(|batcher| batcher.on_log_changed(before, cx));
         self.leader.iter_mut().for_each(|leader| leader.on_log_changed(cx));
         self.proxy.iter_mut().for_each(|proxy| proxy.on_log_changed(cx));
         self.acceptor.iter_mut().for_each(|acceptor| acceptor.on_log_changed(cx));

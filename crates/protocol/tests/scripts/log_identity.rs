@@ -340,3 +340,17 @@ fn a_late_proposal_for_the_first_slot_of_an_earlier_log_gets_no_vote() {
     c.inject("p1", "a1", Message::Acceptor(accept));
     assert!(c.node("a1").disk.votes.is_empty());
 }
+
+/// Its session's ID is a position in the earlier log, which another client may have in the new one.
+#[test]
+fn a_batcher_does_not_take_the_writes_of_an_earlier_log_to_the_new_one() {
+    let mut c = with_an_old_log();
+    c.lose("b1 > p Submit");
+    c.write("stale");
+    c.next("b1 > p Submit");
+    begin_again_beside(&mut c, &["b1"]);
+    c.heal();
+    c.run_ms(5000);
+    c.commit("new");
+    assert_eq!(c.writes("r1"), ["new"]);
+}
