@@ -8,6 +8,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [A restarted acceptor rejoins through an election](rejoining-by-election.md)
 - [Telling a second format from a late first start](formatting-twice.md)
 - [Giving the log an identity](log-identity.md)
+- [One rule to keep logs apart](keeping-logs-apart.md)
 - [Log time](log-time.md), and three ways in which a lease could have been shortened
 - [Where the payload, the slot and the watermark go](trade-offs.md): each built both ways
 - [A slow slot is not a hole](slow-is-not-lost.md): two storms of elections

@@ -71,16 +71,7 @@ may be beginning a new one, or may only be behind. Ballots do not tell which, si
 Having only the proxy forget, as the review proposed, does nothing about votes repeated before the new leader's first order.
 Replicas needed no change, since they already ignore slots that name another log or none.
 
-## What remains
+## What remained
 
-- No command turns a stopped replica's folder into a backup, so writes after the last backup are kept
-  but cannot yet be restored from there.
-- Memberships carry no ID. An old replica can pass the old log's later membership to the new log's nodes.
-- A replica that stays up throughout, and hears from no leader, proxy, acceptor or batcher of the new log,
-  could still give partitions to another shard or files to a backup. Peers of its own shard check the ID.
-- An acceptor that votes, and does not yet know its log's ID, believes the first new order that names one. That is usually
-  only until the first slot is committed. A leader of the old log that is still in office could reach it first, through a
-  proxy, and give it the old trim point. This was found by reading, and has no script.
-- A batcher keeps no progress, but takes the highest of one read's watermarks without comparing their IDs. They can
-  differ only if the log begins again during that read, or if an acceptor comes back with a disk of the old log.
-- A replica whose checkpoint is damaged cannot know its log, and is rebuilt as usual.
+These rules went message by message, and left a way to lose acknowledged writes.
+[One rule in the envelope](keeping-logs-apart.md) has since replaced them. Only the source of the ID is still as described here.

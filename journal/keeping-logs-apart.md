@@ -1,0 +1,99 @@
+# One rule to keep logs apart
+
+## The problem
+
+[The log's ID](log-identity.md) was added to message after message, one review at a time, and each role compared
+it in its own way. A missing ID matched any. One way to lose acknowledged writes was known from reading:
+a leader that stayed in office while every acceptor was wiped and formatted could reach the new voters
+before they knew their log's ID.
+
+A script confirmed it. The new acceptors trimmed to slot 232 of a log that had no slots, and an acceptor
+acknowledges a vote below its trim point without storing it. In a second script, an old replica gave
+its membership to nodes of the new log.
+
+It was missed for so long because the simulator never began a log again. Only the cases that somebody
+had thought of were tested.
+
+## Options
+
+These were compared on paper. Only the last was built.
+
+**Add the ID to the remaining messages.** That had been done three times. The fault was not a missing
+field but the wildcard: a node that knows no ID must believe somebody.
+
+**Bind format IDs into ballots.** That protects votes. It does nothing for reads, memberships, state
+transfer or backups, which have no ballot.
+
+**Put the ID in the envelope, and let a node keep the first that it hears.** This is the least code. But an
+old replica's hello would claim new nodes for the dead log, so the outcome would be a race, and an empty
+replica might copy the old state.
+
+**Put the ID in the envelope, and let only acceptors say which log runs.** It costs 9 bytes and one
+comparison a message. Several messages on a request's path had those bytes already. It also
+costs a node without votes one round trip to an acceptor when it starts. The effect on throughput was not measured.
+
+## The rule
+
+A node is in one log or in none, and its roles see only messages that name the same. "None" is a world of
+its own, in which nodes can only elect a leader and choose a first slot. That slot is a no-op, so no client's
+data is ever voted without an ID. The proxy that gets it chosen names the log, which leaves the leader with no
+logic about IDs at all. `host/log_identity.rs` says how a node joins and leaves.
+
+## Details that mattered
+
+- Being in a log is not holding it. A wiped acceptor must join on another's word, or it could not catch
+  up. It writes the ID down only if it helped to begin that log, or has copied votes from it. An election
+  in a log needs one acceptor that holds it. Otherwise blank disks would give out the old log's slots
+  again under the old ID, and nobody could notice.
+- A proposal for the first slot names no log. So an acceptor that is in none votes only in the very ballot
+  that it has promised, and a promise is tied to its incarnation.
+- A node that was down while every acceptor was replaced has nobody to ask. So a node that is in no log takes a
+  later membership from anybody, and with it the log. A survivor can thus draw formatted acceptors into the
+  old log. The new log then does not begin, which is the better outcome.
+- A replica may share its node with a formatted acceptor. It speaks and listens in the log of its state.
+
+## Wrong guesses
+
+- Dropping every message until a node had joined seemed harmless, since all are repeated. But a restarted
+  batcher's first batch would have waited 400 ms. A node now keeps the last 32 messages while it asks, and a batcher
+  submits again when it joins.
+- A batcher's queued writes seemed to belong to clients, and not to a log. Three seeds in 8,000 ran one in
+  the new log, under a session ID of the earlier one. A batcher that leaves a log now drops its batches.
+  The first fix forgot its clients too, and 18 seeds of 2,000 hung, since a client never attaches twice on one connection.
+- A node that started with its acceptor already in the new log never told its replica, which did no harm but
+  did not report that it had stopped. Six seeds in 2,000 found that.
+
+## In the simulator
+
+One seed in four also runs a world whose log begins again (`beginning_again.rs`), with an oracle for each log.
+Of the first 500 such worlds, the survivors prevented the new log in 115.
+
+| Planted bug | Seeds that fail, of 1,000 | Scripts in `log_identity.rs` that fail |
+| --- | --- | --- |
+| `another-log-heard` | 47 | 5 |
+| `no-log-matches-any` | 99 | 4 |
+| `another-log-followed` | 113 | 2 |
+| `another-log-counted` | 1 | 0 |
+| `blank-disks-continue-a-log` | 28 | 1 |
+| `late-first-slot` | 2 | 1 |
+| `proxy-outlives-its-log` | 37 | 3 |
+| `leader-outlives-its-log` | 16 | 1 |
+| `log-renamed` | 272 | 0 |
+
+## Saving the earlier log
+
+`gridlog backup --from-replicas` reads running replicas through the ordinary backup's copier. Reading their
+folders directly would need no process, but the shards' folders are on different machines.
+
+## What remains
+
+- Clients name no log. A session's ID is a position, so a client that stays up and connects again may use a session
+  that the new log gave to another client of the same tenant. That client's write could then be taken for a
+  repeat, and be acknowledged without running. The remedy is for the client to end its session when a node's welcome names another
+  log. Until then the guide says to restart clients, and the simulator replaces them.
+- Two of those 18 seeds had only one log. In the first epoch, a read quorum of acceptors that have not yet joined can make
+  other nodes leave the true log for a moment. That costs an election, and no answer.
+- A backup from replicas fails if partitions were moving when the log stopped.
+- In the simulator the earlier log changes only its settings, so both logs have the same nodes, and no backup
+  is taken there. A test with real processes covers backups.
+- A replica whose checkpoint is damaged cannot know its log, and is rebuilt as usual.
