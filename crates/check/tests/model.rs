@@ -7,7 +7,9 @@ use gridlog_check::history::OwnedOp;
 use gridlog_check::model::{self, Circumstances};
 use gridlog_metadata::Namespace;
 use gridlog_metadata::api::{Answer, MAX_NUMBER, Op, Outcome, decode_outcome};
-use gridlog_protocol::{Growth, Moment, Participant, PartitionId, Position, Route, StateMachine};
+use gridlog_protocol::{
+    Growth, Moment, PartitionId, Position, Route, StateMachine, transact_without_log,
+};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -25,26 +27,8 @@ impl Partitions {
         match op.get().route() {
             Route::One(id) if op.get().is_read() => self.get(id).read(log_ms, command, &mut result),
             Route::One(id) => self.get(id).apply(at, command, &mut result),
-            Route::Many(ref pair) => {
-                let (first, second) = (pair[0], pair[1]);
-                let read_sets = [
-                    &self.get(first).read_set_in_release_0_1(at, Participant::First, command)[..],
-                    &self.get(second).read_set_in_release_0_1(at, Participant::Second, command)[..],
-                ];
-                self.get(first).commit_in_release_0_1(
-                    at,
-                    Participant::First,
-                    command,
-                    read_sets,
-                    &mut result,
-                );
-                self.get(second).commit_in_release_0_1(
-                    at,
-                    Participant::Second,
-                    command,
-                    read_sets,
-                    &mut Vec::new(),
-                );
+            Route::Many(participants) => {
+                result = transact_without_log(&mut self.0, at, &participants, command).unwrap();
             }
         }
         decode_outcome(&result).unwrap()

@@ -12,6 +12,7 @@ mod machine_id;
 mod route;
 mod state_machine;
 pub mod transaction;
+mod without_log;
 
 pub use ids::{NodeId, PartitionId, Position};
 pub use locks::{KeyRange, Locks};
@@ -23,3 +24,4 @@ pub use state_machine::{
 pub use transaction::{
     Actions, MAX_LATER_VOTES, MAX_VOTE_BYTES, Message, Tally, Transaction, Vote, Voting,
 };
+pub use without_log::transact_without_log;

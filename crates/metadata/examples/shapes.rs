@@ -4,9 +4,10 @@
 //! cargo run --release -p gridlog-metadata --example shapes
 //! ```
 
+use std::collections::BTreeMap;
 use std::time::Instant;
 
-use gridlog_machine::{Moment, Participant, Position, StateMachine, codec};
+use gridlog_machine::{Moment, Position, StateMachine, codec, transact_without_log};
 use gridlog_metadata::Namespace;
 use gridlog_metadata::api::{Op, partition_of};
 
@@ -26,17 +27,11 @@ impl Volume {
     fn new(path: &str) -> Volume {
         let at = Moment::new(Position(1), 1, 0, 0);
         let op = Op::Mkdir { path, mode: None, owner: None };
-        let [first, second] = *op.route().partitions() else { unreachable!("it has two sides") };
-        let (command, mut result) = (codec::encode(&op), Vec::new());
-        let participants = [(first, Participant::First), (second, Participant::Second)];
-        let [a, b] = participants.map(|(id, participant)| {
-            Namespace::new(id).read_set_in_release_0_1(at, participant, &command)
-        });
-        let participant =
-            if first == partition_of(path) { Participant::First } else { Participant::Second };
-        let mut namespace = Namespace::new(partition_of(path));
-        namespace.commit_in_release_0_1(at, participant, &command, [&a, &b], &mut result);
-        Volume { namespace, at, result }
+        let (mut partitions, route) = (BTreeMap::new(), op.route());
+        let result =
+            transact_without_log(&mut partitions, at, route.partitions(), &codec::encode(&op));
+        let namespace = partitions.remove(&partition_of(path)).unwrap();
+        Volume { namespace, at, result: result.unwrap() }
     }
 
     fn run(&mut self, op: Op) {

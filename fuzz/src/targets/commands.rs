@@ -1,32 +1,24 @@
 //! Commands and queries, each after its length, into both state machines by every route.
 
+use std::collections::BTreeMap;
+
 use gridlog_metadata::api::{Op, partition_of};
 use gridlog_protocol::{
-    Moment, Participant, PartitionId, Position, Reading, Route, StateMachine, codec,
+    Moment, PartitionId, Position, Reading, Route, StateMachine, codec, transact_without_log,
 };
 
-fn run<S: StateMachine>(partitions: [PartitionId; 2], input: &[u8], spans: fn(&[u8]) -> bool) {
-    let (mut machines, mut position) = (partitions.map(S::new), 1);
+/// The last participant is the catalogue of the namespace.
+fn run<S: StateMachine>(participants: [PartitionId; 3], input: &[u8], spans: fn(&[u8]) -> bool) {
+    let (mut machines, mut position) = (BTreeMap::from(participants.map(|id| (id, S::new(id)))), 1);
     for command in codec::decode_each::<&[u8]>(input).map_while(Result::ok) {
         let (width, log_ms) = (command.len().max(1) as u32, position * 10);
         let at = Moment::new(Position(position), width, log_ms, 0);
         position += u64::from(width);
         if spans(command) {
-            let participants = [Participant::First, Participant::Second];
-            let read_sets =
-                [0, 1].map(|i| machines[i].read_set_in_release_0_1(at, participants[i], command));
-            for (machine, participant) in machines.iter_mut().zip(participants) {
-                machine.commit_in_release_0_1(
-                    at,
-                    participant,
-                    command,
-                    [&read_sets[0], &read_sets[1]],
-                    &mut Vec::new(),
-                );
-            }
+            transact_without_log(&mut machines, at, &participants, command);
             continue;
         }
-        for machine in &mut machines {
+        for machine in machines.values_mut() {
             S::prefetch(&[(machine, command)]);
             let mut answer = Vec::new();
             machine.read(log_ms, command, &mut answer);
@@ -38,7 +30,7 @@ fn run<S: StateMachine>(partitions: [PartitionId; 2], input: &[u8], spans: fn(&[
             machine.apply(at, command, &mut Vec::new());
         }
     }
-    for (machine, partition) in machines.iter().zip(partitions) {
+    for (&partition, machine) in &machines {
         let mut checkpoint = Vec::new();
         machine.checkpoint(&mut checkpoint).unwrap();
         assert_eq!(S::restore(partition, &mut &checkpoint[..]).unwrap().digest(), machine.digest());
@@ -48,10 +40,10 @@ fn run<S: StateMachine>(partitions: [PartitionId; 2], input: &[u8], spans: fn(&[
 pub fn fuzz(input: &[u8]) {
     // What does not decode goes either way, as a client that lies about the route could send it.
     let spans = |command: &[u8]| match codec::decode::<Op>(command) {
-        Ok(op) => matches!(op.route(), Route::Many(_)),
+        Ok(op) => matches!(op.route(), Route::Many(_)) || op.is_about_layout() && !op.is_read(),
         Err(_) => command.len().is_multiple_of(2),
     };
-    run::<gridlog_metadata::Namespace>(["/a", "/b"].map(partition_of), input, spans);
-    let keys = [b"a", b"b"].map(|key| gridlog_kv::partition_of(key));
+    run::<gridlog_metadata::Namespace>(["/a", "/b", "/"].map(partition_of), input, spans);
+    let keys = [b"a", b"b", b"c"].map(|key| gridlog_kv::partition_of(key));
     run::<gridlog_kv::Store>(keys, input, |command| command.len().is_multiple_of(2));
 }

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use gridlog_machine::{Moment, Participant, StateMachine};
+use gridlog_machine::{Moment, StateMachine};
 use gridlog_metadata::Namespace;
 use gridlog_metadata::api::{Answer, Error, Op, Outcome, decode_outcome};
-use gridlog_protocol::{PartitionId, Position, Route, codec};
+use gridlog_protocol::{PartitionId, Position, Route, codec, transact_without_log};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -196,27 +196,9 @@ impl Service {
                 self.partition(home).read(log_ms, bytes, &mut result)
             }
             Route::One(home) => self.partition(home).apply(at, bytes, &mut result),
-            Route::Many(ref pair) => {
-                let (home, other) = (pair[0], pair[1]);
-                let first =
-                    self.partition(home).read_set_in_release_0_1(at, Participant::First, bytes);
-                let second =
-                    self.partition(other).read_set_in_release_0_1(at, Participant::Second, bytes);
-                let read_sets = [&first[..], &second[..]];
-                self.partition(home).commit_in_release_0_1(
-                    at,
-                    Participant::First,
-                    bytes,
-                    read_sets,
-                    &mut result,
-                );
-                self.partition(other).commit_in_release_0_1(
-                    at,
-                    Participant::Second,
-                    bytes,
-                    read_sets,
-                    &mut Vec::new(),
-                );
+            Route::Many(participants) => {
+                result =
+                    transact_without_log(&mut self.partitions, at, &participants, bytes).unwrap();
             }
         }
         result
