@@ -68,7 +68,7 @@ func (c *Client) Delete(ctx context.Context, path string, only If) error {
 	return err
 }
 
-// Rename is atomic. Only files may cross volumes.
+// Rename is atomic. Files and directories may cross volumes.
 func (c *Client) Rename(ctx context.Context, from, to string, o RenameOptions) error {
 	q := &pb.RenameRequest{Path: from, To: to, Replace: o.Replace, Token: given(o.Token), ToToken: given(o.ToToken)}
 	_, err := write(ctx, c, pb.NamespaceClient.Rename, q, &q.Identity)

@@ -68,7 +68,7 @@ type NamespaceClient interface {
 	SetAttr(ctx context.Context, in *SetAttrRequest, opts ...grpc.CallOption) (*SetAttrResponse, error)
 	// Deletes a file or an empty directory.
 	Delete(ctx context.Context, in *DeleteRequest, opts ...grpc.CallOption) (*DeleteResponse, error)
-	// Atomic. Only files may cross volumes.
+	// Atomic. Files and directories may cross volumes.
 	Rename(ctx context.Context, in *RenameRequest, opts ...grpc.CallOption) (*RenameResponse, error)
 	// Adds many entries to one volume, skipping those whose names are taken.
 	Import(ctx context.Context, in *ImportRequest, opts ...grpc.CallOption) (*ImportResponse, error)
@@ -292,7 +292,7 @@ type NamespaceServer interface {
 	SetAttr(context.Context, *SetAttrRequest) (*SetAttrResponse, error)
 	// Deletes a file or an empty directory.
 	Delete(context.Context, *DeleteRequest) (*DeleteResponse, error)
-	// Atomic. Only files may cross volumes.
+	// Atomic. Files and directories may cross volumes.
 	Rename(context.Context, *RenameRequest) (*RenameResponse, error)
 	// Adds many entries to one volume, skipping those whose names are taken.
 	Import(context.Context, *ImportRequest) (*ImportResponse, error)

@@ -82,7 +82,7 @@ class Client:
         token: int | None = None,
         to_token: int | None = None,
     ) -> None:
-        """Atomic. Only files may cross volumes."""
+        """Atomic. Files and directories may cross volumes."""
         request = build(
             pb.RenameRequest, path=path, to=to, replace=replace, token=token, to_token=to_token
         )

@@ -46,7 +46,7 @@ class Invalid(NoEffect):
 
 
 class CrossVolume(NoEffect):
-    """Only files can move between volumes."""
+    """A rename cannot make, move or replace a volume."""
 
 
 class VersionMismatch(NoEffect):

@@ -184,7 +184,7 @@ class NamespaceServicer:
         raise NotImplementedError('Method not implemented!')
 
     def Rename(self, request, context):
-        """Atomic. Only files may cross volumes.
+        """Atomic. Files and directories may cross volumes.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')

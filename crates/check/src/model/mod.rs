@@ -71,7 +71,10 @@ impl Namespace {
                 let answer = next.write(op, at)?;
                 let target = if let Op::Rename { to, .. } = op { to } else { op.path() };
                 self.check_quotas(&next, target)?;
-                if !at.has_free_memory && self.space(op, target) < next.space(op, target) {
+                let brings_directory = paths::volume(op.path()) != paths::volume(target)
+                    && next.nodes[target].is_directory;
+                let grows = || self.space(op, target) < next.space(op, target);
+                if !at.has_free_memory && (brings_directory || grows()) {
                     return Err(Error::NoSpace);
                 }
                 *self = next;

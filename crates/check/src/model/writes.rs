@@ -91,7 +91,8 @@ impl Namespace {
             refuse_if(self.below(to).next().is_some(), Error::NotEmpty)?;
         }
         if volume(from) != volume(to) {
-            refuse_if(source.is_directory, Error::CrossVolume)?;
+            let names_a_volume = is_volume(from) || is_volume(to);
+            refuse_if(source.is_directory && names_a_volume, Error::CrossVolume)?;
             refuse_if(is_volume(to), Error::Invalid)?;
         }
         source.check_token(token, at)?;

@@ -268,7 +268,7 @@ pub enum Error {
     NotEmpty,
     #[error("the request makes no sense: check its paths and numbers")]
     Invalid,
-    #[error("only files can move between volumes")]
+    #[error("a rename cannot make, move or replace a volume")]
     CrossVolume,
     #[error("the version has changed: stat it and try again")]
     VersionMismatch,

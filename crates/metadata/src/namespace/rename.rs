@@ -97,21 +97,25 @@ impl<'a> Rename<'a> {
         }
     }
 
-    /// A rename never makes, moves or replaces a volume, and no directory leaves its volume.
-    fn check_volumes(&self, kind: Kind, _rules: Rules) -> Result<(), Error> {
+    /// A rename never makes, moves or replaces a volume, and in release 0.1 no directory could
+    /// leave its volume.
+    fn check_volumes(&self, kind: Kind, rules: Rules) -> Result<(), Error> {
         if !self.crosses_volumes() {
             return Ok(());
         }
         let names_a_volume = self.from.depth() == 1 || self.to.depth() == 1;
         match kind {
-            Kind::Directory => Err(Error::CrossVolume),
+            Kind::Directory if names_a_volume || rules == Rules::Release01 => {
+                Err(Error::CrossVolume)
+            }
             Kind::File if names_a_volume => Err(Error::Invalid),
             _ => Ok(()),
         }
     }
 
     /// Refuses what would take more memory in the target's partition, if it has none left.
-    /// `is_arriving` says that the entry comes from another volume or another partition.
+    /// `is_arriving` says that the entry comes from another volume or another partition. A
+    /// directory that arrives is not measured, and is taken to need memory.
     pub fn check_space(
         &self,
         growth: Growth,
@@ -119,7 +123,7 @@ impl<'a> Rename<'a> {
         is_arriving: bool,
     ) -> Result<(), Error> {
         let is_refused = match (moved.replaced, is_arriving) {
-            (Some(old), true) if moved.growth.names == 0 => {
+            (Some(old), true) if old.record.kind == Kind::File => {
                 return check_growth(growth, &old.record, &moved.source.record);
             }
             (_, true) => growth != Growth::Allowed,

@@ -61,7 +61,7 @@ impl Linux<'_> {
             }
             Op::Rename { from, to, .. } if volume_of(from) != volume_of(to) => {
                 let is_directory = self.real(to).is_dir();
-                if !is_directory && !is_volume(to) {
+                if !is_volume(from) && !is_volume(to) {
                     return Ok(());
                 }
                 fs::rename(self.real(to), self.real(from)).unwrap();

@@ -78,3 +78,28 @@ fn nothing_is_left_of_a_spread_volume_that_has_been_deleted() {
     service.assert_idle();
     assert!(service.partitions.values().all(|it| (it.digest(), it.size_bytes()) == (0, 0)));
 }
+
+#[test]
+fn a_split_directory_takes_its_routes_and_its_quota_to_another_volume() {
+    let mut service = two_directories();
+    service.limit("/v/d", Some(3), None);
+    service.run(mkdir("/w")).unwrap();
+    service.limit("/w", Some(10), None);
+    assert_eq!(service.run(rename("/v/d", "/w/d")), Ok(Answer::Done));
+    let owners = ["/w/d", "/w/d/a", "/w/d/z"].map(|path| service.owner(path));
+    assert_eq!(owners, [partition_of("/w"), A, C]);
+    assert_eq!((service.fill("/w/d/y"), service.fill("/w/f")), (1, 6));
+    assert_eq!((service.audit("/v"), service.audit("/w")), ((1, 0), (10, 20)));
+    assert_eq!(service.run(rename("/w/d", "/x")), Err(Error::CrossVolume));
+}
+
+#[test]
+fn no_directory_leaves_its_volume_in_a_journal_of_release_0_1() {
+    let neighbour = neighbour_of("/v");
+    let mut service = Service::with(&["/v/", "/v/d/", &format!("{neighbour}/")]);
+    let to = format!("{neighbour}/d");
+    service.at.rules = gridlog_machine::Rules::Release01;
+    assert_eq!(service.run(rename("/v/d", &to)), Err(Error::CrossVolume));
+    service.at.rules = gridlog_machine::Rules::Current;
+    assert_eq!(service.run(rename("/v/d", &to)), Ok(Answer::Done));
+}
