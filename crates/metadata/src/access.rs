@@ -10,8 +10,9 @@ use crate::{Path, scope_of};
 
 /// Whether an encoded operation or watch, sent on `route`, touches only `volumes`.
 ///
-/// `/` is in no volume, so such a client cannot list it and learn the names of the others. The
-/// route must be the true one, since a false one could hold up another volume's partition.
+/// `/` is in no volume, so such a client cannot list it and learn the names of the others. An
+/// operation may name any route, since any partition may hold a part of any volume. A false route
+/// locks only the client's own paths, and the client is charged for each participant.
 pub fn stays_within(volumes: &BTreeSet<String>, route: &Route, request: &[u8]) -> bool {
     let granted = |path| !volume_of(path).is_empty() && volumes.contains(volume_of(path));
     if let Some(Question::Changes { scope, filter, .. }) = Question::decode(request) {
@@ -21,9 +22,11 @@ pub fn stays_within(volumes: &BTreeSet<String>, route: &Route, request: &[u8]) -
             && (scope, route) == (scope_of(path), &Route::One(partition_of(path)));
     }
     let Ok((op, _)) = decode_command(request) else { return false };
-    let lands_within = match op {
+    let is_allowed = match op {
         Op::Rename { to, .. } => granted(to),
-        _ => true,
+        // The client library needs these. Where data goes is up to operators and the planner.
+        Op::Split { .. } | Op::Routes { .. } | Op::Holders { .. } => true,
+        _ => !op.is_about_layout(),
     };
-    !op.is_about_layout() && granted(op.path()) && lands_within && op.route() == *route
+    is_allowed && granted(op.path())
 }

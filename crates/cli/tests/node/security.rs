@@ -1,7 +1,7 @@
 use gridlog_client::tls::{Tls, TlsFiles};
 use gridlog_client::{Cluster, Error, Failure, Identity, admin};
 use gridlog_cluster::{Layout, stock};
-use gridlog_metadata::api::{Op, partition_of};
+use gridlog_metadata::api::{Op, Redirect, partition_of, redirect_in};
 use gridlog_protocol::{Route, Seq, codec};
 
 use crate::site::*;
@@ -42,8 +42,12 @@ async fn a_client_reaches_only_the_volumes_granted_to_it() {
     assert!(shop.stat("/acme/../rival/secret").await.is_err());
 
     let own = codec::encode(&Op::Mkdir { path: "/acme/d", mode: None, owner: None });
-    let false_route = Route::two(partition_of("/acme"), partition_of("/rival"));
-    assert_eq!(shop.client().write(false_route, &own).await, Err(Failure::Denied));
+    let astray = shop.client().write(Route::One(partition_of("/rival")), &own).await.unwrap();
+    assert_eq!(redirect_in(&astray), Some(Redirect::Misrouted));
+    let to = partition_of("/rival");
+    let transfer = codec::encode(&Op::Transfer { path: "/acme", start: "", end: None, to });
+    let both = Route::two(partition_of("/acme"), to);
+    assert_eq!(shop.client().write(both, &transfer).await, Err(Failure::Denied));
     site.refuses("--as shop stat /rival/secret", "denied");
     site.run("stat /rival/secret");
 }

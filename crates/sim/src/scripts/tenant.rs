@@ -99,7 +99,7 @@ impl Tenant {
             Route::One(partition) if op.is_read() => oracle::Request::Read(partition),
             _ => oracle::Request::Write(route.clone()),
         };
-        self.submit(request, op, None, is_within && route == op.route()).await
+        self.submit(request, op, None, is_within).await
     }
 
     async fn log_a_read_of_anothers_volume(&mut self) -> Verdict {

@@ -74,3 +74,27 @@ fn run(seed: u64) {
 fn the_participants_always_agree_and_the_invariants_always_hold() {
     (0..seeds(8)).for_each(run);
 }
+
+#[test]
+fn a_tenant_may_name_any_route_but_locks_only_its_own_paths_and_moves_no_data() {
+    let granted = ["v".to_owned()].into();
+    let may = |op: Op<'_>| {
+        gridlog_metadata::stays_within(&granted, &Route::two(A, B), &codec::encode(&op))
+    };
+    for path in ["/v", "/w"] {
+        let routes = [Op::Routes { path, after: None }, Op::Holders { path }];
+        let mut needed = [delete(path), rename("/v/a", path), crate::client::split(path)]
+            .into_iter()
+            .chain(routes);
+        assert!(needed.all(|op| may(op) == (path == "/v")));
+    }
+    let (path, start, end) = ("/v", "", None);
+    assert!(!may(Op::Transfer { path, start, end, to: A }) && !may(Op::Merge { path }));
+    assert!(
+        !may(Op::Survey { path, start, end, most_bytes: 1 }) && !may(Op::Holdings { after: None })
+    );
+
+    let mut service = Service::with(&["/v/", "/va/"]);
+    service.begin(&[home(), partition_of("/va"), ROOT_PARTITION], delete("/v"));
+    assert!(!service.is_locked(&[ROOT_PARTITION], &codec::encode(&delete("/va")), true));
+}
