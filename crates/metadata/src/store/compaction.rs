@@ -2,17 +2,20 @@
 //!
 //! A deleted directory leaves a free place in the table, for the next directory that is made. Free
 //! places are not counted in the store's size. So once they take a noticeable part of it, the last
-//! directories are moved into them and the table is cut short. No client can observe this.
+//! directories are moved into them and the table is cut short. A large table is cut a little at a
+//! time, so that its partition never pauses for long. No client can observe this.
 
-use super::hints::Hints;
 use super::record::PackBuffer;
 use super::{Directory, DirectoryId, Packed, Store};
 
-/// Free places may take this fraction of the contents' bytes. Compaction visits every directory,
-/// so this also bounds its cost to about as many visits for each directory that was deleted.
+/// Free places may take this fraction of the contents' bytes.
 const FREE_BYTES_DIVISOR: u64 = 16;
 /// This many free places are never worth a compaction.
 const ALWAYS_TOLERATED_PLACES: usize = 16;
+/// One compaction cuts off at most this fraction of the table, or this many places if that is more.
+/// It visits every place, so its cost is bounded by about as many visits for each deleted directory.
+const STEP_DIVISOR: usize = 64;
+const LEAST_STEP_PLACES: usize = 4096;
 
 impl Store {
     /// After this, every [`DirectoryId`] from before it is stale.
@@ -27,28 +30,39 @@ impl Store {
 
     #[cold]
     fn compact(&mut self) {
-        let live = self.directories.len() - self.free_count;
-        let new_places = self.move_into_free_places(live);
-        self.directories.truncate(live);
-        (self.free, self.free_count, self.hints) = (DirectoryId::ROOT, 0, Hints::default());
+        let len = self.directories.len();
+        let kept = len - self.free_count.min(LEAST_STEP_PLACES.max(len / STEP_DIVISOR));
+        let new_places = self.move_into_free_places(kept);
+        self.directories.truncate(kept);
+        self.hints.forget_from(kept);
 
-        for index in 1..live {
-            if let Some(cut) = (self.directories[index].parent.0 as usize).checked_sub(live) {
-                self.directories[index].parent = new_places[cut].expect("a parent is not free");
+        (self.free, self.free_count) = (DirectoryId::ROOT, self.free_count - (len - kept));
+        for index in (1..kept).rev() {
+            let directory = &self.directories[index];
+            let parent = if directory.name().is_empty() {
+                std::mem::replace(&mut self.free, DirectoryId(index as u32))
+            } else if let Some(cut) = (directory.parent.0 as usize).checked_sub(kept) {
+                new_places[cut].expect("a parent is not free")
+            } else {
+                continue;
+            };
+            // Writing to a place copies its neighbours too, while a snapshot shares them.
+            if directory.parent != parent {
+                self.directories[index].parent = parent;
             }
         }
         new_places.into_iter().flatten().for_each(|id| self.point_entry_at(id));
     }
 
-    /// Copies each directory from the index `live` on to a free place before it. Returns the new
+    /// Copies each directory from the index `kept` on to a free place before it. Returns the new
     /// place for each of those indexes, or `None` if it was free.
-    fn move_into_free_places(&mut self, live: usize) -> Vec<Option<DirectoryId>> {
+    fn move_into_free_places(&mut self, kept: usize) -> Vec<Option<DirectoryId>> {
         let (mut next_free, len) = (self.free, self.directories.len());
         let move_one = |index: usize| {
             if self.directories[index].name().is_empty() {
                 return None;
             }
-            while next_free.0 as usize >= live {
+            while next_free.0 as usize >= kept {
                 next_free = self.directory(next_free).parent;
             }
             assert_ne!(next_free, DirectoryId::ROOT, "there is a free place for each that moves");
@@ -56,7 +70,7 @@ impl Store {
             next_free = std::mem::replace(self.directory_mut(place), moved).parent;
             Some(place)
         };
-        (live..len).map(move_one).collect()
+        (kept..len).map(move_one).collect()
     }
 
     /// Rewrites the entry that names a directory which has moved to `id`.

@@ -97,6 +97,17 @@ impl Hints {
         }
     }
 
+    /// Drops the hints at places that the table of directories no longer has. If most of the table
+    /// has gone, it drops all, to free their memory.
+    pub fn forget_from(&mut self, directories: usize) {
+        if self.0.get().is_some_and(|buckets| buckets.len() > 2 * buckets_for(directories)) {
+            self.0.take();
+        }
+        let buckets = self.0.get_mut().into_iter().flatten();
+        let hints = buckets.flat_map(|Bucket(bucket)| bucket).map(AtomicU64::get_mut);
+        hints.filter(|hint| **hint as u32 as usize >= directories).for_each(|hint| *hint = 0);
+    }
+
     #[inline]
     fn bucket(&self, path: PathHash) -> Option<&Bucket> {
         self.0.get().map(|buckets| &buckets[path.index(buckets.len())])
