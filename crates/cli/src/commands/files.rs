@@ -285,6 +285,7 @@ fn show(answer: &Answer, format: ListFormat) -> io::Result<()> {
         | Answer::Holders(_)
         | Answer::Table { .. }
         | Answer::Survey(_)
+        | Answer::Sizes(_)
         | Answer::Holdings { .. } => Ok(()),
         Answer::Changed { version: number } | Answer::Leased { token: number } => say!("{number}"),
         Answer::Stat(attributes) => show_attributes(attributes),

@@ -63,3 +63,21 @@ pub struct Holding {
     /// The entries that it holds below the directory, at any depth.
     pub entries: u64,
 }
+
+/// How the entries below some of a directory's names are distributed over those names.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Sizes {
+    pub groups: Vec<SizeGroup>,
+    /// The name to go on from, if the groups stop short of the end.
+    pub next: Option<String>,
+}
+
+/// Neighbouring children of a directory.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SizeGroup {
+    pub first: String,
+    /// These children and the entries below them, at any depth.
+    pub entries: u64,
+    /// Whether it is a single directory that has more entries than a group should.
+    pub is_one_large_directory: bool,
+}

@@ -140,6 +140,9 @@ pub enum Op<'a> {
     /// Asks any partition what it holds, from the directory after the one at the path `after`.
     /// Answers [`Answer::Holdings`].
     Holdings { after: Option<&'a str> },
+    /// Asks the owner to group the names `start..end` of a directory so that each group has about
+    /// `stride` entries at any depth. Answers [`Answer::Sizes`].
+    Sizes { path: &'a str, start: &'a str, end: Option<&'a str>, stride: u64 },
 }
 
 /// Checks a path's encoding several times faster than the standard library does.
@@ -186,6 +189,7 @@ pub enum Answer {
         size_bytes: u64,
         more: bool,
     },
+    Sizes(Sizes),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -294,6 +298,7 @@ impl<'a> Op<'a> {
                 | Op::Table { .. }
                 | Op::Survey { .. }
                 | Op::Holdings { .. }
+                | Op::Sizes { .. }
         )
     }
 
@@ -309,6 +314,7 @@ impl<'a> Op<'a> {
                 | Op::Table { .. }
                 | Op::Survey { .. }
                 | Op::Holdings { .. }
+                | Op::Sizes { .. }
         )
     }
 
@@ -334,6 +340,7 @@ impl<'a> Op<'a> {
             | Op::Routes { path, .. }
             | Op::Holders { path }
             | Op::Table { path, .. }
+            | Op::Sizes { path, .. }
             | Op::Survey { path, .. } => path,
             Op::Holdings { .. } => "/",
         }

@@ -49,7 +49,7 @@ fn is_in_range(op: Op<'_>) -> bool {
         Op::List { after, limit, .. } => limit != Some(0) && is_short(after),
         Op::Routes { after, .. } => is_short(after),
         Op::Transfer { start, end, to, .. } => is_range(start, end) && to != ROOT_PARTITION,
-        Op::Survey { start, end, .. } => is_range(start, end),
+        Op::Survey { start, end, .. } | Op::Sizes { start, end, .. } => is_range(start, end),
         Op::Table { after, .. } | Op::Holdings { after } => {
             after.is_none_or(|path| path.starts_with('/'))
         }

@@ -86,6 +86,7 @@ impl Namespace {
             Op::Survey { start, end, most_bytes, .. } => {
                 self.survey(path, start, end, most_bytes)?
             }
+            Op::Sizes { start, end, stride, .. } => self.sizes(path, start, end, stride)?,
             Op::Holdings { after } => self.holdings(after),
             _ => return Err(Error::Invalid.into()),
         };

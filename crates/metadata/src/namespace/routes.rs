@@ -93,15 +93,39 @@ impl Namespace {
         end: Option<&str>,
         most_bytes: u32,
     ) -> Result<Answer, Refusal> {
-        let directory = self.resolve_below_root(path)?;
-        let owner = self.split(directory).map(|split| split.row.ranges.owner_of_all(start, end));
-        if owner.is_some_and(|owner| owner != Some(self.partition)) {
-            return Err(Redirect::Misrouted.into());
-        }
+        let directory = self.resolve_owned_range(path, start, end)?;
         let (names, most) = (Names::range(start, end), MAX_TRANSFER_BYTES.min(most_bytes as usize));
         let Extent { end, bytes, entries, first_is_too_large } =
             self.store.survey_subtrees(directory, names, most, |it| self.layout.of(it).is_some());
         Ok(Answer::Survey(Survey { end, bytes, entries, first_is_too_large }))
+    }
+
+    pub(super) fn sizes(
+        &self,
+        path: Path<'_>,
+        start: &str,
+        end: Option<&str>,
+        stride: u64,
+    ) -> Result<Answer, Refusal> {
+        let (directory, names) =
+            (self.resolve_owned_range(path, start, end)?, Names::range(start, end));
+        let sizes =
+            self.store.group_subtrees(directory, names, stride, |it| self.layout.of(it).is_some());
+        Ok(Answer::Sizes(sizes))
+    }
+
+    /// The directory at `path`, provided that this partition owns its names `start..end`.
+    fn resolve_owned_range(
+        &self,
+        path: Path<'_>,
+        start: &str,
+        end: Option<&str>,
+    ) -> Result<DirectoryId, Refusal> {
+        let directory = self.resolve_below_root(path)?;
+        match self.split(directory).map(|split| split.row.ranges.owner_of_all(start, end)) {
+            Some(owner) if owner != Some(self.partition) => Err(Redirect::Misrouted.into()),
+            _ => Ok(directory),
+        }
     }
 
     /// Lists every volume of which this partition has a part, and the split directories it knows.

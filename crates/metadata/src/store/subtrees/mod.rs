@@ -20,6 +20,7 @@ mod export;
 mod insert;
 mod parse;
 mod remove;
+mod sizes;
 #[cfg(test)]
 mod tests;
 

@@ -173,3 +173,19 @@ fn damaged_bytes_are_refused_or_leave_a_sound_store() {
         }
     }
 }
+
+#[test]
+fn groups_account_for_every_entry_once_and_single_out_large_directories() {
+    let store = random_volume(&mut StdRng::seed_from_u64(4), 20_000);
+    let (volume, mut start, mut groups) = (at(&store, "/v"), Some(String::new()), Vec::new());
+    while let Some(first) = start {
+        let mut sizes = store.group_subtrees(volume, Names::range(&first, None), 20, never);
+        groups.append(&mut sizes.groups);
+        start = sizes.next;
+    }
+    assert_eq!(groups.iter().map(|it| it.entries).sum::<u64>(), store.directory(volume).used.names);
+    let (large, others): (Vec<_>, Vec<_>) = groups.iter().partition(|it| it.is_one_large_directory);
+    let below = |name| store.directory(at(&store, &format!("/v/{name}"))).used.names;
+    assert!(!large.is_empty() && large.iter().all(|it| it.entries == 1 + below(&it.first)));
+    assert!(others.iter().all(|it| it.entries <= 40));
+}
