@@ -13,6 +13,7 @@ use crate::disk::DiskJob;
 use crate::latency::{Histogram, Stage};
 use crate::wire::frontend::Response;
 use crate::wire::message::{Envelope, Message, ToLeader};
+use crate::wire::planner::PlannerStatus;
 use crate::wire::status::ProcessStatus;
 use crate::wire::value::Stamp;
 use crate::{
@@ -57,6 +58,8 @@ pub struct Context {
     pub effects: Vec<Effect>,
     /// The driver keeps this fresh, for the node's status.
     pub process: ProcessStatus,
+    /// Kept up to date by the driver, if it runs a planner.
+    pub planner: Option<PlannerStatus>,
     pub(crate) rng: SmallRng,
     pub(crate) to_self: VecDeque<Envelope>,
     /// A membership that a role has just seen chosen.
@@ -91,6 +94,7 @@ impl Context {
             effects: Vec::new(),
             tickets: rng.random::<u64>() >> 1,
             process: ProcessStatus::default(),
+            planner: None,
             rng,
             to_self: VecDeque::new(),
             announced: None,

@@ -257,6 +257,7 @@ impl<R: ReplicaRole> Host<R> {
             ..Status::default()
         };
         status.process = self.cx.process.clone();
+        status.planner = self.cx.planner.clone();
         self.leader.iter().for_each(|leader| leader.status(&mut status));
         self.acceptor.iter().for_each(|acceptor| acceptor.status(&mut status, &self.cx));
         self.replica.iter().for_each(|replica| replica.role.status(&self.cx, &mut status));

@@ -12,6 +12,7 @@ pub mod frontend;
 pub mod load;
 pub mod message;
 pub mod migration;
+pub mod planner;
 pub mod receipt;
 pub mod record;
 pub mod status;

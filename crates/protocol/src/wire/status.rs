@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::load::Loads;
 use super::message::Progress;
+use super::planner::PlannerStatus;
 use crate::grid::Standing;
 use crate::latency::Histogram;
 use crate::{Ballot, Epoch, LogId, NodeId, PartitionId, Principal, Slot};
@@ -21,6 +22,8 @@ pub struct Status {
     pub leader: Option<LeaderStatus>,
     pub acceptor: Option<AcceptorStatus>,
     pub replica: Option<ReplicaStatus>,
+    /// Present on the node that runs the service's planner.
+    pub planner: Option<PlannerStatus>,
     /// How often each [`Note`](crate::Note) has been taken since the process started.
     pub counts: BTreeMap<String, u64>,
     /// How long each [`Stage`](crate::Stage) has taken since the process started.

@@ -1,0 +1,129 @@
+//! What the planner remembers from one round to the next, so as not to act on a passing state.
+//!
+//! A new planner starts with none of it, and that only makes it wait longer before it merges.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use gridlog_protocol::PartitionId;
+
+use super::{Job, Reason};
+use crate::Limits;
+use crate::interval::{ancestors, name_in};
+use crate::view::{Request, View};
+
+/// How many times over a volume may be moved for its load without a pause.
+const MOVE_ALLOWANCE: f32 = 2.0;
+/// A peak below this is forgotten.
+const NEGLIGIBLE_LOAD: f32 = 1e-4;
+
+#[derive(Default)]
+pub struct History {
+    last_round: Option<Instant>,
+    /// Each partition's highest recent load, which fades over `keep_own_boundary`.
+    peaks: BTreeMap<PartitionId, f32>,
+    /// The samples of the partitions that were busy in the last round, with their serial numbers.
+    requests: BTreeMap<PartitionId, (u64, Vec<Request>)>,
+    volumes: BTreeMap<String, VolumeHistory>,
+}
+
+#[derive(Default)]
+struct VolumeHistory {
+    /// Until when each range's start is kept, by directory. The empty name stands for the split.
+    kept_until: BTreeMap<String, BTreeMap<String, Instant>>,
+    /// The share of the volume that has been moved for load, less what time has forgiven.
+    moved: f32,
+    rests_until: Option<Instant>,
+}
+
+impl History {
+    /// Takes in a view, before decisions are made from it.
+    pub fn observe(&mut self, view: &View, limits: &Limits, now: Instant) {
+        let elapsed = self.last_round.replace(now).map_or(Duration::ZERO, |last| now - last);
+        let fading = (-elapsed.div_duration_f32(limits.keep_own_boundary)).exp();
+        self.peaks.values_mut().for_each(|peak| *peak *= fading);
+        for (&partition, &load) in &view.loads {
+            self.peaks.entry(partition).and_modify(|peak| *peak = peak.max(load)).or_insert(load);
+        }
+        self.peaks.retain(|_, peak| *peak > NEGLIGIBLE_LOAD);
+
+        for (path, volume) in &view.volumes {
+            let known = &mut self.volumes.entry(path.clone()).or_default().kept_until;
+            known.retain(|directory, _| volume.table.directories.contains_key(directory));
+            for (directory, ranges) in &volume.table.directories {
+                let old = known.remove(directory).unwrap_or_default();
+                let until = |start: &String| {
+                    let keep =
+                        if start.is_empty() { limits.settle } else { limits.keep_other_boundary };
+                    (start.clone(), old.get(start).copied().unwrap_or(now + keep))
+                };
+                known.insert(directory.clone(), ranges.iter().map(|it| until(&it.start)).collect());
+            }
+        }
+        let forgiven = elapsed.div_duration_f32(limits.move_allowance_period);
+        self.volumes.retain(|path, volume| {
+            volume.moved = (volume.moved - forgiven).max(0.0);
+            volume.rests_until.take_if(|until| *until <= now);
+            let may_be_split = view.homes.contains(&gridlog_metadata::api::partition_of(path));
+            may_be_split
+                || view.volumes.contains_key(path)
+                || volume.moved > 0.0
+                || volume.rests_until.is_some()
+        });
+    }
+
+    /// Keeps a view's samples, once decisions have been made from it.
+    pub fn keep_requests(&mut self, view: &mut View) {
+        let requests = std::mem::take(&mut view.requests).into_iter();
+        let numbered = |(id, requests)| Some((id, (view.shard_of(id)?.1.serial, requests)));
+        self.requests = requests.filter_map(numbered).collect();
+    }
+
+    /// `moved` is the share of the volume's entries that the job moved.
+    pub fn on_job_ended(&mut self, job: &Job, moved: f32, limits: &Limits, now: Instant) {
+        let volume = self.volumes.entry(job.volume.clone()).or_default();
+        for bound in job.pieces.iter().flat_map(|piece| piece.interval.bounds()) {
+            for directory in ancestors(bound) {
+                let name = name_in(directory, bound).filter(|name| !name.is_empty());
+                let starts = volume.kept_until.entry(directory.into()).or_default();
+                name.map(|name| {
+                    starts.entry(name.into()).or_insert(now + limits.keep_own_boundary)
+                });
+            }
+        }
+        if matches!(job.reason, Reason::Busy | Reason::UnevenShards) {
+            volume.moved += moved;
+        }
+        // Samples from before the job say nothing of the new layout.
+        for from in job.pieces.iter().filter_map(|piece| piece.from) {
+            self.requests.remove(&from);
+        }
+    }
+
+    pub fn rest(&mut self, volume: &str, until: Instant) {
+        self.volumes.entry(volume.into()).or_default().rests_until = Some(until);
+    }
+
+    pub fn is_resting(&self, volume: &str) -> bool {
+        self.volumes.get(volume).is_some_and(|it| it.rests_until.is_some())
+    }
+
+    pub fn may_move_for_load(&self, volume: &str) -> bool {
+        self.volumes.get(volume).is_none_or(|it| it.moved < MOVE_ALLOWANCE)
+    }
+
+    pub fn peak_of(&self, partition: PartitionId) -> f32 {
+        self.peaks.get(&partition).copied().unwrap_or(0.0)
+    }
+
+    /// The partition's samples from the last round, if they are older than those of `serial`.
+    pub fn requests_before(&self, partition: PartitionId, serial: u64) -> Option<&[Request]> {
+        self.requests.get(&partition).filter(|(its, _)| *its != serial).map(|(_, it)| &it[..])
+    }
+
+    /// Whether the range that starts at `start` has stood for long enough to be merged away.
+    pub fn is_ripe(&self, volume: &str, directory: &str, start: &str, now: Instant) -> bool {
+        let until = || self.volumes.get(volume)?.kept_until.get(directory)?.get(start);
+        until().is_some_and(|&until| until <= now)
+    }
+}

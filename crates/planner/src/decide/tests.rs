@@ -1,0 +1,237 @@
+//! The planner's decisions over made-up views.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use gridlog_metadata::api::{Range, partition_of};
+use gridlog_protocol::{NodeId, Placement};
+
+use super::*;
+use crate::cuts::Point;
+use crate::table::Table;
+use crate::view::{Part, Request, Shard, Volume};
+
+const VOLUME: &str = "/v";
+const MIB: u64 = 1 << 20;
+const SECOND: Duration = Duration::from_secs(1);
+const MINUTE: Duration = Duration::from_secs(60);
+
+/// One volume on two shards of four lanes.
+struct Scene {
+    view: View,
+    history: History,
+    now: Instant,
+}
+
+fn home() -> PartitionId {
+    partition_of(VOLUME)
+}
+
+/// A partition that is on the home partition's shard if `step` is even.
+fn beside_home(step: u16) -> PartitionId {
+    PartitionId(home().0 + step)
+}
+
+impl Scene {
+    fn new() -> Scene {
+        let (replica, limit_bytes) = (NodeId(1), 16 << 30);
+        let shard = Shard { replica, serial: 0, lanes: 4, load: 0.0, state_bytes: 0, limit_bytes };
+        let volume = Volume { table: Table::unsplit(VOLUME), parts: BTreeMap::new() };
+        let view = View {
+            shards: [(ShardId(0), shard), (ShardId(1), shard)].into(),
+            volumes: [(VOLUME.into(), volume)].into(),
+            ..View::empty(Placement::even(2))
+        };
+        let mut scene = Scene { view, history: History::default(), now: Instant::now() };
+        scene.hold(home(), MIB, &[]);
+        scene
+    }
+
+    fn volume(&mut self) -> &mut Volume {
+        self.view.volumes.get_mut(VOLUME).unwrap()
+    }
+
+    fn shard_of(&mut self, partition: PartitionId) -> &mut Shard {
+        self.view.shards.get_mut(&self.view.placement.shard_of(partition)).unwrap()
+    }
+
+    /// All of the part is below each of `directories`.
+    fn hold(&mut self, partition: PartitionId, bytes: u64, directories: &[&str]) {
+        let bytes_below = directories.iter().map(|&path| (path.into(), bytes)).collect();
+        self.volume().parts.insert(partition, Part { bytes, entries: bytes / 64, bytes_below });
+        self.view.sizes.insert(partition, bytes);
+        self.shard_of(partition).state_bytes += bytes;
+    }
+
+    fn split(&mut self, path: &str, ranges: &[(&str, PartitionId)]) {
+        let ranges = ranges.iter().map(|&(start, owner)| Range { start: start.into(), owner });
+        self.volume().table.directories.insert(path.into(), ranges.collect());
+    }
+
+    fn load(&mut self, partition: PartitionId, load: f32) {
+        let before = self.view.loads.insert(partition, load).unwrap_or(0.0);
+        self.shard_of(partition).load += load - before;
+    }
+
+    fn sample(&mut self, request: impl Fn(u32) -> Request) {
+        self.view.requests.insert(home(), (0..2000).map(request).collect());
+    }
+
+    fn after(&mut self, elapsed: Duration) -> Option<Job> {
+        self.now += elapsed;
+        self.view.shards.values_mut().for_each(|shard| shard.serial += 1);
+        let (limits, now) = (&Limits::USUAL, self.now);
+        self.history.observe(&self.view, limits, now);
+        let mut jobs = jobs(Facts { view: &self.view, history: &self.history, limits, now }, true);
+        self.history.keep_requests(&mut self.view);
+        jobs.pop()
+    }
+
+    /// The job after two rounds of samples, which are numbered consecutively.
+    fn after_sampling(&mut self, request: impl Fn(u32) -> Request) -> Option<Job> {
+        self.sample(&request);
+        assert_eq!(self.after(SECOND), None, "one sample may be a passing burst");
+        self.sample(|number| request(2000 + number));
+        self.after(SECOND)
+    }
+}
+
+fn on(path: String) -> Request {
+    Request { path: Some(path), target: None }
+}
+
+/// A file in one of 64 directories.
+fn scattered(number: u32) -> String {
+    let mixed = number.wrapping_mul(0x9e37_79b9);
+    format!("/v/{:02}/{mixed}", mixed >> 26)
+}
+
+#[test]
+fn a_volume_that_fills_a_thread_is_cut_between_directories_and_dealt_over_both_shards() {
+    let mut scene = Scene::new();
+    scene.load(home(), 0.9);
+    let job = scene.after_sampling(|number| on(scattered(number))).unwrap();
+    assert_eq!((job.reason, job.pieces.len()), (Reason::Busy, 15));
+    assert!(job.pieces.iter().all(|piece| piece.interval.start.len() == "/v/00".len()));
+    let away = Destination::UnusedOn(scene.view.placement.shard_of(beside_home(1)));
+    assert_eq!(job.pieces.iter().filter(|piece| piece.to == away).count(), 8);
+}
+
+#[test]
+fn a_busy_volume_stays_whole_while_every_lane_has_as_much() {
+    let mut scene = Scene::new();
+    scene.load(home(), 0.6);
+    (1..=8).for_each(|step| scene.load(beside_home(step), 0.45));
+    assert_eq!(scene.after_sampling(|number| on(scattered(number))), None);
+}
+
+#[test]
+fn rising_names_and_a_single_hot_file_are_not_chased() {
+    for path in [|number| format!("/v/log/{number:08}"), |_| "/v/log/hot".into()] {
+        let mut scene = Scene::new();
+        scene.load(home(), 0.9);
+        assert_eq!(scene.after_sampling(|number| on(path(number))), None);
+    }
+}
+
+#[test]
+fn nothing_is_cut_if_the_renames_across_the_cuts_would_cost_more_than_is_gained() {
+    let rename =
+        |number| Request { target: Some(scattered(number * 7 + 3)), ..on(scattered(number)) };
+    for (lanes, is_split) in [(1, false), (8, true)] {
+        let mut scene = Scene::new();
+        scene.view.shards.values_mut().for_each(|shard| shard.lanes = lanes);
+        scene.load(home(), 0.9);
+        assert_eq!(scene.after_sampling(rename).is_some(), is_split);
+    }
+}
+
+#[test]
+fn a_hot_set_that_keeps_moving_is_followed_only_so_often() {
+    let mut scene = Scene::new();
+    scene.load(home(), 0.9);
+    let mut jobs = 0;
+    for _ in 0..15 * 60 {
+        scene.sample(|number| on(scattered(number % 100)));
+        if let Some(job) = scene.after(SECOND) {
+            scene.history.on_job_ended(&job, 1.0, &Limits::USUAL, scene.now);
+            jobs += 1;
+        }
+    }
+    assert_eq!(jobs, 4);
+}
+
+#[test]
+fn a_large_partition_is_halved_unless_names_are_rising_and_then_only_its_tail_moves() {
+    for (is_rising, start) in [(false, "/v/050"), (true, "/v/090")] {
+        let mut scene = Scene::new();
+        scene.hold(home(), 1100 * MIB, &[]);
+        let point = |number| Point { path: format!("/v/{number:03}"), weight: 1.0 };
+        scene.view.contents.insert(home(), (0..100).map(point).collect());
+        scene.sample(|number| on(format!("/v/{:03}", if is_rising { 100 } else { number % 100 })));
+        let job = scene.after(SECOND).unwrap();
+        let [Piece { interval, to, .. }] = &job.pieces[..] else { panic!("{job:?}") };
+        let emptier = scene.view.placement.shard_of(beside_home(1));
+        assert_eq!((&*interval.start, *to), (start, Destination::UnusedOn(emptier)));
+    }
+}
+
+#[test]
+fn what_a_rename_has_split_is_merged_in_seconds_unless_it_is_large() {
+    for (bytes, is_merged) in [(MIB, true), (600 * MIB, false)] {
+        let mut scene = Scene::new();
+        scene.split("/v", &[("", home())]);
+        scene.split("/v/renamed", &[("", beside_home(1))]);
+        scene.hold(beside_home(1), bytes, &["/v", "/v/renamed"]);
+        assert_eq!(scene.after(SECOND), None, "the rename may not have finished");
+        let merges = scene.after(10 * SECOND).map(|job| job.merges);
+        assert_eq!(merges, is_merged.then(|| vec!["/v".to_owned()]));
+    }
+}
+
+#[test]
+fn an_operators_split_stays_for_an_hour_while_a_rename_beside_it_is_merged() {
+    let mut scene = Scene::new();
+    scene.split("/v", &[("", home()), ("m", beside_home(1))]);
+    scene.split("/v/a", &[("", home())]);
+    scene.hold(beside_home(1), MIB, &["/v"]);
+    scene.after(SECOND);
+    assert_eq!(scene.after(MINUTE).unwrap().merges, ["/v/a"]);
+    scene.volume().table.directories.remove("/v/a");
+    assert_eq!(scene.after(58 * MINUTE), None);
+    assert_eq!(scene.after(2 * MINUTE).unwrap().merges, ["/v"]);
+}
+
+#[test]
+fn the_planners_own_cut_is_merged_only_once_its_load_has_been_gone_for_a_while() {
+    let mut scene = Scene::new();
+    let interval = Interval { start: "/v/m".into(), ..Interval::below("/v") };
+    let pieces =
+        vec![Piece { interval, from: Some(home()), to: Destination::UnusedOn(ShardId(0)) }];
+    let job = Job { volume: VOLUME.into(), reason: Reason::Busy, pieces, merges: Vec::new() };
+    scene.history.on_job_ended(&job, 0.5, &Limits::USUAL, scene.now);
+    scene.split("/v", &[("", home()), ("m", beside_home(1))]);
+    scene.hold(beside_home(1), 100 * MIB, &["/v"]);
+
+    [home(), beside_home(1)].into_iter().for_each(|partition| scene.load(partition, 0.2));
+    (0..10).for_each(|_| assert_eq!(scene.after(MINUTE), None));
+    [home(), beside_home(1)].into_iter().for_each(|partition| scene.load(partition, 0.0));
+    assert_eq!(scene.after(MINUTE), None);
+    let pieces = scene.after(10 * MINUTE).unwrap().pieces;
+    assert_eq!(
+        (pieces[0].from, pieces[0].to),
+        (Some(beside_home(1)), Destination::Partition(home()))
+    );
+}
+
+#[test]
+fn a_part_leaves_a_crowded_shard_for_an_empty_one() {
+    let mut scene = Scene::new();
+    scene.split("/v", &[("", home()), ("m", beside_home(2))]);
+    scene.hold(beside_home(2), 900 * MIB, &["/v"]);
+    assert_eq!(scene.after(SECOND), None);
+    scene.shard_of(home()).state_bytes = 12 << 30;
+    let job = scene.after(SECOND).unwrap();
+    let empty = Destination::UnusedOn(scene.view.placement.shard_of(beside_home(1)));
+    assert_eq!((job.pieces[0].from, job.pieces[0].to), (Some(beside_home(2)), empty));
+}

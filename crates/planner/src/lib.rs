@@ -1,0 +1,39 @@
+//! The planner spreads a volume over partitions and shards when it is large or busy, and merges it
+//! back when it is small and cold.
+//!
+//! It is a client of the cluster. All that it does is to send splits, range transfers and merges,
+//! each of which is one transaction that the namespace checks for itself. So no answer depends on
+//! the planner: it may stop at any step, and two may run at once.
+//!
+//! [`run`] repeats three steps:
+//!
+//! 1. `observe` reads the replicas' statistics, their samples and the routing tables into a `View`.
+//! 2. `decide` turns the view into jobs. It is pure, and `cuts` chooses where to cut.
+//! 3. `moves` carries out each job, as many small transfers.
+//!
+//! All its I/O goes through the traits [`Writer`] and [`Observer`], which [`Live`] implements for a
+//! real cluster. [`split_at`] and [`Boundaries`] make the splits that people and imports ask for.
+
+mod boundaries;
+mod cuts;
+mod decide;
+mod environment;
+mod interval;
+mod limits;
+mod live;
+mod manual;
+mod moves;
+mod observe;
+mod report;
+mod requests;
+mod run;
+mod table;
+mod view;
+
+pub use self::boundaries::Boundaries;
+pub use self::environment::{Observer, Statistics, Writer};
+pub use self::limits::Limits;
+pub use self::live::Live;
+pub use self::manual::{holders, split_at};
+pub use self::requests::Error;
+pub use self::run::run;

@@ -1,0 +1,91 @@
+//! Every threshold and period that the planner goes by. None of them can change an answer.
+
+use std::time::Duration;
+
+use gridlog_metadata::api::MAX_SPLIT_DIRECTORIES;
+
+/// Loads are shares of one thread. Each limit for merging is well below the one for splitting, so
+/// that what has been merged is not soon split again.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Limits {
+    /// How often the planner looks at the cluster.
+    pub round: Duration,
+    /// How long a volume is left alone after a job on it has failed.
+    pub rest_after_failure: Duration,
+
+    /// A partition is split once it is larger than this.
+    pub partition_bytes: u64,
+    /// A partition with less load than this is never split for its load.
+    pub busy: f32,
+    /// No piece is made for less load than this.
+    pub least_piece: f32,
+    /// The most pieces that one partition is cut into at a time.
+    pub most_pieces: usize,
+    /// The most partitions that one volume is spread over.
+    pub most_holders: usize,
+    /// The planner leaves the rest of a routing table to renames.
+    pub most_split_directories: u32,
+
+    /// Two parts are merged only if together they have less than this share of `partition_bytes`,
+    /// and their recent peaks of load less than this share of `busy`.
+    pub merged_share: f32,
+    /// A split directory is gathered in one partition if that moves no more than this.
+    pub gathered_bytes: u64,
+    /// How long a split directory is left alone once it has appeared, so that the rename or the
+    /// move that split it can finish.
+    pub settle: Duration,
+    /// How long a boundary stays if this planner made it. A busy spell is remembered about as long.
+    pub keep_own_boundary: Duration,
+    /// How long any other boundary stays, since an operator or an import may have made it.
+    pub keep_other_boundary: Duration,
+    /// Splits for load may move a volume twice over at once, and then once in each such period.
+    pub move_allowance_period: Duration,
+
+    /// The size that a transfer aims for.
+    pub transfer_bytes: u32,
+    /// How fast entries leave one partition. This takes about a fifth of its thread.
+    pub bytes_per_second: u64,
+}
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+impl Limits {
+    pub const USUAL: Limits = Limits {
+        round: Duration::from_secs(1),
+        rest_after_failure: Duration::from_secs(5),
+        partition_bytes: 1 << 30,
+        busy: 0.25,
+        least_piece: 0.04,
+        most_pieces: 32,
+        most_holders: 448,
+        most_split_directories: MAX_SPLIT_DIRECTORIES / 4 * 3,
+        merged_share: 0.5,
+        gathered_bytes: 16 << 20,
+        settle: Duration::from_secs(5),
+        keep_own_boundary: MINUTE.saturating_mul(5),
+        keep_other_boundary: MINUTE.saturating_mul(60),
+        move_allowance_period: MINUTE.saturating_mul(10),
+        transfer_bytes: 192 << 10,
+        bytes_per_second: 48 << 20,
+    };
+
+    /// For tests. A few files are too many for a partition, and anything is small enough to merge,
+    /// so even an idle volume is split, moved and merged for ever.
+    pub const TINY: Limits = Limits {
+        round: Duration::from_millis(100),
+        rest_after_failure: Duration::from_millis(100),
+        partition_bytes: 512,
+        busy: 0.002,
+        least_piece: 0.0005,
+        most_pieces: 4,
+        most_holders: 6,
+        merged_share: f32::INFINITY,
+        gathered_bytes: u64::MAX,
+        settle: Duration::from_millis(200),
+        keep_own_boundary: Duration::from_millis(300),
+        keep_other_boundary: Duration::from_millis(500),
+        move_allowance_period: Duration::from_millis(100),
+        transfer_bytes: 512,
+        ..Limits::USUAL
+    };
+}

@@ -1,0 +1,64 @@
+//! What operators' commands ask for.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+
+use gridlog_client::Reader;
+use gridlog_metadata::Path;
+use gridlog_metadata::api::{self, Answer, Kind, Op};
+use gridlog_protocol::PartitionId;
+
+use crate::decide::{Purpose, Shards};
+use crate::interval::{Interval, join, volume_path};
+use crate::moves::{Move, Mover, unused_partitions};
+use crate::requests::{self, Error};
+use crate::view::View;
+use crate::{Limits, Observer};
+
+/// Gives the names of `directory` from `name` up to its next boundary to an unused partition, on
+/// another shard if there is one. Returns the owner of those names. If a range starts at `name`
+/// already, nothing moves.
+pub async fn split_at(
+    env: &impl Observer,
+    directory: &str,
+    name: &str,
+) -> Result<PartitionId, Error> {
+    let (start, volume) = (join(directory, name), volume_path(directory));
+    if Path::parse(directory)?.is_root() || name.contains('/') {
+        return Err(api::Error::Invalid.into());
+    }
+    Path::parse(&start)?;
+    let table = requests::table(env, volume).await?;
+    let op = Op::Stat { path: directory };
+    match requests::read(env, table.owner_of(directory), op).await? {
+        Answer::Stat(attributes) if attributes.kind == Kind::Directory => {}
+        _ => return Err(api::Error::NotADirectory.into()),
+    }
+    let ranges = table.directories.get(directory).map_or(&[][..], |ranges| ranges);
+    let next = ranges.iter().find(|range| *range.start >= *name);
+    if let Some(range) = next.filter(|range| range.start == name) {
+        return Ok(range.owner);
+    }
+
+    let view = View::of(&env.statistics().await.ok_or(Error::NoDestination)?);
+    let (source, mut shards) = (view.placement.shard_of(table.owner_of(&start)), Shards::of(&view));
+    shards.avoid(source);
+    let shard = shards.place(source, 1, 0, 0.0, Purpose::Room);
+    let to = unused_partitions(env, &view.placement, &table, &shard).await?[0];
+    let end = next.map(|range| join(directory, &range.start));
+    let interval = Interval { directory: directory.into(), start, end };
+    let counts = Cell::default();
+    Mover::new(env, Limits::USUAL, volume, &counts)
+        .make(&[Move { interval, from: None, to }])
+        .await?;
+    Ok(to)
+}
+
+/// The partitions that hold part of a volume, with its home partition.
+pub async fn holders(env: &impl Reader, volume: &str) -> Result<BTreeSet<PartitionId>, Error> {
+    let (op, home) = (Op::Holders { path: volume }, api::partition_of(volume));
+    match requests::read(env, home, op).await? {
+        Answer::Holders(holders) => Ok(holders.into_iter().chain([home]).collect()),
+        _ => Err(Error::Unreadable),
+    }
+}

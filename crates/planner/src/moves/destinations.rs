@@ -1,0 +1,41 @@
+//! Finds unused partitions on given shards.
+
+use std::collections::BTreeSet;
+
+use gridlog_client::Reader;
+use gridlog_metadata::api::ROOT_PARTITION;
+use gridlog_protocol::{PartitionId, Placement, ShardId};
+
+use crate::requests::{self, Error};
+use crate::table::Table;
+
+/// If this many of a shard's partitions are all in use, the last is shared with what it holds.
+const MAX_PROBES: usize = 16;
+
+/// One partition on each of `shards` that the volume does not use yet. The search starts from its
+/// home partition, so that two volumes seldom pick the same ones.
+pub async fn unused_partitions(
+    env: &impl Reader,
+    placement: &Placement,
+    table: &Table,
+    shards: &[ShardId],
+) -> Result<Vec<PartitionId>, Error> {
+    let (mut passed, mut found): (BTreeSet<_>, _) = (table.holders(), Vec::new());
+    passed.insert(ROOT_PARTITION);
+    for &shard in shards {
+        let all = (0..=u16::MAX).map(|step| PartitionId(table.home.0.wrapping_add(step)));
+        let is_candidate = |id: &PartitionId| {
+            placement.shard_of(*id) == shard && !placement.is_moving(*id) && !passed.contains(id)
+        };
+        let mut chosen = None;
+        for candidate in all.filter(is_candidate).take(MAX_PROBES) {
+            chosen = Some(candidate);
+            if requests::holdings(env, candidate).await?.0.is_empty() {
+                break;
+            }
+        }
+        found.push(chosen.ok_or(Error::NoDestination)?);
+        passed.extend(chosen);
+    }
+    Ok(found)
+}

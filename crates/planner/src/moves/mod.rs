@@ -1,0 +1,153 @@
+//! Moves intervals of any size between partitions, while they are in use.
+//!
+//! A move is made in passes. Each reads the routing table, splits the directories that the bounds
+//! pass through, and hands the ranges that are still in the wrong place to [`transfers`]. Whatever
+//! fails in a pass, because the tree changed or a node did, is found again by the next. Nothing is
+//! remembered between passes, so stopping at any point is as good as finishing part of the move.
+
+mod destinations;
+mod transfers;
+
+use std::cell::Cell;
+
+use futures_util::{StreamExt, stream};
+use gridlog_metadata::api::{self, Op};
+use gridlog_protocol::PartitionId;
+use gridlog_protocol::wire::planner::PlannerCounts;
+
+pub use self::destinations::unused_partitions;
+use crate::interval::{Interval, ancestors};
+use crate::requests::{self, Error};
+use crate::table::{Span, Table};
+use crate::{Limits, Writer};
+
+/// A move is given up after this many passes, or after this many in a row that move nothing.
+const MAX_PASSES: usize = 16;
+const MAX_FRUITLESS_PASSES: usize = 3;
+const MERGES_AT_ONCE: usize = 32;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Move {
+    pub interval: Interval,
+    /// Only what this partition owns is moved. `None` moves all of the interval.
+    pub from: Option<PartitionId>,
+    pub to: PartitionId,
+}
+
+/// Changes the layout of one volume.
+pub struct Mover<'a, W> {
+    env: &'a W,
+    limits: Limits,
+    volume: &'a str,
+    /// What all the movers of a planner have done.
+    counts: &'a Cell<PlannerCounts>,
+    /// What this one has.
+    transfers: Cell<u64>,
+    pub moved_entries: Cell<u64>,
+}
+
+impl<'a, W: Writer> Mover<'a, W> {
+    pub fn new(
+        env: &'a W,
+        limits: Limits,
+        volume: &'a str,
+        counts: &'a Cell<PlannerCounts>,
+    ) -> Self {
+        Mover { env, limits, volume, counts, transfers: Cell::new(0), moved_entries: Cell::new(0) }
+    }
+
+    /// Makes the moves, whose intervals must not overlap, all at once.
+    pub async fn make(&self, moves: &[Move]) -> Result<(), Error> {
+        let (mut fruitless, mut failure) = (0, Error::Changed);
+        for _ in 0..MAX_PASSES {
+            let before = self.transfers.get();
+            match self.pass(moves).await {
+                Ok(Pass::NothingLeft) => return Ok(()),
+                Ok(Pass::Moved) => {}
+                Err(error) => failure = error,
+            }
+            fruitless = if self.transfers.get() == before { fruitless + 1 } else { 0 };
+            if fruitless == MAX_FRUITLESS_PASSES {
+                break;
+            }
+        }
+        Err(failure)
+    }
+
+    async fn pass(&self, moves: &[Move]) -> Result<Pass, Error> {
+        let mut table = requests::table(self.env, self.volume).await?;
+        let mut misplaced: Vec<(Span, PartitionId)> = Vec::new();
+        for Move { interval, .. } in moves {
+            self.split_along(&mut table, interval).await?;
+        }
+        for Move { interval, from, to } in moves {
+            let is_due = |span: &Span| span.owner != *to && from.is_none_or(|it| it == span.owner);
+            misplaced.extend(table.spans(interval).into_iter().filter(is_due).map(|it| (it, *to)));
+        }
+        if misplaced.is_empty() {
+            return Ok(Pass::NothingLeft);
+        }
+        self.transfer_all(misplaced).await.map(|()| Pass::Moved)
+    }
+
+    /// A bound may pass through a name that is no directory, which then needs no split.
+    async fn split_along(&self, table: &mut Table, interval: &Interval) -> Result<(), Error> {
+        for bound in interval.bounds() {
+            for directory in ancestors(bound) {
+                if table.directories.contains_key(directory) {
+                    continue;
+                }
+                match self.split(directory, table.owner_of(directory)).await {
+                    Ok(()) => table.add_split(directory),
+                    Err(Error::Rejected(api::Error::NotFound | api::Error::NotADirectory)) => break,
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Merges those of the split directories at and below `tops` that have one owner, deepest
+    /// first. Those that cannot be merged stay as they are.
+    pub async fn merge_below(&self, tops: &[String]) -> Result<(), Error> {
+        let table = requests::table(self.env, self.volume).await?;
+        let all = tops.iter().flat_map(|top| table.subtree(top));
+        let whole = all.filter_map(|(path, ranges)| match ranges[..] {
+            [ref only] if only.owner == table.owner_of(path) => Some((path, only.owner)),
+            _ => None,
+        });
+        let mut whole: Vec<_> = whole.map(|it| (ancestors(it.0).count(), it)).collect();
+        whole.sort_unstable();
+        for level in whole.chunk_by(|left, right| left.0 == right.0).rev() {
+            let merge =
+                async |&(_, (path, owner)): &(_, (&String, _))| self.merge(path, owner).await;
+            stream::iter(level).for_each_concurrent(MERGES_AT_ONCE, merge).await;
+        }
+        Ok(())
+    }
+
+    async fn split(&self, path: &str, owner: PartitionId) -> Result<(), Error> {
+        let most_split_directories = self.limits.most_split_directories;
+        requests::write(self.env, &[owner], Op::Split { path, most_split_directories }).await?;
+        self.count(|counts| counts.splits += 1);
+        Ok(())
+    }
+
+    /// A merge that fails is tried again once the planner sees that the directory is still split.
+    async fn merge(&self, path: &str, owner: PartitionId) {
+        if requests::write(self.env, &[owner], Op::Merge { path }).await.is_ok() {
+            self.count(|counts| counts.merges += 1);
+        }
+    }
+
+    fn count(&self, change: impl FnOnce(&mut PlannerCounts)) {
+        let mut counts = self.counts.get();
+        change(&mut counts);
+        self.counts.set(counts);
+    }
+}
+
+enum Pass {
+    NothingLeft,
+    Moved,
+}

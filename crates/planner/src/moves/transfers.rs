@@ -1,0 +1,195 @@
+//! One pass of a move: many surveys and transfers at once.
+//!
+//! A survey finds how much of a range fits in one transfer. That part is transferred while the rest
+//! is surveyed. A child that is too large for any transfer is *opened*: it is split, its entry and
+//! its contents move separately, and it is merged again at the destination. The work waits on a
+//! stack, so nothing recurses on the tree's depth and few directories are open at a time.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use gridlog_metadata::api::{self, Answer, Op, Survey};
+use gridlog_protocol::PartitionId;
+
+use super::Mover;
+use crate::Writer;
+use crate::interval::{Names, join};
+use crate::requests::{self, Error};
+use crate::table::Span;
+
+/// Enough to keep up the pace while an overloaded cluster takes 50 ms over each.
+const STEPS_AT_ONCE_PER_SOURCE: usize = 16;
+const MAX_STEPS_AT_ONCE: usize = 128;
+
+enum Step {
+    Survey(Span),
+    Transfer(Span, Survey),
+    /// Opens the child that the span starts with.
+    Open(Span),
+    /// Moves the contents of a child that has been opened, and then merges it.
+    Descend(Span),
+    Merge(String),
+}
+
+struct Task {
+    step: Step,
+    to: PartitionId,
+    /// The index of the open directory that it is part of moving.
+    within: Option<usize>,
+}
+
+/// Invariant: `unfinished` counts the tasks within it, and the open directories directly in it.
+struct OpenDirectory {
+    path: String,
+    within: Option<usize>,
+    unfinished: usize,
+}
+
+#[derive(Default)]
+struct Agenda {
+    waiting: Vec<Task>,
+    open: Vec<OpenDirectory>,
+    /// When the next transfer from each partition may start.
+    next_transfer: BTreeMap<PartitionId, Instant>,
+}
+
+impl Agenda {
+    fn add(&mut self, mut task: Task) {
+        task.within.inspect(|&index| self.open[index].unfinished += 1);
+        if let Step::Descend(span) = &task.step {
+            let (path, within) = (span.directory.clone(), task.within.replace(self.open.len()));
+            self.open.push(OpenDirectory { path, within, unfinished: 1 });
+        }
+        self.waiting.push(task);
+    }
+
+    fn finish(&mut self, within: Option<usize>, to: PartitionId) {
+        let Some(directory) = within.map(|index| &mut self.open[index]) else { return };
+        directory.unfinished -= 1;
+        if directory.unfinished == 0 {
+            let step = Step::Merge(std::mem::take(&mut directory.path));
+            self.waiting.push(Task { step, to, within: directory.within });
+        }
+    }
+
+    /// When the step may start, so that no partition sends faster than `bytes_per_second`.
+    fn pace(&mut self, step: &Step, now: Instant, bytes_per_second: u64) -> Instant {
+        let Step::Transfer(span, survey) = step else { return now };
+        let next = self.next_transfer.entry(span.owner).or_insert(now);
+        let start = now.max(*next);
+        *next = start + Duration::from_secs_f64(survey.bytes as f64 / bytes_per_second as f64);
+        start
+    }
+}
+
+impl<W: Writer> Mover<'_, W> {
+    /// Moves each span to its partition. It goes on past failures, and returns the last.
+    pub(super) async fn transfer_all(&self, spans: Vec<(Span, PartitionId)>) -> Result<(), Error> {
+        let (mut agenda, mut running, mut outcome) =
+            (Agenda::default(), FuturesUnordered::new(), Ok(()));
+        for (span, to) in spans {
+            agenda.next_transfer.insert(span.owner, self.env.now());
+            agenda.add(Task { step: Step::Survey(span), to, within: None });
+        }
+        let at_once =
+            (agenda.next_transfer.len() * STEPS_AT_ONCE_PER_SOURCE).min(MAX_STEPS_AT_ONCE);
+        loop {
+            while running.len() < at_once
+                && let Some(Task { step, to, within }) = agenda.waiting.pop()
+            {
+                let start = agenda.pace(&step, self.env.now(), self.limits.bytes_per_second);
+                running.push(async move { (self.take(step, to, start).await, to, within) });
+            }
+            let Some((next, to, within)) = running.next().await else { return outcome };
+            match next {
+                Ok(steps) => {
+                    steps.into_iter().for_each(|step| agenda.add(Task { step, to, within }))
+                }
+                Err(error) => outcome = Err(error),
+            }
+            agenda.finish(within, to);
+        }
+    }
+
+    /// Takes one step, and returns those that follow from it, the most urgent last.
+    async fn take(&self, step: Step, to: PartitionId, start: Instant) -> Result<Vec<Step>, Error> {
+        match step {
+            Step::Survey(span) | Step::Descend(span) => self.survey(span).await,
+            Step::Open(span) => self.open(span, to).await,
+            Step::Transfer(span, survey) => {
+                self.env.sleep_until(start).await;
+                self.transfer(&span, &survey, to).await.map(|()| Vec::new())
+            }
+            Step::Merge(path) => {
+                self.merge(&path, to).await;
+                Ok(Vec::new())
+            }
+        }
+    }
+
+    async fn survey(&self, span: Span) -> Result<Vec<Step>, Error> {
+        let (path, Names { start, end }) = (&span.directory, &span.names);
+        let most_bytes = self.limits.transfer_bytes;
+        let op = Op::Survey { path, start, end: end.as_deref(), most_bytes };
+        let Answer::Survey(survey) = requests::read(self.env, span.owner, op).await? else {
+            return Err(Error::Unreadable);
+        };
+        let Some(name) = &survey.end else { return Ok(vec![Step::Transfer(span, survey)]) };
+        let (fitting, rest) = cut(&span, name);
+        let rest = rest.map(if survey.first_is_too_large { Step::Open } else { Step::Survey });
+        Ok(rest.into_iter().chain(fitting.map(|span| Step::Transfer(span, survey))).collect())
+    }
+
+    async fn open(&self, span: Span, to: PartitionId) -> Result<Vec<Step>, Error> {
+        let child = join(&span.directory, &span.names.start);
+        match self.split(&child, span.owner).await {
+            Ok(()) => {}
+            Err(Error::Rejected(api::Error::NotADirectory | api::Error::Invalid)) => {
+                return Ok(alone(&span));
+            }
+            Err(error) => return Err(error),
+        }
+        // The entry must be at the destination by the time that its contents are, for the merge.
+        let contents = Span { directory: child, names: Names::ALL, owner: span.owner };
+        let mut steps = self.survey(span).await?;
+        match steps.pop() {
+            Some(Step::Transfer(first, survey)) => self.transfer(&first, &survey, to).await?,
+            _ => return Err(Error::Changed),
+        }
+        steps.push(Step::Descend(contents));
+        Ok(steps)
+    }
+
+    async fn transfer(&self, span: &Span, survey: &Survey, to: PartitionId) -> Result<(), Error> {
+        let (path, Names { start, end }) = (&span.directory, &span.names);
+        let op = Op::Transfer { path, start, end: end.as_deref(), to };
+        requests::write(self.env, &[span.owner, to], op).await?;
+        self.transfers.update(|count| count + 1);
+        self.moved_entries.update(|count| count + survey.entries);
+        self.count(|counts| {
+            counts.transfers += 1;
+            counts.moved_bytes += survey.bytes;
+        });
+        Ok(())
+    }
+}
+
+/// The parts of a span before a name, and from it on.
+fn cut(span: &Span, name: &str) -> (Option<Span>, Option<Span>) {
+    let part = |start, end| {
+        let names = Names::new(start, end)?.intersection(&span.names)?;
+        Some(Span { names, directory: span.directory.clone(), owner: span.owner })
+    };
+    (part("", Some(name)), part(name, None))
+}
+
+/// The steps for a span whose first child is too large and cannot be split, because it is a file
+/// or its path is too long. That child is sent alone, and may yet fit in the largest transfer.
+fn alone(span: &Span) -> Vec<Step> {
+    let (child, rest) = cut(span, &format!("{}\u{1}", span.names.start));
+    let survey = Survey { end: None, bytes: 0, entries: 1, first_is_too_large: true };
+    let child = child.map(|child| Step::Transfer(child, survey));
+    rest.map(Step::Survey).into_iter().chain(child).collect()
+}

@@ -1,0 +1,191 @@
+//! All that the planner knows of the cluster in one round. Its decisions depend on nothing else,
+//! apart from the [`History`](crate::decide::History) of earlier views.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gridlog_metadata::api::{Op, decode_command};
+use gridlog_protocol::wire::load::Sample;
+use gridlog_protocol::wire::status::ReplicaStatus;
+use gridlog_protocol::{NodeId, PartitionId, Placement, ShardId, codec};
+
+use crate::cuts::Point;
+use crate::interval::{join, volume_path};
+use crate::table::Table;
+use crate::{Limits, Statistics};
+
+/// With several shards, a partition may fill no more than this part of one.
+const PARTITIONS_PER_SHARD: u64 = 4;
+
+#[derive(Clone, Debug)]
+pub struct View {
+    pub placement: Placement,
+    /// Those that hold partitions, and have a replica that answered.
+    pub shards: BTreeMap<ShardId, Shard>,
+    /// The load of the busier partitions on one replica, as a share of a thread.
+    pub loads: BTreeMap<PartitionId, f32>,
+    /// The size of the larger partitions, and of those that hold part of `volumes`.
+    pub sizes: BTreeMap<PartitionId, u64>,
+    /// The home partitions of the volumes that are split.
+    pub homes: BTreeSet<PartitionId>,
+    /// The volumes that are split, or are in a partition that is too large or too busy.
+    pub volumes: BTreeMap<String, Volume>,
+    /// The latest requests of the busy partitions.
+    pub requests: BTreeMap<PartitionId, Vec<Request>>,
+    /// Where the entries lie in the partitions that are too large.
+    pub contents: BTreeMap<PartitionId, Vec<Point>>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Shard {
+    /// The replica that is asked for samples, and the serial number of its latest.
+    pub replica: NodeId,
+    pub serial: u64,
+    pub lanes: u32,
+    pub load: f32,
+    pub state_bytes: u64,
+    pub limit_bytes: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct Volume {
+    pub table: Table,
+    pub parts: BTreeMap<PartitionId, Part>,
+}
+
+/// What one partition holds of a volume.
+#[derive(Clone, Debug, Default)]
+pub struct Part {
+    pub bytes: u64,
+    pub entries: u64,
+    /// The bytes below each split directory.
+    pub bytes_below: BTreeMap<String, u64>,
+}
+
+/// A sampled request, as far as it bears on where to cut.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Request {
+    /// The path that decides its partition, which is below a volume. `None` if no cut can move it.
+    pub path: Option<String>,
+    /// A rename's target.
+    pub target: Option<String>,
+}
+
+impl View {
+    pub fn empty(placement: Placement) -> View {
+        let (shards, loads, sizes, homes, volumes, requests, contents) = Default::default();
+        View { placement, shards, loads, sizes, homes, volumes, requests, contents }
+    }
+
+    /// The part that the replicas' statistics give.
+    pub fn of(statistics: &Statistics) -> View {
+        let mut view = View::empty(statistics.membership.placement.clone());
+        for shard in view.placement.finished().shards() {
+            let answered = |id| Some((id, statistics.replicas.get(&id)?));
+            let mut replicas: Vec<_> =
+                statistics.membership.replicas_of(shard).filter_map(answered).collect();
+            // One that is catching up seems busier than it is, but an overloaded shard may have no other.
+            if replicas.iter().any(|(_, replica)| replica.serving) {
+                replicas.retain(|(_, replica)| replica.serving);
+            }
+            replicas.retain(|(_, replica)| replica.loads.lanes > 0);
+            view.add_shard(shard, &replicas);
+        }
+        view
+    }
+
+    fn add_shard(&mut self, id: ShardId, replicas: &[(NodeId, &ReplicaStatus)]) {
+        let Some(&(replica, first)) = replicas.first() else { return };
+        let (serial, count) = (first.loads.serial, replicas.len() as f32);
+        let (lanes, limit_bytes) = (u32::MAX, u64::MAX);
+        let mut shard = Shard { replica, serial, lanes, load: 0.0, state_bytes: 0, limit_bytes };
+        for (_, ReplicaStatus { loads, weights, state_bytes, state_limit_bytes, .. }) in replicas {
+            shard.lanes = shard.lanes.min(loads.lanes);
+            shard.load += loads.total.sum() / count;
+            shard.state_bytes = shard.state_bytes.max(*state_bytes);
+            shard.limit_bytes = shard.limit_bytes.min(*state_limit_bytes);
+            for &(partition, load) in &loads.busiest {
+                *self.loads.entry(partition).or_default() += load.sum() / count;
+            }
+            self.sizes.extend(weights.heaviest.iter().map(|&(id, weight)| (id, weight.bytes)));
+            self.homes.extend(&weights.with_routes);
+        }
+        self.shards.insert(id, shard);
+    }
+
+    pub fn load_of(&self, partition: PartitionId) -> f32 {
+        self.loads.get(&partition).copied().unwrap_or(0.0)
+    }
+
+    pub fn size_of(&self, partition: PartitionId) -> u64 {
+        self.sizes.get(&partition).copied().unwrap_or(0)
+    }
+
+    /// The shard of a partition that can take part in a move now.
+    pub fn shard_of(&self, partition: PartitionId) -> Option<(ShardId, &Shard)> {
+        let id = self.placement.shard_of(partition);
+        Some((id, self.shards.get(&id)?)).filter(|_| !self.placement.is_moving(partition))
+    }
+
+    pub fn lanes(&self) -> u32 {
+        self.shards.values().map(|shard| shard.lanes).sum()
+    }
+
+    /// The load that each lane would have if all had the same.
+    pub fn fair_load(&self) -> f32 {
+        self.shards.values().map(|shard| shard.load).sum::<f32>() / self.lanes().max(1) as f32
+    }
+
+    /// The size at which a partition is split. Small shards need small partitions to fill evenly.
+    pub fn partition_bytes(&self, limits: &Limits) -> u64 {
+        let several = self.shards.values().filter(|_| self.shards.len() > 1);
+        let parts = several.map(|shard| shard.limit_bytes / PARTITIONS_PER_SHARD);
+        parts.fold(limits.partition_bytes, u64::min)
+    }
+
+    /// The volume that has the most in a partition.
+    pub fn largest_in(&self, partition: PartitionId) -> Option<(&String, &Volume)> {
+        let entries = |volume: &Volume| Some(volume.parts.get(&partition)?.entries);
+        let there = self.volumes.iter().filter(|(_, volume)| entries(volume).is_some());
+        there.max_by_key(|(_, volume)| entries(volume))
+    }
+}
+
+impl Shard {
+    /// The share of its memory limit that it has used.
+    pub fn fill(&self) -> f32 {
+        self.state_bytes as f32 / self.limit_bytes.max(1) as f32
+    }
+
+    pub fn load_per_lane(&self) -> f32 {
+        self.load / self.lanes as f32
+    }
+}
+
+impl Request {
+    pub fn of(sample: &Sample) -> Request {
+        let (path, target) = match decode_command(&sample.request) {
+            Ok((op, _)) if op.is_about_layout() => (None, None),
+            Ok((Op::List { path, after, .. }, _)) => (Some(join(path, after.unwrap_or(""))), None),
+            Ok((Op::Rename { from, to, .. }, _)) => (Some(from.into()), Some(to.into())),
+            Ok((op, _)) => (Some(op.path().into()), None),
+            Err(_) => (start_of_path(&sample.request).map(String::from), None),
+        };
+        // A client may send anything. Only a list's last name may be empty.
+        let is_usable = |path: &String| {
+            let plain = path.strip_suffix('/').unwrap_or(path);
+            gridlog_metadata::Path::parse(plain).is_ok_and(|it| !it.is_root())
+                && volume_path(path) != path
+        };
+        Request { path: path.filter(is_usable), target: target.filter(is_usable) }
+    }
+
+    pub fn path_in(&self, volume: &str) -> Option<&str> {
+        self.path.as_deref().filter(|path| volume_path(path) == volume)
+    }
+}
+
+/// What remains of the path in an operation that was cut short. Every operation starts with one.
+fn start_of_path(mut request: &[u8]) -> Option<&str> {
+    let (_kind, length): (u32, usize) = codec::take(&mut request).ok()?;
+    request[..length.min(request.len())].utf8_chunks().next().map(|chunk| chunk.valid())
+}

@@ -1,0 +1,139 @@
+//! The planner and its moves, against real partitions of the namespace.
+
+mod world;
+
+use std::time::Duration;
+
+use gridlog_metadata::api::{Op, partition_of};
+use gridlog_planner::{run, split_at};
+use gridlog_protocol::AutoSplit;
+use rand::prelude::*;
+use tokio::time::{sleep, timeout};
+
+use self::world::{VOLUME, World};
+
+const SECOND: Duration = Duration::from_secs(1);
+const HOUR: Duration = Duration::from_secs(3600);
+
+fn mkdir(world: &World, path: &str) {
+    world.execute(Op::Mkdir { path, mode: None, owner: None });
+}
+
+fn create(world: &World, path: &str) {
+    world.execute(Op::Create { path, size: Some(1), mode: None, owner: None });
+}
+
+fn rename(world: &World, from: &str, to: &str) {
+    world.execute(Op::Rename { from, to, replace: true, token: None, to_token: None });
+}
+
+/// Makes, renames and deletes a few names at a few depths, for ever.
+async fn churn(world: &World) {
+    let path = || {
+        let rng = &mut *world.rng.borrow_mut();
+        let names = (0..rng.random_range(1..=4)).map(|_| format!("/{}", rng.random_range(0..4)));
+        VOLUME.to_owned() + &names.collect::<String>()
+    };
+    for step in 0.. {
+        sleep(Duration::from_millis(3)).await;
+        match step % 8 {
+            0..3 => mkdir(world, &path()),
+            3..5 => create(world, &format!("{}/file-{step:0100}", path())),
+            5 => world.execute(Op::Delete { path: &path(), if_version: None, token: None }),
+            _ => rename(world, &path(), &path()),
+        }
+    }
+}
+
+/// Runs a planner that is stopped at a random point, again and again. Returns after `lives`.
+async fn crashing_planner(world: &World, lives: u32) {
+    for _ in 0..lives {
+        let life = Duration::from_millis(world.rng.borrow_mut().random_range(100..1500));
+        _ = timeout(life, run(world)).await;
+        world.assert_holds_the_true_tree();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_planners_that_keep_crashing_under_churn_leave_a_tree_that_the_next_one_tidies() {
+    for seed in 0..6 {
+        let world = World::new(seed);
+        world.set(AutoSplit::Stress);
+        world.loss.set(0.02);
+        tokio::select! {
+            biased;
+            () = churn(&world) => {}
+            _ = async { tokio::join!(crashing_planner(&world, 10), crashing_planner(&world, 10)) } => {}
+        }
+        assert!(!world.table().is_empty(), "nothing was split");
+
+        world.set(AutoSplit::On);
+        _ = timeout(HOUR + 60 * SECOND, run(&world)).await;
+        world.assert_holds_the_true_tree();
+        assert_eq!(world.table(), [], "seed {seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn under_tiny_limits_even_an_idle_volume_is_split_and_merged_until_that_is_paused() {
+    let world = World::new(1);
+    _ = timeout(SECOND, churn(&world)).await;
+    world.set(AutoSplit::Stress);
+    let counts = || world.status.borrow().counts;
+    let watch = async {
+        for _ in 0..5 {
+            let before = counts();
+            sleep(5 * SECOND).await;
+            let after = counts();
+            assert!(after.splits > before.splits && after.merges > before.merges, "{after:?}");
+        }
+        world.set(AutoSplit::Paused);
+        sleep(3 * SECOND).await;
+        let (before, table) = (counts(), world.table());
+        sleep(2 * HOUR).await;
+        assert_eq!((counts(), world.table()), (before, table));
+    };
+    tokio::select! { biased; () = watch => {}, () = run(&world) => {} }
+    world.assert_holds_the_true_tree();
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_operators_split_moves_subtrees_of_any_size_and_leaves_only_its_own_boundary() {
+    let world = World::new(2);
+    for directory in ["/v/d", "/v/d/a", "/v/d/n", "/v/d/n/deep", "/v/d/n/deep/er", "/v/d/z"] {
+        mkdir(&world, directory);
+        (0..3000).for_each(|file| create(&world, &format!("{directory}/x{file:0200}")));
+    }
+    let owner = split_at(&world, "/v/d", "m").await.unwrap();
+    let starts = |starts: &[&str]| starts.iter().map(|&start| start.to_owned()).collect();
+    assert_eq!(world.table(), [("/v".into(), starts(&[""])), ("/v/d".into(), starts(&["", "m"]))]);
+    let placement = world.membership.borrow().placement.clone();
+    assert_ne!(placement.shard_of(owner), placement.shard_of(partition_of(VOLUME)));
+    assert_eq!(split_at(&world, "/v/d", "m").await, Ok(owner));
+    world.assert_holds_the_true_tree();
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_table_levels_off_under_a_hundred_renames_a_second_that_split_their_directories() {
+    let world = World::new(3);
+    ["/v/in", "/v/out"].into_iter().for_each(|path| mkdir(&world, path));
+    split_at(&world, VOLUME, "out").await.unwrap();
+    let publish = async {
+        let mut sizes = Vec::new();
+        for number in 0..6000 {
+            let from = format!("/v/in/{number}");
+            mkdir(&world, &from);
+            create(&world, &format!("{from}/file"));
+            world.split_down_to(&from);
+            rename(&world, &from, &format!("/v/out/{number}"));
+            sizes.extend((number % 100 == 0).then(|| world.table().len()));
+            sleep(Duration::from_millis(10)).await;
+        }
+        sizes
+    };
+    let sizes =
+        tokio::select! { biased; sizes = publish => sizes, () = run(&world) => unreachable!() };
+    assert!(sizes.iter().all(|&size| size < 1000), "{sizes:?}");
+    assert_eq!(world.table()[0], (VOLUME.into(), vec!["".into(), "out".into()]));
+    world.assert_holds_the_true_tree();
+}

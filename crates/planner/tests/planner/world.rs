@@ -1,0 +1,226 @@
+//! Real partitions of the namespace behind the planner's traits, on tokio's paused clock.
+//!
+//! Each request takes effect at once, after a random delay. So requests from different callers
+//! interleave in every order, but no transaction is ever seen half done.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use gridlog_client::{Failure, Reader};
+use gridlog_machine::{
+    Actions, Moment, PartitionId, Position, Route, StateMachine, Tally, Transaction, Vote, Voting,
+    codec,
+};
+use gridlog_metadata::api::{
+    Answer, Op, ROOT_PARTITION, Redirect, Reply, decode_reply, partition_of,
+};
+use gridlog_metadata::{Namespace, check_invariants};
+use gridlog_planner::{Observer, Statistics, Writer};
+use gridlog_protocol::wire::load::{Loads, Sample};
+use gridlog_protocol::wire::planner::PlannerStatus;
+use gridlog_protocol::wire::status::{ReplicaStatus, Weight, Weights};
+use gridlog_protocol::{AutoSplit, Membership, NodeId};
+use rand::prelude::*;
+
+pub const VOLUME: &str = "/v";
+const MAX_DELAY_MS: u64 = 4;
+
+pub struct World {
+    pub partitions: RefCell<BTreeMap<PartitionId, Namespace>>,
+    /// The volume's home partition as it would be if nothing were ever split.
+    unsplit: RefCell<Namespace>,
+    position: Cell<u64>,
+    pub membership: RefCell<Membership>,
+    pub rng: RefCell<StdRng>,
+    /// The share of writes whose answer is lost, half of them before they take effect.
+    pub loss: Cell<f64>,
+    pub status: RefCell<PlannerStatus>,
+}
+
+impl World {
+    pub fn new(seed: u64) -> World {
+        let layout = gridlog_cluster::Layout { shards: Some(2), ..Default::default() };
+        let world = World {
+            partitions: RefCell::default(),
+            unsplit: RefCell::new(Namespace::new(partition_of(VOLUME))),
+            position: Cell::new(1),
+            membership: RefCell::new(layout.membership().unwrap()),
+            rng: RefCell::new(StdRng::seed_from_u64(seed)),
+            loss: Cell::new(0.0),
+            status: RefCell::default(),
+        };
+        let mkdir = codec::encode(&Op::Mkdir { path: VOLUME, mode: None, owner: None });
+        world.transact(&[partition_of(VOLUME), ROOT_PARTITION], &mkdir);
+        world.unsplit.replace(world.partitions.borrow()[&partition_of(VOLUME)].clone());
+        world
+    }
+
+    pub fn set(&self, mode: AutoSplit) {
+        self.membership.borrow_mut().settings.auto_split = mode as u64;
+    }
+
+    /// Runs a user's write as a transaction of all partitions, and checks it against the unsplit copy.
+    pub fn execute(&self, op: Op<'_>) {
+        let (command, mut expected) = (codec::encode(&op), Vec::new());
+        let mut result = self.transact_everywhere(&command);
+        if let (Op::Rename { from, to, .. }, Ok(Reply::Redirect(Redirect::NeedsSplit))) =
+            (op, decode_reply(&result))
+        {
+            self.split_down_to(from);
+            self.split_down_to(to.rsplit_once('/').unwrap().0);
+            result = self.transact_everywhere(&command);
+        }
+        self.unsplit.borrow_mut().apply(self.moment(), &command, &mut expected);
+        assert_eq!(decode_reply(&result), decode_reply(&expected), "{op:?}");
+    }
+
+    pub fn split_down_to(&self, path: &str) {
+        for end in path.match_indices('/').map(|(slash, _)| slash).skip(1).chain([path.len()]) {
+            let split = Op::Split { path: &path[..end], most_split_directories: u32::MAX };
+            self.transact_everywhere(&codec::encode(&split));
+        }
+    }
+
+    /// Each split directory, with the starts of its ranges.
+    pub fn table(&self) -> Vec<(String, Vec<String>)> {
+        let result = self
+            .query(partition_of(VOLUME), &codec::encode(&Op::Table { path: VOLUME, after: None }));
+        let Ok(Reply::Ok(Answer::Table { directories, more: false })) = decode_reply(&result)
+        else {
+            panic!("the table takes more than a page");
+        };
+        let starts = |ranges: Vec<gridlog_metadata::api::Range>| {
+            ranges.into_iter().map(|it| it.start).collect()
+        };
+        directories.into_iter().map(|it| (it.path, starts(it.ranges))).collect()
+    }
+
+    pub fn assert_holds_the_true_tree(&self) {
+        let partitions = self.partitions.borrow();
+        check_invariants(partitions.values()).unwrap();
+        let parts = partitions.iter().filter(|(id, _)| **id != ROOT_PARTITION);
+        let digest = parts.fold(0u64, |sum, (_, it)| sum.wrapping_add(it.logical_digest()));
+        assert_eq!(digest, self.unsplit.borrow().logical_digest());
+    }
+
+    fn moment(&self) -> Moment {
+        Moment::new(Position(self.position.get()), 1, 0, 0)
+    }
+
+    fn query(&self, id: PartitionId, query: &[u8]) -> Vec<u8> {
+        let (mut result, partitions) = (Vec::new(), self.partitions.borrow());
+        partitions.get(&id).unwrap_or(&Namespace::new(id)).read(0, query, &mut result);
+        result
+    }
+
+    fn transact_everywhere(&self, command: &[u8]) -> Vec<u8> {
+        let is_used = |(&id, it): (&_, &Namespace)| {
+            (it.size_bytes() > 0 && id != ROOT_PARTITION).then_some(id)
+        };
+        let all: Vec<_> = self.partitions.borrow().iter().filter_map(is_used).collect();
+        self.transact(&all, command)
+    }
+
+    /// With no quotas set, no vote waits for a message.
+    fn transact(&self, participants: &[PartitionId], command: &[u8]) -> Vec<u8> {
+        self.position.update(|position| position + 1);
+        let (at, mut partitions) = (self.moment(), self.partitions.borrow_mut());
+        let (position, actions) = (at.position, &mut Actions::default());
+        let (mut votes, mut voters) = (Vec::new(), participants.to_vec());
+        while !voters.is_empty() {
+            let earlier = votes.clone();
+            for voter in voters.drain(..) {
+                let partition = partitions.entry(voter).or_insert_with(|| Namespace::new(voter));
+                let transaction = Transaction { position, command, participants, votes: &earlier };
+                match partition.vote(at, &transaction, actions) {
+                    Voting::Cast(bytes) => {
+                        votes.push(Vote { voter, position, bytes: bytes.into() })
+                    }
+                    Voting::Answer(result) => return result,
+                    Voting::Wait | Voting::Abort => unreachable!(),
+                }
+            }
+            let transaction = Transaction { position, command, participants, votes: &votes };
+            if let Tally::Ask(voter) = Namespace::tally(at, &transaction) {
+                voters.push(voter);
+            }
+        }
+        let (transaction, mut result) =
+            (Transaction { position, command, participants, votes: &votes }, Vec::new());
+        for id in participants {
+            result.clear();
+            partitions.get_mut(id).unwrap().commit(at, &transaction, &mut result, actions);
+        }
+        result
+    }
+
+    async fn delay(&self) {
+        let ms = self.rng.borrow_mut().random_range(1..=MAX_DELAY_MS);
+        self.sleep(Duration::from_millis(ms)).await;
+    }
+
+    fn is_lost(&self) -> bool {
+        self.rng.borrow_mut().random_bool(self.loss.get() / 2.0)
+    }
+}
+
+impl Reader for World {
+    async fn read(&self, partition: PartitionId, query: &[u8]) -> Result<Vec<u8>, Failure> {
+        self.delay().await;
+        Ok(self.query(partition, query))
+    }
+
+    fn timeout(&self) -> Duration {
+        Duration::MAX
+    }
+
+    fn now(&self) -> Instant {
+        tokio::time::Instant::now().into_std()
+    }
+
+    async fn sleep_until(&self, deadline: Instant) {
+        tokio::time::sleep_until(deadline.into()).await;
+    }
+}
+
+impl Writer for World {
+    async fn write(&self, route: Route, command: &[u8]) -> Result<Vec<u8>, Failure> {
+        self.delay().await;
+        let result = (!self.is_lost()).then(|| self.transact(route.partitions(), command));
+        self.delay().await;
+        result.filter(|_| !self.is_lost()).ok_or(Failure::Unknown)
+    }
+}
+
+impl Observer for World {
+    async fn statistics(&self) -> Option<Statistics> {
+        let (membership, partitions) =
+            (Arc::new(self.membership.borrow().clone()), self.partitions.borrow());
+        let status = |shard| {
+            let held =
+                || partitions.iter().filter(|(id, _)| membership.placement.shard_of(**id) == shard);
+            let weights = Weights {
+                heaviest: held()
+                    .map(|(&id, it)| (id, Weight { bytes: it.size_bytes(), ops: 0 }))
+                    .collect(),
+                with_routes: held().filter(|(_, it)| it.has_routes()).map(|(&id, _)| id).collect(),
+                ..Weights::default()
+            };
+            let (loads, state_limit_bytes) = (Loads { lanes: 2, ..Loads::default() }, 16 << 30);
+            ReplicaStatus { serving: true, state_limit_bytes, weights, loads, ..Default::default() }
+        };
+        let replicas =
+            membership.nodes.iter().filter_map(|(&id, it)| Some((id, status(it.shard?))));
+        Some(Statistics { replicas: replicas.collect(), membership: membership.clone() })
+    }
+
+    async fn samples(&self, _: NodeId, _: PartitionId) -> Vec<Sample> {
+        Vec::new()
+    }
+
+    fn report(&self, status: &PlannerStatus) {
+        self.status.replace(status.clone());
+    }
+}
