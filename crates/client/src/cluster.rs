@@ -86,6 +86,11 @@ impl Cluster {
         &self.routes
     }
 
+    /// Whether it is called over TLS.
+    pub fn is_secured(&self) -> bool {
+        self.tls.is_some()
+    }
+
     pub fn directory(&self) -> &Arc<Directory> {
         &self.directory
     }

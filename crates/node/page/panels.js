@@ -132,3 +132,25 @@ function detailsOf({ address, zone, roles, shard, state, reasons, status }) {
     ["state", replica && bytes(replica.state_bytes)],
   ];
 }
+
+/** With TLS the paths are left out, since anybody may see this page. */
+export function drawDirectories({ leader }) {
+  const planner = leader?.status.planner;
+  const { hot_directories: hot = [], volumes = [] } = planner ?? {};
+  document.getElementById("directories").hidden = !hot.length && !volumes.length;
+  const where = (places) => {
+    const shards = [...new Set(places.map((place) => place.shard))].sort((a, b) => a - b);
+    const partitions = places.length == 1 ? `partition ${places[0].partition}` : counted(places.length, "partition");
+    return `${partitions}, on ${shards.length == 1 ? "shard" : "shards"} ${shards.join(", ")}`;
+  };
+  const row = (path, text) => [html("dt", {}, path || "(see gridlog status)"), html("dd", {}, text)];
+  const list = (title, rows) => rows.length > 0 && [html("h2", {}, title), html("dl", {}, rows.flat())];
+  put(
+    "directories",
+    list("Hot directories", hot.map(({ path, load, places }) => row(path, `${percent(load)} of a thread, in ${where(places)}`))),
+    list(
+      planner?.is_paused ? "Split volumes (automatic moves are paused)" : "Split volumes",
+      volumes.map((it) => row(it.path, `${bytes(it.bytes)} in ${where(it.places)}${it.is_moving ? ", moving" : ""}`)),
+    ),
+  );
+}

@@ -96,6 +96,7 @@ impl EventLoop {
                 News::Disk(events, took) => self.on_disk(events, took),
                 News::Replica(event) => self.edge.host.on_replica(event),
                 News::Observe(observer) => _ = observer.send(self.snapshot()),
+                News::Planned(status) => self.edge.host.cx.planner = status,
                 News::Stop if self.phase == Phase::Serving => {
                     tracing::info!("stopping: handing over work and sending clients elsewhere");
                     self.phase = Phase::Draining { until: now + DRAIN_LIMIT };
@@ -168,6 +169,10 @@ impl EventLoop {
         let Edge { host, gauges } = &mut self.edge;
         gauges.read(&mut host.cx.process);
         let mut status = host.status();
+        if self.tls.is_some() {
+            // Anybody may read this over HTTP.
+            status.planner.iter_mut().for_each(|planner| planner.hide_paths());
+        }
         if host.is_cut_off() {
             status.waiting.push("it cannot reach the rest of the cluster".into());
         }

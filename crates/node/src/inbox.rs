@@ -4,6 +4,7 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
 use gridlog_protocol::disk::DiskEvent;
+use gridlog_protocol::wire::planner::PlannerStatus;
 use gridlog_transport::Waker;
 use tokio::sync::oneshot;
 
@@ -16,12 +17,14 @@ pub enum News {
     Disk(Vec<DiskEvent>, Duration),
     Replica(gridlog_replica::Event),
     Observe(oneshot::Sender<Snapshot>),
+    /// The planner's latest status, or `None` once it has stopped.
+    Planned(Option<PlannerStatus>),
     Stop,
     Failed(NodeError),
 }
 
 /// Posting never blocks. The queue is bounded all the same: news answers the loop's own jobs, or
-/// one of a fixed number of HTTP connections.
+/// one of a fixed number of HTTP connections, or comes from the planner a few times a second.
 #[derive(Clone)]
 pub struct Post {
     sender: Sender<News>,

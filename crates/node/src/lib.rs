@@ -18,6 +18,7 @@ mod gauges;
 mod inbox;
 mod joining;
 mod monitor;
+mod planning;
 mod resident;
 mod share;
 mod snapshot;
@@ -33,6 +34,7 @@ use gridlog_storage::{DataDir, Fs, Identity, VoteLog, VoteLogOptions};
 
 pub use crate::error::NodeError;
 pub use crate::first_start::{Evidence, FirstStart, check_first_start};
+pub use crate::planning::{Planner, Publish};
 pub use crate::resident::resident_bytes;
 pub use gridlog_protocol::access::Gate;
 
@@ -52,6 +54,8 @@ pub struct Options {
     /// Allows listening beyond loopback without TLS.
     pub insecure: bool,
     pub gate: Gate,
+    /// What a node runs while it leads, if the service has a planner.
+    pub planner: Option<Planner>,
     /// Tells the program's allocator how much memory a replica may take, before it loads. A node
     /// without a replica passes `None`.
     pub fit_allocator: fn(Option<Budget>) -> std::io::Result<()>,
@@ -67,6 +71,7 @@ impl Options {
             http_listen: None,
             trust_disk: false,
             insecure: false,
+            planner: None,
             fit_allocator: |_| Ok(()),
             gate: |_, _, _| false,
         }

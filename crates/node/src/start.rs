@@ -24,7 +24,7 @@ use crate::gauges::Gauges;
 use crate::inbox::{News, Post, inbox};
 use crate::share::Share;
 use crate::votes::VoteWriter;
-use crate::{NodeError, Options, joining, monitor};
+use crate::{NodeError, Options, joining, monitor, planning};
 
 /// File descriptors that no connection may take. They are for the disk, HTTP and the status page.
 const FILES_RESERVED: u64 = 192;
@@ -55,6 +55,9 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
     let (post, inbox) = inbox(endpoint.waker());
     let cluster = Cluster::with_tls(config, tls.clone());
     cluster.directory().learn(membership.clone());
+    if let Some(planner) = options.planner.filter(|_| member.roles.contains(&Role::Leader)) {
+        planning::spawn(planner, cluster.clone(), post.clone())?;
+    }
     monitor::spawn(runtime, http, cluster, tls.clone(), post.clone())?;
 
     let (votes, recovered) = if member.roles.contains(&Role::Acceptor) {

@@ -1,10 +1,13 @@
 //! `gridlog node` and `gridlog format`
 
 use std::path::PathBuf;
+use std::pin::Pin;
 
 use anstream::eprintln;
+use gridlog_client::Cluster;
 use gridlog_cluster::Config;
-use gridlog_node::{FirstStart, Options};
+use gridlog_node::{FirstStart, Options, Publish};
+use gridlog_planner::Live;
 
 use crate::built_in::BuiltIn;
 use crate::common::ConfigPath;
@@ -72,12 +75,17 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     };
     match BuiltIn::find(config.machine)? {
         BuiltIn::Metadata => {
-            let options = Options { gate: gridlog_metadata::stays_within, ..options };
+            let options =
+                Options { gate: gridlog_metadata::stays_within, planner: Some(plan), ..options };
             gridlog_node::run::<gridlog_metadata::Namespace>(&config, &options)?;
         }
         BuiltIn::Kv => gridlog_node::run::<gridlog_kv::Store>(&config, &options)?,
     }
     Ok(())
+}
+
+fn plan(cluster: Cluster, publish: Publish) -> Pin<Box<dyn Future<Output = ()>>> {
+    Box::pin(async { gridlog_planner::run(&Live::reporting(cluster, publish)).await })
 }
 
 pub fn format(FormatArgs { node }: FormatArgs, config: &ConfigPath) -> anyhow::Result<()> {

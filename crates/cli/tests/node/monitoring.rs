@@ -104,3 +104,32 @@ fn logs_can_be_json() {
     let lines: Vec<Value> = log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
     assert!(lines.iter().any(|line| line["message"] == "started" && line["node"] == *name));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn hot_directories_are_named_to_operators_and_not_on_the_page_under_tls() {
+    let site = Site::serving(&Layout { tls: true, ..small() }).await;
+    let files = namespace(&site.cluster());
+    for path in ["/acme", "/acme/secret"] {
+        files.mkdir(path).await.unwrap();
+    }
+    let miss = |files: gridlog_client::Namespace| async move {
+        loop {
+            _ = files.delete("/acme/secret/none").await;
+        }
+    };
+    let load: tokio::task::JoinSet<()> = (0..256).map(|_| miss(files.clone())).collect();
+    eventually(|| {
+        let status = site.command("status").output().unwrap().stdout;
+        String::from_utf8_lossy(&status).contains("/acme/secret")
+    });
+    let pages = |path| (0..3).map(|node| get(&site.member(node), path).1).collect::<String>();
+    for path in ["/cluster", "/status"] {
+        eventually(|| {
+            let pages = pages(path);
+            assert!(!pages.contains("acme"), "{pages}");
+            pages.contains(r#""hot_directories":[{"#)
+        });
+    }
+    assert!(pages("/metrics").contains("gridlog_planner_transfers_total"));
+    drop(load);
+}

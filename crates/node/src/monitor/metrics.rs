@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use gridlog_protocol::grid::Standing;
 use gridlog_protocol::latency::Histogram;
+use gridlog_protocol::wire::planner::{PlannerCounts, PlannerStatus};
 use gridlog_protocol::wire::status::{
     AcceptorStatus, LeaderStatus, ProcessStatus, ReplicaStatus, TenantUsage,
 };
@@ -61,6 +62,7 @@ impl Collector for Snapshot {
         page.network(self)?;
         page.process(&status.process)?;
         status.leader.iter().try_for_each(|leader| page.leader(leader))?;
+        status.planner.iter().try_for_each(|planner| page.planner(planner))?;
         status.acceptor.iter().try_for_each(|acceptor| page.acceptor(acceptor))?;
         status.replica.iter().try_for_each(|replica| page.replica(replica))
     }
@@ -135,6 +137,24 @@ impl Page<'_> {
         self.gauge("leader_committed_slot", "Every slot up to here is chosen.", committed)
     }
 
+    fn planner(&mut self, planner: &PlannerStatus) -> fmt::Result {
+        let PlannerCounts { splits, merges, transfers, moved_bytes, unfinished_moves } =
+            planner.counts;
+        let PlannerStatus { split_volumes, split_directories, .. } = *planner;
+        self.gauge("planner_paused", "Whether automatic moves are paused.", planner.is_paused)?;
+        self.gauge("planner_split_volumes", "Volumes that have split directories.", split_volumes)?;
+        self.gauge(
+            "planner_split_directories",
+            "Entries in all routing tables.",
+            split_directories,
+        )?;
+        self.counter("planner_splits", "Directories that it has split.", splits)?;
+        self.counter("planner_merges", "Directories that it has merged.", merges)?;
+        self.counter("planner_transfers", "Range transfers that it has made.", transfers)?;
+        self.counter("planner_moved_bytes", "Encoded entries that those moved.", moved_bytes)?;
+        self.counter("planner_unfinished_moves", "Moves that it gave up.", unfinished_moves)
+    }
+
     fn acceptor(&mut self, acceptor: &AcceptorStatus) -> fmt::Result {
         let voting = acceptor.standing == Standing::Voter;
         self.gauge("acceptor_voting", "Whether it has been admitted to vote.", voting)?;
@@ -144,6 +164,13 @@ impl Page<'_> {
     }
 
     fn replica(&mut self, replica: &ReplicaStatus) -> fmt::Result {
+        let busiest = replica.loads.busiest.first().map_or(0.0, |(_, load)| load.sum());
+        let help = "The estimated share of a thread that its busiest partition takes.";
+        self.metric(
+            "gridlog_replica_busiest_partition_ratio",
+            help,
+            ConstGauge::new(f64::from(busiest)),
+        )?;
         self.gauge("replica_serving", "Whether it answers.", replica.serving)?;
         self.gauge("replica_diverged", "Whether it disagreed with its peers.", replica.diverged)?;
         let help = "Whether its state comes from another log than the cluster's.";

@@ -57,7 +57,12 @@ impl Overview {
 
 async fn survey_and_rest(cluster: Cluster, publish: watch::Sender<Option<Bytes>>) {
     let began = Instant::now();
-    let Ok(survey) = admin::status_in_turns(&cluster, NODES_AT_ONCE).await else { return };
+    let Ok(mut survey) = admin::status_in_turns(&cluster, NODES_AT_ONCE).await else { return };
+    if cluster.is_secured() {
+        // This node may see tenants' paths, but those who read its page may not.
+        let statuses = survey.nodes.values_mut().filter_map(|node| node.status.as_mut().ok());
+        statuses.flat_map(|status| &mut status.planner).for_each(|planner| planner.hide_paths());
+    }
     let rest = LEAST_REST.max(REST_PER_NODE * survey.nodes.len() as u32).max(began.elapsed());
     let json = serde_json::to_vec(&View::of(survey)).expect("every key is a string");
     publish.send_replace(Some(json.into()));
@@ -123,5 +128,6 @@ fn abridged(mut status: Status) -> Status {
     status.counts.retain(|_, count| *count > 0);
     status.latencies.retain(|_, histogram| histogram.count() > 0);
     status.replica.iter_mut().for_each(|replica| replica.state_hashes.clear());
+    status.replica.iter_mut().for_each(|replica| replica.loads.busiest.clear());
     status
 }

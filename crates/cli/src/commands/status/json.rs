@@ -6,7 +6,7 @@ use gridlog_protocol::NodeId;
 use gridlog_protocol::wire::status::Status;
 use serde_json::{Value, json};
 
-use super::{busiest, roles_of};
+use super::{busiest, planner, roles_of};
 
 pub fn of(survey: &Survey, config: &Config) -> Value {
     let (membership, leader) = (&survey.membership, survey.leader());
@@ -26,6 +26,7 @@ pub fn of(survey: &Survey, config: &Config) -> Value {
         "busiest": busiest(survey).map(|(member, status)| {
             json!({ "role": roles_of(member), "node": member.name, "busy": status.process.busy })
         }),
+        "planner": planner::status_of(survey),
         "nodes": nodes.collect::<Vec<_>>(),
     })
 }
@@ -80,6 +81,7 @@ fn details(status: &Status) -> Value {
             "applied": replica.applied,
             "durable": replica.durable,
             "state_bytes": replica.state_bytes,
+            "load": replica.loads.total,
             "mark": replica.state_hashes.last().map(|state_hash| json!({
                 "slot": state_hash.slot,
                 "log": format!("{:016x}", state_hash.log),

@@ -1,4 +1,5 @@
 mod json;
+mod planner;
 mod text;
 
 use gridlog_client::admin::{self, Survey};

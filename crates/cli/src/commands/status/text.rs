@@ -9,7 +9,7 @@ use gridlog_protocol::wire::status::Status;
 use gridlog_protocol::{NodeId, Role};
 use indicatif::HumanBytes;
 
-use super::{busiest, roles_of};
+use super::{busiest, planner, roles_of};
 use crate::commands::settings;
 use crate::common::say;
 use crate::table::{self, some_of};
@@ -21,6 +21,7 @@ pub fn print(survey: &Survey, config: &Config, all: bool) -> io::Result<()> {
     headline(survey, config)?;
     say!()?;
     if all || survey.nodes.len() <= MAX_NODES_LISTED { by_node(survey) } else { by_role(survey) }?;
+    planner::status_of(survey).into_iter().try_for_each(planner::print)?;
     let problems = problems(survey);
     let shown = if all { problems.len() } else { problems.len().min(MAX_PROBLEMS_LISTED) };
     if shown > 0 {
