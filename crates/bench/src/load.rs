@@ -9,16 +9,22 @@ use std::time::{Duration, Instant};
 
 use anstream::eprintln;
 use anyhow::{Context, Result, bail};
+use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use gridlog_client::routing::ImportGroups;
 use gridlog_client::{Cluster, Error, Namespace};
+use gridlog_metadata::ImportBatch;
 use gridlog_metadata::api::{self, Answer, Imported};
+use gridlog_planner::{Boundaries, Live};
 use indicatif::{HumanCount, ProgressBar};
 
-use crate::namespace::{Import, Piece, Step};
+use crate::namespace::{Import, Outline, Piece, Step};
 use crate::{Part, progress_bar};
 
 const MARKERS: &str = "/gridlog-bench";
 const WHOLE: &str = "whole";
+/// Marks that the boundaries of the large volumes have been declared.
+const SPREAD: &str = "spread";
 /// How many pieces are imported concurrently, by all generators together and by one. With more,
 /// commands wait so long that they are sent again, and the copies take the log's bandwidth.
 const ALL_PIECES_AT_ONCE: usize = 192;
@@ -44,6 +50,8 @@ pub async fn load(cluster: &Cluster, import: &Arc<dyn Import>, part: Part) -> Re
     allow_existing(loader.files.mkdir(MARKERS).await)?;
     allow_existing(loader.files.mkdir(&loader.markers).await)?;
 
+    loader.spread(cluster, import, part).await?;
+
     let (pieces, done) = (import.pieces(), loader.marked().await?);
     let ours = pieces.iter().skip(part.index as usize).step_by(part.of as usize);
     let missing: Vec<_> = ours.filter(|piece| !done.contains(&piece.name())).collect();
@@ -64,6 +72,41 @@ fn allow_existing<T>(outcome: Result<T, Error>) -> Result<(), Error> {
 }
 
 impl Loader {
+    /// The first part spreads the volumes that will be too large for a partition while they are
+    /// still empty, and the others wait for it.
+    async fn spread(&self, cluster: &Cluster, import: &Arc<dyn Import>, part: Part) -> Result<()> {
+        while !self.marked().await?.contains(SPREAD) {
+            if part.index > 0 {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                continue;
+            }
+            let live = Live::new(cluster.clone());
+            let mut outlines = import.outlines();
+            outlines.sort_by_key(|outline| std::cmp::Reverse(outline.files));
+            for outline in outlines {
+                if !self.declare_boundaries(&live, outline).await? {
+                    break;
+                }
+            }
+            live.close().await;
+            self.mark(SPREAD).await?;
+        }
+        Ok(())
+    }
+
+    /// Says whether the volume needed any.
+    async fn declare_boundaries(&self, live: &Live, outline: Outline) -> Result<bool> {
+        let Outline { volume, files, sample } = outline;
+        let Some(boundaries) = Boundaries::plan(live, &volume, files, sample).await? else {
+            return Ok(false);
+        };
+        for step in Step::making(&volume, boundaries.directories()) {
+            self.take(&step).await?;
+        }
+        boundaries.declare(live).await.with_context(|| format!("cannot spread {volume}"))?;
+        Ok(true)
+    }
+
     async fn load_all(
         &self,
         import: &Arc<dyn Import>,
@@ -89,12 +132,21 @@ impl Loader {
     ) -> Result<()> {
         let (import, own) = (Arc::clone(import), piece.clone());
         for step in tokio::task::spawn_blocking(move || import.steps(&own)).await? {
-            self.take(&step).await?;
-            if let Step::Import { files, .. } = step {
-                bar.inc(files);
-            }
+            let Step::Import { batch, files } = step else {
+                self.take(&step).await?;
+                continue;
+            };
+            // In a split volume, each partition's entries go in a command of their own.
+            let ImportGroups { first, groups } = self.files.routes().group_by_owner(&batch);
+            self.import(first).await?;
+            try_join_all(groups.into_iter().map(|group| self.import(group))).await?;
+            bar.inc(files);
         }
         self.mark(&piece.name()).await
+    }
+
+    async fn import(&self, batch: ImportBatch) -> Result<()> {
+        if batch.is_empty() { Ok(()) } else { self.take(&Step::Import { batch, files: 0 }).await }
     }
 
     async fn take(&self, step: &Step) -> Result<()> {

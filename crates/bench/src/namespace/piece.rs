@@ -10,6 +10,8 @@ use super::{Files, Folder, Model, Names, quota_limits, text};
 use crate::random::hash;
 
 const PIECE_FILES: u64 = 250_000;
+/// How many paths outline a volume. One with fewer files than a piece has no outline.
+const OUTLINE_PATHS: u64 = 16_384;
 
 /// A set of files that is loaded before a run.
 pub trait Import: Send + Sync {
@@ -24,6 +26,18 @@ pub trait Import: Send + Sync {
     fn last_steps(&self) -> Vec<Step> {
         Vec::new()
     }
+
+    /// The volumes that may be too large for a partition.
+    fn outlines(&self) -> Vec<Outline> {
+        Vec::new()
+    }
+}
+
+/// A volume's size, and a uniform sample of its files' paths.
+pub struct Outline {
+    pub volume: String,
+    pub files: u64,
+    pub sample: Vec<String>,
 }
 
 /// Some of the files of one tree, with all the directories above them.
@@ -100,7 +114,7 @@ impl Import for Model {
         let volume = self.volume(piece.tree);
         let mut steps = Steps::new(text(&volume.path));
         let mut path = Vec::new();
-        for number in self.folder_of(piece)..volume.folders {
+        for number in self.folder_of(piece.tree, piece.files.start)..volume.folders {
             let before = self.files_before(volume, number);
             if before >= piece.files.end {
                 break;
@@ -117,16 +131,34 @@ impl Import for Model {
         }
         steps.finish()
     }
+
+    fn outlines(&self) -> Vec<Outline> {
+        let large = (0..self.shape.volumes).filter(|&it| self.volume(it).files > PIECE_FILES);
+        large.map(|number| self.outline(number)).collect()
+    }
 }
 
 impl Model {
-    /// The folder that holds the piece's first file.
-    fn folder_of(&self, piece: &Piece) -> u64 {
-        let volume = self.volume(piece.tree);
+    fn outline(&self, number: u32) -> Outline {
+        let (volume, mut path) = (self.volume(number), Vec::new());
+        let path_of = |index| {
+            let file = index * volume.files / OUTLINE_PATHS;
+            let folder = Folder { volume: number, number: self.folder_of(number, file) as u32 };
+            let within = file - self.files_before(volume, folder.number.into());
+            self.file_path(folder, self.files_in(folder), within, &mut path);
+            text(&path).to_owned()
+        };
+        let sample = (0..OUTLINE_PATHS).map(path_of).collect();
+        Outline { volume: text(&volume.path).into(), files: volume.files, sample }
+    }
+
+    /// The folder that holds a volume's file with this number.
+    fn folder_of(&self, volume: u32, file: u64) -> u64 {
+        let volume = self.volume(volume);
         let (mut low, mut high) = (0, volume.folders);
         while high - low > 1 {
             let middle = low.midpoint(high);
-            if self.files_before(volume, middle) <= piece.files.start {
+            if self.files_before(volume, middle) <= file {
                 low = middle;
             } else {
                 high = middle;
@@ -144,6 +176,15 @@ pub(super) struct Steps {
     files: u64,
     directories: BTreeSet<String>,
     quotas: Vec<Step>,
+}
+
+impl Step {
+    /// The steps that make some directories of a volume.
+    pub fn making<'a>(volume: &str, directories: impl Iterator<Item = &'a str>) -> Vec<Step> {
+        let mut steps = Steps::new(volume);
+        directories.for_each(|directory| steps.add_directories(directory, 0));
+        steps.finish()
+    }
 }
 
 impl Steps {
