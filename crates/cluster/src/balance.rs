@@ -83,6 +83,27 @@ pub fn plan(
     steps
 }
 
+/// The maps that lead from `now` to one that has all of `partitions` on `shard`. Each moves about
+/// `step_bytes`, or one partition.
+pub fn gather(
+    now: &ShardMap,
+    census: &Census,
+    partitions: &BTreeSet<PartitionId>,
+    shard: ShardId,
+    step_bytes: u64,
+) -> Vec<ShardMap> {
+    let (mut map, mut steps, mut bytes) = (now.clone(), Vec::new(), 0);
+    for partition in partitions {
+        map.put(*partition, shard);
+        bytes += census.heavy.get(partition).map_or(0, |weight| weight.bytes);
+        if bytes >= step_bytes || partitions.last() == Some(partition) {
+            steps.push(map.clone());
+            bytes = 0;
+        }
+    }
+    steps
+}
+
 /// Shares of the cluster's bytes and of its operations.
 type Shares = [f64; 2];
 

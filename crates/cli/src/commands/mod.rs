@@ -17,6 +17,7 @@ mod pipe;
 mod restore;
 mod settings;
 mod shard;
+mod split;
 mod status;
 mod up;
 mod verify;
@@ -51,6 +52,7 @@ pub enum Command {
     Grid(grid::Args),
     Shard(shard::Args),
     Volume(volume::Args),
+    Split(split::Args),
     Settings(settings::Args),
     Vouch(vouch::Args),
     Bench(gridlog_bench::Args),
@@ -89,6 +91,7 @@ impl Command {
             Command::Grid(args) => grid::run(args, config),
             Command::Shard(args) => shard::run(args, config),
             Command::Volume(args) => volume::run(args, config),
+            Command::Split(args) => split::run(args, config),
             Command::Settings(args) => settings::run(args, config),
             Command::Vouch(args) => vouch::run(args, config),
             Command::Bench(args) => gridlog_bench::run(args, || config.load()),

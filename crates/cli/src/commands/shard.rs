@@ -16,7 +16,7 @@ use crate::operator::{Operator, Patience, report};
 use crate::table;
 
 /// Both shards hold what is moving, and the log is not trimmed meanwhile, so steps are kept small.
-const STEP_BYTES: u64 = 2 << 30;
+pub const STEP_BYTES: u64 = 2 << 30;
 
 /// List, add, drain or rebalance the shards of a serving cluster
 ///

@@ -1,17 +1,24 @@
+use std::collections::BTreeSet;
+
 use anstream::eprintln;
-use anyhow::{Context, ensure};
-use gridlog_client::Namespace;
-use gridlog_cluster::stock;
-use gridlog_metadata::api::partition_of;
-use gridlog_protocol::{PartitionId, ShardId};
+use anyhow::Context;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use gridlog_client::{Client, Namespace};
+use gridlog_cluster::{balance, stock};
+use gridlog_metadata::api::{Entry, partition_of};
+use gridlog_protocol::wire::status::Weight;
+use gridlog_protocol::{PartitionId, ShardId, ShardMap};
 use indicatif::HumanBytes;
 
+use super::shard::STEP_BYTES;
 use crate::common::{ConfigPath, block_on, say};
-use crate::mover::{self, at_rest, census_of, existing};
+use crate::mover::{self, at_rest, census_of, existing, replicas};
 use crate::operator::{Operator, Patience};
 use crate::{escape, table};
 
-/// Show which shard holds each volume, or move one while it serves
+const READS_AT_ONCE: usize = 64;
+
+/// Show which shards hold each volume, or move one while it serves
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -22,9 +29,13 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Order {
-    /// Show every volume's shard, and the size and load of the heavier ones
+    /// Show every volume's shards, and the size and load of the heavier ones
+    ///
+    /// A volume that is spread shows its home partition, and how many more it has, as in 4021+15.
     List,
-    /// Move a volume to a shard. Any volume that shares its partition goes with it
+    /// Move all of a volume to a shard. Any volume that shares a partition with it goes too
+    ///
+    /// The cluster may spread a large or busy volume again, unless `gridlog split --pause` stops it.
     Move {
         /// With or without its leading slash
         name: String,
@@ -36,71 +47,114 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     config.cluster_of(stock::METADATA)?;
     let operator = Operator::new(config, args.patience)?;
     block_on(async {
-        let volumes = volumes(&operator.cluster.client().into()).await?;
+        let client = operator.cluster.client();
+        let volumes = volumes(&client.clone().into()).await?;
         match args.order {
-            Order::List => list(&operator, &volumes).await,
+            Order::List => list(&operator, &client, volumes).await,
             Order::Move { name, shard } => {
-                relocate(&operator, &volumes, name.trim_start_matches('/'), shard).await
+                relocate(&operator, &client, volumes, name.trim_start_matches('/'), shard).await
             }
         }
     })
 }
 
-async fn volumes(files: &Namespace) -> anyhow::Result<Vec<(String, PartitionId)>> {
-    let mut volumes: Vec<(String, PartitionId)> = Vec::new();
+/// A volume, and the partitions that hold it.
+struct Volume {
+    name: String,
+    home: PartitionId,
+    /// With the home partition.
+    holders: BTreeSet<PartitionId>,
+}
+
+/// Every volume, as if none were spread.
+async fn volumes(files: &Namespace) -> anyhow::Result<Vec<Volume>> {
+    let mut volumes: Vec<Volume> = Vec::new();
     loop {
-        let after = volumes.last().map(|(name, _)| name.as_str());
+        let after = volumes.last().map(|volume| volume.name.as_str());
         let (entries, more) = files.list("/", after).await.context("cannot list the volumes")?;
-        let locate = |name: &str| (name.to_owned(), partition_of(&format!("/{name}")));
-        volumes.extend(entries.iter().map(|entry| locate(&entry.name)));
+        volumes.extend(entries.into_iter().map(|Entry { name, .. }| {
+            let home = partition_of(&format!("/{name}"));
+            Volume { name, home, holders: [home].into() }
+        }));
         if !more {
             return Ok(volumes);
         }
     }
 }
 
-async fn list(operator: &Operator, volumes: &[(String, PartitionId)]) -> anyhow::Result<()> {
+impl Volume {
+    async fn find_holders(&mut self, client: &Client) -> anyhow::Result<()> {
+        let holders = gridlog_planner::holders(client, &format!("/{}", self.name)).await;
+        self.holders =
+            holders.with_context(|| format!("cannot locate {}", escape::word(&self.name)))?;
+        Ok(())
+    }
+
+    fn shards(&self, map: &ShardMap) -> String {
+        let shards: BTreeSet<_> = self.holders.iter().map(|&it| map.shard_of(it)).collect();
+        shards.iter().map(ShardId::to_string).collect::<Vec<_>>().join(",")
+    }
+}
+
+async fn list(
+    operator: &Operator,
+    client: &Client,
+    mut volumes: Vec<Volume>,
+) -> anyhow::Result<()> {
     let survey = operator.survey().await?.0;
     let (placement, census) = (&survey.membership.placement, census_of(&survey));
+    // A volume whose home is down is shown by that alone.
+    let is_up = |home| replicas(&survey, placement.shard_of(home)).any(|replica| replica.serving);
+    let asked = stream::iter(volumes.iter_mut().filter(|volume| is_up(volume.home))).map(Ok);
+    asked.try_for_each_concurrent(READS_AT_ONCE, |volume| volume.find_holders(client)).await?;
+
     let bound_for = placement.finished();
-    let rows = volumes.iter().map(|&(ref name, partition)| {
-        let shard = match (placement.shard_of(partition), bound_for.shard_of(partition)) {
-            (from, to) if from == to => from.to_string(),
+    let rows = volumes.iter().map(|volume| {
+        let shards = match (volume.shards(&placement.map), volume.shards(&bound_for.map)) {
+            (from, to) if from == to => from,
             (from, to) => format!("{from} -> {to}"),
         };
-        let [size, ops] = match census.heavy.get(&partition) {
-            Some(weight) => [HumanBytes(weight.bytes).to_string(), weight.ops.to_string()],
-            None => ["-", "-"].map(String::from),
+        let partitions = match volume.holders.len() - 1 {
+            0 => volume.home.to_string(),
+            others => format!("{}+{others}", volume.home),
         };
-        [escape::word(name), shard, partition.to_string(), size, ops]
+        let weights: Vec<_> = volume.holders.iter().filter_map(|it| census.heavy.get(it)).collect();
+        let [size, ops] = match weights.iter().map(|&&weight| weight).sum() {
+            _ if weights.is_empty() => ["-", "-"].map(String::from),
+            Weight { bytes, ops } => [HumanBytes(bytes).to_string(), ops.to_string()],
+        };
+        [escape::word(&volume.name), shards, partitions, size, ops]
     });
     Ok(table::print(["VOLUME", "SHARD", "PARTITION", "SIZE", "OPS/S A REPLICA"], rows)?)
 }
 
 async fn relocate(
     operator: &Operator,
-    volumes: &[(String, PartitionId)],
+    client: &Client,
+    mut volumes: Vec<Volume>,
     name: &str,
     shard: u16,
 ) -> anyhow::Result<()> {
-    let partition = partition_of(&format!("/{name}"));
-    let (sharers, named): (Vec<_>, Vec<_>) = volumes
-        .iter()
-        .filter(|&&(_, its)| its == partition)
-        .map(|(name, _)| name)
-        .partition(|&other| other != name);
-    ensure!(!named.is_empty(), "no volume is named {name:?}; `gridlog volume list` shows them");
-    let survey = operator.survey_for_move(partition, ShardId(shard)).await?;
+    let index = volumes.iter().position(|volume| volume.name == name);
+    let missing = || format!("no volume is named {name:?}; `gridlog volume list` shows them");
+    let mut volume = volumes.remove(index.with_context(missing)?);
+    volume.find_holders(client).await?;
+    let survey = match volume.holders.len() {
+        1 => operator.survey_for_move(volume.home, ShardId(shard)).await?,
+        _ => operator.census().await?.0,
+    };
     let (shard, now) = (existing(&survey.membership, shard)?, at_rest(&survey.membership)?);
-    if now.shard_of(partition) != shard {
-        if !sharers.is_empty() {
-            let sharers: Vec<_> = sharers.iter().map(escape::word).collect();
-            eprintln!("moving with it, in the same partition: {}", table::some_of(&sharers));
-        }
-        let mut target = now.clone();
-        target.put(partition, shard);
-        mover::check(&survey, &census_of(&survey), std::slice::from_ref(&target))?;
-        operator.shift(now, &target).await?;
+    volume.holders.retain(|&partition| now.shard_of(partition) != shard);
+    let sharers = volumes.iter().filter(|other| volume.holders.contains(&other.home));
+    let sharers: Vec<_> = sharers.map(|other| escape::word(&other.name)).collect();
+    if !sharers.is_empty() {
+        eprintln!("moving with it, in the same partition: {}", table::some_of(&sharers));
+    }
+    let census = census_of(&survey);
+    let steps = balance::gather(now, &census, &volume.holders, shard, STEP_BYTES);
+    mover::check(&survey, &census, &steps)?;
+    for (from, to) in std::iter::once(now).chain(&steps).zip(&steps) {
+        operator.shift(from, to).await?;
     }
     Ok(say!("{} is on shard {shard}", escape::word(name))?)
 }

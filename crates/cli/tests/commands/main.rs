@@ -10,4 +10,5 @@ mod pipe;
 mod ports;
 mod settings;
 mod shards;
+mod splits;
 mod up;

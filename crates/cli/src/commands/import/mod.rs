@@ -7,6 +7,7 @@ mod existing;
 mod listing;
 mod packer;
 mod sender;
+mod spread;
 
 use std::collections::HashSet;
 use std::fs::File;
@@ -28,6 +29,7 @@ use self::dropped::{Dropped, Reason};
 use self::listing::{Listing, Record, Terminator};
 use self::packer::Packer;
 use self::sender::{Section, Sender, Totals};
+use self::spread::Spreader;
 use crate::common::{ConfigPath, say, seconds};
 
 /// A batch is sent early once this many dropped entries wait to be reported with it.
@@ -40,7 +42,8 @@ const MAX_UNREPORTED_DROPS: usize = 4096;
 /// imported is dropped and named on standard error. The rest are still imported, and the
 /// exit status is then 1. If it is stopped, run it again: it goes on from where it was, by
 /// LISTING.progress and LISTING.dropped. It is fastest when each directory's entries are together,
-/// as `find` prints them.
+/// as `find` prints them. A listing of several gigabytes is spread over partitions and shards as it
+/// loads, if it is a file.
 #[derive(clap::Args)]
 #[command(after_long_help = HELP)]
 pub struct Args {
@@ -87,10 +90,12 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let client = runtime.block_on(async { cluster.client() }).with_timeout(args.timeout);
     let sender = Sender::new(Namespace::from(client.clone()), bookmark, bar, resumed);
-    let mut import = Import::new(sender, &args.into, start);
+    let into = args.into.trim_end_matches('/');
+    let spreader = runtime.block_on(Spreader::plan(cluster, &args.listing, terminator, into));
+    let mut import = Import::new(sender, spreader, into, start);
     let began = Instant::now();
     let outcome = runtime.block_on(import.all(Listing::new(input, terminator, start)));
-    runtime.block_on(client.close());
+    runtime.block_on(async { tokio::join!(client.close(), import.spreader.close()) });
     let Totals { created, dropped } = import.sender.finish(outcome.is_ok());
     outcome.map_err(|error| match import.read.records {
         0 => error,
@@ -128,6 +133,7 @@ fn progress_bar(total_bytes: Option<u64>, start: Position) -> anyhow::Result<Pro
 
 struct Import {
     sender: Sender,
+    spreader: Spreader,
     packer: Packer,
     /// The directory that paths are below, without a slash at its end.
     into: String,
@@ -140,9 +146,17 @@ struct Import {
 }
 
 impl Import {
-    fn new(sender: Sender, into: &str, read: Position) -> Import {
-        let (packer, into) = (Packer::new(""), into.trim_end_matches('/').into());
-        Import { sender, packer, into, volumes: HashSet::new(), read, dropped: Vec::new() }
+    fn new(sender: Sender, spreader: Spreader, into: &str, read: Position) -> Import {
+        let (packer, into) = (Packer::new(""), into.into());
+        Import {
+            sender,
+            spreader,
+            packer,
+            into,
+            volumes: HashSet::new(),
+            read,
+            dropped: Vec::new(),
+        }
     }
 
     async fn all(&mut self, mut listing: Listing<impl BufRead>) -> anyhow::Result<()> {
@@ -201,8 +215,15 @@ impl Import {
         if volume == path {
             self.dropped.extend(self.sender.make_volume(volume, entry).await?);
         } else {
-            for batch in self.packer.push(path, entry) {
+            let full = self.packer.push(path, entry);
+            let is_due = !full.is_empty() && self.spreader.is_due(volume, path);
+            for batch in full {
                 self.send(batch).await?;
+            }
+            if is_due {
+                self.send_unfinished().await?;
+                self.sender.settle(0).await?;
+                self.spreader.declare(volume).await;
             }
         }
         Ok(())

@@ -1,0 +1,99 @@
+//! Spreads a large import over partitions and shards as it loads.
+//!
+//! The listing is sampled first, to choose boundaries that divide it evenly. Each boundary is put in
+//! place when the import reaches its directory, so only the few batches in flight move afterwards.
+//! If any of this fails, the import goes on, and the cluster's planner spreads it by copying.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
+use std::path::Path;
+
+use anstream::eprintln;
+use gridlog_client::Cluster;
+use gridlog_metadata::api::volume_of;
+use gridlog_planner::{Boundaries, Live};
+
+use super::bookmark::Position;
+use super::listing::{Listing, Record, Terminator};
+use crate::escape;
+
+/// The listing is sampled at this many evenly spaced places, unless it is shorter than this.
+const SAMPLES: u64 = 16_384;
+const LEAST_LISTING_BYTES: u64 = 1 << 20;
+const READ_BYTES: usize = 1 << 10;
+/// The search for the start of a record gives up after this.
+const MAX_SKIPPED_BYTES: u64 = 16 << 10;
+
+pub struct Spreader {
+    live: Live,
+    /// By the path of their volume.
+    plans: BTreeMap<String, Boundaries>,
+}
+
+impl Spreader {
+    /// `into` has no slash at its end. Standard input cannot be sampled, so it gets no boundaries.
+    pub async fn plan(
+        cluster: Cluster,
+        listing: &Path,
+        terminator: Terminator,
+        into: &str,
+    ) -> Spreader {
+        let mut spreader = Spreader { live: Live::new(cluster), plans: BTreeMap::new() };
+        for (volume, (entries, paths)) in sample(listing, terminator, into).unwrap_or_default() {
+            let directory = if into.is_empty() { &volume } else { into };
+            match Boundaries::plan(&spreader.live, directory, entries as u64, paths).await {
+                Ok(plan) => spreader.plans.extend(plan.map(|plan| (volume, plan))),
+                Err(error) => warn(&volume, error),
+            }
+        }
+        spreader
+    }
+
+    /// Whether boundaries are due now that the import has sent the directories above `path`.
+    pub fn is_due(&mut self, volume: &str, path: &str) -> bool {
+        self.plans.get_mut(volume).is_some_and(|plan| plan.reaches(path))
+    }
+
+    /// The batches that make those directories must have been answered.
+    pub async fn declare(&self, volume: &str) {
+        if let Err(error) = self.plans[volume].declare(&self.live).await {
+            warn(volume, error);
+        }
+    }
+
+    pub async fn close(&self) {
+        self.live.close().await;
+    }
+}
+
+fn warn(volume: &str, error: gridlog_planner::Error) {
+    eprintln!("cannot spread {} in advance, so the cluster will: {error}", escape::word(volume));
+}
+
+/// For each volume, about how many entries the listing has, and some of their paths.
+fn sample(
+    listing: &Path,
+    terminator: Terminator,
+    into: &str,
+) -> io::Result<BTreeMap<String, (f64, Vec<String>)>> {
+    let mut volumes = BTreeMap::<_, (f64, Vec<_>)>::new();
+    // Opening a named pipe would take records from the import.
+    let bytes = listing.metadata().map(|it| if it.is_file() { it.len() } else { 0 })?;
+    if bytes < LEAST_LISTING_BYTES || listing.as_os_str() == "-" {
+        return Ok(volumes);
+    }
+    let (mut input, stride) =
+        (BufReader::with_capacity(READ_BYTES, File::open(listing)?), bytes / SAMPLES);
+    for index in 0..SAMPLES {
+        input.seek(SeekFrom::Start(index * stride))?;
+        (&mut input).take(MAX_SKIPPED_BYTES).skip_until(terminator as u8)?;
+        let mut records = Listing::new(&mut input, terminator, Position::default());
+        let Ok(Some(Record::Entry(entry))) = records.next() else { continue };
+        let path = format!("{into}/{}", entry.name);
+        let (entries, paths) = volumes.entry(format!("/{}", volume_of(&path))).or_default();
+        *entries += stride as f64 / records.position().bytes as f64;
+        paths.push(path);
+    }
+    Ok(volumes)
+}
