@@ -1,19 +1,24 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::pin::pin;
+use std::process::ExitStatus;
 use std::time::Duration;
 
 use anstream::{eprintln, println};
 use gridlog_client::{Cluster, admin};
-use gridlog_cluster::{FIRST_EPHEMERAL_PORT, Layout, LocalCluster};
-use tokio::time::{Instant, sleep};
+use gridlog_cluster::{FIRST_EPHEMERAL_PORT, Layout, LocalCluster, LocalError};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::built_in::BuiltIn;
-use crate::common::{DEFAULT_DIR, announce_page, block_on, interrupted};
+use crate::common::{DEFAULT_DIR, EXIT_REMOVED, announce_page, block_on, interrupted};
 
 const POLL: Duration = Duration::from_millis(250);
 /// So that a node that cannot start does not spin.
 const RESTART_DELAY: Duration = Duration::from_secs(1);
+/// How long the nodes may take to listen, and how long `up` waits for one before it asks the others
+/// whether that node has moved.
+const START_TIMEOUT: Duration = Duration::from_secs(60);
+const LISTEN_WAIT: Duration = Duration::from_secs(1);
 const READY_REPORT: Duration = Duration::from_secs(5);
 
 /// Run a cluster on this machine, a process for each node
@@ -53,7 +58,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         cluster.directory().learn(local.membership().clone());
         let (nodes, config) = (local.names().len(), local.config_path());
         eprintln!("starting {nodes} nodes in {}", args.dir.display());
-        local.start_all()?;
+        start_nodes(&mut local, &cluster).await?;
         announce_page(local.membership());
 
         let announce = async {
@@ -70,6 +75,34 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         keeper.local.stop_all();
         outcome
     })
+}
+
+/// Starts the nodes and waits until they listen. The folder's record of the membership is out of
+/// date if the last launcher was killed just after a change, so a node may turn out to have been
+/// removed, or to listen at another address.
+async fn start_nodes(local: &mut LocalCluster, cluster: &Cluster) -> Result<(), LocalError> {
+    local.names().iter().try_for_each(|name| local.start(name))?;
+    let deadline = Instant::now() + START_TIMEOUT;
+    loop {
+        match local.names().iter().try_for_each(|name| wait_listening(local, name)) {
+            Err(LocalError::Silent { .. }) if Instant::now() < deadline => {}
+            outcome => return outcome,
+        }
+        if let Ok(Ok(membership)) = timeout(LISTEN_WAIT, admin::membership(cluster)).await {
+            local.follow(&membership)?;
+        }
+    }
+}
+
+fn wait_listening(local: &mut LocalCluster, name: &str) -> Result<(), LocalError> {
+    match local.wait_listening(name, LISTEN_WAIT) {
+        Err(LocalError::Exited { status, .. }) if was_removed(status) => Ok(()),
+        outcome => outcome,
+    }
+}
+
+fn was_removed(status: ExitStatus) -> bool {
+    status.code() == Some(EXIT_REMOVED.into())
 }
 
 async fn wait_ready(cluster: &Cluster) {
@@ -117,8 +150,8 @@ impl Keeper {
         self.local.names().iter().any(|member| member == name) && self.local.pid(name).is_none()
     }
 
-    fn mourn(&mut self, name: String, status: std::process::ExitStatus) {
-        if !self.is_wanted(&name) {
+    fn mourn(&mut self, name: String, status: ExitStatus) {
+        if !self.is_wanted(&name) || was_removed(status) {
             return;
         }
         eprintln!("{name} died ({status}); its log is {}", self.local.log_path(&name).display());

@@ -42,6 +42,32 @@ fn every_node_can_be_replaced_and_the_cluster_still_resumes() {
     assert!(shell.run("quota get /v").starts_with(&format!("names: {files} used")));
 }
 
+/// `up` records the membership a moment after each change, and may be killed before it has.
+fn check_resumes_from_an_old_membership(change: &str) {
+    let mut shell = Shell::with_cluster("");
+    shell.run("mkdir /kept");
+    let pid = pid_of(&shell.node("batcher-0"));
+    shell.run(change);
+    eventually("the node has stopped", || !is_running(pid));
+    shell.end_up(Signal::TERM);
+    _ = std::fs::remove_file(shell.path("gridlog-data/members.json"));
+    shell.up("");
+    shell.run("stat /kept");
+}
+
+#[test]
+fn a_cluster_resumes_although_its_launcher_missed_a_removal() {
+    check_resumes_from_an_old_membership("member remove batcher-0");
+}
+
+#[test]
+fn a_cluster_resumes_although_its_launcher_missed_a_move() {
+    let mut ports = Ports::default();
+    let (address, http) = (ports.take().unwrap(), ports.take().unwrap());
+    let change = format!("member move batcher-0 --address {address} --http {http}");
+    check_resumes_from_an_old_membership(&change);
+}
+
 #[test]
 fn dead_nodes_can_be_replaced() {
     let shell = Shell::with_cluster("--unbatchers 0");
