@@ -30,7 +30,7 @@ const REPORTS_PER_MS: usize = 8;
 const MAX_ROUND_DIRECTORIES: usize = 4096;
 
 #[derive(Serialize, Deserialize)]
-enum Message {
+enum CountMessage {
     /// From the home partition to the holders of these directories.
     Count(BTreeMap<EntryId, Purpose>),
     /// From a holder to the home partition, about the count that it got at `position`.
@@ -77,11 +77,12 @@ pub struct Counts {
 #[derive(Clone, Serialize, Deserialize)]
 enum Count {
     Sent(Purpose),
-    Delivered(Tally),
+    Delivered(Sums),
 }
 
+/// What the reports so far add up to.
 #[derive(Clone, Serialize, Deserialize)]
-struct Tally {
+struct Sums {
     position: Position,
     purpose: Purpose,
     /// The holders that have yet to report, in order.
@@ -111,7 +112,7 @@ impl Counts {
 
     pub(super) fn is_recalling(&self, directory: EntryId) -> bool {
         self.running.get(&directory).is_some_and(|count| match count {
-            Count::Sent(purpose) | Count::Delivered(Tally { purpose, .. }) => {
+            Count::Sent(purpose) | Count::Delivered(Sums { purpose, .. }) => {
                 *purpose == Purpose::Recall
             }
         })
@@ -119,8 +120,8 @@ impl Counts {
 
     /// A grant that commits after a count's position is in none of its reports.
     pub(super) fn add_grant(&mut self, directory: EntryId, amount: Usage) {
-        if let Some(Count::Delivered(tally)) = self.running.get_mut(&directory) {
-            tally.granted = tally.granted + amount;
+        if let Some(Count::Delivered(sums)) = self.running.get_mut(&directory) {
+            sums.granted = sums.granted + amount;
         }
     }
 
@@ -205,14 +206,14 @@ impl Namespace {
     ) {
         let Ok(message) = codec::decode(message) else { return };
         match message {
-            Message::Count(directories) => {
+            CountMessage::Count(directories) => {
                 self.report(at, from, &directories, actions);
                 if from == self.partition {
-                    self.begin_tallies(at, to, &directories);
+                    self.await_reports(at, to, &directories);
                     self.start_round(at, actions);
                 }
             }
-            Message::Report { position, parts } => {
+            CountMessage::Report { position, parts } => {
                 let finished: BTreeMap<_, _> =
                     parts.iter().filter_map(|part| self.add_part(from, position, part)).collect();
                 if !finished.is_empty() {
@@ -220,7 +221,7 @@ impl Namespace {
                     self.start_round(at, actions);
                 }
             }
-            Message::Tick { sent_ms } => {
+            CountMessage::Tick { sent_ms } => {
                 // A tick counts as at least a millisecond, so a wait takes a bounded number of them.
                 let lag_ms = u64::from(at.log_ms == sent_ms);
                 self.counts.next_round_ms = self.counts.next_round_ms.saturating_sub(lag_ms);
@@ -242,13 +243,13 @@ impl Namespace {
         }
         if is_too_soon {
             self.counts.is_ticking = true;
-            return actions.send(&[], codec::encode(&Message::Tick { sent_ms: at.log_ms }));
+            return actions.send(&[], codec::encode(&CountMessage::Tick { sent_ms: at.log_ms }));
         }
         let sent =
             directories.iter().map(|(&directory, &purpose)| (directory, Count::Sent(purpose)));
         self.counts.running.extend(sent);
         self.counts.next_round_ms = at.log_ms + holders.len().div_ceil(REPORTS_PER_MS) as u64;
-        actions.send(&Vec::from_iter(holders), codec::encode(&Message::Count(directories)));
+        actions.send(&Vec::from_iter(holders), codec::encode(&CountMessage::Count(directories)));
     }
 
     /// As many of the wanted directories as one message can count, and their holders.
@@ -287,13 +288,14 @@ impl Namespace {
             parts.push(Part { directory, used, claim: share.max(used) });
         }
         if !parts.is_empty() {
-            actions.send(&[home], codec::encode(&Message::Report { position: at.commit, parts }));
+            actions
+                .send(&[home], codec::encode(&CountMessage::Report { position: at.commit, parts }));
         }
     }
 
     /// Notes the position of a count that this partition sent. If a range has meanwhile moved to a
     /// partition that the count does not reach, the directory is left for the next round.
-    fn begin_tallies(
+    fn await_reports(
         &mut self,
         at: Moment,
         recipients: &[PartitionId],
@@ -310,8 +312,8 @@ impl Namespace {
                 let limits = self.ledger(directory).limits;
                 let measured = Measurement { directory, used: Usage::ZERO, limits };
                 let (position, granted) = (at.commit, Usage::ZERO);
-                let tally = Tally { position, purpose, awaited, measured, granted };
-                self.counts.running.insert(directory, Count::Delivered(tally));
+                let sums = Sums { position, purpose, awaited, measured, granted };
+                self.counts.running.insert(directory, Count::Delivered(sums));
             }
         }
     }
@@ -322,32 +324,32 @@ impl Namespace {
         holder: PartitionId,
         position: Position,
         part: &Part,
-    ) -> Option<(EntryId, Tally)> {
-        let Count::Delivered(tally) = self.counts.running.get_mut(&part.directory)? else {
+    ) -> Option<(EntryId, Sums)> {
+        let Count::Delivered(sums) = self.counts.running.get_mut(&part.directory)? else {
             return None;
         };
         let index =
-            tally.awaited.binary_search(&holder).ok().filter(|_| tally.position == position)?;
-        tally.awaited.remove(index);
-        tally.measured.used = tally.measured.used + part.used;
-        tally.granted = tally.granted + part.claim;
-        let finished = tally.awaited.is_empty().then(|| tally.clone())?;
+            sums.awaited.binary_search(&holder).ok().filter(|_| sums.position == position)?;
+        sums.awaited.remove(index);
+        sums.measured.used = sums.measured.used + part.used;
+        sums.granted = sums.granted + part.claim;
+        let finished = sums.awaited.is_empty().then(|| sums.clone())?;
         self.counts.running.remove(&part.directory);
         Some((part.directory, finished))
     }
 
     /// Tightens the granted totals, and wakes the transactions that these counts serve.
-    fn finish(&mut self, finished: &BTreeMap<EntryId, Tally>, actions: &mut Actions) {
-        for (&directory, tally) in finished {
+    fn finish(&mut self, finished: &BTreeMap<EntryId, Sums>, actions: &mut Actions) {
+        for (&directory, sums) in finished {
             let Ledger { limits, granted } = self.ledger(directory);
-            let granted = granted.min(tally.granted);
+            let granted = granted.min(sums.granted);
             self.layout.set_ledger(directory, Some(Ledger { limits, granted }));
         }
         let Counts { waiters, results, .. } = &mut self.counts;
         waiters.retain(|&transaction, waiter| {
-            let serves = |it: &&Tally| it.position > waiter.since && it.purpose >= waiter.purpose;
-            let Some(tally) = finished.get(&waiter.directory).filter(serves) else { return true };
-            results.insert(transaction, tally.measured);
+            let serves = |it: &&Sums| it.position > waiter.since && it.purpose >= waiter.purpose;
+            let Some(sums) = finished.get(&waiter.directory).filter(serves) else { return true };
+            results.insert(transaction, sums.measured);
             actions.wake(transaction);
             false
         });

@@ -9,7 +9,7 @@
 
 use gridlog_machine::{Actions, MAX_VOTE_BYTES, Transaction};
 
-use super::rename::Effect;
+use super::rename::RenameEffect;
 use super::votes::{Ancestors, End, Evidence, Fact, Statement};
 use super::{Halt, Question};
 use crate::api::{
@@ -122,11 +122,11 @@ impl Namespace {
     /// Applies this participant's share. Whatever was at the target has been removed.
     pub(super) fn move_split_directory(
         &mut self,
-        effect: &Effect<'_>,
+        effect: &RenameEffect<'_>,
         &SplitMove { ancestors, rows }: &SplitMove<'_>,
         actions: &mut Actions,
     ) {
-        let Effect { rename, moved, target_owner, .. } = effect;
+        let RenameEffect { rename, moved, target_owner, .. } = effect;
         let (record, id) = (moved.source.record, EntryId(moved.source.record.id));
         let old_parent = self.layout.get(id).map(|split| split.row.parent);
         let is_new_home = self.partition == partition_of(rename.to.as_str());
@@ -162,8 +162,8 @@ impl Namespace {
 
     /// Leaves this partition's escrow as it was in every directory above the target. What their
     /// shares gain, over all participants, is exactly what the home partition granted.
-    fn shift_shares_to_target(&mut self, effect: &Effect<'_>, old_entry_weight: Usage) {
-        let Effect { rename, moved, target_owner, .. } = effect;
+    fn shift_shares_to_target(&mut self, effect: &RenameEffect<'_>, old_entry_weight: Usage) {
+        let RenameEffect { rename, moved, target_owner, .. } = effect;
         let place = self.known_place(rename.to);
         let arrived = place.occupant.expect("the directory has moved here");
         let is_owner = self.partition == *target_owner;

@@ -8,7 +8,7 @@
 use gridlog_machine::{Actions, Moment, PartitionId, Transaction};
 
 use super::votes::{End, Evidence, Fact, Owned, Statement};
-use super::{Halt, Request};
+use super::{Effect, Halt, Request};
 use crate::api::{Error, Imported, Op, ROOT_PARTITION, Redirect, Reply};
 use crate::namespace::Namespace;
 use crate::namespace::entry::{
@@ -18,7 +18,7 @@ use crate::namespace::import::{FirstEntry, import_reply};
 use crate::path::Path;
 use crate::store::{DirectoryId, Record};
 
-pub struct Effect<'a> {
+pub struct EntryEffect<'a> {
     path: Path<'a>,
     owner: PartitionId,
     /// `None` deletes the entry.
@@ -48,7 +48,7 @@ pub fn judge<'a>(
     op: Op<'_>,
     path: Path<'a>,
     evidence: &Evidence<'_>,
-) -> Result<(super::Effect<'a>, Reply), Halt> {
+) -> Result<(Effect<'a>, Reply), Halt> {
     let is_volume = path.depth() == 1;
     if is_volume && is_copied_to_catalogue(op) && !evidence.includes(ROOT_PARTITION) {
         return Err(Redirect::Misrouted.into());
@@ -65,20 +65,20 @@ pub fn judge_import<'a>(
     at: Moment,
     first: &'a FirstEntry<'_>,
     evidence: &Evidence<'_>,
-) -> Result<(super::Effect<'a>, Reply), Halt> {
+) -> Result<(Effect<'a>, Reply), Halt> {
     if evidence.has_no_volume {
         return Err(Error::NotFound.into());
     }
     let none = Imported::default();
     let attempt = || match evidence.entry(End::Target)? {
-        Owned { found: Some(_), .. } => Ok((super::Effect::None, Imported { skipped: 1, ..none })),
+        Owned { found: Some(_), .. } => Ok((Effect::None, Imported { skipped: 1, ..none })),
         free => check_limits(first.path(), free, Some(new_record(at, first.entry)), evidence)
             .map(|effect| (effect, Imported { created: 1, ..none })),
     };
     match attempt() {
         Ok((effect, done)) if first.is_last => Ok((effect, import_reply(done, Ok(())))),
         Ok((effect, done)) => Ok((effect, Reply::PartlyImported(done, None))),
-        Err(Halt::Refused(why)) => Ok((super::Effect::None, import_reply(none, Err(why)))),
+        Err(Halt::Refused(why)) => Ok((Effect::None, import_reply(none, Err(why)))),
         Err(question) => Err(question),
     }
 }
@@ -89,7 +89,7 @@ fn check_limits<'a>(
     Owned { owner, found, .. }: Owned,
     record: Option<Record>,
     evidence: &Evidence<'_>,
-) -> Result<super::Effect<'a>, Halt> {
+) -> Result<Effect<'a>, Halt> {
     let (old, new) = (found.as_ref().map(|found| &found.record), record.as_ref());
     if path.depth() > 1 {
         evidence.check_room(path, owner, growth(old, new))?;
@@ -97,12 +97,12 @@ fn check_limits<'a>(
         check_space(evidence.growth(ROOT_PARTITION), old, new)?;
     }
     check_space(evidence.growth(owner), old, new)?;
-    Ok(super::Effect::Entry(Effect { path, owner, record }))
+    Ok(Effect::Entry(EntryEffect { path, owner, record }))
 }
 
 impl Namespace {
-    pub(super) fn apply_entry(&mut self, effect: &Effect<'_>, actions: &mut Actions) {
-        let &Effect { path, owner, record } = effect;
+    pub(super) fn apply_entry(&mut self, effect: &EntryEffect<'_>, actions: &mut Actions) {
+        let &EntryEffect { path, owner, record } = effect;
         let is_catalogue = self.partition == ROOT_PARTITION && path.depth() == 1;
         match self.layout.find(path) {
             Some(split) if record.is_none() => self.remove_split(split.row.id, actions),

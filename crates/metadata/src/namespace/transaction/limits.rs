@@ -5,8 +5,8 @@
 
 use gridlog_machine::{PartitionId, Transaction};
 
-use super::Halt;
 use super::votes::{End, Evidence, Fact, Owned, Statement};
+use super::{Effect, Halt};
 use crate::api::{Error, Kind, Redirect};
 use crate::layout::Ledger;
 use crate::namespace::Namespace;
@@ -16,7 +16,7 @@ use crate::namespace::quota::check_space_for_limits;
 use crate::path::Path;
 use crate::store::Usage;
 
-pub struct Effect<'a> {
+pub struct LimitsEffect<'a> {
     path: Path<'a>,
     limits: Usage,
     scope: Scope,
@@ -62,7 +62,7 @@ pub fn judge<'a>(
     path: Path<'a>,
     limits: Usage,
     evidence: &Evidence<'_>,
-) -> Result<super::Effect<'a>, Halt> {
+) -> Result<Effect<'a>, Halt> {
     let scope = if let Some(split) = evidence.split(End::Target) {
         let growth = evidence.growth(evidence.home(path)?);
         check_space_for_limits(growth, path, split.ledger.limits, limits)?;
@@ -77,11 +77,14 @@ pub fn judge<'a>(
         check_space_for_limits(evidence.growth(owner), path, old, limits)?;
         Scope::Owner(owner)
     };
-    Ok(super::Effect::Limits(Effect { path, limits, scope }))
+    Ok(Effect::Limits(LimitsEffect { path, limits, scope }))
 }
 
 impl Namespace {
-    pub(super) fn apply_limits(&mut self, &Effect { path, limits, ref scope }: &Effect<'_>) {
+    pub(super) fn apply_limits(
+        &mut self,
+        &LimitsEffect { path, limits, ref scope }: &LimitsEffect<'_>,
+    ) {
         let split = self.layout.find(path).map(|split| (split.row.id, split.row.ledger));
         match (scope, split) {
             (Scope::Owner(owner), _) if *owner == self.partition => {

@@ -50,12 +50,12 @@ enum Request<'a> {
 /// What changes at the commit point.
 enum Effect<'a> {
     None,
-    Entry(entry::Effect<'a>),
-    Rename(rename::Effect<'a>),
-    Limits(limits::Effect<'a>),
-    Split(split::Split<'a>),
-    Merge(split::Merge<'a>),
-    Transfer(transfer::Effect<'a>),
+    Entry(entry::EntryEffect<'a>),
+    Rename(rename::RenameEffect<'a>),
+    Limits(limits::LimitsEffect<'a>),
+    Split(split::SplitEffect<'a>),
+    Merge(split::MergeEffect<'a>),
+    Transfer(transfer::TransferEffect<'a>),
 }
 
 /// Why the votes so far do not let a write go ahead.

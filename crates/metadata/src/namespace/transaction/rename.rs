@@ -10,15 +10,15 @@
 
 use gridlog_machine::{Actions, Moment, PartitionId, Transaction};
 
-use super::Halt;
 use super::directory_wide::{self, SplitMove};
 use super::votes::{End, Evidence, Fact, Statement};
+use super::{Effect, Halt};
 use crate::api::{Kind, Redirect};
 use crate::namespace::Namespace;
 use crate::namespace::rename::{Move, Rename};
 use crate::store::{DirectoryId, Names, Place, Subtrees, Usage};
 
-pub struct Effect<'a> {
+pub struct RenameEffect<'a> {
     pub rename: &'a Rename<'a>,
     pub moved: Move,
     source_owner: PartitionId,
@@ -75,11 +75,11 @@ pub fn judge<'a>(
     at: Moment,
     rename: &'a Rename<'a>,
     evidence: &'a Evidence<'a>,
-) -> Result<super::Effect<'a>, Halt> {
+) -> Result<Effect<'a>, Halt> {
     let (source, target) = (evidence.entry(End::Source)?, evidence.entry(End::Target)?);
     // Leases are judged now, and not as of a vote, since a reader may have seen one end meanwhile.
     let Some(moved) = rename.check(at.log_ms, at.rules, source.found, target.found)? else {
-        return Ok(super::Effect::None);
+        return Ok(Effect::None);
     };
     let cargo = match moved.source.record.kind {
         _ if source.is_split => {
@@ -96,12 +96,12 @@ pub fn judge<'a>(
     let is_arriving = travels || rename.crosses_volumes();
     rename.check_space(evidence.growth(target.owner), &moved, is_arriving)?;
     let (source_owner, target_owner) = (source.owner, target.owner);
-    Ok(super::Effect::Rename(Effect { rename, moved, source_owner, target_owner, cargo }))
+    Ok(Effect::Rename(RenameEffect { rename, moved, source_owner, target_owner, cargo }))
 }
 
 impl Namespace {
-    pub(super) fn apply_rename(&mut self, effect: &Effect<'_>, actions: &mut Actions) {
-        let Effect { rename, moved, source_owner, target_owner, cargo } = effect;
+    pub(super) fn apply_rename(&mut self, effect: &RenameEffect<'_>, actions: &mut Actions) {
+        let RenameEffect { rename, moved, source_owner, target_owner, cargo } = effect;
         if moved.replaced.is_some_and(|replaced| replaced.record.kind == Kind::Directory) {
             match self.layout.find(rename.to) {
                 Some(split) => self.remove_split(split.row.id, actions),
@@ -123,7 +123,7 @@ impl Namespace {
 
     /// The directories above both ends keep their usage, so there the share goes with the entry.
     /// In the others that the entry leaves, its room becomes escrow.
-    fn send_entry(&mut self, Effect { rename, moved, cargo, .. }: &Effect<'_>) {
+    fn send_entry(&mut self, RenameEffect { rename, moved, cargo, .. }: &RenameEffect<'_>) {
         let place = self.known_place(rename.from);
         let common = self.ancestor_at(rename.common_depth(), rename.from, &place);
         self.shift_shares(common, DirectoryId::ROOT, moved.weight, Usage::ZERO);
@@ -133,7 +133,7 @@ impl Namespace {
         }
     }
 
-    fn receive_entry(&mut self, Effect { rename, moved, cargo, .. }: &Effect<'_>) {
+    fn receive_entry(&mut self, RenameEffect { rename, moved, cargo, .. }: &RenameEffect<'_>) {
         let place = self.known_place(rename.to);
         let common = self.ancestor_at(rename.common_depth(), rename.to, &place);
         self.shift_shares(common, DirectoryId::ROOT, Usage::ZERO, moved.weight);

@@ -23,7 +23,7 @@ use crate::namespace::quota::first_share;
 use crate::path::Path;
 use crate::store::{EntryId, Usage};
 
-pub struct Split<'a> {
+pub struct SplitEffect<'a> {
     path: Path<'a>,
     id: EntryId,
     owner: PartitionId,
@@ -31,7 +31,7 @@ pub struct Split<'a> {
     used: Usage,
 }
 
-pub struct Merge<'a> {
+pub struct MergeEffect<'a> {
     path: Path<'a>,
     id: EntryId,
     owner: PartitionId,
@@ -53,7 +53,7 @@ pub fn judge_split<'a>(
         return Err(Redirect::TableFull.into());
     }
     let (id, used) = (EntryId(found.record.id), found.weight()? - found.record.weight());
-    Ok(Effect::Split(Split { path, id, owner: target.owner, limits, used }))
+    Ok(Effect::Split(SplitEffect { path, id, owner: target.owner, limits, used }))
 }
 
 pub fn judge_merge<'a>(path: Path<'a>, evidence: &Evidence<'_>) -> Result<Effect<'a>, Halt> {
@@ -66,11 +66,14 @@ pub fn judge_merge<'a>(path: Path<'a>, evidence: &Evidence<'_>) -> Result<Effect
         return Err(Error::NotEmpty.into());
     }
     let (id, limits) = (EntryId(found.record.id), split.ledger.limits);
-    Ok(Effect::Merge(Merge { path, id, owner: target.owner, limits }))
+    Ok(Effect::Merge(MergeEffect { path, id, owner: target.owner, limits }))
 }
 
 impl Namespace {
-    pub(super) fn apply_split(&mut self, &Split { path, id, owner, limits, used }: &Split<'_>) {
+    pub(super) fn apply_split(
+        &mut self,
+        &SplitEffect { path, id, owner, limits, used }: &SplitEffect<'_>,
+    ) {
         let (ranges, share) = (Ranges::whole(Some(owner)), first_share(limits, used));
         let is_home = self.partition == partition_of(path.as_str());
         let ledger = is_home.then_some(Ledger { limits, granted: share.max(used) });
@@ -85,8 +88,8 @@ impl Namespace {
         }
     }
 
-    pub(super) fn apply_merge(&mut self, merge: &Merge<'_>, actions: &mut Actions) {
-        let &Merge { path, id, owner, limits } = merge;
+    pub(super) fn apply_merge(&mut self, merge: &MergeEffect<'_>, actions: &mut Actions) {
+        let &MergeEffect { path, id, owner, limits } = merge;
         if self.partition == owner {
             self.forget_counts(id, actions);
             self.remove_row(id);

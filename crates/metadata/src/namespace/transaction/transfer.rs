@@ -7,8 +7,8 @@
 
 use gridlog_machine::{Growth, PartitionId, Transaction};
 
-use super::Halt;
 use super::votes::{Evidence, Fact, Statement};
+use super::{Effect, Halt};
 use crate::api::{
     Error, MAX_HOLDERS, MAX_RANGES, MAX_RANGES_PER_DIRECTORY, MAX_TRANSFER_BYTES, Redirect,
 };
@@ -25,7 +25,7 @@ pub struct Transfer<'a> {
     pub to: PartitionId,
 }
 
-pub struct Effect<'a> {
+pub struct TransferEffect<'a> {
     transfer: &'a Transfer<'a>,
     from: PartitionId,
     /// The directory and those above it, from the volume down.
@@ -79,10 +79,10 @@ impl Namespace {
 pub fn judge<'a>(
     transfer: &'a Transfer<'a>,
     evidence: &'a Evidence<'a>,
-) -> Result<super::Effect<'a>, Halt> {
+) -> Result<Effect<'a>, Halt> {
     let from = evidence.range_owner.ok_or(Redirect::Misrouted)??;
     if from == transfer.to {
-        return Ok(super::Effect::None);
+        return Ok(Effect::None);
     }
     if !evidence.includes(from) || !evidence.includes(transfer.to) {
         return Err(Redirect::Misrouted.into());
@@ -92,12 +92,12 @@ pub fn judge<'a>(
         return Err(Error::NoSpace.into());
     }
     let ids = &evidence.ancestors.as_ref().expect("the home partition stated both").ids;
-    Ok(super::Effect::Transfer(Effect { transfer, from, ids, subtrees }))
+    Ok(Effect::Transfer(TransferEffect { transfer, from, ids, subtrees }))
 }
 
 impl Namespace {
-    pub(super) fn apply_transfer(&mut self, effect: &Effect<'_>) {
-        let &Effect { transfer, from, ids, .. } = effect;
+    pub(super) fn apply_transfer(&mut self, effect: &TransferEffect<'_>) {
+        let &TransferEffect { transfer, from, ids, .. } = effect;
         let id = *ids.last().expect("a directory that is split is not the root");
         if self.partition == transfer.to {
             self.receive_range(effect);
@@ -113,7 +113,10 @@ impl Namespace {
         }
     }
 
-    fn receive_range(&mut self, &Effect { transfer, ids, subtrees, .. }: &Effect<'_>) {
+    fn receive_range(
+        &mut self,
+        &TransferEffect { transfer, ids, subtrees, .. }: &TransferEffect<'_>,
+    ) {
         let subtrees = Subtrees::parse(subtrees).filter(|it| it.is_within(transfer.names()));
         let subtrees = subtrees.expect("a replica exported them");
         let directory = self.add_placeholders(transfer.directory, ids);
