@@ -22,6 +22,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Sessions and results](sessions-and-results.md), and [bounding what a tenant holds](what-tenants-hold.md)
 - [Commands for two partitions](partitions-and-halves.md), and [sharing them between tenants](sharing-transactions.md)
 - [Spreading one directory tree over many partitions](one-tree.md): the overall design
+- [How a partition holds a part of a tree](split-directories.md), and [exact quotas over many partitions](escrow-and-counts.md)
 - [Regrouping the replica](regrouping-the-replica.md), with a table of the old words that earlier entries use
 - [Moving volumes between shards](moving-volumes.md)
 - [The vote log](vote-log.md)
