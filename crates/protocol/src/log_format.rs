@@ -55,7 +55,9 @@ pub const QUEUED_PARTICIPANT_BYTES: usize = 64;
 pub const QUEUED_LOCK_BYTES: usize = 144;
 /// A transaction aborts when its votes add up to more than this.
 pub const MAX_TRANSACTION_VOTE_BYTES: usize = 4 << 20;
-/// A transaction is refused if it would wait for one that has been undecided for longer than this.
+/// A transaction is refused if it would probably wait for its locks for longer than this.
+pub const LONGEST_EXPECTED_WAIT_MS: u64 = 100;
+/// It is also refused if it would wait for one that has been undecided for longer than this.
 pub const LONGEST_JOINED_WAIT_MS: u64 = 250;
 /// Replicas submit an abort for a transaction that has been undecided for this much log time. Only
 /// the logged abort has an effect, so this alone may change without a new version.
@@ -114,8 +116,9 @@ mod tests {
         let results =
             (MAX_KEPT_RESULTS, MAX_KEPT_RESULT_BYTES, INLINE_RESULT_BYTES, REMEMBERED_WRITES);
         assert_eq!(results, (16_384, 4_194_304, 16, 1024), "{ADVICE}");
-        let queue = (MAX_LOCK_QUEUE_COMMANDS, MAX_LOCK_QUEUE_BYTES, LONGEST_JOINED_WAIT_MS);
-        assert_eq!(queue, (16_384, 33_554_432, 250), "{ADVICE}");
+        let queue = (MAX_LOCK_QUEUE_COMMANDS, MAX_LOCK_QUEUE_BYTES);
+        assert_eq!(queue, (16_384, 33_554_432), "{ADVICE}");
+        assert_eq!((LONGEST_EXPECTED_WAIT_MS, LONGEST_JOINED_WAIT_MS), (100, 250), "{ADVICE}");
         let queued = (QUEUED_COMMAND_BYTES, QUEUED_PARTICIPANT_BYTES, QUEUED_LOCK_BYTES);
         assert_eq!(queued, (384, 64, 144), "{ADVICE}");
         let votes = (MAX_VOTE_BYTES, MAX_LATER_VOTES, MAX_TRANSACTION_VOTE_BYTES);

@@ -28,8 +28,6 @@ const ABSENCE: Duration = Duration::from_secs(6);
 pub const FEW_CLIENTS: usize = 4;
 /// Their sessions and results make a checkpoint too large to be asked for all at once.
 const MANY_CLIENTS: usize = 64;
-/// The few requests that a batcher always admits from each of them add up to an overload.
-const QUIET_CLIENTS: usize = 24;
 
 /// The clients are cut off, with writes in flight, until their sessions have expired.
 pub fn simulate_lapsed_sessions(seed: u64) -> Result<Run, Violation> {
@@ -89,20 +87,35 @@ pub fn simulate_overtaken_backup(seed: u64) -> Result<Run, Violation> {
     World::new(Env::new(scenario, SmallRng::seed_from_u64(seed), false)).run_to_end()
 }
 
+/// The cluster and the clients of [`simulate_transaction_overload`].
+#[derive(Clone, Copy, Debug)]
+pub struct TransactionOverload {
+    /// What each node may send, which makes the log slow.
+    pub messages_per_second: u32,
+    /// The few requests that a batcher always admits from each of them add up to an overload.
+    pub clients: usize,
+    pub partitions: u16,
+    pub has_one_tenant: bool,
+}
+
 /// Clients send more cross-partition transactions than a slow log can carry, though none is busy.
 /// When the calm begins, they repeat each one that times out until it is answered.
-pub fn simulate_transaction_overload(has_one_tenant: bool, seed: u64) -> Result<Run, Violation> {
+pub fn simulate_transaction_overload(
+    load: TransactionOverload,
+    seed: u64,
+) -> Result<Run, Violation> {
+    let TransactionOverload { messages_per_second, clients, partitions, has_one_tenant } = load;
     let mut scenario = Scenario {
         calm_at: Time::default() + WARM_UP / 2,
-        clients: QUIET_CLIENTS,
+        clients,
         has_one_tenant,
         think: PATIENCE,
         read_share: 0.0,
         pair_share: 1.0,
-        partitions: 6,
+        partitions,
         ..Scenario::large(14, true)
     };
-    scenario.settings.messages_per_second = 200;
+    scenario.settings.messages_per_second = messages_per_second;
     World::new(Env::new(scenario, SmallRng::seed_from_u64(seed), false)).run_to_end()
 }
 

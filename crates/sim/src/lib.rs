@@ -35,9 +35,9 @@ mod world;
 pub use campaign::{Campaign, Failed, Reach, current_seed, run_seeds};
 pub use census::{Busiest, Census, census};
 pub use episodes::{
-    simulate_full_session_table, simulate_lapsed_sessions, simulate_overtaken_backup,
-    simulate_overtaken_copy, simulate_overtaken_half_copy, simulate_revival,
-    simulate_runaway_changes, simulate_transaction_overload,
+    TransactionOverload, simulate_full_session_table, simulate_lapsed_sessions,
+    simulate_overtaken_backup, simulate_overtaken_copy, simulate_overtaken_half_copy,
+    simulate_revival, simulate_runaway_changes, simulate_transaction_overload,
 };
 pub use oracle::{Promise, Violation};
 pub use stutter::{Stutter, simulate_stutter};

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use gridlog_sim::{simulate_slow, simulate_stutter, simulate_transaction_overload};
+use gridlog_sim::{
+    TransactionOverload, simulate_slow, simulate_stutter, simulate_transaction_overload,
+};
 
 #[test]
 fn a_cluster_that_is_slow_all_over_settles_on_one_leader() {
@@ -23,15 +25,42 @@ fn a_rolling_restart_gets_round_every_node_though_all_keep_freezing() {
     }
 }
 
+fn assert_all_drain(runs: impl Iterator<Item = (TransactionOverload, u64)>) {
+    let failure = |(load, seed)| {
+        simulate_transaction_overload(load, seed).err().map(|it| (load, seed, it.promise))
+    };
+    let failures: Vec<_> = runs.filter_map(failure).collect();
+    assert!(failures.is_empty(), "{} failed: {failures:#?}", failures.len());
+}
+
+fn with_one_tenant_or_many(
+    (messages_per_second, clients, partitions): (u32, usize, u16),
+    seeds: impl Iterator<Item = u64>,
+) -> impl Iterator<Item = (TransactionOverload, u64)> {
+    let load = move |has_one_tenant| TransactionOverload {
+        messages_per_second,
+        clients,
+        partitions,
+        has_one_tenant,
+    };
+    seeds.flat_map(move |seed| [false, true].map(|it| (load(it), seed)))
+}
+
 #[test]
 fn a_lock_queue_drains_though_no_client_is_busy_enough_to_be_shed() {
-    let mut failures = Vec::new();
-    for has_one_tenant in [false, true] {
-        // In seed 99, queues grow while they stand still behind other queues.
-        for seed in (0..5).chain([99]) {
-            let violation = simulate_transaction_overload(has_one_tenant, seed).err();
-            failures.extend(violation.map(|it| (has_one_tenant, seed, it.promise)));
-        }
-    }
-    assert!(failures.is_empty(), "{failures:?}");
+    // In seed 99, queues grow while they stand still behind other queues.
+    assert_all_drain(with_one_tenant_or_many((200, 24, 6), (0..5).chain([99])));
+}
+
+#[test]
+fn a_lock_queue_drains_though_some_clients_wait_for_only_three_trips_through_the_log() {
+    assert_all_drain(with_one_tenant_or_many((100, 24, 4), 1..2));
+}
+
+#[test]
+#[ignore = "its 180 runs take minutes"]
+fn a_lock_queue_drains_in_every_cluster_of_a_sweep() {
+    let pairs = [100, 150, 200].into_iter().flat_map(|rate| [(rate, 12), (rate, 24)]);
+    let shapes = pairs.flat_map(|(rate, clients)| [2, 4, 6].map(|it| (rate, clients, it)));
+    assert_all_drain(shapes.flat_map(|shape| with_one_tenant_or_many(shape, 0..5)));
 }

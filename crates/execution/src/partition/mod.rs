@@ -61,6 +61,8 @@ pub(crate) struct Ledger {
     /// Is absent if the partition has had no transaction lately.
     pub queue: Option<Box<LockQueue>>,
     pub outbox: Outbox,
+    /// How much log time its recent votes have taken to be logged.
+    pub trip_ms: u64,
     pub changes: Option<Box<Changes>>,
     /// Is present only during a restore, and is never saved.
     pub release_0_1: Option<Box<release_0_1::Queue>>,

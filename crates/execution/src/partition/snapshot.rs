@@ -75,10 +75,12 @@ impl<S: StateMachine> Snapshot<S> {
     /// buffer and checksum the stream.
     pub fn write_to(self, to: &mut dyn Write) -> io::Result<()> {
         let Partition { id, restored, ledger, .. } = &self.partition;
-        assert!(ledger.release_0_1.is_none(), "a restore finishes the old release's transactions");
+        if ledger.release_0_1.is_some() {
+            return Err(invalid("a partition has unfinished transactions of release 0.1"));
+        }
         let queued: Vec<_> = self.partition.queued().collect();
-        let Ledger { results, outbox, changes, .. } = ledger;
-        let head = codec::encode(&(id, restored, results, queued, outbox, changes));
+        let Ledger { results, outbox, trip_ms, changes, .. } = ledger;
+        let head = codec::encode(&(id, restored, results, queued, outbox, trip_ms, changes));
         let prefix = u64::from(HEADER_VERSION) << VERSION_SHIFT | head.len() as u64;
         to.write_all(&prefix.to_le_bytes())?;
         to.write_all(&head)?;
@@ -109,9 +111,9 @@ impl SnapshotHeader {
         from.take(prefix & ((1 << VERSION_SHIFT) - 1)).read_to_end(&mut header)?;
         match (prefix >> VERSION_SHIFT) as u8 {
             HEADER_VERSION => {
-                let (id, restored, results, queued, outbox, changes) =
+                let (id, restored, results, queued, outbox, trip_ms, changes) =
                     codec::decode(&header).map_err(invalid)?;
-                let ledger = Ledger { results, outbox, changes, ..Ledger::default() };
+                let ledger = Ledger { results, outbox, trip_ms, changes, ..Ledger::default() };
                 Ok(SnapshotHeader { id, restored, ledger, queued })
             }
             0 => {

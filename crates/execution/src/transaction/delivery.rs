@@ -104,7 +104,7 @@ impl Queued {
             && now_ms.saturating_sub(self.arrival.at.log_ms) >= TRANSACTION_TIMEOUT_MS;
         match &self.stage {
             _ if has_timed_out || self.wants_abort => Some(self.abort_record()),
-            Stage::Cast { vote, slot } if *slot <= through => Some(self.vote_record(vote)),
+            Stage::Cast { vote, at } if at.slot <= through => Some(self.vote_record(vote)),
             _ => None,
         }
     }

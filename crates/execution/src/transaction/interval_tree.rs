@@ -103,6 +103,11 @@ impl IntervalTree {
         search.visit(self.root.as_deref()?);
         search.found
     }
+
+    /// How many intervals overlap `range`. It stops counting at `most`, which bounds its work.
+    pub fn count(&self, range: KeyRange<'_>, most: usize) -> usize {
+        count(&self.root, range, most)
+    }
 }
 
 struct Search<'a, F> {
@@ -117,7 +122,7 @@ impl<F: Fn(Owner) -> bool> Search<'_, F> {
         let is_of_use = self.visits_left > 0
             && self.found < Some(node.newest)
             && (self.is_old_enough)(node.oldest)
-            && node.ends_last.range().end.is_none_or(|end| self.range.start < end);
+            && node.reaches(self.range);
         if !is_of_use {
             return;
         }
@@ -132,6 +137,17 @@ impl<F: Fn(Owner) -> bool> Search<'_, F> {
         let newer_first = if is_left_newer { [left, right] } else { [right, left] };
         newer_first.into_iter().flatten().for_each(|child| self.visit(child));
     }
+}
+
+fn count(link: &Link, range: KeyRange<'_>, most: usize) -> usize {
+    let Some(node) = link.as_ref().filter(|it| most > 0 && it.reaches(range)) else { return 0 };
+    let (own, [left, right]) = (node.interval.range(), &node.children);
+    let mut found = usize::from(own.overlaps(&range));
+    found += count(left, range, most - found);
+    if range.end.is_none_or(|end| own.start < end) {
+        found += count(right, range, most - found);
+    }
+    found
 }
 
 fn insert(link: &mut Link, interval: &Interval, owner: Owner) {
@@ -207,6 +223,11 @@ impl Node {
         (theirs.start, theirs.end, owner).cmp(&(ours.start, ours.end, self.owner))
     }
 
+    /// Whether anything here or below ends after `range` starts.
+    fn reaches(&self, range: KeyRange<'_>) -> bool {
+        self.ends_last.range().end.is_none_or(|end| range.start < end)
+    }
+
     fn heights(&self) -> [u8; 2] {
         self.children.each_ref().map(|child| child.as_ref().map_or(0, |it| it.height))
     }
@@ -275,6 +296,8 @@ mod tests {
             let matches: Vec<_> = all.iter().filter(is_match).map(|it| it.1).collect();
             let found = tree.find(asked.range(), |it| it < owner(before));
             assert!(found.map_or(matches.is_empty(), |it| matches.contains(&it)), "step {step}");
+            let overlapping = all.iter().filter(|it| it.0.range().overlaps(&asked.range())).count();
+            assert_eq!(tree.count(asked.range(), 8), overlapping.min(8), "step {step}");
         }
     }
 

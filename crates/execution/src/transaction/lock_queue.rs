@@ -14,7 +14,9 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use gridlog_machine::{KeyRange, Locks};
-use gridlog_protocol::log_format::{LONGEST_JOINED_WAIT_MS, QUEUED_LOCK_BYTES};
+use gridlog_protocol::log_format::{
+    LONGEST_EXPECTED_WAIT_MS, LONGEST_JOINED_WAIT_MS, QUEUED_LOCK_BYTES,
+};
 use gridlog_protocol::{ClientId, Position, Principal, Seq, StateMachine};
 use smallvec::SmallVec;
 
@@ -97,12 +99,18 @@ impl LockQueue {
         locks.ranges().any(|range| self.granted.find(range, |_| true).is_some())
     }
 
-    /// Whether a transaction with these locks would wait behind one that has been here for long.
-    /// It would probably time out, and until then would keep its other participants' keys locked.
-    pub fn is_congested(&self, locks: &Locks, now_ms: u64) -> bool {
+    /// Whether a new transaction that is not free should be refused, because it would wait for long.
+    /// Meanwhile it would keep its other participants' keys locked, and its client might give up.
+    ///
+    /// Each blocked transaction ahead of it will take a trip through the log, after the one that holds
+    /// the lock. They may take far longer if they wait in other partitions too, which shows in their age.
+    pub fn is_congested(&self, locks: &Locks, now_ms: u64, trip_ms: u64) -> bool {
+        let trips = (LONGEST_EXPECTED_WAIT_MS / trip_ms.max(1)) as usize;
         let is_old = |owner: Owner| now_ms.saturating_sub(owner.log_ms) > LONGEST_JOINED_WAIT_MS;
-        let trees = [&self.granted, &self.blocked];
-        locks.ranges().any(|range| trees.iter().any(|tree| tree.find(range, is_old).is_some()))
+        locks.ranges().any(|range| {
+            [&self.granted, &self.blocked].iter().any(|tree| tree.find(range, is_old).is_some())
+                || self.blocked.count(range, trips) == trips
+        })
     }
 
     pub fn has_room_for_command(&self, tenant: Principal) -> bool {

@@ -9,7 +9,7 @@ use gridlog_protocol::{Position, StateMachine};
 use super::lock_queue::LockQueue;
 use super::queued::{Kind, Queued, Stage};
 use crate::output::Sink;
-use crate::partition::{Arrival, Partition, RecordContext};
+use crate::partition::{Arrival, Partition, Point, RecordContext};
 
 /// A partition while it applies one record. The lock queue is out of the ledger meanwhile.
 pub(crate) struct Participant<'a, 'b, S> {
@@ -103,7 +103,8 @@ impl<S: StateMachine> Participant<'_, '_, S> {
     }
 
     fn admits(&self, queued: &Queued, locks: &Locks, is_free: bool) -> bool {
-        let is_congested = || self.queue.is_congested(locks, self.now.at.log_ms);
+        let is_congested =
+            || self.queue.is_congested(locks, self.now.at.log_ms, self.partition.ledger.trip_ms);
         self.queue.has_room_for_command(queued.arrival.tenant)
             && !(queued.is_first() && self.queue.has_number_of(&queued.arrival))
             && (is_free || queued.kind == Kind::Write || !is_congested())
@@ -112,9 +113,12 @@ impl<S: StateMachine> Participant<'_, '_, S> {
     /// Takes a vote from the log. A repeat is ignored, as is a vote on a transaction that has ended.
     pub fn on_vote(&mut self, position: Position, voter: u16, turn: u8, vote: &Bytes) {
         let logged_at = self.now.at.commit;
-        let add = |queued: &mut Queued| queued.add_vote(voter, turn, logged_at, vote);
-        if self.queue.update(position, add) != Some(true) {
-            return;
+        let add = |it: &mut Queued| (it.cast_ms(voter), it.add_vote(voter, turn, logged_at, vote));
+        let Some((cast_ms, true)) = self.queue.update(position, add) else { return };
+        if let Some(cast_ms) = cast_ms {
+            let (usual_ms, latest_ms) =
+                (&mut self.partition.ledger.trip_ms, self.now.at.log_ms.saturating_sub(cast_ms));
+            *usual_ms = usual_ms.midpoint(latest_ms);
         }
         let queued = self.queue.get(position).expect("it has just been updated");
         if queued.kind == Kind::Write {
@@ -215,7 +219,8 @@ impl<S: StateMachine> Participant<'_, '_, S> {
     fn cast(&mut self, position: Position, vote: Bytes) {
         self.queue.update(position, |queued| {
             self.sink.submit(|| queued.vote_record(&vote));
-            queued.stage = Stage::Cast { vote, slot: self.now.slot };
+            queued.stage =
+                Stage::Cast { vote, at: Point { slot: self.now.slot, log_ms: self.now.at.log_ms } };
         });
     }
 

@@ -3,11 +3,11 @@
 use bytes::Bytes;
 use gridlog_machine::{MAX_LATER_VOTES, Participants, Transaction, Vote};
 use gridlog_protocol::log_format::{QUEUED_COMMAND_BYTES, QUEUED_PARTICIPANT_BYTES};
-use gridlog_protocol::{PartitionId, Position, Slot};
+use gridlog_protocol::{PartitionId, Position};
 use serde::{Deserialize, Serialize};
 
 use super::outbox::Submission;
-use crate::partition::Arrival;
+use crate::partition::{Arrival, Point};
 
 /// The position of a first vote that has yet to be logged. No record has it.
 const NOT_LOGGED: Position = Position(0);
@@ -48,8 +48,8 @@ pub(crate) enum Stage {
     Blocked,
     /// It is this partition's turn to vote, and the state machine has not done so yet.
     Asked,
-    /// The vote that was cast during `slot` has yet to appear in the log.
-    Cast { vote: Bytes, slot: Slot },
+    /// The vote that it has cast has yet to appear in the log.
+    Cast { vote: Bytes, at: Point },
     /// Only other participants' votes are outstanding.
     Voted,
 }
@@ -106,6 +106,14 @@ impl Queued {
     /// Whether the command cannot commit without a vote that this partition has not cast.
     pub fn owes_vote(&self) -> bool {
         matches!(self.stage, Stage::Blocked | Stage::Asked)
+    }
+
+    /// When this partition cast the vote that `voter` stands for, if it is still waiting to see it.
+    pub fn cast_ms(&self, voter: u16) -> Option<u64> {
+        match self.stage {
+            Stage::Cast { at, .. } if voter == self.own => Some(at.log_ms),
+            _ => None,
+        }
     }
 
     pub fn has_all_first_votes(&self) -> bool {

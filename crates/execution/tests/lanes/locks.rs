@@ -159,6 +159,21 @@ fn a_transaction_is_refused_rather_than_wait_behind_one_that_has_waited_long() {
 }
 
 #[test]
+fn a_burst_on_one_key_is_admitted_only_as_far_as_the_log_can_carry_it_soon() {
+    for (trip_ms, admitted) in [(0, 101), (10, 12), (40, 3), (200, 1)] {
+        let mut cluster = Cluster::<Scripted>::new(2, 1);
+        for _ in 0..8 {
+            write_as(&mut cluster, 1, Script::on(5), two(1, 2));
+            cluster.trip(trip_ms);
+        }
+        assert_eq!(flood(&mut cluster, 1, vec![(Script::on(5), two(1, 2)); 500]), admitted);
+        assert_eq!(flood(&mut cluster, 1, (6..500).map(|key| (Script::on(key), two(1, 2)))), 494);
+        cluster.settle();
+        assert_eq!(cluster.runs_of([1, 2]), [8 + 494 + admitted as u64; 2]);
+    }
+}
+
+#[test]
 fn a_tenant_gets_half_of_a_queue_and_its_refused_commands_run_nowhere() {
     let mut cluster = Cluster::<Scripted>::new(2, 2);
     let share = MAX_LOCK_QUEUE_COMMANDS / 2;
@@ -184,7 +199,7 @@ fn a_tenant_gets_half_of_a_queue_and_its_refused_commands_run_nowhere() {
 
 #[test]
 fn greedy_tenants_leave_room_for_a_newcomer_and_take_bounded_memory() {
-    let large = |key| (Script { padding: vec![0; 64 << 10], ..Script::on(key) }, two(1, 2));
+    let large = |key| (Script { padding: vec![0; 128 << 10], ..Script::on(key) }, two(1, 2));
     let mut cluster = Cluster::<Scripted>::new(2, 1);
     let admitted =
         [1, 2, 3, 4, 5, 6].map(|it| flood(&mut cluster, it, vec![large(it as u16); 200]));
@@ -238,7 +253,8 @@ fn a_tenants_backlog_does_not_delay_another_in_a_partition_that_they_share() {
     let hot = |route: Route, count| vec![(Script::on(1), route); count];
     let behind = |before| [hot(two(2, 4), 1000), before, hot(two(1, SHARED), 1000)].concat();
     let floods = [
-        hot(two(1, SHARED), MAX_LOCK_QUEUE_COMMANDS),
+        hot(two(1, SHARED), 1000),
+        (100..20_000).map(|key| (Script::on(key), two(1, SHARED))).collect(),
         behind(Vec::new()),
         behind(hot(two(1, 2), 1)),
         behind(hot(two(1, 2), 1000)),
