@@ -87,7 +87,8 @@ pub struct Actions {
 
 impl Actions {
     /// Logs a message of at most [`MAX_VOTE_BYTES`], which all its recipients get at one position.
-    /// The sender is always a recipient too, whether or not `to` names it.
+    /// The sender is always a recipient too, whether or not `to` names it. A message that is larger, or
+    /// has more than [`MAX_PARTICIPANTS`](crate::MAX_PARTICIPANTS) recipients, is dropped.
     ///
     /// The message is resent until the sender has received it, even after a restore or a migration.
     /// So it arrives at least once, perhaps more often, and in any order relative to others. The
@@ -97,7 +98,7 @@ impl Actions {
     }
 
     /// Asks this partition to vote again on a transaction for which it said [`Voting::Wait`]. It
-    /// does nothing if the transaction is not waiting.
+    /// does nothing if the transaction is not waiting. A vote that waits must not wake itself.
     pub fn wake(&mut self, transaction: Position) {
         self.woken.push(transaction);
     }
