@@ -3,6 +3,8 @@
 //! Each lives at `/VOLUME/HOLDER/PARENT/GENERATION`. Its *generation* is how often it has been
 //! renamed, and its parent is `0` or `1` as that is even or odd. So every rename changes its parent,
 //! no path is ever used twice, and any generator can find it by listing the two parents.
+//!
+//! If the renames cross volumes, parent `1` has a holder of its own, in the next volume.
 
 use super::piece::{Import, Piece, Step, Steps};
 use super::{Files, Model, Names, text};
@@ -14,8 +16,8 @@ const LEVELS_WITH_QUOTAS: usize = 2;
 
 pub struct LargeDirectory {
     pub files: u64,
-    /// The directory above the two parents.
-    pub holder: String,
+    /// The directory above each parent. They are the same unless the renames cross volumes.
+    pub holders: [String; 2],
     files_per_subdirectory: u64,
     seed: u64,
     names: Names,
@@ -27,21 +29,27 @@ impl LargeDirectory {
         let files_per_subdirectory = section.files_per_subdirectory;
         let sizes = || section.files.iter().map(|&files| files.min(model.shape.files));
         let seed = sizes().fold(hash(model.fingerprint, files_per_subdirectory), hash);
+        let seed = if section.across_volumes { hash(seed, 1) } else { seed };
         let directory = |(number, files): (u32, u64)| {
             let seed = hash(seed, number.into());
-            let holder = model.top_level_path(number, seed);
+            let volumes = [number, number + u32::from(section.across_volumes)];
+            let holders = volumes.map(|volume| model.top_level_path(volume, seed));
             let names = model.names.clone();
-            LargeDirectory { files, holder, files_per_subdirectory, seed, names }
+            LargeDirectory { files, holders, files_per_subdirectory, seed, names }
         };
         (0..).zip(sizes()).map(directory).collect()
     }
 
+    pub fn crosses_volumes(&self) -> bool {
+        self.holders[0] != self.holders[1]
+    }
+
     pub fn parent_path(&self, parent: u64) -> String {
-        format!("{}/{parent}", self.holder)
+        format!("{}/{parent}", self.holders[parent as usize])
     }
 
     pub fn path(&self, generation: u64) -> String {
-        format!("{}/{}/{generation}", self.holder, generation % 2)
+        format!("{}/{generation}", self.parent_path(generation % 2))
     }
 
     /// For one of the directory's files: the path of its subdirectory, relative and with a leading
@@ -66,10 +74,21 @@ impl LargeDirectory {
         files.map(|(files, within)| files.seed_of(within).first_size()).sum()
     }
 
-    /// The holder's name until it is wholly loaded. If pieces were imported in place, one that a
+    /// The first holder's name until it is wholly loaded. If pieces were imported in place, one that a
     /// slow generator repeated after the first rename would make generation 0 a second time.
     fn staging_path(&self) -> String {
-        format!("{}.loading", self.holder)
+        format!("{}.loading", self.holders[0])
+    }
+
+    /// The steps that make the second parent, if it is in a volume of its own.
+    fn steps_in_other_volume(&self) -> Vec<Step> {
+        if !self.crosses_volumes() {
+            return Vec::new();
+        }
+        let (volume, _) = self.holders[1].rsplit_once('/').expect("the holder is in a volume");
+        let mut steps = Steps::new(volume);
+        steps.add_directories(&self.parent_path(1), LEVELS_WITH_QUOTAS);
+        steps.finish()
     }
 }
 
@@ -106,8 +125,9 @@ impl Import for Vec<LargeDirectory> {
     fn last_steps(&self) -> Vec<Step> {
         let publish = |directory: &LargeDirectory| Step::Publish {
             from: directory.staging_path(),
-            to: directory.holder.clone(),
+            to: directory.holders[0].clone(),
         };
-        self.iter().map(publish).collect()
+        let other_volumes = self.iter().flat_map(LargeDirectory::steps_in_other_volume);
+        other_volumes.chain(self.iter().map(publish)).collect()
     }
 }

@@ -179,7 +179,8 @@ impl FileTraffic {
             return home;
         }
         let mut volume = home.volume;
-        if draw < renames.across_volumes && own.sort == Sort::File {
+        let may_cross = own.sort == Sort::File || renames.directories_cross_volumes;
+        if draw < renames.across_volumes && may_cross {
             volume = self.draw_volume();
             volume = (volume + u32::from(volume == home.volume)) % volumes;
         }

@@ -102,6 +102,8 @@ pub struct Renames {
     pub across_volumes: f64,
     /// The share that move a directory, not a file.
     pub of_directories: f64,
+    /// Whether `across_volumes` applies to directories too. If not, they stay in their volumes.
+    pub directories_cross_volumes: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -265,7 +267,12 @@ impl Default for Reads {
 
 impl Default for Renames {
     fn default() -> Self {
-        Renames { across_directories: 0.5, across_volumes: 0.0001, of_directories: 0.01 }
+        Renames {
+            across_directories: 0.5,
+            across_volumes: 0.0001,
+            of_directories: 0.01,
+            directories_cross_volumes: false,
+        }
     }
 }
 

@@ -23,6 +23,9 @@ pub struct LargeDirectories {
     pub files_per_subdirectory: u64,
     /// Of all the directories, by all the generators together.
     pub renames_per_second: f64,
+    /// Whether each rename moves the directory to another volume, if there is one.
+    #[serde(default)]
+    pub across_volumes: bool,
 }
 
 /// Steps on one new file, each of which is sent when the one before has been answered.

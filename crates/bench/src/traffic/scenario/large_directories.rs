@@ -25,6 +25,9 @@ use crate::workload::LargeDirectories;
 /// However fast it is renamed, a correct service does that with a chance of 2^-63.
 const MAX_EMPTY_LISTS: usize = 64;
 
+/// The names that stay in the first holder when its directory has left for another volume.
+const PARENTS: u64 = 2;
+
 pub struct Renames {
     directories: Vec<Directory>,
     /// This thread's renames are a Poisson process, whatever the offered rate.
@@ -255,13 +258,17 @@ impl Directory {
         require(outcome == Err(Error::NotFound), path, fault, &outcome)
     }
 
-    /// Renames happen within the holder, so its usage must never show the files twice, or not at all.
+    /// The first holder's usage must show each file exactly once. If the directory moves between
+    /// volumes, it may instead show none of them.
     async fn check_usage(&self, client: &Client) -> Result<(), Stop> {
-        let path = &self.model.holder;
+        let path = &self.model.holders[0];
         let outcome = client.call(Op::QuotaGet { path }).await?;
         let is_exact = matches!(outcome, Ok(Answer::Quota(quota))
             if quota.used_bytes == self.bytes && quota.used_names > self.model.files);
-        require(is_exact, path, "the usage is not that of the loaded files", &outcome)
+        let is_away = self.model.crosses_volumes()
+            && matches!(outcome, Ok(Answer::Quota(quota))
+                if (quota.used_names, quota.used_bytes) == (PARENTS, 0));
+        require(is_exact || is_away, path, "the usage is not that of the loaded files", &outcome)
     }
 
     /// A file that is created beside `file` must move with the directory. It is empty, so that

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use gridlog_metadata::api::{Error, Op, volume_of};
+use gridlog_metadata::api::{Answer, Error, Op, volume_of};
 
 use super::harness::{Conditions, Run, run};
 use super::service::Service;
@@ -72,6 +72,26 @@ fn large_directories_are_renamed_at_the_stated_rate_under_requests_that_are_on_t
     let renames: u64 = run.tally.timed.values().map(|timed| timed.latency_us.len()).sum();
     assert_near("the renames in two seconds", renames as f64, 200.0, 0.25);
     assert!(overtaken > 100, "only {overtaken} writes lost their race with a rename");
+}
+
+#[test]
+fn the_mixs_directories_and_loaded_ones_move_between_volumes() {
+    let mut workload = small(shipped("cross-volume"));
+    // This service has no client library to split a larger directory.
+    workload.large_directories.as_mut().unwrap().files = vec![100, 300];
+    let (mut service, mut sizes) = (Service::loaded(&workload), BTreeSet::new());
+    let run = run(&mut service, &workload, Conditions::CALM, &mut |service, op| {
+        let outcome = service.execute(op);
+        if let (Op::Rename { from, to, .. }, Ok(_)) = (op, &outcome)
+            && volume_of(from) != volume_of(to)
+            && let Ok(Answer::Quota(moved)) = service.execute(Op::QuotaGet { path: to })
+        {
+            sizes.insert(moved.used_names / 100);
+        }
+        outcome
+    });
+    assert_eq!(run.wrong, [""; 0]);
+    assert_eq!(sizes, [0, 1, 3].into(), "in hundreds of names");
 }
 
 #[test]
