@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use gridlog_machine::codec;
@@ -10,6 +11,7 @@ use gridlog_metadata::api::{Answer, Error, Kind, Op, volume_of};
 use rand::prelude::*;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
+use crate::one_tree::comparison::change_layout;
 use crate::random::Chooser;
 use crate::service::*;
 
@@ -102,12 +104,30 @@ fn seen(answer: Answer) -> Seen {
 
 #[test]
 fn random_operations_have_the_outcomes_that_linux_gives() {
+    compare(0..30, |_, _| ());
+}
+
+#[test]
+fn they_do_so_while_the_tree_is_split_moved_and_merged() {
+    let mut most_holders = 0;
+    compare(30..50, |chooser, service| {
+        service.options.most_carried_bytes = *[0, 40, 1000].choose(&mut chooser.rng).unwrap();
+        change_layout(chooser, service);
+        if let Ok(Answer::Holders(holders)) = service.run(Op::Holders { path: "/v" }) {
+            most_holders = most_holders.max(holders.len());
+        }
+    });
+    assert!(most_holders >= 4, "a volume was never spread over more than {most_holders}");
+}
+
+fn compare(seeds: Range<u64>, mut before_each: impl FnMut(&mut Chooser, &mut Service)) {
     let mut cases = HashSet::new();
-    for seed in 0..30 {
+    for seed in seeds {
         let folder = tempfile::tempdir().unwrap();
         let (linux, mut service) = (Linux(folder.path()), Service::new());
         let mut chooser = Chooser::new(seed);
         for step in 0..2000 {
+            before_each(&mut chooser, &mut service);
             let (path, to, rng) = (&chooser.path(), &chooser.path(), &mut chooser.rng);
             let (size, replace) = (rng.random_range(0..1000), rng.random_bool(0.7));
             let op = match rng.random_range(0..14) {

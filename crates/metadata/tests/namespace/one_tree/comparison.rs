@@ -23,7 +23,7 @@ pub fn layout_change<'a>(rng: &mut StdRng, path: &'a str) -> Op<'a> {
     }
 }
 
-fn change_layout(chooser: &mut Chooser, service: &mut Service) {
+pub fn change_layout(chooser: &mut Chooser, service: &mut Service) {
     let path = &chooser.path();
     let (change, owner) = (layout_change(&mut chooser.rng, path), service.owner(path));
     let gathered = if matches!(change, Op::Merge { .. }) { BOUNDARIES.len() } else { 0 };
