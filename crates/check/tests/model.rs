@@ -6,13 +6,15 @@ use gridlog_check::generator::Generator;
 use gridlog_check::history::OwnedOp;
 use gridlog_check::model::{self, Circumstances};
 use gridlog_metadata::Namespace;
-use gridlog_metadata::api::{Answer, MAX_NUMBER, Op, Outcome, decode_outcome};
+use gridlog_metadata::api::{Answer, MAX_NUMBER, Op, Outcome, decode_outcome, volume_of};
 use gridlog_protocol::{
     Growth, Moment, PartitionId, Position, Route, StateMachine, transact_without_log,
 };
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+
+const MOVE_BETWEEN_VOLUMES: &str = "a move of a directory that is not empty to another volume";
 
 /// Every partition of the real namespace, fed as the log would feed them.
 #[derive(Default)]
@@ -104,6 +106,12 @@ fn compare(group: &str, seed: u64, steps: u64) -> BTreeSet<String> {
         if number.is_multiple_of(500) {
             real.checkpoint_and_restore();
         }
+        if let (Op::Rename { from, to, .. }, Ok(_)) = (op.get(), &outcome)
+            && volume_of(from) != volume_of(to)
+            && model.paths().any(|(path, _)| path.starts_with(&format!("{to}/")))
+        {
+            seen.insert(MOVE_BETWEEN_VOLUMES.into());
+        }
         let kind = format!("{op:?}").split(' ').next().unwrap().to_owned();
         seen.insert(format!("{kind} {:?}", outcome.map(|_: Answer| ())));
     }
@@ -116,7 +124,12 @@ fn long_random_sequences_have_the_same_outcomes() {
     let rename_errors = "NotFound Exists NotADirectory IsADirectory NotEmpty Invalid CrossVolume \
                          LeaseHeld LeaseLost QuotaExceeded NoSpace";
     let renames = rename_errors.split(' ').map(|error| format!("Rename Err({error})"));
-    let others = ["LeaseRenew Ok(())", "LeaseRelease Ok(())", "SetAttr Err(QuotaExceeded)"];
+    let others = [
+        "LeaseRenew Ok(())",
+        "LeaseRelease Ok(())",
+        "SetAttr Err(QuotaExceeded)",
+        MOVE_BETWEEN_VOLUMES,
+    ];
     for expected in renames.chain(others.map(String::from)) {
         assert!(seen.contains(&expected), "the sequences never reached {expected}");
     }
