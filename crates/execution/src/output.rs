@@ -16,6 +16,7 @@ use indexmap::IndexMap;
 
 use crate::budget::accounts::{AccountId, Accounts};
 use crate::budget::{Charges, Cost};
+use crate::feed::Watches;
 use crate::partition::Arrival;
 use crate::sampler::Sampler;
 use crate::transaction::outbox::Submission;
@@ -46,6 +47,9 @@ pub struct Output {
     pub(crate) sampler: Sampler,
     /// The size of the changes that have been recorded for the feed during the current slot.
     pub(crate) recorded_bytes: u64,
+    /// The watches that are in force for the record being applied. A backlog is run without them, and
+    /// records every topic. What nobody watches is soon dropped.
+    pub(crate) watches: Option<Watches>,
     pub(crate) submissions: Vec<Submission>,
     /// Whether this replica is the one to submit what the present records cause.
     pub(crate) is_submitter: bool,

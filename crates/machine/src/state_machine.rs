@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Actions, Locks, PartitionId, Position, Tally, Transaction, Voting};
+use crate::{Actions, Locks, Participants, PartitionId, Position, Tally, Transaction, Voting};
 
 /// The largest command or query that the log accepts.
 pub const MAX_COMMAND_BYTES: usize = 256 << 10;
@@ -236,9 +236,23 @@ pub trait StateMachine: Clone + Send + Sync + 'static {
     }
 
     /// Appends what the change feed should say of a command that gave `result`, or nothing if it
-    /// changed nothing. Called only while somebody watches, and for both participants of a
-    /// [`Route::Many`](crate::Route::Many).
+    /// changed nothing. Called only while somebody watches one of its [topics](Self::topics).
     fn describe_change(_command: &[u8], _result: &[u8], _change: &mut Vec<u8>) {}
+
+    /// The [topics](crate::feed) under which to record a command that has just run in this
+    /// partition, `here`. Called for every command while anything is watched, so it must be quick.
+    ///
+    /// Any topic but `here` must be named by all the participants of a transaction alike.
+    fn topics(&self, here: PartitionId, _command: &[u8]) -> Participants {
+        [here].into()
+    }
+
+    /// Asked of a topic's home: the last position at which a change that `filter` shows could have
+    /// been made without this partition taking part. [`STILL_SPREAD`](crate::feed::STILL_SPREAD) if
+    /// one still could. Too high an answer only makes watchers ask more questions.
+    fn spread_until(&self, _filter: &[u8]) -> Position {
+        Position(0)
+    }
 
     /// Appends as much of a change as a watcher with this `filter` should see, which may be nothing.
     fn show_change(_filter: &[u8], change: &[u8], shown: &mut Vec<u8>) {

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use gridlog_machine::Route;
-use gridlog_machine::feed::Question;
+use gridlog_machine::feed::{Question, Scope};
 
+use crate::Path;
 use crate::api::{Op, decode_command, partition_of, volume_of};
-use crate::{Path, scope_of};
 
 /// Whether an encoded operation or watch, sent on `route`, touches only `volumes`.
 ///
@@ -17,9 +17,7 @@ pub fn stays_within(volumes: &BTreeSet<String>, route: &Route, request: &[u8]) -
     let granted = |path| !volume_of(path).is_empty() && volumes.contains(volume_of(path));
     if let Some(Question::Changes { scope, filter, .. }) = Question::decode(request) {
         let Ok(path) = str::from_utf8(filter) else { return false };
-        return Path::parse(path).is_ok()
-            && granted(path)
-            && (scope, route) == (scope_of(path), &Route::One(partition_of(path)));
+        return Path::parse(path).is_ok() && granted(path) && asks_only_about(path, scope, route);
     }
     let Ok((op, _)) = decode_command(request) else { return false };
     let is_allowed = match op {
@@ -29,4 +27,15 @@ pub fn stays_within(volumes: &BTreeSet<String>, route: &Route, request: &[u8]) -
         _ => !op.is_about_layout(),
     };
     is_allowed && granted(op.path())
+}
+
+/// Whether a question of the change feed keeps to the topic of the volume that `path` is in. Any lane
+/// may be asked about a volume that is spread, and it looks only at that topic's changes.
+fn asks_only_about(path: &str, scope: Scope, route: &Route) -> bool {
+    let home = partition_of(path);
+    match (scope, route) {
+        (Scope::One(topic), &Route::One(asked)) => topic == home && asked == home,
+        (Scope::Spread(topic), Route::One(_)) => topic == home,
+        _ => false,
+    }
 }

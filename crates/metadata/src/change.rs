@@ -1,5 +1,6 @@
 //! What the change feed says of a write, and which watchers hear of it.
 
+use gridlog_machine::Participants;
 use gridlog_machine::feed::Scope;
 use serde::{Deserialize, Serialize};
 
@@ -58,9 +59,20 @@ pub enum Change<P = String> {
     },
 }
 
-/// The partitions in which a watcher of `path` must look.
+/// The scope with which a watcher of `path` begins. A volume's topic is its home partition.
 pub fn scope_of(path: &str) -> Scope {
     if volume_of(path).is_empty() { Scope::All } else { Scope::One(partition_of(path)) }
+}
+
+/// The topics of a command: those of the volumes that it names.
+pub(crate) fn topics(command: &[u8]) -> Participants {
+    match decode_command(command) {
+        Ok((Op::Rename { from, to, .. }, _)) => {
+            Participants::distinct([from, to].map(partition_of))
+        }
+        Ok((op, _)) => [partition_of(op.path())].into(),
+        Err(_) => Participants::default(),
+    }
 }
 
 /// What a command did, given its result.

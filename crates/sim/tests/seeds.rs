@@ -22,14 +22,16 @@ const RARE: [(&str, Script); 5] = [
 ];
 
 /// These are counted only when they happen, so a campaign that missed them would not list them.
-const REQUIRED: [&str; 19] = [
+const REQUIRED: [&str; 21] = [
     "backups_in_storm",
     "backups_met_a_move",
     "backups_restored",
+    "feed_back_at_home",
     "feed_pages_cut",
     "feed_replica_lacked",
     "feed_resumed",
     "feed_trimmed",
+    "feed_turned_to_all_lanes",
     "logs_begun_again",
     "new_logs_prevented",
     "promises_in_ended_epochs",

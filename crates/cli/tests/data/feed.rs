@@ -52,7 +52,7 @@ fn seen_in(directory: &str, all: &[Event]) -> Vec<Event> {
 }
 
 /// Watches three paths while writers work and `faults` strike, and checks all that was seen.
-async fn check_feed_through(site: &mut Site, faults: impl AsyncFnOnce(&mut Site, &Writers)) {
+pub async fn check_feed_through(site: &mut Site, faults: impl AsyncFnOnce(&mut Site, &Writers)) {
     let mut watchers = Vec::new();
     for (path, stint) in [("/", usize::MAX), ("/", 97), ("/v0", 13), ("/v0/d0", usize::MAX)] {
         let watch = site.files.watch(path, None).await.unwrap();

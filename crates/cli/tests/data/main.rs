@@ -12,6 +12,7 @@ mod moves;
 mod refusals;
 mod routing;
 mod site;
+mod spread_feed;
 mod tenants;
 mod timeouts;
 mod versions;

@@ -1,4 +1,10 @@
 //! Pulls pages of any state machine's changes, and merges them into log order.
+//!
+//! A watcher of one topic asks only the topic's home, for as long as the home has all the changes.
+//! When the home says that it may not, the watcher asks every lane from the same position, and it
+//! goes back to the home once it has passed the last position at which the topic was spread. Asking
+//! every lane is always right, and the home checks every question, so neither switch can lose or
+//! repeat a change.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -19,6 +25,7 @@ const UNBOUNDED: Position = Position(u64::MAX);
 #[derive(Debug)]
 pub struct Feed<R = Client> {
     client: R,
+    /// That of the next round.
     scope: Scope,
     filter: Vec<u8>,
     position: Position,
@@ -41,6 +48,9 @@ struct Inquiry<'a> {
 
 /// What the pages of one round come to.
 struct Round {
+    scope: Scope,
+    /// See [`Page::spread_until`](feed::Page::spread_until).
+    spread_until: Position,
     changes: BTreeMap<Position, Vec<u8>>,
     through: Position,
     more: bool,
@@ -53,18 +63,19 @@ impl<R: Reader> Feed<R> {
     /// Begins `after` a position, or else now. See [`Question::Changes`].
     pub async fn open(
         client: R,
-        scope: Scope,
+        mut scope: Scope,
         filter: Vec<u8>,
         after: Option<Position>,
     ) -> Result<Self, WatchError> {
-        let first = if let Scope::One(partition) = scope { partition } else { PartitionId(0) };
+        let first = scope.topic().unwrap_or_default();
         let deadline = client.now() + client.timeout();
-        // It asks for no changes, but learns whether there is a page after that position.
-        let inquiry = Inquiry { scope, filter: &filter, after, until: Position(0) };
         let position = loop {
+            // It asks for no changes, but learns whether there is a page after that position.
+            let inquiry = Inquiry { scope, filter: &filter, after, until: Position(0) };
             let answer = inquiry.make(&client, first).await?;
             match (feed::decode_page(&answer).map_err(|_| WatchError::Unreadable)?, after) {
                 (Ok(page), _) => break page.through,
+                (Err(Miss::Spread), _) if !scope.spans_lanes() => scope = Scope::Spread(first),
                 (Err(miss), Some(after)) => return Err(explain(miss, after)),
                 (Err(_), None) if client.now() < deadline => client.sleep(SHORTEST_PAUSE).await,
                 (Err(_), None) => return Err(Failure::Unavailable.into()),
@@ -85,7 +96,9 @@ impl<R: Reader> Feed<R> {
         decode: impl Fn(&[u8]) -> Option<T>,
     ) -> Result<Vec<(Position, T)>, WatchError> {
         self.client.sleep_until(self.next_round).await;
-        let Round { changes, through, more, lanes, .. } = self.round().await?;
+        let round = self.round().await?;
+        let (scope, lanes) = round.next_scope_and_lanes();
+        let Round { changes, through, more, .. } = round;
         let changes = changes.range(..=through).map(|(&at, change)| Some((at, decode(change)?)));
         let changes: Vec<_> = changes.collect::<Option<_>>().ok_or(WatchError::Unreadable)?;
 
@@ -94,27 +107,26 @@ impl<R: Reader> Feed<R> {
         self.pause =
             if changes.is_empty() { LONGEST_PAUSE.min(self.pause * 2) } else { SHORTEST_PAUSE };
         self.next_round = self.client.now() + if more { Duration::ZERO } else { self.pause };
-        (self.position, self.lanes) = (through, lanes);
+        (self.position, self.scope, self.lanes) = (through, scope, lanes);
         Ok(changes)
     }
 
     /// Asks until every partition has been spoken for. Replicas may have different lanes, and
     /// partitions move, so last time's lanes are only a good guess.
     async fn round(&self) -> Result<Round, WatchError> {
-        let Feed { scope, filter, position, until, .. } = self;
-        let scope = *scope;
-        let inquiry = Inquiry { scope, filter, after: Some(*position), until: *until };
-        let mut round = Round {
-            changes: BTreeMap::new(),
-            through: UNBOUNDED,
-            more: false,
-            heard: if scope == Scope::All { vec![0; PARTITION_MAP_BYTES] } else { Vec::new() },
-            lanes: Vec::new(),
-        };
-        let mut lanes = self.lanes.clone();
+        let (filter, after, until) = (&self.filter[..], Some(self.position), self.until);
+        let (mut round, mut lanes) = (Round::new(self.scope), self.lanes.clone());
         while !lanes.is_empty() {
-            let answers = lanes.iter().map(|&lane| inquiry.make(&self.client, lane));
-            for (answer, &lane) in try_join_all(answers).await?.iter().zip(&lanes) {
+            let inquiry = Inquiry { scope: round.scope, filter, after, until };
+            let answers =
+                try_join_all(lanes.iter().map(|&lane| inquiry.make(&self.client, lane))).await?;
+            if let Scope::One(topic) = round.scope
+                && feed::decode_page(&answers[0]) == Ok(Err(Miss::Spread))
+            {
+                round = Round::new(Scope::Spread(topic));
+                continue;
+            }
+            for (answer, &lane) in answers.iter().zip(&lanes) {
                 round.add(lane, answer, self.position)?;
             }
             lanes = round.first_unheard().into_iter().collect();
@@ -142,6 +154,27 @@ impl Inquiry<'_> {
 }
 
 impl Round {
+    fn new(scope: Scope) -> Round {
+        Round {
+            scope,
+            spread_until: Position(0),
+            changes: BTreeMap::new(),
+            through: UNBOUNDED,
+            more: false,
+            heard: vec![0; if scope.spans_lanes() { PARTITION_MAP_BYTES } else { 0 }],
+            lanes: Vec::new(),
+        }
+    }
+
+    fn next_scope_and_lanes(&self) -> (Scope, Vec<PartitionId>) {
+        match self.scope {
+            Scope::Spread(home) if self.spread_until <= self.through => {
+                (Scope::One(home), vec![home])
+            }
+            scope => (scope, self.lanes.clone()),
+        }
+    }
+
     fn add(
         &mut self,
         asked: PartitionId,
@@ -159,6 +192,7 @@ impl Round {
             let Entry { position, change } = entry.map_err(|_| WatchError::Unreadable)?;
             self.changes.insert(position, change.to_vec());
         }
+        self.spread_until = self.spread_until.max(page.spread_until);
         // There is more to be had at once only if no lane is at its end sooner.
         let shortest = (self.through, self.more).min((page.through, page.more));
         (self.through, self.more) = shortest;
@@ -180,5 +214,6 @@ fn explain(miss: Miss, after: Position) -> WatchError {
     match miss {
         Miss::NotRecording | Miss::KeptAfter(..) => WatchError::Trimmed { after },
         Miss::EndsAt(end) => WatchError::Future { after, end },
+        Miss::Spread => WatchError::Unreadable,
     }
 }

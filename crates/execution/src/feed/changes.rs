@@ -1,16 +1,19 @@
-//! One partition's recent changes.
+//! One partition's recent changes, by topic.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use gridlog_protocol::wire::feed::Entry;
-use gridlog_protocol::{Position, codec};
+use gridlog_protocol::{PartitionId, Position, codec};
 use serde::{Deserialize, Serialize};
 
 /// Changes are searched, shared with snapshots and dropped in blocks of about this size.
 const BLOCK_BYTES: usize = 4 << 10;
 
-/// A partition's recorded changes: a queue of immutable blocks, and one open block for new entries.
+/// Each topic is kept apart, so that a watcher never searches the changes of another.
+pub(crate) type ChangesByTopic = BTreeMap<PartitionId, Changes>;
+
+/// The changes of one topic in one partition: a queue of immutable blocks, and one open block for new entries.
 ///
 /// Invariant: entries are in rising order of position, all above `dropped` and none above `last`.
 /// `sealed_bytes` is the total size of `sealed`.

@@ -1,18 +1,20 @@
 //! The replica's side of the change feed, from which clients read recent changes in log order.
 //!
-//! [`watches`] says which partitions are watched. It is driven by the log, so all replicas record
-//! the same changes. Each partition keeps its own [`changes`], which therefore travel with its
-//! [`Snapshot`](crate::Snapshot). [`serve`] merges them into pages for watchers, and drops the
-//! oldest when memory is short.
+//! [`watches`] says which [topics](gridlog_machine::feed) are watched. It is driven by the log, so all
+//! replicas [`record`] the same changes. Each partition keeps its own [`changes`], which therefore
+//! travel with its [`Snapshot`](crate::Snapshot). [`serve`] merges them into pages for watchers, and
+//! [`trim`] drops the oldest when memory is short.
 //!
 //! Replicas may differ in how much they still keep, so recorded changes are not in the state hash.
 
 mod changes;
+mod record;
 mod serve;
+mod trim;
 mod watches;
 
 use crate::budget::Cost;
-pub(crate) use changes::Changes;
+pub(crate) use changes::{Changes, ChangesByTopic};
 pub(crate) use watches::Watches;
 
 /// How much memory a replica gives to recorded changes, unless it is told otherwise.

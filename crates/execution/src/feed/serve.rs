@@ -1,4 +1,4 @@
-//! Answering the change feed's questions, and keeping its memory within bounds.
+//! Answering the change feed's questions.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -9,7 +9,6 @@ use gridlog_protocol::{PartitionId, Position, StateMachine, codec};
 use crate::budget::Cost;
 use crate::feed::Changes;
 use crate::lane::Lane;
-use crate::partition::Partition;
 
 /// The cost of merging and filtering one change, apart from its bytes and the filter's.
 const CHANGE_COST: Cost = 60;
@@ -17,17 +16,8 @@ const CHANGE_COST: Cost = 60;
 const PARTITION_COST: Cost = 20;
 /// The cost of finding the first new change in a partition, which may take decoding a whole block.
 const SOURCE_COST: Cost = 1_000;
-/// The feed is trimmed each time that this fraction of its limit has been recorded. Trimming visits
-/// every partition, so there is a least step too.
-const TRIMS_PER_LIMIT: u64 = 4;
-const LEAST_TRIM_STEP_BYTES: u64 = 256 << 10;
 
 impl<S: StateMachine> Lane<S> {
-    /// Sets how much memory the whole replica gives to recorded changes.
-    pub fn with_feed_limit(self, feed_bytes: u64) -> Self {
-        Lane { feed_bytes, ..self }
-    }
-
     /// Sets the cost at which a page ends, whether or not the filter has let anything through.
     pub fn with_feed_page_cost(self, feed_page_cost: Cost) -> Self {
         assert!(feed_page_cost > 0, "a page must be able to hold one change");
@@ -43,15 +33,16 @@ impl<S: StateMachine> Lane<S> {
             return 0;
         };
         // Whatever a client claims, it was allowed to ask only about the partition that it named.
-        let scope = if scope == Scope::All { scope } else { Scope::One(asked) };
+        let scope = if scope.spans_lanes() { scope } else { Scope::One(asked) };
         let mut cost = 0;
-        if scope == Scope::All {
+        if scope.spans_lanes() {
             self.map_partitions();
             cost += PARTITION_COST * self.partitions.len() as Cost;
         }
-        let partitions = if scope == Scope::All { &self.partition_map.1[..] } else { &[] };
+        let partitions = if scope.spans_lanes() { &self.partition_map.1[..] } else { &[] };
+        let spread_until = self.spread_until(scope, filter);
         let mut entries = Vec::new();
-        let page = self.sources(scope, after).map(|(sources, ready)| match after {
+        let page = self.sources(scope, after, spread_until).map(|(sources, ready)| match after {
             None => (self.global.last_position(), false),
             Some(after) => {
                 let (through, most) = (ready.min(until), self.feed_page_cost);
@@ -63,10 +54,22 @@ impl<S: StateMachine> Lane<S> {
                 }
             }
         });
-        let page =
-            page.map(|(through, more)| Page { through, more, entries: &entries, partitions });
+        let page = page.map(|(through, more)| Page {
+            through,
+            more,
+            entries: &entries,
+            partitions,
+            spread_until,
+        });
         codec::append(&page, &mut self.scratch);
         cost
+    }
+
+    /// What the topic's home says of the changes that `filter` shows, if this lane owns the home.
+    fn spread_until(&self, scope: Scope, filter: &[u8]) -> Position {
+        let home = scope.topic().filter(|&home| self.owns(home));
+        let home = home.and_then(|home| self.partitions.get(&home));
+        home.map_or(Position(0), |home| home.machine.spread_until(filter))
     }
 
     /// The change lists in `scope` that have entries beyond `after`, and the position up to which
@@ -75,6 +78,7 @@ impl<S: StateMachine> Lane<S> {
         &self,
         scope: Scope,
         after: Option<Position>,
+        spread_until: Position,
     ) -> Result<(Vec<&Changes>, Position), Miss> {
         let recorded_after = self.global.watches.recorded_after(scope).ok_or(Miss::NotRecording)?;
         let ready = self.global.last_position();
@@ -82,13 +86,21 @@ impl<S: StateMachine> Lane<S> {
         if after > ready {
             return Err(Miss::EndsAt(ready));
         }
-        let owned = self.partitions.iter().filter(|(id, _)| self.owns(**id));
-        let partitions: Vec<_> = match scope {
-            Scope::One(id) => self.partitions.get(&id).into_iter().collect(),
-            Scope::All => owned.map(|(_, partition)| partition).collect(),
+        if !scope.spans_lanes() && spread_until > after {
+            return Err(Miss::Spread);
+        }
+        let owned = self.partitions.iter().filter(|(id, _)| self.owns(**id)).map(|(_, it)| it);
+        let lists: Vec<_> = match scope {
+            Scope::One(home) => self
+                .partitions
+                .get(&home)
+                .and_then(|it| it.ledger.changes.get(&home))
+                .into_iter()
+                .collect(),
+            Scope::Spread(topic) => owned.filter_map(|it| it.ledger.changes.get(&topic)).collect(),
+            Scope::All => owned.flat_map(|it| it.ledger.changes.values()).collect(),
         };
-        let records = partitions.into_iter().filter_map(Partition::changes);
-        let sources: Vec<_> = records.filter(|changes| changes.last() > after).collect();
+        let sources: Vec<_> = lists.into_iter().filter(|changes| changes.last() > after).collect();
         let kept_after = sources.iter().map(|it| it.dropped()).fold(recorded_after, Position::max);
         if after < kept_after {
             return Err(Miss::KeptAfter(kept_after, self.config.me));
@@ -103,49 +115,6 @@ impl<S: StateMachine> Lane<S> {
                 map[usize::from(id / 8)] |= 1 << (id % 8);
             }
             self.partition_map = (Some(self.global.epoch()), map);
-        }
-    }
-
-    /// Trims early after a burst of changes, which could otherwise pass the limit many times over.
-    pub(crate) fn bound_feed(&mut self, recorded_bytes: u64) {
-        self.untrimmed_bytes += recorded_bytes;
-        let step = || self.feed_bytes / self.config.count as u64 / TRIMS_PER_LIMIT;
-        if self.untrimmed_bytes >= LEAST_TRIM_STEP_BYTES && self.untrimmed_bytes >= step() {
-            self.trim_feed();
-        }
-    }
-
-    /// Drops the changes that nobody watches any more, and then the oldest until the rest fit.
-    ///
-    /// Half of the limit is reserved, in equal parts, for the partitions that have changes. One
-    /// that is within its part loses nothing, so a busy volume cannot evict a quiet one's changes.
-    pub(crate) fn trim_feed(&mut self) {
-        self.untrimmed_bytes = 0;
-        let (mut oldest, mut bytes) = (BinaryHeap::new(), 0);
-        for (index, (&id, partition)) in self.partitions.iter_mut().enumerate() {
-            let Some(changes) = partition.changes() else { continue };
-            // A partition whose snapshot is ahead of the lane may be watched at the snapshot's
-            // slot.
-            if self.global.watches.covers(id) || partition.restored.slot > self.global.slot() {
-                bytes += changes.size_bytes();
-                oldest.extend(changes.oldest().map(|position| Reverse((position, index))));
-            } else {
-                partition.ledger.changes = None;
-            }
-        }
-        let limit = self.feed_bytes / self.config.count as u64;
-        let reserved = limit / 2 / oldest.len().max(1) as u64;
-        while bytes > limit
-            && let Some(Reverse((_, index))) = oldest.pop()
-            && let Some(changes) = &mut self.partitions[index].ledger.changes
-        {
-            if changes.size_bytes() <= reserved {
-                continue;
-            }
-            bytes -= changes.size_bytes();
-            changes.drop_oldest();
-            bytes += changes.size_bytes();
-            oldest.extend(changes.oldest().map(|position| Reverse((position, index))));
         }
     }
 }
@@ -175,7 +144,7 @@ fn merge<S: StateMachine>(
     let (mut cost, mut last, mut shown) = (0, after, Vec::new());
     while let Some(Reverse((position, index, change))) = heads.pop() {
         heads.extend(next_of(index));
-        // Every participant of a transaction records it, so skip the other copies.
+        // A change with several topics is recorded under each, so skip the other copies.
         if position == last {
             continue;
         }

@@ -214,6 +214,7 @@ impl<S: StateMachine> Lane<S> {
 
     fn run(&mut self, slots: &[(Slot, Value)], me: Option<NodeId>, out: &mut Output) {
         let mut upcoming = Upcoming::new(slots, self.config.shard);
+        out.watches = Some(self.global.watches.clone());
         for (slot, value) in slots {
             let before_ms = self.global.log_ms();
             if let Some(change) = self.global.enter(*slot, value, self.config.shard) {

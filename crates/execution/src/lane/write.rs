@@ -104,7 +104,10 @@ impl<S: StateMachine> Lane<S> {
             }
             Broadcast::Watch(scope) => {
                 let now_ms = self.global.log_ms();
+                // The output's clone goes first, or every renewal would copy the table.
+                sink.out.watches = None;
                 self.global.watches.renew(scope, Position(position.0 - 1), now_ms);
+                sink.out.watches = Some(self.global.watches.clone());
             }
         }
     }
@@ -215,7 +218,7 @@ impl<S: StateMachine> Lane<S> {
         }
         let at = self.global.moment(holder, partition, position, width);
         let floor = self.global.sessions.judge(command, home, at.log_ms)?;
-        let (slot, watched) = (self.global.slot(), self.global.watches.covers(partition));
+        let (slot, watched) = (self.global.slot(), !self.global.watches.is_empty());
         let result_limit = self.global.result_limit(floor);
         Ok(Arrival {
             slot,

@@ -9,7 +9,6 @@ pub(crate) mod snapshot;
 
 use std::collections::HashSet;
 
-use gridlog_protocol::wire::feed::Entry;
 use gridlog_protocol::wire::frontend::NO_FLOOR;
 use gridlog_protocol::wire::value::ReplyTo;
 use gridlog_protocol::{
@@ -18,7 +17,7 @@ use gridlog_protocol::{
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::feed::Changes;
+use crate::feed::{Changes, ChangesByTopic};
 use crate::output::Sink;
 use crate::session::results::Results;
 use crate::session::window::{ResultLimit, Verdict, Window};
@@ -63,7 +62,7 @@ pub(crate) struct Ledger {
     pub outbox: Outbox,
     /// How much log time its recent votes have taken to be logged.
     pub trip_ms: u64,
-    pub changes: Option<Box<Changes>>,
+    pub changes: ChangesByTopic,
     /// Is present only during a restore, and is never saved.
     pub release_0_1: Option<Box<release_0_1::Queue>>,
 }
@@ -74,7 +73,7 @@ pub(crate) struct Ledger {
 pub(crate) struct RecordContext {
     pub slot: Slot,
     pub at: Moment,
-    /// Whether the change feed should record what takes effect here.
+    /// Whether any topic is being watched, so that the change feed may record what takes effect here.
     pub watched: bool,
 }
 
@@ -91,7 +90,7 @@ pub(crate) struct Arrival {
     pub floor: Seq,
     pub responder: NodeId,
     pub reply_to: ReplyTo,
-    /// Whether the change feed should record the command's effect.
+    /// Whether any topic is being watched, so that the change feed may record the command's effect.
     pub watched: bool,
     pub result_limit: ResultLimit,
 }
@@ -184,10 +183,6 @@ impl<S: StateMachine> Partition<S> {
         }
     }
 
-    pub fn changes(&self) -> Option<&Changes> {
-        self.ledger.changes.as_deref()
-    }
-
     /// The log time at which to read the state machine. A snapshot may be ahead of the lane.
     #[inline]
     pub fn log_ms(&self, global: &GlobalState) -> u64 {
@@ -232,7 +227,7 @@ impl<S: StateMachine> Partition<S> {
         self.machine.size_bytes()
             + self.holdings().map(|(_, bytes)| bytes).sum::<u64>()
             + self.ledger.outbox.size_bytes()
-            + self.changes().map_or(0, Changes::size_bytes)
+            + self.ledger.changes.values().map(Changes::size_bytes).sum::<u64>()
     }
 
     /// Executes a command and stores its result, or answers a retry from the stored result.
@@ -249,7 +244,7 @@ impl<S: StateMachine> Partition<S> {
                 self.machine.apply(arrival.at, command, sink.scratch);
                 keep_and_answer::<S>(&mut window, arrival, command, sink);
                 drop(window);
-                self.record(arrival, command, sink);
+                self.record(arrival, &[self.id], command, sink);
             }
         }
     }
@@ -270,22 +265,6 @@ impl<S: StateMachine> Partition<S> {
     pub fn store_and_answer(&mut self, arrival: &Arrival, command: &[u8], sink: &mut Sink<'_>) {
         let mut window = self.ledger.results.window(arrival.client, arrival.tenant);
         keep_and_answer::<S>(&mut window, arrival, command, sink);
-    }
-
-    /// Records a command that has just run for the change feed, at its commit point. Its result must
-    /// be in `sink.scratch`.
-    #[inline]
-    pub fn record(&mut self, arrival: &Arrival, command: &[u8], sink: &mut Sink<'_>) {
-        if !arrival.watched {
-            return;
-        }
-        let mut change = Vec::with_capacity(command.len().min(256));
-        S::describe_change(command, sink.scratch, &mut change);
-        if !change.is_empty() {
-            let entry = Entry { position: arrival.at.commit, change: &change };
-            self.ledger.changes.get_or_insert_default().push(entry);
-            sink.out.recorded_bytes += change.len() as u64;
-        }
     }
 }
 

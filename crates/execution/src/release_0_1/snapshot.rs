@@ -25,7 +25,7 @@ pub(crate) fn upgrade_header(
     let commands = old.queue.into_iter().map(|(arrival, bytes, it)| (arrival.upgrade(), bytes, it));
     let ledger = partition::Ledger {
         results: codec::decode(&codec::encode(&old.results))?,
-        changes: old.changes.map(Box::new),
+        changes: old.changes.map(|changes| (id, changes)).into_iter().collect(),
         release_0_1: has_queue.then(|| Box::new(Queue::new(commands.collect(), old.outbox))),
         ..partition::Ledger::default()
     };

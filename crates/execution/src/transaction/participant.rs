@@ -297,7 +297,7 @@ impl<S: StateMachine> Participant<'_, '_, S> {
     /// Records and answers a command that has just taken effect.
     fn finish(&mut self, queued: &Queued, arrival: &Arrival) {
         self.partition.run_bytes += (queued.command.len() + queued.vote_bytes()) as u64;
-        self.partition.record(arrival, &queued.command, self.sink);
+        self.partition.record(arrival, queued.participants(), &queued.command, self.sink);
         if queued.is_first() {
             self.partition.store_and_answer(arrival, &queued.command, self.sink);
         }

@@ -13,16 +13,26 @@ use crate::probe::Probe;
 const FIRST: Scope = Scope::One(PartitionId(1));
 
 #[derive(Debug, PartialEq)]
-struct Page {
-    changes: Vec<u64>,
+pub struct Page {
+    pub changes: Vec<u64>,
     through: u64,
     partitions: BTreeSet<u16>,
+    pub spread_until: u64,
 }
 
-fn ask(cluster: &mut Cluster<Probe>, at: u16, scope: Scope, after: u64) -> Result<Page, Miss> {
+pub fn ask(cluster: &mut Cluster<Probe>, at: u16, scope: Scope, after: u64) -> Result<Page, Miss> {
+    ask_with(&[], cluster, at, scope, after)
+}
+
+pub fn ask_with(
+    filter: &[u8],
+    cluster: &mut Cluster<Probe>,
+    at: u16,
+    scope: Scope,
+    after: u64,
+) -> Result<Page, Miss> {
     let (after, until) = (Some(Position(after)), Position(u64::MAX));
-    let question =
-        Question::Changes { scope, filter: &[], after, until, lacking: Vec::new() }.encode();
+    let question = Question::Changes { scope, filter, after, until, lacking: Vec::new() }.encode();
     let tag = cluster.read_at(cluster.slot(), PartitionId(at), &question);
     let Reply::Result(answer) = &cluster.replies[&tag] else { panic!("it was refused") };
     let page = feed::decode_page(answer).unwrap()?;
@@ -34,12 +44,13 @@ fn ask(cluster: &mut Cluster<Probe>, at: u16, scope: Scope, after: u64) -> Resul
             .map(|it| it.unwrap().position.0)
             .collect(),
         through: page.through.0,
+        spread_until: page.spread_until.0,
         partitions: (0..=u16::MAX).filter(has).collect(),
     })
 }
 
 /// The session takes position 1, so the write numbered `n` is at `n + 1`.
-fn watched(shards: u16, lanes: usize, scope: Scope) -> (Cluster<Probe>, ClientId) {
+pub fn watched(shards: u16, lanes: usize, scope: Scope) -> (Cluster<Probe>, ClientId) {
     let mut cluster = Cluster::new(shards, lanes);
     let client = cluster.open();
     cluster.add_broadcast(Broadcast::Watch(scope));

@@ -3,6 +3,7 @@
 mod budget;
 mod equivalence;
 mod feed;
+mod feed_topics;
 mod harness;
 mod locks;
 mod logged_reads;

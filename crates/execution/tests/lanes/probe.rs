@@ -3,8 +3,13 @@
 use std::io;
 
 use gridlog_machine::{Actions, Transaction};
-use gridlog_protocol::{Moment, Participant, PartitionId, StateMachine, codec};
+use gridlog_protocol::{
+    Moment, Participant, Participants, PartitionId, Position, StateMachine, codec,
+};
 use serde::{Deserialize, Serialize};
+
+/// A command that begins with this has a topic for each further byte.
+pub const TOPICS: &[u8] = b"topics:";
 
 #[derive(Clone)]
 pub struct Probe {
@@ -54,6 +59,18 @@ impl StateMachine for Probe {
 
     fn describe_change(_: &[u8], result: &[u8], change: &mut Vec<u8>) {
         change.extend_from_slice(result);
+    }
+
+    fn topics(&self, here: PartitionId, command: &[u8]) -> Participants {
+        match command.strip_prefix(TOPICS) {
+            Some(topics) => topics.iter().map(|&topic| PartitionId(topic.into())).collect(),
+            None => [here].into(),
+        }
+    }
+
+    /// Whatever position the filter encodes.
+    fn spread_until(&self, filter: &[u8]) -> Position {
+        codec::decode(filter).unwrap_or_default()
     }
 
     fn digest(&self) -> u64 {

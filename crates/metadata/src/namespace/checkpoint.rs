@@ -2,11 +2,10 @@
 //!
 //! ```text
 //! checkpoint = preamble? │ the store's checkpoint
-//! preamble   = TAG │ length: u64 │ the layout, reservations and counts │ checksum: u64
+//! preamble   = TAG │ length: u64 │ the layout, reservations, counts and history │ checksum: u64
 //! ```
 //!
-//! A partition that knows no split directory, and has nothing reserved, writes no preamble. So its
-//! checkpoint is just what release 0.1 wrote.
+//! A partition that has none of those writes no preamble. So its checkpoint is just what release 0.1 wrote.
 
 use std::io::{self, BufRead, Read, Write};
 
@@ -16,6 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::Namespace;
 use super::quota::{Counts, Pending};
+use super::spread::SpreadHistory;
 use crate::layout::Row;
 use crate::store::{EntryId, Store};
 
@@ -28,13 +28,14 @@ struct Preamble {
     rows: Vec<Row>,
     pending: Pending,
     counts: Counts,
+    spread_history: SpreadHistory,
 }
 
 pub fn write(namespace: Namespace, to: &mut dyn Write) -> io::Result<()> {
-    let Namespace { partition: _, store, layout, pending, counts } = namespace;
-    if !layout.is_empty() || !pending.is_empty() {
+    let Namespace { partition: _, store, layout, pending, counts, spread_history } = namespace;
+    if !layout.is_empty() || !pending.is_empty() || !spread_history.is_empty() {
         let rows = layout.below(EntryId::ROOT).map(|directory| directory.row.clone()).collect();
-        let preamble = codec::encode(&Preamble { rows, pending, counts });
+        let preamble = codec::encode(&Preamble { rows, pending, counts, spread_history });
         to.write_all(&[TAG])?;
         to.write_all(&(preamble.len() as u64).to_le_bytes())?;
         to.write_all(&preamble)?;
@@ -45,10 +46,10 @@ pub fn write(namespace: Namespace, to: &mut dyn Write) -> io::Result<()> {
 
 pub fn read(partition: PartitionId, from: &mut dyn BufRead) -> io::Result<Namespace> {
     let has_preamble = from.fill_buf()?.first() == Some(&TAG);
-    let Preamble { rows, pending, counts } =
+    let Preamble { rows, pending, counts, spread_history } =
         if has_preamble { read_preamble(from)? } else { Preamble::default() };
     let (layout, store) = (rows.into_iter().collect(), Store::restore(from)?);
-    Ok(Namespace { partition, store, layout, pending, counts })
+    Ok(Namespace { partition, store, layout, pending, counts, spread_history })
 }
 
 fn read_preamble(from: &mut dyn BufRead) -> io::Result<Preamble> {

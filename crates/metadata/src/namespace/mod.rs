@@ -31,14 +31,15 @@ mod read;
 mod release_0_1;
 mod rename;
 mod routes;
+mod spread;
 mod transaction;
 
 use std::io;
 use std::ops::ControlFlow;
 
 use gridlog_machine::{
-    Actions, Locks, Moment, Participant, PartitionId, Reading, Rules, StateMachine, Tally,
-    Transaction, Voting, codec,
+    Actions, Locks, Moment, Participant, Participants, PartitionId, Position, Reading, Rules,
+    StateMachine, Tally, Transaction, Voting, codec,
 };
 
 use self::command::{Command, Refusal};
@@ -47,7 +48,8 @@ use self::import::Import;
 pub use self::invariants::check_invariants;
 use self::quota::{Counts, Pending};
 use self::rename::Rename;
-use crate::api::{Error, Op, Redirect, Reply, decode_command, redirect_in};
+use self::spread::SpreadHistory;
+use crate::api::{Error, Op, Redirect, Reply, decode_command, redirect_in, volume_of};
 use crate::change::{self, Change};
 use crate::layout::Layout;
 use crate::search::count_slashes;
@@ -65,6 +67,7 @@ pub struct Namespace {
     layout: Layout,
     pending: Pending,
     counts: Counts,
+    spread_history: SpreadHistory,
 }
 
 impl StateMachine for Namespace {
@@ -72,8 +75,8 @@ impl StateMachine for Namespace {
     const VERSION: u32 = 1;
 
     fn new(partition: PartitionId) -> Self {
-        let (layout, pending, counts) = Default::default();
-        Namespace { partition, store: Store::new(), layout, pending, counts }
+        let (layout, pending, counts, spread_history) = Default::default();
+        Namespace { partition, store: Store::new(), layout, pending, counts, spread_history }
     }
 
     fn apply(&mut self, at: Moment, command: &[u8], result: &mut Vec<u8>) {
@@ -99,7 +102,8 @@ impl StateMachine for Namespace {
         result: &mut Vec<u8>,
         actions: &mut Actions,
     ) {
-        codec::append(&self.commit_transaction(at, transaction, actions), result);
+        let commit = |it: &mut Self| it.commit_transaction(at, transaction, actions);
+        codec::append(&self.tracking_spread(transaction.command, at.commit, commit), result);
     }
 
     fn abort(&mut self, transaction: &Transaction<'_>, _: &mut Actions) {
@@ -176,6 +180,14 @@ impl StateMachine for Namespace {
 
     fn describe_change(command: &[u8], result: &[u8], change: &mut Vec<u8>) {
         change::of(command, result).iter().for_each(|it| codec::append(it, change));
+    }
+
+    fn topics(&self, _here: PartitionId, command: &[u8]) -> Participants {
+        change::topics(command)
+    }
+
+    fn spread_until(&self, filter: &[u8]) -> Position {
+        str::from_utf8(filter).map_or(Position(0), |path| self.volume_spread_until(volume_of(path)))
     }
 
     /// The filter is the path that is watched.

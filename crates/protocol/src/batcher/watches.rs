@@ -19,7 +19,7 @@ fn renewal_period(timeout: Duration) -> Duration {
 
 #[derive(Default)]
 pub(super) struct Watches {
-    /// At most one for each partition.
+    /// At most one for each topic.
     next_reminder: BTreeMap<Scope, Time>,
 }
 
@@ -27,6 +27,7 @@ impl Watches {
     #[inline]
     pub fn on_query(&mut self, query: &[u8], writes: &mut Writes, cx: &Context) {
         let Some(Question::Changes { scope, .. }) = Question::decode(query) else { return };
+        let scope = scope.watched();
         let due = self.next_reminder.entry(scope).or_default();
         if *due <= cx.now {
             *due = cx.now + renewal_period(cx.settings.patience);

@@ -1,6 +1,6 @@
 //! The change feed's answers to a [`Question`].
 
-pub use gridlog_machine::feed::{MAX_QUESTION_BYTES, PREFIX, Question, Scope};
+pub use gridlog_machine::feed::{MAX_QUESTION_BYTES, PREFIX, Question, STILL_SPREAD, Scope};
 use serde::{Deserialize, Serialize};
 
 pub use crate::log_format::LINGER;
@@ -15,9 +15,12 @@ pub struct Page<'a> {
     /// [`Entry`] records, in log order.
     #[serde(borrow, with = "serde_bytes")]
     pub entries: &'a [u8],
-    /// For [`Scope::All`], a bit for each partition that the page speaks for.
+    /// If the scope [spans lanes](Scope::spans_lanes), a bit for each partition that the page speaks for.
     #[serde(borrow, with = "serde_bytes")]
     pub partitions: &'a [u8],
+    /// If the page speaks for the topic's home, the position after which that has all the changes
+    /// that the filter shows. Otherwise zero.
+    pub spread_until: Position,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +39,8 @@ pub enum Miss {
     KeptAfter(Position, NodeId),
     /// The log has come only this far.
     EndsAt(Position),
+    /// Some of the changes may be in other partitions. Ask again with [`Scope::Spread`].
+    Spread,
 }
 
 /// How many bytes [`Page::partitions`] has.

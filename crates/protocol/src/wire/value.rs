@@ -133,7 +133,7 @@ pub enum Broadcast<'a> {
         #[serde(borrow)]
         command: Command<'a>,
     },
-    /// Somebody is watching: record these partitions' changes for a while.
+    /// Somebody is watching: record the changes of this topic, or of all, for a while.
     Watch(Scope),
     /// An encoded [`MemoryReport`](crate::memory::MemoryReport).
     Memory(#[serde(borrow, with = "serde_bytes")] &'a [u8]),

@@ -7,6 +7,7 @@
 //! follows a [`Plan`].
 
 mod plan;
+mod spread;
 mod transaction;
 
 use std::cell::RefCell;
@@ -16,12 +17,13 @@ use std::io::{self, Read};
 use gridlog_machine::{Actions, Locks, Tally, Transaction, Voting};
 use gridlog_metadata::{Namespace, stays_within};
 use gridlog_protocol::wire::feed;
-use gridlog_protocol::{Moment, PartitionId, Position, Route, StateMachine, codec};
+use gridlog_protocol::{Moment, Participants, PartitionId, Position, Route, StateMachine, codec};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use self::plan::KEYS;
 pub use self::plan::Plan;
+use self::spread::Spread;
 use self::transaction::{MESSAGE_PREFIX, Waiting};
 
 thread_local! {
@@ -100,6 +102,8 @@ pub struct Execution {
     pub votes: Option<u64>,
     /// Whether a transaction had the votes that it should, and its locks kept its keys unchanged.
     pub is_sound: bool,
+    /// Its topic in the change feed, besides that of its partition.
+    pub second_topic: Option<PartitionId>,
 }
 
 #[derive(Clone)]
@@ -112,6 +116,7 @@ pub struct Chain {
     open: BTreeMap<Position, Waiting>,
     /// How many messages it has received.
     messages: u64,
+    spread: Spread,
     namespace: Namespace,
 }
 
@@ -161,7 +166,8 @@ impl Chain {
         let (partition, before) = (self.partition, self.tip);
         let link = (before, id, at, votes, outcome, self.messages, self.namespace.digest());
         self.tip = Tip { length: before.length + 1, hash: xxh3_64(&codec::encode(&link)) };
-        Execution { partition, id, at, before, after: self.tip, votes, is_sound: true }
+        let (after, second_topic) = (self.tip, self.spread.second_topic);
+        Execution { partition, id, at, before, after, votes, is_sound: true, second_topic }
     }
 }
 
@@ -170,8 +176,16 @@ impl StateMachine for Chain {
     const VERSION: u32 = 1;
 
     fn new(partition: PartitionId) -> Chain {
-        let (tip, versions, open, messages) = Default::default();
-        Chain { partition, tip, versions, open, messages, namespace: Namespace::new(partition) }
+        let (tip, versions, open, messages, spread) = Default::default();
+        Chain {
+            partition,
+            tip,
+            versions,
+            open,
+            messages,
+            spread,
+            namespace: Namespace::new(partition),
+        }
     }
 
     fn apply(&mut self, at: Moment, command: &[u8], result: &mut Vec<u8>) {
@@ -180,6 +194,7 @@ impl StateMachine for Chain {
             true => self.change_keys(&plan),
             false => self.namespace.apply(at, op, &mut outcome),
         }
+        self.spread.on_write(self.partition);
         witness(Event::Ran(self.extend(id, at, None, &outcome)));
         codec::append(&self.tip, result);
     }
@@ -221,6 +236,7 @@ impl StateMachine for Chain {
             Ok(inner) => self.namespace.commit(at, &inner, &mut outcome, actions),
             Err(plan) => is_sound &= self.commit_by_plan(&plan, at, transaction, actions),
         }
+        self.spread.on_commit(self.partition, id, transaction.participants, at.commit);
         // All participants must give the same result, so it is compared along with the votes.
         let votes = xxh3_64(&codec::encode(&(transaction.votes, &outcome)));
         witness(Event::Ran(Execution { is_sound, ..self.extend(id, at, Some(votes), &outcome) }));
@@ -263,6 +279,14 @@ impl StateMachine for Chain {
         }
     }
 
+    fn topics(&self, here: PartitionId, _command: &[u8]) -> Participants {
+        [here].into_iter().chain(self.spread.second_topic).collect()
+    }
+
+    fn spread_until(&self, _filter: &[u8]) -> Position {
+        self.spread.until()
+    }
+
     fn show_change(filter: &[u8], change: &[u8], shown: &mut Vec<u8>) {
         let (id, _padding) = decode::<(RequestId, &[u8])>(change);
         if matches(filter, id) {
@@ -279,7 +303,8 @@ impl StateMachine for Chain {
     }
 
     fn checkpoint(&self, to: &mut dyn io::Write) -> io::Result<()> {
-        let own = codec::encode(&(self.tip, self.versions, &self.open, self.messages));
+        let own =
+            codec::encode(&(self.tip, self.versions, &self.open, self.messages, &self.spread));
         to.write_all(&(own.len() as u32).to_le_bytes())?;
         to.write_all(&own)?;
         self.namespace.checkpoint(to)
@@ -290,8 +315,8 @@ impl StateMachine for Chain {
         from.read_exact(&mut length)?;
         (&mut *from).take(u32::from_le_bytes(length).into()).read_to_end(&mut own)?;
         let damaged = |error| io::Error::new(io::ErrorKind::InvalidData, error);
-        let (tip, versions, open, messages) = codec::decode(&own).map_err(damaged)?;
+        let (tip, versions, open, messages, spread) = codec::decode(&own).map_err(damaged)?;
         let namespace = Namespace::restore(partition, from)?;
-        Ok(Chain { partition, tip, versions, open, messages, namespace })
+        Ok(Chain { partition, tip, versions, open, messages, spread, namespace })
     }
 }

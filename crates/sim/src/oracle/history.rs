@@ -97,9 +97,14 @@ impl History {
         after: Position,
         through: Position,
     ) -> impl Iterator<Item = &Execution> {
-        let is_within = move |id| scope == Scope::All || scope == Scope::One(id);
-        self.partitions.iter().filter(move |(id, _)| is_within(**id)).flat_map(move |(_, it)| {
-            &it.executions[it.count_through(after)..it.count_through(through)]
+        let runs = self
+            .partitions
+            .values()
+            .flat_map(move |it| &it.executions[it.count_through(after)..it.count_through(through)]);
+        runs.filter(move |run| {
+            scope
+                .topic()
+                .is_none_or(|topic| run.partition == topic || run.second_topic == Some(topic))
         })
     }
 

@@ -162,9 +162,11 @@ impl Tenant {
     async fn watch_a_volume(&mut self) -> Verdict {
         let ((path, is_granted), (other, _)) = (self.directory(), self.directory());
         let (here, there) = (partition_of(path), partition_of(other));
-        let scope = pick(&mut self.rng, [Scope::One(here), Scope::One(there), Scope::All]);
+        let scope = pick(&mut self.rng, [Scope::One, Scope::One, Scope::Spread, |_| Scope::All]);
+        let scope = scope(pick(&mut self.rng, [here, there]));
         let partition = pick(&mut self.rng, [here, there]);
-        let is_allowed = is_granted && (scope, partition) == (Scope::One(here), here);
+        let is_own = scope == Scope::Spread(here) || (scope, partition) == (Scope::One(here), here);
+        let is_allowed = is_granted && is_own;
         let (filter, until, lacking) = (path.as_bytes(), Position(u64::MAX), Vec::new());
         let question = feed::Question::Changes { scope, filter, after: None, until, lacking };
         let outcome = self.io.read(partition, &question.encode()).await;

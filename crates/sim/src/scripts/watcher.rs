@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use gridlog_client::{Failure, Feed, Reader, WatchError};
-use gridlog_protocol::wire::feed::{self, Miss, Scope};
+use gridlog_protocol::wire::feed::{self, Miss, Question, Scope};
 use gridlog_protocol::{PartitionId, Position, codec};
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -89,7 +89,13 @@ impl Reader for Counting {
                 self.0.count("feed_pages_cut", 1)
             }
             Ok(Err(Miss::KeptAfter(..))) => self.0.count("feed_replica_lacked", 1),
+            Ok(Err(Miss::Spread)) => self.0.count("feed_turned_to_all_lanes", 1),
             _ => {}
+        }
+        if let (Some(Question::Changes { scope: Scope::One(_), .. }), Ok(Ok(page))) =
+            (Question::decode(query), feed::decode_page(&answer))
+        {
+            self.0.count("feed_back_at_home", (page.spread_until > Position(0)).into());
         }
         let is_moving = |env: &mut Env| env.oracle.log.membership().placement.target.is_some();
         self.0.count("feed_pages_during_moves", self.0.env(is_moving).await.into());
@@ -111,7 +117,9 @@ impl Reader for Counting {
 
 fn draw_subject(env: &mut Env) -> Subject {
     let partition = env.oracle.history.written().choose(&mut env.rng).unwrap_or(PartitionId(1));
-    let scope = pick(&mut env.rng, [Scope::All, Scope::One(partition)]);
+    // The topic of partition 1 is the one that is spread most often.
+    let topic = pick(&mut env.rng, [partition, PartitionId(1)]);
+    let scope = pick(&mut env.rng, [Scope::All, Scope::One(topic)]);
     Subject { scope, filter: pick(&mut env.rng, ["/", "/", "/half"]) }
 }
 

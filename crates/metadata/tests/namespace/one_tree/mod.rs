@@ -7,6 +7,7 @@ pub mod comparison;
 mod counts;
 mod directory_wide;
 mod escrow;
+mod feed;
 mod misuse;
 mod pages;
 mod ranges;

@@ -103,7 +103,7 @@ fn a_transfer_that_is_too_large_or_spans_ranges_is_refused() {
 fn a_volume_that_is_merged_back_is_exactly_as_it_was() {
     let mut service = Service::with(&["/v/", "/v/d/", "/v/d/a", "/v/d/z", "/v/z"]);
     service.limit("/v/d", Some(7), Some(70));
-    let before = crate::checkpoints::image(service.partition(home()));
+    let before = service.partition(home()).clone();
     service.log.is_checked = true;
     service.split("/v");
     service.split("/v/d");
@@ -117,7 +117,11 @@ fn a_volume_that_is_merged_back_is_exactly_as_it_was() {
     for path in ["/v/d", "/v", "/v"] {
         assert_eq!(service.run(Op::Merge { path }), Ok(Answer::Done));
     }
-    assert_eq!(crate::checkpoints::image(service.partition(home())), before);
+    let after = service.partition(home());
+    assert_eq!((after.digest(), after.size_bytes()), (before.digest(), before.size_bytes()));
+    // The checkpoint gains only a preamble, with the position that the change feed needs.
+    let [before, after] = [&before, after].map(crate::checkpoints::image);
+    assert!(after.strip_suffix(&before[..]).is_some_and(|preamble| preamble.len() <= 40));
     assert_eq!([A, B].map(|id| service.partition(id).size_bytes()), [0, 0]);
 }
 
