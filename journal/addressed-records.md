@@ -39,6 +39,10 @@ The batcher used to drop a shard's records if it knew no replica of that shard. 
 but a shard that only follows a partition is such a shard. The builder now has no way to leave one out. A shard's
 limit on bulk commands passes over addressed records, since the shards would disagree.
 
+I first assumed that one copy for each shard always fits in a batch. A message takes 16 MiB, so a command of 256 KiB for
+64 shards does not, and its batch would have been sent again for ever with other clients' writes in it. The batcher now
+refuses a request whose copies take more than half of a message.
+
 ## Logged reads
 
 An ordinary read that is over its tenant's budget is deferred. A logged read could be deferred only by keeping a

@@ -8,8 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use gridlog_machine::{MAX_PARTICIPANTS, MAX_VOTE_BYTES, Message, Participants};
 use gridlog_protocol::wire::addressed::Addressed;
-use gridlog_protocol::wire::builder::BatchBuilder;
-use gridlog_protocol::wire::message::MAX_MESSAGE_BYTES;
+use gridlog_protocol::wire::builder::{BatchBuilder, MAX_COPIES_BYTES};
 use gridlog_protocol::wire::value::Batch;
 use gridlog_protocol::{Epoch, NodeId, PartitionId, Placement, Position, Slot};
 use serde::{Deserialize, Serialize};
@@ -21,8 +20,6 @@ use crate::output::MESSAGE_BYTES;
 const MAX_REMEMBERED_ABORT_BYTES: u64 = 1 << 20;
 /// About what a [`Submission`] takes in a map, apart from its recipients and payload.
 const SUBMISSION_BYTES: usize = 160;
-/// The limit on all the copies of one record in a batch.
-const MAX_COPIES_BYTES: u64 = MAX_MESSAGE_BYTES as u64 / 2;
 
 /// A record that a replica should put in the log. It is addressed to shards only when it is sent,
 /// since the placement may change before that.
@@ -116,7 +113,7 @@ impl Submission {
     /// carry. It is left out, and its transaction times out.
     fn fits_in_a_batch(&self, placement: &Placement) -> bool {
         let shards = || self.recipients.iter().flat_map(|&it| placement.shards_seeing(it));
-        let fits = |copies: usize| copies as u64 * self.size_bytes() <= MAX_COPIES_BYTES;
+        let fits = |copies: usize| copies * self.size_bytes() as usize <= MAX_COPIES_BYTES;
         fits(2 * self.recipients.len()) || fits(shards().collect::<BTreeSet<_>>().len())
     }
 }

@@ -87,7 +87,7 @@ impl Batcher {
         let client = attached(clients, from.conn)?;
         check(query.len() <= MAX_COMMAND_BYTES && partitions.is_valid())?;
         check(!query.starts_with(feed::PREFIX))?;
-        let to = shards.addressees(partitions, cx);
+        let to = shards.addressees(partitions, query.len(), cx)?;
         let pressure = pressure.max(writes.pressure()).max(to.pressure);
         let (usage, bytes) = (&mut client.usage.writes, query.len() * partitions.len());
         admission.writes.admit(usage, partitions[0], bytes, pressure, from.is_light())?;
@@ -118,20 +118,15 @@ impl Batcher {
         check((1..=bytes.len().max(1)).contains(&(width as usize)) && floor <= seq)?;
         let shard = shards.home_of(first, cx);
         pressure = pressure.max(writes.pressure()).max(shards.pressure(shard));
-        let mut addressees = None;
-        if let Route::Many(participants) = route {
-            // Otherwise the other participants would hold their locks until the transaction timed out.
-            pressure =
-                pressure.max(addressees.insert(shards.addressees(participants, cx)).pressure);
-        }
+        let addressees = match route {
+            Route::One(_) => None,
+            Route::Many(participants) => Some(shards.addressees(participants, bytes.len(), cx)?),
+        };
+        // A transaction that needs a dead shard would hold its other locks until it timed out.
+        pressure = addressees.as_ref().map_or(pressure, |to| pressure.max(to.pressure));
         let (usage, participants) = (&mut sender.usage.writes, route.partitions().len());
-        admission.writes.admit(
-            usage,
-            first,
-            bytes.len() * participants,
-            pressure,
-            from.is_light(),
-        )?;
+        let all_bytes = bytes.len() * participants;
+        admission.writes.admit(usage, first, all_bytes, pressure, from.is_light())?;
         let (principal, reply_to) = (sender.principal, sender.reply_to(tag));
         let command = Command { reply_to, principal, client, seq, floor, width, bytes };
         let verdict = over_budget.admit(route, &command, writes, &mut from.admitted, cx);

@@ -7,6 +7,8 @@ use smallvec::SmallVec;
 use super::pressure::Pressure;
 use crate::peers::Pool;
 use crate::tenants::Paths;
+use crate::wire::builder::MAX_COPIES_BYTES;
+use crate::wire::frontend::Refusal;
 use crate::wire::message::{Message, ToReplica};
 use crate::{Context, NodeId, PartitionId, Role, ShardId, Time};
 
@@ -60,7 +62,13 @@ impl Shards {
         })
     }
 
-    pub fn addressees(&mut self, partitions: &[PartitionId], cx: &Context) -> Addressees {
+    /// Refuses a command or query that is too large to be copied to so many shards.
+    pub fn addressees(
+        &mut self,
+        partitions: &[PartitionId],
+        bytes: usize,
+        cx: &Context,
+    ) -> Result<Addressees, Refusal> {
         let (mut shards, mut pressure) = (SmallVec::new(), Pressure::None);
         for &partition in partitions {
             pressure = pressure.max(self.pressure(self.home_of(partition, cx)));
@@ -68,7 +76,8 @@ impl Shards {
         }
         shards.sort_unstable();
         shards.dedup();
-        Addressees { shards, pressure }
+        let fits = bytes * shards.len() <= MAX_COPIES_BYTES;
+        fits.then_some(Addressees { shards, pressure }).ok_or(Refusal::Invalid)
     }
 
     /// `None` if the shard no longer holds anything.

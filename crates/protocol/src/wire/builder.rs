@@ -3,9 +3,13 @@
 use bytes::Bytes;
 
 use super::addressed::{Addressed, Envelope, Head};
+use super::message::MAX_MESSAGE_BYTES;
 use super::record::{Sender, append_envelope};
 use super::value::{Batch, Broadcast, Command, Placed, ShardRecords};
 use crate::{Epoch, NodeId, PartitionId, Placement, ShardId, codec};
+
+/// The limit on all the copies of one addressed record. Its batch has to fit in one message.
+pub const MAX_COPIES_BYTES: usize = MAX_MESSAGE_BYTES / 2;
 
 /// A batch that is being filled. Its buffers are kept from one batch to the next.
 #[derive(Debug, Default)]

@@ -1,7 +1,7 @@
 //! What a batcher admits of requests for several partitions, and what it charges for them.
 
 use gridlog_protocol::tenants::Cost;
-use gridlog_protocol::wire::frontend::{NO_FLOOR, Refusal, Request};
+use gridlog_protocol::wire::frontend::{MAX_COMMAND_BYTES, NO_FLOOR, Refusal, Request};
 use gridlog_protocol::{ClientId, Participants, PartitionId, Route, Seq, Tag, codec};
 
 use crate::harness::{Cluster, MAJORITY, Reply, Shape};
@@ -66,4 +66,23 @@ fn a_tenant_pays_for_each_shard_and_each_partition() {
     }
     let many: Vec<_> = (0..200).map(|id| id * 2).collect();
     assert!(cost(logged_read, &many) > cost(logged_read, &[2, 4]) * 20);
+    assert!(cost(transaction, &many) > cost(transaction, &[2, 4]) * 100);
+}
+
+/// Such a batch would be sent again for ever, with other clients' writes in it.
+#[test]
+fn a_request_whose_copies_would_not_fit_in_one_message_is_invalid() {
+    const LARGEST: &[u8] = &[0; MAX_COMMAND_BYTES];
+    let kinds: [Make; 2] = [
+        |tag, ids| Request::ReadMany { tag, partitions: list(ids), query: LARGEST },
+        |tag, ids| {
+            let (client, seq, route) = (ClientId(1), Seq(tag.0), Route::Many(list(ids)));
+            Request::Write { tag, client, seq, floor: NO_FLOOR, route, width: 1, command: LARGEST }
+        },
+    ];
+    let (mut c, all) = (Cluster::new(Shape { shards: 70, ..TWO_SHARDS }), Vec::from_iter(0..70));
+    for make in kinds {
+        assert_eq!(refusal(&mut c, make, &all), Some(Refusal::Invalid));
+        assert_eq!(refusal(&mut c, make, &all[..20]), None);
+    }
 }
