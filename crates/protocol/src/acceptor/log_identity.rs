@@ -17,8 +17,8 @@ impl Acceptor {
         self.ledger.log()
     }
 
-    pub fn is_lost(&self) -> bool {
-        self.standing == Standing::Lost
+    pub fn standing(&self) -> Standing {
+        self.standing
     }
 
     /// Whether `log` is named after the ballot that this disk has promised, or after its vote for

@@ -12,17 +12,19 @@
 //! - it asks the acceptors, and one of them *holds* a log, that is, has the ID in its vote log; or
 //! - it is sent a later membership, since the acceptors that it knows of may all have retired.
 //!
-//! **Leaving.** A node that hears of another log, or of none, asks the acceptors. If a read quorum
-//! is in some other log, or in none, it follows them, and its roles forget the earlier log. That
-//! is as safe as a restart. But what is on a disk never changes logs. A node stays if its acceptor
-//! holds its log or its membership was chosen there, and a replica stays in the log of its state.
+//! **Leaving.** A node that hears of another log, or of none, asks the acceptors. If an election
+//! quorum is in some other log, or in none, it follows them, and its roles forget the earlier log.
+//! That is as safe as a restart. A read quorum would not do: it may be one acceptor, whose disk is
+//! older than the log. What is on a disk never changes logs. A node stays if its acceptor holds its
+//! log or its membership was chosen there, and a replica stays in the log of its state.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use super::{Host, ReplicaRole};
+use crate::grid::Standing;
 use crate::timeouts::log_inquiry_period;
 use crate::wire::message::{Envelope, LogInquiry, Message};
-use crate::{Context, LogId, NodeId, Note, Ticket, Time};
+use crate::{Context, Grid, LogId, NodeId, Note, Ticket, Time};
 
 /// How many messages a node keeps while it finds out whether to join their log. That takes one
 /// round trip, and their senders would wait far longer before they sent them again.
@@ -44,7 +46,16 @@ pub(super) struct LogDiscovery {
 struct Inquiry {
     /// Only answers with this ticket count, so none is from before the inquiry began.
     ticket: Ticket,
-    answers: BTreeMap<NodeId, Option<LogId>>,
+    answers: BTreeMap<NodeId, (Option<LogId>, Standing)>,
+}
+
+impl Inquiry {
+    /// Whether the acceptors that are in `log` could elect a leader by themselves.
+    fn has_quorum_in(&self, log: Option<LogId>, grid: &Grid) -> bool {
+        grid.is_election_quorum(|node| {
+            self.answers.get(&node).and_then(|&(its, standing)| (its == log).then_some(standing))
+        })
+    }
 }
 
 impl LogDiscovery {
@@ -116,23 +127,17 @@ impl<R: ReplicaRole> Host<R> {
     pub(super) fn on_log_inquiry(&mut self, from: NodeId, log: Option<LogId>, inquiry: LogInquiry) {
         match inquiry {
             LogInquiry::Ask { ticket } => {
-                // An empty disk says nothing about whether there is a log.
-                let informed =
-                    self.acceptor.as_ref().filter(|it| it.log().is_some() || !it.is_lost());
-                if let Some(is_held) = informed.map(|acceptor| acceptor.log().is_some()) {
-                    self.cx.send(from, Message::Log(LogInquiry::Answer { ticket, is_held }));
-                }
+                let Some(acceptor) = &self.acceptor else { return };
+                let (is_held, standing) = (acceptor.log().is_some(), acceptor.standing());
+                self.cx.send(from, Message::Log(LogInquiry::Answer { ticket, is_held, standing }));
             }
-            LogInquiry::Answer { ticket, is_held } => {
+            LogInquiry::Answer { ticket, is_held, standing } => {
                 let open = self.discovery.inquiry.as_mut();
-                let Some(Inquiry { answers, .. }) = open.filter(|it| it.ticket == ticket) else {
-                    return;
-                };
-                answers.insert(from, log);
-                let agrees = |node| answers.get(&node) == Some(&log);
+                let Some(inquiry) = open.filter(|it| it.ticket == ticket) else { return };
+                inquiry.answers.insert(from, (log, standing));
                 let is_settled = match self.cx.log {
                     None => is_held,
-                    Some(_) => self.cx.membership.grid.is_read_quorum(agrees),
+                    Some(_) => inquiry.has_quorum_in(log, &self.cx.membership.grid),
                 };
                 if is_settled {
                     self.follow_acceptors_to(log);

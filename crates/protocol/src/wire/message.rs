@@ -63,6 +63,7 @@ pub enum LogInquiry {
     Answer {
         ticket: Ticket,
         is_held: bool,
+        standing: Standing,
     },
 }
 

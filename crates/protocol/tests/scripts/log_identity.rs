@@ -1,13 +1,13 @@
 //! A log that begins again, because every acceptor lost its disk, beside a replica of the old one.
 
-use gridlog_protocol::wire::catch_up::Question;
+use gridlog_protocol::wire::catch_up::{Answer, Question};
 use gridlog_protocol::wire::message::{Envelope, Message, Progress, ToAcceptor, ToReplica};
 use gridlog_protocol::wire::status::ReplicaStatus;
 use gridlog_protocol::wire::value::{Query, ReplyTo};
 use gridlog_protocol::wire::vote::Vote;
 use gridlog_protocol::{Ballot, ConnId, Epoch, FormatId, LogId, Slot, Tag, Ticket, codec};
 
-use crate::harness::{Cluster, Disk, MAJORITY, Reply, Sent};
+use crate::harness::{Cluster, Disk, MAJORITY, Reply, Sent, Shape};
 
 const ALL_BUT_R2: [&str; 11] = ["a1", "a2", "a3", "b1", "b2", "l1", "l2", "p1", "p2", "r1", "u1"];
 
@@ -97,15 +97,42 @@ fn a_checkpoint_of_an_earlier_log_does_not_let_the_new_one_be_trimmed() {
     assert_eq!(c.acceptor("a1").trimmed, Slot(0));
 }
 
+/// Has `r1` ask `r2` for slots, in the name of `log`, and returns the answer.
+fn ask_r2_for_slots(log: Option<LogId>, c: &mut Cluster) -> Option<Answer> {
+    let question = ToReplica::Question { ticket: Ticket(1), question: Question::After(Slot(0)) };
+    let (epoch, message) = (c.host("r2").cx.membership.epoch, Message::Replica(question));
+    c.forget_sent();
+    c.deliver(Sent::new("r1", "r2", Envelope { log, epoch, message }));
+    c.run_ms(100);
+    match c.sent("r2 > r1 Answer").pop()?.message() {
+        Message::Replica(ToReplica::Answer { answer, .. }) => Some(answer.clone()),
+        other => panic!("{other:?} is no answer"),
+    }
+}
+
 #[test]
 fn a_replica_of_an_earlier_log_lends_nothing() {
     let mut c = with_an_old_log();
+    let old_log = c.log_id("r2");
+    assert!(matches!(ask_r2_for_slots(old_log, &mut c), Some(Answer::Slots { .. })));
     begin_again(&mut c);
-    let question = ToReplica::Question { ticket: Ticket(1), question: Question::After(Slot(0)) };
-    let (log, message) = (c.log_id("r1"), Message::Replica(question));
-    c.deliver(Sent::new("r1", "r2", Envelope { log, epoch: Epoch(0), message }));
-    c.run_ms(100);
-    assert!(c.sent("r2 > r1 Answer").is_empty());
+    assert_eq!(c.log_id("r2"), c.log_id("r1"), "its node has followed the acceptors");
+    for log in [c.log_id("r1"), old_log, None] {
+        assert_eq!(ask_r2_for_slots(log, &mut c), None);
+    }
+}
+
+#[test]
+fn a_replica_whose_node_stays_in_an_earlier_log_is_no_source_for_either_log() {
+    let mut c = with_an_old_log();
+    c.reconfigure(|next| next.settings.session_ttl_ms = 60_000).unwrap();
+    c.run_until("r2 is in the next epoch", |c| c.host("r2").cx.membership.epoch == Epoch(1));
+    c.isolate("r2");
+    begin_again(&mut c);
+    c.heal();
+    c.run_until("r2 stops", |c| replica(c, "r2").of_another_log);
+    assert_eq!(ask_r2_for_slots(c.log_id("r1"), &mut c), None);
+    assert_eq!(ask_r2_for_slots(c.log_id("r2"), &mut c), Some(Answer::Unable));
 }
 
 #[test]
@@ -124,9 +151,9 @@ fn the_id_survives_a_power_cut_that_comes_before_any_acceptor_is_told_it() {
 #[test]
 fn a_deposed_leader_does_not_name_the_log_after_a_first_value_that_was_never_chosen() {
     let mut c = with_a_delayed_order_to_recover_the_first_slot();
-
     c.lose("p > a Fetch");
     release_the_order(&mut c);
+    assert!(c.sent("p > l2 AlreadyCommitted").is_empty(), "a proxy in a log has taken the order");
     assert_eq!(c.log_id("l2"), None, "only an acceptor can tell it, and it hears none");
     assert_log_goes_on(&mut c);
     c.run_until("l2 joins a log", |c| c.log_id("l2").is_some());
@@ -220,19 +247,24 @@ fn leave_votes_open(c: &mut Cluster) {
 
 #[test]
 fn votes_left_open_in_an_earlier_log_do_not_make_acceptors_trim_the_new_one() {
-    let mut c = with_a_trimmed_log();
-    leave_votes_open(&mut c);
-    c.lose("l > p");
-    c.lose("a > p Log");
-    begin_again_beside(&mut c, &["p1", "p2"]);
-    c.forget_sent();
-    c.run_ms(3000);
-    assert!(!c.sent("p > a1 Accept").is_empty());
-    assert_eq!(c.acceptor("a1").trimmed, Slot(0));
-    c.heal();
-    c.run_ms(3000);
-    c.commit("new");
-    assert_eq!(c.contents(), "new");
+    for proxies_follow in [false, true] {
+        let mut c = with_a_trimmed_log();
+        leave_votes_open(&mut c);
+        c.lose("l > p");
+        if !proxies_follow {
+            c.lose("a > p Log");
+        }
+        begin_again_beside(&mut c, &["p1", "p2"]);
+        c.forget_sent();
+        c.run_ms(3000);
+        assert_eq!(c.log_id("p1").is_none(), proxies_follow);
+        assert!(proxies_follow || !c.sent("p > a1 Accept").is_empty());
+        assert_eq!(c.acceptor("a1").trimmed, Slot(0));
+        c.heal();
+        c.run_ms(3000);
+        c.commit("new");
+        assert_eq!(c.contents(), "new");
+    }
 }
 
 #[test]
@@ -261,14 +293,22 @@ fn an_acceptor_takes_neither_progress_nor_a_vote_from_another_log() {
     let (slot, log) = (Slot(1000), Some(LogId(u64::MAX)));
     let progress = Progress { committed: slot, trimmed: slot };
     let vote = Vote { slot: slot.next(), ..vote };
-    for order in [ToAcceptor::Progress(progress), ToAcceptor::Accept { vote, progress }] {
+    for order in
+        [ToAcceptor::Progress(progress), ToAcceptor::Accept { vote: vote.clone(), progress }]
+    {
         for log in [log, None] {
             let message = Message::Acceptor(order.clone());
             c.deliver(Sent::new("p1", "a1", Envelope { log, epoch: Epoch(0), message }));
         }
     }
     c.run_ms(100);
-    assert!(c.acceptor("a1").watermark < slot);
+    let status = c.acceptor("a1");
+    assert!(status.watermark < slot && status.trimmed < slot);
+
+    // It is only the log's name that has stopped them.
+    let accept = ToAcceptor::Accept { vote, progress };
+    c.inject("p1", "a1", Message::Acceptor(accept));
+    assert_eq!(c.acceptor("a1").watermark, slot.next());
 }
 
 #[test]
@@ -341,7 +381,6 @@ fn a_late_proposal_for_the_first_slot_of_an_earlier_log_gets_no_vote() {
     assert!(c.node("a1").disk.votes.is_empty());
 }
 
-/// Its session's ID is a position in the earlier log, which another client may have in the new one.
 #[test]
 fn a_batcher_does_not_take_the_writes_of_an_earlier_log_to_the_new_one() {
     let mut c = with_an_old_log();
@@ -353,4 +392,37 @@ fn a_batcher_does_not_take_the_writes_of_an_earlier_log_to_the_new_one() {
     c.run_ms(5000);
     c.commit("new");
     assert_eq!(c.writes("r1"), ["new"]);
+}
+
+/// Where every acceptor must vote, each is a read quorum by itself.
+const UNANIMOUS: Shape = Shape { write_quorum: 3, ..MAJORITY };
+
+/// Restarts `a1` on `disk`, and keeps the other acceptors from telling it which log runs.
+fn assert_nobody_follows_a1(disk: Disk, c: &mut Cluster) {
+    let (log, ballot) = (c.log_id("l1"), c.ballot("l1"));
+    c.lose("a > a1 Log");
+    c.start_on("a1", disk);
+    for _ in 0..300 {
+        c.run_ms(1);
+        assert!(["l1", "l2", "p1", "b1"].iter().all(|name| c.log_id(name) == log));
+        assert!(!replica(c, "r1").of_another_log);
+    }
+    assert!(c.log_id("a1") != log && !c.sent("a1 > p1 Log").is_empty());
+    assert!(c.leads("l1") && c.ballot("l1") == ballot);
+}
+
+#[test]
+fn one_disk_from_before_the_log_began_makes_no_node_leave_the_log() {
+    for disk in [Disk::formatted(), Disk::formatted_as(FormatId(2))] {
+        let mut c = Cluster::new(UNANIMOUS);
+        assert_nobody_follows_a1(disk, &mut c);
+        c.heal();
+        c.run_until("a1 votes again", |c| c.is_voter("a1"));
+        assert_log_goes_on(&mut c);
+    }
+}
+
+#[test]
+fn one_disk_of_an_earlier_log_makes_no_node_leave_the_log() {
+    assert_nobody_follows_a1(Disk::holding(LogId(u64::MAX)), &mut Cluster::new(UNANIMOUS));
 }

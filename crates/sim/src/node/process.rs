@@ -23,7 +23,7 @@ use crate::agenda::{Event, Packet, RunNumber};
 use crate::connections::CLUSTER;
 use crate::env::{Env, PATIENCE};
 use crate::machine;
-use crate::oracle::Violation;
+use crate::oracle::{Violation, require};
 use crate::settings::draw_settings;
 
 /// The operator's orders skip the network.
@@ -246,7 +246,10 @@ impl Process {
                 // A deposed leader may hold a wrong belief for long before anyone asks for it.
                 let is_overtaken =
                     matches!(envelope.message, Message::Leader(ToLeader::AlreadyCommitted { .. }));
+                let log = self.host.cx.log;
                 self.host.on_message(from, envelope);
+                let may_leave = log.is_none() || env.earlier.is_some();
+                require!(Progress, may_leave || self.host.cx.log == log, "{me} left the only log");
                 if is_overtaken && let Some(leader) = self.host.status().leader {
                     env.count("recoveries_overtaken", 1);
                     env.oracle_of(self.host.cx.log).log.on_progress(leader.progress)?;

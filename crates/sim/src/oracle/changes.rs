@@ -32,6 +32,7 @@ impl Changes {
         for made in &log.memberships()[1..] {
             let is_allowed = self.0.iter().any(|it| !it.is_refused && asks_for(&it.next, made));
             require!(DefiniteRefusal, is_allowed, "epoch {} was refused, but made", made.epoch);
+            require!(Agreement, made.log == log.id(), "epoch {} names {:?}", made.epoch, made.log);
         }
         Ok(())
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use gridlog_protocol::disk::{DiskEvent, DiskJob, Record, Recovered};
 use gridlog_protocol::wire::vote::Vote;
-use gridlog_protocol::{FormatId, Slot};
+use gridlog_protocol::{FormatId, LogId, Slot};
 
 /// The default is an empty one, such as replaces a disk that has died.
 #[derive(Clone, Default)]
@@ -16,6 +16,12 @@ pub struct Disk {
 impl Disk {
     pub fn formatted() -> Disk {
         Disk::formatted_as(FormatId(1))
+    }
+
+    pub fn holding(log: LogId) -> Disk {
+        let mut disk = Disk::formatted();
+        disk.write(Record::Log(log));
+        disk
     }
 
     pub fn formatted_as(format: FormatId) -> Disk {
