@@ -272,7 +272,10 @@ impl Proxy {
         let was_down = self.columns.pool.delay(acceptor, cx) >= DOWN;
         self.columns.pool.on_pong(acceptor, sent, backlog, cx);
         if was_down && self.columns.pool.delay(acceptor, cx) < DOWN {
-            self.rounds.values().for_each(|round| round.offer(acceptor, self.progress, cx));
+            for round in self.rounds.values_mut() {
+                round.offer(acceptor, self.progress, cx);
+                round.on_acceptor_back(&self.columns, cx);
+            }
         }
     }
 

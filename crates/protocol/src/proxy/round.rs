@@ -49,12 +49,10 @@ impl Round {
     pub fn poll(&mut self, columns: &mut Columns, progress: Progress, cx: &mut Context) {
         let membership = cx.membership.clone();
         let grid = &membership.grid;
-        // Another column can help at once. Repeating a payload to a busy one mostly adds load.
-        let laps = (self.attempts + 1) / grid.columns.len() as u32;
         if !cx.due(self.resend) {
             return;
         }
-        self.wait = (cx.patience() / 4 + columns.usual(cx) * 4) * (1 << laps.min(4));
+        self.wait = time_to_wait(self.attempts + 1, columns, cx);
         cx.every(&mut self.resend, self.wait);
         let column = columns.next(self.column, cx);
         if self.column.replace(column).is_some_and(|late| late != column) {
@@ -67,6 +65,13 @@ impl Round {
         grid.columns[column].iter().for_each(|&acceptor| self.offer(acceptor, progress, cx));
     }
 
+    /// An acceptor that seemed to be down has answered. The present wait may have been reckoned from
+    /// its silence, so it is cut to what it would be now.
+    pub fn on_acceptor_back(&mut self, columns: &Columns, cx: &Context) {
+        self.wait = self.wait.min(time_to_wait(self.attempts, columns, cx));
+        self.resend = self.resend.min(cx.now + self.wait);
+    }
+
     /// Sends the value to one acceptor, unless it has voted.
     pub fn offer(&self, acceptor: NodeId, progress: Progress, cx: &mut Context) {
         if !self.voters.contains(&acceptor) {
@@ -74,4 +79,11 @@ impl Round {
             cx.send(acceptor, Message::Acceptor(accept));
         }
     }
+}
+
+/// How long to wait after this many attempts. It doubles only with each lap of the columns: another
+/// column can help at once, but repeating a payload to a busy one mostly adds load.
+fn time_to_wait(attempts: u32, columns: &Columns, cx: &Context) -> Duration {
+    let laps = attempts / cx.membership.grid.columns.len() as u32;
+    (cx.patience() / 4 + columns.usual(cx) * 4) * (1 << laps.min(4))
 }

@@ -196,3 +196,21 @@ fn a_replica_that_is_far_behind_does_not_spin_over_a_slot_that_no_acceptor_has()
     c.run_ms(100);
     assert!((1..10).contains(&c.sent("r2 > a1 List").len()));
 }
+
+/// While the acceptors seem to be down, a proxy waits many seconds between its attempts.
+#[test]
+fn a_proxy_retries_soon_once_the_acceptors_are_back_even_if_their_first_answers_are_lost() {
+    let mut c = Cluster::new(MAJORITY);
+    c.lose("a > l,p");
+    let (proxy, vote) = c.propose("x");
+    c.run_ms(2000);
+    c.heal();
+    c.lose("a > l");
+    c.lose("a > p Accepted");
+    c.next("a > p Accepted");
+    c.run_ms(300);
+    c.forget_sent();
+    c.run_ms(1000);
+    let repeats = c.sent(&format!("{proxy} > a Accept"));
+    assert!(repeats.iter().any(|sent| sent.proposal() == Some(&vote)));
+}
