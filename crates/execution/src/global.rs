@@ -233,6 +233,14 @@ impl GlobalState {
         allows(shard) && target.is_none_or(|target| allows(target.shard_of(partition)))
     }
 
+    /// The ID of a session that is opened at `position`. In release 0.1 it was the position.
+    pub(crate) fn session_id(&self, position: Position) -> ClientId {
+        match self.log {
+            Some(log) if self.release_0_1.is_none() => ClientId::opened_at(position, log),
+            _ => ClientId(position.0),
+        }
+    }
+
     pub(crate) fn open_session(
         &mut self,
         client: ClientId,

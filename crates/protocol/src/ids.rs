@@ -30,7 +30,7 @@ id! {
     ShardId(u16)
 }
 id! {
-    /// A session: the position of the record that opened it.
+    /// A session. See [`ClientId::opened_at`].
     ClientId(u64)
 }
 id! {

@@ -12,9 +12,10 @@ use std::num::ParseIntError;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Ballot;
 use crate::wire::value::Stamp;
+use crate::{Ballot, ClientId, Position};
 
 /// Names one log. For a restored cluster, the first slot is the one after the backup.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -34,6 +35,22 @@ impl LogId {
     }
 }
 
+/// Session IDs run from 1 to this, which every language's numbers can hold exactly.
+const MAX_SESSION_ID: u64 = (1 << 53) - 1;
+
+impl ClientId {
+    /// The ID of the session that `log` opens at `position`.
+    ///
+    /// A client may outlive its log, and its session's ID must then mean nothing in the next. So
+    /// each log numbers its sessions from a random point. A given ID of another log names one of
+    /// `n` open sessions with a chance of `n` in 2^53. This is part of the log's format.
+    pub fn opened_at(position: Position, log: LogId) -> ClientId {
+        // Hashed, because the IDs of two logs that one process has begun are close together.
+        let offset = xxh3_64(&log.0.to_le_bytes()) % MAX_SESSION_ID;
+        ClientId((offset + position.0) % MAX_SESSION_ID + 1)
+    }
+}
+
 impl fmt::Display for LogId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:016x}", self.0)
@@ -45,5 +62,26 @@ impl FromStr for LogId {
 
     fn from_str(hex: &str) -> Result<LogId, ParseIntError> {
         u64::from_str_radix(hex, 16).map(LogId)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn logs_with_neighbouring_ids_number_their_sessions_far_apart() {
+        let mut firsts =
+            Vec::from_iter((0..100).map(|id| ClientId::opened_at(Position(1), LogId(id))));
+        firsts.sort();
+        assert!(firsts.windows(2).all(|pair| pair[1].0 - pair[0].0 > 1 << 32), "{firsts:?}");
+    }
+
+    #[test]
+    fn session_ids_wrap_around_without_reaching_zero_or_two_to_the_53() {
+        let first = ClientId::opened_at(Position(1), LogId(7));
+        let after = |steps: u64| ClientId::opened_at(Position(1 + steps), LogId(7)).0;
+        let to_the_top = MAX_SESSION_ID - first.0;
+        assert_eq!([after(to_the_top), after(to_the_top + 1)], [(1 << 53) - 1, 1]);
     }
 }

@@ -1,10 +1,11 @@
 //! A world whose log begins again.
 //!
 //! After a while every acceptor is wiped and formatted. Other nodes stay up, restart or are wiped
-//! too, and messages of the earlier log are still on their way. A storm follows, in which new
-//! clients use the new log. From then on there are two oracles, and whatever a node says or runs is
-//! judged by the one for the log that it claims to be in. So anything that passes from one log to
-//! the other is a slot, a trim point, a membership or an answer that the oracle has never seen.
+//! too, and messages of the earlier log are still on their way. A storm follows, in which the
+//! earlier log's clients and new ones use the new log. From then on there are two oracles, and
+//! whatever a node says or runs is judged by the one for the log that it claims to be in. So
+//! anything that passes from one log to the other is a slot, a trim point, a membership or an
+//! answer that the oracle has never seen.
 //!
 //! When the calm comes, the earlier log's replicas must still have all that they had. The operator
 //! then empties them, and the new log must come right with every write that it acknowledged.
@@ -12,16 +13,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gridlog_client::core::LinkId;
 use gridlog_protocol::grid::Standing;
 use gridlog_protocol::wire::status::ReplicaStatus;
 use gridlog_protocol::{NodeId, Role, ShardId, Slot, Time};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::agenda::{Event, Packet};
 use crate::client::Client;
-use crate::driver::Actor;
 use crate::env::{Env, PATIENCE};
 use crate::faults::Fault;
 use crate::network::{Cut, CutEffect};
@@ -123,8 +121,9 @@ fn begin_again(world: &mut World) -> BTreeMap<ShardId, Slot> {
     let mut earlier = std::mem::replace(&mut env.oracle, Oracle::new(first, Slot::default()));
     // A leader that survives may yet answer what the operator asked of it.
     env.oracle.changes = std::mem::take(&mut earlier.changes);
+    env.oracle.history = earlier.history.for_next_log();
     env.earlier = Some(earlier);
-    replace_clients(world);
+    add_clients(world);
     saved
 }
 
@@ -146,13 +145,8 @@ fn survive(node: &mut Node, everyone: &[NodeId], env: &mut Env) {
     }
 }
 
-/// Does as the operator is told to, since a session must not outlive its log. What the earlier
-/// clients have sent stays in the batchers.
-fn replace_clients(World { env, actors, .. }: &mut World) {
-    for (conn, connection) in std::mem::take(&mut env.connections) {
-        env.agenda.add(env.now, Event::Arrival(connection.node, Packet::FromClient(conn, None)));
-    }
-    actors.fill_with(|| Box::new(Gone));
+/// The earlier clients stay up, and go on using their sessions while the new ones open theirs.
+fn add_clients(World { env, actors, .. }: &mut World) {
     env.scenario.clients *= 2;
     for index in actors.len()..env.scenario.clients {
         actors.push(Box::new(Client::new(index, env)));
@@ -209,25 +203,4 @@ fn replica(node: &Node) -> Option<ReplicaStatus> {
 
 fn is_replicas(path: &str) -> bool {
     path.starts_with("replica")
-}
-
-/// A client of the earlier log.
-struct Gone;
-
-impl Actor for Gone {
-    fn on_bytes(&mut self, _: LinkId, _: Option<Vec<u8>>, _: &mut Env) -> Verdict {
-        Ok(())
-    }
-
-    fn on_wake(&mut self, _: &mut Env) -> Verdict {
-        Ok(())
-    }
-
-    fn on_submit(&mut self, _: &mut Env) -> Verdict {
-        Ok(())
-    }
-
-    fn is_finished(&self) -> bool {
-        true
-    }
 }

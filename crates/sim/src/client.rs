@@ -26,6 +26,8 @@ pub struct Client {
     /// The last request before the client last closed its session. Only it and earlier ones can
     /// have been cut short by that.
     closed_after: Option<Token>,
+    /// If the log begins again, this client's session ends with the first log.
+    knew_first_log: bool,
 }
 
 impl Client {
@@ -47,6 +49,7 @@ impl Client {
             workload: Workload::new(env.rng.random()),
             last_request: None,
             closed_after: None,
+            knew_first_log: env.earlier.is_none(),
         }
     }
 
@@ -102,8 +105,9 @@ impl Client {
             env.count(name_of(outcome), 1);
             let is_logged_read = matches!(env.oracle.history.request(id), Request::ReadMany(_));
             env.count("logged_reads_answered", (is_logged_read && outcome.is_ok()).into());
-            env.oracle.history.on_done(id, outcome, env.now)?;
-            let could_end = could_expire(env) || Some(id) <= self.closed_after;
+            judge(id, outcome, env)?;
+            let has_outlived_log = self.knew_first_log && env.earlier.is_some();
+            let could_end = could_expire(env) || Some(id) <= self.closed_after || has_outlived_log;
             let is_cut_short = outcome == Err(Failure::SessionExpired) && !could_end;
             require!(Authorization, !is_cut_short, "another has ended the session of {id}");
             if outcome.is_err() {
@@ -132,6 +136,17 @@ impl Actor for Client {
     /// Whether the finale has been answered in full.
     fn is_finished(&self) -> bool {
         self.workload.is_spent() && self.driver.session.in_flight() == 0
+    }
+}
+
+/// A request that was made before the log began again may have been answered by either log. A
+/// failure must be true of both.
+fn judge(id: Token, outcome: Result<&[u8], Failure>, env: &mut Env) -> Verdict {
+    let earlier = env.earlier.as_mut().filter(|it| it.history.has_request(id));
+    match (earlier.map(|it| it.history.on_done(id, outcome, env.now)), outcome) {
+        (Some(Ok(())), Ok(_)) => Ok(()),
+        (Some(Err(violation)), Err(_)) => Err(violation),
+        _ => env.oracle.history.on_done(id, outcome, env.now),
     }
 }
 

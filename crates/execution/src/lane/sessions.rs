@@ -2,7 +2,7 @@
 
 use gridlog_protocol::wire::frontend::{PROVISIONAL_TTL_MS, Response};
 use gridlog_protocol::wire::value::ReplyTo;
-use gridlog_protocol::{ClientId, NodeId, Principal, StateMachine};
+use gridlog_protocol::{ClientId, NodeId, Position, Principal, StateMachine};
 
 use super::Lane;
 use crate::output::Sink;
@@ -24,11 +24,12 @@ pub(super) enum FirstTerm {
 impl<S: StateMachine> Lane<S> {
     pub(super) fn open_session(
         &mut self,
-        client: ClientId,
+        position: Position,
         first_term: FirstTerm,
         requester: Requester,
         sink: &mut Sink<'_>,
     ) {
+        let client = self.global.session_id(position);
         let (tag, ttl_ms) = (requester.reply_to.tag, self.global.settings().session_ttl_ms);
         let first_term_ms = match first_term {
             FirstTerm::Full => ttl_ms,

@@ -3,7 +3,7 @@
 
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::value::{Batch, Broadcast, Command, Placed};
-use gridlog_protocol::{ClientId, NodeId, PartitionId, Position, ShardId, StateMachine, codec};
+use gridlog_protocol::{NodeId, PartitionId, Position, ShardId, StateMachine, codec};
 
 use super::Lane;
 use super::sessions::{FirstTerm, Requester};
@@ -69,11 +69,11 @@ impl<S: StateMachine> Lane<S> {
         match record {
             Broadcast::OpenSession { reply_to, responder, principal } => {
                 let requester = Requester { principal, responder, reply_to };
-                self.open_session(ClientId(position.0), FirstTerm::Full, requester, sink);
+                self.open_session(position, FirstTerm::Full, requester, sink);
             }
             Broadcast::OpenProvisionalSession { reply_to, responder, principal } => {
                 let requester = Requester { principal, responder, reply_to };
-                self.open_session(ClientId(position.0), FirstTerm::Provisional, requester, sink);
+                self.open_session(position, FirstTerm::Provisional, requester, sink);
             }
             Broadcast::CloseSession { reply_to, responder, principal, client } => {
                 self.close_session(client, Requester { principal, responder, reply_to }, sink);

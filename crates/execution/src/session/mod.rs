@@ -8,8 +8,8 @@
 //! partition: [`results`] holds one [`window`] of them for each session.
 //!
 //! Only broadcast records and log time change the table, so all shards agree on it. A session's ID
-//! is the log position that opened it and is never used again. So once a session has ended, by
-//! expiring or by being closed, none of its commands can run, however late they arrive.
+//! comes from the log position that opened it and is never used again. So once a session has ended,
+//! by expiring or by being closed, none of its commands can run, however late they arrive.
 
 pub(crate) mod results;
 mod shares;

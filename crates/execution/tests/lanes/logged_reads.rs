@@ -104,7 +104,8 @@ fn every_part_shows_the_writes_before_the_read_in_its_batch_and_none_after() {
 
     let heard = log(&mut cluster, value_of(batch));
     assert_eq!(heard.parts, [(0, 1), (1, 2), (2, 0), (3, 0)]);
-    assert_eq!(heard.positions, [Position(client.0 + 4)]);
+    // The session took the first position.
+    assert_eq!(heard.positions, [Position(1 + 4)]);
 }
 
 #[test]

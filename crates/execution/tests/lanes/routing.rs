@@ -7,7 +7,9 @@ use gridlog_kv::Store;
 use gridlog_protocol::memory::{MemoryReport, Restriction};
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::value::{Body, Broadcast, Value};
-use gridlog_protocol::{Epoch, Growth, Membership, NodeId, PartitionId, ShardId, Slot, codec};
+use gridlog_protocol::{
+    ClientId, Epoch, Growth, LogId, Membership, NodeId, PartitionId, Position, ShardId, Slot, codec,
+};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -24,7 +26,9 @@ fn broadcast_records_take_their_positions_before_the_shards_records() {
     let opening = cluster.add_open();
     cluster.tick(0);
     cluster.settle();
-    assert_eq!([client.0, cluster.opened(opening).0], [1, 2]);
+    let log = LogId::begun_by(stamp(1, None).ballot);
+    let sessions = [1, 2].map(|position| ClientId::opened_at(Position(position), log));
+    assert_eq!([client, cluster.opened(opening)], sessions);
     assert_eq!(tags.map(|tag| cluster.seen(tag).at.unwrap().position.0), [3, 4, 5]);
 }
 

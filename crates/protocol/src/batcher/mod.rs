@@ -197,7 +197,7 @@ impl Batcher {
     /// The node has left the log `before`, or has joined its first.
     pub fn on_log_changed(&mut self, before: Option<LogId>, cx: &mut Context) {
         if before.is_some() {
-            // Its batches name sessions of that log, whose IDs may be other clients' in the next.
+            // Its batches were meant for that log. Their clients will send them again if they wish.
             let clients = std::mem::take(&mut self.clients);
             *self = Batcher { clients, ..Batcher::new(cx) };
         } else {

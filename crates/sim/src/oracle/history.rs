@@ -79,6 +79,22 @@ impl History {
         self.attempts.len() as RequestId - 1
     }
 
+    /// The history of a log that begins while this one's clients stay up. Their requests keep their
+    /// IDs, since one that is still unanswered may run there.
+    pub fn for_next_log(&self) -> History {
+        let unseen = |attempt: &Attempt| Attempt {
+            request: attempt.request.clone(),
+            after: Horizon::default(),
+            runs: vec![None; attempt.runs.len()],
+            ..*attempt
+        };
+        History { attempts: self.attempts.iter().map(unseen).collect(), ..History::default() }
+    }
+
+    pub fn has_request(&self, id: RequestId) -> bool {
+        (id as usize) < self.attempts.len()
+    }
+
     pub fn on_forbidden_request(&mut self, request: Request, now: Time) -> RequestId {
         let id = self.on_request(request, now);
         self.attempts[id as usize].is_forbidden = true;

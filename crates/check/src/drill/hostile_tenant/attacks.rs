@@ -249,7 +249,7 @@ async fn session_churn(attacker: &Attacker) -> Result<()> {
     for _ in 0..CHURNING_CLIENTS {
         pairs.push(attacker.connect_as_client().await?);
     }
-    // A session's ID is a log position, so those to close can be guessed without waiting to be told.
+    // Session IDs follow log positions, so those to close can be guessed without waiting to be told.
     let ClientId(mut next) = pairs[0].open_session().await?;
     loop {
         for pair in &mut pairs {
