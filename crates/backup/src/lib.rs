@@ -30,11 +30,11 @@ use std::path::PathBuf;
 use gridlog_client::{Failure, admin};
 use gridlog_protocol::{LogId, MachineMismatch, ShardId, Slot};
 
-pub use manifest::Manifest;
+pub use manifest::{Manifest, Uneven};
 pub use nodes::{check_made_for, check_vacant, restore};
 pub use place::Place;
 pub use restore::{Replay, verify};
-pub use salvage::{Salvaged, salvage};
+pub use salvage::{Extent, Salvaged, salvage};
 pub use source::Source;
 pub use take::{Plan, take, take_from};
 
@@ -96,6 +96,11 @@ pub enum Error {
          up theirs with --from-replicas --log {0}"
     )]
     EarlierLog(LogId),
+    #[error(
+        "the shards' replicas have no slot in common that they can be restored to; start more \
+         replicas, or copy each shard as far as it goes with --uneven (see docs/backup.md)"
+    )]
+    NoCommonSlot,
     #[error("say with --log which log to back up; the running replicas have: {0}")]
     WhichLog(String),
     #[error(transparent)]

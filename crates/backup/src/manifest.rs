@@ -1,5 +1,6 @@
 //! The list of what a backup holds. It is written last, so a backup without one is unfinished.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ use gridlog_cluster::{Config, Restored};
 use gridlog_protocol::wire::catch_up::FileInfo;
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::{
-    ClusterSettings, MachineId, MachineMismatch, ShardId, Slot, codec, log_format,
+    ClusterSettings, MachineId, MachineMismatch, ShardId, ShardMap, Slot, codec, log_format,
 };
 use gridlog_storage::frame::Format;
 use serde::{Deserialize, Serialize};
@@ -25,12 +26,13 @@ pub(crate) const JOURNAL: Format = Format { kind: *b"glbackup", version: log_for
 /// The description of a finished backup, stored as `manifest.json`. It is distinct from the
 /// manifest of a replica's checkpoint, which is one of the files that a backup copies.
 ///
-/// Invariant: `config` is valid, and each of `shards` can be replayed to exactly `slot`.
+/// Invariant: `config` is valid, and each of `shards` can be replayed to exactly
+/// [`end_of`](Self::end_of) that shard.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Manifest {
     /// The backup's random ID.
     pub id: String,
-    /// The backup has every slot up to this one, and none after.
+    /// The backup has no slot after this one. Unless it is uneven, it has every slot up to it.
     pub slot: Slot,
     /// When it was begun, in milliseconds since 1970.
     pub taken_ms: u64,
@@ -42,9 +44,20 @@ pub struct Manifest {
     /// The settings in the log when the backup was taken. Only those of release 0.1 lack them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) settings: Option<ClusterSettings>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub uneven: Option<Uneven>,
     /// Whether the operator has said what session TTL the replicas of release 0.1 ran with.
     #[serde(skip)]
     pub(crate) is_ttl_confirmed: bool,
+}
+
+/// Describes a backup whose shards end at different slots, because no common one could be had.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Uneven {
+    pub ends: BTreeMap<ShardId, Slot>,
+    /// The shard from which each partition is restored. Shards that end on either side of a
+    /// migration disagree about that.
+    pub(crate) owners: ShardMap,
 }
 
 /// One shard's checkpoint files, and the journal that brings them to the backup's slot.
@@ -164,6 +177,11 @@ impl Manifest {
         };
         Arc::make_mut(&mut config.first).settings = settings;
         config.restored = Some(Restored { backup: self.id.clone(), slot: self.slot });
+    }
+
+    /// The last slot that the backup has of `shard`.
+    pub(crate) fn end_of(&self, shard: ShardId) -> Slot {
+        self.uneven.as_ref().and_then(|it| it.ends.get(&shard).copied()).unwrap_or(self.slot)
     }
 
     pub(crate) fn is_of_release_0_1(&self) -> bool {

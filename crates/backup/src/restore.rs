@@ -7,10 +7,9 @@ use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use gridlog_cluster::Config;
-use gridlog_execution::GlobalState;
 use gridlog_execution::release_0_1::Unfinished;
 use gridlog_protocol::wire::status::StateHash;
-use gridlog_protocol::{Membership, NodeId, ShardId, StateMachine};
+use gridlog_protocol::{Membership, NodeId, ShardId, ShardMap, Slot, StateMachine};
 use gridlog_replica::{Recipients, Setup, SourceShard, Tuning};
 use gridlog_storage::checkpoint::{SNAPSHOT_FORMAT, claim_for};
 use gridlog_storage::frame::{BadFrame, Format};
@@ -95,14 +94,17 @@ impl Replay<'_> {
         for copy in &manifest.shards {
             let files = scratch.folder(&copy.shard.to_string())?;
             let source_shard = load::<S, F>(self, copy, files.clone()).await?;
-            global = Some(check_whole(place, manifest, source_shard.global())?);
+            let at = source_shard.global();
+            let owners = manifest.uneven.as_ref().map_or(&at.placement().map, |it| &it.owners);
+            check_whole(place, manifest, owners, copy.shard, at.slot())?;
             let lacking = || incoherent(place, format!("lacks volumes of shard {}", copy.shard));
             source_shard
-                .snapshots()
+                .snapshots(owners)
                 .ok_or_else(lacking)?
                 .filter_map(|snapshot| unfinished.sift(snapshot))
                 .try_for_each(|snapshot| recipients.give(snapshot))?;
             files.list()?.iter().try_for_each(|name| files.remove(name))?;
+            global = (at.slot() == manifest.slot).then_some(at).or(global);
         }
         let stuck = |id| incoherent(place, format!("lacks a vote that partition {id} waits for"));
         unfinished.finish().map_err(stuck)?.into_iter().try_for_each(|it| recipients.give(it))?;
@@ -168,16 +170,22 @@ fn check_state(copy: &ShardCopy, replayed: &[StateHash]) -> Result<(), Error> {
     }
 }
 
-/// Makes sure that a shard has reached the backup's slot, and knows of no shard that is absent.
-fn check_whole(place: &Place, manifest: &Manifest, at: GlobalState) -> Result<GlobalState, Error> {
+/// Makes sure that `shard` has been replayed to its end, and that no owner of partitions is absent.
+fn check_whole(
+    place: &Place,
+    manifest: &Manifest,
+    owners: &ShardMap,
+    shard: ShardId,
+    reached: Slot,
+) -> Result<(), Error> {
     let is_absent = |&shard: &ShardId| manifest.shards.iter().all(|copy| copy.shard != shard);
-    if let Some(shard) = at.placement().shards().into_iter().find(is_absent) {
+    if let Some(shard) = owners.shards().find(is_absent) {
         return Err(incoherent(place, format!("lacks shard {shard}")));
     }
-    if at.slot() != manifest.slot {
-        return Err(incoherent(place, format!("has a shard that ends at slot {}", at.slot())));
+    if reached != manifest.end_of(shard) {
+        return Err(incoherent(place, format!("has a shard that ends at slot {reached}")));
     }
-    Ok(at)
+    Ok(())
 }
 
 fn incoherent(place: &Place, fault: String) -> Error {

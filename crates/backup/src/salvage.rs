@@ -1,8 +1,14 @@
 //! Takes a backup from replicas alone, when their log's acceptors are gone.
 //!
-//! Nothing can say any more which writes were acknowledged. So the backup is of the last slot that
-//! some replica of every shard has on its disk.
+//! Nothing can say any more which writes were acknowledged, and no shard can be brought further than
+//! its own replicas' disks. So the backup is of the last slot that every shard has. A checkpoint
+//! cannot be wound back, so there may be no such slot, and each shard can then be copied to its own
+//! end instead.
+//!
+//! A migration that was under way is simply abandoned: its source holds the partitions until it ends.
 
+use std::cell::Cell;
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -10,12 +16,23 @@ use std::time::{Duration, SystemTime};
 use futures_util::future::join_all;
 use gridlog_client::{Cluster, admin};
 use gridlog_cluster::Config;
+use gridlog_protocol::wire::status::ReplicaStatus;
 use gridlog_protocol::{LogId, Membership, NodeId, ShardId, Slot};
 use indicatif::ProgressBar;
 
+use crate::shard::{Copier, Shared};
 use crate::source::Remote;
-use crate::take::{check_machine, copy};
-use crate::{Error, Manifest, Place, Plan};
+use crate::take::{check_machine, run_copiers};
+use crate::{Error, Manifest, Place, Plan, Uneven};
+
+/// How far to copy the shards.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Extent {
+    /// To the last slot that all of them have. The backup is of a state that the cluster was in.
+    CommonSlot,
+    /// Each as far as it goes. A command that spans shards may then be in only some of them.
+    EndOfEachShard,
+}
 
 /// A backup that was made from replicas alone.
 pub struct Salvaged {
@@ -30,14 +47,25 @@ struct Found {
     shard: ShardId,
     log: LogId,
     on_disk: Slot,
+    applied: Slot,
     membership: Arc<Membership>,
+}
+
+impl Found {
+    /// The last slot to which the partitions that it holds can be restored. A migration's
+    /// destination counts no slot as on its disk until it has saved the incoming partitions too, but
+    /// those are not needed, and its journal has the rest.
+    fn end(&self, last: &Membership) -> Slot {
+        let is_destination = last.placement.followers().contains(&self.shard);
+        if is_destination { self.applied } else { self.on_disk }
+    }
 }
 
 /// Copies what the running replicas have of `log`, which may be left out if they all have the same.
 pub async fn salvage(
     config: &Config,
     cluster: &Cluster,
-    log: Option<LogId>,
+    (log, extent): (Option<LogId>, Extent),
     place: &Place,
     patience: Duration,
     progress: &ProgressBar,
@@ -51,19 +79,69 @@ pub async fn salvage(
     // A node whose membership is not of this log was in the first epoch when it left the log.
     let own = replicas.values().map(|it| &it.membership).filter(|it| it.log == Some(log));
     let last = own.max_by_key(|it| it.epoch).cloned().unwrap_or_else(|| config.membership());
-    let mut ends = BTreeMap::new();
-    for shard in last.placement.shards() {
-        let end = replicas.values().filter(|it| it.shard == shard).map(|it| it.on_disk).max();
-        let why = format!("no running replica has it from log {log}");
-        ends.insert(shard, end.ok_or(Error::Stalled { shard, why })?);
-    }
-    let common = ends.values().copied().min().unwrap_or_default().max(Slot(1));
+    let ends = find_ends(&replicas, &last, log)?;
 
     let source = Remote { cluster, client: cluster.client(), last_membership: Some(last.clone()) };
     let plan =
         Plan { id: rand::random(), began: SystemTime::now(), config, place, patience, progress };
-    let manifest = copy(&source, plan, log, &last, common).await?;
+    let goals = goals(&ends, extent, &last)?;
+    let manifest = copy(&source, &plan, (log, &last), &replicas, goals).await?;
+    manifest.write(place).await?;
     Ok(Salvaged { manifest, log, ends })
+}
+
+/// The furthest slot of each shard that holds partitions.
+fn find_ends(
+    replicas: &BTreeMap<NodeId, Found>,
+    last: &Membership,
+    log: LogId,
+) -> Result<BTreeMap<ShardId, Slot>, Error> {
+    let end_of = |shard| {
+        let end = replicas.values().filter(|it| it.shard == shard).map(|it| it.end(last)).max();
+        let why = format!("no running replica has it from log {log}");
+        Ok((shard, end.ok_or(Error::Stalled { shard, why })?.max(Slot(1))))
+    };
+    last.placement.map.shards().map(end_of).collect()
+}
+
+/// The slot to which each shard is to be copied.
+fn goals(
+    ends: &BTreeMap<ShardId, Slot>,
+    extent: Extent,
+    last: &Membership,
+) -> Result<BTreeMap<ShardId, Slot>, Error> {
+    let common = ends.values().copied().min().unwrap_or_default();
+    match extent {
+        Extent::EndOfEachShard => Ok(ends.clone()),
+        // In an earlier epoch, other shards may have held the partitions.
+        Extent::CommonSlot if common < last.since => Err(Error::NoCommonSlot),
+        Extent::CommonSlot => Ok(ends.keys().map(|&shard| (shard, common)).collect()),
+    }
+}
+
+async fn copy(
+    source: &Remote<'_>,
+    plan: &Plan<'_>,
+    (log, last): (LogId, &Membership),
+    replicas: &BTreeMap<NodeId, Found>,
+    goals: BTreeMap<ShardId, Slot>,
+) -> Result<Manifest, Error> {
+    let cells: Vec<_> = goals.values().copied().map(Cell::new).collect();
+    let fixed =
+        |goal| Shared { last_goal: Cell::get(goal), ..plan.shared(source, log, last, goal) };
+    let shared: Vec<_> = cells.iter().map(fixed).collect();
+    let copiers = goals.iter().zip(&shared).map(|((&shard, &goal), shared)| {
+        let reaches = |it: &Found| it.shard == shard && it.end(last).max(Slot(1)) >= goal;
+        let mut fit: Vec<_> = replicas.iter().filter(|(_, it)| reaches(it)).collect();
+        fit.sort_by_key(|(_, it)| Reverse(it.on_disk));
+        Copier::new(shard, shared).reading(fit.into_iter().map(|(&node, _)| node).collect())
+    });
+    let shards = run_copiers(copiers.collect()).await?;
+
+    let slot = goals.values().copied().max().unwrap_or_default();
+    let is_uneven = slot < last.since || goals.values().any(|&goal| goal < slot);
+    let uneven = is_uneven.then(|| Uneven { ends: goals, owners: last.placement.map.clone() });
+    Ok(Manifest { uneven, ..plan.manifest(slot, shards, last.settings) })
 }
 
 fn choose_log(asked: Option<LogId>, replicas: &BTreeMap<NodeId, Found>) -> Result<LogId, Error> {
@@ -106,5 +184,6 @@ async fn ask(
 ) -> Option<(NodeId, Found)> {
     let status = admin::node_status(cluster, known, node).await.ok()?.replica?;
     let membership = admin::node_membership(cluster, known, node).await.ok()?;
-    Some((node, Found { shard, log: status.log?, on_disk: status.on_disk, membership }))
+    let ReplicaStatus { on_disk, applied, diverged, log, .. } = status;
+    (!diverged).then_some((node, Found { shard, log: log?, on_disk, applied, membership }))
 }

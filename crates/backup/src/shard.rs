@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use gridlog_client::{Reader, admin};
 use gridlog_protocol::wire::catch_up::{Answer, FileId, FileInfo, Question};
 use gridlog_protocol::wire::value::Value;
-use gridlog_protocol::{Epoch, LogId, ShardId, Slot};
+use gridlog_protocol::{Epoch, LogId, Membership, NodeId, ShardId, Slot};
 use indicatif::ProgressBar;
 use xxhash_rust::xxh3::Xxh3;
 
@@ -28,7 +28,7 @@ const MAX_CHECKPOINTS: u32 = 32;
 
 /// What the copiers of one backup share.
 pub(crate) struct Shared<'a, S> {
-    pub id: &'a str,
+    pub id: String,
     /// Only replicas of this log are read.
     pub log: LogId,
     /// The epoch in which the backup began. `since` is the slot at which that epoch began.
@@ -40,6 +40,8 @@ pub(crate) struct Shared<'a, S> {
     pub progress: &'a ProgressBar,
     /// The slot that every shard must be copied up to. It only rises.
     pub goal: &'a Cell<Slot>,
+    /// The goal cannot rise beyond this, because the log has stopped and some shard ends here.
+    pub last_goal: Slot,
 }
 
 /// Copies one shard up to the shared goal, and moves on to another replica when one fails.
@@ -57,6 +59,8 @@ pub(crate) struct Copier<'a, S: Source> {
     parts_put: u64,
     checkpoints: u32,
     replica: Option<S::Connection>,
+    /// The replicas to read, in order, if they have been chosen beforehand.
+    chosen: Option<Vec<NodeId>>,
     replicas_tried: usize,
     last_progress: Instant,
 }
@@ -94,9 +98,15 @@ impl<'a, S: Source> Copier<'a, S> {
             parts_put: 0,
             checkpoints: 0,
             replica: None,
+            chosen: None,
             replicas_tried: 0,
             last_progress: shared.source.reader().now(),
         }
+    }
+
+    /// Reads only these replicas. The caller vouches that they have the shard's partitions.
+    pub fn reading(self, replicas: Vec<NodeId>) -> Self {
+        Copier { chosen: Some(replicas), ..self }
     }
 
     pub fn is_at_goal(&self) -> bool {
@@ -188,6 +198,9 @@ impl<'a, S: Source> Copier<'a, S> {
         let (base, listed) = base.map(|base| (base, listed)).unwrap_or_default();
         let goal = self.shared.goal;
         goal.set(listed.iter().map(|file| file.slot).fold(goal.get(), Slot::max));
+        if goal.get() > self.shared.last_goal {
+            return Err(Error::NoCommonSlot.into());
+        }
 
         let is_new = |info: &FileInfo| self.copied.iter().all(|file| file.info != *info);
         let missing: Vec<_> = listed.iter().copied().filter(is_new).collect();
@@ -248,9 +261,13 @@ impl<'a, S: Source> Copier<'a, S> {
         self.shared.source.ask(self.replica.insert(replica), question).await
     }
 
+    fn replicas_to_try(&self, membership: &Membership) -> Vec<NodeId> {
+        self.chosen.clone().unwrap_or_else(|| membership.replicas_of(self.copy.shard).collect())
+    }
+
     async fn call_next_replica(&mut self) -> Result<S::Connection, admin::Error> {
         let membership = self.shared.source.membership().await?;
-        let replicas: Vec<_> = membership.replicas_of(self.copy.shard).collect();
+        let replicas = self.replicas_to_try(&membership);
         let turn = self.replicas_tried.checked_rem(replicas.len());
         self.replicas_tried += 1;
         let replica = replicas[turn.ok_or(admin::Error::Unreachable)?];
@@ -260,7 +277,7 @@ impl<'a, S: Source> Copier<'a, S> {
         let Some(status) = status.replica.filter(|it| it.log == Some(self.shared.log)) else {
             return Err(io::Error::other("its replicas are of another log, or of none yet").into());
         };
-        if status.on_disk < membership.since {
+        if self.chosen.is_none() && status.on_disk < membership.since {
             return Err(io::Error::other("its replicas' checkpoints are behind").into());
         }
         let hashes = status.state_hashes.into_iter().filter(|_| !status.diverged);

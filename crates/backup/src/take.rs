@@ -9,9 +9,10 @@ use gridlog_client::{Cluster, Failure, Reader, admin};
 use gridlog_cluster::Config;
 use gridlog_protocol::grid::Standing;
 use gridlog_protocol::wire::feed;
-use gridlog_protocol::{LogId, Membership, PartitionId, Role, Slot};
+use gridlog_protocol::{ClusterSettings, LogId, Membership, PartitionId, Role, Slot};
 use indicatif::ProgressBar;
 
+use crate::manifest::ShardCopy;
 use crate::shard::{Copier, Shared};
 use crate::source::Remote;
 use crate::{Error, Manifest, Place, Source};
@@ -26,6 +27,45 @@ pub struct Plan<'a> {
     /// The backup gives up on a shard from which nothing has come for this long.
     pub patience: Duration,
     pub progress: &'a ProgressBar,
+}
+
+impl<'a> Plan<'a> {
+    /// What copiers need in order to copy `log` up to `goal`.
+    pub(crate) fn shared<S>(
+        &self,
+        source: &'a S,
+        log: LogId,
+        &Membership { epoch, since, .. }: &Membership,
+        goal: &'a Cell<Slot>,
+    ) -> Shared<'a, S> {
+        let &Plan { place, patience, progress, .. } = self;
+        let (id, last_goal) = (self.id_in_hex(), Slot::MAX);
+        Shared { id, log, epoch, since, source, place, patience, progress, goal, last_goal }
+    }
+
+    pub(crate) fn manifest(
+        &self,
+        slot: Slot,
+        shards: Vec<ShardCopy>,
+        settings: ClusterSettings,
+    ) -> Manifest {
+        let taken = self.began.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        Manifest {
+            id: self.id_in_hex(),
+            slot,
+            taken_ms: taken.as_millis() as u64,
+            release: env!("CARGO_PKG_VERSION").into(),
+            config: self.config.to_toml(),
+            shards,
+            settings: Some(settings),
+            uneven: None,
+            is_ttl_confirmed: false,
+        }
+    }
+
+    fn id_in_hex(&self) -> String {
+        format!("{:016x}", self.id)
+    }
 }
 
 /// Copies the cluster, with every write that was acknowledged before this was called. It gives up
@@ -76,52 +116,45 @@ async fn running_log(source: &impl Source, membership: &Membership) -> Result<Lo
 }
 
 /// Copies the replicas of `log` up to one slot, which is `present` or a later one.
-pub(crate) async fn copy(
+async fn copy(
     source: &impl Source,
-    Plan { id, began, config, place, patience, progress }: Plan<'_>,
+    plan: Plan<'_>,
     log: LogId,
     membership: &Membership,
     present: Slot,
 ) -> Result<Manifest, Error> {
-    let taken = began.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
     if membership.placement.target.is_some() {
         return Err(Error::Moving);
     }
-    let (epoch, since) = (membership.epoch, membership.since);
     // Go no earlier than the current epoch. A migration may have just ended, and an earlier slot
     // could need shards that are no longer in the placement.
+    let since = membership.since;
     let goal = Cell::new(present.max(since));
-    let id = format!("{id:016x}");
-    let shared =
-        Shared { id: &id, log, epoch, since, source, place, patience, progress, goal: &goal };
-
+    let shared = plan.shared(source, log, membership, &goal);
     let shards = membership.placement.shards().into_iter();
-    let mut copiers: Vec<_> = shards.map(|shard| Copier::new(shard, &shared)).collect();
+    let shards = run_copiers(shards.map(|shard| Copier::new(shard, &shared)).collect()).await?;
+    let latest = source.membership().await?;
+    if latest.placement != membership.placement {
+        return Err(Error::Moving);
+    }
+    let manifest = plan.manifest(goal.get(), shards, latest.settings);
+    manifest.write(plan.place).await.map(|()| manifest)
+}
+
+/// Runs the copiers until all are at their goals.
+pub(crate) async fn run_copiers<S: Source>(
+    mut copiers: Vec<Copier<'_, S>>,
+) -> Result<Vec<ShardCopy>, Error> {
     // A copier that gets a file from beyond the goal raises the goal, so the others may have to go
     // on.
     while !copiers.iter().all(Copier::is_at_goal) {
         try_join_all(copiers.iter_mut().map(Copier::reach_goal)).await?;
     }
-    let latest = source.membership().await?;
-    if latest.placement != membership.placement {
-        return Err(Error::Moving);
-    }
-
     let mut shards = Vec::new();
     for copier in copiers {
         shards.push(copier.finish().await);
     }
-    let manifest = Manifest {
-        id: id.clone(),
-        slot: goal.get(),
-        taken_ms: taken.as_millis() as u64,
-        release: env!("CARGO_PKG_VERSION").into(),
-        config: config.to_toml(),
-        shards,
-        settings: Some(latest.settings),
-        is_ttl_confirmed: false,
-    };
-    manifest.write(place).await.map(|()| manifest)
+    Ok(shards)
 }
 
 /// Makes sure that the machine which the manifest will name is the one that the nodes run. They

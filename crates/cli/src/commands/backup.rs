@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use gridlog_backup::{Place, Salvaged, salvage, take};
+use gridlog_backup::{Extent, Manifest, Place, Salvaged, salvage, take};
 use gridlog_client::Cluster;
 use gridlog_protocol::LogId;
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
@@ -27,6 +27,10 @@ pub struct Args {
     /// Which log to copy, if the replicas are of more than one
     #[arg(long, value_name = "ID", requires = "from_replicas")]
     log: Option<LogId>,
+    /// Copy each shard as far as it goes, and not only to a slot that all have. This keeps the most,
+    /// but a rename between shards in the last slots may be half done
+    #[arg(long, requires = "from_replicas")]
+    uneven: bool,
 }
 
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
@@ -37,16 +41,30 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
         if !args.from_replicas {
             return Ok(take(&config, &cluster, &place, args.timeout, &progress).await?);
         }
+        let extent = if args.uneven { Extent::EndOfEachShard } else { Extent::CommonSlot };
         let Salvaged { manifest, log, ends } =
-            salvage(&config, &cluster, args.log, &place, args.timeout, &progress).await?;
+            salvage(&config, &cluster, (args.log, extent), &place, args.timeout, &progress).await?;
         say!("copied the replicas of log {log}")?;
         for (shard, end) in ends.into_iter().filter(|&(_, end)| end > manifest.slot) {
             say!("shard {shard} goes on to slot {end}, but another shard lacks those slots")?;
         }
         Ok(manifest)
     })?;
+    warn_if_uneven(&manifest)?;
     let size = HumanBytes(manifest.size_bytes());
     Ok(say!("backed up slot {} to {place}: {size}", manifest.slot)?)
+}
+
+pub fn warn_if_uneven(manifest: &Manifest) -> anyhow::Result<()> {
+    let ends = manifest.uneven.iter().flat_map(|uneven| &uneven.ends);
+    for (shard, end) in ends.filter(|&(_, &end)| end < manifest.slot) {
+        say!(
+            "UNEVEN: shard {shard} ends at slot {end}, before slot {}; it lacks its later writes, \
+             and its part of any later command that spans shards",
+            manifest.slot
+        )?;
+    }
+    Ok(())
 }
 
 pub fn progress(doing: &'static str, bytes: u64) -> ProgressBar {

@@ -5,7 +5,7 @@ use gridlog_backup::{Manifest, Place, check_made_for, check_vacant, restore};
 use gridlog_cluster::{CONFIG_FILE, Config, Layout, LocalCluster};
 use gridlog_protocol::Member;
 
-use super::backup::progress;
+use super::backup::{progress, warn_if_uneven};
 use super::host::members_on;
 use crate::built_in::BuiltIn;
 use crate::common::{ConfigPath, block_on, say};
@@ -62,6 +62,7 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
         if args.ignore_state_hash {
             manifest.ignore_state_hashes();
         }
+        warn_if_uneven(&manifest)?;
         let backup = Backup { manifest, place };
         match (&args.dir, &args.data) {
             (Some(dir), _) => backup.make_local(dir, &args.layout, args.base_port).await,

@@ -4,10 +4,13 @@ use std::fs;
 
 use gridlog_client::admin::Survey;
 use gridlog_client::{Cluster, Namespace};
+use gridlog_metadata::api::partition_of;
 use gridlog_protocol::Role;
 use gridlog_protocol::wire::status::ReplicaStatus;
 
-use crate::site::{LONG, Site, sharded};
+use crate::backup::fill_bulk;
+use crate::moves::begin_move;
+use crate::site::{LONG, Site, eventually, sharded};
 
 const VOLUMES: [&str; 4] = ["/a", "/b", "/c", "/d"];
 
@@ -21,13 +24,29 @@ async fn stopped_with_data() -> Site {
     for volume in VOLUMES {
         site.files.mkdir(volume).await.unwrap();
     }
+    wait_until_saved(&site).await;
+    site.nodes.kill_all();
+    site
+}
+
+async fn wait_until_saved(site: &Site) {
     let end = site.wait_for("a replica", |it| replicas(it).map(|it| it.known).max()).await;
     site.wait_for("the writes to be saved", |it| {
         replicas(it).all(|it| it.durable >= end).then_some(())
     })
     .await;
+}
+
+/// Stops every node, and starts one replica of each of these shards.
+async fn leave_only_replicas_of(shards: &[u16], site: &mut Site) {
     site.nodes.kill_all();
-    site
+    for &shard in shards {
+        site.nodes.start(&site.replicas(shard)[1]).unwrap();
+    }
+    site.wait_for("them to load", |it| {
+        (replicas(it).flat_map(|it| it.log).count() == shards.len()).then_some(())
+    })
+    .await;
 }
 
 async fn check_restores(old: &Site, backup: &str) -> Site {
@@ -73,13 +92,57 @@ async fn replicas_that_have_stopped_as_of_another_log_give_a_backup_of_theirs() 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn one_replica_of_each_shard_gives_a_backup_with_no_other_node_running() {
     let mut site = stopped_with_data().await;
-    for shard in [0, 1] {
-        site.nodes.start(&site.replicas(shard)[1]).unwrap();
-    }
-    site.wait_for("both to load", |it| {
-        (replicas(it).flat_map(|it| it.log).count() == 2).then_some(())
-    })
-    .await;
+    leave_only_replicas_of(&[0, 1], &mut site).await;
     site.run("backup --from-replicas --to saved");
     check_restores(&site, "saved").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn shards_with_no_slot_in_common_are_each_copied_to_their_own_end() {
+    let mut site = Site::new(&sharded(2)).await;
+    let ahead = site.nodes.membership().placement.shard_of(partition_of("/bulk")).0;
+    let behind = 1 - ahead;
+    site.files.mkdir("/behind").await.unwrap();
+    site.move_volume("behind", behind);
+    wait_until_saved(&site).await;
+    site.replicas(behind).iter().for_each(|name| site.nodes.kill(name));
+    let checkpoint = site.nodes.data_dir(&site.replicas(ahead)[1]).join("replica/base");
+    let before = fs::read(&checkpoint).ok();
+    fill_bulk(&site.files).await;
+    eventually("a later checkpoint", || fs::read(&checkpoint).ok() != before).await;
+    site.files.mkdir("/bulk/last").await.unwrap();
+    let last = site.files.stat("/bulk/last").await.unwrap();
+    wait_until_saved(&site).await;
+    leave_only_replicas_of(&[0, 1], &mut site).await;
+
+    site.refuses("backup --from-replicas --to even", "--uneven");
+    let warning = format!("UNEVEN: shard {behind}");
+    assert!(site.run("backup --from-replicas --uneven --to saved").contains(&warning));
+    assert!(site.run("restore --from saved --check").contains(&warning));
+    let new = Site::restored(site.command("restore --from saved"), "--plain").await;
+    assert_eq!(new.files.stat("/bulk/last").await.unwrap(), last);
+    new.files.mkdir("/behind/new").await.unwrap();
+    assert!(new.files.stat("/behind/new").await.unwrap().id > last.id);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_move_that_was_under_way_is_abandoned() {
+    let mut site = Site::new(&sharded(2)).await;
+    for (volume, shard) in [("v", 0), ("w", 1)] {
+        site.files.mkdir(&format!("/{volume}")).await.unwrap();
+        site.move_volume(volume, shard);
+    }
+    begin_move(&site).await;
+    for path in ["/v/late", "/w/late"] {
+        site.files.mkdir(path).await.unwrap();
+    }
+    wait_until_saved(&site).await;
+    leave_only_replicas_of(&[0, 1], &mut site).await;
+
+    // One of the replicas may have saved a checkpoint after the other's last slot.
+    site.run("backup --from-replicas --uneven --to saved");
+    let new = Site::restored(site.command("restore --from saved"), "--plain").await;
+    for path in ["/v/late", "/w/late"] {
+        new.files.stat(path).await.unwrap();
+    }
 }

@@ -20,7 +20,7 @@ async fn with_a_vacant_shard() -> Site {
 }
 
 /// Takes only the first of a move's two steps.
-async fn begin_move(site: &Site) {
+pub async fn begin_move(site: &Site) {
     let find = |survey: &admin::Survey| {
         Some((survey.membership.clone(), survey.membership.id_of(survey.leader_name()?)?))
     };

@@ -10,7 +10,7 @@ use gridlog_execution::{GlobalState, Snapshot};
 use gridlog_protocol::wire::catch_up::{FileId, FileInfo};
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::wire::value::Value;
-use gridlog_protocol::{Membership, ShardId, Slot, StateMachine};
+use gridlog_protocol::{Membership, ShardId, ShardMap, Slot, StateMachine};
 use gridlog_storage::checkpoint::{Files, Incoming, bundle_of};
 use gridlog_storage::fs::Reader;
 use gridlog_storage::{File, Fs};
@@ -85,14 +85,20 @@ impl<S: StateMachine, F: Fs> SourceShard<S, F> {
         self.checkpointer.lanes.global()
     }
 
-    /// The partitions that the shard now holds, or `None` if some migrated to it and are missing
-    /// here.
-    pub fn snapshots(&self) -> Option<impl Iterator<Item = Snapshot<S>> + '_> {
+    /// The partitions that `owners` gives to this shard, or `None` if some of them migrated to it
+    /// and are missing here. It may still only follow them, if it ends before their migration does.
+    pub fn snapshots(
+        &self,
+        owners: &ShardMap,
+    ) -> Option<impl Iterator<Item = Snapshot<S>> + use<'_, S, F>> {
         let lanes = self.checkpointer.lanes.lock_all();
-        let held = lanes[0].global().placement().map.held_by(self.shard);
+        let (owned, seen) =
+            (owners.held_by(self.shard), lanes[0].global().placement().seen_by(self.shard));
         let all = lanes.iter().flat_map(|lane| lane.changed_since(Slot::default()));
-        let partitions: Vec<_> = all.filter(|&partition| held.contains(partition)).collect();
-        let is_whole = !lanes.iter().any(|lane| lane.is_lacking());
+        let partitions: Vec<_> = all.filter(|&partition| owned.contains(partition)).collect();
+        let mut pending = lanes.iter().filter_map(|lane| lane.pending());
+        let is_whole = owned.without(&seen).is_empty()
+            && pending.all(|(pending, _)| pending.intersection(&owned).is_empty());
         is_whole.then(|| {
             partitions.into_iter().map(|partition| self.checkpointer.lanes.snapshot(partition))
         })
@@ -141,8 +147,8 @@ impl<F: Fs> Recipients<F> {
         file.append(&bytes)
     }
 
-    /// Writes the bundles and manifests. `global` is the global state of any old shard, at the slot
-    /// at which all the snapshots were taken.
+    /// Writes the bundles and manifests. `global` is the global state of an old shard, at the
+    /// latest slot at which any of the snapshots was taken.
     pub fn finish(self, global: GlobalState) -> io::Result<()> {
         let (slot, global) = (global.slot(), global.reborn(&self.first));
         for &(shard, bundle) in &self.bundles {
