@@ -118,7 +118,8 @@ fn check_that_writes_wait(first_bytes: u64) {
     wait_until(|| CHECKPOINTS_BEGUN.load(SeqCst) >= 1);
     STATE_BYTES.store(LIMIT_BYTES, SeqCst);
     write(b"below the ceiling");
-    let ran = events.iter().filter(|event| matches!(event, Event::Ran(_))).take(2);
+    let events = std::iter::from_fn(|| events.recv_timeout(GIVE_UP_AFTER).ok());
+    let ran = events.filter(|event| matches!(event, Event::Ran(_))).take(2);
     assert_eq!((ran.count(), COMMANDS_RUN.load(SeqCst)), (2, 2));
 
     RESIDENT_BYTES.store(2 * LIMIT_BYTES, SeqCst);
