@@ -85,15 +85,36 @@ Of the first 500 such worlds, the survivors prevented the new log in 115.
 `gridlog backup --from-replicas` reads running replicas through the ordinary backup's copier. Reading their
 folders directly would need no process, but the shards' folders are on different machines.
 
+## What an independent review found
+
+**One old disk could depose the leader.** Nodes left their log on the word of a read quorum. Where every acceptor
+of a column must vote, that is one acceptor, and its disk may be older than the log or of an earlier one. Other nodes then left
+the log and joined it again as fast as messages went, until that acceptor had joined. Two seeds had hinted at it. Once the simulator
+required that nobody leaves the only log, 15 of 800 failed. Nodes now follow only an election quorum, which already allows
+for old disks. Counting only voters was considered and is wrong: formatted acceptors vote only after an election, and leaders that
+had survived would never come to hold one.
+
+**Sessions.** A session's ID was its position, so a new log gave the IDs of clients that were still up to other clients. When
+the simulator kept its clients, 31 seeds of 800 failed. There were three options:
+
+- A client ends its session when a node names another log. That misses callers who keep an ID from `open_session`.
+- Positions start from the wall clock, or at random. That covers tokens too, but every stored ID and token would take up to 8 bytes
+  from the first file on, and the clock would decide a promise.
+- Only session IDs are offset, by a hash of the log's ID, modulo 2^53. This was built. It needs nothing from clients, and a
+  replay gives the same IDs. An ID now takes 8 bytes in a request, where it took 1 to 5; the effect on throughput was not measured.
+  The guarantee is one of chance: with 30,000 sessions in each log, about one in ten million that any two meet.
+
+**A proxy could wait for many seconds after the acceptors were back.** It had reckoned its wait while they seemed to be down, and
+their answers to its one prompt repeat were lost. One seed of 3,000 failed this way, at a new log's first slot, but any slot could. The wait is
+now reckoned again when an acceptor returns.
+
+**Replicas with no slot in common could not be saved.** A checkpoint cannot be wound back, and a shard's journal has only its own
+commands, so no consistent state exists then. `--uneven` copies each shard to its own end and says what that breaks. A move that
+was under way needs no such thing, since its source holds the partitions until it ends.
+
 ## What remains
 
-- Clients name no log. A session's ID is a position, so a client that stays up and connects again may use a session
-  that the new log gave to another client of the same tenant. That client's write could then be taken for a
-  repeat, and be acknowledged without running. The remedy is for the client to end its session when a node's welcome names another
-  log. Until then the guide says to restart clients, and the simulator replaces them.
-- Two of those 18 seeds had only one log. In the first epoch, a read quorum of acceptors that have not yet joined can make
-  other nodes leave the true log for a moment. That costs an election, and no answer.
-- A backup from replicas fails if partitions were moving when the log stopped.
+- File IDs, fencing tokens and feed positions start again in a new log. The guide says what to stop.
 - In the simulator the earlier log changes only its settings, so both logs have the same nodes, and no backup
   is taken there. A test with real processes covers backups.
 - A replica whose checkpoint is damaged cannot know its log, and is rebuilt as usual.
