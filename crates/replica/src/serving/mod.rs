@@ -116,7 +116,8 @@ impl Replica {
             let mut round = Round::default();
             self.take_slots(&mut round, cx);
             self.take_reads(&mut round, cx);
-            round.repeat_through = self.submitter.take_due_repeat(self.progress.dispatched, cx);
+            let (dispatched, committed) = (self.progress.dispatched, self.learner.committed());
+            round.repeat_through = self.submitter.take_due_repeat(dispatched, committed, cx);
             let is_repeat = round.repeat_through.is_some();
             let is_empty = round.slots.is_empty() && round.reads.is_empty() && !is_repeat;
             if is_empty && !self.should_resume_reads(cx) {

@@ -36,6 +36,13 @@ struct Repeat {
     due: Time,
     /// What was made in or before this slot will be late by then.
     through: Slot,
+    /// Once it is due, the last slot that was committed then. A record that seems to be missing may
+    /// only be in the replica's own backlog, and repeating it would add to an overload.
+    after: Option<Slot>,
+}
+
+impl Repeat {
+    const EVERYTHING: Repeat = Repeat { due: Time(0), through: Slot::MAX, after: None };
 }
 
 /// A round-robin cursor over the proxies. It is offset by the node's ID, to spread the load.
@@ -46,20 +53,29 @@ impl Submitter {
     /// Schedules a repeat, since a loaded or imported partition may wait for a record that was never
     /// sent.
     pub fn on_loaded(&mut self) {
-        self.next_repeat = Some(Repeat { due: Time::default(), through: Slot::MAX });
+        self.next_repeat = Some(Repeat::EVERYTHING);
         self.stale_repeats = MAX_ROUNDS;
     }
 
     /// Repeats everything at once, since what was addressed under the old epoch will be ignored.
     pub fn on_membership(&mut self) {
         if let Some(next) = &mut self.next_repeat {
-            *next = Repeat { due: Time::default(), through: Slot::MAX };
+            *next = Repeat::EVERYTHING;
         }
     }
 
     /// If a repeat is due, returns the last slot whose records the next round should repeat.
-    pub fn take_due_repeat(&mut self, dispatched: Slot, cx: &mut Context) -> Option<Slot> {
-        let Repeat { due, through } = self.next_repeat.as_mut()?;
+    pub fn take_due_repeat(
+        &mut self,
+        dispatched: Slot,
+        committed: Slot,
+        cx: &mut Context,
+    ) -> Option<Slot> {
+        let Repeat { due, through, after } = self.next_repeat.as_mut()?;
+        if after.is_none() && cx.due(*due) {
+            *after = Some(committed);
+        }
+        after.take_if(|after| dispatched >= *after)?;
         cx.every(due, repeat_period(cx)).then(|| std::mem::replace(through, dispatched))
     }
 
@@ -67,8 +83,11 @@ impl Submitter {
     /// was a repeat has looked at every partition.
     pub fn on_round(&mut self, applied: Slot, has_unsettled: bool, was_repeat: bool, cx: &Context) {
         if has_unsettled {
-            self.next_repeat
-                .get_or_insert(Repeat { due: cx.now + repeat_period(cx), through: applied });
+            self.next_repeat.get_or_insert(Repeat {
+                due: cx.now + repeat_period(cx),
+                through: applied,
+                after: None,
+            });
         } else if was_repeat && self.stale_repeats == 0 {
             self.next_repeat = None;
         }

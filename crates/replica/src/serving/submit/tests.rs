@@ -3,7 +3,7 @@ use std::collections::BTreeSet;
 use gridlog_protocol::memory::{MemoryReport, Restriction};
 use gridlog_protocol::testing::{proxies, two_proxies};
 use gridlog_protocol::wire::value::Batch;
-use gridlog_protocol::{Context, Effect, NodeId, ShardId};
+use gridlog_protocol::{Context, Effect, NodeId, ShardId, Slot};
 
 use super::Submitter;
 
@@ -43,6 +43,17 @@ fn a_repeat_does_not_stay_with_a_dead_proxy_that_a_memory_report_has_turned_to()
     REPORT(&mut submitter, &mut cx);
     submitter.submit_late(vec![Batch::default()], &mut cx);
     assert!(matches!(cx.effects.pop(), Some(Effect::Send(to, _)) if to != dead));
+}
+
+#[test]
+fn a_replica_looks_through_its_own_backlog_before_it_calls_a_vote_late() {
+    let (mut submitter, mut cx) = (Submitter::default(), two_proxies());
+    submitter.on_round(Slot(5), true, false, &cx);
+    assert_eq!(submitter.take_due_repeat(Slot(6), Slot(6), &mut cx), None);
+    cx.now = cx.now + cx.patience();
+    assert_eq!(submitter.take_due_repeat(Slot(7), Slot(20), &mut cx), None);
+    assert_eq!(submitter.take_due_repeat(Slot(20), Slot(30), &mut cx), Some(Slot(5)));
+    assert_eq!(submitter.take_due_repeat(Slot(30), Slot(30), &mut cx), None);
 }
 
 type Event = fn(&mut Submitter, &mut Context);
