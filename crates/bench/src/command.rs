@@ -14,7 +14,7 @@ use gridlog_cluster::Config;
 use crate::namespace::{Model, text};
 use crate::report::{Point, Report, Run, save_comparison};
 use crate::workload::Workload;
-use crate::{Bench, Options, Part, bench, generator};
+use crate::{Bench, Options, Part, bench, floor, generator};
 
 /// Offer a workload to a cluster, check every answer, and report the latency
 ///
@@ -93,6 +93,10 @@ enum Other {
         #[arg(long, value_name = "N")]
         files: Option<u64>,
     },
+    /// Time a bare message round a ring of machines, which no request between them can beat
+    ///
+    /// Run it on each machine with the same list. It needs no cluster.
+    Floor(floor::Args),
     /// Hold some of the connections of another `gridlog bench`
     #[command(hide = true)]
     Child,
@@ -107,6 +111,7 @@ pub fn run(args: Args, config: impl FnOnce() -> Result<Config>) -> Result<()> {
             return list_volumes(Workload::load(workload)?, *files);
         }
         Some(Other::Compare { reports, out }) => return compare(reports, out),
+        Some(Other::Floor(ring)) => return measure_floor(ring, args.json),
         Some(Other::Merge { reports }) => merge(reports)?,
         None => {
             let (workload, config) = (args.workload()?, config()?);
@@ -161,6 +166,15 @@ impl Args {
             }
         }
     }
+}
+
+fn measure_floor(ring: &floor::Args, as_json: bool) -> Result<()> {
+    match floor::run(ring)? {
+        Some(floor) if as_json => println!("{}", serde_json::to_string(&floor)?),
+        Some(floor) => println!("{floor}"),
+        None => {}
+    }
+    Ok(())
 }
 
 fn list_volumes(mut workload: Workload, files: Option<u64>) -> Result<()> {

@@ -6,6 +6,7 @@
 
 mod bench;
 mod command;
+mod floor;
 mod generator;
 mod load;
 mod namespace;
