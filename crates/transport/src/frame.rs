@@ -7,11 +7,16 @@
 //! TCP's own checksum lets through about one damaged packet in 65,536, and a damaged command would
 //! be replicated faithfully.
 
+use std::ops::Deref;
+
 use twox_hash::XxHash3_64;
 
 pub const HEADER_BYTES: usize = 8;
 /// Records share a frame until it is this long, which keeps down what a reader must copy.
 pub const FULL_BYTES: usize = 16 << 10;
+/// Once this much of a frame has arrived, there is room made for all of it. A buffer that kept
+/// doubling would be copied into fresh pages each time, and the event loop would stop for that.
+const RESERVE_AFTER_BYTES: usize = 32 << 10;
 
 /// After either of these the stream has lost its place, and the connection must be closed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -67,10 +72,31 @@ fn checksum(payload: &[u8]) -> u32 {
     XxHash3_64::oneshot(payload) as u32
 }
 
+/// The payload of one frame.
+#[derive(Debug)]
+pub enum Payload<'a> {
+    /// The frame arrived in one piece, and this is where it lies.
+    InPlace(&'a [u8]),
+    /// The frame arrived in several pieces. This is all of it, with its header.
+    Assembled(Vec<u8>),
+}
+
+impl Deref for Payload<'_> {
+    type Target = [u8];
+
+    #[inline]
+    fn deref(&self) -> &[u8] {
+        match self {
+            Payload::InPlace(payload) => payload,
+            Payload::Assembled(frame) => &frame[HEADER_BYTES..],
+        }
+    }
+}
+
 /// Finds the frames in a stream that arrives in arbitrary pieces.
 ///
-/// Whole frames are passed on where they lie. Only a frame that straddles two pieces is copied,
-/// and memory follows the bytes that have arrived, never the length that a header claims.
+/// Whole frames are passed on where they lie. Only a frame that straddles two pieces is copied.
+/// A header alone takes no memory, whatever length it claims.
 #[derive(Debug)]
 pub struct Deframer {
     limit: usize,
@@ -91,18 +117,33 @@ impl Deframer {
     /// Calls `on_frame` with each payload that `bytes` completes, and stops at the first error.
     pub fn feed<E: From<FrameError>>(
         &mut self,
-        mut bytes: &[u8],
+        bytes: &[u8],
         mut on_frame: impl FnMut(&[u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.feed_owned(bytes, |payload| on_frame(&payload))
+    }
+
+    /// The same as [`feed`](Self::feed), for a caller that may keep a frame and need not copy it.
+    pub fn feed_owned<E: From<FrameError>>(
+        &mut self,
+        mut bytes: &[u8],
+        mut on_frame: impl FnMut(Payload<'_>) -> Result<(), E>,
     ) -> Result<(), E> {
         if !self.partial.is_empty() {
             self.top_up(HEADER_BYTES, &mut bytes);
             let Some(header) = self.partial.first_chunk() else { return Ok(()) };
-            self.top_up(HEADER_BYTES + length(header, self.limit)?, &mut bytes);
-            let Some(payload) = take(&mut &self.partial[..], self.limit)? else { return Ok(()) };
-            on_frame(payload)?;
+            let frame_bytes = HEADER_BYTES + length(header, self.limit)?;
+            if self.partial.len() + bytes.len() >= RESERVE_AFTER_BYTES {
+                self.partial.reserve_exact(frame_bytes - self.partial.len());
+            }
+            self.top_up(frame_bytes, &mut bytes);
+            if take(&mut &self.partial[..], self.limit)?.is_none() {
+                return Ok(());
+            }
+            on_frame(Payload::Assembled(std::mem::take(&mut self.partial)))?;
         }
         while let Some(payload) = take(&mut bytes, self.limit)? {
-            on_frame(payload)?;
+            on_frame(Payload::InPlace(payload))?;
         }
         self.partial = bytes.to_vec();
         Ok(())

@@ -1,7 +1,7 @@
 //! The handshake and the framing, without sockets.
 
 use gridlog_protocol::{ClusterId, GenesisHash, MachineId, MachineMismatch, NodeId};
-use gridlog_transport::frame::{self, Deframer, FrameError};
+use gridlog_transport::frame::{self, Deframer, FrameError, Payload};
 use gridlog_transport::handshake::*;
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -128,4 +128,23 @@ fn a_caller_whose_log_begins_from_another_state_is_refused() {
 fn nodes_whose_logs_mean_different_things_speak_different_wire_versions() {
     let versions = (gridlog_protocol::log_format::VERSION, WIRE_VERSION);
     assert_eq!(versions, (2, 3), "a new log format needs a new wire version; record both here");
+}
+
+#[test]
+fn a_long_frame_is_assembled_in_one_buffer_which_the_reader_may_keep() {
+    let (payload, mut bytes) = (vec![7; 1 << 20], Vec::new());
+    frame::append(&payload, &mut bytes);
+    let (mut deframer, mut sizes, mut kept) = (Deframer::new(1 << 20), Vec::new(), None);
+    for piece in bytes.chunks(16 << 10) {
+        let keep = |payload: Payload<'_>| {
+            let Payload::Assembled(frame) = payload else { panic!("it came in pieces") };
+            kept = Some(frame);
+            Ok::<_, FrameError>(())
+        };
+        deframer.feed_owned(piece, keep).unwrap();
+        sizes.push(deframer.held_bytes());
+    }
+    sizes.dedup();
+    assert_eq!(sizes, [16 << 10, bytes.len(), 0]);
+    assert_eq!(kept, Some(bytes));
 }

@@ -183,8 +183,9 @@ impl Endpoint {
             Party::Stranger | Party::Callee(_) => Ok(()),
             // Requests that came with the greeting wait for their tenant's turn like any others.
             Party::Client(_) => {
-                connection.frames.feed(bytes, |requests| {
-                    connection.client.unserved.push(requests);
+                connection.frames.feed_owned(bytes, |payload| {
+                    let left_bytes = payload.len();
+                    connection.client.unserved.push(payload, left_bytes);
                     Ok::<_, Hangup>(())
                 })?;
                 self.count_bytes(key);

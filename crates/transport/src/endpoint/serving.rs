@@ -175,12 +175,14 @@ impl Endpoint {
         handler.on_client_backlog(client.wait.max(held));
 
         let mut acts_for = client.tenant;
-        connection.frames.feed(bytes, |mut requests| {
+        connection.frames.feed_owned(bytes, |payload| {
+            let mut requests = &payload[..];
             bill.spent += price::FRAME;
             if client.unserved.is_empty() && !bill.is_spent() {
                 acts_for = bill.serve(conn, &mut requests, *handler)?;
             }
-            client.unserved.push(requests);
+            let left_bytes = requests.len();
+            client.unserved.push(payload, left_bytes);
             Ok::<_, Hangup>(())
         })?;
         Ok(acts_for)

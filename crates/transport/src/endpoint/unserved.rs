@@ -6,45 +6,70 @@
 
 use std::collections::VecDeque;
 
+use crate::frame::Payload;
+
+/// Invariant: a read completes at most one frame that began in an earlier read, and that one comes
+/// first. So `assembled` is served before `copied`.
 #[derive(Default)]
 pub struct Unserved {
-    bytes: Vec<u8>,
-    /// Where the next request begins.
+    /// A frame that took several reads. It may be long, so it is kept as it is and not copied.
+    assembled: Vec<u8>,
+    /// How many bytes at the end of `assembled` have yet to be served.
+    assembled_left: usize,
+    /// The payloads of frames that came in one read.
+    copied: Vec<u8>,
+    /// Where the next request in `copied` begins.
     next: usize,
-    /// Where each unfinished frame ends.
+    /// Where each unfinished frame in `copied` ends.
     frame_ends: VecDeque<usize>,
 }
 
 impl Unserved {
     pub fn is_empty(&self) -> bool {
-        self.frame_ends.is_empty()
+        self.assembled_left == 0 && self.frame_ends.is_empty()
     }
 
     pub fn len(&self) -> usize {
-        self.bytes.len() - self.next
+        self.assembled_left + self.copied.len() - self.next
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.bytes.capacity() + self.frame_ends.capacity() * size_of::<usize>()
+        let frame_ends = self.frame_ends.capacity() * size_of::<usize>();
+        self.assembled.capacity() + self.copied.capacity() + frame_ends
     }
 
-    /// Keeps a frame, or the rest of one, for a later turn.
-    pub fn push(&mut self, requests: &[u8]) {
-        if !requests.is_empty() {
-            self.bytes.extend_from_slice(requests);
-            self.frame_ends.push_back(self.bytes.len());
+    /// Keeps the last `left_bytes` of a frame for a later turn.
+    #[inline]
+    pub fn push(&mut self, payload: Payload<'_>, left_bytes: usize) {
+        match payload {
+            _ if left_bytes == 0 => {}
+            Payload::Assembled(frame) => {
+                assert!(self.is_empty(), "a socket is not read while it has unserved requests");
+                (self.assembled, self.assembled_left) = (frame, left_bytes);
+            }
+            Payload::InPlace(payload) => {
+                self.copied.extend_from_slice(&payload[payload.len() - left_bytes..]);
+                self.frame_ends.push_back(self.copied.len());
+            }
         }
     }
 
     /// What is left of the oldest frame.
     pub fn front(&self) -> Option<&[u8]> {
-        self.frame_ends.front().map(|&end| &self.bytes[self.next..end])
+        match self.assembled_left {
+            0 => self.frame_ends.front().map(|&end| &self.copied[self.next..end]),
+            left => Some(&self.assembled[self.assembled.len() - left..]),
+        }
     }
 
     /// All but `left_bytes` of the [`front`](Self::front) have been served.
     pub fn advance(&mut self, left_bytes: usize) {
-        self.next = self.frame_ends[0] - left_bytes;
-        self.frame_ends.pop_front_if(|_| left_bytes == 0);
+        if self.assembled_left > 0 {
+            self.assembled_left = left_bytes;
+        } else {
+            self.next = self.frame_ends[0] - left_bytes;
+            self.frame_ends.pop_front_if(|_| left_bytes == 0);
+        }
         if self.is_empty() {
             *self = Unserved::default();
         }
