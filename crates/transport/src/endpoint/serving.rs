@@ -20,6 +20,9 @@ use super::{Endpoint, Handler};
 const ROUND_SOCKETS: usize = 256;
 const ROUND_BYTES: usize = 512 << 10;
 const ROUND_COST: Cost = Cost::from_micros(32_000);
+/// Closing a socket takes many times as long as reading it, and a tenant may drop thousands at once.
+/// They are spread over turns and not charged, since an honest tenant's machines fail too.
+const CLOSES_PER_TURN: usize = 16;
 
 const READ_BYTES: usize = 64 << 10;
 /// A read cannot be interrupted, so a tenant whose rate is limited gets shorter ones.
@@ -121,8 +124,9 @@ impl Endpoint {
     ) {
         let queue = self.tenants.queue(tenant);
         let caught_up = queue.since;
+        let mut closes = 0;
         for _ in 0..queue.waiting.len() {
-            if bill.is_spent() || round.is_over() {
+            if bill.is_spent() || round.is_over() || closes == CLOSES_PER_TURN {
                 break;
             }
             let waiting = self.tenants.queue(tenant).waiting.pop_front().expect("it was counted");
@@ -143,7 +147,10 @@ impl Endpoint {
             }
             match served {
                 Ok(acts_for) => self.finish_serving(key, acts_for),
-                Err(why) => self.close(key, why),
+                Err(why) => {
+                    self.close(key, why);
+                    closes += 1;
+                }
             }
         }
     }
