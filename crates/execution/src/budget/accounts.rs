@@ -11,7 +11,7 @@ use gridlog_protocol::wire::receipt::Channel;
 use gridlog_protocol::{Principal, StateMachine};
 use indexmap::IndexMap;
 
-use crate::budget::{Budget, Charges, Congestion, Cost, Tenants};
+use crate::budget::{Budget, Charges, Congestion, Cost, LONG_ANSWER_BYTES, Sent, Tenants};
 
 /// The fixed cost of a query: decoding it, finding its partition and addressing its answer.
 const QUERY_COST: Cost = 200;
@@ -73,12 +73,15 @@ struct Spending {
     from_reserve: Cost,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Account {
     /// The index of its tenant in `spent`.
     tenant: usize,
     congestion: Option<Congestion>,
     answer_bytes: u64,
+    /// The parts of that which were answers to reads, up to [`LONG_ANSWER_BYTES`] each and longer.
+    short_bytes: u64,
+    long_bytes: u64,
     reads_answered: u64,
 }
 
@@ -181,17 +184,28 @@ impl Accounts {
 
     #[inline]
     pub fn charge_read(&mut self, id: AccountId, work: Cost, answer_bytes: usize) {
-        self.channels[id.0].reads_answered += 1;
+        let account = &mut self.channels[id.0];
+        account.reads_answered += 1;
+        match answer_bytes {
+            ..=LONG_ANSWER_BYTES => account.short_bytes += answer_bytes as u64,
+            _ => account.long_bytes += answer_bytes as u64,
+        }
         self.charge(id, work, answer_bytes);
     }
 
-    /// The round's charges. The lane fills in `deferred`, since it owns the queues.
+    /// The round's charges. The lane adds what concerns deferred reads, since it owns the queues.
     pub fn charges(&self) -> Charges {
-        let all = self.channels.iter().map(|(&channel, account)| (channel, account.window_bytes()));
+        let all = self.channels.iter().map(|(&channel, account)| Sent {
+            channel,
+            window_bytes: account.window_bytes(),
+            short_bytes: account.short_bytes,
+            long_bytes: account.long_bytes,
+            has_backlog: false,
+        });
         let least = self.budget.least_reported_bytes.max(1);
-        let answer_bytes = all.filter(|&(_, bytes)| bytes >= least).collect();
+        let sent = all.filter(|sent| sent.window_bytes >= least).collect();
         let Accounts { tenants, reads_refused, .. } = *self;
-        Charges { tenants, answer_bytes, reads_refused, ..Charges::default() }
+        Charges { tenants, sent, reads_refused, ..Charges::default() }
     }
 
     fn add(&mut self, channel: Channel) -> usize {
@@ -200,11 +214,6 @@ impl Accounts {
         let tenant = entry.index();
         entry.or_default();
         let congestion = self.budget.congestion_of(channel);
-        self.channels
-            .insert_full(
-                channel,
-                Account { tenant, congestion, answer_bytes: 0, reads_answered: 0 },
-            )
-            .0
+        self.channels.insert_full(channel, Account { tenant, congestion, ..Account::default() }).0
     }
 }

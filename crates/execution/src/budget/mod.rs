@@ -32,6 +32,14 @@ pub type Cost = u64;
 /// The budget of a tenant that has the replica to itself. Long rounds are the most efficient.
 pub const COST_ALONE: Cost = 2_000_000;
 
+/// An answer is long if it has more bytes than this. Each node on its way copies and encrypts it in
+/// one piece, while other tenants' answers wait. A usual page of a listing has about 4 KiB.
+pub const LONG_ANSWER_BYTES: usize = 16 << 10;
+
+/// A channel has a backlog in a lane that has deferred this many of its reads. It is a count and not
+/// a time, so that a client with a few reads in flight never has one, however slowly they go.
+pub const BACKLOG_READS: usize = 8;
+
 /// What the role allows the lanes in one round.
 #[derive(Clone, Debug)]
 pub struct Budget {
@@ -54,12 +62,25 @@ pub struct Budget {
 #[derive(Clone, Debug, Default)]
 pub struct Charges {
     pub tenants: Tenants,
-    /// How much of each channel's window the round's answers take, if that is enough to report.
-    pub answer_bytes: Vec<(Channel, u64)>,
+    /// The round's answers on each channel that had enough of them to report.
+    pub sent: Vec<Sent>,
     pub deferred: Deferred,
     /// Since when the oldest deferred read has waited, and whose it is.
     pub oldest_deferred: Option<(Time, Principal)>,
     pub reads_refused: u64,
+}
+
+/// The answers that one thread made for one channel in one round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sent {
+    pub channel: Channel,
+    /// How much of the channel's window they take.
+    pub window_bytes: u64,
+    /// The size of the answers to reads that are not [long](LONG_ANSWER_BYTES), and of those that are.
+    pub short_bytes: u64,
+    pub long_bytes: u64,
+    /// Some were long, and the lane still has [`BACKLOG_READS`] of the channel's reads deferred.
+    pub has_backlog: bool,
 }
 
 /// Whether a round saw requests from no tenant, one or several. A lone tenant gets a larger budget.
@@ -107,7 +128,7 @@ impl Charges {
     /// Adds another thread's part of the same round.
     pub fn add(&mut self, other: Charges) {
         self.tenants.add(other.tenants);
-        self.answer_bytes.extend(other.answer_bytes);
+        self.sent.extend(other.sent);
         self.deferred = self.deferred.max(other.deferred);
         self.oldest_deferred = self.oldest_deferred.into_iter().chain(other.oldest_deferred).min();
         self.reads_refused += other.reads_refused;

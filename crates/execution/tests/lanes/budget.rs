@@ -275,7 +275,7 @@ fn short_answers_take_less_of_a_window_than_one_long_answer_of_the_same_size() {
         let mut rounds = Rounds::new();
         rounds.ask_for(NOISY, 1, answer_bytes, count);
         rounds.run();
-        rounds.cluster.lanes[0].charges(&rounds.out).answer_bytes[0].1
+        rounds.cluster.lanes[0].charges(&rounds.out).sent[0].window_bytes
     };
     assert!((25_000..26_000).contains(&window_bytes(1000, 100)));
     assert!(window_bytes(100_000, 1) > 98_000);

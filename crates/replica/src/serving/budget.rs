@@ -66,8 +66,8 @@ impl Budgets {
         cx.note_many(Note::ReadsRefused, charges.reads_refused);
         cx.note_many(Note::RoundsOverBudget, self.has_deferred_reads().into());
         let is_contended = self.is_contended(cx);
-        for (channel, bytes) in charges.answer_bytes {
-            self.windows.on_sent(channel, bytes, is_contended, cx);
+        for sent in charges.sent {
+            self.windows.on_sent(sent, is_contended, cx);
         }
     }
 
@@ -86,7 +86,7 @@ impl Budgets {
         match self.deferred {
             Deferred::None => false,
             Deferred::ForChannel => {
-                self.windows.has_cleared() || cx.every(&mut self.next_expiry_check, period)
+                self.windows.has_cleared(cx) || cx.every(&mut self.next_expiry_check, period)
             }
             Deferred::ForRound => true,
         }

@@ -7,11 +7,16 @@
 //!
 //! The replica asks for a [`Receipt`] behind the answers, on the same connection, and the unbatcher
 //! sends it straight back. So a window also covers the kernel's buffers and a busy unbatcher.
+//!
+//! A window bounds the queue, but a tenant that keeps it full of long answers still keeps a lane,
+//! the replica's event loop and the unbatcher busy all the time. So beside other tenants, a channel
+//! that has a backlog of reads also has its long answers paced. Its short answers pay for as many
+//! bytes of long ones, so a busy tenant that lists a large directory now and then is not slowed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gridlog_execution::budget::Congestion;
+use gridlog_execution::budget::{Congestion, Sent};
 use gridlog_protocol::wire::message::Message;
 use gridlog_protocol::wire::receipt::{Channel, Receipt};
 use gridlog_protocol::{Context, NodeId, Note, Time};
@@ -23,6 +28,10 @@ const BUFFER_BYTES_PER_WINDOW: u64 = 4 << 20;
 const RECEIPTS_PER_WINDOW: u64 = 4;
 /// A request for a receipt may be lost, so it is repeated this often while the window is full.
 const REPEATS_PER_PATIENCE: u32 = 2;
+/// The rate at which a paced channel carries long answers.
+const PACED_BYTES_PER_SECOND: f64 = 4e6;
+/// A paced channel may be this far ahead of its rate, which is about one of the largest pages.
+const PACED_BURST: Duration = Duration::from_millis(50);
 /// A channel is forgotten when it has carried nothing for this long.
 const IDLE_LIMIT: Duration = Duration::from_secs(5);
 
@@ -44,23 +53,31 @@ struct Window {
     asked: u64,
     confirmed: u64,
     last_used: Time,
+    /// When the long answers that were sent from a backlog will have been paid for.
+    paid_at: Time,
+    /// A paced channel counts as full until then.
+    paused_until: Option<Time>,
 }
 
 impl Windows {
     /// Charges answers to a channel's window. Call it after sending them, so that a request for a
     /// receipt follows the answers that it covers.
-    pub fn on_sent(&mut self, channel: Channel, bytes: u64, is_contended: bool, cx: &mut Context) {
+    pub fn on_sent(&mut self, sent: Sent, is_contended: bool, cx: &mut Context) {
+        let Sent { channel, window_bytes, .. } = sent;
         // Clients name their own unbatchers, and answers to an unknown node use no link.
         if !cx.membership.nodes.contains_key(&channel.unbatcher) {
             return;
         }
         let (window, limit) = (self.all.entry(channel).or_default(), limit(is_contended, cx));
-        (window.sent, window.last_used) = (window.sent + bytes, cx.now);
+        (window.sent, window.last_used) = (window.sent + window_bytes, cx.now);
         if window.sent - window.asked >= limit / RECEIPTS_PER_WINDOW {
             window.ask(channel, cx);
         }
         if window.unconfirmed() >= limit {
             cx.note(Note::AnswerWindowsFilled);
+            self.last_full.insert(channel, cx.now);
+        }
+        if is_contended && window.pace(sent, cx.now) {
             self.last_full.insert(channel, cx.now);
         }
     }
@@ -74,7 +91,13 @@ impl Windows {
         }
     }
 
-    pub fn has_cleared(&self) -> bool {
+    /// Whether a congested channel may have room again, because of a receipt or the end of a pause.
+    pub fn has_cleared(&mut self, cx: &mut Context) -> bool {
+        for channel in self.last_full.keys() {
+            if let Some(window) = self.all.get_mut(channel) {
+                self.has_cleared |= window.paused_until.take_if(|until| cx.due(*until)).is_some();
+            }
+        }
         self.has_cleared
     }
 
@@ -87,7 +110,7 @@ impl Windows {
         self.has_cleared = false;
         let (limit, mut congestion) = (limit(is_contended, cx), Vec::new());
         self.last_full.retain(|&channel, last_full| {
-            if self.all.get(&channel).is_some_and(|window| window.unconfirmed() >= limit) {
+            if self.all.get(&channel).is_some_and(|window| window.is_full(limit, cx.now)) {
                 *last_full = cx.now;
                 congestion.push((channel, Congestion::Full));
                 return true;
@@ -116,6 +139,20 @@ impl Windows {
 impl Window {
     fn unconfirmed(&self) -> u64 {
         self.sent - self.confirmed
+    }
+
+    fn is_full(&self, limit: u64, now: Time) -> bool {
+        self.unconfirmed() >= limit || self.paused_until.is_some_and(|until| now < until)
+    }
+
+    /// Counts answers against the rate for long ones. Returns whether the channel must now pause.
+    fn pace(&mut self, sent: Sent, now: Time) -> bool {
+        let time_for = |bytes| Duration::from_secs_f64(bytes as f64 / PACED_BYTES_PER_SECOND);
+        let charged = time_for(if sent.has_backlog { sent.long_bytes } else { 0 });
+        let debt = (self.paid_at.since(now) + charged).saturating_sub(time_for(sent.short_bytes));
+        self.paid_at = now + debt;
+        self.paused_until = debt.checked_sub(PACED_BURST).map(|pause| now + pause);
+        self.paused_until.is_some()
     }
 
     fn ask(&mut self, Channel { principal, unbatcher }: Channel, cx: &mut Context) {

@@ -57,6 +57,14 @@ impl Shard {
         }
     }
 
+    /// Lets time pass, with an unbatcher that confirms all answers at once.
+    fn run_with_receipts(&mut self, ticks: usize) {
+        for _ in 0..ticks {
+            self.tick();
+            self.send_receipts();
+        }
+    }
+
     fn make_contended(&mut self) {
         self.get(Slot(0), &[(NOISY, b"short", 1), (QUIET, b"short", 1)]);
         self.run_for(PATIENCE);
@@ -150,4 +158,34 @@ fn one_tenant_cannot_fill_the_queue_of_reads_that_wait_for_their_watermark() {
     shard.log.write(Op::Put { key: b"short", value: b"" });
     shard.run_until(|shard| shard.outcomes(QUIET) != (0, 0));
     assert_eq!(shard.outcomes(QUIET), (1, 0));
+}
+
+/// The noisy tenant sends `reads` in each of 50 ticks, and its unbatcher confirms answers at once.
+/// Returns how many were answered, and how many refused.
+fn keep_asking(shard: &mut Shard, reads: &[(Principal, &[u8], usize)]) -> (usize, usize) {
+    for _ in 0..50 {
+        shard.get(Slot(0), reads);
+        shard.run_with_receipts(1);
+    }
+    shard.run_with_receipts(15);
+    shard.outcomes(NOISY)
+}
+
+#[test]
+fn a_backlog_of_long_answers_is_paced_only_beside_other_tenants() {
+    let flood: &[(Principal, &[u8], usize)] = &[(NOISY, b"long", 20)];
+    assert_eq!(keep_asking(&mut Shard::with_long_value(), flood), (1000, 0));
+
+    let mut shard = Shard::with_long_value();
+    shard.make_contended();
+    let (answered, refused) = keep_asking(&mut shard, flood);
+    assert!((2 << 20..4 << 20).contains(&(answered * LONG_BYTES)), "{answered} in 600 ms");
+    assert_eq!(answered + refused, 1000);
+}
+
+#[test]
+fn a_few_long_answers_at_a_time_are_not_paced() {
+    let mut shard = Shard::with_long_value();
+    shard.make_contended();
+    assert_eq!(keep_asking(&mut shard, &[(NOISY, b"long", 2)]), (100, 0));
 }
