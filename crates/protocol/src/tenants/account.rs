@@ -141,7 +141,7 @@ impl Account {
         let is_overloading = self.track_overload(tenant, &window, length, &queues.long);
         match &mut self.state {
             State::Fixed(_) => {}
-            State::Unlimited(allowance) => allowance.end_window(length),
+            State::Unlimited(allowance) => allowance.end_window(length, window.charge),
             State::Limited { limit, penalty } => {
                 limit.adapt(tenant, &window, length, &queues.short, now);
                 let has_served = now.since(limit.since) >= *penalty;
