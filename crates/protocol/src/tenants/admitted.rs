@@ -65,6 +65,7 @@ impl Admitted {
     #[inline]
     pub fn add_write(&mut self, shard: ShardId, width: u32, bytes: usize) {
         self.cost += price::POSITION * width as usize + price::ADMITTED_BYTE * bytes;
+        self.cost += price::LARGE_COMMAND_BYTE * bytes.saturating_sub(price::SMALL_COMMAND_BYTES);
         self.paths |= Paths::LOG | Paths::shard(shard);
     }
 

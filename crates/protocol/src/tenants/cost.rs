@@ -58,6 +58,10 @@ pub mod price {
     pub const POSITION: Cost = Cost::from_micros(2);
     /// A byte of a command or query that is admitted, and so is sent on, and perhaps stored.
     pub const ADMITTED_BYTE: Cost = Cost::from_nanos(12);
+    /// In addition, each byte of a command beyond the first [`SMALL_COMMAND_BYTES`]. A large command
+    /// is sent to and synced by several nodes in one piece, and every later slot waits for that.
+    pub const LARGE_COMMAND_BYTE: Cost = Cost::from_nanos(24);
+    pub const SMALL_COMMAND_BYTES: usize = 1 << 10;
     /// A record that every lane of every shard must execute.
     pub const BROADCAST: Cost = Cost::from_micros(10);
     /// Each shard's copy of a record that is for several partitions.
