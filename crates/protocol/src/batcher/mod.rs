@@ -217,18 +217,18 @@ impl Batcher {
 
     /// Where requests have had to wait since the last call.
     pub fn take_queues(&mut self, cx: &Context) -> Queues {
-        let in_log = self.writes.queueing.take_standing_delay() / LOG_QUEUES;
-        let in_read_quorum = self.reads.queueing.take_standing_delay();
-        let longer_than = |limit, deferred_limit| {
+        let (log, reads) = (self.writes.queueing.end_window(), self.reads.queueing.end_window());
+        let longer_than = |limit, in_log: Duration, in_read_quorum: Duration, deferred_limit| {
             let mut paths = self.shards.queued(limit, cx);
-            for (delay, path) in [(in_log, Paths::LOG), (in_read_quorum, Paths::READ_QUORUM)] {
-                paths |= if delay > limit { path } else { Paths::NONE };
-            }
+            paths |= if in_log / LOG_QUEUES > limit { Paths::LOG } else { Paths::NONE };
+            paths |= if in_read_quorum > limit { Paths::READ_QUORUM } else { Paths::NONE };
             Queued { paths, deferred: self.deferrals.for_at_least(deferred_limit, cx) }
         };
         let overload = Pressure::rising_backlog(cx);
-        let short = longer_than(cx.shared_queue_delay(), Duration::ZERO);
-        Queues { short, long: longer_than(overload, overload) }
+        Queues {
+            short: longer_than(cx.shared_queue_delay(), log.peak, reads.peak, Duration::ZERO),
+            long: longer_than(overload, log.standing, reads.standing, overload),
+        }
     }
 
     /// Whether its clients would be better off at another batcher.

@@ -5,7 +5,7 @@ use crate::Principal;
 
 #[derive(Default)]
 pub(crate) struct Queues {
-    /// Longer than a flooding tenant may make others wait.
+    /// Longer than a flooding tenant may make others wait, if only for a moment.
     pub short: Queued,
     /// So long that admission control would refuse even a tenant that is alone.
     pub long: Queued,

@@ -99,6 +99,12 @@ fn cluster(shards: u16) -> Cluster {
     Cluster::new(Shape { replicas: 1, shards, ..MAJORITY })
 }
 
+/// A script's clock ticks in milliseconds, so every role wakes late and pauses for up to four of
+/// them between batches. A script in which a flood's rate should grow must not take that for a queue.
+fn tolerate_the_coarse_clock(c: &mut Cluster) {
+    c.host("b1").cx.settings.shared_queue_delay = Duration::from_millis(1);
+}
+
 /// Makes the quiet tenant active at `b2`, and waits until `b1` can have heard of it.
 fn quiet_tenant_writes(c: &mut Cluster, hostile: Caller) {
     let quiet = Caller::connect(c, "b2", QUIET, 0);
@@ -345,6 +351,7 @@ fn a_flood_is_held_to_a_rate_only_while_another_tenant_is_active() {
 #[test]
 fn a_short_queue_slows_a_tenant_that_shares_the_cluster_and_it_speeds_up_again_afterwards() {
     let mut c = cluster(1);
+    tolerate_the_coarse_clock(&mut c);
     let hostile = Caller::connect(&mut c, "b1", HOSTILE, 0);
     let alone = writes_beside_backlog(&mut c, hostile, 5, 3);
     assert!(alone[2] >= alone[0], "{alone:?}");
@@ -383,6 +390,7 @@ fn a_tenant_that_offers_far_more_than_its_rate_still_gets_its_rate_and_keeps_its
 #[test]
 fn a_queue_at_one_shard_does_not_slow_a_tenant_of_another() {
     let mut c = cluster(2);
+    tolerate_the_coarse_clock(&mut c);
     let placement = c.host("b1").cx.membership.placement.clone();
     let elsewhere = (1..).find(|&it| placement.shard_of(PartitionId(it)).0 == 1).unwrap();
     let heavy = Caller::connect(&mut c, "b1", HOSTILE, elsewhere);
@@ -396,6 +404,7 @@ fn a_queue_at_one_shard_does_not_slow_a_tenant_of_another() {
 #[test]
 fn a_log_that_has_become_slower_slows_a_tenant_that_shares_it() {
     let mut c = cluster(1);
+    tolerate_the_coarse_clock(&mut c);
     let hostile = Caller::connect(&mut c, "b1", HOSTILE, 0);
     quiet_tenant_writes(&mut c, hostile);
     let prompt = hostile.flood(&mut c, &[hostile.write()], 100);
@@ -455,4 +464,51 @@ fn an_order_that_will_be_denied_is_not_decoded() {
             Ok(Response::Refused { tag: Tag(7), why: Refusal::Denied })
         );
     }
+}
+
+/// Most of its writes are logged promptly, so no queue stands in the log.
+#[test]
+fn a_flood_is_slowed_if_the_log_keeps_stalling_for_a_few_milliseconds() {
+    let served_with_stalls_of = |stall_ms| {
+        let mut c = cluster(1);
+        tolerate_the_coarse_clock(&mut c);
+        let hostile = Caller::connect(&mut c, "b1", HOSTILE, 0);
+        quiet_tenant_writes(&mut c, hostile);
+        let period = |_| {
+            if stall_ms == 0 {
+                return hostile.flood(&mut c, &[hostile.write()], 25);
+            }
+            c.hold("p > b1 Logged");
+            let while_stalled = hostile.flood(&mut c, &[hostile.write()], stall_ms);
+            c.release("p > b1 Logged");
+            while_stalled + hostile.flood(&mut c, &[hostile.write()], 25 - stall_ms)
+        };
+        (0..40).map(period).last().unwrap()
+    };
+    let (prompt, stalling) = (served_with_stalls_of(0), served_with_stalls_of(10));
+    assert!(stalling * 3 < prompt, "{stalling} against {prompt}");
+}
+
+#[test]
+fn a_newcomer_that_floods_is_limited_before_it_has_sent_much() {
+    let mut c = cluster(1);
+    let hostile = Caller::connect(&mut c, "b1", HOSTILE, 0);
+    quiet_tenant_writes(&mut c, hostile);
+    let served = hostile.flood(&mut c, &[hostile.write()], 45);
+    assert_eq!(c.count("b1", Note::TenantsLimited), 1);
+    assert!((7000..8000).contains(&served), "{served}");
+}
+
+#[test]
+fn a_byte_of_a_large_command_costs_more_than_a_byte_of_a_small_one() {
+    let bytes_served = |command: &[u8]| {
+        let mut c = cluster(1);
+        let hostile = Caller::connect(&mut c, "b1", HOSTILE, 0);
+        let (client, seq, floor) = (ClientId(1), Seq(1), Seq(0));
+        let route = Route::One(hostile.client.partition);
+        let write = Request::Write { tag: TAG, client, seq, floor, route, width: 1, command };
+        hostile.offer(&mut c, &codec::encode(&write).repeat((1 << 20) / command.len()))
+    };
+    let (small, large) = (bytes_served(&[0; 1000]), bytes_served(&[0; 16_000]));
+    assert!(large * 2 < small, "{large} against {small}");
 }
