@@ -12,7 +12,14 @@ use crate::wire::frontend::Refusal;
 use crate::wire::message::{Message, ToReplica};
 use crate::{Context, NodeId, PartitionId, Role, ShardId, Time};
 
+/// How many partitions' shards are remembered. The placement keeps its pinned partitions in a tree,
+/// and searching that for each request took a twentieth of a batcher's time.
+const CACHED_PARTITIONS: usize = 4096;
+
+/// It is made afresh for each membership, so nothing in it outlives the placement.
 pub(super) struct Shards {
+    /// A direct-mapped cache of the placement.
+    homes: Box<[Option<(PartitionId, ShardId)>; CACHED_PARTITIONS]>,
     /// Indexed by shard.
     shards: Vec<Option<Shard>>,
     next_review: Time,
@@ -46,12 +53,20 @@ impl Shards {
             shards.resize_with(usize::from(id.0), || None);
             shards.push(Some(Shard { replicas, pressure: Pressure::None, asked_for: false }));
         }
-        Shards { shards, next_review: cx.now, fan_in: fan_in(cx) }
+        let homes = Box::new([None; CACHED_PARTITIONS]);
+        Shards { homes, shards, next_review: cx.now, fan_in: fan_in(cx) }
     }
 
     #[inline]
-    pub fn home_of(&self, partition: PartitionId, cx: &Context) -> ShardId {
-        cx.membership.placement.shard_of(partition)
+    pub fn home_of(&mut self, partition: PartitionId, cx: &Context) -> ShardId {
+        let look_up = || cx.membership.placement.shard_of(partition);
+        let entry = &mut self.homes[usize::from(partition.0) % CACHED_PARTITIONS];
+        let (_, shard) = match *entry {
+            Some(hit) if hit.0 == partition => hit,
+            _ => *entry.insert((partition, look_up())),
+        };
+        debug_assert_eq!(shard, look_up(), "the cache is of the current placement");
+        shard
     }
 
     #[inline]
@@ -71,7 +86,8 @@ impl Shards {
     ) -> Result<Addressees, Refusal> {
         let (mut shards, mut pressure) = (SmallVec::new(), Pressure::None);
         for &partition in partitions {
-            pressure = pressure.max(self.pressure(self.home_of(partition, cx)));
+            let shard = self.home_of(partition, cx);
+            pressure = pressure.max(self.pressure(shard));
             shards.extend(cx.membership.placement.shards_seeing(partition));
         }
         shards.sort_unstable();
