@@ -76,7 +76,8 @@ pub struct Records<'a>(Entries<'a>);
 impl<'a> Iterator for Entries<'a> {
     type Item = Entry<'a>;
 
-    #[inline]
+    // Every lane passes over every record. Inlined, it need not build those that it skips.
+    #[inline(always)]
     fn next(&mut self) -> Option<Entry<'a>> {
         let mut from = std::mem::take(&mut self.rest);
         let number = take_number(&mut from)?;
@@ -99,7 +100,7 @@ impl<'a> Iterator for Entries<'a> {
 impl<'a> Iterator for Records<'a> {
     type Item = Record<'a>;
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<Record<'a>> {
         loop {
             if let Entry::Command(record) = self.0.next()? {
