@@ -75,7 +75,13 @@ impl AcceptorAudit {
         }
         let was_rolled_back = self.was_rolled_back || is_old;
         *self = AcceptorAudit { synced: now, was_rolled_back, ..AcceptorAudit::new(node) };
+        self.report_disk(log);
         Ok(())
+    }
+
+    fn report_disk(&self, log: &mut Log) {
+        let holds = |slot, epoch| self.synced.covers(slot, Ballot { epoch, ..Ballot::default() });
+        log.on_disk(self.node, holds);
     }
 
     pub fn on_write(&mut self, ticket: Ticket, records: &[Record], log: &mut Log) -> Verdict {
@@ -110,6 +116,7 @@ impl AcceptorAudit {
                 Record::Membership(_) | Record::Inherited(_) | Record::Log(_) => {}
             }
         }
+        self.report_disk(log);
         Ok(())
     }
 
@@ -144,7 +151,7 @@ impl AcceptorAudit {
                 self.on_acting_as_voter(ballot.epoch, log)
             }
             Message::Batcher(ToBatcher::Watermark { slot, .. }) => {
-                let backed = log.backed_by(node, *epoch).next_back().unwrap_or_default();
+                let backed = log.owed_by(node, *epoch).next_back().unwrap_or_default();
                 require!(CatchUp, slot >= backed, "node {node} gave watermark {slot} < {backed}");
                 self.on_acting_as_voter(*epoch, log)
             }
@@ -159,7 +166,7 @@ impl AcceptorAudit {
         }
         let (node, any_ballot) = (self.node, Ballot { epoch, ..Ballot::default() });
         require!(CatchUp, self.synced.whole, "node {node} votes with a disk that is not whole");
-        let lacking = log.backed_by(node, epoch).find(|&it| !self.synced.covers(it, any_ballot));
+        let lacking = log.owed_by(node, epoch).find(|&it| !self.synced.covers(it, any_ballot));
         require!(CatchUp, lacking.is_none(), "node {node} votes, but has lost {lacking:?}");
         Ok(())
     }
