@@ -69,3 +69,18 @@ heartbeats, and never campaigned. Now it usually hears nothing but greetings.
 
 The simulator never vouches for an old disk, nor rolls one back under `trust_disks`, so the variant of
 the second condition with those is not reached. A false word already voids the guarantees.
+
+## A change that two columns chose
+
+Seed 1156 later failed with "node 5 votes, but has lost slot 8". The votes for a change of membership had
+been slow, so the proxy leader had tried a second column, and both had chosen it. The simulator then rolled
+every disk of the past grid back to a moment between the two. One column had forgotten the change, under
+all three conditions of [the guarantees](../docs/guarantees.md#where-it-stops), and the other had not.
+
+The election found the change, so the oracle rightly saw no revival. But it went on requiring the forgetful
+column to hold its votes for the change, which no disk of that column had. The fault was in the oracle.
+
+It now looks at each column that chose the change. If one has forgotten it, the oracle requires the same as
+before: that a disk was rolled back, and that nobody had heard of a later epoch. If another promiser holds
+the change, the run goes on with every check, except that this column need not hold that one slot. Ending
+the run, as after a real revival, would have been simpler and would have checked less.

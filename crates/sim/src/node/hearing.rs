@@ -42,7 +42,7 @@ impl Hearing {
     ) -> Verdict {
         let (memory, now) = (cx.settings.patience * REMEMBERED_PATIENCES, env.now);
         let had_heard = |epoch| self.has_heard_beyond(epoch, memory, now);
-        let (revivals, log) = (&mut env.oracle.revivals, &env.oracle.log);
+        let (revivals, log) = (&mut env.oracle.revivals, &mut env.oracle.log);
         match effect {
             Effect::Send(
                 _,

@@ -81,11 +81,18 @@ impl Log {
         (epoch < self.membership().epoch).then(|| Slot(slots() as u64))
     }
 
-    /// A column that chose that change.
-    pub fn column_that_ended(&self, epoch: Epoch) -> Option<&[NodeId]> {
-        let (slot, grid) = (self.end_of(epoch)?, &self.memberships[epoch.0 as usize].grid);
-        let backed = |&node: &NodeId| self.backed_by(node, epoch).any(|it| it == slot);
-        grid.columns.iter().find(|column| column.iter().any(backed)).map(Vec::as_slice)
+    /// Whether this column chose that change.
+    pub fn has_ended_epoch(&self, column: &[NodeId], epoch: Epoch) -> bool {
+        let change = self.end_of(epoch);
+        column.iter().any(|&node| self.backed_by(node, epoch).any(|it| Some(it) == change))
+    }
+
+    /// From now on the column counts as not having chosen the change that ended `epoch`.
+    pub fn excuse_from_holding_change(&mut self, column: &[NodeId], epoch: Epoch) {
+        let change = self.end_of(epoch).expect("the epoch has ended");
+        for &node in column {
+            self.backed.entry((node, epoch)).or_default().remove(&change);
+        }
     }
 
     /// Whether a vote in this slot and ballot is for the value that was chosen.
