@@ -11,7 +11,6 @@ mod log;
 mod oracle;
 mod shards;
 mod spy;
-mod workload;
 mod world;
 
 use std::collections::BTreeMap;

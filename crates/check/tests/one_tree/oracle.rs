@@ -6,13 +6,12 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use gridlog_check::history::OwnedOp;
+use gridlog_check::history::{OwnedOp, import_entries, verb_of};
 use gridlog_check::model::{Circumstances, Namespace as Model};
 use gridlog_metadata::api::{
     Answer, Error, Imported, Kind, Op, Outcome, Reply, decode_command, decode_reply, volume_of,
 };
-use gridlog_metadata::{ImportItem, NewEntry};
-use gridlog_protocol::{Moment, Position, codec};
+use gridlog_protocol::{Moment, Position};
 
 use crate::client::Finished;
 use crate::spy::{Execution, IS_SHORT_OF_MEMORY, OperationId};
@@ -199,7 +198,7 @@ impl Oracle {
             Some(Ok(Answer::Imported(before))) => before,
             _ => Imported::default(),
         };
-        let (sent, all) = (entries(volume, items), entries(volume, all_items));
+        let (sent, all) = (import_entries(volume, items), import_entries(volume, all_items));
         let rest = &all[(before.created + before.skipped) as usize..];
         assert!(rest.starts_with(&sent) && before.stopped.is_none(), "#{id} lost its place");
         let step = match reply {
@@ -293,35 +292,4 @@ impl Oracle {
 
 fn circumstances(number: u64, at: Moment) -> Circumstances {
     Circumstances { number, log_ms: at.log_ms, wall_ms: at.wall_ms, has_free_memory: true }
-}
-
-/// The path, kind and size of each entry of an import.
-fn entries<'a>(mut directory: &'a str, items: &'a [u8]) -> Vec<(String, Kind, u64)> {
-    let mut entries = Vec::new();
-    for item in codec::decode_each(items) {
-        match item.unwrap() {
-            ImportItem::In(path) => directory = path,
-            ImportItem::Entry(NewEntry { name, kind, size, .. }) => {
-                entries.push((format!("{directory}/{name}"), kind, size));
-            }
-        }
-    }
-    entries
-}
-
-pub fn verb_of(op: Op<'_>) -> &'static str {
-    match op {
-        Op::Mkdir { .. } => "mkdir",
-        Op::Create { .. } => "create",
-        Op::SetAttr { .. } => "set_attr",
-        Op::Delete { .. } => "delete",
-        Op::Rename { .. } => "rename",
-        Op::LeaseAcquire { .. } | Op::LeaseRenew { .. } | Op::LeaseRelease { .. } => "lease",
-        Op::QuotaSet { .. } => "quota_set",
-        Op::Import { .. } => "import",
-        Op::Split { .. } => "split",
-        Op::Transfer { .. } => "transfer",
-        Op::Merge { .. } => "merge",
-        _ => "read",
-    }
 }

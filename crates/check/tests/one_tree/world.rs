@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use gridlog_check::generator::{Informed, Shuffler};
 use gridlog_check::history::OwnedOp;
 use gridlog_client::routing::{CallerNumber, Limits, Operation, RouteCache};
 use gridlog_client::{Failure, Identity};
@@ -19,7 +20,6 @@ use crate::log::{Faults, Log, Request};
 use crate::oracle::Oracle;
 use crate::shards::Shards;
 use crate::spy::{IS_SHORT_OF_MEMORY, OperationId};
-use crate::workload::{Shuffler, Workload};
 
 /// An operation that has not ended after this long, in the run's own time, makes no progress.
 const LONG_TIMEOUT: Duration = Duration::from_secs(60);
@@ -47,7 +47,7 @@ pub struct World {
     log: Log,
     rng: SmallRng,
     clients: Vec<Client>,
-    workload: Workload,
+    workload: Informed,
     shuffler: Shuffler,
     /// The session that all clients share for anchored writes, and those writes by their numbers.
     shared_session: ClientId,
@@ -101,7 +101,7 @@ impl World {
         IS_SHORT_OF_MEMORY.set(conditions.is_short_of_memory);
         World {
             oracle: Oracle::new(),
-            workload: Workload::new(rng.random(), conditions.sets_quotas),
+            workload: Informed::new(rng.random(), conditions.sets_quotas),
             shuffler: Shuffler::new(rng.random(), conditions.limits.most_split_directories),
             conditions,
             log,

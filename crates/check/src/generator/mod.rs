@@ -1,10 +1,15 @@
 //! Random operations over so few names that they collide all the time.
 
+mod informed;
+mod shuffler;
+
 use gridlog_metadata::api::{Answer, Kind, Op, Outcome};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
+pub use self::informed::Informed;
+pub use self::shuffler::Shuffler;
 use crate::history::OwnedOp;
 
 const VOLUMES: [&str; 3] = ["u", "v", "w"];
