@@ -70,7 +70,7 @@ def cargo(tree, *args):
 
 
 def check(tree, crate, options):
-    """Returns the tests that fail, and how many seeds do."""
+    """Returns the tests that fail, and how many ordinary and splitting seeds do."""
     # The protocol's scripted tests run the real replica role too.
     crates = [crate, "protocol"] if crate == "replica" else [crate]
     packages = [f"--package=gridlog-{name}" for name in crates]
@@ -78,12 +78,18 @@ def check(tree, crate, options):
     tests = sorted(re.findall(r"^test (\S+) \.\.\. FAILED", output, re.M))
     if not passed and not tests:
         raise Broken("the tests crashed")
-    flags = ["--seeds", str(options.seeds), "--threads", str(options.threads)]
+    ordinary = simulate(tree, options.seeds, options)
+    return tests, ordinary, simulate(tree, options.tree_seeds, options, "--tree")
+
+
+def simulate(tree, seeds, options, *flags):
+    """Returns how many seeds fail."""
+    flags = ["--seeds", str(seeds), "--threads", str(options.threads), *flags]
     _, output = cargo(tree, "run", "-p", "gridlog-sim", "--", *flags)
     summary = re.search(r"(\d+) seeds passed and (\d+) failed", output)
     if not summary:
         raise Broken("the simulator crashed")
-    return tests, int(summary[2])
+    return int(summary[2])
 
 
 def trial(trees, mutant, options):
@@ -109,7 +115,7 @@ def scratch_copy(number, options):
     for name in ["Cargo.toml", "Cargo.lock"]:
         shutil.copy(ROOT / name, tree)
     for crate in ["protocol", "execution"]:
-        if check(tree, crate, options) != ([], 0):
+        if check(tree, crate, options) != ([], 0, 0):
             sys.exit("the checks fail with no bug planted")
     return tree
 
@@ -120,6 +126,7 @@ def main():
     parser.add_argument("--jobs", type=int, default=1, help="how many to try at once")
     parser.add_argument("--threads", type=int, default=os.cpu_count(), help="for each of those")
     parser.add_argument("--seeds", type=int, default=2000)
+    parser.add_argument("--tree-seeds", type=int, default=600, help="seeds that split a tree")
     parser.add_argument("--dry-run", action="store_true", help="only see that each can be planted")
     options = parser.parse_args()
     os.environ["CARGO_BUILD_JOBS"] = str(options.threads)
@@ -139,10 +146,11 @@ def main():
         for name, outcome in trials.items():
             print(f"{name}: {mutants[name]['bug']}")
             try:
-                tests, seeds = outcome.result()
+                tests, seeds, tree_seeds = outcome.result()
                 print(f"    simulator: {seeds} of {options.seeds} seeds fail")
+                print(f"    with a tree: {tree_seeds} of {options.tree_seeds} seeds fail")
                 print("".join(f"    {test}\n" for test in tests), end="", flush=True)
-                escaped += [] if tests or seeds else [name]
+                escaped += [] if tests or seeds or tree_seeds else [name]
             except Broken as why:
                 print(f"    NOT JUDGED: {why}", flush=True)
                 escaped.append(name)

@@ -7,11 +7,14 @@ use std::sync::Mutex;
 use std::{fmt, panic, thread};
 
 use crate::oracle::{Promise, Violation};
-use crate::world::{Run, simulate};
+use crate::world::Run;
 
 thread_local! {
     static CURRENT_SEED: Cell<Option<u64>> = const { Cell::new(None) };
 }
+
+/// Runs the world of one seed, and traces it if asked to.
+pub type Simulation = fn(u64, bool) -> Result<Run, Violation>;
 
 #[derive(Debug, Default)]
 pub struct Campaign {
@@ -40,6 +43,7 @@ pub fn current_seed() -> Option<u64> {
 
 /// `on_progress` is called after each seed.
 pub fn run_seeds(
+    simulate: Simulation,
     seeds: Range<u64>,
     threads: usize,
     on_progress: impl Fn(&Campaign) + Sync,
@@ -51,7 +55,7 @@ pub fn run_seeds(
         for _ in 0..threads {
             scope.spawn(|| {
                 while let Some(seed) = next_seed() {
-                    let outcome = run_seed(seed);
+                    let outcome = run_seed(simulate, seed);
                     let campaign = &mut lock().1;
                     campaign.add(seed, outcome);
                     on_progress(campaign);
@@ -64,7 +68,7 @@ pub fn run_seeds(
     campaign
 }
 
-fn run_seed(seed: u64) -> Result<Run, Violation> {
+fn run_seed(simulate: Simulation, seed: u64) -> Result<Run, Violation> {
     CURRENT_SEED.set(Some(seed));
     panic::catch_unwind(|| simulate(seed, false)).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str);
@@ -91,9 +95,9 @@ impl Campaign {
 
 impl fmt::Display for Campaign {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "{:<28}{:>10}{:>16}", "reached", "seeds", "times")?;
+        writeln!(f, "{:<52}{:>10}{:>16}", "reached", "seeds", "times")?;
         for (what, Reach { seeds, times }) in &self.reach {
-            writeln!(f, "{what:<28}{seeds:>10}{times:>16}")?;
+            writeln!(f, "{what:<52}{seeds:>10}{times:>16}")?;
         }
         for Failed { seed, violation } in &self.failed {
             writeln!(

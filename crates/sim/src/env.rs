@@ -15,7 +15,7 @@ use crate::agenda::{Agenda, Event, Packet};
 use crate::census::Traffic;
 use crate::connections::Connections;
 use crate::network::{Network, Topic};
-use crate::oracle::Oracle;
+use crate::oracle::{Oracle, Tree};
 use crate::scenario::Scenario;
 use crate::scripts::Backup;
 use crate::stranding::{self, Stranded};
@@ -52,6 +52,8 @@ pub struct Env {
 
 impl Env {
     pub fn new(scenario: Scenario, rng: SmallRng, is_tracing: bool) -> Env {
+        let mut oracle = Oracle::new(scenario.first.clone(), scenario.restored_at);
+        oracle.tree = scenario.tree.map(|_| Tree::new());
         Env {
             now: Time::default(),
             rng,
@@ -62,7 +64,7 @@ impl Env {
             credentials: BTreeMap::new(),
             sessions: BTreeMap::new(),
             backups: Vec::new(),
-            oracle: Oracle::new(scenario.first.clone(), scenario.restored_at),
+            oracle,
             earlier: None,
             counts: BTreeMap::new(),
             fingerprint: 0,

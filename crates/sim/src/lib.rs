@@ -28,11 +28,12 @@ mod scripts;
 mod settings;
 mod stranding;
 mod stutter;
+mod tree;
 mod upkeep;
 mod workload;
 mod world;
 
-pub use campaign::{Campaign, Failed, Reach, current_seed, run_seeds};
+pub use campaign::{Campaign, Failed, Reach, Simulation, current_seed, run_seeds};
 pub use census::{Busiest, Census, census};
 pub use episodes::{
     TransactionOverload, simulate_full_session_table, simulate_lapsed_sessions,
@@ -41,4 +42,5 @@ pub use episodes::{
 };
 pub use oracle::{Promise, Violation};
 pub use stutter::{Stutter, simulate_stutter};
+pub use tree::simulate_tree;
 pub use world::{Run, simulate, simulate_slow, simulate_upkeep};

@@ -5,7 +5,7 @@ use std::time::Instant;
 use std::{panic, thread};
 
 use clap::Parser;
-use gridlog_sim::{Campaign, census, current_seed, run_seeds, simulate};
+use gridlog_sim::{Campaign, Simulation, census, current_seed, run_seeds, simulate, simulate_tree};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -22,6 +22,9 @@ struct Args {
     /// [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
+    /// Run the namespace, with its tree splitting and merging all the time
+    #[arg(long)]
+    tree: bool,
     /// Replay this seed alone
     #[arg(long, conflicts_with_all = ["seeds", "from", "threads"])]
     seed: Option<u64>,
@@ -35,15 +38,16 @@ struct Args {
 
 fn main() -> ExitCode {
     let args = Args::parse();
+    let simulate = if args.tree { simulate_tree } else { simulate };
     let passed = match (args.seed, args.census) {
-        (Some(seed), _) => replay(seed, args.trace),
+        (Some(seed), _) => replay(simulate, seed, args.trace),
         (None, Some(nodes)) => count(nodes),
-        (None, None) => explore(&args),
+        (None, None) => explore(simulate, &args),
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn replay(seed: u64, trace: bool) -> bool {
+fn replay(simulate: Simulation, seed: u64, trace: bool) -> bool {
     let outcome = simulate(seed, trace);
     match &outcome {
         Ok(run) => println!("seed {seed} passed, with fingerprint {:016x}", run.fingerprint),
@@ -59,15 +63,17 @@ fn count(nodes: usize) -> bool {
     })
 }
 
-fn explore(args: &Args) -> bool {
+fn explore(simulate: Simulation, args: &Args) -> bool {
     // A release build aborts on a panic, so this is the only chance to name the seed.
     panic::set_hook(Box::new(|info| eprintln!("seed {}: {info}", current_seed().unwrap_or(0))));
     let threads = args.threads.unwrap_or(thread::available_parallelism().map_or(1, usize::from));
     let began = Instant::now();
-    let campaign = run_seeds(args.from..args.from.saturating_add(args.seeds), threads, report);
+    let campaign =
+        run_seeds(simulate, args.from..args.from.saturating_add(args.seeds), threads, report);
     println!("{campaign}, in {:.1?} on {threads} threads", began.elapsed());
     if let Some(first) = campaign.failed.first() {
-        println!("replay one with: --seed {} --trace", first.seed);
+        let tree = if args.tree { "--tree " } else { "" };
+        println!("replay one with: {tree}--seed {} --trace", first.seed);
     }
     campaign.failed.is_empty()
 }

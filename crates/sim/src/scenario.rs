@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gridlog_protocol::{
-    Epoch, Grid, Member, Membership, NodeId, Placement, Role, Settings, ShardId, Slot, Time,
+    Epoch, Grid, MachineId, Member, Membership, NodeId, Placement, Role, Settings, ShardId, Slot,
+    Time,
 };
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -17,9 +18,11 @@ use strum::VariantArray;
 
 use crate::env::PATIENCE;
 use crate::faults::Fault;
+use crate::machine::{Chain, Spy};
 use crate::network::Weather;
 use crate::scripts::ScriptKind;
 use crate::settings::TINY_STATE_LIMIT_BYTES;
+use crate::tree::TreeScenario;
 
 const STATELESS: [Role; 4] = [Role::Batcher, Role::Leader, Role::Proxy, Role::Unbatcher];
 const TINY_SHARE: f64 = 0.8;
@@ -71,6 +74,8 @@ pub struct Scenario {
     pub partitions: u16,
     /// Whether the commands also carry operations on the namespace.
     pub uses_namespace: bool,
+    /// Set if the cluster runs the namespace itself, and splits its tree. See [`crate::tree`].
+    pub tree: Option<TreeScenario>,
     /// The actors besides the ordinary clients.
     pub scripts: Vec<ScriptKind>,
     /// The most memory that a replica gives to the change feed. `None` is enough for every change.
@@ -129,6 +134,7 @@ impl Scenario {
             varies_commands: true,
             partitions: rng.random_range(2..=6),
             uses_namespace: rng.random_bool(0.15),
+            tree: None,
             scripts: draw_scripts(rng),
             feed_bytes: pick(rng, [None, None, Some(600), Some(12_000)]),
             slow_upload_chance: 0.05,
@@ -172,6 +178,7 @@ impl Scenario {
             varies_commands: false,
             partitions: 4 * shards,
             uses_namespace: false,
+            tree: None,
             scripts: Vec::new(),
             feed_bytes: None,
             slow_upload_chance: 0.0,
@@ -185,6 +192,10 @@ impl Scenario {
         let first = std::iter::repeat_with(|| layout(rng)).find(differs).expect("layouts vary");
         let quiet = Scenario::large(1, false);
         Scenario { first: Arc::new(first), calm_at: Time::default(), restored_at: at, ..quiet }
+    }
+
+    pub fn machine(&self) -> MachineId {
+        if self.tree.is_some() { MachineId::of::<Spy>() } else { MachineId::of::<Chain>() }
     }
 
     /// How many clients and scripts there are.

@@ -18,7 +18,7 @@ use crate::network::Weather;
 use crate::node::Node;
 use crate::oracle::{Verdict, Violation, require};
 use crate::scenario::Scenario;
-use crate::scripts::{Script, check_restore};
+use crate::scripts::check_restore;
 use crate::upkeep::Upkeep;
 use crate::{beginning_again, machine};
 
@@ -50,8 +50,7 @@ pub fn simulate(seed: u64, trace: bool) -> Result<Run, Violation> {
     let mut rng = SmallRng::seed_from_u64(seed);
     let strands_votes = seed % STRANDING_PERIOD == STRANDING_PERIOD - 1;
     let scenario = Scenario { strands_votes, ..Scenario::draw(&mut rng) };
-    let world = World::new(Env::new(scenario, rng, trace));
-    let mut run = World { upkeep: Upkeep::Trimming, ..world }.run_to_end()?;
+    let mut run = World::with_upkeep(Env::new(scenario, rng, trace)).run_to_end()?;
     if seed.is_multiple_of(BEGINNING_AGAIN_PERIOD) {
         let second = beginning_again::simulate(seed, trace)?;
         run.fingerprint ^= second.fingerprint;
@@ -73,8 +72,7 @@ pub fn simulate_slow(delay: Duration, length: Duration, seed: u64) -> Result<Run
 pub fn simulate_upkeep(patience: Duration, seed: u64) -> Result<Run, Violation> {
     let mut scenario = Scenario { calm_at: Time::default(), ..Scenario::large(14, false) };
     scenario.settings.patience = patience;
-    let world = World::new(Env::new(scenario, SmallRng::seed_from_u64(seed), false));
-    World { upkeep: Upkeep::Trimming, ..world }.run_to_end()
+    World::with_upkeep(Env::new(scenario, SmallRng::seed_from_u64(seed), false)).run_to_end()
 }
 
 /// Runs a world, with every check, up to a time rather than to its end.
@@ -107,7 +105,7 @@ impl World {
         for index in 0..env.scenario.actors() {
             actors.push(match index.checked_sub(env.scenario.clients) {
                 None => Box::new(Client::new(index, &mut env)),
-                Some(nth) => Box::new(Script::of(env.scenario.scripts[nth], index, &mut env)),
+                Some(nth) => env.scenario.scripts[nth].start(index, &mut env),
             });
         }
         let (nodes, nemesis) = Default::default();
@@ -120,6 +118,11 @@ impl World {
             upkeep: Upkeep::Done,
             is_over: false,
         }
+    }
+
+    /// A world that is over only once it has been through its [`Upkeep`].
+    pub fn with_upkeep(env: Env) -> World {
+        World { upkeep: Upkeep::Trimming, ..World::new(env) }
     }
 
     pub fn run_until(&mut self, end: Time) -> Verdict {
@@ -141,7 +144,12 @@ impl World {
             require!(Progress, events < MAX_EVENTS, "something is spinning, at {at:?}: {event:?}");
             self.step(event)?;
         }
-        Ok(self.finish())
+        let (settled, mut env) = (self.final_slot.filter(|_| self.is_over), self.finish());
+        if let (Some(slot), Some(tree)) = (settled, &mut env.oracle.tree) {
+            let reached = tree.judge(env.oracle.log.last_position_at(slot).0)?;
+            reached.into_iter().for_each(|(what, times)| env.count(what, times));
+        }
+        Ok(env)
     }
 
     /// Settles, and then makes the checks that need the whole run.
@@ -228,7 +236,7 @@ impl World {
             return Ok(());
         }
         if self.actors.iter().all(|actor| actor.is_finished())
-            && self.env.oracle.transactions.unfinished().is_none()
+            && self.env.oracle.unfinished().is_none()
         {
             let slot = *self.final_slot.get_or_insert(self.env.oracle.log.end());
             let mut members = self.env.oracle.log.membership().nodes.keys();
@@ -265,7 +273,7 @@ impl World {
         let log = &self.env.oracle.log;
         let stuck = match self.actors.iter().position(|actor| !actor.is_finished()) {
             Some(index) => format!("actor {index} waits"),
-            None => self.env.oracle.transactions.unfinished().unwrap_or_else(|| {
+            None => self.env.oracle.unfinished().unwrap_or_else(|| {
                 format!("a node has not mended, or upkeep is at {:?}", self.upkeep)
             }),
         };

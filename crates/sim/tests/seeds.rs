@@ -54,7 +54,7 @@ type Script = fn(u64) -> Result<Run, Violation>;
 #[test]
 fn thousands_of_seeds_keep_every_promise_and_reach_every_recovery_path() {
     let threads = thread::available_parallelism().map_or(1, usize::from);
-    let campaign = run_seeds(0..2000, threads, |_| {});
+    let campaign = run_seeds(simulate, 0..2000, threads, |_| {});
     assert!(campaign.failed.is_empty(), "{campaign}");
     for what in REQUIRED {
         assert!(campaign.reach.contains_key(what), "{what} was never reached");

@@ -5,9 +5,12 @@
 //!
 //! A command either carries an operation on the namespace, which then decides its locks and votes, or
 //! follows a [`Plan`].
+//!
+//! The worlds that split a tree run the namespace itself instead, inside a [`Spy`].
 
 mod plan;
 mod spread;
+mod spy;
 mod transaction;
 
 use std::cell::RefCell;
@@ -24,6 +27,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use self::plan::KEYS;
 pub use self::plan::Plan;
 use self::spread::Spread;
+pub use self::spy::{Spy, TreeEvent, TreeExecution, Version};
 use self::transaction::{MESSAGE_PREFIX, Waiting};
 
 thread_local! {
@@ -49,13 +53,13 @@ pub struct Command<'a> {
 pub type MessageId = (PartitionId, Position, Position);
 
 /// What a partition on one replica has done.
-#[derive(Clone, Debug)]
 pub enum Event {
     Ran(Execution),
     Asked { partition: PartitionId, transaction: Position, is_later_vote: bool },
     Aborted { partition: PartitionId, transaction: Position },
     Sent(MessageId),
     Received { partition: PartitionId, message: MessageId, at: Position, to: Vec<PartitionId> },
+    Tree(TreeEvent),
 }
 
 impl Event {
@@ -70,6 +74,7 @@ impl Event {
             Event::Aborted { .. } => "aborts",
             Event::Sent(_) => "messages_sent",
             Event::Received { .. } => "messages_received",
+            Event::Tree(event) => event.name(),
         }
     }
 }

@@ -1,16 +1,17 @@
 //! The two background threads of a process: the vote log's, and the replica's executor.
 
 use std::collections::VecDeque;
+use std::io;
 
 use gridlog_protocol::disk::{DiskEvent, DiskJob, Recovered};
-use gridlog_protocol::{LogId, NodeId, ShardId, Slot};
+use gridlog_protocol::{LogId, NodeId, ShardId, Slot, StateMachine};
 use gridlog_replica::{Event, Inline, Job, Setup};
 use gridlog_storage::{Fs, MemFs, VoteLog, VoteLogOptions};
 use rand::Rng;
 
 use super::process::Exit;
 use crate::env::Env;
-use crate::machine::{self, Chain};
+use crate::machine::{self, Chain, Spy};
 use crate::settings::draw_tuning;
 
 /// Small, so that every run goes through many segments.
@@ -28,10 +29,31 @@ pub struct Votes {
 
 pub struct Executor {
     shard: ShardId,
-    inline: Inline<Chain, MemFs>,
+    inline: Box<dyn AnyInline>,
     pub jobs: VecDeque<Job>,
     /// Marks before this slot are not of one moment.
     whole_at: Slot,
+}
+
+/// An executor of either state machine.
+trait AnyInline {
+    fn run(&mut self, job: Job) -> io::Result<Vec<Event>>;
+    fn save(&mut self) -> io::Result<Vec<Event>>;
+    fn checkpoint(&mut self) -> io::Result<bool>;
+}
+
+impl<S: StateMachine> AnyInline for Inline<S, MemFs> {
+    fn run(&mut self, job: Job) -> io::Result<Vec<Event>> {
+        Inline::run(self, job)
+    }
+
+    fn save(&mut self) -> io::Result<Vec<Event>> {
+        Inline::save(self)
+    }
+
+    fn checkpoint(&mut self) -> io::Result<bool> {
+        Inline::checkpoint(self)
+    }
 }
 
 impl Votes {
@@ -58,7 +80,11 @@ impl Executor {
             lanes: env.rng.random_range(1..=3),
             tuning: draw_tuning(env),
         };
-        let inline = Inline::new(fs.folder("replica")?, setup);
+        let folder = fs.folder("replica")?;
+        let inline: Box<dyn AnyInline> = match env.scenario.tree {
+            Some(_) => Box::new(Inline::<Spy, _>::new(folder, setup)),
+            None => Box::new(Inline::<Chain, _>::new(folder, setup)),
+        };
         Ok(Executor { shard, inline, jobs: VecDeque::new(), whole_at: Slot::default() })
     }
 

@@ -9,7 +9,7 @@ use gridlog_protocol::disk::{DiskEvent, DiskJob};
 use gridlog_protocol::tenants::{Charge, Cost, price};
 use gridlog_protocol::wire::frontend::{Admin, MAX_REQUEST_FRAME_BYTES, Request, Response};
 use gridlog_protocol::wire::message::{Envelope, Message, ToLeader};
-use gridlog_protocol::{ConnId, Context, Effect, MachineId, NodeId, Role, Tag, Time, codec};
+use gridlog_protocol::{ConnId, Context, Effect, NodeId, Role, Tag, Time, codec};
 use gridlog_replica::Host;
 use gridlog_storage::VoteLogError;
 use gridlog_transport::frame;
@@ -290,7 +290,7 @@ impl Process {
                 return env.send_to_client(conn, None);
             }
             let mut reply = Vec::new();
-            let machine = MachineId::of::<crate::machine::Chain>();
+            let machine = env.scenario.machine();
             Reply(Ok(Identity {
                 cluster: CLUSTER,
                 machine,

@@ -20,6 +20,7 @@ pub struct Watched {
     subject: Subject,
     after: Position,
     through: Position,
+    /// Each is known by its command's ID or, in a tree, by its hash.
     changes: Vec<(Position, RequestId)>,
 }
 
@@ -29,21 +30,28 @@ pub struct WatchId(usize);
 
 impl Watched {
     /// The watcher must have seen exactly the changes that match, once each and in order.
-    fn check(&self, history: &History) -> Verdict {
+    fn check(&self, oracle: &Oracle) -> Verdict {
         let Watched { subject, after, through, changes } = self;
-        let runs = history.executions_between(subject.scope, *after, *through);
-        let is_shown =
-            |id| machine::is_change(id) && machine::matches(subject.filter.as_bytes(), id);
-        // All participants of a transaction have the same commit point.
-        let expected: BTreeMap<_, _> =
-            runs.filter(|run| is_shown(run.id)).map(|run| (run.at.commit, run.id)).collect();
-        let expected = Vec::from_iter(expected);
+        let expected = match &oracle.tree {
+            Some(tree) => tree.changes_between(subject.filter, *after, *through),
+            None => self.expected_of(&oracle.history),
+        };
         require!(
             ChangeFeed,
             *changes == expected,
             "{subject:?} from {after} to {through} showed {changes:?}, not {expected:?}"
         );
         Ok(())
+    }
+
+    fn expected_of(&self, history: &History) -> Vec<(Position, RequestId)> {
+        let runs = history.executions_between(self.subject.scope, self.after, self.through);
+        let is_shown =
+            |id| machine::is_change(id) && machine::matches(self.subject.filter.as_bytes(), id);
+        // All participants of a transaction have the same commit point.
+        let expected: BTreeMap<_, _> =
+            runs.filter(|run| is_shown(run.id)).map(|run| (run.at.commit, run.id)).collect();
+        Vec::from_iter(expected)
     }
 }
 
@@ -73,11 +81,11 @@ impl Oracle {
         require!(ChangeFeed, after <= through, "a watch went back from {after} to {through}");
         watch.changes.extend(&changes);
         self.history.see(through, 0);
-        Watched { subject: watch.subject, after, through, changes }.check(&self.history)
+        Watched { subject: watch.subject, after, through, changes }.check(self)
     }
 
     /// For the end of a run: every command whose position a watcher went past has run by now.
     pub fn check_watches(&self) -> Verdict {
-        self.watches.iter().try_for_each(|watch| watch.check(&self.history))
+        self.watches.iter().try_for_each(|watch| watch.check(self))
     }
 }

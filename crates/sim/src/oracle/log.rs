@@ -22,6 +22,8 @@ pub struct Log {
     restored_at: Slot,
     /// From slot 1, with no gaps.
     decided: Vec<(Epoch, Value)>,
+    /// How many positions those slots take.
+    pub positions: u64,
     /// The slots that each acceptor's votes helped to choose.
     backed: BTreeMap<(NodeId, Epoch), BTreeSet<Slot>>,
     /// Acceptors of past grids that lack their vote for the change which ended that epoch.
@@ -48,6 +50,7 @@ impl Log {
             chosen: BTreeMap::new(),
             restored_at,
             decided: vec![inherited; restored_at.0 as usize],
+            positions: 0,
             backed: BTreeMap::new(),
             lack_the_change: BTreeSet::new(),
             cannot_recover_the_change: BTreeSet::new(),
@@ -179,6 +182,7 @@ impl Log {
     fn extend(&mut self) {
         while let Some(value) = self.chosen.get(&(self.end().next(), self.membership().epoch)) {
             self.decided.push((self.membership().epoch, value.clone()));
+            self.positions += value.batches().iter().map(|it| u64::from(it.width)).sum::<u64>();
             self.memberships.extend(value.membership().cloned());
         }
     }

@@ -10,10 +10,11 @@ mod history;
 mod log;
 mod revival;
 mod transactions;
+mod tree;
 
 use std::sync::Arc;
 
-use gridlog_protocol::{Membership, Slot, Time};
+use gridlog_protocol::{Membership, PartitionId, Slot, Time};
 
 pub use self::acceptor::AcceptorAudit;
 pub use self::changes::Changes;
@@ -23,7 +24,8 @@ pub use self::history::{History, Request};
 pub use self::log::Log;
 pub use self::revival::{Promiser, Revivals};
 use self::transactions::{Ending, Transactions};
-use crate::machine::Event;
+pub use self::tree::{Caller, OperationId, Tree};
+use crate::machine::{Event, TreeEvent};
 
 /// What a run can be found to have broken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,6 +51,8 @@ pub enum Promise {
     ChangeFeed,
     /// A backup restores to the state at its slot, and has all that was acknowledged before it.
     Backup,
+    /// The partitions together hold exactly the true tree, with sound routing tables and escrow.
+    OneTree,
     /// No process stops or panics unless its disk has failed.
     Survival,
     /// The cluster serves and mends itself once the faults end.
@@ -70,6 +74,8 @@ pub struct Oracle {
     pub transactions: Transactions,
     pub changes: Changes,
     pub revivals: Revivals,
+    /// In a world that splits a tree, this judges the commands, and `history` has none.
+    pub tree: Option<Tree>,
     watches: Vec<Watched>,
 }
 
@@ -81,6 +87,7 @@ impl Oracle {
             transactions: Transactions::default(),
             changes: Changes::default(),
             revivals: Revivals::default(),
+            tree: None,
             watches: Vec::new(),
         }
     }
@@ -104,8 +111,30 @@ impl Oracle {
             Event::Received { partition, message, at, to } => {
                 transactions.on_received(partition, message, at, &to);
             }
+            Event::Tree(event) => {
+                if let TreeEvent::Ran(partition, run) = &event
+                    && run.is_transaction()
+                {
+                    transactions.on_ended(*partition, run.at.position, Ending::Committed)?;
+                }
+                self.tree_mut().on_event(event)?;
+            }
         }
         Ok(())
+    }
+
+    pub fn tree_mut(&mut self) -> &mut Tree {
+        self.tree.as_mut().expect("this world splits a tree")
+    }
+
+    /// The partitions that writes have been sent to, with repeats.
+    pub fn used_partitions(&self) -> Vec<PartitionId> {
+        self.history.written().chain(self.tree.iter().flat_map(Tree::partitions)).collect()
+    }
+
+    /// Something that a transaction or a message has begun, and that has yet to end.
+    pub fn unfinished(&self) -> Option<String> {
+        self.transactions.unfinished().or_else(|| self.tree.as_ref()?.unfinished())
     }
 }
 

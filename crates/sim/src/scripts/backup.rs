@@ -9,7 +9,7 @@ use gridlog_cluster::Config;
 use gridlog_protocol::wire::catch_up::{Answer, Question};
 use gridlog_protocol::wire::frontend::{Admin, Request, Response};
 use gridlog_protocol::wire::status::Status;
-use gridlog_protocol::{MachineId, Membership, NodeId, Position, Tag};
+use gridlog_protocol::{Membership, NodeId, Position, Tag};
 use indicatif::ProgressBar;
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -18,11 +18,8 @@ use super::Io;
 use super::line::{self, Line};
 use crate::connections::CLUSTER;
 use crate::env::{Env, PATIENCE};
-use crate::machine::Chain;
 use crate::oracle::{Verdict, require};
 
-/// How long a node may take over a question.
-const ANSWER_TIMEOUT: Duration = PATIENCE.saturating_mul(5);
 /// How long a backup waits for a shard from which nothing comes.
 const STALL_TIMEOUT: Duration = PATIENCE.saturating_mul(20);
 /// How many nodes are asked for the membership before the cluster counts as unreachable.
@@ -104,18 +101,9 @@ fn draw_outdated(env: &mut Env) -> Option<Arc<Membership>> {
 }
 
 fn config(env: &Env) -> Config {
-    let mut config = Config::new(Membership::clone(&env.scenario.first), MachineId::of::<Chain>());
+    let mut config = Config::new(Membership::clone(&env.scenario.first), env.scenario.machine());
     config.cluster = CLUSTER;
     config
-}
-
-async fn exchange(line: &mut Line, request: Request<'_>) -> Result<Vec<u8>, admin::Error> {
-    line.send(&request);
-    line.receive(ANSWER_TIMEOUT).await.ok_or(admin::Error::TimedOut)
-}
-
-fn order(order: Admin) -> Request<'static> {
-    Request::Admin { tag: Tag(0), order }
 }
 
 struct Simulated<'a> {
@@ -138,7 +126,7 @@ impl Source for Simulated<'_> {
         for _ in 0..NODES_TO_TRY {
             let node = self.io.driver(|driver, env| driver.any_node(env)).await;
             let mut line = Line::open(self.io, node).await;
-            let answer = exchange(&mut line, Request::Membership { tag: Tag(0) }).await;
+            let answer = line.exchange(Request::Membership { tag: Tag(0) }).await;
             if let Ok(Response::Membership { membership, .. }) = answer.as_deref().map(line::decode)
             {
                 let latest = self.io.driver(|driver, _| {
@@ -153,7 +141,7 @@ impl Source for Simulated<'_> {
 
     async fn status(&self, _: &Membership, node: NodeId) -> Result<Status, admin::Error> {
         let mut line = Line::open(self.io, node).await;
-        match line::decode(&exchange(&mut line, order(Admin::Status)).await?) {
+        match line::decode(&line.order(Admin::Status).await?) {
             Response::Status { status, .. } => Ok(*status),
             other => Err(admin::Error::Refused(format!("{other:?}"))),
         }
@@ -167,7 +155,7 @@ impl Source for Simulated<'_> {
         if self.io.env(|env| env.rng.random_bool(env.scenario.slow_upload_chance)).await {
             self.io.idle(SLOW_UPLOAD).await;
         }
-        match line::decode(&exchange(replica, order(Admin::AskReplica(question))).await?) {
+        match line::decode(&replica.order(Admin::AskReplica(question)).await?) {
             Response::ReplicaAnswer { answer, .. } => {
                 self.io.count("backup_chunks", matches!(answer, Answer::Chunk(_)).into());
                 self.io.count("backup_files_replaced", matches!(answer, Answer::Replaced).into());

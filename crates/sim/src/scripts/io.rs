@@ -76,7 +76,7 @@ impl Io {
     }
 
     /// Has `job` run at this same simulated moment, and does not wait for it.
-    pub(super) fn post(&self, job: impl FnOnce(&mut Driver, &mut Env) + 'static) {
+    pub fn post(&self, job: impl FnOnce(&mut Driver, &mut Env) + 'static) {
         self.shared().jobs.push(Box::new(job));
     }
 
@@ -121,9 +121,18 @@ impl Io {
         bytes: Vec<u8>,
         call: impl FnOnce(&[u8]) -> Call<'_> + 'static,
     ) -> Outcome {
+        self.call_within(TIMEOUT, bytes, call).await
+    }
+
+    pub async fn call_within(
+        &self,
+        timeout: Duration,
+        bytes: Vec<u8>,
+        call: impl FnOnce(&[u8]) -> Call<'_> + 'static,
+    ) -> Outcome {
         let token = self.fresh_token();
         self.post(move |driver, _| {
-            driver.session.submit(call(&bytes), token).expect("it has room")
+            driver.session.submit_within(call(&bytes), timeout, token).expect("it has room")
         });
         let outcome = self.wait_for(Time::NEVER, |shared| shared.outcomes.remove(&token));
         outcome.await.expect("it has no deadline")

@@ -3,17 +3,22 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use gridlog_client::admin;
 use gridlog_client::core::LinkId;
-use gridlog_protocol::wire::frontend::{Request, Response};
-use gridlog_protocol::{ConnId, NodeId, codec};
+use gridlog_protocol::wire::frontend::{Admin, Request, Response};
+use gridlog_protocol::{ConnId, NodeId, Tag, codec};
 use gridlog_transport::frame;
 use gridlog_transport::handshake::{CallerReader, Greeting};
 
 use super::Io;
 use crate::connections::CLUSTER;
+use crate::env::PATIENCE;
 
 /// A session numbers its links from 1, and never gets this far.
 const FIRST_LINE: u64 = 1 << 63;
+
+/// How long a node may take over a question.
+const ANSWER_TIMEOUT: Duration = PATIENCE.saturating_mul(5);
 
 pub fn is_line(link: LinkId) -> bool {
     link.0 >= FIRST_LINE
@@ -66,6 +71,16 @@ impl Line {
         let (conn, mut bytes) = (self.conn, std::mem::take(&mut self.unsent));
         frame::append(&codec::encode(request), &mut bytes);
         self.io.post(move |_, env| env.send_to_node(conn, Some(bytes)));
+    }
+
+    /// Sends a request, and returns the encoded response.
+    pub async fn exchange(&mut self, request: Request<'_>) -> Result<Vec<u8>, admin::Error> {
+        self.send(&request);
+        self.receive(ANSWER_TIMEOUT).await.ok_or(admin::Error::TimedOut)
+    }
+
+    pub async fn order(&mut self, order: Admin) -> Result<Vec<u8>, admin::Error> {
+        self.exchange(Request::Admin { tag: Tag(0), order }).await
     }
 
     /// The next encoded response, unless the connection ends or the time runs out first.

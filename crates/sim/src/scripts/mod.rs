@@ -9,19 +9,24 @@ mod tenant;
 mod watcher;
 
 use std::pin::Pin;
-use std::task::{Context, Poll, Waker};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::{Context, Poll, Wake, Waker};
 
 use gridlog_client::Options;
 use gridlog_client::core::LinkId;
-use gridlog_protocol::access::{Credentials, Rights};
+use gridlog_protocol::access::Credentials;
+use gridlog_protocol::access::Rights::{Admin, AllVolumes};
 
 pub use self::backup::Backup;
-use self::io::Io;
+pub use self::io::Io;
+pub use self::line::{Line, decode as decode_response};
 pub use self::restore::check_restore;
 use crate::agenda::Event;
 use crate::driver::{Actor, Caller, Driver, principal_of};
 use crate::env::{Env, PATIENCE};
 use crate::oracle::Verdict;
+use crate::tree::{self, Pipeline};
 
 /// How long a script's requests are retried.
 const TIMEOUT: std::time::Duration = PATIENCE.saturating_mul(10);
@@ -34,6 +39,31 @@ pub enum ScriptKind {
     Tenant,
     /// Takes backups.
     Backup,
+    /// Uses a tree through the client library's operations, and at last reads all of it.
+    TreeCaller,
+    /// Uses a tree through the client library's router, as pipelines do.
+    TreePipeline,
+    /// Splits, transfers and merges at random.
+    Shuffler,
+    /// Runs the production planner.
+    Planner,
+}
+
+impl ScriptKind {
+    pub fn start(self, index: usize, env: &mut Env) -> Box<dyn Actor> {
+        let with = |rights| Caller::Direct(Credentials { principal: principal_of(index), rights });
+        // Only the principal that numbered a write may repeat it.
+        let user = Caller::Direct(Credentials { principal: principal_of(0), rights: AllVolumes });
+        Box::new(match self {
+            ScriptKind::Watcher => Script::new(index, with(AllVolumes), watcher::run, env),
+            ScriptKind::Backup => Script::new(index, with(Admin), backup::run, env),
+            ScriptKind::Tenant => tenant::script(index, env),
+            ScriptKind::TreeCaller => Script::new(index, user, tree::call, env),
+            ScriptKind::TreePipeline => return Box::new(Pipeline::new(index, user, env)),
+            ScriptKind::Shuffler => Script::new(index, with(Admin), tree::shuffle, env),
+            ScriptKind::Planner => Script::new(index, with(Admin), tree::plan, env),
+        })
+    }
 }
 
 pub struct Script {
@@ -44,15 +74,6 @@ pub struct Script {
 }
 
 impl Script {
-    pub fn of(kind: ScriptKind, index: usize, env: &mut Env) -> Script {
-        let with = |rights| Caller::Direct(Credentials { principal: principal_of(index), rights });
-        match kind {
-            ScriptKind::Watcher => Script::new(index, with(Rights::AllVolumes), watcher::run, env),
-            ScriptKind::Backup => Script::new(index, with(Rights::Admin), backup::run, env),
-            ScriptKind::Tenant => tenant::script(index, env),
-        }
-    }
-
     fn new<F: Future<Output = Verdict> + 'static>(
         index: usize,
         caller: Caller,
@@ -70,7 +91,7 @@ impl Script {
     fn resume(&mut self, env: &mut Env) -> Verdict {
         while let Some(body) = &mut self.body {
             self.io.begin_poll(env.now);
-            let polled = body.as_mut().poll(&mut Context::from_waker(Waker::noop()));
+            let polled = poll_fully(body.as_mut());
             let has_news = self.io.carry_out(&mut self.driver, env);
             match polled {
                 Poll::Ready(verdict) => {
@@ -83,6 +104,24 @@ impl Script {
             }
         }
         Ok(())
+    }
+}
+
+/// A set of futures may yield before it has polled them all. It then wakes itself.
+fn poll_fully(mut body: Pin<&mut dyn Future<Output = Verdict>>) -> Poll<Verdict> {
+    struct Woken(AtomicBool);
+    impl Wake for Woken {
+        fn wake(self: Arc<Self>) {
+            self.0.store(true, Relaxed);
+        }
+    }
+    let woken = Arc::new(Woken(false.into()));
+    let waker = Waker::from(woken.clone());
+    loop {
+        let polled = body.as_mut().poll(&mut Context::from_waker(&waker));
+        if polled.is_ready() || !woken.0.swap(false, Relaxed) {
+            return polled;
+        }
     }
 }
 

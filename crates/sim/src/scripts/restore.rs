@@ -14,10 +14,10 @@ use indicatif::ProgressBar;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use super::{Backup, Io, Script};
+use super::{Backup, Io, Script, ScriptKind};
 use crate::driver::Caller;
 use crate::env::Env;
-use crate::machine::{self, Chain, Event, Reading, Tip};
+use crate::machine::{self, Chain, Event, Reading, Spy, Tip, TreeEvent};
 use crate::oracle::{Verdict, Violation, require};
 use crate::scenario::Scenario;
 use crate::world::World;
@@ -30,15 +30,24 @@ pub fn check_restore(backup: &Backup, old: &mut Env) -> Verdict {
     require!(Backup, slot <= log.end(), "a backup is of slot {slot}, which was never chosen");
     let (last, acknowledged) = (log.last_position_at(slot), backup.acknowledged);
     require!(Backup, acknowledged <= last, "a backup ends at {last}, before {acknowledged}");
-    let expected = old.oracle.history.tips_at(last);
 
     let mut rng = SmallRng::seed_from_u64(old.rng.random());
     let scenario = Scenario::restored(slot, log.membership_at(slot), &mut rng);
-    let mut env = old.successor(scenario, rng);
-    let caller = Caller::Direct(Credentials::UNAUTHENTICATED);
-    let reader = Script::new(0, caller, move |io| read_back(io, expected), &mut env);
+    let mut env = old.successor(Scenario { tree: old.scenario.tree, ..scenario }, rng);
+    let reader = match &old.oracle.tree {
+        // Its client writes too, so each restored cluster has a history of its own.
+        Some(tree) => {
+            (env.oracle.tree, env.oracle.history) = (Some(tree.restored_at(last)), <_>::default());
+            ScriptKind::TreeCaller.start(0, &mut env)
+        }
+        None => {
+            let expected = env.oracle.history.tips_at(last);
+            let caller = Caller::Direct(Credentials::UNAUTHENTICATED);
+            Box::new(Script::new(0, caller, move |io| read_back(io, expected), &mut env))
+        }
+    };
     let mut world = World::new(env);
-    world.actors.push(Box::new(reader));
+    world.actors.push(reader);
     world.provision();
     let aborts = fill_disks(backup, &mut world)?;
     old.count("restores_with_aborts", (aborts > 0).into());
@@ -66,13 +75,17 @@ fn fill_disks(
     let restored = async {
         gridlog_backup::verify(place, manifest, progress).await?;
         let replay = Replay { place, manifest, old: config, lanes, progress };
-        replay.onto::<Chain, _>(recipients, &MemFs::new()).await
+        match world.env.scenario.tree {
+            Some(_) => replay.onto::<Spy, _>(recipients, &MemFs::new()).await,
+            None => replay.onto::<Chain, _>(recipients, &MemFs::new()).await,
+        }
     };
     let outcome = restored.now_or_never().expect("memory never makes it wait");
     // The replay has threads of its own, so this one has seen only some of what ran. It has seen
     // the aborts, which the oracle must not be told of: the old cluster may have committed them.
     let events = machine::take_witnessed();
-    let aborts = events.iter().rev().take_while(|it| matches!(it, Event::Aborted { .. })).count();
+    let steps = events.iter().filter(|it| !matches!(it, Event::Tree(TreeEvent::Changed { .. })));
+    let aborts = steps.rev().take_while(|it| matches!(it, Event::Aborted { .. })).count();
     require!(Backup, outcome.is_ok(), "the backup of slot {}: {outcome:?}", manifest.slot);
     Ok(aborts)
 }

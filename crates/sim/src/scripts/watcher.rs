@@ -3,10 +3,12 @@
 use std::time::{Duration, Instant};
 
 use gridlog_client::{Failure, Feed, Reader, WatchError};
+use gridlog_metadata::scope_of;
 use gridlog_protocol::wire::feed::{self, Miss, Question, Scope};
 use gridlog_protocol::{PartitionId, Position, codec};
 use rand::Rng;
 use rand::seq::IteratorRandom;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::Io;
 use crate::env::{Env, PATIENCE};
@@ -54,9 +56,13 @@ async fn follow(
     let watch =
         io.env(move |env| env.oracle.on_watch_opened(subject, resumed_after, start)).await?;
     io.count(if resumed_after.is_some() { "feed_resumed" } else { "feed_opened" }, 1);
-    let mut goal = None;
+    let (mut goal, is_tree) = (None, io.env(|env| env.scenario.tree.is_some()).await);
+    let identify = |change: &[u8]| match is_tree {
+        true => Some(xxh3_64(change)),
+        false => codec::decode::<RequestId>(change).ok(),
+    };
     while goal.is_none_or(|goal| feed.position() < goal) {
-        match feed.advance(|change| codec::decode::<RequestId>(change).ok()).await {
+        match feed.advance(identify).await {
             Ok(changes) => {
                 let through = feed.position();
                 io.count("feed_changes_seen", changes.len() as u64);
@@ -116,6 +122,10 @@ impl Reader for Counting {
 }
 
 fn draw_subject(env: &mut Env) -> Subject {
+    if env.scenario.tree.is_some() {
+        let filter = pick(&mut env.rng, ["/", "/gu", "/gu", "/gv", "/gu/a", "/gv/b"]);
+        return Subject { scope: scope_of(filter), filter };
+    }
     let partition = env.oracle.history.written().choose(&mut env.rng).unwrap_or(PartitionId(1));
     // The topic of partition 1 is the one that is spread most often.
     let topic = pick(&mut env.rng, [partition, PartitionId(1)]);

@@ -1,0 +1,250 @@
+//! The real namespace, in a wrapper that reports all that it does and changes none of it.
+
+use std::io;
+use std::ops::ControlFlow;
+
+use gridlog_machine::{Actions, Growth, Locks, Reading, Tally, Transaction, Voting};
+use gridlog_metadata::Namespace;
+use gridlog_protocol::{Moment, Participants, PartitionId, Position, StateMachine};
+
+use super::{Event, witness};
+
+#[derive(Clone)]
+pub struct Spy {
+    partition: PartitionId,
+    version: Version,
+    namespace: Namespace,
+}
+
+/// Names one state of a partition, on all replicas alike.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Version {
+    /// Where the last call was made. An abort is not told its position, and counts as part of the
+    /// one before. That is sound, because it only releases what was reserved.
+    pub position: Position,
+    /// How many calls were made there.
+    pub calls: u64,
+}
+
+pub enum TreeEvent {
+    Ran(PartitionId, TreeExecution),
+    Changed {
+        partition: PartitionId,
+        version: Version,
+        copy: Box<Namespace>,
+    },
+    /// A query was answered at this log time.
+    Read {
+        log_ms: u64,
+    },
+    /// The command at this position has met a partition that may not grow.
+    OutOfMemory(Position),
+    /// A slow path that leaves no trace in any result.
+    Note(&'static str),
+}
+
+/// A command and its result, which every replica of every participant must report alike.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TreeExecution {
+    /// Without `growth`, in which the participants differ.
+    pub at: Moment,
+    pub command: Vec<u8>,
+    pub result: Vec<u8>,
+    pub participants: usize,
+    pub votes: usize,
+}
+
+impl TreeEvent {
+    pub fn name(&self) -> &'static str {
+        match self {
+            TreeEvent::Ran(_, run) if run.is_transaction() => "commits",
+            TreeEvent::Ran(_, run) if run.at.commit > run.at.position => "writes_after_waiting",
+            TreeEvent::Ran(..) => "writes_at_once",
+            TreeEvent::Changed { .. } => "calls",
+            TreeEvent::Read { .. } => "queries",
+            TreeEvent::OutOfMemory(_) => "calls_out_of_memory",
+            TreeEvent::Note(what) => what,
+        }
+    }
+}
+
+impl TreeExecution {
+    pub fn is_transaction(&self) -> bool {
+        self.votes > 0
+    }
+}
+
+fn report(event: TreeEvent) {
+    witness(Event::Tree(event));
+}
+
+impl Spy {
+    fn on_called(&mut self, at: Option<Moment>) {
+        if let Some(at) = at.filter(|at| at.growth != Growth::Allowed) {
+            report(TreeEvent::OutOfMemory(at.position));
+        }
+        let position = at.map_or(self.version.position, |at| at.commit);
+        let calls = if position == self.version.position { self.version.calls + 1 } else { 1 };
+        self.version = Version { position, calls };
+        let (partition, copy) = (self.partition, Box::new(self.namespace.clone()));
+        report(TreeEvent::Changed { partition, version: self.version, copy });
+    }
+
+    fn on_ran(&mut self, at: Moment, command: &[u8], result: &[u8], of: Option<&Transaction<'_>>) {
+        self.on_called(Some(at));
+        let (participants, votes) = of.map_or((1, 0), |it| (it.participants.len(), it.votes.len()));
+        let (at, command, result) =
+            (Moment { growth: Growth::Allowed, ..at }, command.into(), result.into());
+        let run = TreeExecution { at, command, result, participants, votes };
+        report(TreeEvent::Ran(self.partition, run));
+    }
+}
+
+impl StateMachine for Spy {
+    const NAME: &str = "spy";
+    const VERSION: u32 = 1;
+
+    fn new(partition: PartitionId) -> Spy {
+        Spy { partition, version: Version::default(), namespace: Namespace::new(partition) }
+    }
+
+    fn apply(&mut self, at: Moment, command: &[u8], result: &mut Vec<u8>) {
+        let start = result.len();
+        self.namespace.apply(at, command, result);
+        self.on_ran(at, command, &result[start..], None);
+    }
+
+    fn locks(command: &[u8], is_transaction: bool, locks: &mut Locks) {
+        Namespace::locks(command, is_transaction, locks);
+    }
+
+    fn vote(&mut self, at: Moment, transaction: &Transaction<'_>, actions: &mut Actions) -> Voting {
+        let (partition, is_later_vote) = (self.partition, !transaction.votes.is_empty());
+        witness(Event::Asked { partition, transaction: transaction.position, is_later_vote });
+        let voting = self.namespace.vote(at, transaction, actions);
+        self.on_called(Some(at));
+        match voting {
+            Voting::Cast(_) | Voting::Abort => {}
+            Voting::Wait => report(TreeEvent::Note("votes_that_waited_for_a_count")),
+            Voting::Answer(_) => {
+                report(TreeEvent::Note("answers_from_a_count"));
+                witness(Event::Aborted { partition, transaction: transaction.position });
+            }
+        }
+        voting
+    }
+
+    fn tally(at: Moment, transaction: &Transaction<'_>) -> Tally {
+        Namespace::tally(at, transaction)
+    }
+
+    fn commit(
+        &mut self,
+        at: Moment,
+        transaction: &Transaction<'_>,
+        result: &mut Vec<u8>,
+        actions: &mut Actions,
+    ) {
+        let start = result.len();
+        self.namespace.commit(at, transaction, result, actions);
+        self.on_ran(at, transaction.command, &result[start..], Some(transaction));
+    }
+
+    fn abort(&mut self, transaction: &Transaction<'_>, actions: &mut Actions) {
+        self.namespace.abort(transaction, actions);
+        self.on_called(None);
+        witness(Event::Aborted { partition: self.partition, transaction: transaction.position });
+    }
+
+    fn on_message(
+        &mut self,
+        at: Moment,
+        from: PartitionId,
+        to: &[PartitionId],
+        message: &[u8],
+        actions: &mut Actions,
+    ) {
+        self.namespace.on_message(at, from, to, message, actions);
+        self.on_called(Some(at));
+        report(TreeEvent::Note("messages_received"));
+    }
+
+    fn is_stored(command: &[u8], result: &[u8]) -> bool {
+        Namespace::is_stored(command, result)
+    }
+
+    fn read(&self, log_ms: u64, query: &[u8], result: &mut Vec<u8>) {
+        report(TreeEvent::Read { log_ms });
+        self.namespace.read(log_ms, query, result);
+    }
+
+    fn read_part(&self, log_ms: u64, query: &[u8], result: &mut Vec<u8>) {
+        report(TreeEvent::Read { log_ms });
+        report(TreeEvent::Note("parts_of_joined_pages"));
+        self.namespace.read_part(log_ms, query, result);
+    }
+
+    fn lookups(query: &[u8]) -> usize {
+        Namespace::lookups(query)
+    }
+
+    fn read_all(
+        readings: &[Reading<'_, Spy>],
+        answer: impl FnMut(usize, &[u8]) -> ControlFlow<()>,
+    ) {
+        let mut inner = Vec::new();
+        for &Reading { machine, log_ms, query } in readings {
+            report(TreeEvent::Read { log_ms });
+            inner.push(Reading { machine: &machine.namespace, log_ms, query });
+        }
+        Namespace::read_all(&inner, answer);
+    }
+
+    fn describe_change(command: &[u8], result: &[u8], change: &mut Vec<u8>) {
+        Namespace::describe_change(command, result, change);
+    }
+
+    fn topics(&self, here: PartitionId, command: &[u8]) -> Participants {
+        self.namespace.topics(here, command)
+    }
+
+    fn spread_until(&self, filter: &[u8]) -> Position {
+        self.namespace.spread_until(filter)
+    }
+
+    fn show_change(filter: &[u8], change: &[u8], shown: &mut Vec<u8>) {
+        Namespace::show_change(filter, change, shown);
+    }
+
+    fn prefetch(upcoming: &[(&Spy, &[u8])]) {
+        let inner = upcoming.iter().map(|&(spy, request)| (&spy.namespace, request));
+        Namespace::prefetch(&inner.collect::<Vec<_>>());
+    }
+
+    fn digest(&self) -> u64 {
+        self.namespace.digest()
+    }
+
+    fn size_bytes(&self) -> u64 {
+        self.namespace.size_bytes()
+    }
+
+    fn has_routes(&self) -> bool {
+        self.namespace.has_routes()
+    }
+
+    fn checkpoint(&self, to: &mut dyn io::Write) -> io::Result<()> {
+        to.write_all(&self.version.position.0.to_le_bytes())?;
+        to.write_all(&self.version.calls.to_le_bytes())?;
+        self.namespace.checkpoint(to)
+    }
+
+    fn restore(partition: PartitionId, from: &mut dyn io::BufRead) -> io::Result<Spy> {
+        let mut number = || {
+            let mut bytes = [0; 8];
+            from.read_exact(&mut bytes).map(|()| u64::from_le_bytes(bytes))
+        };
+        let version = Version { position: Position(number()?), calls: number()? };
+        Ok(Spy { partition, version, namespace: Namespace::restore(partition, from)? })
+    }
+}

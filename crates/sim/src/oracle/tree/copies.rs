@@ -1,0 +1,70 @@
+//! Checks that at each position, the partitions together hold exactly the true tree.
+
+use std::collections::BTreeMap;
+
+use gridlog_machine::transact_without_log;
+use gridlog_metadata::{Namespace, check_invariants};
+use gridlog_protocol::{PartitionId, Position, Route, StateMachine};
+
+use super::timeline::Part;
+use crate::machine::Version;
+use crate::oracle::{Verdict, require};
+
+/// The invariants take a walk over the whole tree, so they are checked after every transaction, but
+/// after only one in this many of the other writes.
+const LOCAL_WRITES_PER_CHECK: u64 = 4;
+
+#[derive(Default)]
+pub struct Copies {
+    /// Every state of every partition, as the first replica to get there had it.
+    states: BTreeMap<PartitionId, BTreeMap<Version, Box<Namespace>>>,
+    /// The same tree in partitions that are never split, as far as it has been replayed.
+    unsplit: BTreeMap<PartitionId, Namespace>,
+}
+
+fn logical_digest<'a>(partitions: impl Iterator<Item = &'a Namespace>) -> u64 {
+    partitions.fold(0, |sum, it| sum.wrapping_add(it.logical_digest()))
+}
+
+impl Copies {
+    pub fn add(&mut self, id: PartitionId, version: Version, copy: Box<Namespace>) -> Verdict {
+        let essence = |it: &Namespace| (it.digest(), it.is_idle());
+        let new = essence(&copy);
+        let first = self.states.entry(id).or_default().entry(version).or_insert(copy);
+        require!(Agreement, essence(first) == new, "replicas of {id} differ at {version:?}");
+        Ok(())
+    }
+
+    pub fn partitions(&self) -> impl Iterator<Item = PartitionId> {
+        self.states.keys().copied()
+    }
+
+    /// A partition that still has a reservation or a count.
+    pub fn busy(&self) -> Option<PartitionId> {
+        let is_busy = |id: &_| self.states[id].values().next_back().is_some_and(|it| !it.is_idle());
+        self.partitions().find(is_busy)
+    }
+
+    pub fn run_unsplit(&mut self, Part { op, at, .. }: &Part) {
+        match op.get().route() {
+            Route::One(id) => {
+                let partition = self.unsplit.entry(id).or_insert_with(|| Namespace::new(id));
+                partition.apply(*at, op.bytes(), &mut Vec::new());
+            }
+            Route::Many(all) => _ = transact_without_log(&mut self.unsplit, *at, &all, op.bytes()),
+        }
+    }
+
+    pub fn check_at(&self, position: Position, is_transaction: bool) -> Verdict {
+        if !is_transaction && !position.0.is_multiple_of(LOCAL_WRITES_PER_CHECK) {
+            return Ok(());
+        }
+        let last = Version { position, calls: u64::MAX };
+        let all = self.states.values().filter_map(|it| Some(&**it.range(..=last).next_back()?.1));
+        let checked = check_invariants(all.clone());
+        require!(OneTree, checked.is_ok(), "at {position}: {checked:?}");
+        let is_true = logical_digest(all) == logical_digest(self.unsplit.values());
+        require!(OneTree, is_true, "at {position}, the partitions do not hold the true tree");
+        Ok(())
+    }
+}

@@ -1,0 +1,231 @@
+//! Runs the writes on the reference model, in the order of their commit points.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use gridlog_check::history::{OwnedOp, import_entries, verb_of};
+use gridlog_check::model::Namespace as Model;
+use gridlog_metadata::api::{Answer, Error, Imported, Kind, Op, Outcome, Reply, volume_of};
+use gridlog_protocol::log_format::POSITIONS_SKIPPED_AT_RESTORE;
+use gridlog_protocol::{Moment, Position};
+
+use super::{OperationId, Run, Tree, circumstances, decode};
+use crate::machine::TreeExecution;
+use crate::oracle::{Verdict, Violation, require};
+
+/// Every state that the true tree has had. It is never empty.
+pub struct Timeline(pub Vec<Point>);
+
+/// The tree as a write has left it, or as a query may have found it.
+#[derive(Clone, Default)]
+pub struct Point {
+    /// That of the last write.
+    pub position: Position,
+    pub log_ms: u64,
+    pub model: Rc<Model>,
+}
+
+/// A write as the model takes it, and its real outcome. An import has one for each entry.
+pub struct Part {
+    pub op: OwnedOp,
+    pub at: Moment,
+    pub outcome: Outcome,
+}
+
+/// What became of a write.
+pub struct Ending {
+    /// For an import, the sum of its steps.
+    pub outcome: Outcome,
+    /// The points at which it first and last ran.
+    pub first: usize,
+    pub last: usize,
+    /// A part that was refused for quota though there was room at its commit point. Such a refusal
+    /// rests on a count, and must have been right at some time since the write was called.
+    pub early_refusal: Option<OwnedOp>,
+}
+
+pub type Endings = BTreeMap<OperationId, Ending>;
+
+impl Default for Timeline {
+    fn default() -> Timeline {
+        Timeline(vec![Point::default()])
+    }
+}
+
+impl Timeline {
+    pub fn start(&self) -> Position {
+        self.0[0].position
+    }
+
+    pub fn model(&self) -> &Model {
+        &self.last().model
+    }
+
+    /// The timeline of a cluster that is restored from a backup of `position`.
+    pub fn restored_at(&self, position: Position) -> Timeline {
+        let last = self.0.iter().rfind(|it| it.position <= position).expect("it begins at zero");
+        let position = Position(position.0 + POSITIONS_SKIPPED_AT_RESTORE);
+        Timeline(vec![Point { position, log_ms: 0, model: last.model.clone() }])
+    }
+
+    fn last(&self) -> &Point {
+        self.0.last().expect("it is never empty")
+    }
+
+    fn pass_time(&mut self, log_ms: u64) {
+        self.0.push(Point { log_ms, ..self.last().clone() });
+    }
+}
+
+/// `exists` says whether a path was taken before the write.
+pub fn parts_of(op: Op<'_>, at: Moment, reply: &Reply, exists: impl Fn(&str) -> bool) -> Vec<Part> {
+    let (entries, step) = match (op, reply) {
+        (
+            Op::Import { path, items, .. },
+            &(Reply::Ok(Answer::Imported(step)) | Reply::PartlyImported(step, _)),
+        ) => (import_entries(path, items), step),
+        (Op::Import { path, .. }, &Reply::Err(error)) => {
+            return vec![Part { op: Op::Stat { path }.into(), at, outcome: Err(error) }];
+        }
+        (_, Reply::Ok(answer)) => {
+            return vec![Part { op: op.into(), at, outcome: Ok(answer.clone()) }];
+        }
+        (_, &Reply::Err(error)) => return vec![Part { op: op.into(), at, outcome: Err(error) }],
+        _ => panic!("{op:?} got {reply:?}"),
+    };
+    let (done, mut parts) = ((step.created + step.skipped) as usize, Vec::new());
+    for (index, &(ref path, kind, size)) in entries.iter().enumerate().take(done + 1) {
+        let op = match kind {
+            Kind::File => Op::Create { path, size: Some(size), mode: None, owner: None },
+            Kind::Directory => Op::Mkdir { path, mode: None, owner: None },
+        };
+        let id = at.position.0 + index as u64;
+        let outcome = match step.stopped {
+            Some(error) if index == done => Err(error),
+            None if index == done => break,
+            _ if exists(path) || entries[..index].iter().any(|it| it.0 == *path) => {
+                Err(Error::Exists)
+            }
+            _ => Ok(Answer::Created { id }),
+        };
+        let at = Moment { position: Position(id), width: 1, ..at };
+        parts.push(Part { op: op.into(), at, outcome });
+    }
+    parts
+}
+
+impl Tree {
+    /// Fills in the timeline. Each write must have the outcome on the model that it really had.
+    pub(super) fn replay(&mut self) -> Result<Endings, Violation> {
+        let (mut endings, mut read_times) = (Endings::new(), self.read_times.clone());
+        for (commit, Run { execution, reported_by, operation }) in std::mem::take(&mut self.runs) {
+            let (op, reply) = decode(&execution);
+            let is_whole = reported_by.len() == execution.participants;
+            require!(Atomicity, is_whole, "only {reported_by:?} committed {op:?} at {commit}");
+            self.note_paths(&execution, op, &reply);
+            let log_ms = execution.at.log_ms;
+            require!(LogTime, log_ms >= self.timeline.last().log_ms, "time ran back at {commit}");
+            let later = read_times.split_off(&(log_ms + 1));
+            let earlier = std::mem::replace(&mut read_times, later);
+            earlier.into_iter().for_each(|log_ms| self.timeline.pass_time(log_ms));
+            if let Some(id) = operation {
+                self.run(id, &execution, &mut endings)?;
+            }
+            if let Some(copies) = &mut self.copies {
+                copies.check_at(commit, execution.is_transaction())?;
+            }
+            self.runs.insert(commit, Run { execution, reported_by, operation });
+        }
+        read_times.into_iter().for_each(|log_ms| self.timeline.pass_time(log_ms));
+        Ok(endings)
+    }
+
+    fn run(&mut self, id: OperationId, real: &TreeExecution, endings: &mut Endings) -> Verdict {
+        let ((op, reply), at) = (decode(real), real.at);
+        let (mut model, mut early_refusal) = (self.timeline.last().model.clone(), None);
+        let parts = parts_of(op, at, &reply, |path| model.stat(path, 0).is_ok());
+        for part in &parts {
+            // Which writes need memory depends on the layout, so only the lack of an effect is judged.
+            if part.outcome == Err(Error::NoSpace) && self.out_of_memory.contains(&at.position) {
+                continue;
+            }
+            let mut next = Model::clone(&model);
+            let expected = next.execute(part.op.get(), circumstances(part));
+            if part.outcome == Err(Error::QuotaExceeded) && expected != part.outcome {
+                self.reach("a refusal for quota that was right earlier");
+                early_refusal = Some(part.op.clone());
+                continue;
+            }
+            let (op, got) = (&part.op, &part.outcome);
+            require!(
+                Linearizability,
+                *got == expected,
+                "{op:?} at {at:?}: {got:?}, not {expected:?}"
+            );
+            if expected.is_ok() {
+                model = next.into();
+                self.copies.iter_mut().for_each(|copies| copies.run_unsplit(part));
+            }
+        }
+        self.timeline.0.push(Point { position: at.commit, log_ms: at.log_ms, model });
+        let (last, earlier) = (self.timeline.0.len() - 1, endings.remove(&id));
+        let outcome = match op {
+            Op::Import { .. } => self.add_step(id, (op, reply), &parts, earlier.as_ref())?,
+            _ => parts[0].outcome.clone(),
+        };
+        let first = earlier.map_or(last, |it| it.first);
+        endings.insert(id, Ending { outcome, first, last, early_refusal });
+        Ok(())
+    }
+
+    /// Each step of an import must go on exactly where the last one stopped.
+    fn add_step(
+        &self,
+        id: OperationId,
+        (op, reply): (Op<'_>, Reply),
+        parts: &[Part],
+        earlier: Option<&Ending>,
+    ) -> Result<Outcome, Violation> {
+        let entries = |op| match op {
+            Op::Import { path, items, .. } => import_entries(path, items),
+            _ => Vec::new(),
+        };
+        let before = match earlier.map(|it| &it.outcome) {
+            Some(&Ok(Answer::Imported(before))) => before,
+            Some(ended) => Imported { stopped: ended.clone().err(), ..Imported::default() },
+            None => Imported::default(),
+        };
+        let all = entries(self.operations[id].op.get());
+        let follows = all[(before.created + before.skipped) as usize..].starts_with(&entries(op));
+        require!(AtMostOnce, follows && before.stopped.is_none(), "{all:?} lost its place");
+        let step = match reply {
+            Reply::Ok(Answer::Imported(step)) | Reply::PartlyImported(step, _) => step,
+            Reply::Err(error) if earlier.is_none() => return Ok(Err(error)),
+            _ => Imported { stopped: parts[0].outcome.clone().err(), ..Imported::default() },
+        };
+        let made = parts.iter().filter(|part| part.outcome.is_ok()).count();
+        require!(Linearizability, made == step.created as usize, "{all:?} miscounted: {step:?}");
+        let (created, skipped) = (before.created + step.created, before.skipped + step.skipped);
+        Ok(Ok(Answer::Imported(Imported { created, skipped, ..step })))
+    }
+
+    fn note_paths(&mut self, execution: &TreeExecution, op: Op<'_>, reply: &Reply) {
+        let how = match reply {
+            Reply::Err(error) => format!("{error:?}"),
+            Reply::Redirect(why) => format!("{why:?}"),
+            Reply::PartlyImported(..) => "partly".into(),
+            _ => "Ok".into(),
+        };
+        let place = if execution.is_transaction() { "transaction" } else { "local" };
+        self.reach(format!("{place} {} {how}", verb_of(op)));
+        let is_below =
+            |path: &str, top| path.strip_prefix(top).is_some_and(|it| it.starts_with('/'));
+        if let (Op::Rename { from, to, .. }, Reply::Ok(_)) = (op, reply)
+            && self.timeline.model().paths().any(|(path, _)| is_below(path, from))
+        {
+            let span = if volume_of(from) == volume_of(to) { "within" } else { "between" };
+            let participants = execution.participants.min(4);
+            self.reach(format!("a full directory renamed {span} volumes by {participants}"));
+        }
+    }
+}

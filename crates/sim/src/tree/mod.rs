@@ -1,0 +1,108 @@
+//! Worlds in which the cluster runs the namespace, and its tree splits and merges all the time.
+//!
+//! They have the layouts and faults of the ordinary worlds, with watchers and backups. Their clients
+//! use the production routing code, with limits so low that a tree of a few dozen entries takes every
+//! slow path. The production planner and a random shuffler change the layout beneath them.
+
+mod caller;
+mod layout;
+mod pipeline;
+mod workload;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use gridlog_client::routing::Limits;
+use gridlog_metadata::api::{MAX_CARRIED_BYTES, MAX_SPLIT_DIRECTORIES};
+use gridlog_protocol::{AutoSplit, Membership, Time};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+pub use self::caller::call;
+pub use self::layout::{plan, shuffle};
+pub use self::pipeline::Pipeline;
+use crate::env::{Env, PATIENCE};
+use crate::machine;
+use crate::network::Weather;
+use crate::oracle::Violation;
+use crate::scenario::{Scenario, pick};
+use crate::scripts::ScriptKind;
+use crate::world::{Run, World};
+
+/// Upkeep takes long and has little to do with the tree, so only one seed in this many ends with it.
+const UPKEEP_PERIOD: u64 = 4;
+
+#[derive(Clone, Copy, Debug)]
+pub struct TreeScenario {
+    limits: Limits,
+    sets_quotas: bool,
+    /// The most operations that a client has in flight.
+    window: usize,
+    /// The longest that a client waits between operations.
+    think: Duration,
+}
+
+/// Runs the splitting world that `seed` stands for. With `trace`, it prints every event.
+pub fn simulate_tree(seed: u64, trace: bool) -> Result<Run, Violation> {
+    // A run that panicked on this thread may have left some.
+    machine::take_witnessed();
+    let mut rng = SmallRng::seed_from_u64(!seed);
+    let scenario = draw(&mut rng);
+    let world = if seed.is_multiple_of(UPKEEP_PERIOD) { World::with_upkeep } else { World::new };
+    world(Env::new(scenario, rng, trace)).run_to_end()
+}
+
+fn draw(rng: &mut SmallRng) -> Scenario {
+    let usual = Scenario::draw(rng);
+    let mut first = Membership::clone(&usual.first);
+    let mode = pick(rng, [AutoSplit::Stress, AutoSplit::Stress, AutoSplit::Stress, AutoSplit::On]);
+    first.settings.auto_split = mode as u64;
+    let limits = Limits {
+        most_carried_bytes: pick(rng, [0, 60, 200, MAX_CARRIED_BYTES]),
+        most_split_directories: pick(rng, [3, 12, MAX_SPLIT_DIRECTORIES, MAX_SPLIT_DIRECTORIES]),
+    };
+    let tree = TreeScenario {
+        limits,
+        sets_quotas: rng.random_bool(0.8),
+        window: pick(rng, [1, 2, 4]),
+        think: PATIENCE / pick(rng, [1, 2, 5]),
+    };
+    Scenario {
+        first: Arc::new(first),
+        // A split or a rename takes many trips through the log, so in most runs the cluster must
+        // serve for some time between faults.
+        weather: if rng.random() { Weather::FAIR } else { usual.weather },
+        disk_delay: usual.disk_delay / pick(rng, [1, 4]),
+        fault_gap: usual.fault_gap * pick(rng, [1, 2, 4]),
+        calm_at: Time::default() + PATIENCE * pick(rng, [20, 30, 50]),
+        steers_towards_revival: false,
+        clients: 0,
+        tree: Some(tree),
+        scripts: draw_scripts(mode, rng),
+        ..usual
+    }
+}
+
+/// Something always changes the layout, and often several things fight over it.
+fn draw_scripts(mode: AutoSplit, rng: &mut SmallRng) -> Vec<ScriptKind> {
+    use ScriptKind::*;
+    let arranger = if mode == AutoSplit::Stress && rng.random() { Planner } else { Shuffler };
+    let chances = [
+        (TreeCaller, 1.0),
+        (TreeCaller, 0.7),
+        (TreePipeline, 0.5),
+        (arranger, 1.0),
+        (Shuffler, 0.3),
+        (Planner, 0.2),
+        (Watcher, 0.4),
+        (Watcher, 0.1),
+        (Backup, 0.2),
+    ];
+    chances.into_iter().filter(|&(_, chance)| rng.random_bool(chance)).map(|(it, _)| it).collect()
+}
+
+impl Env {
+    fn tree(&self) -> TreeScenario {
+        self.scenario.tree.expect("this world splits a tree")
+    }
+}

@@ -1,0 +1,78 @@
+//! The simulator as a test, with a tree that splits and merges all the time.
+
+use std::thread;
+
+use gridlog_sim::{run_seeds, simulate_tree};
+
+/// The slow paths that the seeds must reach between them, or they prove little.
+const REQUIRED: &[&str] = &[
+    // Changes of layout.
+    "transaction split Ok",
+    "transaction split TableFull",
+    "transaction transfer Ok",
+    "transaction transfer Misrouted",
+    "transaction transfer NoSpace",
+    "transaction merge Ok",
+    "planner_splits",
+    "planner_transfers",
+    "planner_merges",
+    // Routing.
+    "redirect misrouted",
+    "redirect needs_home",
+    "redirect needs_holders",
+    "redirect needs_split",
+    "redirect spans_ranges",
+    "redirect busy",
+    "redirect table_full",
+    "parts_of_joined_pages",
+    "pipelined_calls_answered",
+    "a numbered write repeated",
+    "a write fails as Unknown",
+    "local import partly",
+    "transaction import partly",
+    // Renames, which are directory-wide if they have four participants.
+    "a full directory renamed within volumes by 2",
+    "a full directory renamed within volumes by 4",
+    "a full directory renamed between volumes by 2",
+    "a full directory renamed between volumes by 4",
+    "transaction rename LeaseLost",
+    "transaction delete NeedsHolders",
+    // Escrow and counts.
+    "local create NeedsHome",
+    "local quota_set NeedsHolders",
+    "transaction create QuotaExceeded",
+    "transaction rename QuotaExceeded",
+    "transaction quota_set Ok",
+    "later_votes",
+    "votes_that_waited_for_a_count",
+    "answers_from_a_count",
+    "a refusal for quota that was right earlier",
+    // What goes on around them.
+    "aborts",
+    "writes_after_waiting",
+    "moves_finished",
+    "backups_restored",
+    "restores_with_aborts",
+    "feed_changes_seen",
+    "feed_turned_to_all_lanes",
+    "feed_back_at_home",
+    "feed_pages_during_moves",
+];
+
+#[test]
+fn a_splitting_tree_gives_the_answers_of_an_unsplit_one_and_takes_every_slow_path() {
+    let threads = thread::available_parallelism().map_or(1, usize::from);
+    let campaign = run_seeds(simulate_tree, 0..600, threads, |_| {});
+    assert!(campaign.failed.is_empty(), "{campaign}");
+    let is_missed = |what: &&&str| campaign.reach.get(**what).is_none_or(|it| it.seeds == 0);
+    let missed: Vec<_> = REQUIRED.iter().filter(is_missed).collect();
+    assert!(missed.is_empty(), "no seed reached {missed:?}");
+}
+
+#[test]
+fn a_seed_with_a_tree_replays_exactly() {
+    for seed in 0..20 {
+        let elsewhere = thread::spawn(move || simulate_tree(seed, false));
+        assert_eq!(simulate_tree(seed, false), elsewhere.join().unwrap());
+    }
+}
