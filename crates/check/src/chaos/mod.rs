@@ -34,6 +34,9 @@ pub struct Args {
     /// Where to make the cluster's folder, which is kept after a failure [default: temporary]
     #[arg(long, value_name = "D")]
     pub dir: Option<PathBuf>,
+    /// Split, move and merge the volumes all the time, with tiny limits
+    #[arg(long)]
+    pub split: bool,
     #[command(flatten)]
     pub layout: Layout,
 }
@@ -55,7 +58,7 @@ pub fn run(args: Args, program: &Path) -> Result<()> {
     let dir = tempfile::TempDir::with_prefix_in(format!("gridlog-chaos-{seed}-"), parent)?;
     let plan = Plan {
         layout,
-        load: load::Size { teams: 3, counters: 4 },
+        load: load::Size { teams: 3, counters: 4, splits: args.split },
         seed,
         relayed: true,
         memory_limit_mib: None,
@@ -76,6 +79,9 @@ fn torment(program: &Path, dir: &Path, plan: &Plan, duration: Duration) -> Resul
         nemesis.settle()
     })?;
     eprintln!("the nodes counted: {}", rig.describe_counts());
+    if plan.load.splits {
+        eprintln!("{}", rig.layout_changes());
+    }
     println!("seed {} passed, and the replicas' digests agree\n{summary}", plan.seed);
     Ok(())
 }

@@ -50,6 +50,12 @@ struct Record {
     /// Clients that add bulky writes, and check their count by themselves
     #[arg(long, value_name = "N", default_value_t = 2)]
     counters: u16,
+    /// Also split, move and merge the teams' volumes all the time, with tiny limits
+    ///
+    /// This needs rights to all volumes. To have the cluster's planner join in, first run
+    /// `gridlog settings set auto-split stress`.
+    #[arg(long)]
+    split: bool,
     /// Chooses the operations [default: random]
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
@@ -65,7 +71,8 @@ pub fn run(args: Args, config: impl FnOnce() -> Result<Config>) -> Result<()> {
 fn record(args: &Record, cluster: &Cluster) -> Result<()> {
     std::fs::File::create_new(&args.out)
         .with_context(|| format!("cannot make {}; choose another --out", args.out.display()))?;
-    let size = Size { teams: args.teams.into(), counters: args.counters.into() };
+    let size =
+        Size { teams: args.teams.into(), counters: args.counters.into(), splits: args.split };
     tokio::runtime::Runtime::new()?.block_on(async {
         let mut load = Load::start(cluster, size, args.seed.unwrap_or_else(rand::random));
         tokio::time::sleep(Duration::from_secs(args.seconds)).await;
@@ -73,6 +80,9 @@ fn record(args: &Record, cluster: &Cluster) -> Result<()> {
         let records = load.records();
         super::save(&args.out, &records)?;
         eprintln!("saved {} attempts in {}", records.len(), args.out.display());
+        if args.split {
+            eprintln!("{}", load.layout_changes());
+        }
         finished
     })
 }

@@ -18,6 +18,8 @@ use crate::history::{OwnedOp, Reply};
 
 const LONGEST_PAUSE: Duration = Duration::from_millis(3);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(30);
+/// While volumes are being split, some callers find a routing table full at this many directories.
+const TINY_TABLE: u32 = 2;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Manner {
@@ -53,11 +55,14 @@ pub struct Caller {
 }
 
 impl Caller {
-    pub fn new(cluster: &Cluster, number: u32, manner: Manner, seed: u64) -> Caller {
+    pub fn new(cluster: &Cluster, number: u32, manner: Manner, splits: bool, seed: u64) -> Caller {
         let count = if manner == Manner::Insistent { 2 } else { 1 };
         // Every other caller splits any directory that it renames between partitions.
         let most_carried_bytes = if number.is_multiple_of(2) { MAX_CARRIED_BYTES } else { 0 };
-        let limits = Limits { most_carried_bytes, ..Limits::default() };
+        let mut limits = Limits { most_carried_bytes, ..Limits::default() };
+        if splits && number % 8 == 3 {
+            limits.most_split_directories = TINY_TABLE;
+        }
         let client = |_| {
             // With a cache each, the attempts at one write may take different routes.
             let cluster = cluster.clone().with_routes(RouteCache::default());

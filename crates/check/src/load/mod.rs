@@ -3,6 +3,7 @@
 mod caller;
 mod counters;
 mod read_back;
+mod shuffling;
 mod team;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -18,6 +19,7 @@ use tokio::task::JoinSet;
 use crate::history::{OwnedOp, Record, Reply};
 use caller::{Caller, Manner};
 use counters::Counters;
+pub use shuffling::LayoutChanges;
 use team::Team;
 
 /// How long a cluster without faults may take over anything. It is far more than it needs.
@@ -29,6 +31,8 @@ pub struct Size {
     pub teams: usize,
     /// Writers of bulky commands, which make the log long enough to be trimmed and compacted.
     pub counters: usize,
+    /// Whether each team's volumes are split, moved and merged beneath it all the time.
+    pub splits: bool,
 }
 
 /// Dropping it stops its clients.
@@ -47,6 +51,7 @@ struct Tape {
     began_us: u64,
     stopping: AtomicBool,
     records: Mutex<Vec<Record>>,
+    layout_changes: Mutex<LayoutChanges>,
     /// The first failure that no fault excuses.
     surprise: Mutex<Option<String>>,
 }
@@ -66,9 +71,14 @@ impl Load {
         for number in 0..size.teams {
             let team = Arc::new(Team::new(format!("check-{run:08x}-{number}"), rng.random()));
             for manner in Manner::TEAM {
-                let caller = Caller::new(cluster, load.pulses.len() as u32, manner, rng.random());
+                let number = load.pulses.len() as u32;
+                let caller = Caller::new(cluster, number, manner, size.splits, rng.random());
                 let pulse = load.new_pulse();
                 load.callers.spawn(caller.run(team.clone(), load.tape.clone(), pulse));
+            }
+            if size.splits {
+                let (cluster, tape) = (cluster.clone(), load.tape.clone());
+                load.callers.spawn(shuffling::shuffle(cluster, team, tape, rng.random()));
             }
         }
         for number in 0..size.counters {
@@ -114,6 +124,10 @@ impl Load {
         self.tape.records.lock().unwrap().clone()
     }
 
+    pub fn layout_changes(&self) -> LayoutChanges {
+        *self.tape.layout_changes.lock().unwrap()
+    }
+
     fn new_pulse(&mut self) -> Arc<AtomicU64> {
         self.pulses.push_mut(Arc::default()).clone()
     }
@@ -127,6 +141,7 @@ impl Tape {
             began_us: since_1970.as_micros() as u64,
             stopping: AtomicBool::new(false),
             records: Mutex::default(),
+            layout_changes: Mutex::default(),
             surprise: Mutex::default(),
         }
     }

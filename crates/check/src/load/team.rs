@@ -2,8 +2,11 @@
 
 use std::sync::{Arc, Mutex};
 
+use gridlog_metadata::api::{Op, Outcome};
+
 use crate::generator::Generator;
 use crate::history::{OwnedOp, Reply};
+use crate::model::{Circumstances, Namespace as Model};
 
 const OPS_PER_GROUP: u32 = 400;
 /// Each write of unknown outcome multiplies the orders that the judge may have to try.
@@ -18,6 +21,8 @@ struct Group {
     seed: u64,
     name: Arc<str>,
     generator: Generator,
+    /// Its directories, as far as the answers tell. They may come in another order than the writes.
+    directories: Model,
     ops: u32,
     unknowns: u32,
 }
@@ -37,11 +42,15 @@ impl Team {
         (group.name.clone(), group.generator.next_op())
     }
 
+    pub fn directories(&self) -> Model {
+        self.current.lock().unwrap().directories.clone()
+    }
+
     pub fn learn(&self, of_group: &str, op: &OwnedOp, reply: &Reply) {
         let mut group = self.current.lock().unwrap();
         match reply {
             _ if *group.name != *of_group => {}
-            Reply::Answered(outcome) => group.generator.learn(op.get(), outcome),
+            Reply::Answered(outcome) => group.learn(op.get(), outcome),
             Reply::Unknown(_) => group.unknowns += 1,
             Reply::Refused(_) => {}
         }
@@ -51,6 +60,24 @@ impl Team {
 impl Group {
     fn new(team: &str, seed: u64) -> Group {
         let name: Arc<str> = format!("{team}-{seed:x}-").into();
-        Group { seed, generator: Generator::new(&name, seed), name, ops: 0, unknowns: 0 }
+        Group {
+            seed,
+            generator: Generator::new(&name, seed),
+            name,
+            directories: Model::default(),
+            ops: 0,
+            unknowns: 0,
+        }
+    }
+
+    fn learn(&mut self, op: Op<'_>, outcome: &Outcome) {
+        self.generator.learn(op, outcome);
+        let op = match (op, outcome) {
+            (Op::Mkdir { .. } | Op::Rename { .. }, Ok(_)) => op,
+            (Op::Delete { path, .. }, Ok(_)) => Op::Delete { path, if_version: None, token: None },
+            _ => return,
+        };
+        let at = Circumstances { number: 0, log_ms: 0, wall_ms: 0, has_free_memory: true };
+        _ = self.directories.execute(op, at);
     }
 }

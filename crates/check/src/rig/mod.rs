@@ -16,14 +16,14 @@ use gridlog_client::Cluster;
 use gridlog_client::admin::{self, Survey};
 use gridlog_cluster::{Config, Layout, LocalCluster};
 use gridlog_protocol::grid::Standing;
-use gridlog_protocol::{Membership, NodeId};
+use gridlog_protocol::{AutoSplit, Membership, NodeId};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use tokio::task::AbortHandle;
 
 use crate::history;
 use crate::judge::{Summary, judge};
-use crate::load::{self, Load, PATIENCE};
+use crate::load::{self, LayoutChanges, Load, PATIENCE};
 use network::Network;
 
 pub const HISTORY_FILE: &str = "history.jsonl";
@@ -60,6 +60,9 @@ impl Rig {
         let nodes = LocalCluster::open_with(program, dir, &plan.layout, None, |config| {
             hurry_housekeeping(config);
             config.tuning.memory_limit_mib = plan.memory_limit_mib;
+            if plan.load.splits {
+                Arc::make_mut(&mut config.first).settings.auto_split = AutoSplit::Stress as u64;
+            }
         })?;
         let cluster = Cluster::new(nodes.config())?;
         let load = runtime.block_on(async { Load::start(&cluster, plan.load, plan.seed) });
@@ -102,6 +105,18 @@ impl Rig {
             ensure!(Instant::now() < deadline, "waited in vain for {what}\n{}", describe(&survey));
             thread::sleep(POLL);
         }
+    }
+
+    /// Waits for something that a survey does not show.
+    pub fn wait_until(&mut self, what: &str, test: impl Fn(&Rig) -> bool) -> Result<()> {
+        let deadline = Instant::now() + PATIENCE;
+        while !test(self) {
+            if Instant::now() > deadline {
+                bail!("waited in vain for {what}\n{}", describe(&self.survey()?));
+            }
+            thread::sleep(POLL);
+        }
+        Ok(())
     }
 
     /// Waits until every client has had a new write answered.
@@ -162,6 +177,10 @@ impl Rig {
             *totals.entry(note.as_str()).or_default() += count;
         }
         totals
+    }
+
+    pub fn layout_changes(&self) -> LayoutChanges {
+        self.load.layout_changes()
     }
 
     pub fn describe_counts(&self) -> String {

@@ -8,5 +8,6 @@ mod clients;
 mod crashes;
 mod disks;
 mod freezes;
+mod splitting;
 mod trial;
 mod upgrades;

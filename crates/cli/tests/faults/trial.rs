@@ -38,19 +38,24 @@ impl Drop for Turn {
 }
 
 pub fn trial(layout: Layout, faults: impl FnOnce(&mut Rig) -> Result<()>) {
-    run(layout, false, faults);
+    run(layout, false, false, faults);
 }
 
 /// A trial in which `rig.network` can cut links.
 pub fn relayed_trial(layout: Layout, faults: impl FnOnce(&mut Rig) -> Result<()>) {
-    run(layout, true, faults);
+    run(layout, true, false, faults);
 }
 
-fn run(layout: Layout, relayed: bool, faults: impl FnOnce(&mut Rig) -> Result<()>) {
+/// A trial in which the volumes are split, moved and merged all the time.
+pub fn splitting_trial(layout: Layout, faults: impl FnOnce(&mut Rig) -> Result<()>) {
+    run(layout, false, true, faults);
+}
+
+fn run(layout: Layout, relayed: bool, splits: bool, faults: impl FnOnce(&mut Rig) -> Result<()>) {
     let (_turn, dir) = (Turn::wait(), tempfile::TempDir::with_prefix("gridlog-trial-").unwrap());
     let plan = Plan {
         layout,
-        load: Size { teams: 2, counters: 2 },
+        load: Size { teams: 2, counters: 2, splits },
         seed: 1,
         relayed,
         memory_limit_mib: None,
