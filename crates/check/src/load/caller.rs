@@ -60,7 +60,8 @@ impl Caller {
         // Every other caller splits any directory that it renames between partitions.
         let most_carried_bytes = if number.is_multiple_of(2) { MAX_CARRIED_BYTES } else { 0 };
         let mut limits = Limits { most_carried_bytes, ..Limits::default() };
-        if splits && number % 8 == 3 {
+        // An insistent caller would repeat for ever a rename that a full table rightly refuses.
+        if splits && manner == Manner::Hasty {
             limits.most_split_directories = TINY_TABLE;
         }
         let client = |_| {
