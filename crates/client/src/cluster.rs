@@ -5,7 +5,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use gridlog_cluster::{Config, ConfigError};
-use gridlog_protocol::{MachineId, Principal, Settings};
+use gridlog_protocol::{MachineId, NodeId, Principal, Settings};
+use gridlog_transport::local;
 use gridlog_transport::tls::{Tls, TlsFiles};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
@@ -13,7 +14,7 @@ use tokio_rustls::TlsConnector;
 
 use crate::core::Directory;
 use crate::routing::RouteCache;
-use crate::{Client, Options, Pipeline};
+use crate::{Client, Options, Pipeline, sidecar};
 
 /// Where a cluster is, and what has been learned about it. Make one for a process, and clone it.
 #[derive(Clone, Debug)]
@@ -38,6 +39,7 @@ impl Cluster {
     /// With a certificate of the caller's choosing.
     pub fn with_tls(config: &Config, tls: Option<Tls>) -> Cluster {
         let directory = Directory::new(Some(config.cluster), config.seeds(), config.settings())
+            .with_sidecars(local::is_listening)
             .with_machine(config.machine)
             .with_genesis(config.genesis());
         directory.learn(config.membership());
@@ -57,7 +59,9 @@ impl Cluster {
     /// From the `HOST:PORT` of a few of its nodes, of any role, and the state machine that it runs.
     pub fn from_seeds(machine: MachineId, seeds: impl IntoIterator<Item: Into<String>>) -> Cluster {
         let seeds = seeds.into_iter().map(Into::into).collect();
-        let directory = Directory::new(None, seeds, Settings::default()).with_machine(machine);
+        let directory = Directory::new(None, seeds, Settings::default())
+            .with_sidecars(local::is_listening)
+            .with_machine(machine);
         Cluster {
             directory: Arc::new(directory),
             tls: None,
@@ -113,5 +117,12 @@ impl Cluster {
         _ = tls.reload();
         let connector = TlsConnector::from(tls.client_config());
         Ok(Box::new(connector.connect(Tls::server_name(), stream).await?))
+    }
+
+    pub(crate) async fn connect_to_sidecar(&self, node: NodeId) -> io::Result<Box<dyn Stream>> {
+        let membership = self.directory.membership();
+        let member = membership.as_ref().and_then(|membership| membership.nodes.get(&node));
+        let member = member.ok_or_else(|| io::Error::other("the sidecar has been removed"))?;
+        sidecar::connect(member, self.tls.as_ref()).await
     }
 }

@@ -31,6 +31,7 @@ mod namespace_pipeline;
 mod pipeline;
 mod reader;
 pub mod routing;
+mod sidecar;
 mod watch;
 
 pub use gridlog_metadata::api;

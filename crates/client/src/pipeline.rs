@@ -3,7 +3,6 @@
 use std::cell::Cell;
 use std::future::poll_fn;
 use std::io;
-use std::mem::MaybeUninit;
 use std::ops::{Deref, DerefMut};
 use std::pin::Pin;
 use std::sync::LazyLock;
@@ -38,7 +37,7 @@ pub(crate) fn now() -> Time {
 
 thread_local! {
     /// One for the thread, so that tens of thousands of sessions stay small.
-    static READ_BUFFER: Cell<Option<Box<[MaybeUninit<u8>]>>> = const { Cell::new(None) };
+    static READ_BUFFER: Cell<Option<Box<[u8]>>> = const { Cell::new(None) };
 }
 
 /// Many requests in flight from one task. Submit some, then [`drive`](Self::drive).
@@ -178,7 +177,7 @@ impl Pipeline {
     }
 
     fn read(&mut self, now: Time, cx: &mut Context<'_>, on_done: &mut impl OnDone) {
-        let mut buffer = READ_BUFFER.take().unwrap_or_else(|| Box::new_uninit_slice(READ_BYTES));
+        let mut buffer = READ_BUFFER.take().unwrap_or_else(|| vec![0; READ_BYTES].into());
         for (id, socket) in &mut self.sockets {
             let on_bytes = |bytes: &[u8]| self.session.on_bytes(now, *id, bytes, &mut *on_done);
             if let Poll::Ready(Err(error)) = socket.poll_receive(cx, &mut buffer, on_bytes) {
@@ -232,13 +231,16 @@ impl Pipeline {
 impl Socket {
     fn to(link: &Link, cluster: Cluster) -> Socket {
         let address = link.address().to_owned();
-        Socket::Connecting(Box::pin(async move { cluster.connect(&address).await }))
+        Socket::Connecting(match link.node().filter(|_| link.is_local()) {
+            Some(node) => Box::pin(async move { cluster.connect_to_sidecar(node).await }),
+            None => Box::pin(async move { cluster.connect(&address).await }),
+        })
     }
 
     fn poll_receive(
         &mut self,
         cx: &mut Context<'_>,
-        buffer: &mut [MaybeUninit<u8>],
+        buffer: &mut [u8],
         mut on_bytes: impl FnMut(&[u8]),
     ) -> Poll<io::Result<()>> {
         if let Socket::Connecting(connecting) = self {
@@ -246,7 +248,7 @@ impl Socket {
         }
         let Socket::Open(stream) = self else { return Poll::Pending };
         for _ in 0..READS_PER_TURN {
-            let mut buffer = ReadBuf::uninit(buffer);
+            let mut buffer = ReadBuf::new(buffer);
             ready!(Pin::new(&mut *stream).poll_read(cx, &mut buffer))?;
             if buffer.filled().is_empty() {
                 return Poll::Ready(Err(io::Error::other("the node closed the connection")));

@@ -53,6 +53,9 @@ pub struct Tuning {
     pub trust_disks: bool,
     /// How many threads a replica applies commands on. Unset, it goes by its cores.
     pub lanes: Option<usize>,
+    /// How many more threads a batcher or an unbatcher has for its clients' sockets. Unset, a
+    /// sidecar goes by its cores, and other nodes have none.
+    pub io_threads: Option<usize>,
     /// A shard refuses to grow once a replica's state is this large. Unset, it is 70% of the
     /// machine's memory, split between the replicas on it, or what leaves each 256 MiB if that is less.
     pub memory_limit_mib: Option<u64>,
@@ -184,7 +187,9 @@ impl Config {
     /// Every address at which the cluster may be found, the likeliest first.
     pub fn seeds(&self) -> Vec<String> {
         let mut members: Vec<_> = self.first.nodes.values().collect();
-        members.sort_by_key(|member| !member.roles.contains(&Role::Batcher));
+        members.sort_by_key(|member| {
+            (member.roles.contains(&Role::Sidecar), !member.roles.contains(&Role::Batcher))
+        });
         let first = members.into_iter().map(|member| member.address.clone());
         self.extra_seeds.iter().cloned().chain(first).collect()
     }
@@ -201,6 +206,7 @@ impl Default for Tuning {
             trim_slack_s: settings.trim_slack.as_secs(),
             trust_disks: settings.trust_disks,
             lanes: None,
+            io_threads: None,
             memory_limit_mib: None,
             journal_floor_kib: None,
             feed_mib: None,

@@ -48,6 +48,7 @@ pub fn fresh_name(
         (Some(Role::Replica), Some(shard)) if roles.len() == 1 => {
             format!("replica-{shard}-{number}")
         }
+        _ if roles.contains(&Role::Sidecar) => format!("sidecar-{number}"),
         (Some(role), None) => format!("{role}-{number}"),
         _ => format!("node-{number}"),
     }

@@ -11,7 +11,7 @@ use crate::LayoutError;
 pub struct Host {
     pub name: String,
     pub zone: String,
-    /// The roles that it is kept for. With none, it takes any.
+    /// The roles that it is kept for. With none, it takes any but a sidecar.
     pub roles: BTreeSet<Role>,
 }
 
@@ -47,7 +47,8 @@ fn parse_line(line: &str) -> Result<Option<Host>, String> {
 pub fn parse_role(word: &str) -> Result<Role, String> {
     word.parse().map_err(|_| {
         format!(
-            "{word:?} is not a role; use batcher, leader, proxy, acceptor, replica or unbatcher"
+            "{word:?} is not a role; use batcher, leader, proxy, acceptor, replica, unbatcher or \
+             sidecar"
         )
     })
 }
@@ -98,7 +99,8 @@ pub fn spread(
     for (&id, member) in &membership.nodes {
         let stateful =
             membership.grid.column_of(id).map(Group::Column).or(member.shard.map(Group::Shard));
-        let group = stateful.unwrap_or(Group::Stateless(member.roles.first().copied()));
+        let role = member.roles.get(&Role::Sidecar).or(member.roles.first());
+        let group = stateful.unwrap_or(Group::Stateless(role.copied()));
         groups.entry(group).or_default().push(id);
     }
     let mut sites: Vec<_> = hosts.iter().map(|host| Site { host, nodes: 0, peers: 0 }).collect();
@@ -127,6 +129,9 @@ struct Site<'a> {
 
 impl Site<'_> {
     fn takes(&self, member: &Member) -> bool {
+        if member.roles.contains(&Role::Sidecar) {
+            return self.host.roles.contains(&Role::Sidecar);
+        }
         self.host.roles.is_empty() || !self.host.roles.is_disjoint(&member.roles)
     }
 

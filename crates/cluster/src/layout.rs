@@ -50,8 +50,11 @@ pub struct Layout {
     /// Unbatchers, which answer clients; 0 puts one in each batcher's process [default: 2]
     #[arg(long, value_name = "N")]
     pub unbatchers: Option<u16>,
+    /// Sidecars, which serve the clients on their own hosts [default: one for each such host]
+    #[arg(long, value_name = "N")]
+    pub sidecars: Option<u16>,
     /// Plain MultiPaxos: a node for each seat in the grid, each hosting every role
-    #[arg(long, conflicts_with_all = ["batchers", "leaders", "proxies", "shards", "replicas", "unbatchers"])]
+    #[arg(long, conflicts_with_all = ["batchers", "leaders", "proxies", "shards", "replicas", "unbatchers", "sidecars"])]
     pub plain: bool,
     /// The service to replicate: metadata, kv, or a state machine of your own [default: metadata]
     #[arg(long, value_name = "NAME[@VERSION]", value_parser = stock::parse_machine)]
@@ -162,6 +165,9 @@ impl Layout {
             }
         }
         roster.add_numbered(self.unbatchers, &[Role::Unbatcher]);
+        for index in 0..self.sidecars.unwrap_or(0) {
+            roster.add(format!("sidecar-{index}"), &Role::OF_SIDECAR, None);
+        }
         columns
     }
 
@@ -179,7 +185,8 @@ impl Layout {
         }
         let stateless = [self.batchers, self.leaders, self.proxies, self.unbatchers];
         let stateless = stateless.map(|count| usize::from(count.unwrap_or(DEFAULT_COUNT)));
-        seats + product(self.shards.unwrap_or(1), self.replicas()) + stateless.iter().sum::<usize>()
+        let replicas = product(self.shards.unwrap_or(1), self.replicas());
+        seats + replicas + stateless.iter().sum::<usize>() + usize::from(self.sidecars.unwrap_or(0))
     }
 
     fn shape(&self) -> Shape {

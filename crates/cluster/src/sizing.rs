@@ -7,6 +7,8 @@ use crate::{Layout, Shape};
 const WRITE_SHARE: f64 = 0.23;
 /// Frontends send each request in a packet of its own, and packets run out before CPU does.
 const REQUESTS_PER_BATCHER: f64 = 50_000.0;
+/// The batchers have room for the clients of this many hosts whose sidecars are down.
+const SIDECARS_DOWN: f64 = 2.0;
 const WRITES_PER_PROXY: f64 = 150_000.0;
 const WRITES_PER_COLUMN: f64 = 250_000.0;
 const WRITES_PER_SHARD: f64 = 100_000.0;
@@ -27,6 +29,11 @@ impl Layout {
         };
         let for_each = |load: f64, each: f64| (load / each).ceil().clamp(1.0, 10_000.0) as u16;
 
+        if let Some(sidecars) = self.sidecars.filter(|&count| count > 0) {
+            let orphaned = rate * (SIDECARS_DOWN / f64::from(sidecars)).min(1.0);
+            let why = format!("batchers: enough to stand in for {SIDECARS_DOWN} sidecars");
+            settle(&mut self.batchers, for_each(orphaned, REQUESTS_PER_BATCHER).max(2), why);
+        }
         let batchers = for_each(rate, REQUESTS_PER_BATCHER);
         let why = format!("batchers: {REQUESTS_PER_BATCHER} requests a second each, and spares");
         settle(&mut self.batchers, batchers + batchers.div_ceil(20), why);

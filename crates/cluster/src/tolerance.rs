@@ -60,7 +60,7 @@ impl Loss {
         if !grid.is_write_quorum(up) {
             return Loss::Service("an acceptor of every write quorum".into());
         }
-        match Role::VARIANTS.iter().find(|&&role| !membership.with_role(role).any(up)) {
+        match Role::VARIANTS.iter().find(|&&role| !membership.servers_with_role(role).any(up)) {
             Some(role) => Loss::Service(format!("every {role}")),
             None => Loss::Nothing,
         }

@@ -113,6 +113,25 @@ fn a_host_kept_for_a_role_gets_no_other() {
 }
 
 #[test]
+fn each_frontends_host_gets_one_sidecar_and_nothing_else() {
+    let layout = Layout { sidecars: Some(2), ..Layout::default() };
+    let membership = spread(&layout, "x a\nweb1 a sidecar\ny b\nweb2 a sidecar").unwrap();
+    let on_web = membership.nodes.values().filter(|node| node.address.starts_with("web"));
+    let placed: Vec<_> = on_web.map(|node| (&*node.name, &*node.address)).collect();
+    assert_eq!(placed, [("sidecar-0", "web1:7400"), ("sidecar-1", "web2:7400")]);
+}
+
+#[test]
+fn sidecars_do_not_count_as_the_batcher_that_a_cluster_needs() {
+    let mut membership = Layout { sidecars: Some(2), ..Layout::default() }.membership().unwrap();
+    membership.nodes.retain(|_, node| !node.name.starts_with("batcher"));
+    assert_eq!(
+        membership.check().unwrap_err().to_string(),
+        "the cluster needs at least one batcher"
+    );
+}
+
+#[test]
 fn a_fault_in_a_hosts_file_is_named_by_line() {
     for (listing, complaint) in [
         ("a\na", "line 2: a is listed twice"),

@@ -1,12 +1,14 @@
-//! How much of its machine a replica takes, unless it is told.
+//! How much of its machine a node takes, unless it is told.
 
 use std::{fs, thread};
 
 use gridlog_cluster::hosts::split_address;
-use gridlog_protocol::{Member, Membership, NodeId};
+use gridlog_protocol::{Member, Membership, NodeId, Role};
 
 /// Every lane passes through every slot, so more must be asked for.
 const MOST_LANES: usize = 8;
+/// More would only wait for the one thread that makes the batches.
+const MOST_IO_THREADS: usize = 4;
 /// The rest is for buffers, the change feed, and pages that a checkpoint holds on to.
 const STATE_PERCENT: u64 = 70;
 /// Code, threads and the allocator's spare memory do not shrink with the machine.
@@ -14,18 +16,24 @@ const LEAST_REST_BYTES: u64 = 256 << 20;
 
 pub struct Share {
     pub lanes: usize,
+    pub io_threads: usize,
     pub state_bytes: u64,
 }
 
 impl Share {
     /// A lane a core. On a machine with other nodes, its replicas share half of the cores.
+    /// A host's sidecars share a quarter of its cores, and leave the rest to the frontends.
     pub fn of(me: NodeId, membership: &Membership) -> Share {
         let mine = host(&membership.nodes[&me]);
         let here: Vec<_> = membership.nodes.values().filter(|it| host(it) == mine).collect();
         let replicas = here.iter().filter(|member| member.shard.is_some()).count().max(1);
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let lanes = if here.len() == 1 { cores } else { cores / 2 / replicas };
+        let is_sidecar = |member: &Member| member.roles.contains(&Role::Sidecar);
+        let sidecars = here.iter().filter(|member| is_sidecar(member)).count().max(1);
+        let io_threads = if is_sidecar(&membership.nodes[&me]) { cores / 4 / sidecars } else { 0 };
         Share {
+            io_threads: io_threads.min(MOST_IO_THREADS),
             lanes: lanes.clamp(1, MOST_LANES),
             state_bytes: state_within(memory_bytes() / replicas as u64),
         }

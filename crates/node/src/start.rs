@@ -48,7 +48,7 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
         checkpoint::claim_for(config.machine, &folder).map_err(NodeError::Replica)?;
     }
 
-    let mut endpoint = listen(config, options, me, member, tls.clone())?;
+    let mut endpoint = listen(config, options, me, &membership, tls.clone())?;
     endpoint.set_membership(&membership);
     let http = options.http_listen.as_ref().unwrap_or(&member.http);
     let http = TcpListener::bind(http).map_err(cannot_listen(http))?;
@@ -117,16 +117,21 @@ fn listen(
     config: &Config,
     options: &Options,
     me: NodeId,
-    member: &Member,
+    membership: &Membership,
     tls: Option<Tls>,
 ) -> Result<Endpoint, NodeError> {
+    let member = &membership.nodes[&me];
     let text = options.listen.as_ref().unwrap_or(&member.address);
     let address = resolve(text).map_err(cannot_listen(text))?;
     if tls.is_none() && !address.ip().is_loopback() && !options.insecure {
         return Err(NodeError::Insecure(address));
     }
     let clients = ClientLimits::of(member);
+    let io_threads = (config.tuning.io_threads).filter(|_| {
+        member.roles.contains(&Role::Batcher) || member.roles.contains(&Role::Unbatcher)
+    });
     let limits = Limits {
+        io_threads: io_threads.unwrap_or_else(|| Share::of(me, membership).io_threads),
         clients: clients.connections.filter(|_| tls.is_some()).unwrap_or(usize::MAX),
         tenant_bytes: clients.tenant_bytes,
         all_clients_bytes: clients.all_bytes,
@@ -138,7 +143,13 @@ fn listen(
         genesis: config.genesis(),
         node: me,
     };
-    Endpoint::bind(address, identity, limits, tls).map_err(cannot_listen(text))
+    let mut endpoint =
+        Endpoint::bind(address, identity, limits, tls).map_err(cannot_listen(text))?;
+    if member.roles.contains(&Role::Sidecar) {
+        let name = format!("the Unix socket @gridlog/{}", member.address);
+        endpoint.serve_locally(&member.address).map_err(cannot_listen(&name))?;
+    }
+    Ok(endpoint)
 }
 
 fn resolve(address: &str) -> io::Result<SocketAddr> {

@@ -19,7 +19,6 @@ use crate::{ClusterSettings, Epoch, Grid, LogId, NodeId, Placement, Setting, Sha
     Deserialize,
     strum::Display,
     strum::EnumString,
-    strum::VariantArray,
 )]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
@@ -30,6 +29,20 @@ pub enum Role {
     Acceptor,
     Replica,
     Unbatcher,
+    /// Not a seventh job, but a mark on a batcher and unbatcher that runs on a frontend's host. The
+    /// clients on that host prefer it, and no others use it.
+    Sidecar,
+}
+
+impl Role {
+    /// The roles of a sidecar's node.
+    pub const OF_SIDECAR: [Role; 3] = [Role::Batcher, Role::Unbatcher, Role::Sidecar];
+}
+
+/// The six roles that every cluster needs.
+impl strum::VariantArray for Role {
+    const VARIANTS: &[Role] =
+        &[Role::Batcher, Role::Leader, Role::Proxy, Role::Acceptor, Role::Replica, Role::Unbatcher];
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,11 +102,18 @@ pub enum Unsound {
     NoShards,
     #[error("{0} must be from {range}", range = .0.range())]
     OutOfRange(Setting),
+    #[error("sidecar {0:?} must be a batcher and an unbatcher, and no leader, acceptor or replica")]
+    BadSidecar(String),
 }
 
 impl Membership {
     pub fn with_role(&self, role: Role) -> impl Iterator<Item = NodeId> + '_ {
         self.nodes.iter().filter(move |(_, node)| node.roles.contains(&role)).map(|(&id, _)| id)
+    }
+
+    /// The nodes of that role which are not on frontends' hosts, and so serve everybody.
+    pub fn servers_with_role(&self, role: Role) -> impl Iterator<Item = NodeId> + '_ {
+        self.with_role(role).filter(|&node| !self.has_role(node, Role::Sidecar))
     }
 
     pub fn has_role(&self, node: NodeId, role: Role) -> bool {
@@ -127,7 +147,8 @@ impl Membership {
     /// Checks what every role takes for granted.
     pub fn check(&self) -> Result<(), Unsound> {
         use strum::VariantArray;
-        if let Some(&role) = Role::VARIANTS.iter().find(|&&r| self.with_role(r).next().is_none()) {
+        let is_missing = |&&role: &&Role| self.servers_with_role(role).next().is_none();
+        if let Some(&role) = Role::VARIANTS.iter().find(is_missing) {
             return Err(Unsound::Missing(role));
         }
         if let Some(setting) = self.settings.out_of_range() {
@@ -147,6 +168,11 @@ impl Membership {
             }
             if node.roles.contains(&Role::Replica) != node.shard.is_some() {
                 return Err(Unsound::BadShard(node.name.clone()));
+            }
+            let has = |role: &Role| node.roles.contains(role);
+            let is_depended_on = [Role::Leader, Role::Acceptor, Role::Replica].iter().any(has);
+            if has(&Role::Sidecar) && (is_depended_on || !Role::OF_SIDECAR.iter().all(has)) {
+                return Err(Unsound::BadSidecar(node.name.clone()));
             }
         }
         Ok(())

@@ -4,7 +4,7 @@ use std::{fs, io};
 use anyhow::{Context, anyhow, ensure};
 use gridlog_backup::{Manifest, Place};
 use gridlog_cluster::{CONFIG_FILE, Config, Layout, Tls, Tolerance, certificates, hosts};
-use gridlog_protocol::Membership;
+use gridlog_protocol::{Membership, Role};
 
 use crate::common::{block_on, say};
 
@@ -14,7 +14,8 @@ use crate::common::{block_on, say};
 /// zones, and says which failures the result tolerates.
 #[derive(clap::Args)]
 pub struct Args {
-    /// A line for each machine: HOST [ZONE [ROLE,ROLE...]]. Roles keep the host for those alone
+    /// A line for each machine: HOST [ZONE [ROLE,ROLE...]]. Roles keep the host for those alone.
+    /// The role `sidecar` marks a frontend's host, which gets a batcher for its own clients
     #[arg(long, value_name = "FILE")]
     hosts: PathBuf,
     /// Size the layout for this many operations a second, of which about a quarter are writes
@@ -37,13 +38,17 @@ pub struct Args {
 }
 
 pub fn run(mut args: Args) -> anyhow::Result<()> {
+    let (listing, output) = (args.hosts.display(), args.output.display());
+    let text = fs::read_to_string(&args.hosts).with_context(|| format!("cannot read {listing}"))?;
+    let hosts = hosts::parse(&text).map_err(|fault| anyhow!("{listing}: {fault}"))?;
+    let frontends = hosts.iter().filter(|host| host.roles.contains(&Role::Sidecar)).count();
+    if frontends > 0 {
+        args.layout.sidecars.get_or_insert(frontends.try_into().unwrap_or(u16::MAX));
+    }
     let sizing = match (args.rate, args.files) {
         (None, None) => Vec::new(),
         (rate, files) => args.layout.size_for(rate.unwrap_or(0), files.unwrap_or(0)),
     };
-    let (listing, output) = (args.hosts.display(), args.output.display());
-    let text = fs::read_to_string(&args.hosts).with_context(|| format!("cannot read {listing}"))?;
-    let hosts = hosts::parse(&text).map_err(|fault| anyhow!("{listing}: {fault}"))?;
     let mut config = args.layout.config(|first| hosts::spread(first, &hosts, args.base_port))?;
     if let Some(place) = &args.restore {
         let manifest = block_on(async { Ok(Manifest::read(&Place::new(place)?).await?) })?;

@@ -46,7 +46,7 @@ enum Order {
 
 #[derive(clap::Args)]
 struct Add {
-    /// batcher, leader, proxy, acceptor, replica or unbatcher; or several, with commas
+    /// batcher, leader, proxy, acceptor, replica, unbatcher or sidecar; or several, with commas
     #[arg(value_name = "ROLE", required = true, value_delimiter = ',', value_parser = hosts::parse_role)]
     roles: Vec<Role>,
     /// The shard of a replica [default: the only one]
@@ -114,7 +114,10 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
 
 async fn add(operator: &mut Operator, order: Add) -> anyhow::Result<()> {
     let membership = operator.membership().await?;
-    let roles: BTreeSet<_> = order.roles.into_iter().collect();
+    let mut roles: BTreeSet<_> = order.roles.into_iter().collect();
+    if roles.contains(&Role::Sidecar) {
+        roles.extend(Role::OF_SIDECAR);
+    }
     let is_replica = roles.contains(&Role::Replica);
     ensure!(is_replica || order.shard.is_none(), "only a replica has a shard; leave out --shard");
     let shard = is_replica.then(|| choose_shard(&membership, order.shard)).transpose()?;

@@ -4,5 +4,6 @@ mod gateway;
 mod lifecycle;
 mod monitoring;
 mod security;
+mod sidecars;
 mod site;
 mod tenants;

@@ -16,6 +16,8 @@ const GRUDGE: Duration = Duration::from_secs(30);
 // In multiples of the cluster's patience.
 const FIRST_HOMING: u32 = 20;
 const HOMING: u32 = 200;
+/// A sidecar is cheap to look for, and the batchers that stand in for it are few.
+const SIDECAR_HOMING: u32 = 50;
 
 /// Ranks nodes in an order of the session's own (rendezvous hashing). So sessions spread evenly,
 /// those of a failed node scatter over the rest, and a new node draws only its share.
@@ -44,9 +46,10 @@ impl Chooser {
         }
     }
 
-    /// Forgives the pair that serves. A session with a home wants it back, so it forgives them all.
-    pub fn forgive(&mut self, Choice { batcher, unbatcher }: Choice) {
-        let bears_grudges = self.home.is_none();
+    /// Forgives the pair that serves. A session with a home or a sidecar wants it back, so it
+    /// forgives them all.
+    pub fn forgive(&mut self, Choice { batcher, unbatcher }: Choice, view: &View) {
+        let bears_grudges = self.home.is_none() && view.sidecars.is_empty();
         self.blamed
             .retain(|&(blamed, _)| bears_grudges && blamed != batcher && blamed != unbatcher);
     }
@@ -64,7 +67,9 @@ impl Chooser {
         patience: Duration,
         now: Time,
     ) -> Option<Duration> {
-        if choice == self.choose_despite(&[], view, None) {
+        // This host's sidecar may only be late in starting.
+        let may_find_sidecar = view.sidecars.is_empty() && view.has_unseen_sidecars;
+        if choice == self.choose_despite(&[], view, None) && !may_find_sidecar {
             self.came_home.get_or_insert(now);
             return None;
         }
@@ -76,7 +81,13 @@ impl Chooser {
         // can keep a full cluster overloaded. So they soon try to go back, and then less often.
         let soonest = doubled(patience * FIRST_HOMING, self.exiles);
         self.exiles = self.exiles.saturating_add(1);
-        Some(if self.home.is_some() { soonest.min(longest) } else { longest })
+        Some(if !view.sidecars.is_empty() {
+            soonest.min(patience * SIDECAR_HOMING)
+        } else if self.home.is_some() || may_find_sidecar {
+            soonest.min(longest)
+        } else {
+            longest
+        })
     }
 
     fn choose_despite(
@@ -85,12 +96,18 @@ impl Chooser {
         view: &View,
         redirect: Option<NodeId>,
     ) -> Choice {
-        let View { membership, batchers, unbatchers } = view;
+        let View { membership, batchers, unbatchers, sidecars, .. } = view;
         let directed = batchers.iter().position(|&batcher| Some(batcher) == redirect);
-        let homes = self.home.map(|home| homes(home, batchers.len()));
+        // The sessions of a host that has lost its sidecar are too many for any one batcher.
+        let home = self.home.filter(|_| sidecars.is_empty());
+        let homes = home.map(|home| homes(home, batchers.len()));
         let rank = |index| homes.iter().flatten().take_while(|&&home| home != index).count();
         let index = directed.unwrap_or_else(|| self.best(batchers, blamed, rank));
-        let batcher = batchers[index];
+        let mut batcher = batchers[index];
+        if directed.is_none() && !sidecars.is_empty() {
+            let finalists = [sidecars[self.best(sidecars, blamed, |_| 0)], batcher];
+            batcher = finalists[self.best(&finalists, blamed, |index| index)];
+        }
         if membership.has_role(batcher, Role::Unbatcher) {
             return Choice { batcher, unbatcher: batcher };
         }

@@ -13,6 +13,12 @@ use rand::rngs::SmallRng;
 /// would stall, and every other session in it would take its own nodes for silent.
 const MOVES_AT_ONCE: usize = 32;
 
+/// How often a process may look for the sidecars on its host, in multiples of the cluster's patience.
+const SIDECAR_SEARCH: u32 = 5;
+
+/// Says whether the sidecar with this address is listening on the client's own host.
+pub type FindSidecar = fn(&str) -> bool;
+
 /// Shared, so that a membership is fetched and held once however many sessions there are.
 /// The sessions that share one must also share a clock.
 #[derive(Debug)]
@@ -26,6 +32,7 @@ pub struct Directory {
     pub seeds: Vec<String>,
     /// A client's timeouts are multiples of the cluster's own.
     pub settings: Settings,
+    find_sidecar: Option<FindSidecar>,
     state: Mutex<State>,
     /// Counted by its clones.
     moves: Permit,
@@ -38,21 +45,33 @@ pub(super) type Permit = Arc<()>;
 struct State {
     view: Option<Arc<View>>,
     next_fetch: Time,
+    next_sidecar_search: Time,
     trouble: Option<String>,
 }
 
 /// A membership, with the nodes that clients talk to picked out.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct View {
     pub membership: Arc<Membership>,
+    /// Neither list has any sidecar.
     pub batchers: Vec<NodeId>,
     pub unbatchers: Vec<NodeId>,
+    /// The sidecars that have been seen on this host. One that dies stays here.
+    pub sidecars: Vec<NodeId>,
+    /// Whether there are others, which could turn out to be on this host too.
+    pub has_unseen_sidecars: bool,
 }
 
 impl Directory {
     pub fn new(cluster: Option<ClusterId>, seeds: Vec<String>, settings: Settings) -> Directory {
         let (state, moves) = (Mutex::default(), Permit::default());
-        Directory { cluster, machine: None, genesis: None, seeds, settings, state, moves }
+        let (machine, genesis, find_sidecar) = (None, None, None);
+        Directory { cluster, machine, genesis, seeds, settings, find_sidecar, state, moves }
+    }
+
+    /// Without this, its sessions use no sidecar.
+    pub fn with_sidecars(self, find: FindSidecar) -> Directory {
+        Directory { find_sidecar: Some(find), ..self }
     }
 
     pub fn with_machine(self, machine: MachineId) -> Directory {
@@ -82,10 +101,34 @@ impl Directory {
         let mut state = self.lock();
         let is_news = state.view.as_ref().is_none_or(|it| membership.epoch > it.membership.epoch);
         if is_news && membership.check().is_ok() {
-            let batchers = membership.with_role(Role::Batcher).collect();
-            let unbatchers = membership.with_role(Role::Unbatcher).collect();
-            state.view = Some(Arc::new(View { membership, batchers, unbatchers }));
+            let batchers = membership.servers_with_role(Role::Batcher).collect();
+            let unbatchers = membership.servers_with_role(Role::Unbatcher).collect();
+            let has_stayed = |before: &View, node: &NodeId| {
+                membership.nodes.get(node) == before.membership.nodes.get(node)
+            };
+            let sidecars = (state.view.iter())
+                .flat_map(|before| before.sidecars.iter().filter(|node| has_stayed(before, node)))
+                .copied()
+                .collect();
+            let has_unseen_sidecars = self.find_sidecar.is_some();
+            let view = View { membership, batchers, unbatchers, sidecars, has_unseen_sidecars };
+            (state.view, state.next_sidecar_search) = (Some(Arc::new(view)), Time(0));
         }
+    }
+
+    /// Looks for sidecars on this host, unless that was done a moment ago.
+    pub(super) fn search_for_sidecars(&self, now: Time) {
+        let Some(find) = self.find_sidecar else { return };
+        let State { view: Some(view), next_sidecar_search, .. } = &mut *self.lock() else { return };
+        if !view.has_unseen_sidecars || now < *next_sidecar_search {
+            return;
+        }
+        *next_sidecar_search = now + self.settings.patience * SIDECAR_SEARCH;
+        let View { membership, sidecars, has_unseen_sidecars, .. } = Arc::make_mut(view);
+        let is_here =
+            |node: &NodeId| sidecars.contains(node) || find(&membership.nodes[node].address);
+        *sidecars = membership.with_role(Role::Sidecar).filter(is_here).collect();
+        *has_unseen_sidecars = sidecars.len() < membership.with_role(Role::Sidecar).count();
     }
 
     /// Why a connection last failed, if none has succeeded since.
@@ -115,11 +158,12 @@ impl Directory {
         is_turn
     }
 
-    /// A seed or a known member, at random.
+    /// A seed or a known server, at random.
     pub(super) fn any_address(&self, rng: &mut SmallRng) -> Option<String> {
         let view = self.view();
         let members = view.iter().flat_map(|view| view.membership.nodes.values());
-        let mut addresses = members.map(|member| &member.address).chain(&self.seeds);
+        let servers = members.filter(|member| !member.roles.contains(&Role::Sidecar));
+        let mut addresses = servers.map(|member| &member.address).chain(&self.seeds);
         let count = addresses.clone().count();
         addresses.nth(rng.random_range(0..count.max(1))).cloned()
     }

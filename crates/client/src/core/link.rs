@@ -27,6 +27,7 @@ pub struct Link {
     id: LinkId,
     address: String,
     node: Option<NodeId>,
+    pub(super) is_local: bool,
     output: Vec<u8>,
     /// Where the frame that is still being filled begins.
     open_frame: Option<usize>,
@@ -60,6 +61,7 @@ impl Dialler {
             id: self.last,
             address,
             node,
+            is_local: false,
             output,
             open_frame: None,
             reader: CallerReader::default(),
@@ -91,6 +93,11 @@ impl Link {
     /// Who should be there. `None` for a seed.
     pub fn node(&self) -> Option<NodeId> {
         self.node
+    }
+
+    /// Whether the node is a sidecar on this host, to be reached over its Unix socket.
+    pub fn is_local(&self) -> bool {
+        self.is_local
     }
 
     /// The bytes to send next.

@@ -33,7 +33,7 @@ use self::alarm::Alarm;
 pub use self::call::{
     Call, Diverted, Failure, Full, Identity, OpenedSession, Options, ShouldDivert, Token,
 };
-pub use self::directory::Directory;
+pub use self::directory::{Directory, FindSidecar};
 pub use self::link::{Link, LinkId};
 use self::parts::Part;
 pub use self::parts::{decode_parts, encode_parts};

@@ -26,6 +26,7 @@ impl Pair {
         let mut dial = |node| {
             let address = view.membership.nodes[&node].address.clone();
             let mut link = dialler.dial(address, Some(node), now);
+            link.is_local = view.sidecars.contains(&node);
             link.ping(now);
             link
         };

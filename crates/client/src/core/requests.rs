@@ -37,6 +37,7 @@ pub struct Requests {
     /// Requests have no timers of their own. All are looked at together, now and then.
     next_sweep: Time,
     overdue_since: Option<Time>,
+    busy_since: Time,
     /// Since when requests have been timing out with no result between them. Requests with short
     /// timeouts never grow old, so their own ages would not show that the session is starved.
     fruitless_since: Option<Time>,
@@ -65,6 +66,7 @@ impl Requests {
             rng: SmallRng::seed_from_u64(seed),
             next_sweep: Time::NEVER,
             overdue_since: None,
+            busy_since: Time(0),
             fruitless_since: None,
             options,
             settings,
@@ -91,7 +93,8 @@ impl Requests {
     pub fn demand(&self) -> Demand {
         let is_busy = self.window.len() > 0;
         let overdue_since = self.fruitless_since.or(self.overdue_since).filter(|_| is_busy);
-        Demand { is_busy, overdue_since, resend_after: self.backoff.after_silence(0) }
+        let resend_after = self.backoff.after_silence(0);
+        Demand { is_busy, busy_since: self.busy_since, overdue_since, resend_after }
     }
 
     #[inline]
@@ -153,6 +156,9 @@ impl Requests {
     /// Starts the clocks of the requests that are new.
     pub fn admit(&mut self, now: Time, on_done: &mut impl OnDone) {
         let mut fresh = std::mem::take(&mut self.fresh);
+        if fresh.len() == self.window.len() {
+            self.busy_since = now;
+        }
         for (tag, timeout, start) in fresh.drain(..) {
             if let Start::Finish(outcome) = start {
                 self.finish(tag, outcome.map(|()| &[][..]), now, on_done);

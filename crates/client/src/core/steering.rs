@@ -15,7 +15,7 @@ use rand::{Rng, SeedableRng};
 use super::alarm::Alarm;
 use super::backoff::{doubled, jittered};
 use super::chooser::Chooser;
-use super::directory::{Directory, Permit};
+use super::directory::{Directory, Permit, View};
 use super::link::{Dialler, Link, LinkId};
 use super::pair::Pair;
 use super::scout::{Doubt, Scout};
@@ -25,6 +25,12 @@ const SILENCE: u32 = 2;
 const BUSY_PING: u32 = 10;
 const IDLE_PING: u32 = 100;
 const CALM_STAY: u32 = 200;
+
+/// A sidecar is no network away, so it is pinged and given up on this many times sooner.
+const SIDECAR_HASTE: u32 = 4;
+/// A sidecar that answers pings shares its clients' view of the network. If they all left whenever
+/// the cluster stalled, they would swamp the few batchers behind. So they wait this many times longer.
+const SIDECAR_LOYALTY: u32 = 4;
 
 /// In multiples of the silence that a session puts up with.
 const BRIEF_STAY: u32 = 5;
@@ -38,6 +44,8 @@ const QUICK_FAILURES: u32 = 3;
 #[derive(Clone, Copy)]
 pub struct Demand {
     pub is_busy: bool,
+    /// When it was last seen to go from idle to busy.
+    pub busy_since: Time,
     /// Since when the oldest has waited for an answer, if that is unusually long.
     pub overdue_since: Option<Time>,
     /// When a request would be sent a second time.
@@ -191,7 +199,15 @@ impl Steering {
     }
 
     fn silence(&self) -> Duration {
-        doubled(self.patience * SILENCE, self.silences)
+        doubled(self.patience * SILENCE / self.haste(), self.silences)
+    }
+
+    fn is_at_sidecar(&self) -> bool {
+        self.active.as_ref().is_some_and(|pair| pair.batcher.is_local)
+    }
+
+    fn haste(&self) -> u32 {
+        if self.is_at_sidecar() { SIDECAR_HASTE } else { 1 }
     }
 
     fn ping(&mut self, demand: Demand, alarm: &mut Alarm) {
@@ -205,7 +221,11 @@ impl Steering {
                 Demand { overdue_since: None, .. } if !seems_slow => BUSY_PING,
                 _ => 1,
             };
-            if alarm.due(link.pinged + self.patience * period) {
+            // A busy session that hears nothing at all from its sidecar need not wait to be overdue.
+            let is_suspicious = link.is_local
+                && demand.is_busy
+                && alarm.due(link.heard.max(demand.busy_since) + silence / 2);
+            if is_suspicious || alarm.due(link.pinged + self.patience * period) {
                 link.ping(alarm.now);
                 alarm.due(alarm.now + silence);
             }
@@ -225,7 +245,8 @@ impl Steering {
             // Longer than a failover takes.
             let limit =
                 doubled(demand.resend_after, self.starvations).mul_f64(1.0 + 3.0 * self.jitter);
-            if alarm.due(since.max(self.adopted) + limit) {
+            let loyalty = if self.is_at_sidecar() { SIDECAR_LOYALTY } else { 1 };
+            if alarm.due(since.max(self.adopted) + limit * loyalty) {
                 return Some(Motive::Starved);
             }
         }
@@ -247,11 +268,12 @@ impl Steering {
             alarm.due(alarm.now + jittered(self.patience, &mut self.rng));
             return;
         }
+        self.scout.directory.search_for_sidecars(alarm.now);
         if self.scout.refresh() {
             self.reconsider_home(alarm.now);
         }
         let Some(view) = self.scout.view.clone() else { return };
-        self.blame_active(motive, alarm);
+        self.blame_active(motive, &view, alarm);
         let told =
             self.active.as_ref().and_then(Pair::redirect).filter(|_| motive == Motive::Dismissed);
         let choice = self.chooser.choose(&view, self.redirect.take().or(told), alarm.now);
@@ -272,7 +294,7 @@ impl Steering {
         alarm.due(alarm.now + self.dial_timeout());
     }
 
-    fn blame_active(&mut self, motive: Motive, alarm: &mut Alarm) {
+    fn blame_active(&mut self, motive: Motive, view: &View, alarm: &mut Alarm) {
         let Some(pair) = &self.active else { return };
         let (now, silence) = (alarm.now, self.silence());
         match motive {
@@ -283,7 +305,7 @@ impl Steering {
             Motive::Starved if self.failures == 0 => self.chooser.blame(pair, now, |_| true),
             Motive::Dismissed => self.chooser.blame(pair, now, Link::is_leaving),
             Motive::Slow => self.chooser.blame(pair, now, |link| link.slow_pongs >= SLOW_PONGS),
-            Motive::Homing => self.chooser.forgive(pair.choice),
+            Motive::Homing => self.chooser.forgive(pair.choice, view),
             Motive::Lost | Motive::Starved => {}
         }
     }
@@ -365,8 +387,8 @@ impl Steering {
         // A node that welcomes us and then hangs up must not be dialled in a tight loop.
         let is_flapping = motive == Motive::Lost && now.since(self.adopted) < self.patience;
         (self.failures, self.failed) = (if is_flapping { self.failures + 1 } else { 0 }, now);
-        self.retired = self.active.replace(pair).filter(|_| motive.is_orderly());
         let was_brief = now.since(self.adopted) < self.silence() * BRIEF_STAY;
+        self.retired = self.active.replace(pair).filter(|_| motive.is_orderly());
         let counts = match motive {
             Motive::Starved => ((self.starvations + 1).min(6), self.silences),
             Motive::Silent if was_brief => (self.starvations, (self.silences + 1).min(4)),

@@ -3,5 +3,6 @@
 mod closing;
 mod failover;
 mod retries;
+mod sidecars;
 mod world;
 mod writes;

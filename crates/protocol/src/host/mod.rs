@@ -152,7 +152,7 @@ impl<R: ReplicaRole> Host<R> {
             Role::Replica => {
                 self.replica.as_mut()?.deliver(cx, |it, cx| it.on_found(from, found, cx))
             }
-            Role::Batcher | Role::Unbatcher => {}
+            Role::Batcher | Role::Unbatcher | Role::Sidecar => {}
         }
         Some(())
     }

@@ -6,12 +6,17 @@
 use std::collections::BinaryHeap;
 
 use gridlog_protocol::{ConnId, Principal};
+use mio::Token;
 
 use super::connection::{Key, Party};
 use super::hangup::Hangup;
 use super::{Endpoint, Notice, socket};
 use crate::handshake::Rejection;
 use crate::tls::{Grant, Holder, Kind};
+
+/// The event loop serves this many clients' sockets itself, which spares them two hand-overs.
+/// A few connections carry a high rate only in large packets, for which threads would not help.
+const UNDELEGATED_CLIENTS: usize = 32;
 
 impl Endpoint {
     /// Queues encoded responses until the next [`flush`](Self::flush), if the client is still there.
@@ -49,6 +54,11 @@ impl Endpoint {
         }
         self.welcome(key, Party::Client(conn));
         self.notices.push(Notice::ClientOpened(conn, holder));
+        if self.clients.len() > UNDELEGATED_CLIENTS && !self.io_threads.is_empty() {
+            let stream = &mut self.connections[key].stream;
+            self.poller.forget(&stream.socket)?;
+            stream.delegated = Some(self.io_threads.delegate(stream.socket.clone(), Token(key)));
+        }
         Ok(())
     }
 

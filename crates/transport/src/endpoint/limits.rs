@@ -32,6 +32,8 @@ pub struct Limits {
     pub tenant_bytes: usize,
     /// When the buffers of all clients come to this, the tenant with the most loses its largest.
     pub all_clients_bytes: usize,
+    /// Threads that read and write clients' sockets for the endpoint's own.
+    pub io_threads: usize,
 }
 
 impl Limits {
@@ -53,6 +55,7 @@ impl Limits {
             client_queue_bytes: 64 << 20,
             tenant_bytes: 64 << 20,
             all_clients_bytes: 512 << 20,
+            io_threads: 0,
         }
     }
 

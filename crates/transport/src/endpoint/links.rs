@@ -11,7 +11,7 @@ use super::book::Lookup;
 use super::connection::{Key, LinkId, Party};
 use super::hangup::Hangup;
 use super::outbox::Outbox;
-use super::socket::{connect, tune_link};
+use super::socket::{Socket, connect, tune_link};
 use super::stream::Stream;
 use super::{Endpoint, Notice};
 use crate::handshake::{Class, Greeting, Rejection, Reply, Speaker, WireError};
@@ -113,7 +113,8 @@ impl Endpoint {
 
     fn dial(&mut self, id: LinkId, address: SocketAddr) -> io::Result<Key> {
         self.make_room_for_link();
-        let mut stream = Stream::new(connect(self.listener.local_addr()?.ip(), address)?);
+        let socket = connect(self.listener.local_addr()?.ip(), address)?;
+        let mut stream = Stream::new(Socket::Tcp(socket));
         tune_link(&stream.socket, self.limits.stall)?;
         if let Some(tls) = &self.tls {
             let session = rustls::ClientConnection::new(tls.client_config(), Tls::server_name());

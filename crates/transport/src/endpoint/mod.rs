@@ -5,6 +5,7 @@ mod book;
 mod clients;
 mod connection;
 mod hangup;
+mod io_threads;
 mod limits;
 mod links;
 mod outbox;
@@ -30,12 +31,13 @@ use gridlog_protocol::tenants::{Charge, Cost, Served, Turn, price};
 use gridlog_protocol::wire::message::Envelope;
 use gridlog_protocol::{ConnId, Membership, NodeId, Principal};
 use mio::Token;
-use mio::net::TcpListener;
+use mio::net::{TcpListener, UnixListener};
 use slab::Slab;
 
 use self::book::AddressBook;
 use self::connection::{Connection, Key, LinkId, Party};
 use self::hangup::Hangup;
+use self::io_threads::IoThreads;
 pub use self::limits::Limits;
 use self::links::Link;
 pub use self::poller::Waker;
@@ -45,6 +47,7 @@ use self::resolver::Resolver;
 use self::stream::Stream;
 use self::tenants::Tenants;
 use crate::handshake::Identity;
+use crate::local;
 use crate::tls::{Holder, Tls};
 
 /// Callers cannot flood the log: one of their faults is reported in this time.
@@ -112,6 +115,8 @@ pub struct Endpoint {
     tls: Option<Tls>,
     poller: Poller,
     listener: TcpListener,
+    local_listener: Option<UnixListener>,
+    io_threads: IoThreads,
     book: AddressBook,
     /// When the round began.
     now: Instant,
@@ -146,9 +151,10 @@ impl Endpoint {
         tls: Option<Tls>,
     ) -> io::Result<Endpoint> {
         let poller = Poller::new()?;
-        let mut listener = socket::listen(address)?;
+        let listener = socket::listen(address)?;
         socket::reserve_descriptors(&listener, limits.connections);
-        poller.register(&mut listener, LISTENER)?;
+        poller.watch_reads(&listener, LISTENER)?;
+        let io_threads = IoThreads::start(limits.io_threads, &poller.waker())?;
         let book = AddressBook::new(Resolver::start(poller.waker())?);
         let now = Instant::now();
         Ok(Endpoint {
@@ -157,6 +163,8 @@ impl Endpoint {
             tls,
             poller,
             listener,
+            local_listener: None,
+            io_threads,
             book,
             now,
             connections: Slab::new(),
@@ -175,6 +183,14 @@ impl Endpoint {
             events: Vec::new(),
             traffic: Traffic::default(),
         })
+    }
+
+    /// Also takes clients from this host on a [`local`] socket, as the sidecar at `address`.
+    pub fn serve_locally(&mut self, address: &str) -> io::Result<()> {
+        let listener = UnixListener::from_std(local::listen(address)?);
+        self.poller.watch_reads(&listener, LISTENER)?;
+        self.local_listener = Some(listener);
+        Ok(())
     }
 
     pub fn local_address(&self) -> io::Result<SocketAddr> {
@@ -207,6 +223,7 @@ impl Endpoint {
         let deadline = own.into_iter().chain([until, has_work.then_some(self.now)]).flatten().min();
         let mut events = std::mem::take(&mut self.events);
         events.extend(self.poller.wait(deadline)?);
+        self.io_threads.collect(&mut events);
         self.now = Instant::now();
         events.drain(..).for_each(|event| self.on_ready(event));
         self.events = events;
@@ -251,6 +268,7 @@ impl Endpoint {
             self.write_round();
         }
         self.cut_off_hoarders();
+        self.io_threads.flush();
     }
 
     fn sweep_by(&mut self, deadline: Instant) {
@@ -271,8 +289,12 @@ impl Endpoint {
         }
     }
 
-    fn adopt(&mut self, mut stream: Stream, party: Party) -> io::Result<Key> {
-        self.poller.register(&mut stream.socket, Token(self.connections.vacant_key()))?;
+    fn adopt(&mut self, stream: Stream, party: Party) -> io::Result<Key> {
+        let token = Token(self.connections.vacant_key());
+        match stream.socket.is_local() {
+            true => self.poller.watch_reads(&stream.socket, token)?,
+            false => self.poller.watch(&stream.socket, token)?,
+        }
         Ok(self.connections.insert(Connection::new(stream, party, self.now)))
     }
 
@@ -300,7 +322,7 @@ impl Endpoint {
         }
         if !why.is_departure() {
             self.traffic.callers_dropped += 1;
-            self.complain(connection.stream.socket.peer_addr().ok(), &why);
+            self.complain(connection.stream.socket.peer_address(), &why);
         }
     }
 

@@ -1,12 +1,11 @@
 //! Sleeping until a socket is ready, another thread has news, or a deadline comes.
 
 use std::io;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use mio::event::Source;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
 use rustix::time::{
@@ -84,8 +83,26 @@ impl Poller {
     }
 
     /// Once for a socket's life: events mark changes, so an idle interest costs nothing.
-    pub fn register(&self, source: &mut impl Source, token: Token) -> io::Result<()> {
-        self.poll.registry().register(source, token, Interest::READABLE | Interest::WRITABLE)
+    pub fn watch(&self, socket: &impl AsFd, token: Token) -> io::Result<()> {
+        let socket = &mut SourceFd(&socket.as_fd().as_raw_fd());
+        self.poll.registry().register(socket, token, Interest::READABLE | Interest::WRITABLE)
+    }
+
+    /// A Unix socket reports that it has room whenever its peer reads, which would double the
+    /// wakeups. So it is [watched for that](Self::watch_writes_too) only once it has been full.
+    pub fn watch_reads(&self, socket: &impl AsFd, token: Token) -> io::Result<()> {
+        let socket = &mut SourceFd(&socket.as_fd().as_raw_fd());
+        self.poll.registry().register(socket, token, Interest::READABLE)
+    }
+
+    /// If the socket has room by now, the next wait says so.
+    pub fn watch_writes_too(&self, socket: &impl AsFd, token: Token) -> io::Result<()> {
+        let socket = &mut SourceFd(&socket.as_fd().as_raw_fd());
+        self.poll.registry().reregister(socket, token, Interest::READABLE | Interest::WRITABLE)
+    }
+
+    pub fn forget(&self, socket: &impl AsFd) -> io::Result<()> {
+        self.poll.registry().deregister(&mut SourceFd(&socket.as_fd().as_raw_fd()))
     }
 
     /// It may return early.

@@ -6,8 +6,10 @@ use std::time::Duration;
 use super::Endpoint;
 use super::connection::{Key, LinkId, Party};
 use super::hangup::Hangup;
+use super::socket::Socket;
 use super::stream::Stream;
 use crate::handshake::{Greeting, MAGIC, Rejection, Reply, Speaker, WireError};
+use crate::local::ListenerUser;
 
 const ACCEPTS_PER_ROUND: usize = 64;
 /// When strangers fill their room, the oldest gives way to a new caller, but not before it has had
@@ -40,7 +42,12 @@ impl Endpoint {
     }
 
     fn accept_one(&mut self) -> io::Result<()> {
-        let (socket, _) = self.listener.accept()?;
+        let socket = match (self.listener.accept(), &self.local_listener) {
+            (Err(error), Some(local)) if error.kind() == ErrorKind::WouldBlock => {
+                Socket::Local(local.accept()?.0)
+            }
+            (outcome, _) => Socket::Tcp(outcome?.0),
+        };
         let key = self.adopt(Stream::new(socket), Party::Stranger)?;
         self.strangers.insert((self.now, key));
         self.sweep_by(self.now + self.limits.handshake);
@@ -60,7 +67,9 @@ impl Endpoint {
     /// one that speaks in the clear can be told what is wrong.
     pub(super) fn expect_tls(&mut self, key: Key, wire: &[u8]) -> Result<(), Hangup> {
         let stream = &mut self.connections[key].stream;
-        let Some(tls) = self.tls.as_ref().filter(|_| !stream.is_tls()) else { return Ok(()) };
+        let Some(tls) = self.tls.as_ref().filter(|_| !stream.has_begun_tls()) else {
+            return Ok(());
+        };
         if wire.first() == MAGIC.first() {
             return Err(Hangup::Refused(Rejection::TlsRequired));
         }
@@ -74,6 +83,9 @@ impl Endpoint {
         key: Key,
         bytes: &'a [u8],
     ) -> Result<&'a [u8], Hangup> {
+        if self.connections[key].stream.awaits_listener_user() {
+            return self.read_listener_user(key, bytes).map(|()| &[][..]);
+        }
         let Some((greeting, rest)) = self.connections[key].read_opening(bytes, Greeting::take)?
         else {
             return Ok(&[]);
@@ -84,6 +96,26 @@ impl Endpoint {
             Speaker::Client => self.accept_client(key)?,
         }
         Ok(rest)
+    }
+
+    /// Settles with a [local](crate::local) client whether to go on with TLS.
+    fn read_listener_user(&mut self, key: Key, bytes: &[u8]) -> Result<(), Hangup> {
+        let take = |bytes: &mut &[u8]| {
+            Ok(bytes.split_first_chunk().map(|(&user, rest)| {
+                *bytes = rest;
+                ListenerUser::from_bytes(user)
+            }))
+        };
+        let connection = &mut self.connections[key];
+        let Some((user, early)) = connection.read_opening(bytes, take)? else { return Ok(()) };
+        if !early.is_empty() {
+            return Err(Hangup::Refused(Rejection::Unreadable));
+        }
+        let holder = connection.stream.holder();
+        let holder = holder.ok_or(Hangup::Refused(Rejection::WrongCertificate))?;
+        connection.stream.give_verdict(holder, user.verdict(), &mut connection.outbox)?;
+        self.mark_dirty(key);
+        Ok(())
     }
 
     pub(super) fn welcome(&mut self, key: Key, party: Party) {

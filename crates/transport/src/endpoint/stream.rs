@@ -1,11 +1,13 @@
 //! A non-blocking socket, with or without TLS.
 
 use std::io::{self, ErrorKind, Read, Write};
-
-use mio::net::TcpStream;
+use std::sync::Arc;
 
 use super::hangup::Hangup;
+use super::io_threads::Delegated;
 use super::outbox::Outbox;
+use super::socket::Socket;
+use crate::local::Verdict;
 use crate::tls::Holder;
 
 /// Enough that one write carries a good-sized batch.
@@ -16,15 +18,20 @@ const CLIENT_TLS_BUFFER_BYTES: usize = 64 << 10;
 const MAX_TLS_RECORD_BYTES: usize = 17 << 10;
 
 pub struct Stream {
-    pub socket: TcpStream,
+    pub socket: Arc<Socket>,
+    /// If it is set, all reads and writes go through it.
+    pub delegated: Option<Delegated>,
     tls: Option<Box<rustls::Connection>>,
+    /// Whom TLS showed a local client to be, once the two have settled whether to keep it.
+    local_holder: Option<Box<Holder>>,
     /// Bytes read that have not come out of TLS as plain text, and have not been charged for.
     framing_bytes: usize,
 }
 
 impl Stream {
-    pub fn new(socket: TcpStream) -> Stream {
-        Stream { socket, tls: None, framing_bytes: 0 }
+    pub fn new(socket: Socket) -> Stream {
+        let socket = Arc::new(socket);
+        Stream { socket, delegated: None, tls: None, local_holder: None, framing_bytes: 0 }
     }
 
     pub fn start_tls(&mut self, session: impl Into<rustls::Connection>) {
@@ -50,13 +57,39 @@ impl Stream {
         certain
     }
 
-    pub fn is_tls(&self) -> bool {
-        self.tls.is_some()
+    pub fn has_begun_tls(&self) -> bool {
+        self.tls.is_some() || self.local_holder.is_some()
+    }
+
+    /// Whether this is a local client whose next bytes are its [`ListenerUser`](crate::local::ListenerUser).
+    pub fn awaits_listener_user(&self) -> bool {
+        self.socket.is_local() && self.tls.is_some() && self.local_holder.is_none()
+    }
+
+    /// Queues the verdict for the client that is `holder`, and acts on it.
+    pub fn give_verdict(
+        &mut self,
+        holder: Holder,
+        verdict: Verdict,
+        outbox: &mut Outbox,
+    ) -> io::Result<()> {
+        self.local_holder = Some(Box::new(holder));
+        outbox.raw().push(verdict as u8);
+        let Some(mut tls) = self.tls.take_if(|_| verdict == Verdict::DropTls) else {
+            return Ok(());
+        };
+        tls.writer().write_all(&std::mem::take(outbox.raw()))?;
+        while tls.wants_write() {
+            tls.write_tls(outbox.raw())?;
+        }
+        self.framing_bytes = 0;
+        Ok(())
     }
 
     /// Whom the other side has proved to be.
     pub fn holder(&self) -> Option<Holder> {
-        Holder::of(self.tls.as_ref()?.peer_certificates()?.first()?)
+        let Some(tls) = &self.tls else { return self.local_holder.as_deref().cloned() };
+        Holder::of(tls.peer_certificates()?.first()?)
     }
 
     /// Whether TLS has bytes of its own to send.
@@ -66,7 +99,11 @@ impl Stream {
 
     /// Reads the socket once. Zero means nothing for now; the end of the stream is an error.
     pub fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        match unless_blocked(self.socket.read(buffer))? {
+        let outcome = match &mut self.delegated {
+            Some(delegated) => delegated.read(buffer),
+            None => (&*self.socket).read(buffer),
+        };
+        match unless_blocked(outcome)? {
             Some(0) => Err(ErrorKind::UnexpectedEof.into()),
             count => Ok(count.unwrap_or(0)),
         }
@@ -100,12 +137,15 @@ impl Stream {
         total: &mut u64,
     ) -> io::Result<bool> {
         let mut left = most_bytes.min(outbox.len());
+        let socket: &mut dyn Write = match &mut self.delegated {
+            Some(delegated) => delegated,
+            None => &mut &*self.socket,
+        };
         let Some(tls) = &mut self.tls else {
             if left == 0 {
                 return Ok(false);
             }
-            let count =
-                unless_blocked(self.socket.write(&outbox.unwritten()[..left]))?.unwrap_or(0);
+            let count = unless_blocked(socket.write(&outbox.unwritten()[..left]))?.unwrap_or(0);
             outbox.advance(count);
             *total += count as u64;
             return Ok(count < left);
@@ -117,7 +157,7 @@ impl Stream {
             if !tls.wants_write() {
                 return Ok(false);
             }
-            match unless_blocked(tls.write_tls(&mut self.socket))? {
+            match unless_blocked(tls.write_tls(socket))? {
                 Some(count) => *total += count as u64,
                 None => return Ok(true),
             }

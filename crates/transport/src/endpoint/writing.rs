@@ -2,7 +2,10 @@
 
 use std::io;
 
+use mio::Token;
+
 use super::connection::{Key, Party};
+use super::stream::Stream;
 use super::{Endpoint, Notice};
 
 /// A busy link keeps a buffer of this size between rounds. A client keeps none.
@@ -40,6 +43,10 @@ impl Endpoint {
             let (most, sent) = (connection.outbox.len() - deferred, &mut self.traffic.bytes_out);
             let sent_before = *sent;
             connection.blocked = connection.stream.write(&mut connection.outbox, most, sent)?;
+            let Stream { socket, delegated, .. } = &connection.stream;
+            if connection.blocked && socket.is_local() && delegated.is_none() {
+                self.poller.watch_writes_too(socket, Token(key))?;
+            }
             connection.picked_up |= *sent > sent_before;
             self.traffic.writes += 1;
             let is_link = matches!(connection.party, Party::Node(_));

@@ -2,6 +2,7 @@
 
 mod clients;
 mod harness;
+mod io_threads;
 mod links;
 mod tenants;
 mod tls;

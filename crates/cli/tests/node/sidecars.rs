@@ -1,0 +1,196 @@
+//! A batcher on the frontends' own host: finding it, doing without it, and what it lets through.
+
+use std::io::{self, Read, Write};
+use std::os::unix::net::UnixStream;
+use std::time::Instant;
+
+use gridlog_client::tls::{Tls, TlsFiles};
+use gridlog_client::{Cluster, Error, Failure, NamespacePipeline, Options, Pipeline, admin};
+use gridlog_cluster::Layout;
+use gridlog_metadata::api::{Op, partition_of};
+use gridlog_protocol::{NodeId, codec};
+use gridlog_transport::handshake::{Greeting, Rejection, Reply};
+use gridlog_transport::local::{self, ListenerUser, Verdict};
+use tokio_rustls::rustls;
+
+use crate::site::*;
+
+const SIDECAR: &str = "sidecar-0";
+
+fn layout(sidecars: u16, tls: bool) -> Layout {
+    let (one, none) = (Some(1), Some(0));
+    Layout {
+        sidecars: Some(sidecars),
+        batchers: one,
+        leaders: one,
+        proxies: one,
+        replicas: one,
+        unbatchers: none,
+        lanes: one,
+        grid: Some("1x1".parse().unwrap()),
+        tls,
+        ..Layout::default()
+    }
+}
+
+/// Also waits for the sidecar, which the cluster can serve without.
+async fn serving(tls: bool) -> (Site, NodeId, String) {
+    let site = Site::serving(&layout(1, tls)).await;
+    let sidecar = site.nodes.membership().id_of(SIDECAR).unwrap();
+    let address = site.nodes.membership().nodes[&sidecar].address.clone();
+    eventually(|| local::is_listening(&address));
+    (site, sidecar, address)
+}
+
+fn tls_of(site: &Site, holder: &str) -> Tls {
+    Tls::load(TlsFiles::in_folder(&site.dir.path().join("certs"), holder)).unwrap()
+}
+
+async fn stat(pipeline: &mut Pipeline, path: &str) -> Result<(), Failure> {
+    let query = codec::encode(&Op::Stat { path });
+    pipeline.submit_read(partition_of(path), &query, 0).unwrap();
+    let mut outcome = None;
+    pipeline.drive(|_, it| outcome = Some(it.map(drop))).await;
+    outcome.unwrap()
+}
+
+fn pipeline(cluster: &Cluster) -> Pipeline {
+    cluster.pipeline(Options { timeout: LONG, ..Options::default() })
+}
+
+/// Reads, without a failure, until `batcher` has served one from start to end.
+async fn read_until_at(pipeline: &mut Pipeline, batcher: NodeId) {
+    let deadline = Instant::now() + LONG;
+    loop {
+        let before = pipeline.attachment();
+        stat(pipeline, "/acme").await.unwrap();
+        if [before, pipeline.attachment()] == [Some((batcher, batcher)); 2] {
+            return;
+        }
+        assert!(Instant::now() < deadline, "it stayed with {before:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_client_finds_a_new_sidecar_does_without_it_and_comes_back() {
+    let mut site = Site::serving(&layout(0, false)).await;
+    let batcher = site.nodes.membership().id_of("batcher-0").unwrap();
+    let mut pipeline = pipeline(&site.cluster());
+    read_until_at(&mut pipeline, batcher).await;
+
+    site.run("member add sidecar --name web --no-wait");
+    let membership = admin::status(&site.cluster()).await.unwrap().membership;
+    site.nodes.follow(&membership).unwrap();
+    let sidecar = membership.id_of("web").unwrap();
+    read_until_at(&mut pipeline, sidecar).await;
+    assert!(pipeline.links().any(|link| link.is_local()));
+
+    site.nodes.pause("web");
+    read_until_at(&mut pipeline, batcher).await;
+    site.nodes.resume("web");
+    read_until_at(&mut pipeline, sidecar).await;
+
+    site.nodes.kill("web");
+    read_until_at(&mut pipeline, batcher).await;
+    site.nodes.start("web").unwrap();
+    read_until_at(&mut pipeline, sidecar).await;
+}
+
+#[tokio::test]
+async fn a_sidecar_confines_each_local_client_to_its_certificate() {
+    let (mut site, _, _) = serving(true).await;
+    site.run("certs client shop --volume acme");
+    // From here on only the sidecar can answer.
+    site.nodes.kill("batcher-0");
+    ["/acme", "/rival"].iter().for_each(|volume| site.run(&format!("mkdir {volume}")));
+
+    let shop = namespace(&site.cluster().secured(tls_of(&site, "shop")));
+    shop.create("/acme/a", 1).await.unwrap();
+    assert_eq!(shop.stat("/rival").await, Err(Error::Failed(Failure::Denied)));
+    assert_eq!(shop.create("/rival/a", 1).await, Err(Error::Failed(Failure::Denied)));
+}
+
+#[tokio::test]
+async fn requests_and_answers_larger_than_the_local_socket_get_through() {
+    let (mut site, _, _) = serving(true).await;
+    site.nodes.kill("batcher-0");
+    site.run("mkdir /acme");
+    let path = format!("/acme/{}", "n".repeat(250));
+    let options = Options { window: 8192, timeout: LONG, ..Options::default() };
+    let mut pipeline = NamespacePipeline::new(&site.cluster(), options);
+    pipeline.prepare().await;
+    let query = codec::encode(&Op::Stat { path: &path });
+    let route = gridlog_protocol::Route::One(partition_of("/acme"));
+    (0..8000)
+        .for_each(|token| pipeline.submit_encoded(route.clone(), true, &query, token).unwrap());
+    let mut answered = 0;
+    while answered < 8000 {
+        pipeline.drive(|_, outcome| answered += outcome.map(|_| 1).unwrap()).await;
+    }
+}
+
+fn connect(address: &str) -> UnixStream {
+    let socket = local::connect(address).unwrap();
+    socket.set_nonblocking(false).unwrap();
+    socket.set_read_timeout(Some(LONG)).unwrap();
+    socket
+}
+
+/// Greets in whatever way `stream` speaks. `None` if it is closed without a reply.
+fn greet(stream: &mut (impl Read + Write)) -> Option<Result<NodeId, Rejection>> {
+    let (mut greeting, mut reply) = (Vec::new(), [0; 256]);
+    Greeting::client(None, None).append(&mut greeting);
+    stream.write_all(&greeting).unwrap();
+    let count = stream.read(&mut reply).ok()?;
+    Some(Reply::take(&mut &reply[..count]).ok()??.0.map(|identity| identity.node))
+}
+
+#[tokio::test]
+async fn a_sidecar_drops_tls_only_for_a_client_that_is_connected_to_it_directly() {
+    let (site, sidecar, address) = serving(true).await;
+    assert_eq!(greet(&mut connect(&address)), Some(Err(Rejection::TlsRequired)));
+
+    let config = tls_of(&site, "admin").client_config();
+    let handshake = |user: ListenerUser, expected: Verdict| {
+        let session = rustls::ClientConnection::new(config.clone(), Tls::server_name()).unwrap();
+        let (mut stream, mut verdict) = (rustls::StreamOwned::new(session, connect(&address)), [9]);
+        stream.write_all(&user.to_bytes()).unwrap();
+        stream.read_exact(&mut verdict).unwrap();
+        assert_eq!(verdict, [expected as u8]);
+        stream
+    };
+    let own = ListenerUser::of(&connect(&address)).unwrap();
+    assert_eq!(greet(&mut handshake(own, Verdict::DropTls).sock), Some(Ok(sidecar)));
+
+    // This is what a client reports when another user's process relays its handshake.
+    let relay = ListenerUser(own.0 + 1);
+    assert_eq!(greet(&mut handshake(relay, Verdict::KeepTls).sock), None);
+    assert_eq!(greet(&mut handshake(relay, Verdict::KeepTls)), Some(Ok(sidecar)));
+}
+
+#[tokio::test]
+async fn a_process_that_takes_the_sidecars_socket_gets_no_request_even_with_a_nodes_key() {
+    let (mut site, _, address) = serving(true).await;
+    site.nodes.kill(SIDECAR);
+    let listener = local::listen(&address).unwrap();
+    listener.set_nonblocking(false).unwrap();
+    let config = tls_of(&site, "proxy-0").server_config();
+    let impostor = std::thread::spawn(move || {
+        loop {
+            let session = rustls::ServerConnection::new(config.clone()).unwrap();
+            let mut stream = rustls::StreamOwned::new(session, listener.accept().unwrap().0);
+            let mut heard = Vec::new();
+            _ = io::copy(&mut (&mut stream).take(1), &mut heard);
+            // The others were only looking for a listener.
+            if stream.conn.protocol_version().is_some() && !stream.conn.is_handshaking() {
+                return heard;
+            }
+        }
+    });
+    let mut pipeline = pipeline(&site.cluster());
+    let batcher = site.nodes.membership().id_of("batcher-0").unwrap();
+    while !impostor.is_finished() {
+        read_until_at(&mut pipeline, batcher).await;
+    }
+    assert_eq!(impostor.join().unwrap(), b"");
+}

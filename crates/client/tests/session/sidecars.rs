@@ -1,0 +1,84 @@
+//! Sessions on a host that has a sidecar. The times are simulated, and so exact.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use gridlog_client::Options;
+use gridlog_client::core::FindSidecar;
+use gridlog_cluster::Layout;
+use gridlog_protocol::{NodeId, Role};
+
+use crate::world::Fate::Answered;
+use crate::world::{Health, READ, World, directory};
+
+const SEEDS: u64 = 20;
+
+/// Four batchers and three sidecars, of which `find` says which are on this host.
+fn world(find: FindSidecar, seed: u64) -> World {
+    let layout =
+        Layout { batchers: Some(4), unbatchers: Some(0), sidecars: Some(3), ..Layout::default() };
+    let membership = Arc::new(layout.membership().unwrap());
+    let directory = Arc::into_inner(directory(&membership)).unwrap().with_sidecars(find);
+    let options = Options { home: Some(0), ..Options::default() };
+    let mut world = World::sharing(directory.into(), membership, options, seed);
+    world.run_until(|world| world.session.attachment().is_some());
+    world
+}
+
+fn worlds() -> impl Iterator<Item = (World, NodeId)> {
+    (0..SEEDS).map(|seed| {
+        let world = world(|address| address.starts_with("sidecar-1:"), seed);
+        let sidecar = world.membership.id_of("sidecar-1").unwrap();
+        assert_eq!(world.session.attachment(), Some((sidecar, sidecar)));
+        (world, sidecar)
+    })
+}
+
+#[test]
+fn it_leaves_a_frozen_sidecar_within_100_ms_and_returns_within_5_s_however_long_that_took() {
+    for (mut world, sidecar) in worlds() {
+        world.read_for(1_500);
+        world.health.insert(sidecar, Health::Frozen);
+        let stall = world.read_for(60_000);
+        assert!(stall < 100, "it stalled for {stall} ms");
+        world.health.clear();
+        world.read_for(5_500);
+        assert_eq!(world.batcher(), sidecar);
+    }
+}
+
+#[test]
+fn the_sessions_of_a_dead_sidecar_scatter_over_all_batchers_and_no_other_sidecar() {
+    let mut refuges = BTreeSet::new();
+    for (mut world, sidecar) in worlds() {
+        world.health.insert(sidecar, Health::Dead);
+        assert!(world.read_for(100) < 10);
+        assert!(!world.membership.has_role(world.batcher(), Role::Sidecar));
+        refuges.insert(world.batcher());
+    }
+    assert_eq!(refuges.len(), 4);
+}
+
+#[test]
+fn it_stays_with_its_sidecar_while_the_cluster_stalls_for_a_second() {
+    for (mut world, sidecar) in worlds() {
+        let dials = world.dials;
+        world.otherwise = Answered(1_000);
+        world.call(READ).0.unwrap();
+        assert_eq!((world.batcher(), world.dials), (sidecar, dials));
+    }
+}
+
+#[test]
+fn it_finds_a_sidecar_that_starts_after_it() {
+    static HAS_STARTED: AtomicBool = AtomicBool::new(false);
+    let find = |address: &str| HAS_STARTED.load(Ordering::Relaxed) && address == "sidecar-2:1";
+    let mut world = world(find, 0);
+    world.read_for(60_000);
+    assert!(!world.membership.has_role(world.batcher(), Role::Sidecar));
+    assert_eq!(world.dials, 2, "one for the membership, and one for its batcher");
+    HAS_STARTED.store(true, Ordering::Relaxed);
+    world.read_for(21_000);
+    assert_eq!(world.membership.name_of(world.batcher()), "sidecar-2");
+}

@@ -1,0 +1,88 @@
+//! The Unix socket on which a sidecar serves the clients of its own host.
+//!
+//! The socket is in Linux's abstract namespace, under a name made from the sidecar's address. So it
+//! needs no folder, vanishes with its process, and is visible in one network namespace.
+//!
+//! Anybody may take such a name, and anybody may connect to it. With TLS on, the two sides therefore
+//! begin with the usual mutual handshake, which tells each who the other is. They need no
+//! encryption after that, provided that the kernel connects them directly and not through a relay:
+//!
+//! 1. The client sends the [`ListenerUser`]: the user that the kernel says is listening.
+//! 2. The sidecar answers with a [`Verdict`]. If that user is its own, the listener is the sidecar,
+//!    or a process that could read the sidecar's key anyway. Both sides then go on without TLS.
+//!
+//! Both messages travel inside TLS, and each side sends nothing more until the exchange is over.
+
+use std::io::{self, ErrorKind};
+use std::os::unix::net::{UnixListener, UnixStream};
+
+use nix::sys::socket::getsockopt;
+use nix::sys::socket::sockopt::PeerCredentials;
+use socket2::{Domain, SockAddr, Socket, Type};
+
+/// The kernel lowers it to its own limit.
+const BACKLOG: i32 = 65_535;
+/// A name has room for 107 bytes. The end of an address, with its port, tells a host's nodes apart.
+const MOST_ADDRESS_BYTES: usize = 96;
+/// The kernel reports this ID for every user that the asker's user namespace has no name for.
+const UNMAPPED_USER: u32 = 65_534;
+
+/// The ID of the user that listens on the socket, as the client's kernel reports it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ListenerUser(pub u32);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// There may be a relay between the two, or a user namespace hides that there is none.
+    KeepTls = 0,
+    DropTls = 1,
+}
+
+impl ListenerUser {
+    pub fn of(socket: &UnixStream) -> io::Result<ListenerUser> {
+        Ok(ListenerUser(getsockopt(socket, PeerCredentials)?.uid()))
+    }
+
+    pub fn to_bytes(self) -> [u8; 4] {
+        self.0.to_le_bytes()
+    }
+
+    pub fn from_bytes(bytes: [u8; 4]) -> ListenerUser {
+        ListenerUser(u32::from_le_bytes(bytes))
+    }
+
+    /// What a sidecar in this process answers.
+    pub fn verdict(self) -> Verdict {
+        let is_ours = self.0 == rustix::process::geteuid().as_raw() && self.0 != UNMAPPED_USER;
+        if is_ours { Verdict::DropTls } else { Verdict::KeepTls }
+    }
+}
+
+/// Listens, without blocking, as the sidecar whose `HOST:PORT` in the membership is `address`.
+pub fn listen(address: &str) -> io::Result<UnixListener> {
+    let socket = new_socket()?;
+    socket.bind(&name(address)?)?;
+    socket.listen(BACKLOG)?;
+    Ok(socket.into())
+}
+
+/// Connects at once or not at all. The stream does not block.
+pub fn connect(address: &str) -> io::Result<UnixStream> {
+    let socket = new_socket()?;
+    socket.connect(&name(address)?)?;
+    Ok(socket.into())
+}
+
+/// Whether something on this host listens as that sidecar. Only TLS can tell what it is.
+pub fn is_listening(address: &str) -> bool {
+    connect(address).map_or_else(|error| error.kind() == ErrorKind::WouldBlock, |_| true)
+}
+
+fn new_socket() -> io::Result<Socket> {
+    Socket::new(Domain::UNIX, Type::STREAM.nonblocking(), None)
+}
+
+fn name(address: &str) -> io::Result<SockAddr> {
+    let start = address.ceil_char_boundary(address.len().saturating_sub(MOST_ADDRESS_BYTES));
+    SockAddr::unix(format!("\0gridlog/{}", &address[start..]))
+}
