@@ -54,6 +54,7 @@ pub struct Manifest {
 /// Describes a backup whose shards end at different slots, because no common one could be had.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Uneven {
+    /// Where each shard's journal ends. Some of its snapshots may be of later slots.
     pub ends: BTreeMap<ShardId, Slot>,
     /// The shard from which each partition is restored. Shards that end on either side of a
     /// migration disagree about that.

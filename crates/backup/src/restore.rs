@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use gridlog_cluster::Config;
+use gridlog_execution::GlobalState;
 use gridlog_execution::release_0_1::Unfinished;
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::{Membership, NodeId, ShardId, ShardMap, Slot, StateMachine};
@@ -104,12 +105,12 @@ impl Replay<'_> {
                 .filter_map(|snapshot| unfinished.sift(snapshot))
                 .try_for_each(|snapshot| recipients.give(snapshot))?;
             files.list()?.iter().try_for_each(|name| files.remove(name))?;
-            global = (at.slot() == manifest.slot).then_some(at).or(global);
+            global = global.into_iter().chain([at]).max_by_key(GlobalState::slot);
         }
         let stuck = |id| incoherent(place, format!("lacks a vote that partition {id} waits for"));
         unfinished.finish().map_err(stuck)?.into_iter().try_for_each(|it| recipients.give(it))?;
         let global = global.ok_or_else(|| incoherent(place, "has no shards".into()))?;
-        Ok(recipients.finish(global)?)
+        Ok(recipients.finish(global, manifest.slot)?)
     }
 }
 

@@ -5,6 +5,9 @@
 //! cannot be wound back, so there may be no such slot, and each shard can then be copied to its own
 //! end instead.
 //!
+//! Snapshots are taken from memory, so they can be ahead of the journal. A replica that stopped
+//! during a checkpoint may therefore have no one slot at all. Only an uneven backup copies it.
+//!
 //! A migration that was under way is simply abandoned: its source holds the partitions until it ends.
 
 use std::cell::Cell;
@@ -14,13 +17,15 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use futures_util::future::join_all;
-use gridlog_client::{Cluster, admin};
+use gridlog_client::Cluster;
+use gridlog_client::admin::{self, ReplicaReader};
 use gridlog_cluster::Config;
+use gridlog_protocol::wire::catch_up::{Answer, Question};
 use gridlog_protocol::wire::status::ReplicaStatus;
 use gridlog_protocol::{LogId, Membership, NodeId, ShardId, Slot};
 use indicatif::ProgressBar;
 
-use crate::shard::{Copier, Shared};
+use crate::shard::{Copier, LaterFiles, Shared, needed};
 use crate::source::Remote;
 use crate::take::{check_machine, run_copiers};
 use crate::{Error, Manifest, Place, Plan, Uneven};
@@ -48,6 +53,8 @@ struct Found {
     log: LogId,
     on_disk: Slot,
     applied: Slot,
+    /// The slot of its newest checkpoint file. It cannot be restored to an earlier one.
+    newest_file: Slot,
     membership: Arc<Membership>,
 }
 
@@ -57,7 +64,11 @@ impl Found {
     /// those are not needed, and its journal has the rest.
     fn end(&self, last: &Membership) -> Slot {
         let is_destination = last.placement.followers().contains(&self.shard);
-        if is_destination { self.applied } else { self.on_disk }
+        if is_destination { self.applied } else { self.on_disk }.max(Slot(1))
+    }
+
+    fn can_be_restored_to(&self, slot: Slot, last: &Membership) -> bool {
+        (self.newest_file..=self.end(last)).contains(&slot)
     }
 }
 
@@ -84,8 +95,14 @@ pub async fn salvage(
     let source = Remote { cluster, client: cluster.client(), last_membership: Some(last.clone()) };
     let plan =
         Plan { id: rand::random(), began: SystemTime::now(), config, place, patience, progress };
-    let goals = goals(&ends, extent, &last)?;
-    let manifest = copy(&source, &plan, (log, &last), &replicas, goals).await?;
+    let goals = match extent {
+        Extent::EndOfEachShard => ends.clone(),
+        Extent::CommonSlot => {
+            let common = common_slot(&replicas, &last).ok_or(Error::NoCommonSlot)?;
+            ends.keys().map(|&shard| (shard, common)).collect()
+        }
+    };
+    let manifest = copy(&source, &plan, (log, &last), &replicas, (goals, extent)).await?;
     manifest.write(place).await?;
     Ok(Salvaged { manifest, log, ends })
 }
@@ -99,24 +116,35 @@ fn find_ends(
     let end_of = |shard| {
         let end = replicas.values().filter(|it| it.shard == shard).map(|it| it.end(last)).max();
         let why = format!("no running replica has it from log {log}");
-        Ok((shard, end.ok_or(Error::Stalled { shard, why })?.max(Slot(1))))
+        Ok((shard, end.ok_or(Error::Stalled { shard, why })?))
     };
     last.placement.map.shards().map(end_of).collect()
 }
 
-/// The slot to which each shard is to be copied.
-fn goals(
-    ends: &BTreeMap<ShardId, Slot>,
+/// The last slot to which some replica of every shard can be restored.
+fn common_slot(replicas: &BTreeMap<NodeId, Found>, last: &Membership) -> Option<Slot> {
+    let has = |shard, slot| {
+        replicas.values().any(|it| it.shard == shard && it.can_be_restored_to(slot, last))
+    };
+    // In an earlier epoch, other shards may have held the partitions.
+    let ends = replicas.values().map(|it| it.end(last)).filter(|&end| end >= last.since);
+    ends.filter(|&end| last.placement.map.shards().all(|shard| has(shard, end))).max()
+}
+
+/// The replicas of `shard` from which to copy it up to `goal`, best first.
+fn sources(
+    replicas: &BTreeMap<NodeId, Found>,
+    (shard, goal): (ShardId, Slot),
     extent: Extent,
     last: &Membership,
-) -> Result<BTreeMap<ShardId, Slot>, Error> {
-    let common = ends.values().copied().min().unwrap_or_default();
-    match extent {
-        Extent::EndOfEachShard => Ok(ends.clone()),
-        // In an earlier epoch, other shards may have held the partitions.
-        Extent::CommonSlot if common < last.since => Err(Error::NoCommonSlot),
-        Extent::CommonSlot => Ok(ends.keys().map(|&shard| (shard, common)).collect()),
-    }
+) -> Vec<NodeId> {
+    let is_fit = |it: &Found| match extent {
+        Extent::CommonSlot => it.can_be_restored_to(goal, last),
+        Extent::EndOfEachShard => it.end(last) >= goal,
+    };
+    let mut fit = Vec::from_iter(replicas.iter().filter(|(_, it)| it.shard == shard && is_fit(it)));
+    fit.sort_by_key(|(_, it)| Reverse((it.can_be_restored_to(goal, last), it.on_disk)));
+    fit.into_iter().map(|(&node, _)| node).collect()
 }
 
 async fn copy(
@@ -124,21 +152,23 @@ async fn copy(
     plan: &Plan<'_>,
     (log, last): (LogId, &Membership),
     replicas: &BTreeMap<NodeId, Found>,
-    goals: BTreeMap<ShardId, Slot>,
+    (goals, extent): (BTreeMap<ShardId, Slot>, Extent),
 ) -> Result<Manifest, Error> {
+    let later_files = match extent {
+        Extent::CommonSlot => LaterFiles::Refuse,
+        Extent::EndOfEachShard => LaterFiles::Accept,
+    };
     let cells: Vec<_> = goals.values().copied().map(Cell::new).collect();
-    let fixed =
-        |goal| Shared { last_goal: Cell::get(goal), ..plan.shared(source, log, last, goal) };
+    let fixed = |goal| Shared { later_files, ..plan.shared(source, log, last, goal) };
     let shared: Vec<_> = cells.iter().map(fixed).collect();
     let copiers = goals.iter().zip(&shared).map(|((&shard, &goal), shared)| {
-        let reaches = |it: &Found| it.shard == shard && it.end(last).max(Slot(1)) >= goal;
-        let mut fit: Vec<_> = replicas.iter().filter(|(_, it)| reaches(it)).collect();
-        fit.sort_by_key(|(_, it)| Reverse(it.on_disk));
-        Copier::new(shard, shared).reading(fit.into_iter().map(|(&node, _)| node).collect())
+        Copier::new(shard, shared).reading(sources(replicas, (shard, goal), extent, last))
     });
     let shards = run_copiers(copiers.collect()).await?;
 
-    let slot = goals.values().copied().max().unwrap_or_default();
+    // The new log must begin after every snapshot, or a snapshot would skip some of its slots.
+    let files = shards.iter().flat_map(|shard| &shard.files).map(|file| file.info.slot);
+    let slot = goals.values().copied().chain(files).max().unwrap_or_default();
     let is_uneven = slot < last.since || goals.values().any(|&goal| goal < slot);
     let uneven = is_uneven.then(|| Uneven { ends: goals, owners: last.placement.map.clone() });
     Ok(Manifest { uneven, ..plan.manifest(slot, shards, last.settings) })
@@ -185,5 +215,12 @@ async fn ask(
     let status = admin::node_status(cluster, known, node).await.ok()?.replica?;
     let membership = admin::node_membership(cluster, known, node).await.ok()?;
     let ReplicaStatus { on_disk, applied, diverged, log, .. } = status;
-    (!diverged).then_some((node, Found { shard, log: log?, on_disk, applied, membership }))
+    let log = log.filter(|_| !diverged)?;
+    let mut reader = ReplicaReader::call(cluster, known, node).await.ok()?;
+    let newest_file = match reader.ask(Question::Checkpoint).await.ok()? {
+        Answer::Files { files, .. } => needed(files).iter().map(|file| file.slot).max(),
+        _ => None,
+    };
+    let newest_file = newest_file.unwrap_or_default();
+    Some((node, Found { shard, log, on_disk, applied, newest_file, membership }))
 }

@@ -40,8 +40,23 @@ pub(crate) struct Shared<'a, S> {
     pub progress: &'a ProgressBar,
     /// The slot that every shard must be copied up to. It only rises.
     pub goal: &'a Cell<Slot>,
-    /// The goal cannot rise beyond this, because the log has stopped and some shard ends here.
-    pub last_goal: Slot,
+    pub later_files: LaterFiles,
+}
+
+/// What to do about a checkpoint with files from beyond the goal.
+#[derive(Clone, Copy)]
+pub(crate) enum LaterFiles {
+    RaiseGoal,
+    /// The log has stopped, so the goal cannot rise.
+    Refuse,
+    /// Their partitions will be ahead of the rest of the shard.
+    Accept,
+}
+
+/// The files of a replica that a backup needs. A replica without a checkpoint manifest has
+/// everything in its journal, from the first slot.
+pub(crate) fn needed(listed: Vec<FileInfo>) -> Vec<FileInfo> {
+    if listed.iter().any(|file| file.id == FileId::Manifest) { listed } else { Vec::new() }
 }
 
 /// Copies one shard up to the shared goal, and moves on to another replica when one fails.
@@ -162,7 +177,7 @@ impl<'a, S: Source> Copier<'a, S> {
             Answer::Files { placed_at, .. } if placed_at > self.shared.since => {
                 Err(Error::Moving.into())
             }
-            Answer::Files { files, .. } => self.copy_checkpoint(files).await,
+            Answer::Files { files, .. } => self.copy_checkpoint(needed(files)).await,
             _ => Err(Setback::NotYet),
         }
     }
@@ -193,13 +208,13 @@ impl<'a, S: Source> Copier<'a, S> {
             return Err(Error::Stalled { shard: self.copy.shard, why }.into());
         }
         let base = listed.iter().find(|file| file.id == FileId::Manifest).map(|file| file.slot);
-        // A replica without a checkpoint manifest has everything in its journal, from the first
-        // slot.
-        let (base, listed) = base.map(|base| (base, listed)).unwrap_or_default();
-        let goal = self.shared.goal;
-        goal.set(listed.iter().map(|file| file.slot).fold(goal.get(), Slot::max));
-        if goal.get() > self.shared.last_goal {
-            return Err(Error::NoCommonSlot.into());
+        let newest = listed.iter().map(|file| file.slot).max();
+        if let Some(newest) = newest.filter(|&slot| slot > self.shared.goal.get()) {
+            match self.shared.later_files {
+                LaterFiles::RaiseGoal => self.shared.goal.set(newest),
+                LaterFiles::Refuse => return Err(Error::NoCommonSlot.into()),
+                LaterFiles::Accept => {}
+            }
         }
 
         let is_new = |info: &FileInfo| self.copied.iter().all(|file| file.info != *info);
@@ -213,7 +228,7 @@ impl<'a, S: Source> Copier<'a, S> {
         self.copy.files = files.cloned().collect();
         self.copy.files.sort_by_key(|file| file.info.id);
         self.copy.journal.clear();
-        self.through = Some(base);
+        self.through = Some(base.unwrap_or_default());
         Ok(())
     }
 

@@ -13,7 +13,7 @@ use gridlog_protocol::{ClusterSettings, LogId, Membership, PartitionId, Role, Sl
 use indicatif::ProgressBar;
 
 use crate::manifest::ShardCopy;
-use crate::shard::{Copier, Shared};
+use crate::shard::{Copier, LaterFiles, Shared};
 use crate::source::Remote;
 use crate::{Error, Manifest, Place, Source};
 
@@ -39,8 +39,8 @@ impl<'a> Plan<'a> {
         goal: &'a Cell<Slot>,
     ) -> Shared<'a, S> {
         let &Plan { place, patience, progress, .. } = self;
-        let (id, last_goal) = (self.id_in_hex(), Slot::MAX);
-        Shared { id, log, epoch, since, source, place, patience, progress, goal, last_goal }
+        let (id, later_files) = (self.id_in_hex(), LaterFiles::RaiseGoal);
+        Shared { id, log, epoch, since, source, place, patience, progress, goal, later_files }
     }
 
     pub(crate) fn manifest(

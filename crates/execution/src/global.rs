@@ -87,12 +87,12 @@ impl GlobalState {
         }
     }
 
-    /// The initial state of a new cluster that is restored from this one at this slot. Log time
+    /// The initial state of a new cluster that is restored from this one at `slot`. Log time
     /// continues, and sessions and watches end. Positions skip ahead, so that IDs and fencing
     /// tokens which the old cluster issued after the backup are not issued again.
-    pub fn reborn(self, first: &Membership) -> GlobalState {
+    pub fn reborn(self, first: &Membership, slot: Slot) -> GlobalState {
         GlobalState {
-            slot: self.slot,
+            slot,
             next_position: Position(self.next_position.0 + POSITIONS_SKIPPED_AT_RESTORE),
             clock: self.clock.reborn(),
             wall_ms: self.wall_ms,

@@ -1,14 +1,16 @@
 //! Saving the data of replicas whose acceptors are gone.
 
 use std::fs;
+use std::path::Path;
 
 use gridlog_client::admin::Survey;
 use gridlog_client::{Cluster, Namespace};
 use gridlog_metadata::api::partition_of;
+use gridlog_metadata::{ImportBatch, NewEntry};
 use gridlog_protocol::Role;
 use gridlog_protocol::wire::status::ReplicaStatus;
 
-use crate::backup::fill_bulk;
+use crate::backup::{fill_bulk, wait_for_checkpoints};
 use crate::moves::begin_move;
 use crate::site::{LONG, Site, eventually, sharded};
 
@@ -123,6 +125,69 @@ async fn shards_with_no_slot_in_common_are_each_copied_to_their_own_end() {
     assert_eq!(new.files.stat("/bulk/last").await.unwrap(), last);
     new.files.mkdir("/behind/new").await.unwrap();
     assert!(new.files.stat("/behind/new").await.unwrap().id > last.id);
+}
+
+/// The names of the files in which a replica has its manifest and journal.
+fn manifest_and_journal(folder: &Path) -> Vec<String> {
+    let names = fs::read_dir(folder).unwrap().map(|it| it.unwrap().file_name());
+    let names = names.map(|name| name.into_string().unwrap());
+    names.filter(|name| name == "base" || name.starts_with("journal")).collect()
+}
+
+/// Leaves the second replica as if power had failed during a checkpoint, with snapshots that
+/// are ahead of its journal. The first replica is whole, but stopped before `/v/middle` was made.
+async fn stopped_during_a_checkpoint() -> Site {
+    let mut site = Site::new(&sharded(1)).await;
+    let replicas = site.replicas(0);
+    let folder = site.nodes.data_dir(&replicas[1]).join("replica");
+    site.files.mkdir("/v").await.unwrap();
+    // This is one command, so it causes one checkpoint.
+    let mut batch = ImportBatch::new("/v");
+    assert!((0..2000).all(|number| batch.push("/v", NewEntry::file(&format!("{number:040}"), 1))));
+    site.files.execute(batch.op()).await.unwrap();
+    wait_for_checkpoints(&site).await;
+    wait_until_saved(&site).await;
+    site.nodes.kill(&replicas[0]);
+    site.files.mkdir("/v/middle").await.unwrap();
+    wait_until_saved(&site).await;
+    site.nodes.kill(&replicas[1]);
+    let read = |name: String| (fs::read(folder.join(&name)).unwrap(), name);
+    let earlier: Vec<_> = manifest_and_journal(&folder).into_iter().map(read).collect();
+    let manifest = || fs::read(folder.join("base")).ok();
+    let before = manifest();
+
+    site.nodes.start(&replicas[1]).unwrap();
+    site.files.mkdir("/v/late").await.unwrap();
+    fill_bulk(&site.files).await;
+    eventually("another checkpoint", || manifest() != before).await;
+    site.nodes.kill_all();
+    manifest_and_journal(&folder).iter().for_each(|it| fs::remove_file(folder.join(it)).unwrap());
+    earlier.into_iter().for_each(|(bytes, name)| fs::write(folder.join(name), bytes).unwrap());
+    site
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_that_stopped_during_a_checkpoint_is_passed_over_or_copied_unevenly() {
+    let mut site = stopped_during_a_checkpoint().await;
+    leave_only_replicas_of(&[0], &mut site).await;
+    site.refuses("backup --from-replicas --to even", "--uneven");
+    assert!(site.run("backup --from-replicas --uneven --to uneven").contains("UNEVEN: shard 0"));
+    let mut new = Site::restored(site.command("restore --from uneven"), "--plain").await;
+    new.files.stat("/v/late").await.unwrap();
+    // A snapshot that was still ahead of the new log would skip this write when it is replayed.
+    new.files.mkdir("/v/new").await.unwrap();
+    new.nodes.kill_all();
+    new.nodes.start_all().unwrap();
+    new.files.stat("/v/new").await.unwrap();
+
+    site.nodes.start(&site.replicas(0)[0]).unwrap();
+    site.wait_for("it to load", |it| {
+        (replicas(it).flat_map(|it| it.log).count() == 2).then_some(())
+    })
+    .await;
+    assert!(!site.run("backup --from-replicas --to whole").contains("UNEVEN"));
+    let new = Site::restored(site.command("restore --from whole"), "--plain").await;
+    new.files.stat("/v").await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

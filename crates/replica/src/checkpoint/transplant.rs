@@ -147,10 +147,10 @@ impl<F: Fs> Recipients<F> {
         file.append(&bytes)
     }
 
-    /// Writes the bundles and manifests. `global` is the global state of an old shard, at the
-    /// latest slot at which any of the snapshots was taken.
-    pub fn finish(self, global: GlobalState) -> io::Result<()> {
-        let (slot, global) = (global.slot(), global.reborn(&self.first));
+    /// Writes the bundles and manifests. `global` is the latest global state of any old shard. The
+    /// new log begins after `slot`, and no snapshot may be of a later one.
+    pub fn finish(self, global: GlobalState, slot: Slot) -> io::Result<()> {
+        let global = global.reborn(&self.first, slot);
         for &(shard, bundle) in &self.bundles {
             let name = scratch_name((shard, bundle));
             let file = self.scratch.open(&name)?;
