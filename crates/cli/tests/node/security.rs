@@ -44,6 +44,10 @@ async fn a_client_reaches_only_the_volumes_granted_to_it() {
     let own = codec::encode(&Op::Mkdir { path: "/acme/d", mode: None, owner: None });
     let astray = shop.client().write(Route::One(partition_of("/rival")), &own).await.unwrap();
     assert_eq!(redirect_in(&astray), Some(Redirect::Misrouted));
+    site.refuses("stat /acme/d", "not_found");
+    let theirs = codec::encode(&Op::Mkdir { path: "/rival/d", mode: None, owner: None });
+    let at_home = shop.client().write(Route::One(partition_of("/acme")), &theirs).await;
+    assert_eq!(at_home, Err(Failure::Denied));
     let to = partition_of("/rival");
     let transfer = codec::encode(&Op::Transfer { path: "/acme", start: "", end: None, to });
     let both = Route::two(partition_of("/acme"), to);

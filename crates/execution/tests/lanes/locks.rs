@@ -210,6 +210,26 @@ fn greedy_tenants_leave_room_for_a_newcomer_and_take_bounded_memory() {
 }
 
 #[test]
+fn aborts_that_cannot_reach_the_log_are_bounded_and_commands_go_on_once_they_can() {
+    let mut cluster = Cluster::<Scripted>::new(2, 1);
+    let mut remembered_after_flood = || {
+        flood(&mut cluster, 1, vec![(Script::on(5), two(1, 2)); MAX_LOCK_QUEUE_COMMANDS]);
+        cluster.votes.clear();
+        cluster.late().len()
+    };
+    let full = remembered_after_flood();
+    assert_eq!(remembered_after_flood(), full);
+
+    while !cluster.late().is_empty() {
+        cluster.votes = cluster.late();
+        cluster.settle();
+    }
+    assert!(cluster.holds_nothing([1, 2]));
+    let next = write_as(&mut cluster, 1, Script::on(5), two(1, 2));
+    assert_eq!(trips_until_answered(&mut cluster, [next]), [1]);
+}
+
+#[test]
 fn the_votes_of_other_participants_count_against_a_tenants_share() {
     // Partition 1 is blocked in the first case. In the second it has voted, and partition 3 has not.
     for is_blocked in [true, false] {

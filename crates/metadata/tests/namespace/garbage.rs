@@ -55,6 +55,16 @@ fn numbers_out_of_range_are_invalid() {
     }
 }
 
+/// A write is never answered as a read, and nothing succeeds without all of its partitions. One of
+/// a rename's two partitions may know enough to refuse it.
+fn check_that_it_could_answer(op: Op<'_>, (route, as_read): (&Route, bool), reply: &Reply) {
+    let needed = op.route();
+    let present = needed.partitions().iter().filter(|id| route.partitions().contains(id)).count();
+    let least = if matches!(reply, Reply::Err(_)) { 1 } else { needed.partitions().len() };
+    let is_right_kind = as_read == op.is_read() || matches!(route, Route::Many(_));
+    assert!(present >= least && is_right_kind, "{op:?} on {route:?} got {reply:?}");
+}
+
 #[test]
 fn a_command_sent_the_wrong_way_does_nothing_or_what_it_should() {
     let mut chooser = Chooser::new(1);
@@ -76,6 +86,7 @@ fn a_command_sent_the_wrong_way_does_nothing_or_what_it_should() {
                     reply,
                     Reply::Err(Error::Invalid) | Reply::Redirect(Redirect::Misrouted)
                 ) {
+                    check_that_it_could_answer(op, (route, as_read), &reply);
                     let mut rightly = service.clone();
                     assert_eq!(reply, rightly.repeat(op, &trial).into(), "{op:?} on {route:?}");
                     assert_eq!(trial.digest(), rightly.digest());
@@ -110,7 +121,7 @@ fn garbled_commands_get_answers_and_leave_the_books_right() {
 }
 
 #[test]
-fn forged_read_sets_cannot_break_a_partition() {
+fn forged_read_sets_of_release_0_1_cannot_break_a_partition() {
     for seed in 0..20 {
         let mut chooser = Chooser::new(seed);
         let mut service = chooser.busy_service();

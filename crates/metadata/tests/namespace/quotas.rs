@@ -85,6 +85,16 @@ fn a_shard_short_of_memory_refuses_new_names() {
 fn both_participants_agree_when_only_the_second_is_short_of_memory() {
     for op in [rename("/v/f", "/w/f"), mkdir("/x")] {
         let mut service = Service::with(&["/v/", "/v/f", "/w/"]);
+        let digest = service.digest();
+        service.log.out_of_memory.push(op.route().partitions()[1]);
+        assert_eq!((service.run(op), service.digest()), (Err(Error::NoSpace), digest), "{op:?}");
+    }
+}
+
+#[test]
+fn they_also_agree_in_a_journal_of_release_0_1() {
+    for op in [rename("/v/f", "/w/f"), mkdir("/x")] {
+        let mut service = Service::with(&["/v/", "/v/f", "/w/"]);
         let (command, digest) = (codec::encode(&op), service.digest());
         let [first, second] = *op.route().partitions() else { panic!() };
         let short = Moment { growth: Growth::Stopped, ..service.at };
