@@ -388,6 +388,34 @@ Two things were seen by reading, and left:
   `patience_ms`, or when their queue is full, and batchers do not count them as backlog. That may explain 9,470 refusals
   in one run at 2.8 million operations a second, but the run did not show which limit they met.
 
+## An attack on real processes, after the tree was spread
+
+It repeated each earlier fault with variations, and then tried the newest fixes.
+
+**One tenant took a replica from 26 MiB to 3.9 GiB, under a limit of 64 MiB, and stalled its shard.** It sent 32 writes of
+200 KB at a time, each naming 1,024 partitions, and small ones then took it to 4.8 GiB. Every participant keeps its own copy of the command and of every vote, so
+even four small writes at a time reached 293 MiB, at under two a second. The batcher did price such a write, but a price
+limits only a tenant that is flooding while another is active, and a few requests a second are no flood. Each lock queue was
+within its own bound. The hostile tenant of the drill sends only true routes, and was written when a false one was denied.
+
+The batcher now works out a transaction's memory on its busiest shard, refuses one of over 32 MiB, and admits 16 MiB a second
+from each tenant. The worst that it still admits, 690 participants or 150 with 200 KB, peaked at 67 MiB. We did not lower the
+limit of 1,024, because a rename between two fully spread volumes needs 960. Sharing one copy between the participants on a
+lane would remove the square from the memory, but not from the work, and it changes the snapshots.
+
+**`backup --from-replicas` could not copy a replica that had stopped during a checkpoint,** even with `--uneven`, whose error
+then advised `--uneven`. One such replica also spoiled the backup if a whole one was running beside it. Snapshots are taken
+from memory, so one can be ahead of the journal. It happened in one of four power cuts under load. The tests had always let
+the replicas come to rest first. Each replica now counts for the range of slots that it can be restored to, and an uneven
+backup accepts later snapshots and begins the new log after them.
+
+Two things were reproduced and left, and the documents now state them:
+
+- Misrouted writes to all 65,536 partitions took a replica from 26 to 110 MiB, and to 119 MiB after a restart, while it
+  reported 78 KiB of state. An empty partition is never dropped. Dropping one must also remove its older snapshot from the
+  disk, and counting it as state would let one tenant stop the others' volumes for good.
+- An uneven backup can hold half of the creation or deletion of a volume.
+
 ## Seen and left
 
 - A proxy looks through its whole queue to tell whether a batch is a repeat. That is quadratic during

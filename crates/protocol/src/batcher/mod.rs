@@ -13,6 +13,7 @@ mod shards;
 mod throttle;
 mod waiting;
 mod watches;
+mod wide_transactions;
 mod writes;
 
 use std::time::Duration;
@@ -27,6 +28,7 @@ use self::reads::Reads;
 use self::session_limits::SessionLimits;
 use self::shards::Shards;
 use self::watches::Watches;
+use self::wide_transactions::WideTransactions;
 use self::writes::Writes;
 use crate::tenants::{Admitted, Paths, Queued, Queues};
 use crate::wire::frontend::{Refusal, Request};
@@ -49,6 +51,7 @@ pub(crate) struct Batcher {
     shards: Shards,
     admission: ByKind<Admission>,
     over_budget: OverBudget,
+    wide_transactions: WideTransactions,
     deferrals: Deferrals,
     watches: Watches,
     /// That of the connection which is being read. It shows when the batcher itself is too busy.
@@ -122,6 +125,7 @@ impl Batcher {
             shards: Shards::new(cx),
             admission: ByKind::default(),
             over_budget: OverBudget::default(),
+            wide_transactions: WideTransactions::default(),
             deferrals: Deferrals::default(),
             watches: Watches::default(),
             intake: Pressure::None,

@@ -111,7 +111,8 @@ impl Batcher {
             unreachable!("only writes come here")
         };
         let mut pressure = self.socket_pressure(from);
-        let Batcher { clients, writes, shards, admission, over_budget, .. } = self;
+        let Batcher { clients, writes, shards, admission, over_budget, wide_transactions, .. } =
+            self;
         let sender = attached(clients, from.conn)?;
         check(bytes.len() <= MAX_COMMAND_BYTES && route.is_valid())?;
         let first = route.first();
@@ -128,6 +129,7 @@ impl Batcher {
         let all_bytes = bytes.len() * participants;
         admission.writes.admit(usage, first, all_bytes, pressure, from.is_light())?;
         let (principal, reply_to) = (sender.principal, sender.reply_to(tag));
+        wide_transactions.admit(principal, route.partitions(), bytes.len(), cx)?;
         let command = Command { reply_to, principal, client, seq, floor, width, bytes };
         let verdict = over_budget.admit(route, &command, writes, &mut from.admitted, cx);
         if verdict.is_ok() || gives_up_results(seq, floor) {

@@ -86,3 +86,28 @@ fn a_request_whose_copies_would_not_fit_in_one_message_is_invalid() {
         assert_eq!(refusal(&mut c, make, &all[..20]), None);
     }
 }
+
+/// Every participant keeps the command and every vote.
+#[test]
+fn a_transaction_that_would_fill_a_shard_is_invalid() {
+    let large: Make = |tag, ids| {
+        let (client, seq, route) = (ClientId(1), Seq(tag.0), Route::Many(list(ids)));
+        let command = &[0; MAX_COMMAND_BYTES];
+        Request::Write { tag, client, seq, floor: NO_FLOOR, route, width: 1, command }
+    };
+    let on_one_shard = |count: u16| Vec::from_iter((0..count).map(|id| id * 2));
+    let mut c = Cluster::new(TWO_SHARDS);
+    assert_eq!(refusal(&mut c, transaction, &on_one_shard(1024)), Some(Refusal::Invalid));
+    assert_eq!(refusal(&mut c, large, &on_one_shard(200)), Some(Refusal::Invalid));
+    assert_eq!(refusal(&mut c, transaction, &Vec::from_iter(0..964)), None);
+}
+
+#[test]
+fn a_tenants_wide_transactions_are_paced_and_its_narrow_ones_are_not() {
+    let (mut c, wide) = (Cluster::new(TWO_SHARDS), Vec::from_iter(0..600));
+    assert_eq!(refusal(&mut c, transaction, &wide), None);
+    assert_eq!(refusal(&mut c, transaction, &wide), Some(Refusal::Overloaded));
+    assert_eq!(refusal(&mut c, transaction, &wide[..8]), None);
+    c.run_ms(1000);
+    assert_eq!(refusal(&mut c, transaction, &wide), None);
+}
