@@ -28,7 +28,7 @@ With `n` participants there are `n` votes, each for `n` recipients. Listing thos
   the vote belongs in.
 - **Leave out a list that repeats the one before,** as a command's sender already is. A lane casts its votes for
   one transaction together, so the list is carried once for each lane. This was built. In a test, 1,000 votes to
-  two shards take under 60 KB.
+  two shards take under 70 KB.
 
 The saving is lost if each participant votes in a batch of its own, as when their locks are granted one by one.
 Delivering the votes is quadratic in any case, so the batcher charges the tenant for the square.

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use gridlog_protocol::wire::addressed::{Addressed, Envelope, Opened};
 use gridlog_protocol::wire::frontend::Refusal;
-use gridlog_protocol::{NodeId, Position, StateMachine};
+use gridlog_protocol::{ClientId, NodeId, Position, StateMachine};
 
 use super::Lane;
 use super::logged_read::LoggedRead;
@@ -38,14 +38,15 @@ impl<S: StateMachine> Lane<S> {
                 let transaction = (&participants, &command);
                 self.apply_transaction(recipients, transaction, position, responder, sink);
             }
-            Addressed::Vote { transaction, voter, turn, vote } => {
+            Addressed::Vote { transaction, client, voter, turn, vote } if self.is_open(client) => {
                 // A slice of the batch would keep all of it in memory. The recipients share one copy.
                 let vote = Bytes::copy_from_slice(vote);
                 let record =
                     |now| Record::Vote { now, transaction, voter, turn, vote: vote.clone() };
                 self.apply_submitted(recipients, position, record, sink);
             }
-            Addressed::Abort { transaction } => {
+            // A queued command takes effect at a vote, and must not once its session has ended.
+            Addressed::Vote { transaction, .. } | Addressed::Abort { transaction } => {
                 let record = |now| Record::Abort { now, transaction };
                 self.apply_submitted(recipients, position, record, sink);
             }
@@ -60,6 +61,10 @@ impl<S: StateMachine> Lane<S> {
                 }
             }
         }
+    }
+
+    fn is_open(&self, session: ClientId) -> bool {
+        self.global.sessions.end_ms(session, self.global.log_ms()).is_some()
     }
 
     /// Tells the client, if the record has one, to send its request again. Only the lane with the

@@ -196,8 +196,8 @@ impl<S: StateMachine> Partition<S> {
         if self.restored.slot > global.slot() {
             return;
         }
-        // A queued command runs with the floor that it had when it was logged, even if its session
-        // has ended since. So its client's results are left alone.
+        // A queued command runs with the floor that it had when it was logged, even if its session's
+        // has risen since. So its client's results are left alone.
         let storing = self.queued().filter(|it| it.is_first()).map(|it| &it.arrival);
         let old = self.ledger.release_0_1.iter().flat_map(|queue| queue.arrivals());
         let queued: HashSet<ClientId, Hasher> = storing.chain(old).map(|it| it.client).collect();

@@ -9,7 +9,8 @@
 //!
 //! Only broadcast records and log time change the table, so all shards agree on it. A session's ID
 //! comes from the log position that opened it and is never used again. So once a session has ended,
-//! by expiring or by being closed, none of its commands can run, however late they arrive.
+//! by expiring or by being closed, none of its commands can run, however late they arrive. Those
+//! that are still in a lock queue are aborted by their next vote.
 
 pub(crate) mod results;
 mod shares;

@@ -10,7 +10,7 @@ use gridlog_machine::{MAX_PARTICIPANTS, MAX_VOTE_BYTES, Message, Participants};
 use gridlog_protocol::wire::addressed::Addressed;
 use gridlog_protocol::wire::builder::{BatchBuilder, MAX_COPIES_BYTES};
 use gridlog_protocol::wire::value::Batch;
-use gridlog_protocol::{Epoch, NodeId, PartitionId, Placement, Position, Slot};
+use gridlog_protocol::{ClientId, Epoch, NodeId, PartitionId, Placement, Position, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::output::MESSAGE_BYTES;
@@ -32,7 +32,7 @@ pub struct Submission {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum Body {
-    Vote { transaction: Position, voter: u16, turn: u8, vote: Bytes },
+    Vote { transaction: Position, client: ClientId, voter: u16, turn: u8, vote: Bytes },
     Abort { transaction: Position },
     Message { number: u64, message: Bytes },
 }
@@ -53,12 +53,12 @@ pub(crate) struct Outbox {
 impl Submission {
     pub(super) fn vote(
         participants: &Participants,
-        transaction: Position,
+        (transaction, client): (Position, ClientId),
         voter: u16,
         turn: u8,
         vote: &Bytes,
     ) -> Submission {
-        let body = Body::Vote { transaction, voter, turn, vote: vote.clone() };
+        let body = Body::Vote { transaction, client, voter, turn, vote: vote.clone() };
         Submission { recipients: participants.clone(), body }
     }
 
@@ -72,8 +72,8 @@ impl Submission {
 
     pub fn record(&self) -> Addressed<'_> {
         match self.body {
-            Body::Vote { transaction, voter, turn, ref vote } => {
-                Addressed::Vote { transaction, voter, turn, vote }
+            Body::Vote { transaction, client, voter, turn, ref vote } => {
+                Addressed::Vote { transaction, client, voter, turn, vote }
             }
             Body::Abort { transaction } => Addressed::Abort { transaction },
             Body::Message { number, ref message } => {

@@ -167,7 +167,8 @@ impl Queued {
 
     /// The record that carries this partition's vote of the present turn.
     pub fn vote_record(&self, vote: &Bytes) -> Submission {
-        Submission::vote(&self.participants, self.position(), self.own, self.turn(), vote)
+        let transaction = (self.position(), self.arrival.client);
+        Submission::vote(&self.participants, transaction, self.own, self.turn(), vote)
     }
 
     pub fn abort_record(&self) -> Submission {

@@ -130,7 +130,7 @@ fn a_hot_key_is_free_again_as_soon_as_no_transaction_holds_it() {
 }
 
 #[test]
-fn a_waiting_write_runs_though_its_session_has_ended_and_a_retry_does_not_wait() {
+fn a_retry_does_not_wait_and_nothing_that_waits_outlives_its_session() {
     let mut cluster = Cluster::<Scripted>::new(2, 2);
     let client = cluster.open();
     cluster.write(&Script::on(5).write(client, 1, one(1)));
@@ -140,7 +140,8 @@ fn a_waiting_write_runs_though_its_session_has_ended_and_a_retry_does_not_wait()
     assert_eq!(cluster.seen(retry).runs, 1);
     cluster.tick(2 * SESSION_TTL_MS);
     cluster.settle();
-    assert_eq!((cluster.seen(waiting).runs, cluster.runs_of([1])), (3, [3]));
+    assert_eq!((cluster.refusal(waiting), cluster.runs_of([1, 2])), (AGAIN, [1, 0]));
+    assert!(cluster.holds_nothing([1, 2]));
 }
 
 #[test]

@@ -28,12 +28,13 @@ fn session_count(cluster: &Cluster<Probe>) -> usize {
 }
 
 #[test]
-fn no_write_runs_after_its_session_is_closed_but_one_that_was_queued_before_does() {
+fn no_write_runs_after_its_session_is_closed() {
     let mut cluster = Cluster::<Probe>::new(2, 2);
     let client = cluster.open();
     let done = Write::new(client, 1, one(1));
     cluster.write(&done);
-    let queued = cluster.write(&Write::new(client, 2, two(2, 3)));
+    let undecided = cluster.write(&Write::new(client, 2, two(2, 3)));
+    let waiting = cluster.write(&Write::new(client, 4, one(3)));
     let closes = [cluster.add_close(OWNER, client), cluster.add_close(OWNER, client)];
     cluster.add_renew(client, 0);
     cluster.tick(1000);
@@ -42,7 +43,9 @@ fn no_write_runs_after_its_session_is_closed_but_one_that_was_queued_before_does
     let late = [done, Write::new(client, 3, one(1))].map(|write| cluster.write(&write));
     assert_eq!(late.map(|tag| cluster.refusal(tag)), [Some(Refusal::SessionExpired); 2]);
     cluster.settle();
-    assert_eq!([cluster.runs(1), cluster.seen(queued).runs], [1, 1]);
+    assert_eq!([1, 2, 3].map(|partition| cluster.runs(partition)), [1, 0, 0]);
+    assert_eq!([undecided, waiting].map(|tag| cluster.refusal(tag)), [Some(Refusal::Again); 2]);
+    assert!(cluster.late().is_empty());
 }
 
 #[test]

@@ -11,7 +11,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::value::{Command, ReplyTo};
-use crate::{Epoch, Participants, PartitionId, Position, Principal, codec};
+use crate::{ClientId, Epoch, Participants, PartitionId, Position, Principal, codec};
 
 /// What an addressed record says.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +26,8 @@ pub enum Addressed<'a> {
     /// later votes are numbered from 1. `voter` is an index into the participants.
     Vote {
         transaction: Position,
+        /// The session of the transaction's command. Once it has ended, the vote counts as an abort.
+        client: ClientId,
         voter: u16,
         turn: u8,
         #[serde(borrow, with = "serde_bytes")]

@@ -17,7 +17,8 @@ fn command(bytes: &[u8]) -> Command<'_> {
 }
 
 fn vote(voter: PartitionId, vote: &[u8]) -> Addressed<'_> {
-    Addressed::Vote { transaction: Position(1 << 40), voter: voter.0, turn: 0, vote }
+    let (transaction, client) = (Position(1 << 40), ClientId(1 << 60));
+    Addressed::Vote { transaction, client, voter: voter.0, turn: 0, vote }
 }
 
 /// The addressed records that a shard is sent, each with its recipients there.
@@ -60,7 +61,7 @@ fn the_votes_of_a_large_transaction_share_one_list_of_recipients_in_each_batch()
         for &voter in &all {
             builder.push_addressed(&all, &vote(voter, b"yes"), &Placement::even(2), EPOCH);
         }
-        assert!(builder.size_bytes() < 2 * 30 * all.len(), "{}", builder.size_bytes());
+        assert!(builder.size_bytes() < 2 * 35 * all.len(), "{}", builder.size_bytes());
         let batch = builder.seal(|_| NodeId(0));
         let (votes, odd) = (addressed_to(1, &batch), partitions((1..1000).step_by(2)));
         assert!(votes.len() == all.len() && votes.iter().all(|(to, _)| *to == odd));
