@@ -23,7 +23,7 @@ pub fn stays_within(volumes: &BTreeSet<String>, route: &Route, request: &[u8]) -
     let is_allowed = match op {
         Op::Rename { to, .. } => granted(to),
         // The client library needs these. Where data goes is up to operators and the planner.
-        Op::Split { .. } | Op::Routes { .. } | Op::Holders { .. } => true,
+        Op::Split { .. } | Op::Routes { .. } | Op::Holders { .. } | Op::ListPart { .. } => true,
         _ => !op.is_about_layout(),
     };
     is_allowed && granted(op.path())

@@ -5,9 +5,10 @@ use std::collections::BTreeSet;
 use gridlog_client::api::{self, Answer, Op};
 use gridlog_client::routing::RouteCache;
 use gridlog_client::{Cluster, Identity, Namespace, NamespacePipeline, Options};
+use gridlog_metadata::{ImportBatch, NewEntry};
 use gridlog_protocol::{PartitionId, Seq};
 
-use crate::site::{Site, sharded, succeed};
+use crate::site::{Site, sharded, small, succeed};
 
 const FILES: u64 = 3000;
 
@@ -114,4 +115,29 @@ async fn a_listing_is_imported_into_every_range_and_a_large_directory_moves_betw
     assert_eq!(names_in(&site.files, "/v/9big").await.len() as u64, FILES);
     assert_eq!(site.files.stat("/v/1big").await, Err(api::Error::NotFound.into()));
     site.check_replicas_agree().await;
+}
+
+/// Each owner has an empty range, and then one with more than a page of long names. Whole pages from
+/// all of them would be more than a logged read may carry.
+#[tokio::test]
+async fn a_page_is_found_behind_the_empty_ranges_of_many_large_owners() {
+    const OWNERS: u16 = 70;
+    let site = Site::with_long_journals(&small()).await;
+    site.files.mkdir("/v").await.unwrap();
+    let split = Op::Split { path: "/v", most_split_directories: api::MAX_SPLIT_DIRECTORIES };
+    site.files.execute(split).await.unwrap();
+    for range in 0..2 * OWNERS {
+        move_names(&site, &format!("{range:03}"), None, 1 + range % OWNERS).await;
+    }
+    let name = |range: u16, number: u16| format!("{range:03}{number:0>250}");
+    for range in OWNERS..2 * OWNERS {
+        for numbers in [0..500, 500..1001] {
+            let mut batch = ImportBatch::new("/v");
+            numbers.for_each(|it| assert!(batch.push("/v", NewEntry::file(&name(range, it), 0))));
+            site.files.execute(batch.op()).await.unwrap();
+        }
+    }
+
+    let (entries, more) = site.files.list("/v", None).await.unwrap();
+    assert!(more && entries.into_iter().map(|it| it.name).eq((0..1000).map(|it| name(OWNERS, it))));
 }

@@ -1,44 +1,96 @@
 //! Joins a page of a split directory from the parts that its owners gave at one log position.
+//!
+//! An owner cannot know how much the others have, so each sends up to a whole page. From many owners
+//! that would be more than a logged read may carry. So those are first asked to count their entries,
+//! and then only for the ranges that the page needs.
 
-use gridlog_metadata::api::{Answer, ListedRange, MAX_PAGE_ENTRIES, Outcome, Reply, decode_reply};
+use gridlog_metadata::api::{
+    Answer, COUNTED_PAGES, Entry, ListedRange, MAX_PAGE_ENTRIES, Op, Outcome, Reply, Wanted,
+    decode_reply,
+};
+use gridlog_protocol::Participants;
 use gridlog_protocol::codec::Malformed;
 
 use crate::decode_parts;
+
+/// Whole pages of the longest names from this many owners fit in one logged read.
+const MOST_OWNERS_WITHOUT_COUNTS: usize = 16;
+
+/// A page that spans ranges, whose attempts are logged reads.
+#[derive(Debug)]
+pub struct Page {
+    pub owners: Participants,
+    /// What counts have shown since the last gap.
+    pub extent: Option<Extent>,
+}
+
+/// Which ranges a page needs.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Extent {
+    Before(String),
+    All,
+}
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Joined {
     /// The answer, and how many of the parts, counted from the first, it took.
     Whole(Outcome, usize),
+    /// The parts were counts.
+    Counted(Extent),
     /// None of the parts has the range that holds this name, and the page needs it.
     Gap(String),
+}
+
+impl Page {
+    /// What to ask the owners next, for the operation `list`.
+    pub fn query<'a>(&'a self, list: Op<'a>) -> Op<'a> {
+        let Op::List { path, after, limit } = list else { unreachable!("only a list has pages") };
+        let wanted = match &self.extent {
+            Some(Extent::Before(name)) => Wanted::RangesBefore(name),
+            None if self.owners.len() > MOST_OWNERS_WITHOUT_COUNTS => Wanted::Counts,
+            Some(Extent::All) | None => return list,
+        };
+        Op::ListPart { path, after, limit, wanted }
+    }
 }
 
 /// Joins the result of one logged read. The parts of different reads must never be combined, since
 /// the directory may have changed between them.
 pub fn join(result: &[u8], after: Option<&str>, limit: Option<u32>) -> Result<Joined, Malformed> {
-    let mut ranges = Vec::new();
-    for (index, part) in decode_parts(result)?.into_iter().enumerate() {
+    let (mut listed, mut counted) = (Vec::new(), Vec::new());
+    for (part, number) in decode_parts(result)?.into_iter().zip(1..) {
         match decode_reply(part)? {
-            Reply::Ok(answer) => return Ok(Joined::Whole(Ok(answer), index + 1)),
-            Reply::Err(error) => return Ok(Joined::Whole(Err(error), index + 1)),
-            Reply::PagePart(listed) => ranges.extend(listed.into_iter().map(|it| (it, index + 1))),
+            Reply::Ok(answer) => return Ok(Joined::Whole(Ok(answer), number)),
+            Reply::Err(error) => return Ok(Joined::Whole(Err(error), number)),
+            Reply::PagePart(ranges) => listed.extend(ranges.into_iter().map(|it| (it, number))),
+            Reply::PageCounts(ranges) => counted.extend(ranges.into_iter().map(|it| (it, number))),
             Reply::Redirect(_) | Reply::PartlyImported(..) => {}
         }
     }
-    let limit = limit.map_or(MAX_PAGE_ENTRIES, |limit| limit.min(MAX_PAGE_ENTRIES));
-    Ok(join_ranges(ranges, after.unwrap_or_default().into(), limit as usize))
+    let after = after.unwrap_or_default();
+    let limit = limit.map_or(MAX_PAGE_ENTRIES, |limit| limit.min(MAX_PAGE_ENTRIES)) as usize;
+    Ok(match counted.is_empty() {
+        true => join_entries(consecutive(listed, after), after, limit),
+        false => find_extent(consecutive(counted, after), after, limit),
+    })
 }
 
-fn join_ranges(mut ranges: Vec<(ListedRange, usize)>, mut cursor: String, limit: usize) -> Joined {
+/// Each range has the number of the part that it came in.
+type Ranges<Entries> = Vec<(ListedRange<Entries>, usize)>;
+
+/// The range that holds `after`, and those that follow it without a gap.
+fn consecutive<Entries>(mut ranges: Ranges<Entries>, after: &str) -> Ranges<Entries> {
+    ranges.retain(|(range, _)| range.end.as_deref().is_none_or(|end| after < end));
     ranges.sort_unstable_by(|(a, _), (b, _)| a.start.cmp(&b.start));
-    let (mut entries, mut parts_used) = (Vec::new(), 0);
+    let has_first = ranges.first().is_some_and(|(first, _)| *first.start <= *after);
+    let joins = ranges.windows(2).take_while(|it| it[0].0.end.as_ref() == Some(&it[1].0.start));
+    ranges.truncate(if has_first { 1 + joins.count() } else { 0 });
+    ranges
+}
+
+fn join_entries(ranges: Ranges<Vec<Entry>>, after: &str, limit: usize) -> Joined {
+    let (mut entries, mut parts_used, mut cursor) = (Vec::new(), 0, after.to_owned());
     for (range, part) in ranges {
-        if range.start > cursor {
-            break;
-        }
-        if range.end.as_ref().is_some_and(|end| *end <= cursor) {
-            continue;
-        }
         entries.extend(range.entries);
         parts_used = parts_used.max(part);
         // Only an entry beyond the limit shows that there is more, since later ranges may be empty.
@@ -52,4 +104,16 @@ fn join_ranges(mut ranges: Vec<(ListedRange, usize)>, mut cursor: String, limit:
         }
     }
     Joined::Gap(cursor)
+}
+
+fn find_extent(ranges: Ranges<usize>, after: &str, limit: usize) -> Joined {
+    let (mut entries, mut cursor) = (0, after.to_owned());
+    for (range, _) in ranges {
+        let Some(end) = range.end else { return Joined::Counted(Extent::All) };
+        (entries, cursor) = (range.entries.saturating_add(entries), end);
+        if entries / COUNTED_PAGES > limit {
+            break;
+        }
+    }
+    if entries > limit { Joined::Counted(Extent::Before(cursor)) } else { Joined::Gap(cursor) }
 }

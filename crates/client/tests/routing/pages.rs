@@ -1,6 +1,8 @@
 //! Pages that span ranges.
 
-use gridlog_client::api::{Answer, Attributes, Entry, Kind, ListedRange, Op, Redirect, Reply};
+use gridlog_client::api::{
+    Answer, Attributes, Entry, Kind, ListedRange, Op, Redirect, Reply, Wanted,
+};
 use gridlog_client::core::encode_parts;
 use gridlog_protocol::codec;
 
@@ -71,4 +73,58 @@ fn a_range_that_has_moved_is_not_passed_over() {
     script.expect(Read(home()), Op::Routes { path: "/v", after: Some("g") }, routes([moved]));
     answer(&mut script, &[1, 2, 9], &[part(0, "a"), part(2, "nop"), part(1, "g")]);
     assert_eq!(script.outcome(), Ok(page("ag", true)));
+}
+
+/// Twenty owners, each with the names that start with one letter. Only all of them reach the page.
+fn among_many_owners() -> Script {
+    let starts: Vec<_> = (0..20).map(letter).collect();
+    let ranges: Vec<_> = starts.iter().map(String::as_str).zip(1..).collect();
+    let mut script = Script::new(&cache_of([slice("/v", &ranges)]), LIST);
+    script.expect(Read(1), LIST, Reply::Redirect(Redirect::SpansRanges));
+    for owners in [2, 8] {
+        let parts = (0..owners).map(|index| Reply::PagePart(vec![lettered(index, Vec::new())]));
+        answer(&mut script, &Vec::from_iter(1..=owners.into()), &Vec::from_iter(parts));
+    }
+    script
+}
+
+fn letter(index: u8) -> String {
+    if index == 0 { String::new() } else { char::from(b'a' + index).into() }
+}
+
+fn lettered<Entries>(index: u8, entries: Entries) -> ListedRange<Entries> {
+    ListedRange { start: letter(index), end: (index < 19).then(|| letter(index + 1)), entries }
+}
+
+/// Answers for all twenty owners, of which those from the tenth on have `count` entries each.
+#[track_caller]
+fn answer_all(script: &mut Script, wanted: Option<Wanted<'_>>, count: usize) {
+    let (path, after, limit) = ("/v", None, Some(2));
+    let query = wanted.map_or(LIST, |wanted| Op::ListPart { path, after, limit, wanted });
+    script.expect_request(LoggedRead((1..=20).collect()), query);
+    let part = |index| match (wanted, if index < 9 { 0 } else { count }) {
+        (Some(Wanted::Counts), count) => Reply::PageCounts(vec![lettered(index, count)]),
+        (Some(Wanted::RangesBefore(end)), _) if *letter(index) >= *end => Reply::PagePart(vec![]),
+        (_, count) => Reply::PagePart(vec![lettered(index, entries(&letter(index).repeat(count)))]),
+    };
+    let parts: Vec<_> = (0..20).map(|index| codec::encode(&part(index))).collect();
+    script.deliver(Ok(encode_parts(&parts.iter().map(Vec::as_slice).collect::<Vec<_>>())));
+}
+
+#[test]
+fn many_owners_count_first_and_then_send_only_the_ranges_near_the_page() {
+    let mut script = among_many_owners();
+    answer_all(&mut script, Some(Wanted::Counts), 2);
+    answer_all(&mut script, Some(Wanted::RangesBefore("m")), 1);
+    assert_eq!(script.outcome(), Ok(page("jk", true)));
+}
+
+#[test]
+fn owners_count_again_if_the_entries_that_they_counted_have_been_deleted() {
+    let mut script = among_many_owners();
+    answer_all(&mut script, Some(Wanted::Counts), 6);
+    answer_all(&mut script, Some(Wanted::RangesBefore("k")), 0);
+    answer_all(&mut script, Some(Wanted::Counts), 0);
+    answer_all(&mut script, None, 0);
+    assert_eq!(script.outcome(), Ok(page("", false)));
 }

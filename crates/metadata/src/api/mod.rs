@@ -143,6 +143,9 @@ pub enum Op<'a> {
     /// Asks the owner to group the names `start..end` of a directory so that each group has about
     /// `stride` entries at any depth. Answers [`Answer::Sizes`].
     Sizes { path: &'a str, start: &'a str, end: Option<&'a str>, stride: u64 },
+    /// Stands for an [`Op::List`] in a logged read of so many owners that a whole page from each
+    /// would be too much.
+    ListPart { path: &'a str, after: Option<&'a str>, limit: Option<u32>, wanted: Wanted<'a> },
 }
 
 /// Checks a path's encoding several times faster than the standard library does.
@@ -299,6 +302,7 @@ impl<'a> Op<'a> {
                 | Op::Survey { .. }
                 | Op::Holdings { .. }
                 | Op::Sizes { .. }
+                | Op::ListPart { .. }
         )
     }
 
@@ -315,6 +319,7 @@ impl<'a> Op<'a> {
                 | Op::Survey { .. }
                 | Op::Holdings { .. }
                 | Op::Sizes { .. }
+                | Op::ListPart { .. }
         )
     }
 
@@ -341,6 +346,7 @@ impl<'a> Op<'a> {
             | Op::Holders { path }
             | Op::Table { path, .. }
             | Op::Sizes { path, .. }
+            | Op::ListPart { path, .. }
             | Op::Survey { path, .. } => path,
             Op::Holdings { .. } => "/",
         }

@@ -50,6 +50,8 @@ pub enum Reply {
     PartlyImported(Imported, Option<Redirect>),
     /// One partition's part of a page that spans ranges: its ranges beyond `after`, in order.
     PagePart(Vec<ListedRange>),
+    /// The same ranges, each with only the number of its entries. See [`Wanted::Counts`].
+    PageCounts(Vec<ListedRange<usize>>),
 }
 
 /// Why a request had no effect, and how to send it so that it will.
@@ -79,12 +81,26 @@ pub enum Redirect {
 /// A part stops once it has one entry more than the page's limit, even within a range. So whoever
 /// joins the parts has a full page, and knows that more follow, before reaching anything left out.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct ListedRange {
+pub struct ListedRange<Entries = Vec<Entry>> {
     pub start: String,
     /// `None` for the directory's last range.
     pub end: Option<String>,
-    pub entries: Vec<Entry>,
+    pub entries: Entries,
 }
+
+/// What an [`Op::ListPart`] asks each owner for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Wanted<'a> {
+    /// How many entries its ranges have, until they add up to [`COUNTED_PAGES`] pages. These show
+    /// where the page ends. Answers [`Reply::PageCounts`].
+    Counts,
+    /// Its part of the page, without the ranges that start at this name or later. Answers
+    /// [`Reply::PagePart`].
+    RangesBefore(&'a str),
+}
+
+/// More than one page is counted, because entries may be deleted before they are fetched.
+pub const COUNTED_PAGES: usize = 2;
 
 impl From<Outcome> for Reply {
     fn from(outcome: Outcome) -> Reply {

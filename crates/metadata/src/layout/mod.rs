@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use triomphe::Arc;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-pub use self::ranges::Ranges;
+pub use self::ranges::{NameRange, Ranges};
 pub use self::totals::Totals;
 use crate::store::{Directory, EntryId, Usage};
 

@@ -46,7 +46,9 @@ fn is_in_range(op: Op<'_>) -> bool {
         Op::LeaseRenew { token, ttl_ms, .. } => ttl_ms != Some(0) && fit(&[Some(token), ttl_ms]),
         Op::LeaseRelease { token, .. } => fit(&[Some(token)]),
         Op::QuotaSet { names, bytes, .. } => fit(&[names, bytes]),
-        Op::List { after, limit, .. } => limit != Some(0) && is_short(after),
+        Op::List { after, limit, .. } | Op::ListPart { after, limit, .. } => {
+            limit != Some(0) && is_short(after)
+        }
         Op::Routes { after, .. } => is_short(after),
         Op::Transfer { start, end, to, .. } => is_range(start, end) && to != ROOT_PARTITION,
         Op::Survey { start, end, .. } | Op::Sizes { start, end, .. } => is_range(start, end),

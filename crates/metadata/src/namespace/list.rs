@@ -2,15 +2,20 @@
 //!
 //! A page of a split directory is an ordinary read if it ends within the range in which it starts.
 //! Otherwise the client sends a logged read to several owners. Each gives its part as of the same
-//! position, and the client joins them.
+//! position, and the client joins them. A client that must ask many owners first has them count
+//! their entries, and then asks only for the ranges that the page needs.
 
 use std::ops::ControlFlow::{Break, Continue};
 
 use gridlog_machine::codec;
 
 use super::Namespace;
-use super::command::Refusal;
-use crate::api::{Entry, ListedRange, MAX_PAGE_ENTRIES, ROOT_PARTITION, Redirect, Reply};
+use super::command::{Command, Refusal};
+use crate::api::{
+    COUNTED_PAGES, Entry, ListedRange, MAX_PAGE_ENTRIES, Op, ROOT_PARTITION, Redirect, Reply,
+    Wanted,
+};
+use crate::layout::NameRange;
 use crate::path::Path;
 use crate::store::Packed;
 use crate::tree::{Page, Tree, split_cell};
@@ -49,45 +54,62 @@ impl Namespace {
         Ok(())
     }
 
-    /// This partition's part of a page, if it knows the directory to be split.
-    pub(super) fn page_part(
-        &self,
-        log_ms: u64,
-        path: Path<'_>,
-        after: Option<&str>,
-        limit: Option<u32>,
-    ) -> Option<Reply> {
-        let (directory, after) = (self.resolve(path).ok()?, after.unwrap_or(""));
-        let ranges = self.split(directory)?.row.ranges.iter();
-        let is_wanted = |end: Option<&str>| end.is_none_or(|end| after < end);
-        let own = ranges.filter(|it| it.owner == Some(self.partition) && is_wanted(it.end));
-        let (mut part, mut wanted) = (Vec::new(), page_limit(limit) + 1);
-        for range in own {
-            let mut entries = Vec::new();
-            let tree = &self.store.directory(directory).entries;
-            _ = tree.scan_from(range.start.max(after).as_bytes(), |name, value| {
+    /// This partition's part of a page, if the query is for one and it knows the directory to be split.
+    pub(super) fn page_part(&self, log_ms: u64, query: Command<'_>) -> Option<Reply> {
+        let (after, limit, wanted) = match query.op {
+            Op::List { after, limit, .. } => (after.unwrap_or(""), limit, None),
+            Op::ListPart { after, limit, wanted, .. } => (after.unwrap_or(""), limit, Some(wanted)),
+            _ => return None,
+        };
+        let directory = self.resolve(query.path).ok()?;
+        let (tree, most) = (&self.store.directory(directory).entries, page_limit(limit) + 1);
+        let is_wanted = |range: &NameRange<'_>| {
+            range.owner == Some(self.partition)
+                && range.end.is_none_or(|end| after < end)
+                && !matches!(wanted, Some(Wanted::RangesBefore(name)) if range.start >= name)
+        };
+        let ranges = self.split(directory)?.row.ranges.iter().filter(is_wanted);
+        Some(if wanted == Some(Wanted::Counts) {
+            let count = |count: &mut usize, _: &[u8], _: Packed<'_>| *count += 1;
+            Reply::PageCounts(gather(tree, ranges, after, COUNTED_PAGES * most, count))
+        } else {
+            let list = |entries: &mut Vec<Entry>, name: &[u8], packed: Packed<'_>| {
                 let name = str::from_utf8(name).expect("names are checked before they are kept");
-                if entries.len() == wanted || range.end.is_some_and(|end| name >= end) {
-                    return Break(());
-                }
-                if name != after {
-                    let attributes = Packed(value).unpack().attributes(log_ms);
-                    entries.push(Entry { name: name.into(), attributes });
-                }
-                Continue(())
-            });
-            wanted -= entries.len();
-            part.push(ListedRange {
-                start: range.start.into(),
-                end: range.end.map(Into::into),
-                entries,
-            });
-            if wanted == 0 {
-                break;
-            }
-        }
-        Some(Reply::PagePart(part))
+                let attributes = packed.unpack().attributes(log_ms);
+                entries.push(Entry { name: name.into(), attributes });
+            };
+            Reply::PagePart(gather(tree, ranges, after, most, list))
+        })
     }
+}
+
+/// Adds each entry beyond `after` to the listing of its range, until `most` have been added.
+fn gather<'a, Entries: Default>(
+    tree: &Tree,
+    ranges: impl Iterator<Item = NameRange<'a>>,
+    after: &str,
+    mut most: usize,
+    add: impl Fn(&mut Entries, &[u8], Packed<'_>),
+) -> Vec<ListedRange<Entries>> {
+    let mut part = Vec::new();
+    for NameRange { start, end, .. } in ranges {
+        let mut entries = Entries::default();
+        _ = tree.scan_from(start.max(after).as_bytes(), |name, value| {
+            if most == 0 || end.is_some_and(|end| name >= end.as_bytes()) {
+                return Break(());
+            }
+            if name != after.as_bytes() {
+                add(&mut entries, name, Packed(value));
+                most -= 1;
+            }
+            Continue(())
+        });
+        part.push(ListedRange { start: start.into(), end: end.map(Into::into), entries });
+        if most == 0 {
+            break;
+        }
+    }
+    part
 }
 
 /// Appends a page of the entries between two names, both excluded. Returns whether more follow.

@@ -156,12 +156,9 @@ impl StateMachine for Namespace {
     }
 
     fn read_part(&self, log_ms: u64, query: &[u8], result: &mut Vec<u8>) {
-        if let Ok(Command { op: Op::List { after, limit, .. }, path, .. }) = Command::parse(query)
-            && let Some(part) = self.page_part(log_ms, path, after, limit)
-        {
-            codec::append(&part, result);
-        } else {
-            self.read(log_ms, query, result);
+        match Command::parse(query).ok().and_then(|query| self.page_part(log_ms, query)) {
+            Some(part) => codec::append(&part, result),
+            None => self.read(log_ms, query, result),
         }
     }
 

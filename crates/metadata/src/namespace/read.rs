@@ -78,7 +78,9 @@ impl Namespace {
         let answer = match op {
             Op::Stat { .. } if path.is_root() => Answer::Stat(ROOT),
             Op::Stat { .. } => return self.stat(path).map(|it| append_stat(it, log_ms, result)),
-            Op::List { after, limit, .. } => return self.list(log_ms, path, after, limit, result),
+            Op::List { after, limit, .. } | Op::ListPart { after, limit, .. } => {
+                return self.list(log_ms, path, after, limit, result);
+            }
             Op::QuotaGet { .. } => self.quota(path)?,
             Op::Routes { after, .. } => self.routes(path, after.unwrap_or(""))?,
             Op::Holders { .. } => self.holders(path)?,

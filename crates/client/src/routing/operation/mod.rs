@@ -17,7 +17,7 @@ use gridlog_metadata::api::{
     self, Answer, MAX_CARRIED_BYTES, MAX_SPLIT_DIRECTORIES, Op, Outcome, Reply, decode_reply,
     partition_of,
 };
-use gridlog_protocol::{Participants, Route, Seq, Time, codec};
+use gridlog_protocol::{Route, Seq, Time, codec};
 
 use self::tasks::Task;
 use super::RouteCache;
@@ -25,6 +25,7 @@ use super::cache::Permit;
 use super::counts::{Counted, Event};
 use super::destination::{self, Needs, split_directory};
 use super::import::Remainder;
+use super::page::Page;
 use super::table::Table;
 use crate::{Call, Failure, Identity};
 
@@ -41,7 +42,7 @@ pub struct Operation {
     /// What must be done before the next attempt. The request in flight is that of the first task,
     /// or an attempt if there is none.
     tasks: VecDeque<Task>,
-    /// The encoded request of the first task.
+    /// The encoded request of the first task, or the query for the parts of a page.
     request: Vec<u8>,
     /// Where the last attempt went.
     tried: Option<Route>,
@@ -89,8 +90,7 @@ pub enum Step<'a> {
 #[derive(Debug)]
 enum Progress {
     None,
-    /// A page spans ranges, so attempts are logged reads to these partitions.
-    Page(Participants),
+    Page(Page),
     Import(Remainder),
 }
 
@@ -194,8 +194,9 @@ impl Operation {
     }
 
     fn attempt(&mut self, cache: &RouteCache) -> Call<'_> {
-        if let Progress::Page(owners) = &self.progress {
-            return Call::ReadMany { partitions: owners.clone(), query: &self.command };
+        if let Progress::Page(page) = &self.progress {
+            self.request = codec::encode(&page.query(op_of(&self.command)));
+            return Call::ReadMany { partitions: page.owners.clone(), query: &self.request };
         }
         if self.tried.is_none()
             && let Op::QuotaGet { path } = op_of(&self.command)

@@ -10,7 +10,7 @@ use crate::routing::RouteCache;
 use crate::routing::counts::Event;
 use crate::routing::destination::{child_owner, paths_of, questions_for, split_directory};
 use crate::routing::import::Remainder;
-use crate::routing::page::{Joined, join};
+use crate::routing::page::{Joined, Page, join};
 use crate::routing::table::Table;
 
 /// How many owners a page that spans ranges is first asked of. Each may send a whole page.
@@ -99,7 +99,7 @@ impl Operation {
         let Op::List { path, after, .. } = op_of(&self.command) else { return };
         let (path, start) = (path.to_owned(), after.unwrap_or_default().to_owned());
         let first = self.tried.iter().map(|route| route.first());
-        self.progress = Progress::Page(first.collect());
+        self.progress = Progress::Page(Page { owners: first.collect(), extent: None });
         let table = cache.table();
         let usual = split_directory(&table, &path).map_or(0, |it| it.hints.owners_per_page());
         let owners = usual.max(FIRST_OWNERS_PER_PAGE);
@@ -111,6 +111,8 @@ impl Operation {
 
     pub(super) fn on_page_parts(&mut self, cache: &RouteCache, parts: &[u8]) {
         let Op::List { path, after, limit } = op_of(&self.command) else { unreachable!() };
+        let Progress::Page(page) = &mut self.progress else { unreachable!() };
+        let was_counted = page.extent.take().is_some();
         match join(parts, after, limit) {
             Ok(Joined::Whole(outcome, owners)) => {
                 if let Some(directory) = split_directory(&cache.table(), path) {
@@ -118,15 +120,17 @@ impl Operation {
                 }
                 self.answer(outcome);
             }
-            Ok(Joined::Gap(start)) => self.on_gap(cache, path.to_owned(), start),
-            Err(_) => self.note_setback(),
+            Ok(Joined::Counted(extent)) => page.extent = Some(extent),
+            Ok(Joined::Gap(start)) if !was_counted => self.on_gap(cache, path.to_owned(), start),
+            // The directory has changed since it was counted, and the next counts will show how.
+            Ok(Joined::Gap(_)) | Err(_) => self.note_setback(),
         }
     }
 
     /// The next attempt asks more owners, and all the former ones again.
     fn on_gap(&mut self, cache: &RouteCache, path: String, start: String) {
         self.note_setback();
-        let Progress::Page(asked) = &self.progress else { unreachable!() };
+        let Progress::Page(Page { owners: asked, .. }) = &self.progress else { unreachable!() };
         let (owners, table) = (asked.len() * OWNERS_GROWTH, cache.table());
         if self.setbacks >= SETBACKS_BEFORE_ALL_HOLDERS {
             self.tasks.push_back(Task::AskHolders(path));
@@ -142,7 +146,7 @@ impl Operation {
     /// Adds the owners of the names from `start` on, until the page has `most`. Returns whether it
     /// added any.
     pub(super) fn add_page_owners(&mut self, table: &Table, start: &str, most: usize) -> bool {
-        let Progress::Page(owners) = &mut self.progress else { return false };
+        let Progress::Page(Page { owners, .. }) = &mut self.progress else { return false };
         let (path, before) = (op_of(&self.command).path(), owners.len());
         let later = split_directory(table, path).into_iter().flat_map(|it| it.owners_from(start));
         for owner in [child_owner(table, path, start)].into_iter().chain(later) {
@@ -159,7 +163,7 @@ impl Operation {
         /// Room for the owners and home partitions that a route has beside its holders.
         const OTHER_PARTICIPANTS: usize = 4;
         let list = match &mut self.progress {
-            Progress::Page(owners) => owners,
+            Progress::Page(page) => &mut page.owners,
             _ => &mut self.needs.holders,
         };
         let all = holders.iter().chain(list.iter().rev()).copied();
