@@ -33,7 +33,7 @@ use gridlog_protocol::{LogId, MachineMismatch, ShardId, Slot};
 pub use manifest::{Manifest, Uneven};
 pub use nodes::{check_made_for, check_vacant, restore};
 pub use place::Place;
-pub use restore::{Replay, verify};
+pub use restore::{Disputed, Replay, verify};
 pub use salvage::{Extent, Salvaged, salvage};
 pub use source::Source;
 pub use take::{Plan, take, take_from};

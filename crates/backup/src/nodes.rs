@@ -8,7 +8,7 @@ use gridlog_node::Options;
 use gridlog_protocol::{MachineId, MachineMismatch, Member, Role, StateMachine};
 use indicatif::ProgressBar;
 
-use crate::restore::{Target, verify, write_checkpoints};
+use crate::restore::{Disputed, Target, verify, write_checkpoints};
 use crate::{Error, Manifest, Place};
 
 /// The folder in which checkpoints are built. They move to their nodes' folders only once all are
@@ -27,7 +27,7 @@ pub async fn restore<S: StateMachine>(
     members: &[&Member],
     dir: &Path,
     progress: &ProgressBar,
-) -> Result<(), Error> {
+) -> Result<Disputed, Error> {
     check_machine::<S>(manifest, config)?;
     check_made_for(place, manifest, config)?;
     members.iter().try_for_each(|member| check_vacant(&dir.join(&member.name)))?;
@@ -44,16 +44,18 @@ pub async fn restore<S: StateMachine>(
     let passes = if targets.is_empty() { 1 } else { 2 };
     progress.set_length(passes * manifest.size_bytes());
     verify(place, manifest, progress).await?;
+    let mut disputed = Disputed::new();
     if !targets.is_empty() {
         discard(&work)?;
         let made = write_checkpoints::<S>(place, manifest, config, &targets, &work, progress).await;
-        made.inspect_err(|_| _ = discard(&work))?;
+        disputed = made.inspect_err(|_| _ = discard(&work))?;
     }
     for member in members {
         let checkpoint = member.shard.map(|_| checkpoint_of(member));
         gridlog_node::format_with(config, &options_of(member), checkpoint.as_deref())?;
     }
-    Ok(discard(&work)?)
+    discard(&work)?;
+    Ok(disputed)
 }
 
 /// Fails unless `config` is that of a cluster which begins from this backup.

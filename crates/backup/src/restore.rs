@@ -1,14 +1,15 @@
 //! Verifies a backup, replays each of its shards, and distributes their partitions to the replicas
 //! of a new cluster.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use gridlog_cluster::Config;
-use gridlog_execution::GlobalState;
 use gridlog_execution::release_0_1::Unfinished;
+use gridlog_execution::{GlobalState, Snapshot};
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::{Membership, NodeId, ShardId, ShardMap, Slot, StateMachine};
 use gridlog_replica::{Recipients, Setup, SourceShard, Tuning};
@@ -23,6 +24,9 @@ use crate::{Error, Manifest, Place, release_0_1};
 
 const PARTS_AT_ONCE: usize = 8;
 const MOST_LANES: usize = 8;
+
+/// What the shards of an uneven backup disagree about. See [`StateMachine::add_shared_state`].
+pub type Disputed = BTreeSet<String>;
 
 /// A replica of the new cluster, and the empty folder in which to make its checkpoint.
 pub(crate) struct Target {
@@ -61,7 +65,7 @@ pub(crate) async fn write_checkpoints<S: StateMachine>(
     targets: &[Target],
     scratch: &Path,
     progress: &ProgressBar,
-) -> Result<(), Error> {
+) -> Result<Disputed, Error> {
     let scratch = RealFs::new(scratch)?;
     let folders = targets.iter().map(|target| Ok((target.shard, RealFs::new(&target.folder)?)));
     let folders = folders.collect::<io::Result<Vec<_>>>()?;
@@ -89,8 +93,13 @@ impl Replay<'_> {
         self,
         mut recipients: Recipients<F>,
         scratch: &F,
-    ) -> Result<(), Error> {
+    ) -> Result<Disputed, Error> {
         let (Replay { place, manifest, .. }, mut global) = (self, None);
+        let disputed = self.find_disputed::<S, F>(scratch).await?;
+        let reconciled = |mut snapshot: Snapshot<S>| {
+            disputed.iter().for_each(|disputed| snapshot.machine_mut().reconcile(disputed));
+            snapshot
+        };
         let mut unfinished = Unfinished::default();
         for copy in &manifest.shards {
             let files = scratch.folder(&copy.shard.to_string())?;
@@ -102,6 +111,7 @@ impl Replay<'_> {
             source_shard
                 .snapshots(owners)
                 .ok_or_else(lacking)?
+                .map(reconciled)
                 .filter_map(|snapshot| unfinished.sift(snapshot))
                 .try_for_each(|snapshot| recipients.give(snapshot))?;
             files.list()?.iter().try_for_each(|name| files.remove(name))?;
@@ -110,7 +120,28 @@ impl Replay<'_> {
         let stuck = |id| incoherent(place, format!("lacks a vote that partition {id} waits for"));
         unfinished.finish().map_err(stuck)?.into_iter().try_for_each(|it| recipients.give(it))?;
         let global = global.ok_or_else(|| incoherent(place, "has no shards".into()))?;
-        Ok(recipients.finish(global, manifest.slot)?)
+        recipients.finish(global, manifest.slot)?;
+        Ok(disputed.unwrap_or_default())
+    }
+
+    /// Replays an uneven backup once beforehand, to compare its shards. Gives `None` for any other.
+    async fn find_disputed<S: StateMachine, F: Fs>(
+        self,
+        scratch: &F,
+    ) -> Result<Option<Disputed>, Error> {
+        let Some(uneven) = &self.manifest.uneven else { return Ok(None) };
+        self.progress.inc_length(self.manifest.size_bytes());
+        let mut totals = BTreeMap::new();
+        for copy in &self.manifest.shards {
+            let files = scratch.folder(&copy.shard.to_string())?;
+            let source_shard = load::<S, F>(self, copy, files.clone()).await?;
+            for mut snapshot in source_shard.snapshots(&uneven.owners).into_iter().flatten() {
+                snapshot.machine_mut().add_shared_state(&mut totals);
+            }
+            files.list()?.iter().try_for_each(|name| files.remove(name))?;
+        }
+        totals.retain(|_, total| *total != 0);
+        Ok(Some(totals.into_keys().collect()))
     }
 }
 

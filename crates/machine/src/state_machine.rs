@@ -1,5 +1,6 @@
 //! The [`StateMachine`] trait, which a replicated service implements, and the types that it uses.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::ControlFlow;
 
@@ -275,6 +276,17 @@ pub trait StateMachine: Clone + Send + Sync + 'static {
     fn has_routes(&self) -> bool {
         false
     }
+
+    /// Adds a number to the total of each named thing that this partition shares with others. Over all
+    /// partitions, the wrapping sum must be zero exactly if they agree about that thing.
+    ///
+    /// It is called only to restore an *uneven* backup, whose partitions are as of different
+    /// positions. A transaction may then have committed in some of its participants and not in others.
+    fn add_shared_state(&self, _totals: &mut BTreeMap<String, u64>) {}
+
+    /// Makes a partition of an uneven backup safe to run beside the others. `disputed` names the
+    /// things whose totals were not zero. Messages that had been delivered to only some are lost.
+    fn reconcile(&mut self, _disputed: &BTreeSet<String>) {}
 
     /// Writes the contents in a form that [`restore`](Self::restore) can read.
     fn checkpoint(&self, to: &mut dyn io::Write) -> io::Result<()>;

@@ -9,6 +9,7 @@ use super::backup::{progress, warn_if_uneven};
 use super::host::members_on;
 use crate::built_in::BuiltIn;
 use crate::common::{ConfigPath, block_on, say};
+use crate::escape;
 
 /// Make a new cluster from a backup
 ///
@@ -133,7 +134,7 @@ impl Backup {
             );
         }
         let (Backup { place, manifest }, bar) = (self, progress("restoring", 0));
-        Ok(match BuiltIn::find(config.machine)? {
+        let disputed = match BuiltIn::find(config.machine)? {
             BuiltIn::Metadata => {
                 restore::<gridlog_metadata::Namespace>(place, manifest, config, members, dir, &bar)
                     .await
@@ -141,7 +142,15 @@ impl Backup {
             BuiltIn::Kv => {
                 restore::<gridlog_kv::Store>(place, manifest, config, members, dir, &bar).await
             }
-        }?)
+        }?;
+        for volume in disputed {
+            say!(
+                "UNEVEN: the shards disagree about the layout of volume {}; it refuses writes that \
+                 need several partitions, so copy its data to a new volume",
+                escape::word(&volume)
+            )?;
+        }
+        Ok(())
     }
 
     async fn verify(&self) -> anyhow::Result<()> {

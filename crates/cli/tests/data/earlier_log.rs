@@ -5,10 +5,10 @@ use std::path::Path;
 
 use gridlog_client::admin::Survey;
 use gridlog_client::{Cluster, Namespace};
-use gridlog_metadata::api::partition_of;
+use gridlog_metadata::api::{self, Op, partition_of};
 use gridlog_metadata::{ImportBatch, NewEntry};
-use gridlog_protocol::Role;
 use gridlog_protocol::wire::status::ReplicaStatus;
+use gridlog_protocol::{PartitionId, Role};
 
 use crate::backup::{fill_bulk, wait_for_checkpoints};
 use crate::moves::begin_move;
@@ -210,4 +210,34 @@ async fn a_move_that_was_under_way_is_abandoned() {
     for path in ["/v/late", "/w/late"] {
         new.files.stat(path).await.unwrap();
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_volume_whose_shards_end_on_either_side_of_a_transfer_stops_no_replica() {
+    let mut site = Site::new(&sharded(2)).await;
+    site.run("split --pause");
+    let (home, placement) = (partition_of("/v"), site.nodes.membership().placement.clone());
+    let is_apart = |id: &PartitionId| placement.shard_of(*id) != placement.shard_of(home);
+    let other = (1..).map(PartitionId).find(is_apart).unwrap();
+    let transfer = |path, to| Op::Transfer { path, start: "m", end: None, to };
+    for path in ["/v", "/w"] {
+        site.files.mkdir(path).await.unwrap();
+        site.files.create(&format!("{path}/x"), 0).await.unwrap();
+        site.files.execute(Op::Split { path, most_split_directories: 1 }).await.unwrap();
+        site.files.execute(transfer(path, other)).await.unwrap();
+    }
+    wait_until_saved(&site).await;
+    site.nodes.kill(&site.replicas(placement.shard_of(other).0)[1]);
+    site.files.execute(transfer("/v", home)).await.unwrap();
+    wait_until_saved(&site).await;
+    leave_only_replicas_of(&[0, 1], &mut site).await;
+    site.run("backup --from-replicas --uneven --to saved");
+
+    let said = site.run("restore --from saved --plain --dir unused");
+    assert!(said.contains("of volume v;") && !said.contains("of volume w;"), "{said}");
+    let new = Site::restored(site.command("restore --from saved"), "--plain").await;
+    assert_eq!(new.files.execute(transfer("/v", other)).await, Err(api::Error::Invalid.into()));
+    new.files.stat("/v/x").await.unwrap();
+    new.files.rename("/w/x", "/w/a").await.unwrap();
+    new.files.create("/w/y", 0).await.unwrap();
 }

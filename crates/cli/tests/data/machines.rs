@@ -102,7 +102,7 @@ async fn restore<S: StateMachine>(root: &Path, config: &mut Config) -> Result<()
     let (dir, progress) = (root.join("new"), ProgressBar::hidden());
     let restoring =
         gridlog_backup::restore::<S>(&place, &manifest, config, &members, &dir, &progress);
-    restoring.await.map_err(|error| error.to_string())
+    restoring.await.map(drop).map_err(|error| error.to_string())
 }
 
 #[test]

@@ -38,6 +38,11 @@ impl<S: StateMachine> Snapshot<S> {
         &mut self.partition
     }
 
+    /// The state machine, for a restore to examine or repair.
+    pub fn machine_mut(&mut self) -> &mut S {
+        &mut self.partition.machine
+    }
+
     /// Aborts the undecided transactions and drops the waiting writes, for a restore. It must be
     /// done to every partition, as of one slot. Messages that are outstanding will still be sent.
     pub fn abort_undecided(&mut self) {

@@ -7,6 +7,7 @@
 //!
 //! A partition that has none of those writes no preamble. So its checkpoint is just what release 0.1 wrote.
 
+use std::collections::BTreeSet;
 use std::io::{self, BufRead, Read, Write};
 
 use gridlog_machine::{PartitionId, codec};
@@ -29,13 +30,19 @@ struct Preamble {
     pending: Pending,
     counts: Counts,
     spread_history: SpreadHistory,
+    disputed: BTreeSet<String>,
 }
 
 pub fn write(namespace: Namespace, to: &mut dyn Write) -> io::Result<()> {
-    let Namespace { partition: _, store, layout, pending, counts, spread_history } = namespace;
-    if !layout.is_empty() || !pending.is_empty() || !spread_history.is_empty() {
+    let Namespace { partition: _, store, layout, pending, counts, spread_history, disputed } =
+        namespace;
+    if !layout.is_empty()
+        || !pending.is_empty()
+        || !spread_history.is_empty()
+        || !disputed.is_empty()
+    {
         let rows = layout.below(EntryId::ROOT).map(|directory| directory.row.clone()).collect();
-        let preamble = codec::encode(&Preamble { rows, pending, counts, spread_history });
+        let preamble = codec::encode(&Preamble { rows, pending, counts, spread_history, disputed });
         to.write_all(&[TAG])?;
         to.write_all(&(preamble.len() as u64).to_le_bytes())?;
         to.write_all(&preamble)?;
@@ -46,10 +53,10 @@ pub fn write(namespace: Namespace, to: &mut dyn Write) -> io::Result<()> {
 
 pub fn read(partition: PartitionId, from: &mut dyn BufRead) -> io::Result<Namespace> {
     let has_preamble = from.fill_buf()?.first() == Some(&TAG);
-    let Preamble { rows, pending, counts, spread_history } =
+    let Preamble { rows, pending, counts, spread_history, disputed } =
         if has_preamble { read_preamble(from)? } else { Preamble::default() };
     let (layout, store) = (rows.into_iter().collect(), Store::restore(from)?);
-    Ok(Namespace { partition, store, layout, pending, counts, spread_history })
+    Ok(Namespace { partition, store, layout, pending, counts, spread_history, disputed })
 }
 
 fn read_preamble(from: &mut dyn BufRead) -> io::Result<Preamble> {

@@ -11,7 +11,8 @@
 //! - [`transaction`] has the writes that involve several partitions, including those that split a
 //!   directory and move its ranges. [`locks`] says what each must have to itself.
 //! - [`quota`] keeps nested quotas exact across partitions.
-//! - [`invariants`] states all that must hold, as a check that tests run.
+//! - [`invariants`] states all that must hold, as a check that tests run. [`uneven`] deals with
+//!   a backup in which it does not.
 //!
 //! A write first decides its outcome without changing anything, and then applies it, which cannot
 //! fail. An import takes these steps for each entry, so it can stop partway.
@@ -33,7 +34,9 @@ mod rename;
 mod routes;
 mod spread;
 mod transaction;
+mod uneven;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::ControlFlow;
 
@@ -68,6 +71,8 @@ pub struct Namespace {
     pending: Pending,
     counts: Counts,
     spread_history: SpreadHistory,
+    /// The volumes about whose layout the partitions disagree. See [`uneven`].
+    disputed: BTreeSet<String>,
 }
 
 impl StateMachine for Namespace {
@@ -75,8 +80,9 @@ impl StateMachine for Namespace {
     const VERSION: u32 = 1;
 
     fn new(partition: PartitionId) -> Self {
-        let (layout, pending, counts, spread_history) = Default::default();
-        Namespace { partition, store: Store::new(), layout, pending, counts, spread_history }
+        let (layout, pending, counts, spread_history, disputed) = Default::default();
+        let store = Store::new();
+        Namespace { partition, store, layout, pending, counts, spread_history, disputed }
     }
 
     fn apply(&mut self, at: Moment, command: &[u8], result: &mut Vec<u8>) {
@@ -208,6 +214,14 @@ impl StateMachine for Namespace {
     fn has_routes(&self) -> bool {
         let volumes = self.layout.children(EntryId::ROOT);
         volumes.values().any(|&volume| self.layout[volume].row.ledger.is_some())
+    }
+
+    fn add_shared_state(&self, totals: &mut BTreeMap<String, u64>) {
+        self.add_layout_hashes(totals);
+    }
+
+    fn reconcile(&mut self, disputed: &BTreeSet<String>) {
+        self.recover_from_uneven_backup(disputed);
     }
 
     fn digest(&self) -> u64 {

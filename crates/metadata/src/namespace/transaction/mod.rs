@@ -105,6 +105,10 @@ impl<'a> Request<'a> {
         })
     }
 
+    fn source(&self) -> Option<Path<'_>> {
+        if let Request::Rename { rename, .. } = self { Some(rename.from) } else { None }
+    }
+
     /// The path that is written. For a rename that is its target.
     fn target(&self) -> Path<'_> {
         match self {
@@ -127,6 +131,7 @@ fn judge<'a>(
     evidence: &'a Evidence<'a>,
 ) -> Result<(Effect<'a>, Reply), Halt> {
     let effect = match *request {
+        _ if evidence.is_disputed => return Err(Error::Invalid.into()),
         Request::Entry(op, path) => return entry::judge(at, op, path, evidence),
         Request::Import(ref first) => return entry::judge_import(at, first, evidence),
         Request::Rename { ref rename, .. } => rename::judge(at, rename, evidence)?,
@@ -159,6 +164,11 @@ impl Namespace {
     ) -> Voting {
         match Request::parse(at, transaction.command) {
             Err(_) => Voting::Cast(Vec::new()),
+            Ok(request) if self.names_disputed_volume(&request) => {
+                let mut vote = Statement::default();
+                vote.say(Fact::Disputed);
+                vote.cast()
+            }
             Ok(Request::QuotaGet(path)) if transaction.participants.len() == 1 => {
                 self.vote_on_quota_get(at, transaction.position, path, actions)
             }
@@ -167,6 +177,10 @@ impl Namespace {
             }
             Ok(request) => self.later_vote(at, transaction, &request, actions),
         }
+    }
+
+    fn names_disputed_volume(&self, request: &Request<'_>) -> bool {
+        request.source().into_iter().chain([request.target()]).any(|path| self.is_disputed(path))
     }
 
     fn first_vote(

@@ -56,6 +56,8 @@ pub enum Fact<'a> {
     NoVolume,
     /// From the home partition, in a later vote: the room that it grants.
     Grant(Result<Amounts, Refusal>),
+    /// From anybody, in place of all else: a volume is [disputed](crate::namespace::uneven).
+    Disputed,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -205,6 +207,7 @@ pub struct Evidence<'a> {
     pub rows: Option<Vec<Row>>,
     pub is_too_deep: bool,
     pub has_no_volume: bool,
+    pub is_disputed: bool,
     pub grant: Option<Result<Amounts, Refusal>>,
 }
 
@@ -261,6 +264,7 @@ impl<'a> Evidence<'a> {
                 Fact::RangeOwner(owner) => self.range_owner = Some(owner),
                 Fact::Rows(rows) => self.rows = Some(rows),
                 Fact::TooDeep => self.is_too_deep = true,
+                Fact::Disputed => self.is_disputed = true,
                 Fact::NoVolume => self.has_no_volume = true,
                 Fact::Grant(grant) => self.grant = Some(grant),
             }

@@ -12,6 +12,7 @@ mod misuse;
 mod pages;
 mod ranges;
 mod renames;
+mod uneven;
 
 use gridlog_machine::{PartitionId, Route, codec};
 use gridlog_metadata::Namespace;
