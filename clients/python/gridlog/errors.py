@@ -46,7 +46,7 @@ class Invalid(NoEffect):
 
 
 class CrossVolume(NoEffect):
-    """A rename cannot make, move or replace a volume."""
+    """A rename cannot make, move or replace a volume, or take this directory so far. Copy it."""
 
 
 class VersionMismatch(NoEffect):

@@ -275,7 +275,9 @@ pub enum Error {
     NotEmpty,
     #[error("the request makes no sense: check its paths and numbers")]
     Invalid,
-    #[error("a rename cannot make, move or replace a volume")]
+    #[error(
+        "a rename cannot make, move or replace a volume, or take this directory so far: copy it"
+    )]
     CrossVolume,
     #[error("the version has changed: stat it and try again")]
     VersionMismatch,

@@ -9,7 +9,7 @@
 
 use gridlog_machine::{Actions, MAX_VOTE_BYTES, Transaction};
 
-use super::rename::RenameEffect;
+use super::rename::{MUST_BE_COPIED, RenameEffect};
 use super::votes::{Ancestors, End, Evidence, Fact, Statement};
 use super::{Halt, Question};
 use crate::api::{
@@ -78,14 +78,13 @@ pub fn judge<'a>(
     if evidence.home(rename.to).is_err() {
         return Err(Redirect::NeedsHolders.into());
     }
-    if evidence.is_too_deep {
-        return Err(Redirect::TableFull.into());
+    let rows = evidence.rows.as_deref();
+    if evidence.is_too_deep || changes_home(rename) && rows.is_none() {
+        return Err(MUST_BE_COPIED.into());
     }
     let ancestors = evidence.ancestors.as_ref().ok_or(Redirect::NeedsSplit)?;
-    let rows = evidence.rows.as_deref();
-    let lacks_rows = changes_home(rename) && rows.is_none();
-    if lacks_rows || rename.crosses_volumes() && !fits_in_table(ancestors, evidence) {
-        return Err(Redirect::TableFull.into());
+    if rename.crosses_volumes() {
+        check_table(ancestors, evidence)?;
     }
     check_room(&ancestors.ids[rename.common_depth()..], rename, moved.growth, evidence)?;
     Ok(SplitMove { ancestors: &ancestors.ids, rows })
@@ -111,11 +110,16 @@ fn check_room(
     evidence.check_grant(rename.to, growing.iter().map(shortfall).collect())
 }
 
-fn fits_in_table(Ancestors { size, most_holders, .. }: &Ancestors, evidence: &Evidence) -> bool {
+/// Checks that the target's volume can take the directory. Merges soon make room in a full table.
+fn check_table(ancestors: &Ancestors, evidence: &Evidence<'_>) -> Result<(), Halt> {
+    let Ancestors { size, most_holders, .. } = ancestors;
+    if *most_holders > MAX_HOLDERS {
+        return Err(MUST_BE_COPIED.into());
+    }
     let added = evidence.split(End::Source).map(|split| split.size).unwrap_or_default();
-    size.directories + added.directories <= MAX_SPLIT_DIRECTORIES
-        && size.ranges + added.ranges <= MAX_RANGES
-        && *most_holders <= MAX_HOLDERS
+    let fits = size.directories + added.directories <= MAX_SPLIT_DIRECTORIES
+        && size.ranges + added.ranges <= MAX_RANGES;
+    if fits { Ok(()) } else { Err(Redirect::TableFull.into()) }
 }
 
 impl Namespace {

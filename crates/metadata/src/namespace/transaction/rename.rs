@@ -13,10 +13,14 @@ use gridlog_machine::{Actions, Moment, PartitionId, Transaction};
 use super::directory_wide::{self, SplitMove};
 use super::votes::{End, Evidence, Fact, Statement};
 use super::{Effect, Halt};
-use crate::api::{Kind, Redirect};
+use crate::api::{Error, Kind, MAX_SPLIT_DEPTH, Redirect};
 use crate::namespace::Namespace;
 use crate::namespace::rename::{Move, Rename};
 use crate::store::{DirectoryId, Names, Place, Subtrees, Usage};
+
+/// The answer for a directory that is beyond a limit which waiting will not lift. It stands for
+/// `EXDEV`, on which tools such as `mv` copy instead.
+pub const MUST_BE_COPIED: Error = Error::CrossVolume;
 
 pub struct RenameEffect<'a> {
     pub rename: &'a Rename<'a>,
@@ -87,7 +91,13 @@ pub fn judge<'a>(
         }
         _ if source.owner == target.owner => Cargo::Nothing,
         Kind::File => Cargo::File,
-        Kind::Directory => Cargo::Directory(evidence.subtrees.ok_or(Redirect::NeedsSplit)?),
+        Kind::Directory => match evidence.subtrees {
+            Some(subtrees) => Cargo::Directory(subtrees),
+            None if rename.from.depth().max(rename.to.depth()) > MAX_SPLIT_DEPTH => {
+                return Err(MUST_BE_COPIED.into());
+            }
+            None => return Err(Redirect::NeedsSplit.into()),
+        },
     };
     if !source.is_split && rename.common_depth() < rename.to.depth() - 1 {
         evidence.check_room(rename.to, target.owner, moved.growth)?;
