@@ -73,7 +73,8 @@ We found two places in which it cannot be hidden.
   another volume is. A directory that arrives is always refused there, even onto an empty one that is
   larger. The comparison with the reference model caught our first rule, which let an empty directory through
   without counting its quota.
-- **A full routing table** refuses a large rename as `overloaded`.
+- **A full routing table** refuses a large rename as `overloaded`, or as `cross_volume` if
+  [waiting would not help](attacking-one-tree.md#some-renames-were-told-to-try-again-for-ever).
 
 A split is *not* refused for lack of memory, because it is how a full partition sheds data.
 
