@@ -5,11 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::{StreamExt, stream};
 use gridlog_client::Reader;
-use gridlog_metadata::api::{Answer, Holding, Op, Sizes};
+use gridlog_metadata::api::{Holding, MAX_SPLIT_DEPTH, Sizes};
 use gridlog_protocol::PartitionId;
 
 use crate::cuts::Point;
-use crate::interval::{Interval, Names, join, volume_path};
+use crate::interval::{Interval, Names, ancestors, join, volume_path};
 use crate::requests::{self, Error};
 use crate::table::Span;
 use crate::view::{Part, Request, View, Volume};
@@ -95,25 +95,25 @@ pub async fn add_contents(env: &impl Reader, view: &mut View, partitions: Vec<Pa
     view.contents = measured.await;
 }
 
-/// Points that each stand for about `stride` entries, or for a file that is split no further.
+/// Points that each stand for about `stride` entries.
 async fn measure(
     env: &impl Reader,
     mut spans: Vec<Span>,
     stride: u64,
 ) -> Result<Vec<Point>, Error> {
     let mut points = Vec::new();
-    while let Some(Span { directory, names: Names { start, end }, owner }) = spans.pop() {
-        let op = Op::Sizes { path: &directory, start: &start, end: end.as_deref(), stride };
-        let Sizes { groups, next } = match requests::read(env, owner, op).await {
-            Ok(Answer::Sizes(sizes)) => sizes,
-            Ok(_) => return Err(Error::Unreadable),
+    while let Some(span) = spans.pop() {
+        let sizes = requests::sizes(env, &span, stride).await;
+        let Span { directory, names: Names { end, .. }, owner } = span;
+        let Sizes { groups, next } = match sizes {
+            Ok(sizes) => sizes,
             // It has been renamed or deleted meanwhile.
             Err(Error::Rejected(_)) => continue,
             Err(error) => return Err(error),
         };
         for group in groups {
             let path = join(&directory, &group.first);
-            if group.is_one_large_directory {
+            if group.is_one_large_directory && ancestors(&path).count() < MAX_SPLIT_DEPTH {
                 spans.push(Span { directory: path, names: Names::ALL, owner });
             } else {
                 points.push(Point { path, weight: group.entries as f64 });

@@ -1,11 +1,12 @@
 //! The namespace's operations on layout, each sent once to the partitions that the caller names.
 
 use gridlog_client::{Failure, Reader};
-use gridlog_metadata::api::{self, Answer, Holding, Op, Redirect, Reply, decode_reply};
+use gridlog_metadata::api::{self, Answer, Holding, Op, Redirect, Reply, Sizes, decode_reply};
 use gridlog_protocol::{PartitionId, Route, codec};
 
 use crate::Writer;
-use crate::table::Table;
+use crate::interval::Names;
+use crate::table::{Span, Table};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -56,6 +57,14 @@ pub async fn table(env: &impl Reader, volume: &str) -> Result<Table, Error> {
         if !more || after.is_none() {
             return Ok(table);
         }
+    }
+}
+
+pub async fn sizes(env: &impl Reader, span: &Span, stride: u64) -> Result<Sizes, Error> {
+    let (path, Names { start, end }) = (&span.directory, &span.names);
+    match read(env, span.owner, Op::Sizes { path, start, end: end.as_deref(), stride }).await? {
+        Answer::Sizes(sizes) => Ok(sizes),
+        _ => Err(Error::Unreadable),
     }
 }
 

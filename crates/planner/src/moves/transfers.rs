@@ -1,7 +1,8 @@
 //! One pass of a move: many surveys and transfers at once.
 //!
-//! A survey finds how much of a range fits in one transfer. That part is transferred while the rest
-//! is surveyed. A child that is too large for any transfer is *opened*: it is split, its entry and
+//! A survey finds how much of a range fits in one transfer. That part is transferred, while the rest
+//! is divided into parts of about the same size, which can all be surveyed at once. A child that is
+//! too large for any transfer is *opened*: it is split, its entry and
 //! its contents move separately, and it is merged again at the destination. The work waits on a
 //! stack, so nothing recurses on the tree's depth and few directories are open at a time.
 
@@ -10,21 +11,25 @@ use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use gridlog_metadata::api::{self, Answer, Op, Survey};
+use gridlog_metadata::api::{self, Answer, MAX_SPLIT_DEPTH, Op, Sizes, Survey};
 use gridlog_protocol::PartitionId;
 
 use super::Mover;
 use crate::Writer;
-use crate::interval::{Names, join};
+use crate::interval::{Names, ancestors, join};
 use crate::requests::{self, Error};
 use crate::table::Span;
 
-/// Enough to keep up the pace while an overloaded cluster takes 50 ms over each.
-const STEPS_AT_ONCE_PER_SOURCE: usize = 16;
-const MAX_STEPS_AT_ONCE: usize = 128;
+/// Enough to keep up the pace while an overloaded cluster takes 50 ms over each trip.
+const STEPS_AT_ONCE_PER_SOURCE: usize = 64;
+const MAX_STEPS_AT_ONCE: usize = 256;
+/// A range is divided into parts that should fill this share of a transfer, so that most do fit.
+const PART_SHARE: f64 = 0.9;
 
 enum Step {
     Survey(Span),
+    /// Divides the span into parts of about this many entries.
+    Divide(Span, u64),
     Transfer(Span, Survey),
     /// Opens the child that the span starts with.
     Open(Span),
@@ -117,6 +122,7 @@ impl<W: Writer> Mover<'_, W> {
     async fn take(&self, step: Step, to: PartitionId, start: Instant) -> Result<Vec<Step>, Error> {
         match step {
             Step::Survey(span) | Step::Descend(span) => self.survey(span).await,
+            Step::Divide(span, stride) => self.divide(span, stride).await,
             Step::Open(span) => self.open(span, to).await,
             Step::Transfer(span, survey) => {
                 self.env.sleep_until(start).await;
@@ -138,12 +144,33 @@ impl<W: Writer> Mover<'_, W> {
         };
         let Some(name) = &survey.end else { return Ok(vec![Step::Transfer(span, survey)]) };
         let (fitting, rest) = cut(&span, name);
-        let rest = rest.map(if survey.first_is_too_large { Step::Open } else { Step::Survey });
+        let entries_per_byte = survey.entries as f64 / survey.bytes as f64;
+        let stride = (f64::from(most_bytes) * PART_SHARE * entries_per_byte) as u64;
+        let rest = rest.map(|rest| match survey.first_is_too_large {
+            true => Step::Open(rest),
+            false => Step::Divide(rest, stride),
+        });
         Ok(rest.into_iter().chain(fitting.map(|span| Step::Transfer(span, survey))).collect())
+    }
+
+    async fn divide(&self, span: Span, stride: u64) -> Result<Vec<Step>, Error> {
+        let Sizes { groups, next } = requests::sizes(self.env, &span, stride).await?;
+        let (mut head, rest) = next.map_or((Some(span.clone()), None), |next| cut(&span, &next));
+        let mut steps = Vec::from_iter(rest.map(|rest| Step::Divide(rest, stride)));
+        for group in groups.iter().skip(1).rev() {
+            let (earlier, part) = head.map_or((None, None), |head| cut(&head, &group.first));
+            steps.extend(part.map(Step::Survey));
+            head = earlier;
+        }
+        steps.extend(head.map(Step::Survey));
+        Ok(steps)
     }
 
     async fn open(&self, span: Span, to: PartitionId) -> Result<Vec<Step>, Error> {
         let child = join(&span.directory, &span.names.start);
+        if ancestors(&child).count() >= MAX_SPLIT_DEPTH {
+            return Ok(alone(&span));
+        }
         match self.split(&child, span.owner).await {
             Ok(()) => {}
             Err(Error::Rejected(api::Error::NotADirectory | api::Error::Invalid)) => {
@@ -186,7 +213,7 @@ fn cut(span: &Span, name: &str) -> (Option<Span>, Option<Span>) {
 }
 
 /// The steps for a span whose first child is too large and cannot be split, because it is a file
-/// or its path is too long. That child is sent alone, and may yet fit in the largest transfer.
+/// or its path is too long or deep. That child is sent alone, and may yet fit in the largest transfer.
 fn alone(span: &Span) -> Vec<Step> {
     let (child, rest) = cut(span, &format!("{}\u{1}", span.names.start));
     let survey = Survey { end: None, bytes: 0, entries: 1, first_is_too_large: true };

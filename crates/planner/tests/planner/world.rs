@@ -10,11 +10,10 @@ use std::time::{Duration, Instant};
 
 use gridlog_client::{Failure, Reader};
 use gridlog_machine::{
-    Actions, Moment, PartitionId, Position, Route, StateMachine, Tally, Transaction, Vote, Voting,
-    codec,
+    Moment, PartitionId, Position, Route, StateMachine, codec, transact_without_log,
 };
 use gridlog_metadata::api::{
-    Answer, Op, ROOT_PARTITION, Redirect, Reply, decode_reply, partition_of,
+    Answer, Op, ROOT_PARTITION, Range, Redirect, Reply, decode_reply, partition_of,
 };
 use gridlog_metadata::{Namespace, check_invariants};
 use gridlog_planner::{Observer, Statistics, Writer};
@@ -91,9 +90,7 @@ impl World {
         else {
             panic!("the table takes more than a page");
         };
-        let starts = |ranges: Vec<gridlog_metadata::api::Range>| {
-            ranges.into_iter().map(|it| it.start).collect()
-        };
+        let starts = |ranges: Vec<Range>| ranges.into_iter().map(|it| it.start).collect();
         directories.into_iter().map(|it| (it.path, starts(it.ranges))).collect()
     }
 
@@ -126,34 +123,8 @@ impl World {
     /// With no quotas set, no vote waits for a message.
     fn transact(&self, participants: &[PartitionId], command: &[u8]) -> Vec<u8> {
         self.position.update(|position| position + 1);
-        let (at, mut partitions) = (self.moment(), self.partitions.borrow_mut());
-        let (position, actions) = (at.position, &mut Actions::default());
-        let (mut votes, mut voters) = (Vec::new(), participants.to_vec());
-        while !voters.is_empty() {
-            let earlier = votes.clone();
-            for voter in voters.drain(..) {
-                let partition = partitions.entry(voter).or_insert_with(|| Namespace::new(voter));
-                let transaction = Transaction { position, command, participants, votes: &earlier };
-                match partition.vote(at, &transaction, actions) {
-                    Voting::Cast(bytes) => {
-                        votes.push(Vote { voter, position, bytes: bytes.into() })
-                    }
-                    Voting::Answer(result) => return result,
-                    Voting::Wait | Voting::Abort => unreachable!(),
-                }
-            }
-            let transaction = Transaction { position, command, participants, votes: &votes };
-            if let Tally::Ask(voter) = Namespace::tally(at, &transaction) {
-                voters.push(voter);
-            }
-        }
-        let (transaction, mut result) =
-            (Transaction { position, command, participants, votes: &votes }, Vec::new());
-        for id in participants {
-            result.clear();
-            partitions.get_mut(id).unwrap().commit(at, &transaction, &mut result, actions);
-        }
-        result
+        let partitions = &mut self.partitions.borrow_mut();
+        transact_without_log(partitions, self.moment(), participants, command).unwrap()
     }
 
     async fn delay(&self) {
