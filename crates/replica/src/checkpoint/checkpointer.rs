@@ -109,7 +109,12 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
             },
             Task::Import(chunk) => self.lanes.import(&chunk).map(|()| Report::Imported)?,
             Task::StartFrom(chunk) => return self.start_from(&chunk).map(|()| None),
-            Task::Weigh => self.lanes.weigh(),
+            Task::Weigh => {
+                let weights = self.lanes.weigh();
+                let heavy_bytes: u64 = weights.heaviest.iter().map(|(_, it)| it.bytes).sum();
+                self.release.on_weighed(heavy_bytes + weights.rest.bytes);
+                Report::Weighed(weights)
+            }
         }))
     }
 

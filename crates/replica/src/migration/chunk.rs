@@ -13,7 +13,7 @@ use gridlog_protocol::wire::status::{Weight, Weights};
 use gridlog_protocol::{PartitionId, PartitionSet, ShardId, Slot, StateMachine, codec};
 use serde::{Deserialize, Serialize};
 
-use super::{Chunk, Report};
+use super::Chunk;
 use crate::Tuning;
 use crate::lanes::Lanes;
 
@@ -139,7 +139,7 @@ impl<S: StateMachine> Lanes<S> {
         true
     }
 
-    pub fn weigh(&self) -> Report {
+    pub fn weigh(&self) -> Weights {
         let mut all: Vec<(PartitionId, Weight)> =
             (0..self.count()).flat_map(|index| self.lock(index).weigh()).collect();
         let mut heaviest = Vec::new();
@@ -152,7 +152,7 @@ impl<S: StateMachine> Lanes<S> {
         }
         let rest = all.into_iter().map(|(_, weight)| weight).sum();
         let with_routes = (0..self.count()).flat_map(|it| self.lock(it).with_routes()).collect();
-        Report::Weighed(Weights { heaviest, rest, with_routes, serial: 0 })
+        Weights { heaviest, rest, with_routes, serial: 0 }
     }
 
     /// Frees the partitions that have left the shard, and returns whether there were any.
