@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize};
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
 
 use gridlog_metadata::Path;
-use gridlog_metadata::api::{DirectoryRoutes, partition_of};
+use gridlog_metadata::api::{DirectoryRoutes, MAX_EXTRA_ROUTE_BYTES, partition_of};
 use gridlog_protocol::PartitionId;
 
 use super::counts::{Counters, Counts};
@@ -19,6 +19,12 @@ const DEFAULT_CAPACITY_BYTES: usize = 32 << 20;
 const QUESTIONS_AT_ONCE: usize = 2;
 /// Home partitions share this many counts of the questions in flight.
 const QUESTION_COUNTS: usize = 32;
+/// A cache that is new asks for as many routes as an answer can have, this many times. After that a
+/// miss usually means that one range has moved, which every client finds out at about the same
+/// time. So only one question in [`QUESTIONS_PER_LARGE_ANSWER`] asks for many.
+const FIRST_LARGE_ANSWERS: u32 = 8;
+const QUESTIONS_PER_LARGE_ANSWER: u32 = 16;
+const SMALL_ANSWER_BYTES: u32 = 512;
 /// After a `quota_get` needed a count, this many ask for one at once. Then one is sent as a plain
 /// read again, in case the directory has been merged.
 const COUNTS_BEFORE_A_READ: u32 = 256;
@@ -38,6 +44,7 @@ struct Shared {
     homes: Box<[AtomicU64]>,
     /// Each is counted by its clones.
     questions: [Permit; QUESTION_COUNTS],
+    questions_asked: AtomicU32,
     counters: Counters,
 }
 
@@ -61,6 +68,7 @@ impl RouteCache {
             capacity_bytes,
             homes: (0..words).map(|_| AtomicU64::new(0)).collect(),
             questions: Default::default(),
+            questions_asked: AtomicU32::new(0),
             counters: Counters::default(),
         }))
     }
@@ -109,6 +117,15 @@ impl RouteCache {
     pub(super) fn permit_to_ask(&self, home: PartitionId) -> Option<Permit> {
         let permits = &self.0.questions[usize::from(home.0) % QUESTION_COUNTS];
         (Arc::strong_count(permits) <= QUESTIONS_AT_ONCE).then(|| permits.clone())
+    }
+
+    /// Counts a question to `home`, and says how many routes to ask for beside those needed.
+    pub(super) fn extra_bytes_to_ask(&self, home: PartitionId) -> u32 {
+        let asked = self.0.questions_asked.fetch_add(1, Relaxed);
+        let is_large = asked < FIRST_LARGE_ANSWERS
+            || asked.is_multiple_of(QUESTIONS_PER_LARGE_ANSWER)
+            || !self.may_be_split(home);
+        if is_large { MAX_EXTRA_ROUTE_BYTES } else { SMALL_ANSWER_BYTES }
     }
 
     fn mark(&self, volume: &str, is_split: bool) {

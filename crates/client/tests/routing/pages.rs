@@ -1,7 +1,8 @@
 //! Pages that span ranges.
 
 use gridlog_client::api::{
-    Answer, Attributes, Entry, Kind, ListedRange, Op, Redirect, Reply, Wanted,
+    Answer, Attributes, Entry, Kind, ListedRange, MAX_EXTRA_ROUTE_BYTES, Op, Redirect, Reply,
+    Wanted,
 };
 use gridlog_client::core::encode_parts;
 use gridlog_protocol::codec;
@@ -70,7 +71,11 @@ fn a_range_that_has_moved_is_not_passed_over() {
     let mut script = spanning();
     answer(&mut script, &[1, 2], &[part(0, "a"), part(2, "nop")]);
     let moved = slice("/v", &[("", 1), ("g", 9), ("n", 2)]);
-    script.expect(Read(home()), Op::Routes { path: "/v", after: Some("g") }, routes([moved]));
+    script.expect(
+        Read(home()),
+        Op::Routes { path: "/v", after: Some("g"), extra_bytes: MAX_EXTRA_ROUTE_BYTES },
+        routes([moved]),
+    );
     answer(&mut script, &[1, 2, 9], &[part(0, "a"), part(2, "nop"), part(1, "g")]);
     assert_eq!(script.outcome(), Ok(page("ag", true)));
 }

@@ -1,6 +1,8 @@
 //! The route cache, and the steps after each redirect.
 
-use gridlog_client::api::{DirectoryRoutes, MAX_SPLIT_DIRECTORIES, Op, Redirect, Reply};
+use gridlog_client::api::{
+    DirectoryRoutes, MAX_EXTRA_ROUTE_BYTES, MAX_SPLIT_DIRECTORIES, Op, Redirect, Reply,
+};
 use gridlog_client::routing::RouteCache;
 use gridlog_protocol::PartitionId;
 
@@ -136,7 +138,7 @@ fn a_transfer_that_fresh_routes_do_not_help_is_given_back_to_its_caller() {
     let op = Op::Transfer { path: "/v", start: "a", end: None, to: PartitionId(9) };
     let mut script = Script::new(&two_levels(), op);
     script.expect(Transaction(vec![home(), 1, 9]), op, MISROUTED);
-    let question = Op::Routes { path: "/v", after: Some("a") };
+    let question = Op::Routes { path: "/v", after: Some("a"), extra_bytes: MAX_EXTRA_ROUTE_BYTES };
     script.expect(Read(home()), question, routes([slice("/v", &[("", 1), ("m", 2)])]));
     script.expect(Transaction(vec![home(), 1, 9]), op, MISROUTED);
     assert_eq!(script.outcome(), Ok(MISROUTED));

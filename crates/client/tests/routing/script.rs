@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use gridlog_client::api::{self, Answer, DirectoryRoutes, Op, Range, Redirect, Reply};
+use gridlog_client::api::{
+    self, Answer, DirectoryRoutes, MAX_EXTRA_ROUTE_BYTES, Op, Range, Redirect, Reply,
+};
 use gridlog_client::routing::{CallerNumber, Limits, Operation, RouteCache, Step};
 use gridlog_client::{Call, Failure, Identity};
 use gridlog_protocol::{ClientId, PartitionId, Route, Seq, Time, codec};
@@ -46,7 +48,7 @@ pub fn rename<'a>(from: &'a str, to: &'a str) -> Op<'a> {
 }
 
 pub fn ask_routes(path: &str) -> Op<'_> {
-    Op::Routes { path, after: None }
+    Op::Routes { path, after: None, extra_bytes: MAX_EXTRA_ROUTE_BYTES }
 }
 
 /// Ranges that reach to the end of a directory.

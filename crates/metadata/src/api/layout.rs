@@ -24,6 +24,8 @@ pub const MAX_HOLDERS: usize = 480;
 pub const MAX_TRANSFER_BYTES: usize = 512 << 10;
 /// The most encoded entries that a rename between partitions carries in the source's vote.
 pub const MAX_CARRIED_BYTES: u32 = 64 << 10;
+/// Roughly the most bytes of routes that an answer has beyond those that were asked for.
+pub const MAX_EXTRA_ROUTE_BYTES: u32 = 16 << 10;
 
 /// Consecutive ranges of one split directory.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -126,8 +126,8 @@ pub enum Op<'a> {
     /// its entry must own. A repeat is harmless.
     Merge { path: &'a str },
     /// Asks the home partition who owns `path`, and the names in it that follow `after`. Answers
-    /// [`Answer::Routes`].
-    Routes { path: &'a str, after: Option<&'a str> },
+    /// [`Answer::Routes`], with about `extra_bytes` of the routes nearby.
+    Routes { path: &'a str, after: Option<&'a str>, extra_bytes: u32 },
     /// Asks the home partition whom a directory-wide transaction on `path` needs. Answers
     /// [`Answer::Holders`].
     Holders { path: &'a str },

@@ -82,7 +82,9 @@ impl Namespace {
                 return self.list(log_ms, path, after, limit, result);
             }
             Op::QuotaGet { .. } => self.quota(path)?,
-            Op::Routes { after, .. } => self.routes(path, after.unwrap_or(""))?,
+            Op::Routes { after, extra_bytes, .. } => {
+                self.routes(path, after.unwrap_or(""), extra_bytes)?
+            }
             Op::Holders { .. } => self.holders(path)?,
             Op::Table { after, .. } => self.table(path, after)?,
             Op::Survey { start, end, most_bytes, .. } => {

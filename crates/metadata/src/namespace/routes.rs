@@ -8,17 +8,15 @@ use gridlog_machine::StateMachine;
 use super::Namespace;
 use super::command::Refusal;
 use crate::api::{
-    Answer, DirectoryRoutes, Error, Holding, MAX_TRANSFER_BYTES, ROOT_PARTITION, Range, Redirect,
-    Survey, partition_of,
+    Answer, DirectoryRoutes, Error, Holding, MAX_EXTRA_ROUTE_BYTES, MAX_TRANSFER_BYTES,
+    ROOT_PARTITION, Range, Redirect, Survey, partition_of,
 };
 use crate::layout::SplitDirectory;
 use crate::path::Path;
 use crate::store::{DirectoryId, Extent, Names};
 
-/// Roughly the most bytes of routes that are given beyond those asked for.
-const ROUTES_BYTES: usize = 16 << 10;
-/// The most ranges of one directory in an answer about routes.
-const RANGES_PER_DIRECTORY: usize = 256;
+/// An answer about routes has at most one range of each directory for this many extra bytes.
+const EXTRA_BYTES_PER_RANGE: usize = 64;
 /// A page of the table, or of a partition's holdings, ends once it has roughly this many bytes.
 const PAGE_BYTES: usize = 128 << 10;
 /// The bytes that a range takes in an answer, beside its start.
@@ -27,13 +25,20 @@ const RANGE_BYTES: usize = 4;
 impl Namespace {
     /// Answers with the ranges round `path` in each split directory on it. It adds their
     /// neighbours and children, so that one miss teaches a client many routes.
-    pub(super) fn routes(&self, path: Path<'_>, after: &str) -> Result<Answer, Refusal> {
+    pub(super) fn routes(
+        &self,
+        path: Path<'_>,
+        after: &str,
+        extra_bytes: u32,
+    ) -> Result<Answer, Refusal> {
         self.check_is_home(path)?;
+        let extra_bytes = extra_bytes.min(MAX_EXTRA_ROUTE_BYTES) as usize;
+        let most_ranges = (extra_bytes / EXTRA_BYTES_PER_RANGE).max(1);
         let (mut routes, mut bytes) = (Vec::new(), 0);
         // The directories whose children are still to be added, the deepest on the path first.
         let mut parents = VecDeque::new();
         for (directory, name) in self.layout.along(path).zip(path.names().skip(1).chain([after])) {
-            let most = if bytes < ROUTES_BYTES { RANGES_PER_DIRECTORY } else { 1 };
+            let most = if bytes < MAX_EXTRA_ROUTE_BYTES as usize { most_ranges } else { 1 };
             let first = directory.row.ranges.index_of(name).saturating_sub(most / 4);
             routes.push(self.routes_of(directory, first, most, &mut bytes));
             parents.push_front((directory, name));
@@ -42,16 +47,11 @@ impl Namespace {
         while let Some((parent, name)) = parents.pop_front() {
             let (earlier, later) = (..name.to_owned(), name.to_owned()..);
             for (_, id) in parent.children.range(later).chain(parent.children.range(earlier)) {
-                if bytes >= ROUTES_BYTES {
+                if bytes >= extra_bytes {
                     return Ok(Answer::Routes(routes));
                 }
                 if !on_path.contains(id) {
-                    routes.push(self.routes_of(
-                        &self.layout[*id],
-                        0,
-                        RANGES_PER_DIRECTORY,
-                        &mut bytes,
-                    ));
+                    routes.push(self.routes_of(&self.layout[*id], 0, most_ranges, &mut bytes));
                     parents.push_back((&self.layout[*id], ""));
                 }
             }

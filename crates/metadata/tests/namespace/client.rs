@@ -1,6 +1,7 @@
 //! The simplest client that follows redirects. It caches nothing, and asks the home partition.
 
 use gridlog_machine::{PartitionId, Route, StateMachine, codec};
+use gridlog_metadata::api::MAX_EXTRA_ROUTE_BYTES;
 use gridlog_metadata::api::*;
 
 use crate::service::{Service, decode_exactly, outcome};
@@ -81,9 +82,11 @@ impl Service {
     }
 
     fn owner_in(&mut self, directory: &str, name: &str) -> PartitionId {
-        let Answer::Routes(routes) =
-            self.ask_home(Op::Routes { path: directory, after: Some(name) })
-        else {
+        let Answer::Routes(routes) = self.ask_home(Op::Routes {
+            path: directory,
+            after: Some(name),
+            extra_bytes: MAX_EXTRA_ROUTE_BYTES,
+        }) else {
             panic!()
         };
         match routes.iter().find(|routes| routes.path == directory) {

@@ -149,7 +149,10 @@ impl Operation {
         }
         let most_split_directories = self.limits.most_split_directories;
         let (op, owner) = match &self.tasks[0] {
-            Task::AskRoutes { path, after } => (Op::Routes { path, after: after.as_deref() }, None),
+            Task::AskRoutes { path, after } => {
+                let extra_bytes = cache.extra_bytes_to_ask(partition_of(path));
+                (Op::Routes { path, after: after.as_deref(), extra_bytes }, None)
+            }
             Task::AskHolders(path) => (Op::Holders { path }, None),
             Task::Split { path, owner } => {
                 (Op::Split { path, most_split_directories }, Some(*owner))

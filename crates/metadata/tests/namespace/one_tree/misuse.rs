@@ -1,6 +1,7 @@
 //! Transactions that overlap, abort, name any partitions and carry damaged commands.
 
 use gridlog_machine::Position;
+use gridlog_metadata::api::MAX_EXTRA_ROUTE_BYTES;
 use gridlog_metadata::{ImportBatch, NewEntry, check_invariants};
 use rand::prelude::*;
 
@@ -82,7 +83,10 @@ fn a_tenant_may_name_any_route_but_locks_only_its_own_paths_and_moves_no_data() 
         gridlog_metadata::stays_within(&granted, &Route::two(A, B), &codec::encode(&op))
     };
     for path in ["/v", "/w"] {
-        let routes = [Op::Routes { path, after: None }, Op::Holders { path }];
+        let routes = [
+            Op::Routes { path, after: None, extra_bytes: MAX_EXTRA_ROUTE_BYTES },
+            Op::Holders { path },
+        ];
         let mut needed = [delete(path), rename("/v/a", path), crate::client::split(path)]
             .into_iter()
             .chain(routes);

@@ -1,6 +1,7 @@
 //! Splits, transfers and merges, and the queries about the routing table.
 
 use gridlog_machine::StateMachine;
+use gridlog_metadata::api::MAX_EXTRA_ROUTE_BYTES;
 
 use super::*;
 use crate::client::split;
@@ -154,12 +155,17 @@ fn a_large_table_comes_in_pages_and_its_memory_is_counted() {
     assert!(table(&mut service).into_iter().map(|routes| routes.path).eq(paths.iter().cloned()));
     assert!(service.partition(home()).size_bytes() > 1000 * 800);
 
-    let Answer::Routes(routes) = service.ask_home(Op::Routes { path: &paths[600], after: None })
-    else {
+    let Answer::Routes(routes) = service.ask_home(Op::Routes {
+        path: &paths[600],
+        after: None,
+        extra_bytes: MAX_EXTRA_ROUTE_BYTES,
+    }) else {
         panic!()
     };
     assert!([0, 599, 600, 601].iter().zip(&routes).all(|(&index, it)| it.path == paths[index]));
     assert!((20..200).contains(&routes.len()));
+    let few = service.ask_home(Op::Routes { path: &paths[600], after: None, extra_bytes: 0 });
+    assert!(matches!(few, Answer::Routes(few) if few.len() == 3 && few[1..] == routes[1..3]));
 
     let (mut held, mut is_more) = (Vec::<String>::new(), true);
     while is_more {
