@@ -20,8 +20,7 @@ mix=workloads/larchmont.toml
 layout_for() {
   case $1 in
     */kv.toml) echo --machine kv --shards 4 --replicas 2 --lanes 2 --batchers 4 --unbatchers 2 --proxies 3 ;;
-    */one-volume.toml | */giant-directory.toml) echo --replicas 5 --lanes 1 --batchers 3 --unbatchers 2 ;;
-    */frontends.toml) echo --shards 2 --replicas 2 --lanes 2 --batchers 10 --unbatchers 0 ;;
+    */frontends*.toml) echo --shards 2 --replicas 2 --lanes 2 --batchers 10 --unbatchers 0 ;;
     *) echo --shards 2 --replicas 2 --lanes 4 --batchers 3 --unbatchers 3 ;;
   esac
 }

@@ -118,7 +118,7 @@ impl Routing {
         }
     }
 
-    fn add(&mut self, other: &Routing) {
+    pub fn add(&mut self, other: &Routing) {
         self.transactions += other.transactions;
         for (kind, count) in &other.redirected {
             *self.redirected.entry(kind.clone()).or_default() += count;

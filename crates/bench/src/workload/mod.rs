@@ -139,6 +139,9 @@ pub struct Clients {
     pub timeout_ms: u64,
     /// Whether the library backs off and retries what the cluster refuses, as it does by default.
     pub retry_refusals: bool,
+    /// Whether each connection learns the routes of split volumes by itself, as separate processes
+    /// do. Otherwise those of one thread share a cache.
+    pub separate_route_caches: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -290,6 +293,7 @@ impl Default for Clients {
             requests_per_packet: 128,
             timeout_ms: 5000,
             retry_refusals: false,
+            separate_route_caches: false,
         }
     }
 }

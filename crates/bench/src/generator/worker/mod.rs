@@ -53,7 +53,8 @@ pub struct Worker<T: Traffic> {
     /// The connection that was last sent on.
     turn: usize,
     short_lived: ShortLivedClients,
-    routes: RouteCache,
+    /// The thread's cache, followed by those that connections have to themselves.
+    routes: Vec<RouteCache>,
     alarm: Alarm,
     command: Vec<u8>,
 }
@@ -249,13 +250,16 @@ impl<T: Traffic + 'static> Worker<T> {
             retry_refusals: clients.retry_refusals,
             home: Some(plan.home_of(connection)),
         };
-        let connections = stream::iter(0..plan.connections)
-            .map(|number| Sender::new(service, &cluster, options(number)))
+        let separate = (0..plan.connections).filter(|_| clients.separate_route_caches);
+        let mut routes = vec![cluster.routes().clone()];
+        routes.extend(separate.map(|_| RouteCache::default()));
+        let connections = stream::iter((0..plan.connections).zip(routes.iter().cycle().skip(1)))
+            .map(|(number, routes)| (cluster.clone().with_routes(routes.clone()), options(number)))
+            .map(|(cluster, options)| Sender::new(service, &cluster, options))
             .map(|pipeline| Connection::open(pipeline, state.clone()))
             .buffer_unordered(CONNECTING_AT_ONCE)
             .try_collect()
             .await?;
-        let routes = cluster.routes().clone();
         let short_lived =
             ShortLivedClients::new(service, cluster, Options { home: None, ..options(0) });
         let alarm = Alarm::new()?;
@@ -386,12 +390,16 @@ impl<T: Traffic + 'static> Worker<T> {
     }
 }
 
-/// What the operations that use `routes` meet in a stretch of time.
-async fn routing_during(routes: RouteCache, start: Instant, length: Duration) -> Routing {
+/// What the operations that use these caches meet in a stretch of time.
+async fn routing_during(caches: Vec<RouteCache>, start: Instant, length: Duration) -> Routing {
     tokio::time::sleep_until(start.into()).await;
-    let before = routes.counts();
+    let before: Vec<_> = caches.iter().map(RouteCache::counts).collect();
     tokio::time::sleep_until((start + length).into()).await;
-    Routing::between(&before, &routes.counts())
+    let mut routing = Routing::default();
+    for (before, cache) in before.iter().zip(&caches) {
+        routing.add(&Routing::between(before, &cache.counts()));
+    }
+    routing
 }
 
 /// The CPU time that this thread uses in a stretch of time, the kernel's share included.
