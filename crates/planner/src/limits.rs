@@ -65,7 +65,7 @@ impl Limits {
         keep_own_boundary: MINUTE.saturating_mul(5),
         keep_other_boundary: MINUTE.saturating_mul(60),
         move_allowance_period: MINUTE.saturating_mul(10),
-        transfer_bytes: 192 << 10,
+        transfer_bytes: 384 << 10,
         bytes_per_second: 48 << 20,
     };
 

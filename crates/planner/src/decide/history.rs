@@ -94,9 +94,11 @@ impl History {
         if matches!(job.reason, Reason::Busy | Reason::UnevenShards) {
             volume.moved += moved;
         }
-        // Samples from before the job say nothing of the new layout.
-        for from in job.pieces.iter().filter_map(|piece| piece.from) {
-            self.requests.remove(&from);
+        // Samples from before the job say nothing of the new layout. All the volume's partitions
+        // start afresh, so that those which are still too busy are cut by one job, side by side.
+        if job.pieces.iter().any(|piece| piece.from.is_some()) {
+            let is_ours = |request: &Request| request.path_in(&job.volume).is_some();
+            self.requests.retain(|_, (_, requests)| !requests.iter().any(is_ours));
         }
     }
 

@@ -13,6 +13,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use gridlog_metadata::api::{self, Answer, MAX_SPLIT_DEPTH, Op, Sizes, Survey};
 use gridlog_protocol::PartitionId;
+use gridlog_protocol::log_format::MAX_LOCK_QUEUE_BYTES;
 
 use super::Mover;
 use crate::Writer;
@@ -20,9 +21,11 @@ use crate::interval::{Names, ancestors, join};
 use crate::requests::{self, Error};
 use crate::table::Span;
 
-/// Enough to keep up the pace while an overloaded cluster takes 50 ms over each trip.
-const STEPS_AT_ONCE_PER_SOURCE: usize = 64;
+/// Enough to keep up the pace while an overloaded cluster takes 100 ms over each trip.
 const MAX_STEPS_AT_ONCE: usize = 256;
+/// The entries that are on their way wait in the home partition's lock queue, among others. They
+/// must leave room there for the clients' transactions.
+const MAX_BYTES_AT_ONCE: u64 = MAX_LOCK_QUEUE_BYTES as u64 / 4;
 /// A range is divided into parts that should fill this share of a transfer, so that most do fit.
 const PART_SHARE: f64 = 0.9;
 
@@ -36,6 +39,13 @@ enum Step {
     /// Moves the contents of a child that has been opened, and then merges it.
     Descend(Span),
     Merge(String),
+}
+
+impl Step {
+    /// How much it moves.
+    fn bytes(&self) -> u64 {
+        if let Step::Transfer(_, survey) = self { survey.bytes } else { 0 }
+    }
 }
 
 struct Task {
@@ -95,19 +105,21 @@ impl<W: Writer> Mover<'_, W> {
         let (mut agenda, mut running, mut outcome) =
             (Agenda::default(), FuturesUnordered::new(), Ok(()));
         for (span, to) in spans {
-            agenda.next_transfer.insert(span.owner, self.env.now());
             agenda.add(Task { step: Step::Survey(span), to, within: None });
         }
-        let at_once =
-            (agenda.next_transfer.len() * STEPS_AT_ONCE_PER_SOURCE).min(MAX_STEPS_AT_ONCE);
+        let mut running_bytes = 0;
         loop {
-            while running.len() < at_once
+            while running.len() < MAX_STEPS_AT_ONCE
+                && running_bytes < MAX_BYTES_AT_ONCE
                 && let Some(Task { step, to, within }) = agenda.waiting.pop()
             {
                 let start = agenda.pace(&step, self.env.now(), self.limits.bytes_per_second);
-                running.push(async move { (self.take(step, to, start).await, to, within) });
+                let bytes = step.bytes();
+                running_bytes += bytes;
+                running.push(async move { (self.take(step, to, start).await, to, within, bytes) });
             }
-            let Some((next, to, within)) = running.next().await else { return outcome };
+            let Some((next, to, within, bytes)) = running.next().await else { return outcome };
+            running_bytes -= bytes;
             match next {
                 Ok(steps) => {
                     steps.into_iter().for_each(|step| agenda.add(Task { step, to, within }))
