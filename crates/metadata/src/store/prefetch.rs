@@ -12,10 +12,12 @@ use smallvec::SmallVec;
 
 use super::hints::PathHash;
 use super::{Directory, DirectoryId, Packed, Store};
-use crate::tree::{Page, Tree, split_cell};
+use crate::tree::{Branch, Page, Tree, split_cell};
 
 /// The tags and ends of a full page.
 const PAGE_HEAD_BYTES: usize = 3 * LINE_BYTES;
+/// A branch, with the count of references before it.
+const BRANCH_BYTES: usize = size_of::<usize>() + size_of::<Branch>();
 const MOST_FETCHED_BYTES: usize = 48 * LINE_BYTES;
 /// A stale guess may lead anywhere, so the climb needs a bound.
 const MOST_LEVELS: usize = 64;
@@ -144,7 +146,7 @@ impl<'a> PrefetchRequest<'a> {
     fn fetch_node(&mut self) -> bool {
         match (self.down, self.reach) {
             (None, _) => {}
-            (Some(Tree::Branch(branch)), _) => fetch_span(branch.heap_ptr(), LINE_BYTES),
+            (Some(Tree::Branch(branch)), _) => fetch_span(branch.heap_ptr(), BRANCH_BYTES),
             (Some(Tree::Leaf(page)), Reach::Entry | Reach::Value) => {
                 fetch_page(page, PAGE_HEAD_BYTES);
             }

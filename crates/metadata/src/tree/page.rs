@@ -214,6 +214,14 @@ pub struct PageBuilder {
 }
 
 impl PageBuilder {
+    /// With room for a full page of usual entries.
+    fn roomy() -> PageBuilder {
+        const CELL_BYTES: usize = 64;
+        let [tags, ends, cells] =
+            [1, 2, CELL_BYTES].map(|it| Vec::with_capacity(it * WINDOW_BYTES));
+        PageBuilder { tags, ends, cells }
+    }
+
     fn len(&self) -> usize {
         self.tags.len()
     }
@@ -238,7 +246,7 @@ impl PageBuilder {
 
 impl<'a> FromIterator<(&'a [u8], &'a [u8])> for Page {
     fn from_iter<I: IntoIterator<Item = (&'a [u8], &'a [u8])>>(entries: I) -> Self {
-        let mut builder = PageBuilder::default();
+        let mut builder = PageBuilder::roomy();
         entries.into_iter().for_each(|(name, value)| builder.push(name, value));
         builder.finish()
     }

@@ -1,13 +1,28 @@
 //! The names that divide a branch's children.
 
+use std::cmp::Ordering;
+
 use super::Page;
+
+/// A prefix is left out of the keys if it is at least this long, and as much of it as this.
+const LEAST_PREFIX_BYTES: usize = 4;
+const MOST_PREFIX_BYTES: usize = 31;
 
 /// Separator `i` is above every name in child `i`, and at or below every name in child `i + 1`.
 #[derive(Clone)]
 pub struct Separators {
     names: Page,
-    /// How each name begins, as a number. These settle most searches, with no branch to mispredict.
+    /// How each name goes on after `prefix`, as a number. These settle most searches, with no branch
+    /// to mispredict.
     keys: Box<[u64]>,
+    prefix: Prefix,
+}
+
+/// What all the names begin with, as do those that have a date or a sequence number.
+#[derive(Clone, Copy)]
+struct Prefix {
+    length: u8,
+    bytes: [u8; MOST_PREFIX_BYTES],
 }
 
 impl Separators {
@@ -27,31 +42,63 @@ impl Separators {
     /// How many are less than or equal to `name`.
     #[inline]
     pub fn rank(&self, name: &[u8]) -> usize {
-        let key = key_of(name);
+        let rest = match self.prefix.strip_from(name) {
+            Ok(rest) => rest,
+            Err(Ordering::Less) => return 0,
+            Err(_) => return self.keys.len(),
+        };
+        let key = key_of(rest);
         let below = self.keys.partition_point(|&other| other < key);
         if self.keys.get(below) == Some(&key) { self.names.rank(name) } else { below }
     }
 
     pub fn insert(&mut self, index: usize, name: &[u8]) {
         self.names.insert(index, name, &[]);
-        self.keys = keys_of(&self.names);
+        (self.prefix, self.keys) = keys_of(&self.names);
     }
 
     pub fn remove(&mut self, index: usize) {
         self.names.remove(index);
-        self.keys = keys_of(&self.names);
+        (self.prefix, self.keys) = keys_of(&self.names);
     }
 }
 
 impl<'a> FromIterator<&'a [u8]> for Separators {
     fn from_iter<I: IntoIterator<Item = &'a [u8]>>(names: I) -> Self {
         let names = names.into_iter().map(|name| (name, &[][..])).collect();
-        Separators { keys: keys_of(&names), names }
+        let (prefix, keys) = keys_of(&names);
+        Separators { names, keys, prefix }
     }
 }
 
-fn keys_of(names: &Page) -> Box<[u64]> {
-    names.all().map(|(name, _)| key_of(name)).collect()
+impl Prefix {
+    fn of(names: &Page) -> Prefix {
+        let mut prefix = Prefix { length: 0, bytes: [0; MOST_PREFIX_BYTES] };
+        let Some(last) = names.len().checked_sub(1) else { return prefix };
+        let (first, last) = (names.entry(0).0, names.entry(last).0);
+        let shared = first.iter().zip(last).take_while(|(one, other)| one == other);
+        let length = shared.count().min(MOST_PREFIX_BYTES);
+        if length >= LEAST_PREFIX_BYTES {
+            prefix.bytes[..length].copy_from_slice(&first[..length]);
+            prefix.length = length as u8;
+        }
+        prefix
+    }
+
+    /// The rest of `name`, or else how `name` compares with all that have the prefix.
+    #[inline]
+    fn strip_from<'a>(&self, name: &'a [u8]) -> Result<&'a [u8], Ordering> {
+        if self.length == 0 {
+            return Ok(name);
+        }
+        let prefix = &self.bytes[..usize::from(self.length)];
+        name.strip_prefix(prefix).ok_or_else(|| name.cmp(prefix))
+    }
+}
+
+fn keys_of(names: &Page) -> (Prefix, Box<[u64]>) {
+    let prefix = Prefix::of(names);
+    (prefix, names.all().map(|(name, _)| key_of(&name[usize::from(prefix.length)..])).collect())
 }
 
 /// Names with different keys are in the order of their keys.
@@ -59,4 +106,25 @@ fn keys_of(names: &Page) -> Box<[u64]> {
 fn key_of(name: &[u8]) -> u64 {
     let padded = || std::array::from_fn(|at| name.get(at).copied().unwrap_or(0));
     u64::from_be_bytes(name.first_chunk().copied().unwrap_or_else(padded))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_rank_is_right_whatever_the_names_have_in_common() {
+        for shared in 0..MOST_PREFIX_BYTES + 12 {
+            let name = |rest: &str| ("m".repeat(shared) + rest).into_bytes();
+            let names = ["", "b", "b12345678", "b12345679", "x"].map(name);
+            let separators: Separators = names.iter().map(Vec::as_slice).collect();
+            let shorter = (0..shared).flat_map(|length| {
+                ["", "a", "z"].map(|rest| ("m".repeat(length) + rest).into_bytes())
+            });
+            for asked in shorter.chain(["", "a", "b", "b1234567", "b12345678", "y"].map(name)) {
+                let expected = names.partition_point(|it| *it <= asked);
+                assert_eq!(separators.rank(&asked), expected, "{shared} {asked:?}");
+            }
+        }
+    }
 }
