@@ -7,10 +7,10 @@
 use std::collections::VecDeque;
 use std::vec;
 
-use gridlog_protocol::wire::addressed::Envelope;
+use gridlog_protocol::wire::addressed::{Addressed, Envelope, Opened};
 use gridlog_protocol::wire::record::{CommandDecoder, Entries, Entry};
-use gridlog_protocol::wire::value::{Placed, ShardRecords, Value};
-use gridlog_protocol::{ShardId, Slot, StateMachine};
+use gridlog_protocol::wire::value::{Command, Placed, ShardRecords, Value};
+use gridlog_protocol::{PartitionId, ShardId, Slot, StateMachine};
 
 use super::{Lane, prefetch_records};
 use crate::partition::PREFETCH_GROUP;
@@ -21,6 +21,22 @@ pub(super) enum Step<'a> {
     Command(Placed<'a>),
     /// The lane runs at least one of its recipients.
     Addressed(Envelope<'a>),
+}
+
+impl<'a> Step<'a> {
+    /// The client's command, if it is one, and the first of the lane's partitions that will run it.
+    #[inline]
+    fn command<S: StateMachine>(self, lane: &Lane<S>) -> Option<(PartitionId, Command<'a>)> {
+        match self {
+            Step::Command(placed) => Some((placed.partition, placed.command)),
+            Step::Addressed(envelope) => match envelope.open()? {
+                Opened { record: Addressed::Transaction { command, .. }, .. } => {
+                    Some((envelope.recipients().find(|&id| lane.runs(id))?, command))
+                }
+                _ => None,
+            },
+        }
+    }
 }
 
 /// One lane's records from a sequence of slots, in log order.
@@ -73,12 +89,12 @@ impl<'a> Upcoming<'a> {
                     .then_some(Step::Addressed(envelope)),
             });
             for step in ours.take(wanted) {
-                if let Step::Command(placed) = step
-                    && let Some(partition) = lane.partitions.get(&placed.partition)
+                if let Some((id, command)) = step.command(lane)
+                    && let Some(partition) = lane.partitions.get(&id)
                     && partition.restored.slot < slot
                 {
-                    partition.prefetch_results(placed.command.client);
-                    group.push((&partition.machine, placed.command.bytes));
+                    partition.prefetch_results(command.client);
+                    group.push((&partition.machine, command.bytes));
                 }
                 self.announced.push_back(Some(step));
                 wanted -= 1;
