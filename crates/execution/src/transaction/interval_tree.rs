@@ -63,6 +63,11 @@ impl Interval {
         KeyRange { start, end: (!end.is_empty()).then_some(end) }
     }
 
+    #[inline]
+    pub fn start(&self) -> &[u8] {
+        &self.keys[..self.start_len]
+    }
+
     pub fn key_bytes(&self) -> usize {
         self.keys.len()
     }
@@ -73,11 +78,6 @@ impl Interval {
 }
 
 impl IntervalTree {
-    #[inline]
-    pub fn is_empty(&self) -> bool {
-        self.root.is_none()
-    }
-
     pub fn insert(&mut self, interval: &Interval, owner: Owner) {
         insert(&mut self.root, interval, owner);
     }

@@ -20,17 +20,22 @@ use gridlog_protocol::log_format::{
 use gridlog_protocol::{ClientId, Position, Principal, Seq, StateMachine};
 use smallvec::SmallVec;
 
+use super::granted::{Granted, disjoint};
 use super::interval_tree::{Interval, IntervalTree, Owner};
 use super::queued::{Kind, Queued, Stage};
 use super::shares::Shares;
 use crate::partition::Arrival;
 
-/// Invariant: every other field follows from `entries`. Each entry's locks are in exactly one of the
-/// three trees. A blocked entry is in `ready`, or in `watchers` under an entry that blocks it.
+/// A blocked command watches the newest of at most this many granted locks that are in its way.
+const GRANTED_LOCKS_COMPARED: usize = 48;
+
+/// Invariant: every other field follows from `entries`. Each entry's locks are in exactly one of
+/// `granted`, `blocked` and `writes`. A blocked entry is in `ready`, or in `watchers` under an entry
+/// that blocks it. No entry conflicts with a later one that has been granted its locks.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct LockQueue {
     entries: BTreeMap<Position, Box<Entry>>,
-    granted: IntervalTree,
+    granted: Granted,
     blocked: IntervalTree,
     writes: IntervalTree,
     /// Pairs of a command and a later one that waits for it.
@@ -60,6 +65,10 @@ impl LockQueue {
             let (position, is_blocked) = (queued.position(), queued.stage == Stage::Blocked);
             locks.clear();
             S::locks(&queued.command, queued.kind == Kind::Transaction, &mut locks);
+            let is_granted = queued.kind == Kind::Transaction && !is_blocked;
+            if is_granted && !queue.would_be_free(queued.kind, position, &locks) {
+                return None;
+            }
             queue.push(queued, &locks);
             if is_blocked && queue.is_free(position) {
                 queue.ready.insert(position);
@@ -96,7 +105,7 @@ impl LockQueue {
 
     #[inline]
     pub fn conflicts_with_granted(&self, locks: &Locks) -> bool {
-        locks.ranges().any(|range| self.granted.find(range, |_| true).is_some())
+        locks.ranges().any(|range| self.granted.owners(range).next().is_some())
     }
 
     /// Whether a new transaction that is not free should be refused, because it would wait for long.
@@ -107,8 +116,10 @@ impl LockQueue {
     pub fn is_congested(&self, locks: &Locks, now_ms: u64, trip_ms: u64) -> bool {
         let trips = (LONGEST_EXPECTED_WAIT_MS / trip_ms.max(1)) as usize;
         let is_old = |owner: Owner| now_ms.saturating_sub(owner.log_ms) > LONGEST_JOINED_WAIT_MS;
+        let has_old = self.entries.values().next().is_some_and(|oldest| is_old(oldest.owner()));
         locks.ranges().any(|range| {
-            [&self.granted, &self.blocked].iter().any(|tree| tree.find(range, is_old).is_some())
+            has_old && self.granted.owners(range).any(is_old)
+                || self.blocked.find(range, is_old).is_some()
                 || self.blocked.count(range, trips) == trips
         })
     }
@@ -124,14 +135,16 @@ impl LockQueue {
     /// Adds the newest command. If it is blocked, the caller must ask whether it
     /// [is free](Self::is_free).
     pub fn push(&mut self, queued: Queued, locks: &Locks) {
-        let locks = locks.ranges().map(Interval::new).collect();
-        let entry = Box::new(Entry { queued, locks, watched: None });
+        let entry = Box::new(Entry { queued, locks: disjoint(locks), watched: None });
         let arrival = &entry.queued.arrival;
         self.shares.add(arrival.tenant, entry.size_bytes());
         if entry.queued.is_first() {
             self.numbers.insert((arrival.client, arrival.seq));
         }
-        entry.insert_into(self.tree_of(&entry.queued));
+        match self.tree_of(&entry.queued) {
+            Some(tree) => entry.insert_into(tree),
+            None => entry.grant(&mut self.granted),
+        }
         self.entries.insert(entry.queued.position(), entry);
     }
 
@@ -157,7 +170,7 @@ impl LockQueue {
         entry.queued.stage = Stage::Asked;
         if entry.queued.kind == Kind::Transaction {
             entry.remove_from(&mut self.blocked);
-            entry.insert_into(&mut self.granted);
+            entry.grant(&mut self.granted);
         }
     }
 
@@ -182,7 +195,10 @@ impl LockQueue {
         if entry.queued.is_first() {
             self.numbers.remove(&(arrival.client, arrival.seq));
         }
-        entry.remove_from(self.tree_of(&entry.queued));
+        match self.tree_of(&entry.queued) {
+            Some(tree) => entry.remove_from(tree),
+            None => entry.locks.iter().for_each(|lock| self.granted.remove(lock)),
+        }
         if let Some(watched) = entry.watched {
             self.watchers.remove(&(watched, position));
         }
@@ -216,19 +232,23 @@ impl LockQueue {
         ranges: impl Iterator<Item = KeyRange<'a>>,
     ) -> Option<Position> {
         let trees: &[_] = match kind {
-            Kind::Write => &[&self.granted, &self.blocked],
-            Kind::Transaction => &[&self.granted, &self.blocked, &self.writes],
+            Kind::Write => &[&self.blocked],
+            Kind::Transaction => &[&self.blocked, &self.writes],
         };
         let is_earlier = |owner: Owner| owner.position < position;
-        let found = ranges.flat_map(|range| trees.iter().map(move |it| it.find(range, is_earlier)));
-        found.flatten().max().map(|owner| owner.position)
+        let blocker_of = |range| {
+            let granted = self.granted.owners(range).take(GRANTED_LOCKS_COMPARED).max();
+            trees.iter().map(|tree| tree.find(range, is_earlier)).fold(granted, Option::max)
+        };
+        ranges.filter_map(blocker_of).max().map(|owner| owner.position)
     }
 
-    fn tree_of(&mut self, queued: &Queued) -> &mut IntervalTree {
+    /// `None` if its locks are granted.
+    fn tree_of(&mut self, queued: &Queued) -> Option<&mut IntervalTree> {
         match (queued.kind, &queued.stage) {
-            (Kind::Write, _) => &mut self.writes,
-            (Kind::Transaction, Stage::Blocked) => &mut self.blocked,
-            (Kind::Transaction, _) => &mut self.granted,
+            (Kind::Write, _) => Some(&mut self.writes),
+            (Kind::Transaction, Stage::Blocked) => Some(&mut self.blocked),
+            (Kind::Transaction, _) => None,
         }
     }
 }
@@ -240,6 +260,10 @@ impl Entry {
 
     fn insert_into(&self, tree: &mut IntervalTree) {
         self.locks.iter().for_each(|lock| tree.insert(lock, self.owner()));
+    }
+
+    fn grant(&self, granted: &mut Granted) {
+        self.locks.iter().for_each(|lock| granted.insert(lock, self.owner()));
     }
 
     fn remove_from(&self, tree: &mut IntervalTree) {

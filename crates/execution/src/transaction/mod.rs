@@ -9,11 +9,12 @@
 //! - [`delivery`] takes records from a lane to its partitions, and [`participant`] is what a
 //!   partition does with them.
 //! - [`lock_queue`] holds a partition's undecided transactions and waiting writes, each of which is
-//!   a [`queued`] command. It finds conflicts in an [`interval_tree`], and divides its room between
-//!   tenants by [`shares`].
+//!   a [`queued`] command. It finds conflicts among the [`granted`] locks and in an
+//!   [`interval_tree`] of the others, and divides its room between tenants by [`shares`].
 //! - [`outbox`] has what a partition wants logged.
 
 mod delivery;
+mod granted;
 mod interval_tree;
 pub(crate) mod lock_queue;
 pub(crate) mod outbox;
