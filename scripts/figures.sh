@@ -90,6 +90,85 @@ hold() {
   done
 }
 
+# What the planner has done so far.
+planned() {
+  ask '.planner | "\(.counts.moved_bytes / 1e6 | round) MB moved, \([.volumes[].places[]] | length) partitions,"
+    + " \(.split_directories) split directories\(if any(.volumes[]; .is_moving) then ", still moving" else "" end)"'
+}
+
+# spread WORKLOAD SECONDS RATE GUESS [FLAGS]: the highest rate that holds, after the cluster has had
+# some seconds at a given rate in which to spread its volumes. A guess of 0 leaves out the search.
+spread() {
+  start_for "workloads/$1.toml"
+  trial "workloads/$1.toml" "$3" "$2" --warmup 0 "${@:5}"
+  show "$1 at first" "$(last last_refusal); $(planned)"
+  (($4 == 0)) || search "$1" "workloads/$1.toml" "${@:4}"
+}
+
+# grow RATE: one volume on one shard is offered more than that can carry, and then a shard is added
+# under the same load.
+grow() {
+  local mix=workloads/one-volume.toml running
+  start_cluster --shards 1 --replicas 2 --lanes 2 --batchers 3 --unbatchers 3
+  load $mix --files 4000000
+  trial $mix "$1" 10 --files 4000000
+  trial $mix "$1" 5 --files 4000000
+  show "one shard"
+  trial $mix "$1" 20 --files 4000000 &
+  running=$!
+  sleep 3
+  "$gridlog" shard add &>/dev/null && "$gridlog" shard rebalance &>/dev/null
+  wait $running
+  show "adding a shard" "$(last last_refusal)"
+  trial $mix "$1" 5 --files 4000000
+  show "two shards" "$(ask '[.nodes[] | select(.name | test("^replica-.*-0")).replica.state_bytes / 1e6 | round] | "\(join(" and ")) MB"')"
+}
+
+# dead_shard RATE: one volume is spread over two shards, and the one that is not its home is killed
+# 2 s into 8 s of load. For each second, it prints the answers with their mean and longest wait in ms.
+dead_shard() {
+  local mix=workloads/one-volume.toml home begin running pids
+  start_for $mix
+  load $mix --files 4000000
+  home=$("$gridlog" volume list | awk 'NR > 1 && !/gridlog-bench/ {print $2}')
+  trial $mix 700000 12 --files 4000000
+  begin=$((EPOCHSECONDS + 2))
+  trial $mix "$1" 8 --files 4000000 --start-at $begin --warmup 1 &
+  running=$!
+  pids=$(ask ".nodes[] | select(.name | startswith(\"replica-$((1 - home))-\")).pid")
+  sleep "$(jq -n "$begin + 3 - now")"
+  kill -9 $pids
+  wait $running
+  show "dead shard" "$(last seconds)"
+}
+
+# crossing RATE...: a load of which four fifths are renames from one volume to another.
+crossing() {
+  local mix=$scratch/crossing.toml rate
+  printf '%s\n' [namespace] 'files = 4_000_000' [mix] create=10.0 delete=10.0 rename=80.0 \
+    [renames] across_volumes=1.0 across_directories=0.0 of_directories=0.0 >"$mix"
+  start_for "$mix"
+  for rate in "$@"; do
+    trial "$mix" "$rate" "${TRIAL:-5}"
+    show crossing "$(last '.raw.routing.transactions / .seconds | rate') transactions"
+  done
+}
+
+# large_renames SECONDS RENAMES_A_SECOND FILES...: directories of these sizes are renamed while they
+# are in use, in one volume that the load has spread.
+large_renames() {
+  local mix=$scratch/renames.toml sizes="${*:3}" turn
+  printf '%s\n' [namespace] 'volumes = 1' 'files = 10_000_000' [large_directories] share=10.0 \
+    "files = [${sizes// /,}]" files_per_subdirectory=1000 "renames_per_second = $2.0" >"$mix"
+  start_for "$mix"
+  load "$mix"
+  trial workloads/one-volume.toml 600000 20 --files 10000000
+  for turn in 1 2 3; do
+    trial "$mix" 400000 "$1"
+    show "turn $turn" "$(last timings); $(planned)"
+  done
+}
+
 # When the last trial's requests were refused, and which nodes have refused any.
 refusals() {
   last refusals
@@ -335,6 +414,7 @@ catch_up() {
 move() {
   local mix=workloads/one-volume.toml volume shard began running
   start_cluster --shards 2 --replicas 2 --lanes 2
+  "$gridlog" split --pause &>/dev/null
   fill "$1"
   settle
   read -r volume shard < <("$gridlog" volume list | awk 'NR > 1 && !/gridlog-bench/ {print $1, $2}')
@@ -355,6 +435,6 @@ move() {
 
 case ${1:-} in
   number | hold | idle | leader | kills | connections | ablation | secure | shards | large | small_disk | rebuild) "$@" ;;
-  churn | restarts | catch_up | move) "$@" ;;
+  churn | restarts | catch_up | move | spread | grow | dead_shard | crossing | large_renames) "$@" ;;
   *) sed -n '2,/^# shellcheck/{/shellcheck/d;s/^# \?//p}' "$0" >&2; exit 2 ;;
 esac

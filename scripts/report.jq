@@ -35,3 +35,16 @@ def resident($role): [.cluster.nodes[] | select(.role | test($role)) | .resident
 def refusals: .raw.timeline as $ticks | [$ticks | keys[] | select($ticks[.].refused > 0)] as $at
   | "\($at | length) ticks refused: " + ([$at[] | . - 1, ., . + 1] | unique | .[:48]
     | map(select(. >= 0 and $ticks[.]) | "\(.):\($ticks[.].refused)@\($ticks[.].max_latency_us / 1000 | round)") | join(" "));
+
+def last_refusal: [.raw.timeline | to_entries[] | select(.value.refused > 0).key]
+  | if length == 0 then "none refused" else "the last refusal at \(last / 10) s" end;
+
+# The median and the 99th percentile of each thing that scenarios time.
+def timings: .scenarios | to_entries
+  | map("\(.key) \(.value.p50_ms | places(1))/\(.value.p99_ms | places(1)) ms") | join(", ");
+
+# For each second: "answers@mean/longest", with latencies in milliseconds.
+def seconds: .raw.timeline as $ticks | [range(0; $ticks | length; 10) | $ticks[.:. + 10]
+  | (map(.writes + .reads) | add) as $answers
+  | "\($answers | rate)@\((map(.total_latency_us) | add) / ([$answers, 1] | max) / 1000 | places(1))"
+    + "/\(map(.max_latency_us) | max / 1000 | round)"] | join(" ");
