@@ -23,7 +23,16 @@ pub fn quick() -> Vec<(&'static str, Scenario)> {
         ),
         ("replace-2x1q2", grid(2, 1, 2).then(&[&[0, 2]], 2, 1).faults(1, &[OldDisk]).reads()),
         ("merge-1x2q1", grid(1, 2, 1).then(&[&[0, 1]], 2, 1).reads()),
+        ("short-3x1q2", grid(3, 1, 2).short_path().reads()),
+        ("short-2x2q2", grid(2, 2, 2).short_path()),
+        ("short-rejoin-2x1q2", grid(2, 1, 2).short_path().faults(1, ALL).reads()),
+        ("short-split-2x1q2", split().reads()),
     ]
+}
+
+/// A column of two becomes two columns of one, in which a single vote chooses.
+fn split() -> Scenario {
+    Scenario::grid(2, 1, 2).short_path().then(&[&[0], &[1]], 1, 1)
 }
 
 /// These take minutes on many cores.
@@ -39,6 +48,14 @@ pub fn large() -> Vec<(&'static str, Scenario)> {
         ("two-faults-3x1q2", grid(3, 1, 2).faults(2, ALL).reads()),
         ("two-disks-3x1q3", grid(3, 1, 3).faults(2, DISKS).reads()),
         ("two-disks-2x2q2", grid(2, 2, 2).faults(2, &[OldDisk]).reads()),
+        ("short-three-ballots-3x1q2", grid(3, 1, 2).short_path().ballots(3)),
+        ("short-holes-3x1q2", grid(3, 1, 2).short_path().slots(2).reads()),
+        ("short-rejoin-3x1q2", grid(3, 1, 2).short_path().faults(1, ALL).reads()),
+        ("short-rejoin-2x2q2", grid(2, 2, 2).short_path().faults(1, &[OldDisk])),
+        (
+            "short-replace-2x1q2",
+            grid(2, 1, 2).short_path().then(&[&[0, 2]], 2, 1).faults(1, &[OldDisk]).reads(),
+        ),
         ("two-disks-4x1q3", grid(4, 1, 3).faults(2, &[OldDisk])),
         (
             "grow-2x1q2-to-3x1q2",
@@ -74,5 +91,11 @@ pub fn weakened() -> Vec<(Defence, Scenario)> {
         (HeirIsNamed, replace().faults(1, &[OldDisk])),
         (KeeperIsNamed, grid(2, 1, 2).then(&[&[0, 2]], 2, 1).faults(1, &[OldDisk]).reads()),
         (ReadNamesItsEpoch, grid(3, 1, 2).ballots(1).then(&[&[0, 3, 4]], 2, 1).reads()),
+        (NameHasOneContent, grid(3, 1, 2).short_path()),
+        (FencingAtTheVote, grid(3, 1, 2).short_path()),
+        (AnnounceAfterSync, grid(3, 1, 2).short_path()),
+        (ReplicaCountsOneBallot, grid(3, 1, 2).short_path()),
+        (ReplicaCountsOneColumn, grid(2, 2, 2).short_path()),
+        (ReplicaCountsOneEpoch, grid(3, 1, 2).short_path().then(&[&[0]], 1, 1)),
     ]
 }

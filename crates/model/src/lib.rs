@@ -8,7 +8,7 @@
 //! never. Its reply is recorded at once, and the asker acts on it whenever it likes, even if the
 //! acceptor has since died. That covers loss, delay, repeats and reordering in far fewer states.
 //!
-//! It leaves out payloads, trimming, timeouts and liveness, which are the simulator's business.
+//! It leaves out the bytes of payloads, trimming, timeouts and liveness, which are the simulator's business.
 
 pub mod cases;
 mod election;
@@ -16,6 +16,7 @@ mod membership;
 mod reading;
 mod rejoin;
 mod scenario;
+mod short_path;
 mod state;
 mod system;
 mod voting;

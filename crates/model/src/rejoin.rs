@@ -46,6 +46,7 @@ impl Scenario {
             term.withdraw(id);
             term.same_run.remove(id);
             term.named.remove(id);
+            term.assigned.iter_mut().for_each(|waiting| waiting.remove(id));
         }
         for other in &mut state.acceptors {
             other.catch_up.take_if(

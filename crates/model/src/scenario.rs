@@ -14,6 +14,7 @@ pub struct Scenario {
     /// How many faults may happen, and of which kinds.
     pub(crate) faults: (u8, &'static [Fault]),
     pub(crate) reads: bool,
+    pub(crate) short_path: bool,
     pub(crate) missing: Option<Defence>,
 }
 
@@ -69,6 +70,18 @@ pub enum Defence {
     KeeperIsNamed,
     /// A replica sends back a read whose watermark is from a past epoch.
     ReadNamesItsEpoch,
+    /// A payload's name is never used for other commands, even after a restart.
+    NameHasOneContent,
+    /// An assignment that has waited for its payload is held against the promise again.
+    FencingAtTheVote,
+    /// An acceptor tells the replicas of a vote only once it is on disk.
+    AnnounceAfterSync,
+    /// A replica adds up only the votes of one ballot.
+    ReplicaCountsOneBallot,
+    /// A replica adds up only the votes of one column.
+    ReplicaCountsOneColumn,
+    /// A replica counts votes on the grid of their own epoch.
+    ReplicaCountsOneEpoch,
 }
 
 impl Scenario {
@@ -81,6 +94,7 @@ impl Scenario {
             slots: 1,
             faults: (0, &[]),
             reads: false,
+            short_path: false,
             missing: None,
         }
     }
@@ -99,6 +113,11 @@ impl Scenario {
 
     pub fn reads(self) -> Scenario {
         Scenario { reads: true, ..self }
+    }
+
+    /// Lets slots take the short path as well as the relayed one.
+    pub fn short_path(self) -> Scenario {
+        Scenario { short_path: true, ..self }
     }
 
     /// Lets leaders change to this grid, which gets `ballots` of its own.

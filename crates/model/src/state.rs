@@ -25,6 +25,8 @@ pub struct Ballot(pub u8);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Value {
     Batch(Ballot),
+    /// Other commands, sent under the name of that batch.
+    Namesake(Ballot),
     NoOp(Ballot),
     Membership(Ballot),
 }
@@ -43,6 +45,8 @@ pub struct State {
     pub faults: u8,
     /// What each epoch has chosen, whether or not anyone knows.
     pub chosen: [[Option<Value>; MAX_SLOTS]; 2],
+    /// Whether a replica has learned a value by counting votes.
+    pub has_learned: bool,
     pub broken: Option<Promise>,
 }
 
@@ -92,6 +96,8 @@ pub struct Term {
     pub listed: Set,
     pub highest: Votes,
     pub proposed: [Option<Value>; MAX_SLOTS],
+    /// Those that hold an assignment, and wait for its payload.
+    pub assigned: [Set; MAX_SLOTS],
     pub voted: [Set; MAX_SLOTS],
     /// Those that are still the run named in this ballot's change of membership.
     pub named: Set,

@@ -4,7 +4,7 @@ use gridlog_protocol::grid::Standing;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use crate::state::{
-    Acceptor, AcceptorState, Ballot, Disk, Epoch, Inherited, MAX_ACCEPTORS, Set, Slot, State,
+    Acceptor, AcceptorState, Ballot, Disk, Epoch, Inherited, MAX_ACCEPTORS, Set, Slot, State, Value,
 };
 use crate::{Fault, Scenario};
 
@@ -15,6 +15,8 @@ pub enum Promise {
     ReadsSeeEarlierWrites,
     /// The highest vote that a read quorum holds for a chosen slot is the chosen value.
     GapsAreFilledTruly,
+    /// What a replica concludes from the votes that it hears is the chosen value.
+    ReplicasLearnWhatIsChosen,
 }
 
 /// Something that a scenario should be able to reach, or it proves less than it seems to.
@@ -26,6 +28,8 @@ pub enum Goal {
     Rejoin,
     /// The new grid has chosen a value.
     NewEpoch,
+    /// A replica has learned a value by counting votes.
+    Learning,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -35,6 +39,9 @@ pub enum Action {
     List(Ballot, Acceptor),
     TakeOffice(Ballot),
     Vote { ballot: Ballot, slot: Slot, by: Acceptor },
+    Assign { ballot: Ballot, slot: Slot, to: Acceptor },
+    Join { ballot: Ballot, slot: Slot, by: Acceptor, payload: Value },
+    Learn { epoch: Epoch, ballot: Ballot, slot: Slot },
     FillInPlace(Ballot, Slot),
     Strike(Fault, Acceptor),
     Admit { ballot: Ballot, witness: Acceptor, heard: Set },
@@ -87,6 +94,7 @@ impl Scenario {
             (Goal::Recovery, self.ballots.windows(2).any(|pair| pair[0] == pair[1])),
             (Goal::Rejoin, self.faults.0 > 0),
             (Goal::NewEpoch, self.ballots.contains(&1)),
+            (Goal::Learning, self.short_path),
         ];
         wanted.into_iter().filter_map(|(goal, is_wanted)| is_wanted.then_some(goal))
     }
@@ -105,9 +113,22 @@ impl Scenario {
             }
         }
         actions.extend((0..self.slots).map(|slot| Action::FillInPlace(ballot, slot)));
+        if self.short_path {
+            (0..self.slots).for_each(|slot| self.short_path_actions(ballot, slot, actions));
+        }
         if self.grids.len() > 1 {
             actions.extend((0..self.slots).map(|slot| Action::EndEpoch(ballot, slot)));
         }
+    }
+
+    fn short_path_actions(&self, ballot: Ballot, slot: Slot, actions: &mut Vec<Action>) {
+        for id in self.acceptors() {
+            actions.push(Action::Assign { ballot, slot, to: id });
+            let payloads = [Value::Batch(ballot), Value::Namesake(ballot)];
+            actions.extend(payloads.map(|payload| Action::Join { ballot, slot, by: id, payload }));
+        }
+        let epochs = 0..self.grids.len() as Epoch;
+        actions.extend(epochs.map(|epoch| Action::Learn { epoch, ballot, slot }));
     }
 
     fn acceptor_actions(&self, state: &State, id: Acceptor, actions: &mut Vec<Action>) {
@@ -141,6 +162,7 @@ impl Model for Scenario {
             read: None,
             faults: 0,
             chosen: Default::default(),
+            has_learned: false,
             broken: None,
         }]
     }
@@ -163,6 +185,11 @@ impl Model for Scenario {
             Action::List(ballot, id) => self.list(state, ballot, id),
             Action::TakeOffice(ballot) => self.take_office(state, ballot),
             Action::Vote { ballot, slot, by } => self.vote(state, ballot, slot, by),
+            Action::Assign { ballot, slot, to } => self.assign(state, ballot, slot, to),
+            Action::Join { ballot, slot, by, payload } => {
+                self.join(state, (ballot, slot), by, payload)
+            }
+            Action::Learn { epoch, ballot, slot } => self.learn(state, epoch, ballot, slot),
             Action::FillInPlace(ballot, slot) => self.fill_in_place(state, ballot, slot),
             Action::Strike(fault, id) => self.strike(state, fault, id),
             Action::Admit { ballot, witness, heard } => self.admit(state, ballot, witness, heard),
@@ -188,6 +215,7 @@ impl Goal {
             Goal::Recovery => "recovery",
             Goal::Rejoin => "rejoin",
             Goal::NewEpoch => "new epoch",
+            Goal::Learning => "learning",
         }
     }
 
@@ -208,6 +236,7 @@ impl Goal {
                 state.faults == scenario.faults.0 && state.log()[0].is_some() && all_back
             },
             Goal::NewEpoch => |_, state| state.chosen[1].iter().any(Option::is_some),
+            Goal::Learning => |_, state| state.has_learned,
         };
         Property::sometimes(self.name(), is_reached)
     }

@@ -20,8 +20,21 @@ impl Scenario {
         only_if(acceptor.disk.promised <= Some(ballot) || !self.has(Defence::Fencing))?;
         self.column_of(id, epoch)?;
 
-        state[ballot].voted[slot].insert(id)?;
         let value = *state[ballot].proposed[slot].get_or_insert(Value::Batch(ballot));
+        state[ballot].assigned[slot].remove(id);
+        self.cast(state, (ballot, slot), id, value)
+    }
+
+    /// Puts a vote on the acceptor's disk, and sees whether that has chosen its value.
+    pub(crate) fn cast(
+        &self,
+        state: &mut State,
+        (ballot, slot): (Ballot, Slot),
+        id: Acceptor,
+        value: Value,
+    ) -> Option<()> {
+        let epoch = self.epoch_of(ballot);
+        state[ballot].voted[slot].insert(id)?;
         let held = &mut state.acceptors[id].disk.votes[slot];
         if held.is_none_or(|(voted, _)| voted < ballot) {
             *held = Some((ballot, value));
@@ -51,7 +64,7 @@ impl Scenario {
         Some(())
     }
 
-    fn may_give_out(&self, state: &State, ballot: Ballot, slot: Slot) -> bool {
+    pub(crate) fn may_give_out(&self, state: &State, ballot: Ballot, slot: Slot) -> bool {
         let ends = |value: &Option<Value>| matches!(value, Some(Value::Membership(_)));
         match self.epoch_of(ballot) {
             0 => !state[ballot].proposed[..slot].iter().any(ends),
