@@ -45,6 +45,7 @@ pub struct Restored {
 pub struct Tuning {
     pub patience_ms: u64,
     pub messages_per_second: u32,
+    pub short_path: bool,
     pub shared_queue_delay_us: u64,
     /// Ignored: the session TTL is in the log. Earlier releases wrote it here, so it is accepted,
     /// and [`Config::ignored_setting`] warns of it.
@@ -165,6 +166,7 @@ impl Config {
                 .map_or(u64::MAX, |mib| mib.saturating_mul(1 << 20)),
             patience: Duration::from_millis(self.tuning.patience_ms),
             messages_per_second: self.tuning.messages_per_second,
+            short_path: self.tuning.short_path,
             shared_queue_delay: Duration::from_micros(self.tuning.shared_queue_delay_us),
             trim_slack: Duration::from_secs(self.tuning.trim_slack_s),
             trust_disks: self.tuning.trust_disks,
@@ -201,6 +203,7 @@ impl Default for Tuning {
         Tuning {
             patience_ms: settings.patience.as_millis() as u64,
             messages_per_second: settings.messages_per_second,
+            short_path: settings.short_path,
             shared_queue_delay_us: settings.shared_queue_delay.as_micros() as u64,
             session_ttl_s: None,
             trim_slack_s: settings.trim_slack.as_secs(),

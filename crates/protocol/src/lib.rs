@@ -20,6 +20,7 @@ mod learner;
 mod pace;
 mod peers;
 mod proxy;
+mod rendezvous;
 mod survey;
 mod unbatcher;
 

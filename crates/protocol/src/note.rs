@@ -32,6 +32,7 @@ pub enum Note {
     Reconfigurations,
     // Proxy
     SlotsChosen,
+    SlotsRelayed,
     ColumnsSkipped,
     PayloadsRequeued,
     // Acceptor
@@ -39,6 +40,7 @@ pub enum Note {
     MessagesFenced,
     MessagesOfAnotherLog,
     VotesRefusedForSpace,
+    PayloadsExpired,
     VotesCopied,
     Rejoins,
     Trims,

@@ -14,6 +14,9 @@ pub struct Settings {
     pub patience: Duration,
     /// Batches grow so that a batcher or a proxy sends about this many messages a second at most.
     pub messages_per_second: u32,
+    /// Whether a proxy leader sends a payload out while it asks for the slot. That saves a write two
+    /// crossings of the network, and costs the acceptors a message to every replica.
+    pub short_path: bool,
     /// While several tenants are active, those whose requests meet a longer queue than this are
     /// slowed down. A longer one gives heavy tenants more throughput, and light ones more latency.
     pub shared_queue_delay: Duration,
@@ -51,6 +54,7 @@ impl Default for Settings {
         Settings {
             patience: Duration::from_millis(100),
             messages_per_second: 20_000,
+            short_path: false,
             shared_queue_delay: Duration::from_micros(500),
             trim_slack: Duration::from_secs(20),
             trust_disks: false,

@@ -92,3 +92,9 @@ fn patience_with_disks(cx: &Context) -> Duration {
 pub(crate) fn log_inquiry_period(cx: &Context) -> Duration {
     cx.patience() / 2
 }
+
+/// How long a payload waits for its assignment, or an assignment for its payload. By then the proxy
+/// leader has long since relayed the whole value.
+pub(crate) fn rendezvous_lifetime(cx: &Context) -> Duration {
+    cx.patience() * 10
+}

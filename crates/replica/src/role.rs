@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 
 use gridlog_protocol::timeouts::DURABILITY_REPORT;
+use gridlog_protocol::wire::assignment::PayloadId;
 use gridlog_protocol::wire::catch_up::{Answer, Question};
 use gridlog_protocol::wire::load::Sample;
 use gridlog_protocol::wire::message::{Found, Message, ToLeader, ToReplica};
@@ -144,8 +145,18 @@ impl ReplicaRole for Replica {
         // that we lack. So only a replica that has caught up may act as a source.
         let may_be_source = is_peer && self.is_sound() && self.has_caught_up();
         match message {
-            ToReplica::Chosen { .. } | ToReplica::Committed { .. } if self.is_loading() => {}
+            ToReplica::Chosen { .. }
+            | ToReplica::Committed { .. }
+            | ToReplica::Payload { .. }
+            | ToReplica::Voted { .. }
+                if self.is_loading() => {}
 
+            ToReplica::Payload { ticket, batches } => {
+                self.learner.on_payload(PayloadId { proxy: from, ticket }, batches, cx);
+            }
+            ToReplica::Voted { votes, committed } => {
+                self.learner.on_voted(from, &votes, committed, cx);
+            }
             ToReplica::Chosen { epoch, slot, value, committed } => {
                 self.learner.on_chosen(epoch, slot, value, committed, cx);
             }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use crate::disk::{DiskJob, Record, Recovered};
+use crate::wire::assignment::Assignment;
 use crate::wire::message::{Message, Progress};
 use crate::wire::vote::{Vote, VoteHeader};
 use crate::{Ballot, Context, Effect, LogId, NodeId, Note, Slot, Ticket, Time};
@@ -26,6 +27,8 @@ pub(super) struct Ledger {
     syncing: VecDeque<Write>,
     unsynced_bytes: usize,
     last_sync_took: Duration,
+    /// Votes that are on disk and under the watermark, and that the replicas have yet to be told of.
+    announcements: Vec<Assignment>,
 }
 
 #[derive(Default)]
@@ -35,6 +38,7 @@ struct Write {
     bytes: usize,
     highest: Slot,
     replies: Vec<(NodeId, Message)>,
+    announcements: Vec<Assignment>,
 }
 
 impl Ledger {
@@ -51,6 +55,7 @@ impl Ledger {
             syncing: VecDeque::new(),
             unsynced_bytes: 0,
             last_sync_took: Duration::ZERO,
+            announcements: Vec::new(),
         }
     }
 
@@ -145,6 +150,19 @@ impl Ledger {
         self.open.replies.push((to, reply));
     }
 
+    /// Queues a vote for the replicas once everything recorded so far is on disk.
+    pub fn announce_once_synced(&mut self, vote: Assignment) {
+        self.open.announcements.push(vote);
+    }
+
+    pub fn has_announcements(&self) -> bool {
+        !self.announcements.is_empty()
+    }
+
+    pub fn take_announcements(&mut self) -> Vec<Assignment> {
+        std::mem::take(&mut self.announcements)
+    }
+
     /// Hands the open records to the disk. Returns the last write that is not yet synced, if any.
     pub fn flush(&mut self, cx: &mut Context) -> Option<Ticket> {
         let write = std::mem::take(&mut self.open);
@@ -155,8 +173,9 @@ impl Ledger {
             self.syncing.push_back(Write { ticket, began: cx.now, ..write });
         } else if let Some(last) = self.syncing.back_mut() {
             last.replies.extend(write.replies);
+            last.announcements.extend(write.announcements);
         } else {
-            write.replies.into_iter().for_each(|(to, reply)| cx.send(to, reply));
+            self.release(write, cx);
         }
         self.syncing.back().map(|write| write.ticket)
     }
@@ -170,7 +189,12 @@ impl Ledger {
             self.unsynced_bytes -= write.bytes;
             self.highest_synced = self.highest_synced.max(write.highest);
             self.last_sync_took = cx.now.since(write.began);
-            write.replies.into_iter().for_each(|(to, reply)| cx.send(to, reply));
+            self.release(write, cx);
         }
+    }
+
+    fn release(&mut self, synced: Write, cx: &mut Context) {
+        synced.replies.into_iter().for_each(|(to, reply)| cx.send(to, reply));
+        self.announcements.extend(synced.announcements);
     }
 }

@@ -33,6 +33,7 @@ impl Acceptor {
     /// admit it, as after a restart.
     pub fn on_log_changed(&mut self, cx: &Context) {
         self.next_plea = cx.now;
+        self.early = Default::default();
         if cx.log.is_some_and(|log| self.helped_to_begin(log)) {
             return self.ledger.hold_log(cx);
         }

@@ -8,6 +8,7 @@ mod catch_up;
 mod formatting;
 mod ledger;
 mod log_identity;
+mod short_path;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,7 +19,9 @@ use crate::disk::{DiskEvent, DiskJob, RESERVE_BYTES, Record, Recovered};
 use crate::disk_history::DiskHistory;
 use crate::grid::Standing;
 use crate::peers::DOWN;
+use crate::rendezvous::Rendezvous;
 use crate::timeouts::DISK_FULL_REPORT;
+use crate::wire::assignment::PayloadId;
 use crate::wire::message::{
     Found, Listing, Message, Progress, Report, ToAcceptor, ToBatcher, ToLeader, ToProxy,
 };
@@ -57,6 +60,9 @@ pub(crate) struct Acceptor {
     /// The write that says that the disk is whole, if taking a seat has made it so.
     made_whole: Option<Ticket>,
     next_plea: Time,
+    /// Payloads and assignments of this log and epoch that wait for each other.
+    early: Rendezvous,
+    next_announcement: Time,
 }
 
 /// A fetch that is waiting for the disk.
@@ -84,6 +90,8 @@ impl Acceptor {
             catch_up: None,
             inherited: Default::default(),
             next_plea: Time::default(),
+            early: Rendezvous::default(),
+            next_announcement: Time::default(),
         };
         acceptor.distrust_second_format(cx);
         acceptor
@@ -94,6 +102,13 @@ impl Acceptor {
             ToAcceptor::Accept { vote, progress } => {
                 self.on_progress(progress, cx);
                 self.on_accept(from, vote, cx);
+            }
+            ToAcceptor::Payload { ticket, batches } => {
+                self.on_payload(PayloadId { proxy: from, ticket }, batches, cx);
+            }
+            ToAcceptor::Assign { assignment, progress } => {
+                self.on_progress(progress, cx);
+                self.on_assignment(assignment, cx);
             }
             ToAcceptor::Watermark { ticket } => self.on_watermark(from, ticket, cx),
             ToAcceptor::Progress(progress) => self.on_progress(progress, cx),
@@ -122,23 +137,33 @@ impl Acceptor {
         }
     }
 
-    /// Votes unless a higher ballot has been promised. The reply leaves once the vote is on disk.
+    /// The reply leaves once the vote is on disk.
     fn on_accept(&mut self, from: NodeId, vote: Vote, cx: &mut Context) {
         let Vote { ballot, slot, .. } = vote;
+        if self.try_to_vote(from, vote, cx) {
+            self.ledger.reply_once_synced(from, Message::Proxy(ToProxy::Accepted { ballot, slot }));
+        }
+    }
+
+    /// Votes if it can, and says whether it did. If a higher ballot is promised, it tells `proxy`.
+    fn try_to_vote(&mut self, proxy: NodeId, vote: Vote, cx: &mut Context) -> bool {
+        let ballot = vote.ballot;
         if ballot < self.ledger.promised() {
             cx.note(Note::MessagesFenced);
-            return cx.send(from, Message::Proxy(ToProxy::Ballot(self.ledger.promised())));
+            cx.send(proxy, Message::Proxy(ToProxy::Ballot(self.ledger.promised())));
+            return false;
         }
         if self.standing != Standing::Voter || self.ledger.is_congested() || !self.trusts(ballot) {
-            return;
+            return false;
         }
         if self.disk_full && !self.finds_room_for(&vote) {
-            return cx.note(Note::VotesRefusedForSpace);
+            cx.note(Note::VotesRefusedForSpace);
+            return false;
         }
         cx.note(Note::VotesCast);
         self.last_heard = Some(cx.now);
         self.ledger.vote(vote);
-        self.ledger.reply_once_synced(from, Message::Proxy(ToProxy::Accepted { ballot, slot }));
+        true
     }
 
     /// No-ops still pass, so that a leader stays in office and trimming can make room. So does a
@@ -300,6 +325,7 @@ impl Acceptor {
     /// have voted before the disk was rolled back. So only a run that the entry names may vote.
     pub fn on_membership(&mut self, before: Epoch, cx: &mut Context) {
         self.catch_up = None;
+        self.early = Rendezvous::default();
         let grid = &cx.membership.grid;
         let new_seat = grid.seated.get(&cx.me).filter(|(since, _)| *since > before);
         let moved = new_seat.is_some() || grid.column_of(cx.me).is_none();
@@ -340,6 +366,8 @@ impl Acceptor {
             cx.tell_leaders(if asking { ToLeader::Rejoin } else { ToLeader::DiskFull });
         }
         self.ledger.flush(cx);
+        self.announce_votes(cx);
+        self.early.poll(cx);
     }
 
     fn poll_catch_up(&mut self, cx: &mut Context) {

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use self::change::{Change, Step};
 use self::office::{Election, Motive};
-use self::term::{Given, Term};
+use self::term::{Ask, Given, Term};
 use self::trim::Checkpoints;
 use self::watch::Watch;
 use crate::acceptor::FULL_DISK_DELAY;
@@ -26,7 +26,7 @@ use crate::peers::{DOWN, Pool};
 use crate::wire::frontend::Response;
 use crate::wire::message::{Message, Progress, ToLeader, ToProxy, ToReplica};
 use crate::wire::status::{LeaderStatus, Status};
-use crate::{Ballot, ConnId, Context, Membership, NodeId, Note, Role, Slot, Tag, Ticket, Time};
+use crate::{Ballot, ConnId, Context, Membership, NodeId, Note, Role, Slot, Tag, Time};
 
 pub(crate) struct Leader {
     /// A term goes on while this node probes for its next ballot, so both of these may be set.
@@ -48,7 +48,7 @@ pub(crate) struct Leader {
     /// Slots above the committed one that are known to be chosen.
     chosen: BTreeSet<Slot>,
     /// The latest ask from each proxy, and whether it is still to be granted.
-    asks: BTreeMap<NodeId, (Ticket, bool)>,
+    asks: BTreeMap<NodeId, (Ask, bool)>,
     /// A read is waiting for this slot.
     wanted: Slot,
     proxies: Pool,
@@ -85,7 +85,7 @@ impl Leader {
 
     pub fn on_message(&mut self, from: NodeId, message: ToLeader, cx: &mut Context) {
         match message {
-            ToLeader::Ask { ticket } => self.on_ask(from, ticket),
+            ToLeader::Ask { ticket, column } => self.on_ask(from, Ask { ticket, column }),
             ToLeader::Chosen { ballot, slot } => self.on_chosen(ballot, slot, cx),
             ToLeader::AlreadyCommitted { ballot, slot } => {
                 self.on_already_committed(ballot, slot, cx)
@@ -121,10 +121,10 @@ impl Leader {
         }
     }
 
-    fn on_ask(&mut self, proxy: NodeId, ticket: Ticket) {
+    fn on_ask(&mut self, proxy: NodeId, ask: Ask) {
         // A second slot for the same ticket would be refused, and so become a hole.
-        if self.asks.get(&proxy).is_none_or(|&(last, _)| last != ticket) {
-            self.asks.insert(proxy, (ticket, true));
+        if self.asks.get(&proxy).is_none_or(|&(last, _)| last.ticket != ask.ticket) {
+            self.asks.insert(proxy, (ask, true));
         }
     }
 
@@ -243,9 +243,9 @@ impl Leader {
             return;
         }
         // Every slot holds up all that follow, so a proxy that lags the others gets none.
-        for (&proxy, (ticket, open)) in &mut self.asks {
+        for (&proxy, (ask, open)) in &mut self.asks {
             if *open && term.has_room() && self.proxies.is_fit(proxy, cx) {
-                term.grant(proxy, *ticket, self.progress, cx);
+                term.grant(proxy, *ask, self.progress, cx);
                 *open = false;
             }
         }

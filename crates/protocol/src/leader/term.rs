@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use super::election::{Campaign, Roll};
 use crate::survey::Sighting;
-use crate::wire::message::{Message, Progress, ToProxy};
+use crate::wire::assignment::{Assignment, PayloadId};
+use crate::wire::message::{Message, Progress, ToAcceptor, ToProxy};
 use crate::wire::value::{Stamp, Value};
 use crate::wire::vote::Vote;
 use crate::{Ballot, Context, Membership, NodeId, Note, Slot, Ticket, Time};
@@ -36,6 +37,14 @@ enum Proposal {
     Recover(Sighting),
     NoOp,
     Membership(Arc<Membership>),
+}
+
+/// A proxy's request for a slot.
+#[derive(Clone, Copy)]
+pub(super) struct Ask {
+    pub ticket: Ticket,
+    /// Where it has already sent the payload.
+    pub column: Option<usize>,
 }
 
 #[derive(Clone, Copy)]
@@ -170,9 +179,17 @@ impl Term {
         }
     }
 
-    pub fn grant(&mut self, proxy: NodeId, ticket: Ticket, progress: Progress, cx: &mut Context) {
+    /// Gives the next slot to a proxy, and assigns it at the acceptors that have the payload.
+    pub fn grant(&mut self, proxy: NodeId, ask: Ask, progress: Progress, cx: &mut Context) {
         cx.note(Note::SlotsGranted);
-        let (slot, stamp) = (self.last.next(), self.stamp(Some(cx.now), cx));
+        let (ticket, slot, stamp) = (ask.ticket, self.last.next(), self.stamp(Some(cx.now), cx));
+        let assignment = Assignment { payload: PayloadId { proxy, ticket }, slot, stamp };
+        let membership = cx.membership.clone();
+        // A proxy in another epoch may name a column that this grid does not have.
+        let column = ask.column.and_then(|column| membership.grid.columns.get(column));
+        for &acceptor in column.into_iter().flatten() {
+            cx.send(acceptor, Message::Acceptor(ToAcceptor::Assign { assignment, progress }));
+        }
         self.give(slot, proxy, ToProxy::Grant { ticket, slot, stamp, progress }, cx);
     }
 

@@ -1,18 +1,24 @@
 //! The proxy leader gets one slot voted, and then tells the replicas.
 //!
 //! It asks for a slot only when it already holds the payload, so the log never waits for a batcher.
+//!
+//! On the *relayed path* it sends the value to the acceptors once it has the slot, and to the replicas
+//! once it has the votes. A first attempt usually takes the [`short_path`], which waits for neither.
 
 mod columns;
 mod round;
+mod short_path;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use self::columns::Columns;
 use self::round::Round;
+use self::short_path::SentAhead;
 use crate::flow::Flow;
 use crate::pace::Pace;
 use crate::peers::DOWN;
+use crate::wire::assignment::Assignment;
 use crate::wire::message::{
     Found, Message, Progress, ToAcceptor, ToBatcher, ToLeader, ToProxy, ToReplica,
 };
@@ -32,7 +38,7 @@ pub(crate) struct Proxy {
     queued_bytes: usize,
     /// Each of these may be exchanged for one slot, once. That is what keeps a ballot from
     /// carrying two values for a slot when a grant is repeated or this process restarts.
-    asks: VecDeque<Ticket>,
+    asks: VecDeque<(Ticket, Option<SentAhead>)>,
     /// When to ask again, if the last ask has not been answered.
     ask_again: Option<Time>,
     leader: Option<NodeId>,
@@ -55,6 +61,12 @@ struct Submission {
     /// Drawn on arrival, to tell which asks came later.
     order: Ticket,
     arrived: Time,
+}
+
+impl Submission {
+    fn size_bytes(&self) -> usize {
+        self.batch.size_bytes()
+    }
 }
 
 /// A vote that is being fetched, to be proposed again in `ballot`.
@@ -96,7 +108,7 @@ impl Proxy {
             }
             ToProxy::Propose { vote, progress } => {
                 if self.obeys(vote.ballot, progress, cx) {
-                    self.begin(vote, Vec::new(), cx);
+                    self.begin(Round::new(vote, Vec::new(), cx.now), cx);
                 }
             }
             ToProxy::Recover { ballot, slot, voted, holder, progress } => {
@@ -107,6 +119,7 @@ impl Proxy {
                 }
             }
             ToProxy::Accepted { ballot, slot } => self.on_accepted(from, ballot, slot, cx),
+            ToProxy::Voted(assignment) => self.on_voted(from, assignment, cx),
             ToProxy::Ballot(ballot) => self.on_ballot(from, ballot, cx),
             ToProxy::Ping { asker, sent } => self.on_ping(from, asker, sent, cx),
             ToProxy::Pong { sent, backlog } => self.on_pong(from, sent, backlog, cx),
@@ -150,20 +163,43 @@ impl Proxy {
         }
     }
 
-    /// Fills the slot with batches that were here before the ask. A later one must not carry this
-    /// stamp: a lease would then start before its holder had asked for it, and so end early.
+    /// Fills the slot with what went ahead under this ticket, or else with what is queued for it.
     fn on_grant(&mut self, ask: Ticket, slot: Slot, stamp: Stamp, cx: &mut Context) {
-        let Some(index) = self.asks.iter().position(|&open| open == ask) else { return };
-        self.asks.remove(index);
+        let Some(index) = self.asks.iter().position(|&(open, _)| open == ask) else { return };
+        let (_, sent_ahead) = self.asks.remove(index).expect("just found");
         self.ask_again = None;
-        let (mut taken, mut bytes, full) = (Vec::new(), 0, self.window_bytes() / 2);
-        while let Some(next) = self.queue.pop_front_if(|s| s.order < ask && bytes < full) {
-            bytes += next.batch.size_bytes();
-            taken.push(next);
+        let (taken, batches, column) = match sent_ahead {
+            Some(SentAhead { batches, orders, column }) => {
+                let queue = std::mem::take(&mut self.queue).into_iter();
+                let (taken, others) = queue.partition(|it| orders.contains(&it.order));
+                self.queue = others;
+                (Vec::from(taken), batches, column)
+            }
+            None => {
+                let taken: Vec<_> = self.queue.drain(..self.count_for(ask)).collect();
+                let batches = taken.iter().map(|it| it.batch.clone()).collect();
+                (taken, batches, None)
+            }
+        };
+        self.queued_bytes -= taken.iter().map(Submission::size_bytes).sum::<usize>();
+        let value = Value { stamp, body: Body::Batches(batches) };
+        let mut round = Round::new(Vote { slot, ballot: stamp.ballot, value }, taken, cx.now);
+        if let Some(column) = column {
+            round.on_sent_ahead(column, &mut self.columns, cx);
         }
-        self.queued_bytes -= bytes;
-        let body = Body::Batches(taken.iter().map(|next| next.batch.clone()).collect());
-        self.begin(Vote { slot, ballot: stamp.ballot, value: Value { stamp, body } }, taken, cx);
+        self.begin(round, cx);
+    }
+
+    /// How many of the queued submissions go in the slot for `ask`. They must have been here before
+    /// it: under an earlier stamp, a lease would start before it was asked for, and so end early.
+    fn count_for(&self, ask: Ticket) -> usize {
+        let (mut bytes, full) = (0, self.window_bytes() / 2);
+        let fits = |next: &&Submission| {
+            let fits = next.order < ask && bytes < full;
+            bytes += next.size_bytes();
+            fits
+        };
+        self.queue.iter().take_while(fits).count()
     }
 
     pub fn on_found(&mut self, found: Found, cx: &mut Context) {
@@ -173,23 +209,37 @@ impl Proxy {
             if recovery.ticket == ticket && recovery.voted == vote.ballot {
                 let ballot = recovery.ballot;
                 self.recoveries.remove(&vote.slot);
-                self.begin(Vote { ballot, ..vote }, Vec::new(), cx);
+                self.begin(Round::new(Vote { ballot, ..vote }, Vec::new(), cx.now), cx);
             }
         }
     }
 
-    fn begin(&mut self, vote: Vote, submissions: Vec<Submission>, cx: &mut Context) {
-        if self.rounds.get(&vote.slot).is_some_and(|round| round.vote.ballot >= vote.ballot) {
-            return self.requeue(submissions, cx);
+    fn begin(&mut self, mut round: Round, cx: &mut Context) {
+        let Vote { slot, ballot, .. } = round.vote;
+        if self.rounds.get(&slot).is_some_and(|other| other.vote.ballot >= ballot) {
+            return self.requeue(round.submissions, cx);
         }
-        let (slot, mut round) = (vote.slot, Round::new(vote, submissions, cx.now));
         round.poll(&mut self.columns, self.progress, cx);
         if let Some(outranked) = self.rounds.insert(slot, round) {
             self.requeue(outranked.submissions, cx);
         }
     }
 
+    /// The replicas do not hear of this vote, so they may not be able to count a quorum.
     fn on_accepted(&mut self, from: NodeId, ballot: Ballot, slot: Slot, cx: &mut Context) {
+        self.rounds.entry(slot).and_modify(|round| round.is_relayed = true);
+        self.count_vote(from, ballot, slot, cx);
+    }
+
+    /// A vote may overtake the leader's grant, and says all that the grant does.
+    fn on_voted(&mut self, from: NodeId, vote: Assignment, cx: &mut Context) {
+        if vote.ballot().epoch == cx.membership.epoch {
+            self.on_grant(vote.payload.ticket, vote.slot, vote.stamp, cx);
+            self.count_vote(from, vote.ballot(), vote.slot, cx);
+        }
+    }
+
+    fn count_vote(&mut self, from: NodeId, ballot: Ballot, slot: Slot, cx: &mut Context) {
         let chosen = self.rounds.get_mut(&slot).is_some_and(|round| round.count(from, ballot, cx));
         if !chosen {
             return;
@@ -197,22 +247,30 @@ impl Proxy {
         self.columns.on_chosen(self.rounds[&slot].age(cx.now));
         let column = cx.membership.grid.column_of(from);
         self.rounds.range_mut(slot..).for_each(|(_, later)| later.on_line_moved(column, cx.now));
-        let Round { vote, submissions, .. } = self.rounds.remove(&slot).expect("just counted");
+        let Round { vote, submissions, is_relayed, .. } =
+            self.rounds.remove(&slot).expect("just counted");
         cx.note(Note::SlotsChosen);
         let span = cx.patience() / 2 + self.columns.quickest(cx) * 4;
         self.chosen.add(vote.value.size_bytes(), span, cx.now);
         if cx.log.is_none() {
             cx.begin_log(vote.value.stamp);
         }
-        let (epoch, committed) = (ballot.epoch, self.progress.committed);
-        for (&shard, replicas) in &self.shards {
-            let value = vote.value.for_shard(shard);
-            let chosen = ToReplica::Chosen { epoch, slot, value, committed };
-            replicas.iter().for_each(|&replica| cx.send(replica, Message::Replica(chosen.clone())));
+        if is_relayed {
+            self.tell_replicas(&vote, cx);
         }
         cx.send(ballot.leader, Message::Leader(ToLeader::Chosen { ballot, slot }));
         for Submission { from, ticket, .. } in submissions {
             cx.send(from, Message::Batcher(ToBatcher::Logged { ticket }));
+        }
+    }
+
+    fn tell_replicas(&self, vote: &Vote, cx: &mut Context) {
+        cx.note(Note::SlotsRelayed);
+        let (epoch, slot, committed) = (vote.ballot.epoch, vote.slot, self.progress.committed);
+        for (&shard, replicas) in &self.shards {
+            let value = vote.value.for_shard(shard);
+            let chosen = ToReplica::Chosen { epoch, slot, value, committed };
+            replicas.iter().for_each(|&replica| cx.send(replica, Message::Replica(chosen.clone())));
         }
     }
 
@@ -287,6 +345,7 @@ impl Proxy {
         self.abandon_below(Ballot { epoch: cx.membership.epoch, ..Ballot::default() }, cx);
         self.columns = Columns::new(cx);
         self.shards = cx.membership.replicas_by_shard();
+        self.asks.iter_mut().flat_map(|(_, sent)| sent).for_each(|sent| sent.column = None);
         self.ask_again = None;
     }
 
@@ -351,14 +410,18 @@ impl Proxy {
             return;
         }
         let ticket = cx.ticket();
-        match self.leader.filter(|_| self.ask_again.is_none()) {
-            Some(leader) => cx.send(leader, Message::Leader(ToLeader::Ask { ticket })),
-            None => cx.tell_leaders(ToLeader::Ask { ticket }),
+        // Without a leader that is known to answer, a payload would go out again with every ask.
+        let leader = self.leader.filter(|_| self.ask_again.is_none());
+        let sent_ahead = leader.and_then(|_| self.send_ahead(ticket, cx));
+        let ask = ToLeader::Ask { ticket, column: sent_ahead.as_ref().and_then(|it| it.column) };
+        match leader {
+            Some(leader) => cx.send(leader, Message::Leader(ask)),
+            None => cx.tell_leaders(ask),
         }
         if self.asks.len() == MAX_OPEN_ASKS {
             self.asks.pop_front();
         }
-        self.asks.push_back(ticket);
+        self.asks.push_back((ticket, sent_ahead));
         self.has_transaction_votes = false;
         cx.every(self.ask_again.insert(cx.now), cx.patience() / 2);
         let replicas: usize = self.shards.values().map(Vec::len).sum();

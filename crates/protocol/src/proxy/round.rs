@@ -12,6 +12,9 @@ use crate::{Ballot, Context, NodeId, Note, Time};
 pub(super) struct Round {
     pub vote: Vote,
     pub submissions: Vec<Submission>,
+    /// Whether the replicas must be told the outcome. They need not be while the payload has gone
+    /// ahead and every vote has been announced to them.
+    pub is_relayed: bool,
     voters: BTreeSet<NodeId>,
     column: Option<usize>,
     attempts: u32,
@@ -24,7 +27,16 @@ pub(super) struct Round {
 impl Round {
     pub fn new(vote: Vote, submissions: Vec<Submission>, began: Time) -> Round {
         let (voters, resend, wait) = (BTreeSet::new(), Time::default(), Duration::ZERO);
-        Round { vote, submissions, voters, column: None, attempts: 0, began, resend, wait }
+        let (is_relayed, column, attempts) = (true, None, 0);
+        Round { vote, submissions, is_relayed, voters, column, attempts, began, resend, wait }
+    }
+
+    /// Takes the short path for the first attempt: `column` has the payload and its assignment.
+    pub fn on_sent_ahead(&mut self, column: usize, columns: &mut Columns, cx: &Context) {
+        (self.is_relayed, self.column, self.attempts) = (false, Some(column), 1);
+        self.wait = time_to_wait(self.attempts, columns, cx);
+        self.resend = cx.now + self.wait;
+        columns.pool.touch(cx);
     }
 
     pub fn age(&self, now: Time) -> Duration {
@@ -59,6 +71,7 @@ impl Round {
             cx.note(Note::ColumnsSkipped);
         }
         self.attempts += 1;
+        self.is_relayed = true;
         if !self.submissions.is_empty() {
             columns.pool.touch(cx);
         }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::assignment::Assignment;
 use super::catch_up::{Answer, Question};
 use super::migration::Migration;
 use super::receipt::Receipt;
@@ -75,7 +76,8 @@ impl Message {
             Message::Acceptor(_)
                 | Message::Found(..)
                 | Message::Batcher(ToBatcher::Watermark { .. })
-                | Message::Proxy(ToProxy::Accepted { .. })
+                | Message::Proxy(ToProxy::Accepted { .. } | ToProxy::Voted(_))
+                | Message::Replica(ToReplica::Voted { .. })
                 | Message::Leader(
                     ToLeader::Report { .. } | ToLeader::Promise { .. } | ToLeader::Inherited { .. }
                 )
@@ -86,7 +88,9 @@ impl Message {
     pub fn is_bulky(&self) -> bool {
         match self {
             Message::Proxy(message) => matches!(message, ToProxy::Submit { .. }),
-            Message::Acceptor(message) => matches!(message, ToAcceptor::Accept { .. }),
+            Message::Acceptor(message) => {
+                matches!(message, ToAcceptor::Accept { .. } | ToAcceptor::Payload { .. })
+            }
             Message::Found(_, found) => matches!(found, Found::Votes { .. }),
             Message::Batcher(message) => matches!(message, ToBatcher::Returned { .. }),
             Message::Replica(_) | Message::Unbatcher(_) | Message::AskReceipt(_) => true,
@@ -135,8 +139,9 @@ pub enum ToBatcher {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToLeader {
-    /// From a proxy that holds a payload: give it a slot.
-    Ask { ticket: Ticket },
+    /// From a proxy that holds a payload: give it a slot. If the payload has been sent to a
+    /// `column`, assign the slot there too.
+    Ask { ticket: Ticket, column: Option<usize> },
     /// From a proxy.
     Chosen { ballot: Ballot, slot: Slot },
     /// From a proxy that was told to recover a slot which it knows to be committed. If a
@@ -203,6 +208,8 @@ pub enum ToProxy {
     Ping { asker: Role, sent: Time },
     /// From an acceptor that can vote. `backlog` is how long its disk takes: very long if full.
     Pong { sent: Time, backlog: Duration },
+    /// From an acceptor, once the vote is on disk. It tells the replicas too.
+    Voted(Assignment),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -229,6 +236,10 @@ pub enum ToAcceptor {
     List { asker: Role, ticket: Ticket, from: Slot, through: Slot },
     /// Asks for votes, whole or cut down to one shard.
     Fetch { asker: Role, ticket: Ticket, slots: Vec<Slot>, shard: Option<ShardId> },
+    /// From a proxy that is asking for a slot with this ticket.
+    Payload { ticket: Ticket, batches: Vec<Batch> },
+    /// From the leader: vote for that payload in this slot.
+    Assign { assignment: Assignment, progress: Progress },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -273,6 +284,11 @@ pub enum ToReplica {
     Migration(Migration),
     /// From an unbatcher that was sent [`Message::AskReceipt`].
     Receipt(Receipt),
+    /// From a proxy that is asking for a slot with this ticket. It has only the broadcast records
+    /// and this shard's records, and it may never be chosen.
+    Payload { ticket: Ticket, batches: Vec<Batch> },
+    /// From an acceptor: these votes are on its disk.
+    Voted { votes: Vec<Assignment>, committed: Slot },
 }
 
 /// Encoded [`Response`](crate::wire::frontend::Response)s for the clients of one unbatcher.

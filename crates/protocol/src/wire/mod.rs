@@ -5,6 +5,7 @@
 //! position, so their order is part of the format and their names are not.
 
 pub mod addressed;
+pub mod assignment;
 pub mod builder;
 pub mod catch_up;
 pub mod feed;

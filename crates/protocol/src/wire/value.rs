@@ -213,11 +213,7 @@ impl Value {
 
     /// The same value without the other shards' slices.
     pub fn for_shard(&self, shard: ShardId) -> Value {
-        let narrow = |batch: &Batch| Batch {
-            broadcast: batch.broadcast.clone(),
-            by_shard: batch.records_for(shard).cloned().collect(),
-            ..*batch
-        };
+        let narrow = |batch: &Batch| batch.for_shard(shard);
         let body = match &self.body {
             Body::Batches(batches) => Body::Batches(batches.iter().map(narrow).collect()),
             reconfigure => reconfigure.clone(),
@@ -246,6 +242,12 @@ impl Value {
 }
 
 impl Batch {
+    /// The same batch without the other shards' records.
+    pub fn for_shard(&self, shard: ShardId) -> Batch {
+        let by_shard = self.records_for(shard).cloned().collect();
+        Batch { broadcast: self.broadcast.clone(), by_shard, ..*self }
+    }
+
     pub fn records_for(&self, shard: ShardId) -> impl Iterator<Item = &ShardRecords> {
         self.by_shard.iter().filter(move |shard_records| shard_records.shard == shard)
     }

@@ -14,6 +14,7 @@ mod reads;
 mod receipts;
 mod routes;
 mod session_limits;
+mod short_path;
 mod slow_parts;
 mod stamps;
 mod tenants;

@@ -36,3 +36,18 @@ fn the_leaders_traffic_for_a_slot_does_not_grow_with_acceptors_replicas_or_paylo
         assert!(cost.0 == messages && cost.1 <= bytes + 4, "{cost:?} with {shape:?}");
     }
 }
+
+#[test]
+fn on_the_short_path_it_adds_a_message_a_row_and_does_not_grow_with_columns_replicas_or_payload() {
+    let short = Shape { short_path: true, ..MAJORITY };
+    let (messages, bytes) = cost_of_a_slot(short, 10);
+    assert!(messages <= 6 && bytes <= 300, "a slot costs {messages} messages and {bytes} bytes");
+    for (shape, payload_bytes) in [
+        (Shape { columns: 4, ..short }, 10),
+        (Shape { shards: 4, replicas: 5, ..short }, 10),
+        (short, 100_000),
+    ] {
+        let cost = cost_of_a_slot(shape, payload_bytes);
+        assert!(cost.0 == messages && cost.1 <= bytes + 16, "{cost:?} with {shape:?}");
+    }
+}

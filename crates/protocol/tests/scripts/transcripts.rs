@@ -41,6 +41,35 @@ fn a_write_is_voted_by_one_column_and_answered_by_one_replica() {
 }
 
 #[test]
+fn on_the_short_path_a_write_does_not_come_back_through_its_proxy() {
+    let mut c = Cluster::new(Shape { proxies: 1, short_path: true, ..GRID });
+    c.commit("x");
+    assert_transcript(
+        &c,
+        "
+        b1 > p1 Submit
+        p1 > a3 Payload      -- to the column whose turn it is
+        p1 > a4 Payload
+        p1 > r1 Payload      -- held apart until it is chosen
+        p1 > r2 Payload
+        p1 > l1 Ask          -- names the payload and the column
+        l1 > a3 Assign
+        l1 > a4 Assign
+        l1 > p1 Grant        -- nothing waits for this
+        a3 > p1 Voted
+        a3 > r1 Voted
+        a3 > r2 Voted
+        a4 > p1 Voted
+        a4 > r1 Voted
+        a4 > r2 Voted
+        p1 > l1 Chosen
+        p1 > b1 Logged
+        r1 > u1 Replies
+        ",
+    );
+}
+
+#[test]
 fn a_read_asks_the_acceptors_and_one_replica_but_no_leader() {
     let mut c = Cluster::new(GRID);
     c.commit("x");

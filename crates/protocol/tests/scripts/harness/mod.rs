@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use gridlog_protocol::disk::DiskJob;
+use gridlog_protocol::disk::{DiskJob, Record};
 use gridlog_protocol::grid::Standing;
 use gridlog_protocol::wire::message::{Envelope, MAX_MESSAGE_BYTES, Message};
 use gridlog_protocol::wire::status::AcceptorStatus;
@@ -38,6 +38,7 @@ const LIMIT_MS: u64 = 10_000;
 
 pub struct Cluster {
     first: Arc<Membership>,
+    settings: Settings,
     nodes: BTreeMap<String, Node>,
     now: Time,
     starts: u64,
@@ -81,6 +82,7 @@ impl Cluster {
     pub fn formatted(shape: Shape) -> Cluster {
         let mut cluster = Cluster {
             first: Arc::new(shape.membership()),
+            settings: Settings { short_path: shape.short_path, ..Settings::default() },
             nodes: BTreeMap::new(),
             now: Time::default(),
             starts: 0,
@@ -112,7 +114,7 @@ impl Cluster {
         self.crash(name);
         self.starts += 1;
         let me = self.id(name);
-        let mut cx = Context::new(me, self.first.clone(), Settings::default(), self.starts);
+        let mut cx = Context::new(me, self.first.clone(), self.settings.clone(), self.starts);
         cx.now = self.now;
         let votes = self.first.has_role(me, Role::Acceptor).then(|| self.node(name).disk.recover());
         self.node(name).host = Some(Host::new(cx, votes).with_gate(|_, _, _| true));
@@ -262,7 +264,10 @@ impl Cluster {
                 self.send(Sent::new(name, self.first.name_of(to), envelope));
             }
             Effect::Answer(_, frame) => self.on_answer(&frame),
-            Effect::Disk(job) => self.node(name).disk_jobs.push_back(job),
+            Effect::Disk(job) => {
+                self.check_votes(&job);
+                self.node(name).disk_jobs.push_back(job);
+            }
             Effect::Replica => {
                 let job = self.host(name).take_job();
                 let (me, before) = (self.id(name), self.log(name).len());
@@ -277,16 +282,28 @@ impl Cluster {
 
     fn send(&mut self, sent: Sent) {
         assert!(codec::encode(&sent.envelope).len() <= MAX_MESSAGE_BYTES, "no link takes so much");
-        if let Some(Vote { slot, ballot, value }) = sent.proposal() {
-            let first = self.proposed.entry((*slot, *ballot)).or_insert_with(|| value.clone());
-            assert!(first == value, "ballot {ballot} carries two values for slot {slot}");
-        }
+        sent.proposal().into_iter().for_each(|vote| self.check_proposal(vote));
         self.history.push(sent.clone());
         if self.holding.iter().any(|pattern| sent.matches(pattern)) {
             self.held.push(sent);
         } else if !self.losing.iter().any(|pattern| sent.matches(pattern)) {
             self.in_flight.push_back(sent);
         }
+    }
+
+    /// On the short path no message holds the whole proposal, so it is first seen on a disk.
+    fn check_votes(&mut self, job: &DiskJob) {
+        let DiskJob::Write(_, records) = job else { return };
+        for record in records {
+            if let Record::Vote(vote) = record {
+                self.check_proposal(vote);
+            }
+        }
+    }
+
+    fn check_proposal(&mut self, Vote { slot, ballot, value }: &Vote) {
+        let first = self.proposed.entry((*slot, *ballot)).or_insert_with(|| value.clone());
+        assert!(first == value, "ballot {ballot} carries two values for slot {slot}");
     }
 
     fn check_agreement(&self, replica: &str, from: usize) {

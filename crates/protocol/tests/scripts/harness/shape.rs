@@ -16,6 +16,8 @@ pub struct Shape {
     pub shards: u16,
     /// For each shard.
     pub replicas: usize,
+    /// Without it every slot is relayed, so a script can stop a value at one kind of message.
+    pub short_path: bool,
 }
 
 pub const MAJORITY: Shape = Shape {
@@ -27,6 +29,7 @@ pub const MAJORITY: Shape = Shape {
     proxies: 2,
     shards: 1,
     replicas: 2,
+    short_path: false,
 };
 
 /// The paper's grid: `a1` and `a2` write, or `a3` and `a4` do.

@@ -1,15 +1,23 @@
 //! The learner puts chosen slots in order, and fetches those that never arrive.
 //!
+//! It learns a slot from a proxy leader that has counted the votes, or, on the short path, by
+//! counting them itself. The payload then comes ahead of the votes, and is held apart until they do.
+//!
 //! Acceptors hold votes, not decisions. So a missing slot is fetched only once the leader has said
 //! that it is chosen, and then the highest vote in a read quorum is the chosen value. A repair has
 //! two steps: a *survey* lists the vote headers of a read quorum, and a download fetches the
 //! values.
 
+mod tally;
+
 use std::collections::BTreeMap;
 
+use self::tally::Tally;
+use crate::rendezvous::Rendezvous;
 use crate::survey::{Download, Expect, Survey};
+use crate::wire::assignment::{Assignment, PayloadId};
 use crate::wire::message::{Found, ToLeader};
-use crate::wire::value::Value;
+use crate::wire::value::{Batch, Value};
 use crate::{Context, Epoch, NodeId, Note, Role, ShardId, Slot, Time};
 
 const SLOTS_PER_SURVEY: u64 = 4096;
@@ -25,6 +33,9 @@ pub struct Learner {
     epoch: Epoch,
     buffer: BTreeMap<Slot, (Epoch, Value)>,
     buffered_bytes: usize,
+    tally: Tally,
+    /// Payloads that are not known to be chosen, and chosen assignments that lack their payloads.
+    early: Rendezvous,
     committed: Slot,
     highest_chosen: Slot,
     /// The committed slot in the first report that this learner received.
@@ -52,6 +63,8 @@ impl Learner {
             epoch,
             buffer: BTreeMap::new(),
             buffered_bytes: 0,
+            tally: Tally::default(),
+            early: Rendezvous::default(),
             committed: Slot::default(),
             highest_chosen: Slot::default(),
             first_heard: None,
@@ -114,6 +127,31 @@ impl Learner {
         self.insert(epoch, slot, value, cx);
     }
 
+    pub fn on_payload(&mut self, id: PayloadId, batches: Vec<Batch>, cx: &Context) {
+        if let Some((_, chosen)) = self.early.on_payload(id, batches, early_limit_bytes(cx), cx) {
+            self.insert(chosen.ballot.epoch, chosen.slot, chosen.value, cx);
+        }
+    }
+
+    pub fn on_voted(
+        &mut self,
+        acceptor: NodeId,
+        votes: &[Assignment],
+        committed: Slot,
+        cx: &Context,
+    ) {
+        self.on_committed(committed);
+        for &vote in votes {
+            if vote.slot <= self.delivered || !self.tally.count(acceptor, &vote, cx) {
+                continue;
+            }
+            self.highest_chosen = self.highest_chosen.max(vote.slot);
+            if let Some(chosen) = self.early.on_assignment(vote, early_limit_bytes(cx), cx) {
+                self.insert(chosen.ballot.epoch, chosen.slot, chosen.value, cx);
+            }
+        }
+    }
+
     pub fn on_committed(&mut self, slot: Slot) {
         self.first_heard.get_or_insert(slot);
         self.committed = self.committed.max(slot);
@@ -166,7 +204,7 @@ impl Learner {
             self.buffered_bytes -= void.size_bytes();
         }
         // The earliest slot stays however large it is, or it could never be applied.
-        while self.buffered_bytes > limit_bytes(cx)
+        while self.buffered_bytes + self.early.size_bytes() > limit_bytes(cx)
             && self.buffer.len() > 1
             && let Some((_, (_, furthest))) = self.buffer.pop_last()
         {
@@ -175,6 +213,8 @@ impl Learner {
     }
 
     pub fn poll(&mut self, cx: &mut Context) {
+        self.tally.forget_through(self.delivered);
+        self.early.poll(cx);
         self.poll_repair(cx);
         if self.first_heard.is_none() && cx.every(&mut self.next_inquiry, cx.patience() / 2) {
             cx.tell_leaders(ToLeader::Need { slot: self.delivered });
@@ -230,4 +270,9 @@ impl Learner {
 
 fn limit_bytes(cx: &Context) -> usize {
     cx.settings.memory_budget().slot_buffer_bytes() as usize
+}
+
+/// The share of that for payloads that are not known to be chosen.
+fn early_limit_bytes(cx: &Context) -> usize {
+    limit_bytes(cx) / 4
 }

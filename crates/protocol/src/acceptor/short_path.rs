@@ -1,0 +1,57 @@
+//! The acceptor's part in the short path. It joins a proxy leader's payload to the leader's
+//! assignment, votes as for any proposal, and announces the vote to the replicas.
+
+use std::time::Duration;
+
+use super::Acceptor;
+use crate::wire::assignment::{Assignment, PayloadId};
+use crate::wire::message::{Message, ToProxy, ToReplica};
+use crate::wire::value::Batch;
+use crate::wire::vote::Vote;
+use crate::{Context, Role};
+
+/// For payloads that wait for their slots. A proxy has one of them, unless its asks go unanswered.
+const MAX_WAITING_BYTES: usize = 32 << 20;
+
+impl Acceptor {
+    pub(super) fn on_payload(&mut self, id: PayloadId, batches: Vec<Batch>, cx: &mut Context) {
+        if let Some((assignment, vote)) = self.early.on_payload(id, batches, MAX_WAITING_BYTES, cx)
+        {
+            self.vote_as_assigned(assignment, vote, cx);
+        }
+    }
+
+    pub(super) fn on_assignment(&mut self, assignment: Assignment, cx: &mut Context) {
+        if let Some(vote) = self.early.on_assignment(assignment, MAX_WAITING_BYTES, cx) {
+            self.vote_as_assigned(assignment, vote, cx);
+        }
+    }
+
+    /// The promise is checked only now, since it may have risen while the assignment waited.
+    fn vote_as_assigned(&mut self, assignment: Assignment, vote: Vote, cx: &mut Context) {
+        let proxy = assignment.payload.proxy;
+        if self.try_to_vote(proxy, vote, cx) {
+            self.ledger.reply_once_synced(proxy, Message::Proxy(ToProxy::Voted(assignment)));
+            self.ledger.announce_once_synced(assignment);
+        }
+    }
+
+    /// Tells every replica of the votes that have reached the disk. It then pauses in proportion to
+    /// their number, so that under load the votes share messages and the rate of those is bounded.
+    pub(super) fn announce_votes(&mut self, cx: &mut Context) {
+        if !self.ledger.has_announcements() || !cx.due(self.next_announcement) {
+            return;
+        }
+        let (votes, membership) = (self.ledger.take_announcements(), cx.membership.clone());
+        let committed = self.ledger.progress().committed;
+        let message_cost = Duration::from_secs(1) / cx.settings.messages_per_second.max(1);
+        self.next_announcement = cx.now;
+        for replica in membership.with_role(Role::Replica) {
+            cx.send(
+                replica,
+                Message::Replica(ToReplica::Voted { votes: votes.clone(), committed }),
+            );
+            self.next_announcement = self.next_announcement + message_cost;
+        }
+    }
+}
