@@ -52,6 +52,10 @@ pub enum Topic {
     Chosen,
     Found,
     Checkpointed,
+    Payload,
+    Assign,
+    /// Votes that go straight to replicas.
+    Announcement,
 }
 
 impl Topic {
@@ -64,11 +68,15 @@ impl Topic {
             Message::Leader(ToLeader::Promise { .. }) => Topic::Promise,
             Message::Acceptor(ToAcceptor::Admit { .. }) => Topic::Admit,
             Message::Acceptor(ToAcceptor::Accept { .. }) => Topic::Accept,
-            Message::Proxy(ToProxy::Accepted { .. }) => Topic::Accepted,
+            Message::Proxy(ToProxy::Accepted { .. } | ToProxy::Voted(_)) => Topic::Accepted,
             Message::Leader(ToLeader::Chosen { .. } | ToLeader::AlreadyCommitted { .. })
             | Message::Replica(ToReplica::Chosen { .. }) => Topic::Chosen,
             Message::Found(..) => Topic::Found,
             Message::Leader(ToLeader::Checkpointed { .. }) => Topic::Checkpointed,
+            Message::Acceptor(ToAcceptor::Payload { .. })
+            | Message::Replica(ToReplica::Payload { .. }) => Topic::Payload,
+            Message::Acceptor(ToAcceptor::Assign { .. }) => Topic::Assign,
+            Message::Replica(ToReplica::Voted { .. }) => Topic::Announcement,
             _ => return None,
         })
     }

@@ -330,7 +330,9 @@ impl Process {
         match effect {
             Effect::Send(to, envelope) => {
                 disk.audit.on_send(&envelope, &env.oracle.log)?;
-                env.oracle_of(envelope.log).log.on_envelope(to, &envelope)?;
+                let oracle = env.oracle_of(envelope.log);
+                oracle.log.on_envelope(to, &envelope)?;
+                oracle.payloads.on_send(self.me(), to, &envelope.message, &oracle.log)?;
                 env.send(self.me(), to, &envelope);
             }
             Effect::Answer(conn, payload) => self.answer(conn, &payload, env),

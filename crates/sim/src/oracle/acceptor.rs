@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use gridlog_protocol::disk::{Record, Recovered};
 use gridlog_protocol::disk_history::DiskHistory;
-use gridlog_protocol::wire::message::{Envelope, Message, ToBatcher, ToLeader, ToProxy};
+use gridlog_protocol::wire::message::{Envelope, Message, ToBatcher, ToLeader, ToProxy, ToReplica};
 use gridlog_protocol::wire::vote::Vote;
 use gridlog_protocol::{Ballot, Epoch, NodeId, Slot, Ticket};
 
@@ -16,6 +16,8 @@ pub struct AcceptorAudit {
     unsynced: VecDeque<(Ticket, Record)>,
     /// The last epoch in which this run was seen to act as a voter.
     voter_in: Option<Epoch>,
+    /// By this run.
+    highest_vote_sent: Slot,
     /// Whether any run has started from an old disk.
     was_rolled_back: bool,
 }
@@ -37,8 +39,15 @@ impl Disk {
 
 impl AcceptorAudit {
     pub fn new(node: NodeId) -> AcceptorAudit {
-        let (synced, unsynced) = Default::default();
-        AcceptorAudit { node, synced, unsynced, voter_in: None, was_rolled_back: false }
+        let (synced, unsynced, highest_vote_sent) = Default::default();
+        AcceptorAudit {
+            node,
+            synced,
+            unsynced,
+            highest_vote_sent,
+            voter_in: None,
+            was_rolled_back: false,
+        }
     }
 
     /// A disk may have forgotten only if it was rolled back, or if it owns up to being harmed.
@@ -146,17 +155,35 @@ impl AcceptorAudit {
                 Ok(())
             }
             Message::Proxy(ToProxy::Accepted { ballot, slot }) => {
-                let is_synced = self.synced.covers(slot, ballot) && self.synced.promised >= ballot;
-                require!(Durability, is_synced, "node {node} voted in slot {slot} before its sync");
-                self.on_acting_as_voter(ballot.epoch, log)
+                self.on_vote_sent(slot, ballot, log)
+            }
+            Message::Proxy(ToProxy::Voted(vote)) => {
+                self.on_vote_sent(vote.slot, vote.ballot(), log)
+            }
+            Message::Replica(ToReplica::Voted { ref votes, .. }) => {
+                votes.iter().try_for_each(|vote| self.on_vote_sent(vote.slot, vote.ballot(), log))
             }
             Message::Batcher(ToBatcher::Watermark { slot, .. }) => {
                 let backed = log.owed_by(node, *epoch).next_back().unwrap_or_default();
+                let voted = self.highest_vote_sent;
+                require!(
+                    Linearizability,
+                    slot >= voted,
+                    "node {node} voted in {voted}, and then gave watermark {slot}"
+                );
                 require!(CatchUp, slot >= backed, "node {node} gave watermark {slot} < {backed}");
                 self.on_acting_as_voter(*epoch, log)
             }
             _ => Ok(()),
         }
+    }
+
+    fn on_vote_sent(&mut self, slot: Slot, ballot: Ballot, log: &Log) -> Verdict {
+        let node = self.node;
+        let is_synced = self.synced.covers(slot, ballot) && self.synced.promised >= ballot;
+        require!(Durability, is_synced, "node {node} voted in slot {slot} before its sync");
+        self.highest_vote_sent = self.highest_vote_sent.max(slot);
+        self.on_acting_as_voter(ballot.epoch, log)
     }
 
     /// Whatever its earlier runs helped to choose, it must hold again.

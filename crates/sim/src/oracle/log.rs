@@ -194,8 +194,17 @@ impl Log {
         let Message::Replica(ToReplica::Chosen { epoch, slot, value, .. }) = message else {
             return Ok(());
         };
-        let shard = self.memberships.iter().find_map(|it| it.nodes.get(&to)?.shard);
-        self.on_announced(*epoch, *slot, shard.expect("it goes to a replica"), value)
+        self.on_announced(*epoch, *slot, self.shard_of(to), value)
+    }
+
+    pub fn shard_of(&self, replica: NodeId) -> ShardId {
+        let shard = self.memberships.iter().find_map(|it| it.nodes.get(&replica)?.shard);
+        shard.expect("a replica has a shard")
+    }
+
+    /// What acceptors have written down for this slot and ballot.
+    pub fn proposal(&self, slot: Slot, ballot: Ballot) -> Option<&Value> {
+        self.proposals.get(&(slot, ballot)).map(|it| &it.value)
     }
 
     /// A proxy says that `epoch` chose this.
@@ -234,11 +243,15 @@ impl Log {
                 | ToProxy::Recover { progress, .. },
             )
             | Message::Acceptor(
-                ToAcceptor::Accept { progress, .. } | ToAcceptor::Progress(progress),
+                ToAcceptor::Accept { progress, .. }
+                | ToAcceptor::Assign { progress, .. }
+                | ToAcceptor::Progress(progress),
             ) => self.on_progress(progress),
             Message::Leader(ToLeader::AlreadyCommitted { slot: committed, .. })
             | Message::Replica(
-                ToReplica::Chosen { committed, .. } | ToReplica::Committed { slot: committed },
+                ToReplica::Chosen { committed, .. }
+                | ToReplica::Voted { committed, .. }
+                | ToReplica::Committed { slot: committed },
             ) => self.on_progress(Progress { committed, ..Progress::default() }),
             _ => Ok(()),
         }

@@ -8,6 +8,7 @@ mod changes;
 mod feed;
 mod history;
 mod log;
+mod payloads;
 mod revival;
 mod transactions;
 mod tree;
@@ -22,6 +23,7 @@ pub use self::feed::Subject;
 use self::feed::Watched;
 pub use self::history::{History, Request};
 pub use self::log::Log;
+pub use self::payloads::Payloads;
 pub use self::revival::{Promiser, Revivals};
 use self::transactions::{Ending, Transactions};
 pub use self::tree::{Caller, OperationId, Tree};
@@ -70,6 +72,7 @@ pub type Verdict = Result<(), Violation>;
 
 pub struct Oracle {
     pub log: Log,
+    pub payloads: Payloads,
     pub history: History,
     pub transactions: Transactions,
     pub changes: Changes,
@@ -83,6 +86,7 @@ impl Oracle {
     pub fn new(first: Arc<Membership>, restored_at: Slot) -> Oracle {
         Oracle {
             log: Log::new(first, restored_at),
+            payloads: Payloads::default(),
             history: History::default(),
             transactions: Transactions::default(),
             changes: Changes::default(),
