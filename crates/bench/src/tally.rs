@@ -193,14 +193,6 @@ impl Tally {
         let latency_us = (now - due).max(0) as u64 / 1000;
         if self.millisecond(due).is_some() {
             self.side(verb.is_read()).latency_us.saturating_record(latency_us);
-            let wall_ms = std::time::UNIX_EPOCH.elapsed().map_or(0, |it| it.as_millis() as u64);
-            let due_ms = wall_ms - latency_us / 1000;
-            if (100..950).contains(&(due_ms % 1000)) {
-                let path = gridlog_protocol::experiment::path(due_ms);
-                let name = format!("{} {path}", if verb.is_read() { "reads" } else { "writes" });
-                let side = self.timed.entry(name).or_insert_with(|| Side::new(0));
-                side.latency_us.saturating_record(latency_us);
-            }
             self.verbs[verb as usize] += 1;
             match verdict {
                 Verdict::Declined => self.declined += 1,

@@ -30,7 +30,6 @@ pub mod cluster_settings;
 pub mod context;
 pub mod disk;
 pub mod disk_history;
-pub mod experiment;
 pub mod genesis;
 pub mod grid;
 pub mod ids;

@@ -55,9 +55,6 @@ impl Pace {
         }
         let for_cpu = (self.lateness * PAUSE_IN_LATENESSES).min(longest);
         let for_network = round_trip.min(cx.patience() / 50);
-        let is_paused = crate::experiment::path(cx.wall_ms) != crate::experiment::NO_PAUSE;
-        let (for_network, for_cpu) =
-            if is_paused { (for_network, for_cpu) } else { Default::default() };
         let cost = Duration::from_secs(messages as u64) / cx.settings.messages_per_second.max(1);
         self.paid = cx.now + cost;
         self.next = cx.now + cost.max(for_network).max(for_cpu);

@@ -32,9 +32,7 @@ impl Acceptor {
         let proxy = assignment.payload.proxy;
         if self.try_to_vote(proxy, vote, cx) {
             self.ledger.reply_once_synced(proxy, Message::Proxy(ToProxy::Voted(assignment)));
-            if crate::experiment::path(assignment.stamp.wall_ms) != crate::experiment::ASSIGN_ONLY {
-                self.ledger.announce_once_synced(assignment);
-            }
+            self.ledger.announce_once_synced(assignment);
         }
     }
 
@@ -54,9 +52,6 @@ impl Acceptor {
                 Message::Replica(ToReplica::Voted { votes: votes.clone(), committed }),
             );
             self.next_announcement = self.next_announcement + message_cost;
-        }
-        if crate::experiment::path(cx.wall_ms) == crate::experiment::UNPACED {
-            self.next_announcement = cx.now;
         }
     }
 }

@@ -168,10 +168,8 @@ impl Proxy {
         let Some(index) = self.asks.iter().position(|&(open, _)| open == ask) else { return };
         let (_, sent_ahead) = self.asks.remove(index).expect("just found");
         self.ask_again = None;
-        let is_relayed = sent_ahead.as_ref().is_some_and(|it| it.is_relayed)
-            || crate::experiment::path(stamp.wall_ms) == crate::experiment::ASSIGN_ONLY;
         let (taken, batches, column) = match sent_ahead {
-            Some(SentAhead { batches, orders, column, .. }) => {
+            Some(SentAhead { batches, orders, column }) => {
                 let queue = std::mem::take(&mut self.queue).into_iter();
                 let (taken, others) = queue.partition(|it| orders.contains(&it.order));
                 self.queue = others;
@@ -188,7 +186,6 @@ impl Proxy {
         let mut round = Round::new(Vote { slot, ballot: stamp.ballot, value }, taken, cx.now);
         if let Some(column) = column {
             round.on_sent_ahead(column, &mut self.columns, cx);
-            round.is_relayed = is_relayed;
         }
         self.begin(round, cx);
     }

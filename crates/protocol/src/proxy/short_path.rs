@@ -20,7 +20,6 @@ pub(super) struct SentAhead {
     pub orders: Vec<Ticket>,
     /// The column that has it, unless the membership has changed since.
     pub column: Option<usize>,
-    pub is_relayed: bool,
 }
 
 impl Proxy {
@@ -31,11 +30,6 @@ impl Proxy {
         if !cx.settings.short_path || cx.membership.plain || cx.log.is_none() {
             return None;
         }
-        let path = crate::experiment::path(cx.wall_ms);
-        if path == crate::experiment::RELAYED {
-            return None;
-        }
-        let is_relayed = path == crate::experiment::ASSIGN_ONLY;
         let payload = self.queue.range(..self.count_for(ticket));
         if payload.clone().map(Submission::size_bytes).sum::<usize>() > MAX_PAYLOAD_BYTES {
             return None;
@@ -46,11 +40,11 @@ impl Proxy {
             let batches = batches.clone();
             cx.send(acceptor, Message::Acceptor(ToAcceptor::Payload { ticket, batches }));
         }
-        for (&shard, replicas) in self.shards.iter().filter(|_| !is_relayed) {
+        for (&shard, replicas) in &self.shards {
             let batches = batches.iter().map(|batch| batch.for_shard(shard)).collect();
             let payload = Message::Replica(ToReplica::Payload { ticket, batches });
             replicas.iter().for_each(|&replica| cx.send(replica, payload.clone()));
         }
-        Some(SentAhead { batches, orders, column: Some(column), is_relayed })
+        Some(SentAhead { batches, orders, column: Some(column) })
     }
 }
