@@ -84,13 +84,7 @@ impl AcceptorAudit {
         }
         let was_rolled_back = self.was_rolled_back || is_old;
         *self = AcceptorAudit { synced: now, was_rolled_back, ..AcceptorAudit::new(node) };
-        self.report_disk(log);
         Ok(())
-    }
-
-    fn report_disk(&self, log: &mut Log) {
-        let holds = |slot, epoch| self.synced.covers(slot, Ballot { epoch, ..Ballot::default() });
-        log.on_disk(self.node, holds);
     }
 
     pub fn on_write(&mut self, ticket: Ticket, records: &[Record], log: &mut Log) -> Verdict {
@@ -125,7 +119,6 @@ impl AcceptorAudit {
                 Record::Membership(_) | Record::Inherited(_) | Record::Log(_) => {}
             }
         }
-        self.report_disk(log);
         Ok(())
     }
 
@@ -164,7 +157,7 @@ impl AcceptorAudit {
                 votes.iter().try_for_each(|vote| self.on_vote_sent(vote.slot, vote.ballot(), log))
             }
             Message::Batcher(ToBatcher::Watermark { slot, .. }) => {
-                let backed = log.owed_by(node, *epoch).next_back().unwrap_or_default();
+                let backed = log.backed_by(node, *epoch).next_back().unwrap_or_default();
                 let voted = self.highest_vote_sent;
                 require!(
                     Linearizability,
@@ -193,7 +186,7 @@ impl AcceptorAudit {
         }
         let (node, any_ballot) = (self.node, Ballot { epoch, ..Ballot::default() });
         require!(CatchUp, self.synced.whole, "node {node} votes with a disk that is not whole");
-        let lacking = log.owed_by(node, epoch).find(|&it| !self.synced.covers(it, any_ballot));
+        let lacking = log.backed_by(node, epoch).find(|&it| !self.synced.covers(it, any_ballot));
         require!(CatchUp, lacking.is_none(), "node {node} votes, but has lost {lacking:?}");
         Ok(())
     }

@@ -26,10 +26,6 @@ pub struct Log {
     pub positions: u64,
     /// The slots that each acceptor's votes helped to choose.
     backed: BTreeMap<(NodeId, Epoch), BTreeSet<Slot>>,
-    /// Acceptors of past grids that lack their vote for the change which ended that epoch.
-    lack_the_change: BTreeSet<(NodeId, Epoch)>,
-    /// Those of them that have had nobody to copy it from, because their whole column lacked it.
-    cannot_recover_the_change: BTreeSet<(NodeId, Epoch)>,
     state_hashes: BTreeMap<(ShardId, Slot), StateHash>,
     /// The highest to have chosen anything.
     pub ballot: Ballot,
@@ -52,8 +48,6 @@ impl Log {
             decided: vec![inherited; restored_at.0 as usize],
             positions: 0,
             backed: BTreeMap::new(),
-            lack_the_change: BTreeSet::new(),
-            cannot_recover_the_change: BTreeSet::new(),
             state_hashes: BTreeMap::new(),
             ballot: Ballot::default(),
         }
@@ -110,34 +104,11 @@ impl Log {
         Position(batches.map(|batch| u64::from(batch.width)).sum())
     }
 
-    /// Notes which changes of membership an acceptor's disk holds.
-    ///
-    /// Faults may roll back a whole column of a past grid. If another column still holds the change,
-    /// an election finds it there and nothing is revived. But this column cannot copy it back first.
-    pub fn on_disk(&mut self, acceptor: NodeId, holds: impl Fn(Slot, Epoch) -> bool) {
-        for Membership { epoch, grid, .. } in self.memberships.iter().map(|it| &**it) {
-            let Some((change, column)) = self.end_of(*epoch).zip(grid.column_of(acceptor)) else {
-                continue;
-            };
-            match holds(change, *epoch) {
-                true => self.lack_the_change.remove(&(acceptor, *epoch)),
-                false => self.lack_the_change.insert((acceptor, *epoch)),
-            };
-            let column = grid.columns[column].iter().map(|&node| (node, *epoch));
-            if column.clone().all(|it| self.lack_the_change.contains(&it)) {
-                self.cannot_recover_the_change.extend(column);
-            }
-        }
-    }
-
-    /// The slots that an acceptor must hold before it acts as a voter of `epoch`.
-    pub fn owed_by(&self, acceptor: NodeId, epoch: Epoch) -> impl DoubleEndedIterator<Item = Slot> {
-        let is_excused = self.cannot_recover_the_change.contains(&(acceptor, epoch));
-        let excused = self.end_of(epoch).filter(|_| is_excused);
-        self.backed_by(acceptor, epoch).filter(move |&slot| Some(slot) != excused)
-    }
-
-    fn backed_by(&self, acceptor: NodeId, epoch: Epoch) -> impl DoubleEndedIterator<Item = Slot> {
+    pub fn backed_by(
+        &self,
+        acceptor: NodeId,
+        epoch: Epoch,
+    ) -> impl DoubleEndedIterator<Item = Slot> {
         self.backed.get(&(acceptor, epoch)).into_iter().flatten().copied()
     }
 
