@@ -30,7 +30,15 @@ pub struct Identity {
 #[derive(Debug)]
 pub struct DataDir {
     fs: RealFs,
-    _lock: fs::File,
+    lock: fs::File,
+}
+
+impl Drop for DataDir {
+    /// Closing the file is not enough. A process that another thread is starting holds a copy of
+    /// it for a moment, and the lock would last as long as that copy.
+    fn drop(&mut self) {
+        _ = self.lock.unlock();
+    }
 }
 
 /// Why a folder was refused. Nothing in it has been changed.
@@ -152,7 +160,7 @@ impl DataDir {
         let fs = RealFs::new(path)?;
         let lock = fs::File::open(path)?;
         match lock.try_lock() {
-            Ok(()) => Ok(DataDir { fs, _lock: lock }),
+            Ok(()) => Ok(DataDir { fs, lock }),
             Err(fs::TryLockError::WouldBlock) => Err(Refusal::Locked),
             Err(fs::TryLockError::Error(error)) => Err(error.into()),
         }
@@ -179,5 +187,19 @@ impl Identity {
             return Err(Refusal::OtherNode { found: found.node, wanted: self.node.clone() });
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_lock_ends_though_a_starting_process_still_has_a_copy_of_its_file() {
+        let root = tempfile::tempdir().unwrap();
+        let dir = DataDir::lock(root.path()).unwrap();
+        let _copy = dir.lock.try_clone().unwrap();
+        drop(dir);
+        DataDir::lock(root.path()).unwrap();
     }
 }
