@@ -85,9 +85,17 @@ fn start_nodes(config: &Config, dir: &Path) -> Vec<Process> {
     config.first.nodes.values().map(|member| start(&member.name)).collect()
 }
 
+async fn wait_until_ready(config: &Config, dir: &Path) {
+    if admin::wait_ready(&Cluster::new(config).unwrap(), LONG).await.is_err() {
+        let status = gridlog(dir, &format!("--config {CONFIG_FILE} status --json")).output();
+        let log = |name| fs::read_to_string(dir.join(format!("{name}.log"))).unwrap();
+        let logs: String = config.first.nodes.values().map(|member| log(&member.name)).collect();
+        panic!("the cluster is not ready: {status:?}\n{logs}");
+    }
+}
+
 async fn add_one(config: &Config) -> String {
     let cluster = Cluster::new(config).unwrap();
-    admin::wait_ready(&cluster, LONG).await.unwrap();
     let client = cluster.client().with_timeout(LONG);
     String::from_utf8(client.write(Route::One(PartitionId(7)), b"+").await.unwrap()).unwrap()
 }
@@ -125,6 +133,7 @@ async fn serve_and_back_up(root: &Path) {
             .unwrap();
     }
     let nodes = start_nodes(&config, root);
+    wait_until_ready(&config, root).await;
     assert_eq!((add_one(&config).await, add_one(&config).await), ("1".into(), "2".into()));
 
     let command = |words: &str| gridlog(root, &format!("--config {CONFIG_FILE} {words}"));
@@ -175,6 +184,7 @@ async fn restore_as_the_next_version(root: &Path) {
 
     restore::<Counter<3>>(root, &mut config).await.unwrap();
     let _nodes = start_nodes(&config, &root.join("new"));
+    wait_until_ready(&config, &root.join("new")).await;
     assert_eq!(add_one(&config).await, "3");
 }
 
