@@ -18,9 +18,16 @@ const MOST_RESIDENT_MIB: u64 = 365;
 const VOLUMES: usize = 8;
 const WRITERS: usize = 32;
 
+/// The planner would move parts of a large volume from a full shard to the other one.
+async fn two_shards_that_keep_their_volumes(limit_mib: u64) -> Site {
+    let site = Site::with_memory_limit(&sharded(2), limit_mib).await;
+    site.run("split --pause");
+    site
+}
+
 #[tokio::test]
 async fn a_full_shard_refuses_to_grow_stays_within_its_memory_and_grows_again_after_deletes() {
-    let mut site = Site::with_memory_limit(&sharded(2), LIMIT_MIB).await;
+    let mut site = two_shards_that_keep_their_volumes(LIMIT_MIB).await;
     for volume in 0..VOLUMES {
         site.run(&format!("mkdir /v{volume}"));
         site.move_volume(&format!("v{volume}"), 0);
@@ -106,7 +113,7 @@ async fn one_volume_cannot_take_all_of_256_mib() {
 
 #[tokio::test]
 async fn a_move_is_refused_if_the_volume_has_only_just_become_too_large() {
-    let site = Site::with_memory_limit(&sharded(2), 16).await;
+    let site = two_shards_that_keep_their_volumes(16).await;
     for shard in 0..2 {
         site.run(&format!("mkdir /v{shard}"));
         site.move_volume(&format!("v{shard}"), shard);
