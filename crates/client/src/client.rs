@@ -1,12 +1,13 @@
 //! A [`Pipeline`] in a task of its own, which any number of tasks can use at once.
 
-use std::collections::HashMap;
 use std::future::poll_fn;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use gridlog_protocol::wire::frontend::NO_FLOOR;
 use gridlog_protocol::{ClientId, MachineId, Participants, PartitionId, Route};
+use slab::Slab;
+use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
@@ -16,8 +17,11 @@ use crate::{
     Call, Cluster, Failure, Identity, OpenedSession, Options, Pipeline, Token, decode_parts,
 };
 
-/// Callers beyond the window and this many more wait their turn, within their timeouts.
+/// The queue to the worker has room for a window of calls, and for at least this many. Further
+/// callers wait their turn, within their timeouts.
 const QUEUED_JOBS: usize = 256;
+/// The worker takes this many off the queue at a time, which keeps them in the processor's cache.
+const JOBS_AT_ONCE: usize = 64;
 const FOREVER: Duration = Duration::from_secs(365 * 24 * 3600);
 
 /// Sends commands and queries to any state machine. Clones share one session and its connections.
@@ -36,7 +40,7 @@ pub struct Client {
 type Reply = oneshot::Sender<Result<Vec<u8>, Failure>>;
 
 struct Job {
-    /// Its bytes are apart, because a call only borrows them.
+    /// Its bytes are apart, because a call only borrows them. Their buffer brings back the result.
     call: Call<'static>,
     bytes: Vec<u8>,
     deadline: Instant,
@@ -46,11 +50,12 @@ struct Job {
 impl Client {
     /// It must be made inside a tokio runtime, where it works until its last clone is dropped.
     pub fn new(cluster: &Cluster, options: Options) -> Client {
-        let (jobs, inbox) = mpsc::channel(QUEUED_JOBS);
+        let (jobs, inbox) = mpsc::channel(options.window.clamp(QUEUED_JOBS, u32::MAX as usize));
         let (machine, routes) = (cluster.directory().machine, cluster.routes().clone());
         let client = Client { jobs, machine, timeout: options.timeout, routes };
         let pipeline = cluster.pipeline(options);
-        let mut worker = Worker { pipeline, inbox, replies: HashMap::new(), last_token: 0 };
+        let (taken, replies) = Default::default();
+        let mut worker = Worker { pipeline, inbox, taken, replies, has_yielded: false };
         tokio::spawn(poll_fn(move |cx| worker.poll(cx)));
         client
     }
@@ -148,44 +153,67 @@ impl Client {
         call: Call<'_>,
         timeout: Duration,
     ) -> Result<Vec<u8>, Failure> {
-        let deadline = Instant::now() + timeout;
-        let turn =
-            timeout_at(deadline, self.jobs.reserve()).await.map_err(|_| Failure::Overloaded)?;
-        let (reply, outcome) = oneshot::channel();
         let (call, bytes) = call.with_bytes(&[]);
-        turn.map_err(|_| Failure::Unavailable)?.send(Job {
-            call,
-            bytes: bytes.to_vec(),
-            deadline,
-            reply,
-        });
-        // The worker goes only with its runtime, and may have sent the request by then.
-        outcome.await.unwrap_or(Err(Failure::Unknown))
+        self.send(call, bytes.to_vec(), Instant::now() + timeout).await
+    }
+
+    /// Makes `call` with `bytes` in place of its own.
+    pub(crate) fn send(
+        &self,
+        call: Call<'static>,
+        bytes: Vec<u8>,
+        deadline: Instant,
+    ) -> impl Future<Output = Result<Vec<u8>, Failure>> {
+        let (reply, outcome) = oneshot::channel();
+        // A timer and a job would make every call's future several times larger, so they are boxed.
+        let queueing = match self.jobs.try_send(Job { call, bytes, deadline, reply }) {
+            Ok(()) => None,
+            Err(TrySendError::Full(job) | TrySendError::Closed(job)) => {
+                Some(Box::pin(timeout_at(deadline, self.jobs.send(job))))
+            }
+        };
+        async move {
+            if let Some(queueing) = queueing {
+                queueing
+                    .await
+                    .map_err(|_| Failure::Overloaded)?
+                    .map_err(|_| Failure::Unavailable)?;
+            }
+            // The worker goes only with its runtime, and may have sent the request by then.
+            outcome.await.unwrap_or(Err(Failure::Unknown))
+        }
     }
 }
 
 struct Worker {
     pipeline: Pipeline,
     inbox: mpsc::Receiver<Job>,
-    replies: HashMap<Token, Reply>,
-    last_token: Token,
+    /// Off the queue, and waiting for room in the pipeline. The oldest is last.
+    taken: Vec<Job>,
+    /// By token.
+    replies: Slab<(Reply, Vec<u8>)>,
+    has_yielded: bool,
 }
 
 impl Worker {
     fn poll(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        // tokio runs a task right after the one that woke it, which would make a packet of every
+        // call. So the other callers that are ready to run go first.
+        self.has_yielded = !self.has_yielded && !self.inbox.is_empty() && !self.replies.is_empty();
+        if self.has_yielded {
+            cx.waker().wake_by_ref();
+            return Poll::Pending;
+        }
         loop {
-            while self.pipeline.has_room() {
-                match self.inbox.poll_recv(cx) {
-                    Poll::Ready(Some(job)) => self.submit(job),
-                    Poll::Ready(None) => return Poll::Ready(()),
-                    Poll::Pending => break,
-                }
+            if self.submit_jobs(cx).is_ready() {
+                return Poll::Ready(());
             }
             let was_full = !self.pipeline.has_room();
             let _ = self.pipeline.poll_drive(cx, |token, outcome| {
-                if let Some(reply) = self.replies.remove(&token) {
-                    let _ = reply.send(outcome.map(<[u8]>::to_vec));
-                }
+                let (reply, mut buffer) = self.replies.remove(token as usize);
+                buffer.clear();
+                buffer.extend_from_slice(outcome.unwrap_or_default());
+                let _ = reply.send(outcome.map(|_| buffer));
             });
             if !(was_full && self.pipeline.has_room()) {
                 return Poll::Pending;
@@ -193,13 +221,23 @@ impl Worker {
         }
     }
 
-    fn submit(&mut self, Job { call, bytes, deadline, reply }: Job) {
-        let timeout = deadline.saturating_duration_since(Instant::now());
-        self.last_token += 1;
-        self.replies.insert(self.last_token, reply);
-        let taken =
-            self.pipeline.submit_within(call.with_bytes(&bytes).0, timeout, self.last_token);
-        taken.expect("there was room");
+    /// Fills the pipeline from the queue. It is ready once the last client has been dropped.
+    fn submit_jobs(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        let now = Instant::now();
+        while self.pipeline.has_room() {
+            let Some(Job { call, bytes, deadline, reply }) = self.taken.pop() else {
+                if ready!(self.inbox.poll_recv_many(cx, &mut self.taken, JOBS_AT_ONCE)) == 0 {
+                    return Poll::Ready(());
+                }
+                self.taken.reverse();
+                continue;
+            };
+            let (call, token) = (call.with_bytes(&bytes).0, self.replies.vacant_key() as Token);
+            let timeout = deadline.saturating_duration_since(now);
+            self.pipeline.submit_within(call, timeout, token).expect("there was room");
+            self.replies.insert((reply, bytes));
+        }
+        Poll::Pending
     }
 }
 

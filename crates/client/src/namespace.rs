@@ -4,11 +4,14 @@ use std::time::Duration;
 
 use gridlog_metadata::api::{self, Answer, Attributes, Entry, Op, Quota, Redirect, Reply};
 use gridlog_protocol::wire::frontend::NO_FLOOR;
-use gridlog_protocol::{MachineId, MachineMismatch, Seq};
+use gridlog_protocol::{MachineId, MachineMismatch, PartitionId, Route, Seq, Time, codec};
 
-use crate::pipeline::now;
-use crate::routing::{CallerNumber, Limits, Operation, RouteCache, Step};
-use crate::{Client, Failure, Identity};
+use crate::pipeline::{instant_of, now};
+use crate::routing::{self, CallerNumber, Limits, Operation, RouteCache, Step};
+use crate::{Call, Client, Failure, Identity};
+
+/// Room for most commands, and then for their results.
+const USUAL_BYTES: usize = 192;
 
 /// Volumes, directories, files, leases and quotas.
 ///
@@ -118,9 +121,20 @@ impl Namespace {
         if let Some(machine) = self.client.machine() {
             machine.must_be(MachineId::of::<gridlog_metadata::Namespace>())?;
         }
-        let number = identity.map(|identity| CallerNumber { identity, floor });
-        let operation = Operation::new(op, number, self.limits, now() + self.client.timeout());
-        match api::decode_reply(&self.run(operation).await?) {
+        let deadline = now() + self.client.timeout();
+        let is_plain = identity.is_none() && self.limits == Limits::default();
+        let first_route = routing::first_route(self.routes(), op).filter(|_| is_plain);
+        let result = match first_route {
+            Some(partition) => match self.attempt(op, partition, deadline).await? {
+                result if routing::is_outcome(&result) => result,
+                redirect => self.follow(redirect, op, partition, deadline).await?,
+            },
+            None => {
+                let number = identity.map(|identity| CallerNumber { identity, floor });
+                self.run(Operation::new(op, number, self.limits, deadline)).await?
+            }
+        };
+        match api::decode_reply(&result) {
             Ok(Reply::Ok(answer)) => Ok(answer),
             Ok(Reply::Err(error)) => Err(error.into()),
             Ok(Reply::Redirect(why)) => Err(Error::Layout(why)),
@@ -128,7 +142,42 @@ impl Namespace {
         }
     }
 
-    async fn run(&self, mut operation: Operation) -> Result<Vec<u8>, Failure> {
+    /// Most operations need only this, which costs far less than an [`Operation`].
+    fn attempt(
+        &self,
+        op: Op<'_>,
+        partition: PartitionId,
+        deadline: Time,
+    ) -> impl Future<Output = Result<Vec<u8>, Failure>> {
+        let mut command = Vec::with_capacity(USUAL_BYTES);
+        codec::append(&op, &mut command);
+        let call = match op.is_read() {
+            true => Call::Read { partition, query: &[] },
+            false => Call::Write { route: Route::One(partition), width: 1, command: &[] },
+        };
+        self.client.send(call, command, instant_of(deadline))
+    }
+
+    /// Goes on with an operation whose first attempt, at `partition`, was redirected.
+    fn follow(
+        &self,
+        redirect: Vec<u8>,
+        op: Op<'_>,
+        partition: PartitionId,
+        deadline: Time,
+    ) -> impl Future<Output = Result<Vec<u8>, Failure>> {
+        let mut operation =
+            Operation::new(op, None, self.limits, deadline).sent_on(Route::One(partition));
+        operation.on_outcome(self.routes(), Ok(redirect));
+        self.run(operation)
+    }
+
+    /// It is boxed, so that it does not make every operation's future large.
+    fn run(&self, operation: Operation) -> impl Future<Output = Result<Vec<u8>, Failure>> {
+        Box::pin(self.take_steps(operation))
+    }
+
+    async fn take_steps(&self, mut operation: Operation) -> Result<Vec<u8>, Failure> {
         let deadline = operation.deadline();
         loop {
             let now = now();

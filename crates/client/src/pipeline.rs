@@ -35,6 +35,10 @@ pub(crate) fn now() -> Time {
     Time(ORIGIN.elapsed().as_micros() as u64)
 }
 
+pub(crate) fn instant_of(time: Time) -> tokio::time::Instant {
+    (*ORIGIN + Duration::from_micros(time.0)).into()
+}
+
 thread_local! {
     /// One for the thread, so that tens of thousands of sessions stay small.
     static READ_BUFFER: Cell<Option<Box<[u8]>>> = const { Cell::new(None) };
@@ -220,7 +224,7 @@ impl Pipeline {
         let wake = wake.min(now + LONGEST_SLEEP);
         if wake < self.timer_set_for {
             self.timer_set_for = wake;
-            self.timer.as_mut().reset((*ORIGIN + Duration::from_micros(wake.0)).into());
+            self.timer.as_mut().reset(instant_of(wake));
         }
         ready!(self.timer.as_mut().poll(cx));
         self.timer_set_for = Time::NEVER;

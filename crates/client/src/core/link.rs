@@ -141,7 +141,9 @@ impl Link {
         self.welcome = Some(welcome);
         if tag == NO_TAG && std::mem::take(&mut self.awaits_pong) {
             self.round_trip = now.since(self.pinged);
-            self.slow_pongs = if self.round_trip > slow { self.slow_pongs + 1 } else { 0 };
+            // A sidecar is slow when its host is short of CPU, and TCP would only take more of that.
+            let is_slow = self.round_trip > slow && !self.is_local;
+            self.slow_pongs = if is_slow { self.slow_pongs + 1 } else { 0 };
         }
     }
 

@@ -9,7 +9,7 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use gridlog_metadata::api::Op;
-use gridlog_protocol::{Route, Time, codec};
+use gridlog_protocol::{PartitionId, Route, Time, codec};
 
 use super::counts::Event;
 use super::destination::{self, Needs};
@@ -35,6 +35,24 @@ pub struct Router {
     ready: VecDeque<usize>,
     paused: BinaryHeap<Reverse<(Time, usize)>>,
     command: Vec<u8>,
+}
+
+/// The one partition to which the first attempt at `op` goes, if that is all there is to sending it.
+#[inline]
+pub(crate) fn first_route(cache: &RouteCache, op: Op<'_>) -> Option<PartitionId> {
+    if op.is_about_layout()
+        || matches!(op, Op::Import { .. } | Op::QuotaGet { .. })
+        || op.width() > 1
+    {
+        return None;
+    }
+    let route = match op.route() {
+        Route::One(home) if cache.may_be_split(home) => {
+            destination::route(&cache.table(), op, &Needs::default())
+        }
+        route => route,
+    };
+    if let Route::One(partition) = route { Some(partition) } else { None }
 }
 
 impl Router {

@@ -71,6 +71,16 @@ fn it_stays_with_its_sidecar_while_the_cluster_stalls_for_a_second() {
 }
 
 #[test]
+fn it_stays_with_a_sidecar_that_is_slow_but_answers() {
+    for (mut world, sidecar) in worlds() {
+        world.health.insert(sidecar, Health::Slow(30));
+        let dials = world.dials;
+        world.read_for(10_000);
+        assert_eq!((world.batcher(), world.dials), (sidecar, dials));
+    }
+}
+
+#[test]
 fn it_finds_a_sidecar_that_starts_after_it() {
     static HAS_STARTED: AtomicBool = AtomicBool::new(false);
     let find = |address: &str| HAS_STARTED.load(Ordering::Relaxed) && address == "sidecar-2:1";

@@ -146,7 +146,7 @@ impl Operation {
     }
 
     /// Records that the first attempt has been sent already, and counted if it was a transaction.
-    pub(super) fn sent_on(mut self, route: Route) -> Operation {
+    pub(crate) fn sent_on(mut self, route: Route) -> Operation {
         if matches!(route, Route::Many(_)) {
             self.counted.insert(Event::Transaction);
         }
@@ -278,7 +278,7 @@ impl Operation {
 
 /// Whether a result is for the caller, and not a reply that only this library understands.
 #[inline]
-pub(super) fn is_outcome(result: &[u8]) -> bool {
+pub(crate) fn is_outcome(result: &[u8]) -> bool {
     /// The first byte of an encoded [`Reply::Err`]. That of a [`Reply::Ok`] is lower.
     const ERR: u8 = 1;
     result.first().is_none_or(|&variant| variant <= ERR)
