@@ -16,7 +16,8 @@ const GRUDGE: Duration = Duration::from_secs(30);
 // In multiples of the cluster's patience.
 const FIRST_HOMING: u32 = 20;
 const HOMING: u32 = 200;
-/// A sidecar is cheap to look for, and the batchers that stand in for it are few.
+/// A sidecar is cheap to try, and its host's network may not carry the clients' packets without it.
+const FIRST_SIDECAR_HOMING: u32 = 10;
 const SIDECAR_HOMING: u32 = 50;
 
 /// Ranks nodes in an order of the session's own (rendezvous hashing). So sessions spread evenly,
@@ -74,20 +75,21 @@ impl Chooser {
             return None;
         }
         let longest = patience * HOMING;
-        if self.came_home.take().is_some_and(|at| now.since(at) >= longest) {
+        let came_home = self.came_home.take();
+        if came_home.is_some_and(|at| now.since(at) >= longest) {
             self.exiles = 0;
+        }
+        if !view.sidecars.is_empty() {
+            // Only a sidecar that keeps failing after it has come back is tried less often.
+            self.exiles = self.exiles.saturating_add(came_home.is_some().into());
+            let stay = doubled(patience * FIRST_SIDECAR_HOMING, self.exiles.saturating_sub(1));
+            return Some(stay.min(patience * SIDECAR_HOMING));
         }
         // A home is chosen because it is cheaper, and those that a stall drove out of theirs
         // can keep a full cluster overloaded. So they soon try to go back, and then less often.
         let soonest = doubled(patience * FIRST_HOMING, self.exiles);
         self.exiles = self.exiles.saturating_add(1);
-        Some(if !view.sidecars.is_empty() {
-            soonest.min(patience * SIDECAR_HOMING)
-        } else if self.home.is_some() || may_find_sidecar {
-            soonest.min(longest)
-        } else {
-            longest
-        })
+        Some(if self.home.is_some() || may_find_sidecar { soonest.min(longest) } else { longest })
     }
 
     fn choose_despite(

@@ -36,14 +36,15 @@ fn worlds() -> impl Iterator<Item = (World, NodeId)> {
 }
 
 #[test]
-fn it_leaves_a_frozen_sidecar_within_100_ms_and_returns_within_5_s_however_long_that_took() {
+fn it_leaves_a_frozen_sidecar_within_100_ms_and_returns_within_about_a_second_however_long_that_took()
+ {
     for (mut world, sidecar) in worlds() {
         world.read_for(1_500);
         world.health.insert(sidecar, Health::Frozen);
         let stall = world.read_for(60_000);
         assert!(stall < 100, "it stalled for {stall} ms");
         world.health.clear();
-        world.read_for(5_500);
+        world.read_for(1_300);
         assert_eq!(world.batcher(), sidecar);
     }
 }
