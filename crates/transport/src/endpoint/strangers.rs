@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 use std::time::Duration;
 
 use super::Endpoint;
-use super::connection::{Key, LinkId, Party};
+use super::connection::{Connection, Key, LinkId, Party};
 use super::hangup::Hangup;
 use super::socket::Socket;
 use super::stream::Stream;
@@ -66,12 +66,16 @@ impl Endpoint {
     /// TLS starts with a stranger's first bytes, so that a silent one costs next to nothing and
     /// one that speaks in the clear can be told what is wrong.
     pub(super) fn expect_tls(&mut self, key: Key, wire: &[u8]) -> Result<(), Hangup> {
-        let stream = &mut self.connections[key].stream;
+        let Connection { stream, ending, .. } = &mut self.connections[key];
         let Some(tls) = self.tls.as_ref().filter(|_| !stream.has_begun_tls()) else {
             return Ok(());
         };
         if wire.first() == MAGIC.first() {
             return Err(Hangup::Refused(Rejection::TlsRequired));
+        }
+        // A node that was frozen finds many callers who have given up. Each would cost a signature.
+        if *ending {
+            return Err(io::Error::from(ErrorKind::UnexpectedEof).into());
         }
         stream.start_tls(rustls::ServerConnection::new(tls.server_config())?);
         Ok(())

@@ -1,6 +1,6 @@
 //! A non-blocking socket, with or without TLS.
 
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, BufRead, ErrorKind, Read, Write};
 use std::sync::Arc;
 
 use super::hangup::Hangup;
@@ -119,10 +119,13 @@ impl Stream {
         plain.clear();
         self.framing_bytes += wire.len();
         while !wire.is_empty() && tls.read_tls(&mut wire)? > 0 {
-            let state = tls.process_new_packets()?;
-            let start = plain.len();
-            plain.resize(start + state.plaintext_bytes_to_read(), 0);
-            tls.reader().read_exact(&mut plain[start..])?;
+            let end = plain.len() + tls.process_new_packets()?.plaintext_bytes_to_read();
+            while plain.len() < end {
+                let record = tls.reader().into_first_chunk()?;
+                let count = record.len();
+                plain.extend_from_slice(record);
+                tls.reader().consume(count);
+            }
         }
         self.framing_bytes = self.framing_bytes.saturating_sub(plain.len());
         Ok(plain)
