@@ -234,6 +234,16 @@ connections() {
   last "\"batchers and unbatchers: \((resident(\"batcher\") - $few) / 30000 | round) more bytes a client\""
 }
 
+# library: the CPU that an operation costs a program with many tasks and one Namespace, and the load
+# generator. Build the first with `cargo build --release -p gridlog-client --example concurrent`.
+library() {
+  start_for $mix
+  trial $mix 600000 "${TRIAL:-5}" --files 1000000 --threads 1 --connections 8
+  last '"the load generator: \(.cpu.generator.us_per_op * 100 | round / 100) µs an operation"'
+  local TIMEFORMAT='%U s of user time and %S s of system time'
+  time TOKIO_WORKER_THREADS=1 "${gridlog%/*}/examples/concurrent" "$GRIDLOG_CONFIG"
+}
+
 # ablation WORKLOAD GUESS [STEP...]: plain MultiPaxos, and then one more role at a time in processes
 # of its own. The last step is the workload's usual layout. Each search starts where the one before ended.
 ablation() {
@@ -435,6 +445,6 @@ move() {
 
 case ${1:-} in
   number | hold | idle | leader | kills | connections | ablation | secure | shards | large | small_disk | rebuild) "$@" ;;
-  churn | restarts | catch_up | move | spread | grow | dead_shard | crossing | large_renames) "$@" ;;
+  library | churn | restarts | catch_up | move | spread | grow | dead_shard | crossing | large_renames) "$@" ;;
   *) sed -n '2,/^# shellcheck/{/shellcheck/d;s/^# \?//p}' "$0" >&2; exit 2 ;;
 esac

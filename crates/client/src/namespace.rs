@@ -96,18 +96,19 @@ impl Namespace {
         Namespace { limits, ..self }
     }
 
-    pub async fn execute(&self, op: Op<'_>) -> Result<Answer, Error> {
-        self.execute_as(None, op).await
+    pub fn execute(&self, op: Op<'_>) -> impl Future<Output = Result<Answer, Error>> {
+        self.execute_as(None, op)
     }
 
     /// With an identity, a write runs at most once however many processes repeat it. The exception
     /// is an import into a split volume: a repeat of that skips the entries that exist by then.
-    pub async fn execute_as(
+    pub fn execute_as(
         &self,
         identity: Option<Identity>,
         op: Op<'_>,
-    ) -> Result<Answer, Error> {
-        self.execute_above(NO_FLOOR, identity, op).await
+    ) -> impl Future<Output = Result<Answer, Error>> {
+        // Not `async`, which would keep a second copy of the operation in every caller's future.
+        self.execute_above(NO_FLOOR, identity, op)
     }
 
     /// As [`execute_as`](Self::execute_as), and lets the session's writes below `floor` be forgotten.
