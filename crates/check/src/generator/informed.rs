@@ -40,9 +40,9 @@ pub(super) fn name(rng: &mut SmallRng) -> &'static str {
 }
 
 impl Informed {
-    pub fn new(seed: u64, sets_quotas: bool) -> Informed {
+    pub fn new(group: &str, seed: u64, sets_quotas: bool) -> Informed {
         Informed {
-            generator: Generator::new("g", seed),
+            generator: Generator::new(group, seed),
             rng: SmallRng::seed_from_u64(seed),
             sets_quotas,
             planned: None,

@@ -101,7 +101,7 @@ impl World {
         IS_SHORT_OF_MEMORY.set(conditions.is_short_of_memory);
         World {
             oracle: Oracle::new(),
-            workload: Informed::new(rng.random(), conditions.sets_quotas),
+            workload: Informed::new("g", rng.random(), conditions.sets_quotas),
             shuffler: Shuffler::new(rng.random(), conditions.limits.most_split_directories),
             conditions,
             log,

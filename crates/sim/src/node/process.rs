@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::time::Duration;
 
+use gridlog_metadata::stays_within;
 use gridlog_protocol::access::Credentials;
 use gridlog_protocol::disk::{DiskEvent, DiskJob};
 use gridlog_protocol::tenants::{Charge, Cost, price};
@@ -91,8 +92,9 @@ impl Process {
         let settings = draw_settings(env);
         let mut cx = Context::new(me, disk.membership.clone(), settings, env.rng.random());
         cx.now = env.now + clock_offset;
+        let gate = if env.scenario.tree.is_some() { stays_within } else { machine::gate };
         let mut process = Process {
-            host: Host::new(cx, recovered).with_gate(machine::gate),
+            host: Host::new(cx, recovered).with_gate(gate),
             paused_until: env.now,
             wall_offset_ms: 1 << 40,
             run,

@@ -52,10 +52,12 @@ pub enum ScriptKind {
 impl ScriptKind {
     pub fn start(self, index: usize, env: &mut Env) -> Box<dyn Actor> {
         let with = |rights| Caller::Direct(Credentials { principal: principal_of(index), rights });
+        let rights = env.scenario.tree.map_or(AllVolumes, |tree| tree.rights());
         // Only the principal that numbered a write may repeat it.
-        let user = Caller::Direct(Credentials { principal: principal_of(0), rights: AllVolumes });
+        let user =
+            Caller::Direct(Credentials { principal: principal_of(0), rights: rights.clone() });
         Box::new(match self {
-            ScriptKind::Watcher => Script::new(index, with(AllVolumes), watcher::run, env),
+            ScriptKind::Watcher => Script::new(index, with(rights), watcher::run, env),
             ScriptKind::Backup => Script::new(index, with(Admin), backup::run, env),
             ScriptKind::Tenant => tenant::script(index, env),
             ScriptKind::TreeCaller => Script::new(index, user, tree::call, env),

@@ -30,7 +30,9 @@ pub async fn run(io: Io) -> Verdict {
         match ending {
             Ending::CaughtUp => return Ok(()),
             Ending::Dropped(position) => resume_after = Some(position),
-            Ending::Failed(WatchError::Failed(_)) => io.sleep(PATIENCE / 10).await,
+            Ending::Failed(WatchError::Failed(it)) if it != Failure::Denied => {
+                io.sleep(PATIENCE / 10).await
+            }
             Ending::Failed(error) => {
                 io.env(move |env| check_loss(error, env)).await?;
                 (subject, resume_after) = (io.env(draw_subject).await, None);
@@ -68,7 +70,9 @@ async fn follow(
                 io.count("feed_changes_seen", changes.len() as u64);
                 io.env(move |env| env.oracle.on_watch_advanced(watch, changes, through)).await?;
             }
-            Err(WatchError::Failed(_)) => io.count("feed_rounds_failed", 1),
+            Err(WatchError::Failed(it)) if it != Failure::Denied => {
+                io.count("feed_rounds_failed", 1)
+            }
             Err(error) => return Ok(Ending::Failed(error)),
         }
         if io.is_calm().await {
@@ -122,8 +126,8 @@ impl Reader for Counting {
 }
 
 fn draw_subject(env: &mut Env) -> Subject {
-    if env.scenario.tree.is_some() {
-        let filter = pick(&mut env.rng, ["/", "/gu", "/gu", "/gv", "/gu/a", "/gv/b"]);
+    if let Some(tree) = env.scenario.tree {
+        let filter = tree.draw_watched_path(&mut env.rng);
         return Subject { scope: scope_of(filter), filter };
     }
     let partition = env.oracle.history.written().choose(&mut env.rng).unwrap_or(PartitionId(1));

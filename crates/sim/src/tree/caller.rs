@@ -200,7 +200,9 @@ impl Caller {
 
     /// Lists every directory and asks for its usage, one level at a time.
     async fn read_back(&self) -> Verdict {
-        let mut level = vec!["/".to_owned()];
+        let TreeScenario { group, is_tenant, .. } = self.library.tree;
+        let tops = if is_tenant { &group.volumes[..] } else { &["/"] };
+        let mut level: Vec<_> = tops.iter().map(|&path| path.to_owned()).collect();
         while !level.is_empty() {
             let below = try_join_all(level.iter().map(|path| self.read_directory(path))).await?;
             level = below.concat();

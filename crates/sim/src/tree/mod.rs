@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use gridlog_client::routing::Limits;
 use gridlog_metadata::api::{MAX_CARRIED_BYTES, MAX_SPLIT_DIRECTORIES};
+use gridlog_protocol::access::Rights;
 use gridlog_protocol::{AutoSplit, Membership, Time};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -32,9 +33,40 @@ use crate::world::{Run, World};
 /// Upkeep takes long and has little to do with the tree, so only one seed in this many ends with it.
 const UPKEEP_PERIOD: u64 = 4;
 
+/// The volumes that a workload uses.
+#[derive(Debug)]
+struct Group {
+    prefix: &'static str,
+    /// The first two get most of the entries.
+    volumes: [&'static str; 3],
+    /// Directories to watch, which come and go.
+    directories: [&'static str; 2],
+}
+
+macro_rules! group {
+    ($prefix:literal) => {
+        Group {
+            prefix: $prefix,
+            volumes: [
+                concat!("/", $prefix, "u"),
+                concat!("/", $prefix, "v"),
+                concat!("/", $prefix, "w"),
+            ],
+            directories: [concat!("/", $prefix, "u/a"), concat!("/", $prefix, "v/b")],
+        }
+    };
+}
+
+const SEPARATE_HOMES: Group = group!("g");
+/// Its first two volumes hash to the same partition.
+const SHARED_HOME: Group = group!("g141875");
+
 #[derive(Clone, Copy, Debug)]
 pub struct TreeScenario {
     limits: Limits,
+    group: &'static Group,
+    /// Whether the clients and watchers have rights only to the group's volumes, and not to `/`.
+    is_tenant: bool,
     sets_quotas: bool,
     /// The most operations that a client has in flight.
     window: usize,
@@ -63,6 +95,8 @@ fn draw(rng: &mut SmallRng) -> Scenario {
     };
     let tree = TreeScenario {
         limits,
+        group: if rng.random_bool(0.25) { &SHARED_HOME } else { &SEPARATE_HOMES },
+        is_tenant: rng.random_bool(0.3),
         sets_quotas: rng.random_bool(0.8),
         window: pick(rng, [1, 2, 4]),
         think: PATIENCE / pick(rng, [1, 2, 5]),
@@ -75,6 +109,7 @@ fn draw(rng: &mut SmallRng) -> Scenario {
         disk_delay: usual.disk_delay / pick(rng, [1, 4]),
         fault_gap: usual.fault_gap * pick(rng, [1, 2, 4]),
         calm_at: Time::default() + PATIENCE * pick(rng, [20, 30, 50]),
+        strands_votes: rng.random_bool(0.15),
         steers_towards_revival: false,
         clients: 0,
         tree: Some(tree),
@@ -101,8 +136,35 @@ fn draw_scripts(mode: AutoSplit, rng: &mut SmallRng) -> Vec<ScriptKind> {
     chances.into_iter().filter(|&(_, chance)| rng.random_bool(chance)).map(|(it, _)| it).collect()
 }
 
+impl TreeScenario {
+    /// Those of the clients and the watchers.
+    pub fn rights(&self) -> Rights {
+        let names = self.group.volumes.iter().map(|path| path[1..].to_owned());
+        if self.is_tenant { Rights::Volumes(Arc::new(names.collect())) } else { Rights::AllVolumes }
+    }
+
+    pub fn draw_watched_path(&self, rng: &mut SmallRng) -> &'static str {
+        let Group { volumes: [first, second, _], directories: [one, other], .. } = *self.group;
+        let widest = if self.is_tenant { first } else { "/" };
+        pick(rng, [widest, first, first, second, one, other])
+    }
+}
+
 impl Env {
     fn tree(&self) -> TreeScenario {
         self.scenario.tree.expect("this world splits a tree")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridlog_metadata::api::partition_of;
+
+    use super::*;
+
+    #[test]
+    fn two_volumes_share_a_home_in_only_one_of_the_groups() {
+        let shares = |it: Group| partition_of(it.volumes[0]) == partition_of(it.volumes[1]);
+        assert_eq!([SEPARATE_HOMES, SHARED_HOME].map(shares), [false, true]);
     }
 }

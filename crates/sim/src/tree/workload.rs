@@ -20,25 +20,29 @@ pub struct Workload(Informed);
 
 impl Workload {
     pub fn new(env: &mut Env) -> Workload {
-        Workload(Informed::new(env.rng.random(), env.tree().sets_quotas))
+        let tree = env.tree();
+        Workload(Informed::new(tree.group.prefix, env.rng.random(), tree.sets_quotas))
     }
 
     pub fn next(&mut self, env: &mut Env) -> OperationId {
         loop {
             let op = self.filling(env);
-            let tree = env.oracle.tree_mut();
-            if let Some(id) = tree.add(op.unwrap_or_else(|| self.0.next(&tree.sketch))) {
+            let op = op.unwrap_or_else(|| self.0.next(&env.oracle.tree_mut().sketch));
+            let is_allowed = !env.tree().is_tenant || op.get().path() != "/";
+            if is_allowed && let Some(id) = env.oracle.tree_mut().add(op) {
                 return id;
             }
         }
     }
 
     fn filling(&mut self, env: &mut Env) -> Option<OwnedOp> {
+        let [first, second, _] = env.tree().group.volumes;
         let sketch = &env.oracle.tree_mut().sketch;
         if sketch.paths().count() >= FEW_ENTRIES || env.rng.random_bool(0.3) {
             return None;
         }
-        let (path, owner) = (pick(&mut env.rng, ["/gu", "/gv"]), Some(env.rng.random_range(0..99)));
+        let (path, owner) =
+            (pick(&mut env.rng, [first, second]), Some(env.rng.random_range(0..99)));
         match sketch.stat(path, 0) {
             Ok(_) => self.0.next_import(sketch),
             Err(_) => Some(Op::Mkdir { path, mode: None, owner }.into()),

@@ -272,8 +272,8 @@ impl Tree {
     fn on_failed(&mut self, id: OperationId, failure: Failure) -> Verdict {
         let Operation { op, callers, has_run } = &mut self.operations[id];
         let is_read = op.get().is_read();
-        let is_fair = !matches!(failure, Failure::Invalid | Failure::Denied);
-        require!(Progress, is_fair, "{op:?} was sound, but got {failure:?}");
+        require!(Authorization, failure != Failure::Denied, "{op:?} was denied");
+        require!(Progress, failure != Failure::Invalid, "{op:?} was sound, but got {failure:?}");
         require!(DefiniteRefusal, failure.is_definite() || !is_read, "{op:?} is in doubt");
         *callers -= u32::from(failure.is_definite());
         require!(DefiniteRefusal, *callers > 0 || !*has_run, "{op:?} ran, but got {failure:?}");
