@@ -71,8 +71,9 @@ gives it up. Today a command's partition never changes. That must be looked at a
   A setting would be one more thing to keep in step with the memory limit. So each replica logs how
   many sessions it has room for, and the least is the limit.
 - **Lost opens.** If an open is logged twice, or its answer is lost, nobody can close the spare session.
-  The library's own sessions therefore last 15 s until they are first used. A session from
-  `open_session` is promised its whole TTL at once, so a spare one of those lasts that long.
+  The library's own sessions therefore last 15 s until they are first used. `open_session` at first gave
+  the whole TTL at once, until [spares filled a tenant's share](bugs-found-by-simulation.md#spare-sessions).
+  It now opens a provisional session too, and confirms the one that it is told of.
 
 ## Measured
 

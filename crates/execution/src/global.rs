@@ -253,13 +253,20 @@ impl GlobalState {
         rules.open(&mut self.sessions, client, tenant, term).then_some(()).ok_or(Refusal::Again)
     }
 
-    pub(crate) fn renew_session(&mut self, client: ClientId, tenant: Principal, floor: Seq) {
+    /// Says whether it was renewed.
+    pub(crate) fn renew_session(
+        &mut self,
+        client: ClientId,
+        tenant: Principal,
+        floor: Seq,
+    ) -> bool {
         let (now_ms, ttl_ms) = (self.log_ms(), self.settings.session_ttl_ms);
-        if self.sessions.renew(client, tenant, floor, now_ms, ttl_ms)
-            && let Some(Replay { sessions: rules, .. }) = self.release_0_1.as_deref_mut()
+        let is_renewed = self.sessions.renew(client, tenant, floor, now_ms, ttl_ms);
+        if is_renewed && let Some(Replay { sessions: rules, .. }) = self.release_0_1.as_deref_mut()
         {
             rules.on_renewed(&mut self.sessions, client, now_ms + ttl_ms);
         }
+        is_renewed
     }
 
     /// The limit on stored results for a command that has this floor.

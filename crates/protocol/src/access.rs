@@ -56,7 +56,9 @@ impl Rights {
             Request::ActFor { .. } => *self == Rights::Gateway,
             // Only replicas know who owns a session, so they check that.
             Request::OpenSession { .. } | Request::OpenProvisionalSession { .. } => true,
-            Request::Renew { .. } | Request::CloseSession { .. } => true,
+            Request::Renew { .. }
+            | Request::ConfirmSession { .. }
+            | Request::CloseSession { .. } => true,
             Request::Hello { .. } | Request::Attach { .. } | Request::Membership { .. } => true,
         }
     }

@@ -221,7 +221,7 @@ impl Session {
             Response::Refused { tag, why } => self.requests.on_refusal(tag, why, now, on_done),
             Response::SessionOpened { tag, client, ttl_ms } => {
                 let opened = OpenedSession { client, ttl: Duration::from_millis(ttl_ms) };
-                self.requests.on_session_opened(tag, opened, now, on_done);
+                self.requests.on_session_opened(tag, opened, now);
             }
             Response::Welcome { tag, welcome } => self.steering.on_welcome(id, tag, welcome, now),
             Response::Membership { membership, .. } => {

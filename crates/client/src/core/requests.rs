@@ -14,7 +14,7 @@ use super::link::Link;
 use super::numbering::Numbering;
 use super::parts::{Part, Parts};
 use super::steering::Demand;
-use super::window::{Kind, Number, Stage, StoredRoute, Window};
+use super::window::{Kind, Number, Pending, Stage, StoredRoute, Window};
 use super::{Call, Diverted, Failure, Full, OnDone, OpenedSession, Options, ShouldDivert, Token};
 
 pub struct Requests {
@@ -268,16 +268,10 @@ impl Requests {
         }
     }
 
-    pub fn on_session_opened(
-        &mut self,
-        tag: Tag,
-        opened: OpenedSession,
-        now: Time,
-        on_done: &mut impl OnDone,
-    ) {
+    pub fn on_session_opened(&mut self, tag: Tag, opened: OpenedSession, now: Time) {
         self.fruitless_since = None;
         match self.window.get(tag).map(|pending| pending.kind) {
-            Some(Kind::OpenSession) => self.finish(tag, Ok(&opened.encode()), now, on_done),
+            Some(Kind::OpenSession) => self.confirm_session(tag, opened),
             Some(Kind::OpenOwnSession) => {
                 self.window.remove(tag);
                 self.is_opening = false;
@@ -286,6 +280,15 @@ impl Requests {
             }
             _ => {}
         }
+    }
+
+    /// The confirmation is a new request, so that late answers to the opens cannot end it.
+    fn confirm_session(&mut self, open: Tag, opened: OpenedSession) {
+        let Some(&mut Pending { token, deadline, .. }) = self.window.get(open) else { return };
+        self.window.remove(open);
+        let tag = self.window.insert(Kind::ConfirmSession(opened), &[], token);
+        self.window.get(tag).expect("it has just been inserted").deadline = deadline;
+        self.queue.push_back(tag);
     }
 
     /// Asks for the memory of the requests that a frame answers, so that the misses overlap.
@@ -303,8 +306,12 @@ impl Requests {
         if tag == pending.first && pending.waiting_since != Time::NEVER {
             self.backoff.observe(now.0.saturating_sub(pending.waiting_since.0));
         }
-        if matches!(pending.kind, Kind::Read(_) | Kind::Write { .. } | Kind::CloseSession(_)) {
-            self.finish(tag, Ok(result), now, on_done);
+        match pending.kind {
+            Kind::Read(_) | Kind::Write { .. } | Kind::CloseSession(_) => {
+                self.finish(tag, Ok(result), now, on_done);
+            }
+            Kind::ConfirmSession(opened) => self.finish(tag, Ok(&opened.encode()), now, on_done),
+            _ => {}
         }
     }
 
@@ -332,6 +339,9 @@ impl Requests {
             Refusal::Again => (Failure::Unavailable, false),
             Refusal::Invalid => (Failure::Invalid, true),
             Refusal::Denied => (Failure::Denied, true),
+            Refusal::SessionExpired if matches!(pending.kind, Kind::ConfirmSession(_)) => {
+                (Failure::Unavailable, true)
+            }
             Refusal::SessionExpired => (Failure::SessionExpired, true),
         };
         if !matches!(why, Refusal::Again | Refusal::SessionExpired) {

@@ -7,7 +7,7 @@ use gridlog_protocol::{ClientId, Participants, PartitionId, Route, Seq, Tag, Tim
 use super::backoff::Refusals;
 use super::shelf::{Shelf, Span};
 use super::vacancies::Vacancies;
-use super::{Diverted, Failure, Identity, Token};
+use super::{Diverted, Failure, Identity, OpenedSession, Token};
 
 /// A tag is a place in the window and a count of the tags that the place has used. Each attempt
 /// takes a new one, so a response says which attempt it is for, and a late one matches nothing.
@@ -31,7 +31,11 @@ pub enum Kind {
         width: u32,
         number: Option<Number>,
     },
+    /// The first step of a caller's request for a session. Every resend may open one, so all are
+    /// provisional.
     OpenSession,
+    /// The second step, which keeps the one that was answered.
+    ConfirmSession(OpenedSession),
     /// Opens the session under which the writes are numbered. No caller waits for it.
     OpenOwnSession,
     CloseSession(ClientId),
@@ -202,8 +206,8 @@ impl Window {
                 };
                 Request::Write { tag, client, seq, floor, route, width, command: bytes }
             }
-            Kind::OpenSession => Request::OpenSession { tag },
-            Kind::OpenOwnSession => Request::OpenProvisionalSession { tag },
+            Kind::OpenSession | Kind::OpenOwnSession => Request::OpenProvisionalSession { tag },
+            Kind::ConfirmSession(it) => Request::ConfirmSession { tag, client: it.client },
             Kind::CloseSession(client) => Request::CloseSession { tag, client },
         }
     }

@@ -1,5 +1,6 @@
 //! A client gives back what the cluster holds for it, and says so when its tenant holds too much.
 
+use gridlog_client::core::OpenedSession;
 use gridlog_client::{Call, Failure, Identity};
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::{ClientId, PartitionId, Route, Seq};
@@ -17,6 +18,14 @@ fn closing_ends_the_session_if_there_is_one_and_the_next_write_opens_another() {
     }
     assert_eq!(world.closed, [ClientId(1)]);
     assert_eq!((world.attempts[1].client, world.attempts[1].seq), (ClientId(2), 1));
+}
+
+#[test]
+fn of_the_sessions_that_resends_open_only_the_one_that_the_caller_gets_is_kept() {
+    let mut world = World::new();
+    world.opens_to_lose = 3;
+    let opened = OpenedSession::decode(&world.call(Call::OpenSession).0.unwrap()).unwrap();
+    assert_eq!((opened.client, world.confirmed), (ClientId(4), vec![ClientId(4)]));
 }
 
 #[test]

@@ -71,6 +71,10 @@ pub struct World {
     pub polls: usize,
     pub renewals: usize,
     pub sessions: u64,
+    /// The sessions that have been given their whole TTL without a write.
+    pub confirmed: Vec<ClientId>,
+    /// How many more answers to opens are lost.
+    pub opens_to_lose: u32,
     pub closed: Vec<ClientId>,
     pub is_out_of_sessions: bool,
     conns: BTreeMap<LinkId, Conn>,
@@ -120,6 +124,8 @@ impl World {
             polls: 0,
             renewals: 0,
             sessions: 0,
+            confirmed: Vec::new(),
+            opens_to_lose: 0,
             closed: Vec::new(),
             is_out_of_sessions: false,
             conns: BTreeMap::new(),
@@ -277,7 +283,15 @@ impl World {
             Request::OpenProvisionalSession { tag } if self.is_out_of_sessions => {
                 self.result(link, &Response::Refused { tag, why: Refusal::TooManySessions }, 1);
             }
-            Request::OpenSession { tag } | Request::OpenProvisionalSession { tag } => {
+            Request::OpenSession { .. } => panic!("a resend would leave a spare session for long"),
+            Request::ConfirmSession { tag, client } => {
+                self.confirmed.push(client);
+                self.result(link, &Response::Result { tag, result: &[] }, 1);
+            }
+            Request::OpenProvisionalSession { .. } if self.opens_to_lose > 0 => {
+                (self.sessions, self.opens_to_lose) = (self.sessions + 1, self.opens_to_lose - 1);
+            }
+            Request::OpenProvisionalSession { tag } => {
                 self.sessions += 1;
                 self.result(
                     link,

@@ -1,8 +1,8 @@
-//! Opening and closing sessions. Every lane updates its own table, and the first lane answers.
+//! Opening, confirming and closing sessions. Every lane updates its own table, and the first lane answers.
 
-use gridlog_protocol::wire::frontend::{PROVISIONAL_TTL_MS, Response};
+use gridlog_protocol::wire::frontend::{PROVISIONAL_TTL_MS, Refusal, Response};
 use gridlog_protocol::wire::value::ReplyTo;
-use gridlog_protocol::{ClientId, NodeId, Position, Principal, StateMachine};
+use gridlog_protocol::{ClientId, NodeId, Position, Principal, Seq, StateMachine};
 
 use super::Lane;
 use crate::output::Sink;
@@ -39,6 +39,20 @@ impl<S: StateMachine> Lane<S> {
         let response = match self.global.open_session(client, requester.principal, term) {
             Ok(()) => Response::SessionOpened { tag, client, ttl_ms },
             Err(why) => Response::Refused { tag, why },
+        };
+        self.respond_once(&requester, &response, sink);
+    }
+
+    pub(super) fn confirm_session(
+        &mut self,
+        client: ClientId,
+        requester: Requester,
+        sink: &mut Sink<'_>,
+    ) {
+        let tag = requester.reply_to.tag;
+        let response = match self.global.renew_session(client, requester.principal, Seq(0)) {
+            true => Response::Result { tag, result: &[] },
+            false => Response::Refused { tag, why: Refusal::SessionExpired },
         };
         self.respond_once(&requester, &response, sink);
     }

@@ -75,6 +75,9 @@ impl<S: StateMachine> Lane<S> {
                 let requester = Requester { principal, responder, reply_to };
                 self.open_session(position, FirstTerm::Provisional, requester, sink);
             }
+            Broadcast::ConfirmSession { reply_to, responder, principal, client } => {
+                self.confirm_session(client, Requester { principal, responder, reply_to }, sink);
+            }
             Broadcast::CloseSession { reply_to, responder, principal, client } => {
                 self.close_session(client, Requester { principal, responder, reply_to }, sink);
             }

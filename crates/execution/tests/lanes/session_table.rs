@@ -124,6 +124,38 @@ fn a_provisional_session_that_nobody_uses_ends_early() {
 }
 
 #[test]
+fn a_provisional_session_gets_its_whole_ttl_if_its_owner_confirms_it_in_time() {
+    let mut cluster = Cluster::<Probe>::new(1, 1);
+    let mut next = membership(1);
+    next.settings = ClusterSettings::INITIAL;
+    cluster.apply(Value::reconfigure(next.into()));
+    let open = |reply_to, responder| Broadcast::OpenProvisionalSession {
+        reply_to,
+        responder,
+        principal: OWNER,
+    };
+    let tags = [cluster.add_request(open), cluster.add_request(open)];
+    cluster.tick(0);
+    let [kept, late] = tags.map(|tag| cluster.opened(tag));
+    let confirm = |cluster: &mut Cluster<Probe>, principal, client| {
+        let tag = cluster.add_request(|reply_to, responder| Broadcast::ConfirmSession {
+            reply_to,
+            responder,
+            principal,
+            client,
+        });
+        cluster.tick(0);
+        cluster.refusal(tag)
+    };
+    assert_eq!(confirm(&mut cluster, OWNER, kept), None);
+    assert_eq!(confirm(&mut cluster, Principal(99), late), Some(Refusal::SessionExpired));
+
+    cluster.tick(PROVISIONAL_TTL_MS + 1);
+    assert_eq!(confirm(&mut cluster, OWNER, late), Some(Refusal::SessionExpired));
+    assert_eq!(session_count(&cluster), 1);
+}
+
+#[test]
 fn sessions_are_bounded_and_expired_ones_leave_a_few_at_a_time() {
     let mut cluster = Cluster::<Probe>::new(1, 1);
     let share = (MAX_SESSIONS - MAX_SESSIONS / 16) / 2;

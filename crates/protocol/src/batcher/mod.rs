@@ -76,7 +76,7 @@ impl Client {
         ReplyTo { unbatcher: self.unbatcher, conn: self.conn, tag }
     }
 
-    /// The record that opens or closes a session, as `request` asks.
+    /// The record that opens, confirms or closes a session, as `request` asks.
     fn session_record(
         &mut self,
         request: &Request,
@@ -88,6 +88,10 @@ impl Client {
         if let Request::CloseSession { client, .. } = *request {
             self.sessions.admit_close(cx)?;
             return Ok(Broadcast::CloseSession { reply_to, responder, principal, client });
+        }
+        if let Request::ConfirmSession { client, .. } = *request {
+            self.sessions.admit_confirmation(cx)?;
+            return Ok(Broadcast::ConfirmSession { reply_to, responder, principal, client });
         }
         self.sessions.admit_open(cx)?;
         Ok(match request {

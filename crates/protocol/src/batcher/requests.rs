@@ -26,6 +26,7 @@ impl Batcher {
             Request::Write { .. } => self.admit_write(from, &request, cx),
             Request::OpenSession { .. }
             | Request::OpenProvisionalSession { .. }
+            | Request::ConfirmSession { .. }
             | Request::CloseSession { .. }
             | Request::Renew { .. } => self.admit_upkeep(from, &request, cx),
             _ => Err(Refusal::Invalid),

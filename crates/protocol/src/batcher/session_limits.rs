@@ -9,7 +9,7 @@ use std::time::Duration;
 use crate::wire::frontend::Refusal;
 use crate::{Context, Time};
 
-/// Each open and each close is a record that every lane of every shard executes.
+/// Each open, confirmation and close is a record that every lane of every shard executes.
 const RECORDS_PER_SECOND: f64 = 16_384.0;
 const RECORDS_AT_ONCE: f64 = 512.0;
 /// A connection may leave this many sessions open at once, and as many more in each session TTL.
@@ -21,6 +21,7 @@ pub(super) struct SessionLimits {
     opens: LeakyBucket,
     /// Apart from `opens`, so that a flood of those cannot stop sessions from being freed.
     closes: LeakyBucket,
+    confirmations: LeakyBucket,
     /// Opens less closes. The batcher cannot tell whether a close was of a real session.
     unclosed: LeakyBucket,
 }
@@ -33,6 +34,15 @@ impl SessionLimits {
         }
         self.opens.level += 1.0;
         self.unclosed.level += 1.0;
+        Ok(())
+    }
+
+    pub fn admit_confirmation(&mut self, cx: &Context) -> Result<(), Refusal> {
+        self.leak(cx);
+        if self.confirmations.level >= RECORDS_AT_ONCE {
+            return Err(Refusal::Overloaded);
+        }
+        self.confirmations.level += 1.0;
         Ok(())
     }
 
@@ -50,6 +60,7 @@ impl SessionLimits {
         let second = Duration::from_secs(1);
         self.opens.leak(RECORDS_PER_SECOND, second, cx.now);
         self.closes.leak(RECORDS_PER_SECOND, second, cx.now);
+        self.confirmations.leak(RECORDS_PER_SECOND, second, cx.now);
         self.unclosed.leak(UNCLOSED_SESSIONS, cx.membership.settings.session_ttl(), cx.now);
     }
 }

@@ -96,6 +96,12 @@ pub enum Request<'a> {
         #[serde(borrow, with = "serde_bytes")]
         query: &'a [u8],
     },
+    /// Gives a provisional session its whole TTL, without a write. The response is an empty
+    /// [`Response::Result`], unless the session has ended.
+    ConfirmSession {
+        tag: Tag,
+        client: ClientId,
+    },
 }
 
 impl Request<'_> {
@@ -117,6 +123,7 @@ impl Request<'_> {
             | Request::ReadMany { tag, .. }
             | Request::OpenSession { tag }
             | Request::OpenProvisionalSession { tag }
+            | Request::ConfirmSession { tag, .. }
             | Request::CloseSession { tag, .. }
             | Request::Hello { tag }
             | Request::Membership { tag }

@@ -162,6 +162,13 @@ pub enum Broadcast<'a> {
         replica: NodeId,
         sessions: u32,
     },
+    /// See [`Request::ConfirmSession`](crate::wire::frontend::Request::ConfirmSession).
+    ConfirmSession {
+        reply_to: ReplyTo,
+        responder: NodeId,
+        principal: Principal,
+        client: ClientId,
+    },
 }
 
 impl Broadcast<'_> {
@@ -172,6 +179,7 @@ impl Broadcast<'_> {
             Broadcast::TransactionInRelease01 { command, .. }
             | Broadcast::Moving { command, .. } => command.width,
             Broadcast::Renew { .. }
+            | Broadcast::ConfirmSession { .. }
             | Broadcast::CloseSession { .. }
             | Broadcast::Reserve { .. }
             | Broadcast::SessionCapacity { .. }
