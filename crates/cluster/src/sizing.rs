@@ -10,10 +10,14 @@ const REQUESTS_PER_BATCHER: f64 = 50_000.0;
 /// The batchers have room for the clients of this many hosts whose sidecars are down.
 const SIDECARS_DOWN: f64 = 2.0;
 const WRITES_PER_PROXY: f64 = 150_000.0;
-const WRITES_PER_COLUMN: f64 = 250_000.0;
+/// The leader uses the proxies that stall least, so spares shorten the tail as well as stand by.
+const PROXIES_PER_SPARE: u16 = 4;
+/// Every read asks every column, so more columns than the writes need only add packets.
+const WRITES_PER_COLUMN: f64 = 450_000.0;
 const WRITES_PER_SHARD: f64 = 100_000.0;
-/// What fits a replica with 8 GiB of disk and 8 GiB of memory.
-const FILES_PER_SHARD: f64 = 80e6;
+/// What fits a replica with 32 GiB of memory. Each flush of a batcher costs packets for every shard,
+/// so a few large shards are quicker than many small ones.
+const FILES_PER_SHARD: f64 = 200e6;
 
 impl Layout {
     /// Fills in the counts that were left open, and returns the reason for each.
@@ -39,8 +43,9 @@ impl Layout {
         settle(&mut self.batchers, batchers + batchers.div_ceil(20), why);
         let why = "unbatchers of their own: each batcher answers its clients, which saves packets";
         settle(&mut self.unbatchers, 0, why.into());
-        let why = format!("proxy leaders: {WRITES_PER_PROXY} writes a second each, and a spare");
-        settle(&mut self.proxies, for_each(writes, WRITES_PER_PROXY) + 1, why);
+        let why = format!("proxy leaders: {WRITES_PER_PROXY} writes a second each, and spares");
+        let proxies = for_each(writes, WRITES_PER_PROXY);
+        settle(&mut self.proxies, proxies + proxies.div_ceil(PROXIES_PER_SPARE), why);
         let shards = for_each(files, FILES_PER_SHARD).max(for_each(writes, WRITES_PER_SHARD));
         let why = format!(
             "shards: up to {FILES_PER_SHARD} files and {WRITES_PER_SHARD} writes a second each"
@@ -62,9 +67,17 @@ mod tests {
     fn sizing_follows_rate_and_files_and_keeps_what_was_asked_for() {
         let mut layout = Layout { proxies: Some(3), ..Layout::default() };
         let reasons = layout.size_for(3_900_000, 2_000_000_000);
-        assert_eq!((layout.shards, layout.proxies), (Some(25), Some(3)));
-        assert_eq!(layout.grid, Some(Shape { rows: 3, columns: 4 }));
+        assert_eq!((layout.shards, layout.proxies), (Some(10), Some(3)));
+        assert_eq!(layout.grid, Some(Shape { rows: 3, columns: 2 }));
         assert!(reasons.iter().all(|reason| !reason.contains("proxy")));
         layout.membership().expect("the layout is sound");
+    }
+
+    #[test]
+    fn with_sidecars_four_million_operations_need_about_fifty_servers() {
+        let mut layout = Layout { sidecars: Some(24), ..Layout::default() };
+        layout.size_for(3_900_000, 2_000_000_000);
+        assert_eq!((layout.batchers, layout.proxies), (Some(7), Some(8)));
+        assert_eq!(layout.membership().unwrap().nodes.len(), 24 + 53);
     }
 }
