@@ -36,6 +36,8 @@ const LONG_RESULT_BYTES: usize = 256;
 /// many replies share one message. Each thread should keep one and reuse it.
 #[derive(Debug, Default)]
 pub struct Output {
+    /// A peer of the same shard. The short results that it is to send are sent from here too.
+    pub also_answers_for: Option<NodeId>,
     /// The message being built for each unbatcher. Clients choose these keys, so the hasher is
     /// seeded at random. Iteration follows insertion order, and so stays deterministic.
     open: IndexMap<NodeId, Draft, RandomState>,
@@ -195,6 +197,11 @@ impl Sink<'_> {
             if let Some((account, bytes)) = self.long_result(arrival, outcome) {
                 self.out.accounts.charge(account, 0, bytes);
             }
+            self.out.answer(arrival.reply_to, outcome);
+        } else if self.out.also_answers_for == Some(arrival.responder)
+            && self.me.is_some()
+            && outcome.is_ok_and(|result| result.len() < LONG_RESULT_BYTES)
+        {
             self.out.answer(arrival.reply_to, outcome);
         }
     }

@@ -48,6 +48,13 @@ pub struct Each<'a, T> {
     item: PhantomData<T>,
 }
 
+impl<'a, T> Each<'a, T> {
+    /// The bytes that have not been decoded yet.
+    pub fn rest(&self) -> &'a [u8] {
+        self.rest
+    }
+}
+
 impl<'a, T: Deserialize<'a>> Iterator for Each<'a, T> {
     type Item = Result<T, Malformed>;
 

@@ -82,7 +82,7 @@ function sparkline(values) {
 }
 
 /** Nodes with the same trouble share a line, so that a lost zone is one line and not three hundred. */
-export function drawTroubles({ troubled }) {
+export function drawTroubles({ troubled, survey }) {
   const severity = (node) => ["diverged", "down", "waiting"].indexOf(node.state);
   const sorted = troubled.toSorted((a, b) => severity(a) - severity(b));
   const groups = [...Map.groupBy(sorted, (node) => node.reasons.join().replace(/\d+/g, "")).values()];
@@ -97,7 +97,14 @@ export function drawTroubles({ troubled }) {
     html("h2", {}, "Down or waiting"),
     groups.length ? html("ul", {}, groups.slice(0, MOST_TROUBLES).map(line)) : html("p", {}, "Every node is doing its job."),
     groups.length > MOST_TROUBLES && html("p", {}, "There are more: `gridlog status` lists them."),
+    survey.slow_hosts.length > 0 && html("h2", {}, "Slow machines"),
+    survey.slow_hosts.length > 0 && html("ul", {}, survey.slow_hosts.slice(0, MOST_TROUBLES).map(slowHost)),
   );
+}
+
+function slowHost({ host, node, lateness_ms: lateness }) {
+  const why = `${node} runs ${lateness.toFixed(1)} ms late on average`;
+  return html("li", {}, html("i", { class: "node waiting" }), html("b", {}, host), html("p", {}, why));
 }
 
 export function drawLoads(reading) {

@@ -106,6 +106,13 @@ pub enum Unsound {
     BadSidecar(String),
 }
 
+impl Member {
+    /// The machine that it runs on: its address without the port.
+    pub fn host(&self) -> &str {
+        self.address.rsplit_once(':').map_or(&self.address, |(host, _)| host)
+    }
+}
+
 impl Membership {
     pub fn with_role(&self, role: Role) -> impl Iterator<Item = NodeId> + '_ {
         self.nodes.iter().filter(move |(_, node)| node.roles.contains(&role)).map(|(&id, _)| id)
@@ -134,6 +141,13 @@ impl Membership {
             node.shard.into_iter().for_each(|shard| shards.entry(shard).or_default().push(id));
         }
         shards
+    }
+
+    /// Whether the nodes are on more than one host. Nodes on one host stall together, so there is
+    /// nothing to gain by sending work to two of them, or by preferring one.
+    pub fn spans_hosts(&self, nodes: impl IntoIterator<Item = NodeId>) -> bool {
+        let mut hosts = nodes.into_iter().filter_map(|id| self.nodes.get(&id)).map(Member::host);
+        hosts.next().is_some_and(|first| hosts.any(|host| host != first))
     }
 
     pub fn name_of(&self, node: NodeId) -> &str {

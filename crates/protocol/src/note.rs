@@ -19,6 +19,7 @@ pub enum Note {
     OldestWritesReserved,
     BatchesResent,
     WatermarksHedged,
+    ReadsHedged,
     ReadsReturned,
     // Leader
     SlotsGranted,
@@ -30,6 +31,8 @@ pub enum Note {
     VotesRecovered,
     WatermarksFilled,
     Reconfigurations,
+    ActiveProxiesChanged,
+    HandoversForSpeed,
     // Proxy
     SlotsChosen,
     SlotsRelayed,
@@ -72,4 +75,5 @@ pub enum Note {
     VacantStarts,
     // Unbatcher
     RepliesSent,
+    DuplicateResultsDropped,
 }

@@ -10,6 +10,10 @@
 //! A machine that is short of CPU shows it too: a role gets to send some time after its pause has
 //! ended. Every hop of a request then waits about as long, so the pause grows with it.
 //! Fewer, larger messages give CPU back, and the pause shrinks again once there is enough.
+//!
+//! A message to another machine costs both ends several times what a local one does. A batch that
+//! fans out over the network therefore [pauses for longer](Pace::spend_on_network). Under a light load
+//! a batch touches few shards, so a large cluster that is idle waits no longer than a small one.
 
 use std::time::Duration;
 
@@ -21,6 +25,9 @@ const PAUSE_IN_LATENESSES: u32 = 16;
 const WAKING: Duration = Duration::from_micros(100);
 /// How many sends the lateness is averaged over.
 const MEMORY: u32 = 32;
+
+/// A message between machines costs as much as this many local ones.
+const NETWORK_COST: u64 = 5;
 
 #[derive(Default)]
 pub(crate) struct Pace {
@@ -59,6 +66,14 @@ impl Pace {
         self.paid = cx.now + cost;
         self.next = cx.now + cost.max(for_network).max(for_cpu);
         self.is_awaited = false;
+    }
+
+    /// Lengthens the pause that [`Self::spend`] has begun, for `messages` that cross the network.
+    /// This only trades the median for the tail, so it stops at a twentieth of the patience.
+    pub fn spend_on_network(&mut self, messages: usize, cx: &Context) {
+        let cost = Duration::from_secs(messages as u64 * NETWORK_COST)
+            / cx.settings.messages_per_second.max(1);
+        self.next = self.next.max(cx.now + cost.min(cx.settings.patience / 20));
     }
 }
 

@@ -28,6 +28,8 @@ pub const DURABILITY_REPORT: Renewal = Renewal::new(5.0, 20, Duration::from_secs
 pub const DISK_FULL_REPORT: Renewal = Renewal::new(1.0, 5, Duration::from_secs(1));
 /// A standby pings the leader, which hands over only to a standby that it knows to be up.
 pub const STANDBY_PING: Renewal = Renewal::new(1.0 / 3.0, 2, Duration::from_millis(400));
+/// The leader tells the proxies which of them are active, and they tell the batchers.
+pub const ACTIVE_PROXIES: Renewal = Renewal::new(2.5, 10, Duration::from_secs(1));
 /// A replica that loads a peer's checkpoint asks the peer to keep the journal that follows it.
 pub const STATE_TRANSFER_HOLD: Renewal = Renewal::new(3.0, 30, Duration::from_secs(3));
 /// A replica that gains a partition asks again for a chunk, and the source keeps the chunk for it.

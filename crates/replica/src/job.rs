@@ -81,6 +81,8 @@ pub struct Round {
     /// The lanes have reads deferred from earlier rounds, so this one is more work than its size
     /// suggests.
     pub has_deferred_reads: bool,
+    /// A peer whose writes this replica answers as well as its own.
+    pub also_answers_for: Option<NodeId>,
 }
 
 impl Round {

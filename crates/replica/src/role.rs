@@ -30,6 +30,7 @@ use crate::serving::log_check::LogCheck;
 use crate::serving::memory::MemoryReporter;
 use crate::serving::progress::Progress;
 use crate::serving::reads::{Read, Reads};
+use crate::serving::second_answers::SecondAnswers;
 use crate::serving::state_hashes::StateHashes;
 use crate::serving::submit::Submitter;
 
@@ -61,6 +62,7 @@ pub struct Replica {
     pub(crate) budgets: Budgets,
     pub(crate) state_hashes: StateHashes,
     pub(crate) submitter: Submitter,
+    pub(crate) second_answers: SecondAnswers,
     pub(crate) tenants: TenantMemory,
     pub(crate) catch_up_source: CatchUpSource,
     pub(crate) pending_imports: PendingImports,
@@ -115,6 +117,7 @@ impl ReplicaRole for Replica {
             budgets: Budgets::default(),
             state_hashes: StateHashes::default(),
             submitter: Submitter::default(),
+            second_answers: SecondAnswers::default(),
             tenants: TenantMemory::default(),
             catch_up_source: CatchUpSource::default(),
             pending_imports: PendingImports::default(),
@@ -164,8 +167,9 @@ impl ReplicaRole for Replica {
                 self.learner.on_committed(slot);
                 self.next_report = cx.now;
             }
-            ToReplica::Read { epoch, watermark, queries } => {
-                let read = Read { batcher: from, epoch, watermark, queries, arrived: cx.now };
+            ToReplica::Read { epoch, watermark, queries, hedging } => {
+                let arrived = cx.now;
+                let read = Read { batcher: from, epoch, watermark, queries, hedging, arrived };
                 self.on_read(read, cx);
             }
             ToReplica::Ping { sent } => self.on_ping(from, sent, cx),

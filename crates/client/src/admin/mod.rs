@@ -1,6 +1,7 @@
 //! Questions and orders for single nodes, and what operators' tools make of them.
 
 mod line;
+mod slow_hosts;
 mod survey;
 mod verify;
 
@@ -19,6 +20,7 @@ use tokio::time::{Instant, sleep_until};
 
 use self::line::Line;
 pub use self::line::ReplicaReader;
+pub use self::slow_hosts::SlowHost;
 pub use self::survey::{NodeReport, Survey, status, status_in_turns};
 pub use self::verify::{ShardVerdict, Verdict, verify};
 use crate::{Cluster, Failure};

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use axum::body::Bytes;
 use gridlog_client::Cluster;
-use gridlog_client::admin::{self, NodeReport, Survey};
+use gridlog_client::admin::{self, NodeReport, SlowHost, Survey};
 use gridlog_protocol::latency::Histogram;
 use gridlog_protocol::wire::status::Status;
 use gridlog_protocol::{Epoch, Member, NodeId};
@@ -78,6 +78,7 @@ struct View {
     columns: Vec<Vec<NodeId>>,
     write_quorum: usize,
     latency_bounds_us: Vec<u128>,
+    slow_hosts: Vec<SlowHost>,
     nodes: Vec<NodeView>,
 }
 
@@ -108,6 +109,7 @@ impl View {
             columns: grid.columns.clone(),
             write_quorum: grid.write_quorum,
             latency_bounds_us: bounds.map(|bound| bound.as_micros()).collect(),
+            slow_hosts: survey.slow_hosts(),
             nodes: survey.nodes.into_iter().map(NodeView::of).collect(),
         }
     }
@@ -125,6 +127,7 @@ impl NodeView {
 
 /// Most of a status is zeros, for the roles that the node does not have.
 fn abridged(mut status: Status) -> Status {
+    status.lateness.clear();
     status.counts.retain(|_, count| *count > 0);
     status.latencies.retain(|_, histogram| histogram.count() > 0);
     status.replica.iter_mut().for_each(|replica| replica.state_hashes.clear());

@@ -2,6 +2,7 @@
 
 mod admission;
 mod deferrals;
+mod hedges;
 mod outbox;
 mod over_budget;
 mod pressure;
@@ -33,6 +34,7 @@ use self::writes::Writes;
 use crate::tenants::{Admitted, Paths, Queued, Queues};
 use crate::wire::frontend::{Refusal, Request};
 use crate::wire::message::ToBatcher;
+use crate::wire::status::Status;
 use crate::wire::value::{Broadcast, ReplyTo};
 use crate::{
     ClientId, ConnId, Context, Epoch, LogId, NodeId, Note, Principal, Role, Seq, Tag, Time,
@@ -162,9 +164,11 @@ impl Batcher {
     pub fn on_message(&mut self, from: NodeId, message: ToBatcher, cx: &mut Context) {
         match message {
             ToBatcher::Logged { ticket } => self.writes.on_logged(ticket, cx),
+            ToBatcher::ActiveProxies(active) => self.writes.on_active_proxies(active, cx),
             ToBatcher::Watermark { ticket, slot } => {
                 self.reads.on_watermark(from, ticket, slot, &mut self.shards, cx);
             }
+            ToBatcher::Answered { ticket } => self.reads.hedges.on_answered(from, ticket, cx),
             ToBatcher::Returned { queries } => {
                 cx.note(Note::ReadsReturned);
                 self.reads.start_over(&queries, &mut self.shards, cx);
@@ -221,6 +225,7 @@ impl Batcher {
         self.shards.poll(cx);
         self.writes.poll(&mut self.shards, cx);
         self.reads.poll(&self.shards, cx);
+        self.reads.hedges.poll(&mut self.shards, cx);
     }
 
     /// Where requests have had to wait since the last call.
@@ -237,6 +242,11 @@ impl Batcher {
             short: longer_than(cx.shared_queue_delay(), log.peak, reads.peak, Duration::ZERO),
             long: longer_than(overload, log.standing, reads.standing, overload),
         }
+    }
+
+    pub fn status(&self, status: &mut Status, cx: &Context) {
+        status.lateness.extend(self.writes.proxies.lateness(cx));
+        status.lateness.extend(self.shards.lateness(cx).filter(|&(node, _)| node != cx.me));
     }
 
     /// Whether its clients would be better off at another batcher.

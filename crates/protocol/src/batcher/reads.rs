@@ -9,12 +9,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::hedges::{self, Hedges};
 use super::pressure::Pressure;
 use super::queueing::QueueDetector;
 use super::shards::Shards;
 use super::waiting::{Addressee, Waiting};
 use crate::pace::Pace;
-use crate::wire::message::{Message, ToAcceptor, ToReplica};
+use crate::wire::message::{Hedging, Message, ToAcceptor};
 use crate::wire::value::Query;
 use crate::{Context, Epoch, NodeId, Note, ShardId, Slot, Stage, Ticket, Time, codec};
 
@@ -27,6 +28,7 @@ const ROUNDS_PER_RACE: u32 = 256;
 pub(super) struct Reads {
     waiting: Waiting,
     rounds: VecDeque<Round>,
+    pub hedges: Hedges,
     pace: Pace,
     /// The read quorum that finished the last round.
     quickest: Vec<NodeId>,
@@ -73,6 +75,8 @@ impl Reads {
 
     pub fn on_membership(&mut self, shards: &mut Shards, cx: &Context) {
         self.quickest.clear();
+        // Their watermarks are of the last epoch, and a copy would claim them for this one.
+        self.hedges = Hedges::default();
         let begun = std::mem::take(&mut self.rounds).into_iter().flat_map(|round| round.queries);
         for (_, queries) in begun.chain(self.waiting.take()) {
             self.start_over(&queries, shards, cx);
@@ -105,12 +109,12 @@ impl Reads {
         self.last_round_took = cx.now.since(round.began);
         cx.time(Stage::ReadRound, self.last_round_took);
         self.queueing.observe(self.last_round_took, cx.now);
-        let (epoch, watermark) = (cx.membership.epoch, round.watermark);
+        let watermark = round.watermark;
         // This round began after the earlier rounds' reads had arrived, so it serves them too.
         for (addressee, queries) in self.rounds.drain(..=index).flat_map(|round| round.queries) {
-            if let Some(replica) = addressee.replica(shards, cx) {
-                let read = ToReplica::Read { epoch, watermark, queries };
-                cx.send(replica, Message::Replica(read));
+            match addressee {
+                Addressee::AnyOf(shard) => self.hedges.send(shard, watermark, queries, shards, cx),
+                Addressee::Only(to) => hedges::send(to, watermark, queries, Hedging::None, cx),
             }
         }
         self.hedge_at = cx.now + self.hedge_delay(cx);
@@ -145,6 +149,9 @@ impl Reads {
         }
         let messages = (2 * (self.quickest.len() + queries.len())).max(shards.fan_in);
         self.pace.spend(messages, self.last_round_took, cx);
+        if shards.are_remote {
+            self.pace.spend_on_network(2 * (self.quickest.len() + queries.len()), cx);
+        }
         if self.rounds.is_empty() {
             self.hedge_at = cx.now + self.hedge_delay(cx);
         }

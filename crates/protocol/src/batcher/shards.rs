@@ -25,6 +25,8 @@ pub(super) struct Shards {
     next_review: Time,
     /// If every batcher sends one batch, the busiest node behind them gets this many messages.
     pub fan_in: usize,
+    /// Whether any replica is on another host.
+    pub are_remote: bool,
 }
 
 struct Shard {
@@ -54,7 +56,9 @@ impl Shards {
             shards.push(Some(Shard { replicas, pressure: Pressure::None, asked_for: false }));
         }
         let homes = Box::new([None; CACHED_PARTITIONS]);
-        Shards { homes, shards, next_review: cx.now, fan_in: fan_in(cx) }
+        let with_replicas = cx.membership.with_role(Role::Replica).chain([cx.me]);
+        let are_remote = !cx.membership.plain && cx.membership.spans_hosts(with_replicas);
+        Shards { homes, shards, next_review: cx.now, fan_in: fan_in(cx), are_remote }
     }
 
     #[inline]
@@ -101,6 +105,11 @@ impl Shards {
         self.get(id).map(|shard| shard.replicas.pick(cx))
     }
 
+    /// Whether a second replica of the shard may be given the same reads.
+    pub fn may_hedge(&mut self, id: ShardId) -> bool {
+        self.get(id).is_some_and(|it| it.replicas.spans_hosts() && it.pressure == Pressure::None)
+    }
+
     /// A live replica of the shard that is not among `these`.
     pub fn pick_but(&mut self, id: ShardId, these: &[NodeId], cx: &Context) -> Option<NodeId> {
         self.get(id)?.replicas.best_but(these, cx)
@@ -120,6 +129,10 @@ impl Shards {
         let is_queued = |shard: &Shard| shard.replicas.backlog(cx) > limit;
         let queued = shards.filter(|(_, shard)| shard.as_ref().is_some_and(is_queued));
         queued.fold(Paths::NONE, |paths, (id, _)| paths | Paths::shard(id))
+    }
+
+    pub fn lateness(&self, cx: &Context) -> impl Iterator<Item = (NodeId, Duration)> {
+        self.shards.iter().flatten().flat_map(|shard| shard.replicas.lateness(cx))
     }
 
     pub fn are_all_down(&self, cx: &Context) -> bool {

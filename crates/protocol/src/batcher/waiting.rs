@@ -55,13 +55,3 @@ impl Waiting {
             .collect()
     }
 }
-
-impl Addressee {
-    /// `None` if the shard no longer holds anything.
-    pub fn replica(self, shards: &mut Shards, cx: &Context) -> Option<NodeId> {
-        match self {
-            Addressee::AnyOf(shard) => shards.pick(shard, cx),
-            Addressee::Only(replica) => Some(replica),
-        }
-    }
-}

@@ -21,6 +21,8 @@ const PROXIES_PER_BATCHER: usize = 3;
 
 pub(super) struct Writes {
     pub proxies: Pool,
+    /// The proxies that the leader would like used. The others are spares.
+    active: Vec<NodeId>,
     /// Watches the time from sealing a batch to hearing that it is logged.
     pub queueing: QueueDetector,
     /// How often it has given up on its few proxies and taken the next few.
@@ -50,7 +52,8 @@ struct Unlogged {
 impl Writes {
     pub fn new(cx: &Context) -> Writes {
         Writes {
-            proxies: few_proxies(0, cx),
+            proxies: few_proxies(&[], 0, cx),
+            active: Vec::new(),
             queueing: QueueDetector::default(),
             moves: 0,
             last_move: cx.now,
@@ -125,10 +128,13 @@ impl Writes {
     /// batcher then names itself, which no replica of that shard is expected to match.
     fn seal(&mut self, shards: &mut Shards, cx: &mut Context) {
         let batch = self.open.seal(|shard| shards.pick(shard, cx).unwrap_or(cx.me));
-        let (ticket, proxy) = (cx.ticket(), self.proxies.pick(cx));
+        let (ticket, proxy) = (cx.ticket(), self.proxies.pick_preferring(&self.active, cx));
         cx.send(proxy, Message::Proxy(ToProxy::Submit { ticket, batch: batch.clone() }));
         let messages = (2 + 2 * batch.by_shard.len()).max(shards.fan_in);
         self.pace.spend(messages, self.proxies.round_trip(), cx);
+        if shards.are_remote {
+            self.pace.spend_on_network(2 + 2 * batch.by_shard.len(), cx);
+        }
         self.unlogged_bytes += batch.size_bytes();
         self.unlogged.insert(ticket, Unlogged { batch, sealed: cx.now, proxy, sent: cx.now });
     }
@@ -146,15 +152,24 @@ impl Writes {
         }
     }
 
+    pub fn on_active_proxies(&mut self, active: Vec<NodeId>, cx: &Context) {
+        if active != self.active {
+            (self.active, self.moves) = (active, 0);
+            let earlier = std::mem::replace(&mut self.proxies, few_proxies(&self.active, 0, cx));
+            self.proxies.inherit(earlier);
+        }
+    }
+
     pub fn on_membership(&mut self, cx: &Context) {
-        self.proxies = few_proxies(self.moves, cx);
+        self.proxies = few_proxies(&self.active, self.moves, cx);
         self.last_logged_by.clear();
     }
 
     /// Sends every batch that is not known to be logged, without waiting for its timeout.
     pub fn submit_again(&mut self, cx: &mut Context) {
         for (&ticket, unlogged) in &mut self.unlogged {
-            (unlogged.proxy, unlogged.sent) = (self.proxies.pick(cx), cx.now);
+            (unlogged.proxy, unlogged.sent) =
+                (self.proxies.pick_preferring(&self.active, cx), cx.now);
             let batch = unlogged.batch.clone();
             cx.send(unlogged.proxy, Message::Proxy(ToProxy::Submit { ticket, batch }));
         }
@@ -175,7 +190,7 @@ impl Writes {
         if cx.now.since(self.last_move) > cx.patience() && self.proxies.is_down(cx) && has_others()
         {
             (self.moves, self.last_move) = (self.moves + 1, cx.now);
-            self.proxies = few_proxies(self.moves, cx);
+            self.proxies = few_proxies(&self.active, self.moves, cx);
         }
     }
 
@@ -190,7 +205,7 @@ impl Writes {
             let moved = self.last_logged_by.get(&unlogged.proxy).copied().unwrap_or_default();
             let is_stalled = waited.min(cx.now.since(moved)) > cx.patience() / 2;
             if is_stalled && !self.proxies.is_fit(unlogged.proxy, cx) {
-                unlogged.proxy = self.proxies.pick(cx);
+                unlogged.proxy = self.proxies.pick_preferring(&self.active, cx);
             } else if waited < earlier.clamp(cx.patience() * 4, cx.patience() * 20) {
                 continue;
             }
@@ -221,12 +236,21 @@ impl Writes {
     }
 }
 
-fn few_proxies(moves: usize, cx: &Context) -> Pool {
-    let all: Vec<_> = cx.membership.with_role(Role::Proxy).collect();
+/// A batcher's few proxies: its own if it has one, then active ones, then spares. Each batcher starts
+/// at a different place among both kinds, and each of its `moves` takes it on to the next few.
+fn few_proxies(active: &[NodeId], moves: usize, cx: &Context) -> Pool {
+    let all = || cx.membership.with_role(Role::Proxy);
     let rank = cx.membership.with_role(Role::Batcher).position(|node| node == cx.me).unwrap_or(0);
-    let own = all.iter().position(|&node| node == cx.me);
-    let first = own.unwrap_or(rank * PROXIES_PER_BATCHER) + moves * PROXIES_PER_BATCHER;
-    let few = (first..).take(PROXIES_PER_BATCHER.min(all.len())).map(|i| all[i % all.len()]);
+    let own = all().position(|node| node == cx.me);
+    let (mut order, mut spares): (Vec<_>, Vec<_>) =
+        all().partition(|node| own.is_some() || active.is_empty() || active.contains(node));
     let batchers = cx.membership.with_role(Role::Batcher).count();
-    Pool::new(few, batchers * PROXIES_PER_BATCHER / all.len(), cx).setting_patience()
+    let links = batchers * PROXIES_PER_BATCHER / order.len().max(PROXIES_PER_BATCHER);
+    for kind in [&mut order, &mut spares] {
+        let first = own.unwrap_or(rank * PROXIES_PER_BATCHER) % kind.len().max(1);
+        kind.rotate_left(first);
+    }
+    order.append(&mut spares);
+    let few = (moves * PROXIES_PER_BATCHER..).take(PROXIES_PER_BATCHER.min(order.len()));
+    Pool::new(few.map(|index| order[index % order.len()]), links, cx).setting_patience()
 }

@@ -19,7 +19,7 @@ use crate::disk::{DiskEvent, Recovered};
 use crate::leader::Leader;
 use crate::proxy::Proxy;
 use crate::tenants::Tenants;
-use crate::unbatcher::{self, Receipts, Unbatcher};
+use crate::unbatcher::{self, Duplicates, Receipts, Unbatcher};
 use crate::wire::message::{Envelope, Found, Message};
 use crate::wire::status::Status;
 use crate::{ConnId, Context, Effect, Epoch, Membership, NodeId, Note, Role, Tag, Time};
@@ -35,6 +35,7 @@ pub struct Host<R: ReplicaRole> {
     replica: Option<Hosted<R>>,
     unbatcher: Option<Unbatcher>,
     receipts: Receipts,
+    duplicates: Option<Duplicates>,
     clients: BTreeMap<ConnId, Credentials>,
     gate: Gate,
     tenants: Tenants,
@@ -74,6 +75,7 @@ impl<R: ReplicaRole> Host<R> {
             replica: has_shard.then(|| Hosted::new(&mut cx)),
             unbatcher: roles.contains(&Role::Unbatcher).then(Unbatcher::default),
             receipts: Receipts::default(),
+            duplicates: Duplicates::new(&cx),
             clients: BTreeMap::new(),
             gate: |_, _, _| false,
             tenants: Tenants::new(&cx),
@@ -134,7 +136,7 @@ impl<R: ReplicaRole> Host<R> {
             Message::Replica(message) => {
                 self.replica.as_mut()?.deliver(cx, |it, cx| it.on_message(from, message, cx))
             }
-            Message::Unbatcher(replies) => unbatcher::on_replies(replies, cx),
+            Message::Unbatcher(replies) => unbatcher::on_replies(replies, &mut self.duplicates, cx),
             Message::AskReceipt(receipt) => self.receipts.on_ask(from, receipt, cx),
             Message::Found(asker, found) => self.on_found(from, asker, found)?,
             Message::Tenants(census) => self.tenants.on_message(from, census, cx),
@@ -167,6 +169,7 @@ impl<R: ReplicaRole> Host<R> {
         cx.membership = membership.clone();
         cx.effects.push(Effect::Membership(membership));
         self.gossip = Gossip::default();
+        self.duplicates = Duplicates::new(cx);
         self.batcher.iter_mut().for_each(|batcher| batcher.on_membership(cx));
         self.leader.iter_mut().for_each(|leader| leader.on_membership(cx));
         self.proxy.iter_mut().for_each(|proxy| proxy.on_membership(cx));
@@ -258,7 +261,9 @@ impl<R: ReplicaRole> Host<R> {
         };
         status.process = self.cx.process.clone();
         status.planner = self.cx.planner.clone();
-        self.leader.iter().for_each(|leader| leader.status(&mut status));
+        self.batcher.iter().for_each(|batcher| batcher.status(&mut status, &self.cx));
+        self.proxy.iter().for_each(|proxy| proxy.status(&mut status, &self.cx));
+        self.leader.iter().for_each(|leader| leader.status(&mut status, &self.cx));
         self.acceptor.iter().for_each(|acceptor| acceptor.status(&mut status, &self.cx));
         self.replica.iter().for_each(|replica| replica.role.status(&self.cx, &mut status));
         status.waiting.extend(self.describe_log());

@@ -3,6 +3,7 @@
 //! Whatever goes wrong, the remedy is the same: take a higher ballot. That replaces a dead leader,
 //! fills the hole that a dead proxy left, and lets a restarted acceptor back in.
 
+mod active_proxies;
 mod change;
 mod election;
 mod office;
@@ -15,11 +16,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use self::active_proxies::ActiveProxies;
 use self::change::{Change, Step};
 use self::office::{Election, Motive};
 use self::term::{Ask, Given, Term};
 use self::trim::Checkpoints;
-use self::watch::Watch;
+use self::watch::{Delays, Watch};
 use crate::acceptor::FULL_DISK_DELAY;
 use crate::disk_history::DiskHistory;
 use crate::peers::{DOWN, Pool};
@@ -52,6 +54,7 @@ pub(crate) struct Leader {
     /// A read is waiting for this slot.
     wanted: Slot,
     proxies: Pool,
+    active_proxies: ActiveProxies,
     watch: Watch,
     checkpoints: Checkpoints,
     next_trim: Time,
@@ -75,6 +78,7 @@ impl Leader {
             asks: BTreeMap::new(),
             wanted: Slot::default(),
             proxies: all_proxies(cx),
+            active_proxies: ActiveProxies::default(),
             watch: Watch::new(cx),
             checkpoints: Checkpoints::default(),
             next_trim: cx.now,
@@ -101,6 +105,9 @@ impl Leader {
                     term.on_pong(from, sent, working_on, cx.now);
                 }
             }
+            ToLeader::ProxyLoad { bytes_per_second } => {
+                self.active_proxies.on_load(from, bytes_per_second)
+            }
             ToLeader::Inherited { ticket, incarnation, through } => {
                 if let Some(change) = &mut self.change {
                     change.on_inherited(from, ticket, (incarnation, through), cx);
@@ -115,7 +122,7 @@ impl Leader {
             }
             ToLeader::Fenced { promised } => self.on_fenced(promised, cx),
             ToLeader::Rejoin => self.on_rejoin(from, cx),
-            ToLeader::Ping { delay } => self.on_ping(from, delay, cx),
+            ToLeader::Ping { delay, usual } => self.on_ping(from, Delays { now: delay, usual }, cx),
             ToLeader::Pong => self.on_pong(from, cx),
             ToLeader::TakeOver => self.stand(Motive::Invited, cx),
         }
@@ -220,6 +227,9 @@ impl Leader {
             let point = self.checkpoints.trim_point(cx).min(self.progress.committed);
             self.progress.trimmed = self.progress.trimmed.max(point);
         }
+        if self.term.is_some() {
+            self.active_proxies.poll(&self.proxies, cx);
+        }
         self.poll_change(cx);
         self.give_out_slots(cx);
         self.look_for_holes(cx);
@@ -258,7 +268,12 @@ impl Leader {
         // standbys that it is well.
         let is_deaf = self.proxies.is_down(cx);
         if term.has_room() && !is_deaf && cx.due(term.last_given_at() + cx.patience() / 2) {
-            term.tick(quickest, self.progress, cx);
+            // If a second proxy gets its slot chosen, the fault is with the one that the log waits for.
+            let awaited = term.oldest().map(|(_, given)| given.proxy);
+            let other = awaited.and_then(|proxy| self.proxies.best_but(&[proxy], cx));
+            let other =
+                other.filter(|&it| self.active_proxies.is_spare(it) && self.proxies.is_fit(it, cx));
+            term.tick(other.unwrap_or(quickest), self.progress, cx);
         }
     }
 
@@ -299,7 +314,8 @@ impl Leader {
         if self.is_in_office() { Some(cx.me) } else { self.watch.leader(cx) }
     }
 
-    pub fn status(&self, status: &mut Status) {
+    pub fn status(&self, status: &mut Status, cx: &Context) {
+        status.lateness.extend(self.proxies.lateness(cx));
         let leading = self.term.as_ref().is_some_and(Term::is_open);
         status.leader =
             Some(LeaderStatus { leading, ballot: self.ballot, progress: self.progress });

@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::Leader;
 use super::election::{Campaign, Probe};
 use super::term::Term;
+use super::watch::Delays;
 use crate::grid::Standing;
 use crate::wire::message::{Found, Message, Report, ToLeader, ToProxy};
 use crate::{Ballot, Context, Incarnation, LogId, NodeId, Note, Role, Slot, Ticket};
@@ -112,13 +113,25 @@ impl Leader {
         self.on_chosen(ballot, slot, cx);
     }
 
-    pub(super) fn on_ping(&mut self, standby: NodeId, delay: Duration, cx: &mut Context) {
-        self.watch.on_ping(standby, delay, self.proxies.best(cx).1, cx);
+    pub(super) fn on_ping(&mut self, standby: NodeId, delays: Delays, cx: &mut Context) {
+        let own = self.delays(cx);
+        self.watch.on_ping(standby, delays, own, cx);
         if self.term.is_some() && self.watch.is_outdone_by(standby, cx) {
+            self.hand_over(standby, cx);
+        } else if self.term.is_some() && self.change.is_none() && self.watch.is_calmer(standby, cx)
+        {
+            cx.note(Note::HandoversForSpeed);
+            self.watch.remember_as_leader(own, cx);
             self.hand_over(standby, cx);
         } else if self.is_in_office() && self.is_effective(cx) {
             cx.send(standby, Message::Leader(ToLeader::Pong));
         }
+    }
+
+    /// In plain MultiPaxos a new leader means moving every client, which a calmer host is not worth.
+    fn delays(&self, cx: &Context) -> Delays {
+        let usual = self.proxies.usual_best(cx).filter(|_| !cx.membership.plain);
+        Delays { now: self.proxies.best(cx).1, usual }
     }
 
     /// Whether the log is moving, or waits for something that another leader would wait for too.
@@ -172,7 +185,7 @@ impl Leader {
 
     pub(super) fn poll_office(&mut self, cx: &mut Context) {
         if !self.is_in_office() && !self.draining {
-            self.watch.ping(self.proxies.best(cx).1, cx);
+            self.watch.ping(self.delays(cx), cx);
             if self.election.is_none() && self.watch.should_stand(cx) {
                 self.stand(Motive::Silence, cx);
             }

@@ -10,6 +10,22 @@ use crate::timeouts::STANDBY_PING;
 use crate::wire::message::{Message, ToLeader};
 use crate::{Context, NodeId, Role, Time};
 
+/// The leader gives way to a standby that is usually quicker by a quarter and by this much more, once
+/// that has lasted. An election stops the log for a few round trips, so it must be worth that.
+const CALMER_MARGIN: Duration = Duration::from_micros(500);
+const CALMER_FOR_PATIENCES: u32 = 30;
+/// For how long a node that gave way still counts as being as slow as it was while it led. Leading
+/// may itself be what slowed it, and two such nodes would otherwise take turns.
+const MEMORY_PATIENCES: u32 = 600;
+
+/// How long a leader node would take to get a value chosen.
+#[derive(Clone, Copy)]
+pub(super) struct Delays {
+    pub now: Duration,
+    /// The mean of the last few seconds, with the node's own stalls.
+    pub usual: Option<Duration>,
+}
+
 pub(super) struct Watch {
     /// The leader that last answered, and when.
     leader: Option<(NodeId, Time)>,
@@ -17,6 +33,8 @@ pub(super) struct Watch {
     stand_at: Time,
     next_ping: Time,
     standbys: BTreeMap<NodeId, Standby>,
+    /// Its usual delay when it last gave way for that, and until when that counts.
+    as_leader: (Duration, Time),
 }
 
 struct Standby {
@@ -25,12 +43,20 @@ struct Standby {
     delay: Duration,
     /// Since when it has been much quicker than this node.
     quicker_since: Option<Time>,
+    /// Since when its usual delay has been clearly below this node's.
+    calmer_since: Option<Time>,
 }
 
 impl Watch {
     pub fn new(cx: &Context) -> Watch {
         let stand_at = cx.now + cx.patience() / 2 * rank(cx);
-        Watch { leader: None, stand_at, next_ping: cx.now, standbys: BTreeMap::new() }
+        Watch {
+            leader: None,
+            stand_at,
+            next_ping: cx.now,
+            standbys: BTreeMap::new(),
+            as_leader: Default::default(),
+        }
     }
 
     pub fn leader(&self, cx: &Context) -> Option<NodeId> {
@@ -58,20 +84,43 @@ impl Watch {
         cx.due(self.stand_at)
     }
 
-    pub fn ping(&mut self, delay: Duration, cx: &mut Context) {
+    pub fn ping(&mut self, own: Delays, cx: &mut Context) {
         if cx.every(&mut self.next_ping, STANDBY_PING.period(cx.patience())) {
             let (me, membership) = (cx.me, cx.membership.clone());
+            let remembered = (cx.now < self.as_leader.1).then_some(self.as_leader.0);
+            let usual = own.usual.map(|usual| usual.max(remembered.unwrap_or_default()));
             for other in membership.with_role(Role::Leader).filter(|&node| node != me) {
-                cx.send(other, Message::Leader(ToLeader::Ping { delay }));
+                cx.send(other, Message::Leader(ToLeader::Ping { delay: own.now, usual }));
             }
         }
     }
 
-    pub fn on_ping(&mut self, from: NodeId, delay: Duration, own_delay: Duration, cx: &Context) {
-        let earlier = self.standbys.get(&from).and_then(|standby| standby.quicker_since);
-        let quicker = delay < DOWN && own_delay > delay * 3 + cx.patience() / 10;
-        let quicker_since = quicker.then(|| earlier.unwrap_or(cx.now));
-        self.standbys.insert(from, Standby { heard: cx.now, delay, quicker_since });
+    pub fn on_ping(&mut self, from: NodeId, its: Delays, own: Delays, cx: &Context) {
+        let earlier = self.standbys.get(&from);
+        let is_quicker = its.now < DOWN && own.now > its.now * 3 + cx.patience() / 10;
+        let is_calmer = its.usual.zip(own.usual).is_some_and(|(its, own)| {
+            own > its + its / 4 + CALMER_MARGIN && cx.membership.spans_hosts([from, cx.me])
+        });
+        let since = |holds: bool, before: Option<Time>| holds.then(|| before.unwrap_or(cx.now));
+        let standby = Standby {
+            heard: cx.now,
+            delay: its.now,
+            quicker_since: since(is_quicker, earlier.and_then(|it| it.quicker_since)),
+            calmer_since: since(is_calmer, earlier.and_then(|it| it.calmer_since)),
+        };
+        self.standbys.insert(from, standby);
+    }
+
+    /// Whether `standby` has stalled less than this node for long enough that it should lead.
+    pub fn is_calmer(&self, standby: NodeId, cx: &Context) -> bool {
+        let since = self.standbys.get(&standby).and_then(|standby| standby.calmer_since);
+        since.is_some_and(|since| cx.now.since(since) > cx.patience() * CALMER_FOR_PATIENCES)
+    }
+
+    pub fn remember_as_leader(&mut self, own: Delays, cx: &Context) {
+        let until = cx.now + cx.settings.patience * MEMORY_PATIENCES;
+        self.as_leader = (own.usual.unwrap_or_default(), until);
+        self.standbys.values_mut().for_each(|standby| standby.calmer_since = None);
     }
 
     /// The standbys that are up, quickest first.

@@ -47,3 +47,17 @@ fn an_urgent_send_waits_only_for_the_rate_of_messages() {
     cx.now = cx.now + COST;
     assert!(pace.is_ready_for_urgent(&mut cx) && !pace.is_ready(&mut cx));
 }
+
+#[test]
+fn fan_out_over_the_network_lengthens_the_pause_within_a_bound_but_not_for_urgent_sends() {
+    let pause_us = |messages| {
+        let (mut pace, mut cx) = (Pace::default(), two_proxies());
+        pace.spend(MESSAGES, Duration::ZERO, &cx);
+        pace.spend_on_network(messages, &cx);
+        let pause = pace.next.since(cx.now);
+        cx.now = cx.now + COST;
+        assert!(pace.is_ready_for_urgent(&mut cx));
+        pause.as_micros()
+    };
+    assert_eq!([0, 4, 18, 200].map(pause_us), [500, 1000, 4500, 5000]);
+}

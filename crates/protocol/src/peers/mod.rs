@@ -2,12 +2,18 @@
 //!
 //! Peers are judged against each other, not against a limit, so a cluster that is slow all over
 //! carries on, while one slow node loses its work to the rest.
+//!
+//! There are two time scales. The last two pings show a peer that has stalled, and it gets no work
+//! until it answers again. The mean of the last two seconds shows one whose machine keeps stalling,
+//! and it gets less work the later it is. That share changes smoothly, so nothing flaps.
 
+mod average;
 #[cfg(test)]
 mod tests;
 
 use std::time::Duration;
 
+use self::average::Average;
 use crate::wire::message::Message;
 use crate::{Context, NodeId, Time};
 
@@ -16,6 +22,10 @@ pub(crate) const DOWN: Duration = Duration::from_secs(3600);
 
 /// Pings slow down by one step for each of this many links, so that their rate at a node is bounded.
 const LINKS_PER_PING_STEP: usize = 64;
+
+/// A peer that is usually this much later than the best gets half as much work. Where delays are
+/// long, a quarter of the best delay takes its place.
+const LATENESS_FOR_HALF_SHARE: Duration = Duration::from_micros(500);
 
 pub(crate) struct Pool {
     peers: Vec<Peer>,
@@ -26,6 +36,9 @@ pub(crate) struct Pool {
     last_ping: Time,
     turn: usize,
     sets_patience: bool,
+    spans_hosts: bool,
+    /// How long after their time this node's own pings go out.
+    own_lateness: Average,
 }
 
 struct Peer {
@@ -38,22 +51,20 @@ struct Peer {
     link_down: bool,
     /// Whether it has answered anything since the last ping.
     has_answered: bool,
+    /// Of all its samples.
+    usual: Average,
+    /// Its share accrues here at each of its turns, and a piece of work costs one.
+    credit: f32,
 }
 
 impl Pool {
     /// `links` is how many such pairs the busier end of a ping is part of.
     pub fn new(peers: impl IntoIterator<Item = NodeId>, links: usize, cx: &Context) -> Pool {
-        let peer = |id| Peer {
-            id,
-            samples: [Duration::ZERO; 2],
-            backlog: Duration::ZERO,
-            round_trip: None,
-            silent_since: None,
-            link_down: false,
-            has_answered: false,
-        };
+        let peers: Vec<_> = peers.into_iter().map(Peer::new).collect();
         Pool {
-            peers: peers.into_iter().map(peer).collect(),
+            spans_hosts: cx.membership.spans_hosts(peers.iter().map(|peer| peer.id)),
+            own_lateness: Average::default(),
+            peers,
             period: 1 + (links / LINKS_PER_PING_STEP) as u32,
             last_used: None,
             next_ping: cx.now,
@@ -77,6 +88,9 @@ impl Pool {
             self.peers.iter().any(|peer| peer.silent_since.is_some() && peer.delay(cx) < DOWN);
         let doubtful = awaited && cx.due(self.last_ping + often.min(cx.patience()));
         let period = if in_use { often } else { often * 10 };
+        if cx.now >= self.next_ping {
+            self.own_lateness.add(cx.now.since(self.next_ping).min(longest_counted(cx)));
+        }
         if doubtful {
             self.next_ping = cx.now;
         }
@@ -96,6 +110,7 @@ impl Pool {
         let sample = cx.now.since(sent).saturating_add(backlog).min(DOWN);
         // One that comes back may be far behind, however quick it was before it went.
         peer.samples = [sample, if peer.delay(cx) < DOWN { peer.samples[0] } else { sample }];
+        peer.usual.add(sample.min(longest_counted(cx)));
         peer.backlog = backlog;
         peer.round_trip = (from != cx.me).then(|| cx.now.since(sent));
         peer.silent_since = (sent < self.last_ping).then_some(self.last_ping);
@@ -166,23 +181,93 @@ impl Pool {
         self.delay(node, cx) <= self.best(cx).1 * 3 + cx.patience() / 4
     }
 
-    /// The next in turn of those that keep up. A peer in this very process needs no turn.
+    /// Whether the peers are on more than one host.
+    pub fn spans_hosts(&self) -> bool {
+        self.spans_hosts
+    }
+
+    /// The mean delay of `node` over the last few seconds, if it is up and has been pinged enough.
+    pub fn usual_delay(&self, node: NodeId, cx: &Context) -> Option<Duration> {
+        let peer = self.peers.iter().find(|peer| peer.id == node)?;
+        peer.usual.get().filter(|_| peer.delay(cx) < DOWN)
+    }
+
+    /// How long it usually takes this node to hear from the best of its peers, counted from when it
+    /// meant to ask.
+    pub fn usual_best(&self, cx: &Context) -> Option<Duration> {
+        Some(self.usual_delays(cx).map(|(_, delay)| delay).min()? + self.own_lateness.get()?)
+    }
+
+    /// How much later than the best each peer usually is, and how late this node's own timers are.
+    pub fn lateness(&self, cx: &Context) -> Vec<(NodeId, Duration)> {
+        let best = self.usual_delays(cx).map(|(_, delay)| delay).min().unwrap_or_default();
+        let others = self.usual_delays(cx).filter(|&(node, _)| node != cx.me);
+        let own = self.own_lateness.get().map(|lateness| (cx.me, lateness));
+        others.map(|(node, delay)| (node, delay - best)).chain(own).collect()
+    }
+
+    fn usual_delays(&self, cx: &Context) -> impl Iterator<Item = (NodeId, Duration)> {
+        let live = self.peers.iter().filter(|peer| peer.delay(cx) < DOWN);
+        live.filter_map(|peer| Some((peer.id, peer.usual.get()?)))
+    }
+
+    /// Takes over what `earlier` knew of the peers that are in both.
+    pub fn inherit(&mut self, earlier: Pool) {
+        for known in earlier.peers {
+            if let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == known.id) {
+                *peer = known;
+            }
+        }
+        (self.last_used, self.own_lateness) = (earlier.last_used, earlier.own_lateness);
+        // Pongs may bring news that changes the pool, so a change must not cause a ping.
+        (self.last_ping, self.next_ping) = (earlier.last_ping, earlier.next_ping);
+    }
+
+    /// The next in turn of those that keep up. One that is usually later than the others misses
+    /// some of its turns. A peer in this very process needs no turn.
     pub fn pick(&mut self, cx: &Context) -> NodeId {
+        self.pick_preferring(&[], cx)
+    }
+
+    /// The same, but only from the `preferred` for as long as any of them keeps up.
+    pub fn pick_preferring(&mut self, preferred: &[NodeId], cx: &Context) -> NodeId {
         self.touch(cx);
         if self.peers.iter().any(|peer| peer.id == cx.me) && self.keeps_up(cx.me, cx) {
             return cx.me;
         }
+        let best = self.best(cx).1;
+        let is_prompt = |peer: &Peer| keeps_up(peer.delay(cx), best, cx);
+        let is_ideal = |peer: &Peer| preferred.contains(&peer.id) && is_prompt(peer);
+        let has_ideal = self.peers.iter().any(is_ideal);
+        let is_candidate = |peer: &Peer| if has_ideal { is_ideal(peer) } else { is_prompt(peer) };
+        let candidates = self.peers.iter().filter(|peer| self.spans_hosts && is_candidate(peer));
+        let usual_best = candidates.filter_map(|peer| peer.usual.get()).min();
         loop {
             self.turn += 1;
-            let node = self.peers[self.turn % self.peers.len()].id;
-            if self.keeps_up(node, cx) {
-                return node;
+            let index = self.turn % self.peers.len();
+            let peer = &mut self.peers[index];
+            if is_candidate(peer) && take_turn(&mut peer.credit, peer.usual.get(), usual_best) {
+                return peer.id;
             }
         }
     }
 }
 
 impl Peer {
+    fn new(id: NodeId) -> Peer {
+        Peer {
+            id,
+            samples: [Duration::ZERO; 2],
+            backlog: Duration::ZERO,
+            round_trip: None,
+            silent_since: None,
+            link_down: false,
+            has_answered: false,
+            usual: Average::default(),
+            credit: 0.0,
+        }
+    }
+
     fn delay(&self, cx: &Context) -> Duration {
         let silence = self.silent_since.map_or(Duration::ZERO, |since| cx.now.since(since));
         if self.link_down || silence > cx.patience() * 3 {
@@ -196,4 +281,21 @@ impl Peer {
 /// Whether `delay` is close enough to the `best` on offer.
 pub(crate) fn keeps_up(delay: Duration, best: Duration, cx: &Context) -> bool {
     delay <= best * 2 + cx.patience() / 20
+}
+
+/// Says whether a peer with this `usual` delay takes its turn, and keeps its `credit` up to date.
+/// The best always does, and so does one that cannot be judged yet.
+pub(crate) fn take_turn(credit: &mut f32, usual: Option<Duration>, best: Option<Duration>) -> bool {
+    let Some((usual, best)) = usual.zip(best) else { return true };
+    let halving = LATENESS_FOR_HALF_SHARE.max(best / 4);
+    let lateness = usual.saturating_sub(best).div_duration_f32(halving);
+    *credit += 1.0 / (1.0 + lateness * lateness);
+    let takes_it = *credit >= 1.0;
+    *credit -= f32::from(takes_it);
+    takes_it
+}
+
+/// A longer delay counts as this much in an average, so that one outage is soon forgiven.
+fn longest_counted(cx: &Context) -> Duration {
+    cx.patience() / 2
 }

@@ -11,6 +11,8 @@ use crate::peers::{self, DOWN, Pool};
 pub(super) struct Columns {
     pub pool: Pool,
     turn: usize,
+    /// For each column. See [`peers::take_turn`].
+    credits: Vec<f32>,
     /// How long the last two rounds took.
     rounds: [Duration; 2],
 }
@@ -20,6 +22,7 @@ impl Columns {
         Columns {
             pool: Pool::new(cx.membership.grid.acceptors(), 1, cx).setting_patience(),
             turn: cx.me.0 as usize,
+            credits: vec![0.0; cx.membership.grid.columns.len()],
             rounds: Default::default(),
         }
     }
@@ -53,12 +56,28 @@ impl Columns {
             return (column + 1) % count;
         }
         let best = self.quickest(cx);
+        let keeps_up = |it: &Columns, column| peers::keeps_up(it.delay(column, cx), best, cx);
+        let candidates = (0..count).filter(|&column| keeps_up(self, column));
+        let usual_best = candidates.filter_map(|column| self.usual_delay(column, cx)).min();
         loop {
             self.turn = (self.turn + 1) % count;
-            if peers::keeps_up(self.delay(self.turn, cx), best, cx) {
+            let usual = self.usual_delay(self.turn, cx);
+            if keeps_up(self, self.turn)
+                && peers::take_turn(&mut self.credits[self.turn], usual, usual_best)
+            {
                 return self.turn;
             }
         }
+    }
+
+    /// As [`Self::delay`], over the last few seconds. `None` where that is no ground for a choice.
+    fn usual_delay(&self, column: usize, cx: &Context) -> Option<Duration> {
+        let grid = &cx.membership.grid;
+        let acceptors = grid.columns[column].iter().filter(|_| self.pool.spans_hosts());
+        let mut delays: SmallVec<[_; 8]> =
+            acceptors.filter_map(|&node| self.pool.usual_delay(node, cx)).collect();
+        delays.sort_unstable();
+        delays.get(grid.write_quorum - 1).copied()
     }
 
     /// That of the last acceptor that a write quorum would have to wait for.

@@ -5,6 +5,7 @@
 //! On the *relayed path* it sends the value to the acceptors once it has the slot, and to the replicas
 //! once it has the votes. A first attempt usually takes the [`short_path`], which waits for neither.
 
+mod activity;
 mod columns;
 mod round;
 mod short_path;
@@ -12,6 +13,7 @@ mod short_path;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use self::activity::Activity;
 use self::columns::Columns;
 use self::round::Round;
 use self::short_path::SentAhead;
@@ -22,6 +24,7 @@ use crate::wire::assignment::Assignment;
 use crate::wire::message::{
     Found, Message, Progress, ToAcceptor, ToBatcher, ToLeader, ToProxy, ToReplica,
 };
+use crate::wire::status::Status;
 use crate::wire::value::{Batch, Body, Stamp, Value};
 use crate::wire::vote::Vote;
 use crate::{Ballot, Context, NodeId, Note, Role, ShardId, Slot, Ticket, Time};
@@ -49,6 +52,7 @@ pub(crate) struct Proxy {
     chosen: Flow,
     recoveries: BTreeMap<Slot, Recovery>,
     columns: Columns,
+    activity: Activity,
     shards: BTreeMap<ShardId, Vec<NodeId>>,
     progress: Progress,
     draining: bool,
@@ -92,6 +96,7 @@ impl Proxy {
             chosen: Flow::default(),
             recoveries: BTreeMap::new(),
             columns: Columns::new(cx),
+            activity: Activity::default(),
             shards: cx.membership.replicas_by_shard(),
             progress: Progress::default(),
             draining: false,
@@ -123,6 +128,10 @@ impl Proxy {
             ToProxy::Ballot(ballot) => self.on_ballot(from, ballot, cx),
             ToProxy::Ping { asker, sent } => self.on_ping(from, asker, sent, cx),
             ToProxy::Pong { sent, backlog } => self.on_pong(from, sent, backlog, cx),
+            ToProxy::ActiveProxies(active) => {
+                let replicas = self.shards.values().map(Vec::len).max().unwrap_or_default();
+                self.activity.on_choice(from, active, cx.membership.grid.rows() + replicas, cx);
+            }
         }
     }
 
@@ -252,6 +261,7 @@ impl Proxy {
         cx.note(Note::SlotsChosen);
         let span = cx.patience() / 2 + self.columns.quickest(cx) * 4;
         self.chosen.add(vote.value.size_bytes(), span, cx.now);
+        self.activity.on_chosen(vote.value.size_bytes());
         if cx.log.is_none() {
             cx.begin_log(vote.value.stamp);
         }
@@ -322,6 +332,7 @@ impl Proxy {
             deferred: None,
         };
         cx.send(from, Message::Batcher(pong));
+        self.activity.tell(from, cx);
     }
 
     /// Only a voter answers. One that was down, or a witness, has dropped what it was sent, and the
@@ -430,11 +441,17 @@ impl Proxy {
             self.columns.pool.round_trip(),
             cx,
         );
+        // Every replica gets, and acknowledges, the slots of every active proxy.
+        self.pace.spend_on_network(2 * self.activity.active_count(), cx);
     }
 
     /// Asks batchers to go elsewhere.
     pub fn drain(&mut self) {
         self.draining = true;
+    }
+
+    pub fn status(&self, status: &mut Status, cx: &Context) {
+        status.lateness.extend(self.columns.pool.lateness(cx));
     }
 
     pub fn is_idle(&self) -> bool {

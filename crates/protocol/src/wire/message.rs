@@ -92,7 +92,10 @@ impl Message {
                 matches!(message, ToAcceptor::Accept { .. } | ToAcceptor::Payload { .. })
             }
             Message::Found(_, found) => matches!(found, Found::Votes { .. }),
-            Message::Batcher(message) => matches!(message, ToBatcher::Returned { .. }),
+            Message::Batcher(message) => {
+                // A confirmation shares a packet with the answers that it confirms.
+                matches!(message, ToBatcher::Returned { .. } | ToBatcher::Answered { .. })
+            }
             Message::Replica(_) | Message::Unbatcher(_) | Message::AskReceipt(_) => true,
             Message::Leader(_) | Message::Membership(_) | Message::Hello => false,
             Message::Tenants(_) | Message::Log(_) => false,
@@ -120,10 +123,14 @@ impl Progress {
 pub enum ToBatcher {
     /// From a proxy: the batch is in the log.
     Logged { ticket: Ticket },
+    /// From a proxy: the leader would like batches to go to these.
+    ActiveProxies(Vec<NodeId>),
     /// From an acceptor: it has acknowledged no vote above this slot.
     Watermark { ticket: Ticket, slot: Slot },
     /// From a replica: these reads need a new watermark, from the new membership.
     Returned { queries: Bytes },
+    /// From a replica: it has dealt with the reads that were sent as [`Hedging::Original`].
+    Answered { ticket: Ticket },
     /// From a proxy or a replica that is able to serve. `backlog` is how long work waits there.
     /// A replica also names the tenants that hold more than their share of its memory, and the
     /// partitions that cannot keep up with their cross-partition transactions.
@@ -166,8 +173,10 @@ pub enum ToLeader {
     /// From a proxy. `backlog` is how long it takes to get a value chosen, and `working_on` is the
     /// first slot that it has in hand.
     ProxyPong { sent: Time, backlog: Duration, working_on: Option<(Ballot, Slot)> },
-    /// From a standby, with how long it would take to get a value chosen.
-    Ping { delay: Duration },
+    /// From a proxy, in answer to [`ToProxy::ActiveProxies`]: how much it has lately been sending.
+    ProxyLoad { bytes_per_second: u64 },
+    /// From a standby, with how long it would take to get a value chosen: now, and usually.
+    Ping { delay: Duration, usual: Option<Duration> },
     /// From a leader whose log is moving.
     Pong,
     /// From a leader that is about to stop: do not wait for a timeout.
@@ -204,6 +213,8 @@ pub enum ToProxy {
     Ballot(Ballot),
     /// From an acceptor, once the vote is on disk.
     Accepted { ballot: Ballot, slot: Slot },
+    /// From the leader, now and then: the proxies that batchers should use.
+    ActiveProxies(Vec<NodeId>),
     /// From a batcher or a leader.
     Ping { asker: Role, sent: Time },
     /// From an acceptor that can vote. `backlog` is how long its disk takes: very long if full.
@@ -269,7 +280,7 @@ pub enum ToReplica {
     Committed { slot: Slot },
     /// From a batcher: [`Query`](crate::wire::value::Query) records, to answer once `watermark` is
     /// applied. The acceptors of `epoch` gave the watermark.
-    Read { epoch: Epoch, watermark: Slot, queries: Bytes },
+    Read { epoch: Epoch, watermark: Slot, queries: Bytes, hedging: Hedging },
     /// From a batcher.
     Ping { sent: Time },
     /// From a peer of the same shard: its recent state hashes.
@@ -289,6 +300,16 @@ pub enum ToReplica {
     Payload { ticket: Ticket, batches: Vec<Batch> },
     /// From an acceptor: these votes are on its disk.
     Voted { votes: Vec<Assignment>, committed: Slot },
+}
+
+/// Whether a batch of reads may be sent to a second replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Hedging {
+    None,
+    /// It will be, unless [`ToBatcher::Answered`] comes soon.
+    Original(Ticket),
+    /// Another replica has it too, and may yet answer. So drop it, where the original is refused.
+    Copy,
 }
 
 /// Encoded [`Response`](crate::wire::frontend::Response)s for the clients of one unbatcher.

@@ -28,6 +28,9 @@ pub struct Status {
     pub counts: BTreeMap<String, u64>,
     /// How long each [`Stage`](crate::Stage) has taken since the process started.
     pub latencies: BTreeMap<String, Histogram>,
+    /// For each peer that it pings, how much later it usually answers than the best of those that do
+    /// the same job. An entry for the node itself says how late its own timers usually fire.
+    pub lateness: Vec<(NodeId, Duration)>,
     /// Filled in by the driver.
     pub process: ProcessStatus,
 }

@@ -1,7 +1,9 @@
 //! A log that begins again, because every acceptor lost its disk, beside a replica of the old one.
 
 use gridlog_protocol::wire::catch_up::{Answer, Question};
-use gridlog_protocol::wire::message::{Envelope, Message, Progress, ToAcceptor, ToReplica};
+use gridlog_protocol::wire::message::{
+    Envelope, Hedging, Message, Progress, ToAcceptor, ToReplica,
+};
 use gridlog_protocol::wire::status::ReplicaStatus;
 use gridlog_protocol::wire::value::{Query, ReplyTo};
 use gridlog_protocol::wire::vote::Vote;
@@ -76,7 +78,8 @@ fn a_replica_that_has_not_heard_of_the_new_log_answers_none_of_its_reads() {
     let (partition, principal) = Default::default();
     let reply_to = ReplyTo { unbatcher: c.id("u1"), conn: ConnId(1), tag: Tag(0) };
     let queries = codec::encode(&Query { partition, principal, reply_to, bytes: &[] }).into();
-    let read = ToReplica::Read { epoch: Epoch(0), watermark: Slot(1), queries };
+    let read =
+        ToReplica::Read { epoch: Epoch(0), watermark: Slot(1), queries, hedging: Hedging::None };
     for log in [c.log_id("a1"), None, c.log_id("r2")] {
         assert!(c.sent("r2 > u Replies").is_empty());
         let message = Message::Replica(read.clone());

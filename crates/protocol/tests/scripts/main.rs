@@ -15,6 +15,7 @@ mod receipts;
 mod routes;
 mod session_limits;
 mod short_path;
+mod slow_machines;
 mod slow_parts;
 mod stamps;
 mod tenants;

@@ -85,6 +85,7 @@ fn a_read_asks_the_acceptors_and_one_replica_but_no_leader() {
         a3 > b2 Watermark
         b2 > r1 Read
         r1 > u1 Replies
+        r1 > b2 Answered     -- so the read need not be hedged
         ",
     );
 }

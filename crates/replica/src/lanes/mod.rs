@@ -160,6 +160,7 @@ impl<S: StateMachine> Lanes<S> {
         let mut cell = self.cells[index].write();
         let Cell { lane, output, .. } = &mut *cell;
         lane.begin_round(&round.budget, output);
+        output.also_answers_for = round.also_answers_for;
         lane.apply(&round.slots, output);
         lane.read_deferred(output);
         let mut reads = &round.reads[..];

@@ -8,6 +8,7 @@
 //!   flight.
 //! - [`budget`] limits each tenant's read work in a round, and [`windows`] limits its answers in
 //!   flight to each unbatcher.
+//! - [`second_answers`] decides whether to answer a peer's writes too.
 //! - [`submit`] sends the replica's own records to the log: votes and messages, and the reports that
 //!   [`memory`] and [`client_memory`] decide on.
 //! - [`state_hashes`] and [`log_check`] stop a replica whose state differs from its peers' or comes
@@ -20,6 +21,7 @@ pub(crate) mod log_check;
 pub(crate) mod memory;
 pub(crate) mod progress;
 pub(crate) mod reads;
+pub(crate) mod second_answers;
 pub(crate) mod state_hashes;
 pub(crate) mod submit;
 mod windows;
@@ -29,9 +31,9 @@ use std::time::Duration;
 
 use gridlog_execution::measurement::Measurement;
 use gridlog_protocol::wire::frontend::Refusal;
-use gridlog_protocol::wire::message::{Message, Replies, ToBatcher};
+use gridlog_protocol::wire::message::{Hedging, Message, Replies, ToBatcher};
 use gridlog_protocol::wire::value::Value;
-use gridlog_protocol::{Context, NodeId, Note, Role, Slot, Time};
+use gridlog_protocol::{Context, NodeId, Note, Role, Slot, Ticket, Time};
 
 use self::reads::Read;
 use super::job::{Job, Outcome, Round};
@@ -115,7 +117,7 @@ impl Replica {
         while self.progress.has_room() {
             let mut round = Round::default();
             self.take_slots(&mut round, cx);
-            self.take_reads(&mut round, cx);
+            let to_confirm = self.take_reads(&mut round, cx);
             let (dispatched, committed) = (self.progress.dispatched, self.learner.committed());
             round.repeat_through = self.submitter.take_due_repeat(dispatched, committed, cx);
             let is_repeat = round.repeat_through.is_some();
@@ -125,7 +127,8 @@ impl Replica {
             }
             round.budget = self.budgets.for_round(cx);
             round.has_deferred_reads = self.budgets.has_deferred_reads();
-            self.progress.start_round(cx.now, is_repeat);
+            round.also_answers_for = self.second_answers.peer(self.shard, self.backlog(cx), cx);
+            self.progress.start_round(cx.now, is_repeat, to_confirm);
             cx.assign(Job::Run(Arc::new(round)));
         }
     }
@@ -148,6 +151,9 @@ impl Replica {
             self.state_hashes.on_own(state_hash, self.shard, cx);
         }
         self.send_replies(outcome.replies, cx);
+        for &(batcher, ticket) in &round.to_confirm {
+            cx.send(batcher, Message::Batcher(ToBatcher::Answered { ticket }));
+        }
         self.budgets.on_charges(outcome.charges, cx.now.since(round.first_since), cx);
         self.submitter.on_round(
             self.progress.applied,
@@ -183,7 +189,8 @@ impl Replica {
         }
     }
 
-    pub(crate) fn send_replies(&self, replies: Vec<(NodeId, Replies)>, cx: &mut Context) {
+    pub(crate) fn send_replies(&mut self, replies: Vec<(NodeId, Replies)>, cx: &mut Context) {
+        self.second_answers.on_sent(replies.len(), cx);
         if self.is_trusted() {
             for (unbatcher, replies) in replies {
                 cx.send(unbatcher, Message::Unbatcher(replies));
@@ -213,8 +220,9 @@ impl Replica {
         self.from_peer.pop_front().or_else(|| self.learner.pop())
     }
 
-    fn take_reads(&mut self, round: &mut Round, cx: &mut Context) {
-        let mut bytes = 0;
+    /// Returns the batches that must be confirmed when the round has run.
+    fn take_reads(&mut self, round: &mut Round, cx: &mut Context) -> Vec<(NodeId, Ticket)> {
+        let (mut bytes, mut to_confirm) = (0, Vec::new());
         while bytes < ROUND_READ_BYTES
             && self.progress.dispatched >= self.whole_at
             && let Some(read) = self.reads.pop_through(self.progress.dispatched)
@@ -224,8 +232,12 @@ impl Replica {
             } else {
                 bytes += read.queries.len();
                 round.reads.push((read.watermark, read.queries));
+                if let Hedging::Original(ticket) = read.hedging {
+                    to_confirm.push((read.batcher, ticket));
+                }
             }
         }
+        to_confirm
     }
 
     /// Whether the read's watermark comes from an earlier epoch. The replica may have learned of a

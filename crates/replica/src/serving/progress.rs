@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use gridlog_execution::budget::MAX_ROUNDS;
-use gridlog_protocol::{Slot, Time};
+use gridlog_protocol::{NodeId, Slot, Ticket, Time};
 
 const MAX_SAMPLES: usize = 1024;
 const SAMPLE_GAP: Duration = Duration::from_millis(2);
@@ -31,6 +31,8 @@ pub(crate) struct Running {
     /// When this became the oldest unfinished round.
     pub first_since: Time,
     pub repeats_votes: bool,
+    /// The batches of reads whose batchers wait to hear that they were answered.
+    pub to_confirm: Vec<(NodeId, Ticket)>,
 }
 
 impl Progress {
@@ -46,12 +48,23 @@ impl Progress {
         self.rounds.is_empty()
     }
 
-    pub fn start_round(&mut self, now: Time, repeats_votes: bool) {
+    pub fn start_round(
+        &mut self,
+        now: Time,
+        repeats_votes: bool,
+        to_confirm: Vec<(NodeId, Ticket)>,
+    ) {
         if self.is_idle() {
             self.busy_since = now;
         }
         let through = self.dispatched;
-        self.rounds.push_back(Running { through, since: now, first_since: now, repeats_votes });
+        self.rounds.push_back(Running {
+            through,
+            since: now,
+            first_since: now,
+            repeats_votes,
+            to_confirm,
+        });
     }
 
     pub fn finish_round(&mut self, now: Time) -> Running {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gridlog_protocol::wire::frontend::{Refusal, Response};
-use gridlog_protocol::wire::message::{Message, Replies, ToBatcher};
+use gridlog_protocol::wire::message::{Hedging, Message, Replies, ToBatcher};
 use gridlog_protocol::wire::record::Record;
 use gridlog_protocol::wire::value::Query;
 use gridlog_protocol::{Context, Epoch, NodeId, Note, Principal, Slot, Time, codec};
@@ -21,6 +21,7 @@ pub(crate) struct Read {
     pub epoch: Epoch,
     pub watermark: Slot,
     pub queries: Bytes,
+    pub hedging: Hedging,
     pub arrived: Time,
 }
 
@@ -40,6 +41,8 @@ impl Reads {
         let limit = cx.settings.buffer_limit_bytes() / QUEUES_PER_BUFFER;
         if self.bytes + read.size_bytes() <= limit / 2 {
             self.added_bytes.clear();
+        } else if read.hedging == Hedging::Copy {
+            return;
         } else {
             let (kept, refused) = self.split_fairly(&read.queries, limit);
             refuse(&refused, Refusal::Overloaded, cx);
@@ -104,11 +107,15 @@ impl Read {
     /// Returns the read to its batcher for a new watermark. One from the acceptors of a past epoch
     /// may miss writes that were chosen in a later epoch.
     pub fn send_back(self, cx: &mut Context) {
-        cx.send(self.batcher, Message::Batcher(ToBatcher::Returned { queries: self.queries }));
+        if self.hedging != Hedging::Copy {
+            cx.send(self.batcher, Message::Batcher(ToBatcher::Returned { queries: self.queries }));
+        }
     }
 
     pub fn refuse(self, why: Refusal, cx: &mut Context) {
-        refuse(&self.queries, why, cx);
+        if self.hedging != Hedging::Copy {
+            refuse(&self.queries, why, cx);
+        }
     }
 }
 

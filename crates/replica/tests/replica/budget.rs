@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use gridlog_kv::{Op, partition_of};
 use gridlog_protocol::wire::frontend::{Refusal, Response};
-use gridlog_protocol::wire::message::{Message, ToReplica};
+use gridlog_protocol::wire::message::{Hedging, Message, ToReplica};
 use gridlog_protocol::wire::value::Query;
 use gridlog_protocol::*;
 
@@ -35,7 +35,15 @@ impl Shard {
             let query = Query { partition, principal, reply_to: reply_to(principal.0), bytes };
             queries.extend(codec::encode(&query).repeat(times));
         }
-        self.tell(0, ToReplica::Read { epoch: Epoch(0), watermark, queries: queries.into() });
+        self.tell(
+            0,
+            ToReplica::Read {
+                epoch: Epoch(0),
+                watermark,
+                queries: queries.into(),
+                hedging: Hedging::None,
+            },
+        );
     }
 
     /// How many of a tenant's reads have been answered, and how many refused as overloaded.

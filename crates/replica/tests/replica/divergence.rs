@@ -37,10 +37,11 @@ fn the_odd_one_out_stops_answering_and_no_longer_counts_as_a_copy() {
     assert!(shard.status(0).waiting[0].contains("DIVERGED"));
     assert_eq!(shard.nodes[0].reported, Slot(0));
 
-    shard.outbox.clear();
+    shard.repliers.clear();
     shard.assert_catches_up(1);
     shard.assert_catches_up(2);
-    assert_eq!(shard.replies(), []);
+    // The writes name the first as their responder, and the last gives second answers for it.
+    assert_eq!(shard.repliers, [NodeId(2)].into());
 }
 
 #[test]

@@ -26,7 +26,15 @@ impl Shard {
     }
 
     fn read(&mut self, watermark: Slot) {
-        self.tell(0, ToReplica::Read { epoch: Epoch(0), watermark, queries: get(READ, b"key") });
+        self.tell(
+            0,
+            ToReplica::Read {
+                epoch: Epoch(0),
+                watermark,
+                queries: get(READ, b"key"),
+                hedging: Hedging::None,
+            },
+        );
     }
 
     fn outcome_of_read(&self) -> Option<Result<Answer<'_>, Refusal>> {
@@ -167,4 +175,27 @@ fn one_replica_submits_a_vote_and_its_peers_repeat_it_within_a_timeout() {
     shard.run_for(PATIENCE);
     let senders = shard.take_submitted().into_iter().map(|(_, batch)| batch.by_shard[0].responder);
     assert_eq!(senders.collect::<BTreeSet<_>>().len(), 3);
+}
+
+#[test]
+fn one_peer_answers_the_responders_writes_too_and_gives_the_same_results() {
+    let mut shard = Shard::new(3);
+    shard.churn(1);
+    shard.run_for(PATIENCE);
+    let [first, second] = &shard.replies()[..] else { panic!("{:?}", shard.replies()) };
+    assert_eq!(first, second);
+    assert_eq!(shard.repliers, [NodeId(0), NodeId(2)].into());
+}
+
+#[test]
+fn a_replica_that_cannot_serve_refuses_a_read_but_drops_its_copy() {
+    let mut shard = Shard::new(1);
+    shard.nodes[0].stalled = true;
+    shard.restart(0);
+    for (hedging, is_refused) in [(Hedging::Copy, false), (Hedging::Original(Ticket(1)), true)] {
+        let (epoch, watermark, queries) = (Epoch(0), Slot(0), get(READ, b"key"));
+        shard.tell(0, ToReplica::Read { epoch, watermark, queries, hedging });
+        shard.run_for(PATIENCE);
+        assert_eq!(shard.outcome_of_read().is_some_and(|it| it.is_err()), is_refused);
+    }
 }

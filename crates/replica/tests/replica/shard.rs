@@ -1,6 +1,6 @@
 //! The replicas of one shard, on simulated disks and simulated time.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,6 +30,8 @@ pub struct Shard {
     pub loss: f64,
     /// What the replicas have sent to the other roles, and to which node.
     pub outbox: Vec<(NodeId, Message)>,
+    /// The replicas that have sent anything to an unbatcher.
+    pub repliers: BTreeSet<NodeId>,
     announced: Slot,
     network: VecDeque<(NodeId, NodeId, Message)>,
     now: Time,
@@ -74,6 +76,7 @@ impl Shard {
             settings: Settings::default(),
             loss: 0.0,
             outbox: Vec::new(),
+            repliers: BTreeSet::new(),
             announced: Slot(0),
             network: VecDeque::new(),
             now: Time(0),
@@ -205,7 +208,10 @@ impl Shard {
             (None, Message::Leader(ToLeader::Checkpointed { durable, .. })) => {
                 self.nodes[from.0 as usize].reported = durable;
             }
-            (None, message) => self.outbox.push((to, message)),
+            (None, message) => {
+                self.repliers.extend(matches!(message, Message::Unbatcher(_)).then_some(from));
+                self.outbox.push((to, message));
+            }
         }
     }
 

@@ -26,6 +26,7 @@ pub fn of(survey: &Survey, config: &Config) -> Value {
         "busiest": busiest(survey).map(|(member, status)| {
             json!({ "role": roles_of(member), "node": member.name, "busy": status.process.busy })
         }),
+        "slow_hosts": survey.slow_hosts(),
         "planner": planner::status_of(survey),
         "nodes": nodes.collect::<Vec<_>>(),
     })

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use gridlog_client::admin::{NodeReport, Survey};
+use gridlog_client::admin::{NodeReport, SlowHost, Survey};
 use gridlog_cluster::Config;
 use gridlog_protocol::wire::status::Status;
 use gridlog_protocol::{NodeId, Role};
@@ -15,6 +15,7 @@ use crate::common::say;
 use crate::table::{self, some_of};
 
 const MAX_NODES_LISTED: usize = 40;
+const MAX_SLOW_HOSTS_LISTED: usize = 5;
 const MAX_PROBLEMS_LISTED: usize = 20;
 
 pub fn print(survey: &Survey, config: &Config, all: bool) -> io::Result<()> {
@@ -47,6 +48,7 @@ fn headline(survey: &Survey, config: &Config) -> io::Result<()> {
     say!("grid {rows}x{columns}, write quorum {}, shards {shards}", grid.write_quorum)?;
     say!("settings: {}", settings::summary(&membership.settings))?;
     say!("leader: {}", survey.leader_name().unwrap_or("none"))?;
+    slow_hosts(survey)?;
     let Some((member, status)) = busiest(survey) else { return Ok(()) };
     say!(
         "busiest role: {} ({} is {} busy)",
@@ -54,6 +56,17 @@ fn headline(survey: &Survey, config: &Config) -> io::Result<()> {
         member.name,
         percent(status.process.busy)
     )
+}
+
+fn slow_hosts(survey: &Survey) -> io::Result<()> {
+    let hosts = survey.slow_hosts();
+    for SlowHost { host, node, lateness_ms } in hosts.iter().take(MAX_SLOW_HOSTS_LISTED) {
+        say!("slow machine: {host} ({node} runs {lateness_ms:.1} ms late on average)")?;
+    }
+    match hosts.len().saturating_sub(MAX_SLOW_HOSTS_LISTED) {
+        0 => Ok(()),
+        more => say!("and {more} more slow machines; see them with --json"),
+    }
 }
 
 fn by_node(survey: &Survey) -> io::Result<()> {

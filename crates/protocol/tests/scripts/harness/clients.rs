@@ -68,6 +68,10 @@ impl Cluster {
     /// Through `b2`.
     pub fn read(&mut self) -> Tag {
         let client = self.connect("b2", 0);
+        self.read_as(client)
+    }
+
+    pub fn read_as(&mut self, client: Client) -> Tag {
         self.request(client, |tag| Request::Read { tag, partition: client.partition, query: &[] })
     }
 

@@ -13,6 +13,8 @@ pub struct Shape {
     pub spares: usize,
     pub leaders: usize,
     pub proxies: usize,
+    /// Proxies that share a host all take turns. On hosts of their own, some would be spares.
+    pub proxies_share_a_host: bool,
     pub shards: u16,
     /// For each shard.
     pub replicas: usize,
@@ -27,6 +29,7 @@ pub const MAJORITY: Shape = Shape {
     spares: 0,
     leaders: 2,
     proxies: 2,
+    proxies_share_a_host: true,
     shards: 1,
     replicas: 2,
     short_path: false,
@@ -51,7 +54,12 @@ impl Shape {
                 move |i| (role == Role::Replica).then(|| ShardId((i / self.replicas) as u16));
             (0..count).map(move |i| member(role, i + 1, shard(i)))
         });
-        let nodes: BTreeMap<_, _> = (1..).map(NodeId).zip(members).collect();
+        let mut nodes: BTreeMap<_, _> = (1..).map(NodeId).zip(members).collect();
+        for (id, node) in &mut nodes {
+            if self.proxies_share_a_host && node.roles.contains(&Role::Proxy) {
+                node.address = format!("proxies:{id}");
+            }
+        }
         let seated: Vec<_> = nodes.keys().copied().take(seats).collect();
         Membership {
             log: None,

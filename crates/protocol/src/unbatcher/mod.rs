@@ -1,8 +1,11 @@
 //! The unbatcher turns a replica's batch of results into one answer for each client.
 
+mod duplicates;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+pub(crate) use self::duplicates::Duplicates;
 use crate::wire::message::{Message, Replies, ToReplica};
 use crate::wire::receipt::Receipt;
 use crate::{Context, Effect, NodeId, Note, Principal, Role, Time};
@@ -52,13 +55,21 @@ impl Unbatcher {
     }
 }
 
-pub(crate) fn on_replies(Replies { runs, mut bytes }: Replies, cx: &mut Context) {
+pub(crate) fn on_replies(
+    Replies { runs, mut bytes }: Replies,
+    duplicates: &mut Option<Duplicates>,
+    cx: &mut Context,
+) {
     cx.note_many(Note::RepliesSent, runs.len() as u64);
     for (conn, length) in runs {
         if length as usize > bytes.len() {
             return;
         }
-        cx.effects.push(Effect::Answer(conn, bytes.split_to(length as usize)));
+        let responses = bytes.split_to(length as usize);
+        match duplicates {
+            Some(duplicates) => duplicates.pass_on(conn, responses, cx),
+            None => cx.effects.push(Effect::Answer(conn, responses)),
+        }
     }
 }
 

@@ -1,0 +1,138 @@
+//! Hedged reads: a batch of reads that one replica is slow to answer also goes to another.
+//!
+//! The copy keeps the watermark of the original. That was fetched after the reads had arrived, so
+//! either replica's answer is linearizable, and the client takes whichever comes first.
+//!
+//! A replica confirms each batch along with its answers. A batch is copied once it has waited half as
+//! long again as the median of its shard. Copies have a budget, so that they cannot deepen an overload.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::shards::Shards;
+use crate::wire::message::{Hedging, Message, ToReplica};
+use crate::{Context, NodeId, Note, ShardId, Slot, Ticket, Time};
+
+/// Each batch earns one credit, and a copy costs this many.
+const CREDITS_PER_HEDGE: u32 = 4;
+/// Enough to copy all that a stalled replica is sent before its missing pongs are noticed.
+const MAX_CREDITS: u32 = 32 * CREDITS_PER_HEDGE;
+/// The estimate of a median moves towards each sample by this fraction of itself.
+const MEDIAN_STEP: u32 = 32;
+const SHORTEST_DELAY: Duration = Duration::from_millis(1);
+
+#[derive(Default)]
+pub(super) struct Hedges {
+    shards: BTreeMap<ShardId, Unconfirmed>,
+    /// No batch is late before this.
+    next_check: Time,
+}
+
+/// One shard's batches that have been neither confirmed nor copied, oldest first.
+struct Unconfirmed {
+    batches: VecDeque<Sent>,
+    /// Of the time from sending a batch to its confirmation.
+    median: Duration,
+    credits: u32,
+}
+
+struct Sent {
+    ticket: Ticket,
+    replica: NodeId,
+    at: Time,
+    watermark: Slot,
+    queries: Bytes,
+}
+
+impl Hedges {
+    /// Sends reads to one replica of the shard, and keeps them if another could stand in for it.
+    pub fn send(
+        &mut self,
+        shard: ShardId,
+        watermark: Slot,
+        queries: Bytes,
+        shards: &mut Shards,
+        cx: &mut Context,
+    ) {
+        let Some(replica) = shards.pick(shard, cx) else { return };
+        if !shards.may_hedge(shard) {
+            return send(replica, watermark, queries, Hedging::None, cx);
+        }
+        let ticket = cx.ticket();
+        send(replica, watermark, queries.clone(), Hedging::Original(ticket), cx);
+        let waiting = self.shards.entry(shard).or_insert_with(|| Unconfirmed::new(cx));
+        waiting.credits = MAX_CREDITS.min(waiting.credits + 1);
+        waiting.batches.push_back(Sent { ticket, replica, at: cx.now, watermark, queries });
+        self.next_check = self.next_check.min(cx.now + waiting.delay());
+    }
+
+    pub fn on_answered(&mut self, replica: NodeId, ticket: Ticket, cx: &Context) {
+        let shard = cx.membership.nodes.get(&replica).and_then(|member| member.shard);
+        let Some(waiting) = shard.and_then(|shard| self.shards.get_mut(&shard)) else { return };
+        let index = waiting.batches.iter().position(|sent| sent.ticket == ticket);
+        if let Some(sent) = index.and_then(|index| waiting.batches.remove(index)) {
+            waiting.observe(cx.now.since(sent.at), cx);
+        }
+    }
+
+    pub fn poll(&mut self, shards: &mut Shards, cx: &mut Context) {
+        if !cx.due(self.next_check) {
+            return;
+        }
+        self.next_check = Time::NEVER;
+        for (&shard, waiting) in &mut self.shards {
+            while let Some(late) = waiting.pop_late(cx) {
+                if waiting.credits >= CREDITS_PER_HEDGE
+                    && shards.may_hedge(shard)
+                    && let Some(other) = shards.pick_but(shard, &[late.replica], cx)
+                {
+                    waiting.credits -= CREDITS_PER_HEDGE;
+                    cx.note(Note::ReadsHedged);
+                    send(other, late.watermark, late.queries, Hedging::Copy, cx);
+                }
+            }
+            self.next_check = self.next_check.min(waiting.deadline().unwrap_or(Time::NEVER));
+        }
+        cx.due(self.next_check);
+    }
+}
+
+impl Unconfirmed {
+    fn new(cx: &Context) -> Unconfirmed {
+        Unconfirmed { batches: VecDeque::new(), median: cx.patience() / 25, credits: MAX_CREDITS }
+    }
+
+    fn delay(&self) -> Duration {
+        self.median * 3 / 2
+    }
+
+    fn deadline(&self) -> Option<Time> {
+        self.batches.front().map(|oldest| oldest.at + self.delay())
+    }
+
+    fn pop_late(&mut self, cx: &Context) -> Option<Sent> {
+        self.deadline().filter(|&deadline| deadline <= cx.now)?;
+        self.observe(Duration::MAX, cx);
+        self.batches.pop_front()
+    }
+
+    /// Only the side on which a sample falls counts, so a long stall weighs no more than a short one.
+    fn observe(&mut self, took: Duration, cx: &Context) {
+        let step = self.median / MEDIAN_STEP;
+        let moved = if took > self.median { self.median + step } else { self.median - step };
+        self.median = moved.min(cx.patience() / 2).max(SHORTEST_DELAY);
+    }
+}
+
+pub(super) fn send(
+    to: NodeId,
+    watermark: Slot,
+    queries: Bytes,
+    hedging: Hedging,
+    cx: &mut Context,
+) {
+    let epoch = cx.membership.epoch;
+    cx.send(to, Message::Replica(ToReplica::Read { epoch, watermark, queries, hedging }));
+}

@@ -1,0 +1,181 @@
+//! Going round machines that stall: hedged reads, spare proxies, and the choice of leader.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use gridlog_protocol::wire::message::{Message, ToProxy, ToReplica};
+use gridlog_protocol::{Membership, Note};
+
+use crate::harness::{Cluster, GRID, MAJORITY, Sent, Shape};
+
+const WITH_SPARES: Shape = Shape { proxies: 5, proxies_share_a_host: false, ..MAJORITY };
+
+/// Runs for `ms` under a light load, while all that `node` sends is 2 to 3 ms late. That is too
+/// little for it to count as having fallen behind. Returns what was sent in the last second.
+fn run_with_late(c: &mut Cluster, node: &str, ms: u64) -> Vec<Sent> {
+    let pattern = format!("{node} > *");
+    let (mut on_the_way, mut last_second) = (VecDeque::from(vec![Vec::new(); 3]), Vec::new());
+    let (writer, reader) = (c.connect("b1", 0), c.connect("b2", 0));
+    c.lose(&pattern);
+    for left in (0..ms).rev() {
+        c.forget_sent();
+        on_the_way.pop_front().into_iter().flatten().for_each(|sent| c.deliver(sent));
+        if left % 10 == 0 {
+            c.write_as(writer, "");
+            c.read_as(reader);
+        }
+        c.run_ms(1);
+        on_the_way.push_back(c.sent(&pattern));
+        last_second.extend(c.sent("* > *").into_iter().filter(|_| left < 1000));
+    }
+    c.heal();
+    on_the_way.into_iter().flatten().for_each(|sent| c.deliver(sent));
+    last_second
+}
+
+fn count(sent: &[Sent], pattern: &str) -> usize {
+    sent.iter().filter(|it| it.matches(pattern)).count()
+}
+
+#[test]
+fn a_read_that_one_replica_is_slow_to_answer_goes_to_another_with_the_same_watermark() {
+    let mut c = Cluster::new(MAJORITY);
+    c.commit("x");
+    c.hold("b2 > r Read");
+    let read = c.read();
+    let original = c.next("b2 > r Read");
+    c.heal();
+    c.commit("y");
+    c.forget_sent();
+    c.run_ms(10);
+
+    let [copy] = &c.sent("b2 > r Read")[..] else { panic!("there should be one copy") };
+    let watermark = |sent: &Sent| match sent.message() {
+        Message::Replica(ToReplica::Read { watermark, .. }) => *watermark,
+        _ => unreachable!(),
+    };
+    assert_ne!(copy.to, original.to);
+    assert_eq!(watermark(copy), watermark(&original));
+    assert!(c.sent("b2 > a Watermark").is_empty());
+    assert!(c.reply(read).is_some());
+
+    c.release("b2 > r Read");
+    assert_eq!(c.count("u1", Note::DuplicateResultsDropped), 1);
+}
+
+#[test]
+fn reads_that_are_answered_promptly_are_not_hedged() {
+    let mut c = Cluster::new(MAJORITY);
+    for _ in 0..50 {
+        c.contents();
+    }
+    c.run_ms(100);
+    assert_eq!(c.count("b2", Note::ReadsHedged), 0);
+}
+
+#[test]
+fn hedges_stay_within_their_budget_when_every_read_is_late() {
+    const READS: u64 = 400;
+    let mut c = Cluster::new(MAJORITY);
+    c.lose("b2 > r Read");
+    for _ in 0..READS {
+        c.read();
+        c.run_ms(2);
+    }
+    c.run_ms(200);
+    assert!((READS / 4..=READS / 4 + 32).contains(&c.count("b2", Note::ReadsHedged)));
+}
+
+#[test]
+fn a_read_is_not_hedged_into_a_later_epoch() {
+    let mut c = Cluster::new(MAJORITY);
+    c.lose("b2 > r Read");
+    c.read();
+    c.next("b2 > r Read");
+    let mut next = Membership::clone(&c.host("b2").cx.membership);
+    (next.log, next.epoch.0) = (c.log_id("b2"), 1);
+    c.inject("l1", "b2", Message::Membership(next.into()));
+    c.run_ms(100);
+    assert_eq!(c.count("b2", Note::MembershipsLearned), 1);
+    assert_eq!(c.count("b2", Note::ReadsHedged), 0);
+}
+
+#[test]
+fn a_replica_that_is_usually_late_gets_few_reads_and_is_named_in_the_status() {
+    let mut c = Cluster::new(MAJORITY);
+    let sent = run_with_late(&mut c, "r1", 4000);
+    assert!(count(&sent, "b2 > r1 Read") * 5 < count(&sent, "b2 > r2 Read"));
+
+    let (late, lateness) = (c.id("r1"), c.host("b2").status().lateness);
+    let notable = lateness.iter().filter(|(_, by)| *by > Duration::from_millis(1));
+    assert_eq!(notable.map(|&(node, _)| node).collect::<Vec<_>>(), [late]);
+}
+
+#[test]
+fn a_light_load_goes_through_one_proxy_and_moves_when_that_is_usually_late() {
+    let mut c = Cluster::new(WITH_SPARES);
+    let sent = run_with_late(&mut c, "p5", 2000);
+    assert_eq!(count(&sent, "b > p1 Submit"), count(&sent, "b > p Submit"));
+
+    let changes = c.count("l1", Note::ActiveProxiesChanged);
+    let sent = run_with_late(&mut c, "p1", 4000);
+    assert_eq!(count(&sent, "b > p2 Submit"), count(&sent, "b > p Submit"));
+    assert!(count(&sent, "b > p2 Submit") > 0);
+    assert_eq!(c.count("l1", Note::ActiveProxiesChanged), changes + 1);
+}
+
+#[test]
+fn batchers_turn_to_a_spare_proxy_without_being_told() {
+    let mut c = Cluster::new(WITH_SPARES);
+    run_with_late(&mut c, "p5", 2000);
+    c.lose("l > p ActiveProxies");
+    c.isolate("p1");
+    let write = c.write("x");
+    c.run_ms(150);
+    assert!(c.reply(write).is_some());
+}
+
+#[test]
+fn a_slot_is_given_up_soon_if_the_only_active_proxy_cannot_get_it_voted() {
+    for (lost, limit_ms) in [("p1 > *", 110), ("p1 > a", 410), ("p1 > a Accept", 410)] {
+        let mut c = Cluster::new(WITH_SPARES);
+        let ballot = c.ballot("l1");
+        c.hold("a > p1 Accepted");
+        c.write("x");
+        c.next("a > p1 Accepted");
+        c.lose(lost);
+        c.run_ms(limit_ms);
+        assert!(c.ballot("l1") > ballot, "with {lost} lost");
+    }
+}
+
+#[test]
+fn proxies_that_disagree_on_who_is_active_cause_no_more_pings() {
+    let mut c = Cluster::new(WITH_SPARES);
+    for (proxy, other) in [("p1", "p2"), ("p2", "p1")] {
+        let choice = ToProxy::ActiveProxies(vec![c.id(proxy), c.id(other)]);
+        c.inject("l1", proxy, Message::Proxy(choice));
+    }
+    c.lose("l > p ActiveProxies");
+    c.commit("x");
+    c.run_ms(250);
+    assert!(c.sent("b1 > p1 Ping").len() <= 11);
+}
+
+#[test]
+fn a_leader_that_is_usually_late_gives_way_and_does_not_soon_take_over_again() {
+    let mut c = Cluster::new(MAJORITY);
+    run_with_late(&mut c, "l1", 2000);
+    assert!(c.leads("l1"), "a short spell is not worth an election");
+    run_with_late(&mut c, "l1", 4000);
+    assert!(c.leads("l2"));
+    run_with_late(&mut c, "l2", 8000);
+    assert!(c.leads("l2"));
+}
+
+#[test]
+fn a_column_that_is_usually_late_gets_few_slots() {
+    let mut c = Cluster::new(GRID);
+    let sent = run_with_late(&mut c, "a1", 4000);
+    assert!(count(&sent, "p > a1 Accept") * 5 < count(&sent, "p > a3 Accept"));
+}
