@@ -96,7 +96,13 @@ impl<R: ReplicaRole> Host<R> {
         self.cx.note(Note::MessagesReceived);
         let is_in_same_log = self.is_in_log_of(from, &envelope);
         match envelope.message {
-            Message::Log(inquiry) => self.on_log_inquiry(from, envelope.log, inquiry),
+            Message::Log(inquiry) => {
+                if is_in_same_log {
+                    // Like any other message, it shows its sender's epoch.
+                    self.on_message_in_log(from, envelope.epoch, Message::Hello);
+                }
+                self.on_log_inquiry(from, envelope.log, inquiry)
+            }
             message if is_in_same_log => self.on_message_in_log(from, envelope.epoch, message),
             _ => {}
         }

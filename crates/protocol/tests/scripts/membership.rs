@@ -5,7 +5,7 @@ use std::sync::Arc;
 use gridlog_protocol::disk::Record;
 use gridlog_protocol::grid::Standing;
 use gridlog_protocol::wire::frontend::{Admin, Request};
-use gridlog_protocol::wire::message::{Envelope, Message, ToAcceptor, ToLeader};
+use gridlog_protocol::wire::message::{Envelope, LogInquiry, Message, ToAcceptor, ToLeader};
 use gridlog_protocol::{
     Context, Effect, Epoch, Membership, NodeId, Placement, Role, Settings, ShardId, Slot, Ticket,
     codec,
@@ -128,6 +128,10 @@ fn bad_disks_do_not_revive_a_past_grid_while_they_hear_from_a_later_epoch() {
 /// `a1` and `a2` choose a change that `a3` misses, and are then rolled back. All three and `l2` are
 /// cut off from the present, except that `hearer` gets greetings from it.
 fn tempt_a_past_grid(hearer: Option<&str>) -> Cluster {
+    tempt_a_past_grid_with(Message::Hello, hearer)
+}
+
+fn tempt_a_past_grid_with(greeting: Message, hearer: Option<&str>) -> Cluster {
     let mut c = Cluster::new(Shape { spares: 3, ..MAJORITY });
     c.commit("x");
     let images = ["a1", "a2"].map(|node| (node, c.node(node).disk.clone()));
@@ -142,7 +146,7 @@ fn tempt_a_past_grid(hearer: Option<&str>) -> Cluster {
     c.run_ms(1500);
     images.into_iter().for_each(|(node, image)| c.start_on(node, image));
     for _ in 0..60 {
-        let hello = Envelope { log: c.log_id("a1"), epoch: Epoch(1), message: Message::Hello };
+        let hello = Envelope { log: c.log_id("a1"), epoch: Epoch(1), message: greeting.clone() };
         hearer.into_iter().for_each(|node| c.deliver(Sent::new("l1", node, hello.clone())));
         c.run_ms(50);
     }
@@ -159,6 +163,12 @@ fn a_past_grid_that_has_forgotten_the_change_and_hears_from_nobody_comes_back_to
 fn a_past_grid_stays_dead_if_its_leader_or_any_one_acceptor_hears_from_a_later_epoch() {
     let is_revived = |hearer| (hearer, tempt_a_past_grid(Some(hearer)).is_voter("a1"));
     assert_eq!(["a1", "a3", "l2"].map(is_revived), [("a1", false), ("a3", false), ("l2", false)]);
+}
+
+#[test]
+fn an_inquiry_about_the_log_is_word_of_a_later_epoch_too() {
+    let inquiry = Message::Log(LogInquiry::Ask { ticket: Ticket(1) });
+    assert!(!tempt_a_past_grid_with(inquiry, Some("a1")).is_voter("a1"));
 }
 
 #[test]
