@@ -31,7 +31,7 @@ pub fn draw_settings(env: &mut Env) -> Settings {
     Settings {
         patience: draw_patience(rng),
         messages_per_second: pick(rng, [500, 2_000, 20_000]),
-        short_path: rng.random_bool(0.8),
+        short_path: rng.random_bool(0.8) && usual.short_path,
         shared_queue_delay: Duration::from_micros(pick(rng, [100, 1_000, 10_000])),
         trim_slack: pick(rng, [usual.trim_slack, usual.trim_slack, Duration::ZERO, PATIENCE * 200]),
         // No disk is rolled back in a scenario in which some node may trust its own.

@@ -77,6 +77,7 @@ impl Conditions {
                     rng,
                     &[3, 12, MAX_SPLIT_DIRECTORIES, MAX_SPLIT_DIRECTORIES],
                 ),
+                ..Limits::default()
             },
             sets_quotas: rng.random_bool(0.8),
             is_short_of_memory: rng.random_bool(0.15),

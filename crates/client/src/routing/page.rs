@@ -11,10 +11,11 @@ use gridlog_metadata::api::{
 use gridlog_protocol::Participants;
 use gridlog_protocol::codec::Malformed;
 
+use super::Limits;
 use crate::decode_parts;
 
 /// Whole pages of the longest names from this many owners fit in one logged read.
-const MOST_OWNERS_WITHOUT_COUNTS: usize = 16;
+pub const MOST_OWNERS_WITHOUT_COUNTS: usize = 16;
 
 /// A page that spans ranges, whose attempts are logged reads.
 #[derive(Debug)]
@@ -43,11 +44,11 @@ pub enum Joined {
 
 impl Page {
     /// What to ask the owners next, for the operation `list`.
-    pub fn query<'a>(&'a self, list: Op<'a>) -> Op<'a> {
+    pub fn query<'a>(&'a self, list: Op<'a>, limits: Limits) -> Op<'a> {
         let Op::List { path, after, limit } = list else { unreachable!("only a list has pages") };
         let wanted = match &self.extent {
             Some(Extent::Before(name)) => Wanted::RangesBefore(name),
-            None if self.owners.len() > MOST_OWNERS_WITHOUT_COUNTS => Wanted::Counts,
+            None if self.owners.len() > limits.most_owners_without_counts => Wanted::Counts,
             Some(Extent::All) | None => return list,
         };
         Op::ListPart { path, after, limit, wanted }

@@ -5,6 +5,7 @@ use std::ops::ControlFlow;
 
 use gridlog_machine::{Actions, Growth, Locks, Reading, Tally, Transaction, Voting};
 use gridlog_metadata::Namespace;
+use gridlog_metadata::api::{Op, Wanted, decode_command};
 use gridlog_protocol::{Moment, Participants, PartitionId, Position, StateMachine};
 
 use super::{Event, witness};
@@ -180,7 +181,11 @@ impl StateMachine for Spy {
 
     fn read_part(&self, log_ms: u64, query: &[u8], result: &mut Vec<u8>) {
         report(TreeEvent::Read { log_ms });
-        report(TreeEvent::Note("parts_of_joined_pages"));
+        report(TreeEvent::Note(match decode_command(query) {
+            Ok((Op::ListPart { wanted: Wanted::Counts, .. }, _)) => "page_parts_counted",
+            Ok((Op::ListPart { .. }, _)) => "page_parts_limited_by_counts",
+            _ => "page_parts",
+        }));
         self.namespace.read_part(log_ms, query, result);
     }
 

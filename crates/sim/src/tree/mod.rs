@@ -15,7 +15,7 @@ use std::time::Duration;
 use gridlog_client::routing::Limits;
 use gridlog_metadata::api::{MAX_CARRIED_BYTES, MAX_SPLIT_DIRECTORIES};
 use gridlog_protocol::access::Rights;
-use gridlog_protocol::{AutoSplit, Membership, Time};
+use gridlog_protocol::{AutoSplit, Membership, Settings, Time};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -92,6 +92,7 @@ fn draw(rng: &mut SmallRng) -> Scenario {
     let limits = Limits {
         most_carried_bytes: pick(rng, [0, 60, 200, MAX_CARRIED_BYTES]),
         most_split_directories: pick(rng, [3, 12, MAX_SPLIT_DIRECTORIES, MAX_SPLIT_DIRECTORIES]),
+        most_owners_without_counts: pick(rng, [1, 2, usize::MAX]),
     };
     let tree = TreeScenario {
         limits,
@@ -103,6 +104,7 @@ fn draw(rng: &mut SmallRng) -> Scenario {
     };
     Scenario {
         first: Arc::new(first),
+        settings: Settings { short_path: rng.random_bool(0.3), ..usual.settings },
         // A split or a rename takes many trips through the log, so in most runs the cluster must
         // serve for some time between faults.
         weather: if rng.random() { Weather::FAIR } else { usual.weather },

@@ -25,7 +25,7 @@ use super::cache::Permit;
 use super::counts::{Counted, Event};
 use super::destination::{self, Needs, split_directory};
 use super::import::Remainder;
-use super::page::Page;
+use super::page::{MOST_OWNERS_WITHOUT_COUNTS, Page};
 use super::table::Table;
 use crate::{Call, Failure, Identity};
 
@@ -66,13 +66,15 @@ pub struct CallerNumber {
     pub floor: Seq,
 }
 
-/// Limits that travel in commands. Tests lower them, so that small trees take every slow path.
+/// Limits on the usual ways through. Tests lower them, so that small trees take every slow path.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limits {
     /// A larger directory is split before it is renamed between partitions.
     pub most_carried_bytes: u32,
     /// A rename splits nothing in a volume that has this many split directories.
     pub most_split_directories: u32,
+    /// A page that needs more owners first asks them to count their entries.
+    pub most_owners_without_counts: usize,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -99,6 +101,7 @@ impl Default for Limits {
         Limits {
             most_carried_bytes: MAX_CARRIED_BYTES,
             most_split_directories: MAX_SPLIT_DIRECTORIES,
+            most_owners_without_counts: MOST_OWNERS_WITHOUT_COUNTS,
         }
     }
 }
@@ -195,7 +198,7 @@ impl Operation {
 
     fn attempt(&mut self, cache: &RouteCache) -> Call<'_> {
         if let Progress::Page(page) = &self.progress {
-            self.request = codec::encode(&page.query(op_of(&self.command)));
+            self.request = codec::encode(&page.query(op_of(&self.command), self.limits));
             return Call::ReadMany { partitions: page.owners.clone(), query: &self.request };
         }
         if self.tried.is_none()
