@@ -70,7 +70,7 @@ pub enum Redirect {
     SpansRanges,
     /// Room that undecided transactions have reserved is in the way. Try again shortly.
     Busy,
-    /// The volume's routing table has reached one of its limits.
+    /// The volume's routing table has reached one of its limits, or too many wait for a count.
     TableFull,
     /// A transfer would move more than [`MAX_TRANSFER_BYTES`](super::MAX_TRANSFER_BYTES).
     TooLarge,

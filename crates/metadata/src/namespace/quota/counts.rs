@@ -28,6 +28,9 @@ use crate::store::{EntryId, Usage};
 const REPORTS_PER_MS: usize = 8;
 /// The most directories in one round, which keeps a report well within one message.
 const MAX_ROUND_DIRECTORIES: usize = 4096;
+/// Waiters take room in the lock queue, which those of a count that cannot end would soon fill. So
+/// once there are this many, a `quota_get` is refused if its directory's count is stalled.
+const MANY_WAITERS: usize = 4096;
 
 #[derive(Serialize, Deserialize)]
 enum CountMessage {
@@ -125,6 +128,17 @@ impl Counts {
         }
     }
 
+    /// Whether many wait, and the directory's count has been running for as long as any of them.
+    fn is_stalled(&self, directory: EntryId) -> bool {
+        let oldest = self.waiters.values().next().filter(|_| self.waiters.len() >= MANY_WAITERS);
+        match (oldest, self.running.get(&directory)) {
+            (Some(oldest), Some(Count::Delivered(sums))) => {
+                oldest.directory == directory || sums.position < oldest.since
+            }
+            _ => false,
+        }
+    }
+
     /// The directories that somebody waits for, and that are not being counted.
     fn wanted(&self) -> BTreeMap<EntryId, Purpose> {
         let mut wanted = BTreeMap::new();
@@ -154,6 +168,9 @@ impl Namespace {
         if reply == Reply::Redirect(Redirect::NeedsHome)
             && let Some(split) = self.layout.find(path).filter(|split| split.row.ledger.is_some())
         {
+            if self.counts.is_stalled(split.row.id) {
+                return Voting::Answer(codec::encode(&Reply::Redirect(Redirect::TableFull)));
+            }
             self.wait(at, transaction, split.row.id, Purpose::Measure, actions);
             return Voting::Wait;
         }

@@ -126,3 +126,22 @@ fn a_dead_holder_delays_only_the_counts_of_its_own_directories() {
     }
     assert_eq!(service.log_votes(above), None);
 }
+
+#[test]
+fn those_who_wait_for_a_dead_holder_cannot_fill_the_lock_queue() {
+    let mut service = spread(&["/v/d/", "/v/d/a"]);
+    service.split("/v/d");
+    service.log.is_checked = false;
+    let ask = |service: &mut Service, path| {
+        let getting = service.begin(&[home()], Op::QuotaGet { path });
+        while let Some(letter) = service.log.messages.pop_front() {
+            if letter.to[0] != B {
+                service.deliver(&letter);
+            }
+        }
+        service.log_votes(getting)
+    };
+    let refusal = (0..5000).find_map(|_| ask(&mut service, "/v"));
+    assert_eq!(refusal, Some(redirect(Redirect::TableFull)));
+    assert_eq!(ask(&mut service, "/v/d").map(used_names), Some(1));
+}
