@@ -14,8 +14,9 @@ use crate::view::{Request, View, Volume};
 const FIRST_SPLIT_AT: f32 = 1.25;
 /// Once a volume is spread, further cuts cost little, and smaller pieces pack better.
 const FURTHER_SPLITS_AT: f32 = 0.8;
-/// The number of pieces that each lane should have if one volume had all the load.
-const PIECES_PER_LANE: f32 = 2.0;
+/// The number of pieces that each lane should have if one volume had all the load. With fewer, a
+/// lane that has one piece more than its neighbours is much busier than they are.
+const PIECES_PER_LANE: f32 = 4.0;
 /// A split must bring the busiest piece down to this share of the present load.
 const WORTHWHILE: f32 = 0.8;
 /// What a rename between two partitions costs each of them, in local renames.

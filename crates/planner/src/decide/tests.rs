@@ -109,12 +109,12 @@ fn scattered(number: u32) -> String {
 #[test]
 fn a_volume_that_fills_a_thread_is_cut_between_directories_and_dealt_over_both_shards() {
     let mut scene = Scene::new();
-    scene.load(home(), 0.9);
+    scene.load(home(), 1.3);
     let job = scene.after_sampling(|number| on(scattered(number))).unwrap();
-    assert_eq!((job.reason, job.pieces.len()), (Reason::Busy, 15));
+    assert_eq!((job.reason, job.pieces.len()), (Reason::Busy, 31));
     assert!(job.pieces.iter().all(|piece| piece.interval.start.len() == "/v/00".len()));
     let away = Destination::UnusedOn(scene.view.placement.shard_of(beside_home(1)));
-    assert_eq!(job.pieces.iter().filter(|piece| piece.to == away).count(), 8);
+    assert_eq!(job.pieces.iter().filter(|piece| piece.to == away).count(), 16);
 }
 
 #[test]
