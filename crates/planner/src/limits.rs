@@ -43,7 +43,7 @@ pub struct Limits {
 
     /// The size that a transfer aims for.
     pub transfer_bytes: u32,
-    /// How fast entries leave one partition. This takes about a fifth of its thread.
+    /// How fast entries leave a partition that keeps up with its clients.
     pub bytes_per_second: u64,
 }
 
@@ -66,7 +66,7 @@ impl Limits {
         keep_other_boundary: MINUTE.saturating_mul(60),
         move_allowance_period: MINUTE.saturating_mul(10),
         transfer_bytes: 384 << 10,
-        bytes_per_second: 48 << 20,
+        bytes_per_second: 24 << 20,
     };
 
     /// For tests. A few files are too many for a partition, and anything is small enough to merge,

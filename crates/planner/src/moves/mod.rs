@@ -6,6 +6,7 @@
 //! remembered between passes, so stopping at any point is as good as finishing part of the move.
 
 mod destinations;
+mod pace;
 mod transfers;
 
 use std::cell::Cell;

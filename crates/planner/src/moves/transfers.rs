@@ -6,8 +6,7 @@
 //! its contents move separately, and it is merged again at the destination. The work waits on a
 //! stack, so nothing recurses on the tree's depth and few directories are open at a time.
 
-use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -16,6 +15,7 @@ use gridlog_protocol::PartitionId;
 use gridlog_protocol::log_format::MAX_LOCK_QUEUE_BYTES;
 
 use super::Mover;
+use super::pace::Pace;
 use crate::Writer;
 use crate::interval::{Names, ancestors, join};
 use crate::requests::{self, Error};
@@ -25,7 +25,7 @@ use crate::table::Span;
 const MAX_STEPS_AT_ONCE: usize = 256;
 /// The entries that are on their way wait in the home partition's lock queue, among others. They
 /// must leave room there for the clients' transactions.
-const MAX_BYTES_AT_ONCE: u64 = MAX_LOCK_QUEUE_BYTES as u64 / 4;
+const MAX_BYTES_AT_ONCE: u64 = MAX_LOCK_QUEUE_BYTES as u64 * 3 / 8;
 /// A range is divided into parts that should fill this share of a transfer, so that most do fit.
 const PART_SHARE: f64 = 0.9;
 
@@ -42,6 +42,17 @@ enum Step {
 }
 
 impl Step {
+    /// When it may start.
+    fn start(&self, pace: &mut Pace, now: Instant) -> Instant {
+        match self {
+            Step::Transfer(span, survey) => pace.transfer(span.owner, survey.bytes, now),
+            Step::Survey(span) | Step::Divide(span, _) | Step::Descend(span) => {
+                pace.survey(span.owner, now)
+            }
+            Step::Open(_) | Step::Merge(_) => now,
+        }
+    }
+
     /// How much it moves.
     fn bytes(&self) -> u64 {
         if let Step::Transfer(_, survey) = self { survey.bytes } else { 0 }
@@ -66,8 +77,6 @@ struct OpenDirectory {
 struct Agenda {
     waiting: Vec<Task>,
     open: Vec<OpenDirectory>,
-    /// When the next transfer from each partition may start.
-    next_transfer: BTreeMap<PartitionId, Instant>,
 }
 
 impl Agenda {
@@ -88,15 +97,6 @@ impl Agenda {
             self.waiting.push(Task { step, to, within: directory.within });
         }
     }
-
-    /// When the step may start, so that no partition sends faster than `bytes_per_second`.
-    fn pace(&mut self, step: &Step, now: Instant, bytes_per_second: u64) -> Instant {
-        let Step::Transfer(span, survey) = step else { return now };
-        let next = self.next_transfer.entry(span.owner).or_insert(now);
-        let start = now.max(*next);
-        *next = start + Duration::from_secs_f64(survey.bytes as f64 / bytes_per_second as f64);
-        start
-    }
 }
 
 impl<W: Writer> Mover<'_, W> {
@@ -107,19 +107,26 @@ impl<W: Writer> Mover<'_, W> {
         for (span, to) in spans {
             agenda.add(Task { step: Step::Survey(span), to, within: None });
         }
-        let mut running_bytes = 0;
+        let (mut pace, mut running_bytes) = (Pace::new(&self.limits), 0);
         loop {
             while running.len() < MAX_STEPS_AT_ONCE
                 && running_bytes < MAX_BYTES_AT_ONCE
                 && let Some(Task { step, to, within }) = agenda.waiting.pop()
             {
-                let start = agenda.pace(&step, self.env.now(), self.limits.bytes_per_second);
-                let bytes = step.bytes();
+                let (start, bytes) = (step.start(&mut pace, self.env.now()), step.bytes());
                 running_bytes += bytes;
-                running.push(async move { (self.take(step, to, start).await, to, within, bytes) });
+                running.push(async move {
+                    self.env.sleep_until(start).await;
+                    (self.take(step, to).await, to, within, (start, bytes))
+                });
             }
-            let Some((next, to, within, bytes)) = running.next().await else { return outcome };
-            running_bytes -= bytes;
+            let Some((next, to, within, (start, bytes))) = running.next().await else {
+                return outcome;
+            };
+            if bytes > 0 {
+                running_bytes -= bytes;
+                pace.on_transferred(self.env.now().saturating_duration_since(start));
+            }
             match next {
                 Ok(steps) => {
                     steps.into_iter().for_each(|step| agenda.add(Task { step, to, within }))
@@ -131,13 +138,12 @@ impl<W: Writer> Mover<'_, W> {
     }
 
     /// Takes one step, and returns those that follow from it, the most urgent last.
-    async fn take(&self, step: Step, to: PartitionId, start: Instant) -> Result<Vec<Step>, Error> {
+    async fn take(&self, step: Step, to: PartitionId) -> Result<Vec<Step>, Error> {
         match step {
             Step::Survey(span) | Step::Descend(span) => self.survey(span).await,
             Step::Divide(span, stride) => self.divide(span, stride).await,
             Step::Open(span) => self.open(span, to).await,
             Step::Transfer(span, survey) => {
-                self.env.sleep_until(start).await;
                 self.transfer(&span, &survey, to).await.map(|()| Vec::new())
             }
             Step::Merge(path) => {

@@ -7,7 +7,7 @@ use crate::api::{SizeGroup, Sizes};
 use crate::store::{Directory, DirectoryId, Store};
 
 /// These bound the time that one call takes, and the size of its answer.
-const MAX_CHILDREN: usize = 32 << 10;
+const MAX_CHILDREN: usize = 128 << 10;
 const MAX_GROUPS: usize = 256;
 
 impl Store {
