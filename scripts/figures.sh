@@ -154,17 +154,18 @@ crossing() {
   done
 }
 
-# large_renames SECONDS RENAMES_A_SECOND FILES...: directories of these sizes are renamed while they
-# are in use, in one volume that the load has spread.
+# large_renames VOLUMES SECONDS RENAMES_A_SECOND FILES...: directories of these sizes are renamed
+# while they are in use, for three turns. With several volumes, they go from one to another.
 large_renames() {
-  local mix=$scratch/renames.toml sizes="${*:3}" turn
-  printf '%s\n' [namespace] 'volumes = 1' 'files = 10_000_000' [large_directories] share=10.0 \
-    "files = [${sizes// /,}]" files_per_subdirectory=1000 "renames_per_second = $2.0" >"$mix"
+  local mix=$scratch/renames.toml sizes="${*:4}" turn
+  printf '%s\n' [namespace] "volumes = $1" "files = $(printf '%s\n' "${@:4}" | sort -n | tail -n 1)" \
+    [large_directories] share=10.0 "files = [${sizes// /,}]" files_per_subdirectory=1000 \
+    "renames_per_second = $3.0" "across_volumes = $( (($1 > 1)) && echo true || echo false)" >"$mix"
   start_for "$mix"
   load "$mix"
-  trial workloads/one-volume.toml 600000 20 --files 10000000
+  while sleep 3 && [[ $(planned) == *moving ]]; do :; done
   for turn in 1 2 3; do
-    trial "$mix" 400000 "$1"
+    trial "$mix" 50000 "$2" --warmup 1
     show "turn $turn" "$(last timings); $(planned)"
   done
 }
