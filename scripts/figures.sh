@@ -101,7 +101,7 @@ planned() {
 spread() {
   start_for "workloads/$1.toml"
   trial "workloads/$1.toml" "$3" "$2" --warmup 0 "${@:5}"
-  show "$1 at first" "$(last last_refusal); $(planned)"
+  show "$1 at first" "$(last last_refusal); $(planned); $(last 'resident("replica") / 2 / .files | places(1)') resident bytes a file"
   (($4 == 0)) || search "$1" "workloads/$1.toml" "${@:4}"
 }
 
@@ -121,7 +121,7 @@ grow() {
   wait $running
   show "adding a shard" "$(last last_refusal)"
   trial $mix "$1" 5 --files 4000000
-  show "two shards" "$(ask '[.nodes[] | select(.name | test("^replica-.*-0")).replica.state_bytes / 1e6 | round] | "\(join(" and ")) MB"')"
+  show "two shards" "$(ask '[.nodes[] | select(.replica)] | group_by(.shard) | map(.[0].replica.state_bytes / 1e6 | round) | "\(join(" and ")) MB"')"
 }
 
 # dead_shard RATE: one volume is spread over two shards, and the one that is not its home is killed
