@@ -118,3 +118,14 @@ was under way needs no such thing, since its source holds the partitions until i
 - In the simulator the earlier log changes only its settings, so both logs have the same nodes, and no backup
   is taken there. A test with real processes covers backups.
 - A replica whose checkpoint is damaged cannot know its log, and is rebuilt as usual.
+
+## Two more found by fresh seeds
+
+Among 108,000 fresh seeds, four failed after the log had begun again, in two ways that the rule had missed.
+
+- **A logged read joined parts of two logs.** The client matched parts by position, and a new log uses the same
+  positions again. Clients are outside the rule, since they see no envelopes. A part now names its log. The client
+  also kept the *highest* positions, which would have been the earlier log's for ever, and now keeps the newest.
+- **A batcher stopped reading for good.** A replica of the new log ran on a node that had joined the earlier one,
+  and so sent the new log's ID with the earlier log's epoch. The batcher waited for that epoch. Such a replica now
+  claims no epoch, and word of a later epoch lapses for reads after a second, as it did for elections.

@@ -11,7 +11,7 @@ use gridlog_protocol::wire::message::Replies;
 use gridlog_protocol::wire::receipt::Channel;
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::wire::value::{Query, ReplyTo};
-use gridlog_protocol::{ConnId, NodeId, Position, codec};
+use gridlog_protocol::{ConnId, LogId, NodeId, Position, codec};
 use indexmap::IndexMap;
 
 use crate::budget::accounts::{AccountId, Accounts};
@@ -138,17 +138,17 @@ impl Output {
         self.answer(query.reply_to, Ok(answer));
     }
 
-    /// Sends one part of a logged read, which is named by its position and its index.
+    /// Sends one part of a logged read, which is named by its log, its position and its index.
     pub(crate) fn answer_part(
         &mut self,
         to: ReplyTo,
         account: AccountId,
         work: Cost,
-        (position, index): (Position, u16),
+        (log, position, index): (Option<LogId>, Position, u16),
         part: &[u8],
     ) {
         self.accounts.charge_read(account, work, RESPONSE_OVERHEAD_BYTES + part.len());
-        self.respond(to, &Response::Part { tag: to.tag, position, index, part });
+        self.respond(to, &Response::Part { tag: to.tag, log, position, index, part });
     }
 
     /// Refuses a query, and charges for the refusal as for any answer. It is sent even if the

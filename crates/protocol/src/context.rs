@@ -110,7 +110,10 @@ impl Context {
 
     pub fn send(&mut self, to: NodeId, message: Message) {
         self.note(Note::MessagesSent);
-        let envelope = Envelope { log: self.log, epoch: self.membership.epoch, message };
+        // A replica may speak in another log than its node's, where the node's epoch means nothing.
+        let is_foreign = self.membership.log.is_some_and(|log| Some(log) != self.log);
+        let epoch = if is_foreign { Epoch::default() } else { self.membership.epoch };
+        let envelope = Envelope { log: self.log, epoch, message };
         match to == self.me {
             true => self.to_self.push_back(envelope),
             false => self.effects.push(Effect::Send(to, envelope)),

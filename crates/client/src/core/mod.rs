@@ -215,8 +215,8 @@ impl Session {
     ) {
         match response {
             Response::Result { tag, result } => self.requests.on_result(tag, result, now, on_done),
-            Response::Part { tag, position, index, part: bytes } => {
-                self.requests.on_part(tag, Part { position, index, bytes }, now, on_done);
+            Response::Part { tag, log, position, index, part: bytes } => {
+                self.requests.on_part(tag, Part { log, position, index, bytes }, now, on_done);
             }
             Response::Refused { tag, why } => self.requests.on_refusal(tag, why, now, on_done),
             Response::SessionOpened { tag, client, ttl_ms } => {

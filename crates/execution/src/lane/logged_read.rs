@@ -51,7 +51,8 @@ impl<S: StateMachine> Lane<S> {
             }
             self.read_part(id, bytes, sink.scratch);
             spent += work + sink.scratch.len() as Cost;
-            sink.out.answer_part(reply_to, account, work, (at, index), sink.scratch);
+            let name = (self.global.log(), at, index);
+            sink.out.answer_part(reply_to, account, work, name, sink.scratch);
         }
     }
 

@@ -36,9 +36,7 @@ use crate::wire::frontend::{Refusal, Request};
 use crate::wire::message::ToBatcher;
 use crate::wire::status::Status;
 use crate::wire::value::{Broadcast, ReplyTo};
-use crate::{
-    ClientId, ConnId, Context, Epoch, LogId, NodeId, Note, Principal, Role, Seq, Tag, Time,
-};
+use crate::{ClientId, ConnId, Context, LogId, NodeId, Note, Principal, Role, Seq, Tag, Time};
 
 /// A busy session is renewed in the log this many times within the session TTL.
 const RENEWALS_PER_TTL: u32 = 100;
@@ -182,11 +180,6 @@ impl Batcher {
                 self.over_budget.on_report(from, over_budget, cx);
             }
         }
-    }
-
-    /// Some node is in this epoch, though this one may not yet know what it holds.
-    pub fn hear_of(&mut self, epoch: Epoch) {
-        self.reads.rumoured = self.reads.rumoured.max(epoch);
     }
 
     pub fn on_link_down(&mut self, peer: NodeId) {

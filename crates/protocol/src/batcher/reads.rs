@@ -17,7 +17,7 @@ use super::waiting::{Addressee, Waiting};
 use crate::pace::Pace;
 use crate::wire::message::{Hedging, Message, ToAcceptor};
 use crate::wire::value::Query;
-use crate::{Context, Epoch, NodeId, Note, ShardId, Slot, Stage, Ticket, Time, codec};
+use crate::{Context, NodeId, Note, ShardId, Slot, Stage, Ticket, Time, codec};
 
 const MAX_ROUNDS: usize = 8;
 const MAX_WAITING_BYTES: usize = 8 << 20;
@@ -38,8 +38,6 @@ pub(super) struct Reads {
     rounds_begun: u32,
     hedge_at: Time,
     stuck: bool,
-    /// The latest that any node has spoken in. Watermarks from before it would only be sent back.
-    pub rumoured: Epoch,
 }
 
 struct Round {
@@ -122,7 +120,8 @@ impl Reads {
 
     pub fn poll(&mut self, shards: &Shards, cx: &mut Context) {
         let has_room = self.rounds.len() < MAX_ROUNDS;
-        let is_current = cx.membership.epoch >= self.rumoured;
+        // Watermarks from an epoch that has ended would only be sent back.
+        let is_current = !cx.has_heard_of_later_epoch();
         if self.waiting.size_bytes() > 0 && has_room && is_current && self.pace.is_ready(cx) {
             self.begin_round(shards, cx);
         }

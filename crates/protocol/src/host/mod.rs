@@ -116,7 +116,6 @@ impl<R: ReplicaRole> Host<R> {
         }
         self.gossip.on_message(from, epoch, &mut self.cx);
         if epoch != self.cx.membership.epoch {
-            self.batcher.iter_mut().for_each(|batcher| batcher.hear_of(epoch));
             self.cx.hear_of(epoch);
             // So whatever counts towards a quorum comes from the grid that it is counted in.
             if message.involves_acceptor() {

@@ -9,8 +9,8 @@ use super::load::Sample;
 use super::status::Status;
 pub use crate::log_format::{PROVISIONAL_TTL_MS, REMEMBERED_WRITES};
 use crate::{
-    ClientId, ConnId, Epoch, Membership, NodeId, Participants, PartitionId, Position, Principal,
-    Route, Seq, Tag, codec,
+    ClientId, ConnId, Epoch, LogId, Membership, NodeId, Participants, PartitionId, Position,
+    Principal, Route, Seq, Tag, codec,
 };
 
 pub use gridlog_machine::MAX_COMMAND_BYTES;
@@ -195,9 +195,10 @@ pub enum Response<'a> {
         samples: Vec<Sample>,
     },
     /// One partition's answer to a [`Request::ReadMany`]. A request may be logged twice, so parts
-    /// with the same tag belong together only if they also have the same position.
+    /// with the same tag belong together only if they also have the same log and position.
     Part {
         tag: Tag,
+        log: Option<LogId>,
         position: Position,
         /// The partition's place in the request's list.
         index: u16,

@@ -172,6 +172,18 @@ fn an_inquiry_about_the_log_is_word_of_a_later_epoch_too() {
 }
 
 #[test]
+fn word_of_a_later_epoch_that_never_comes_only_delays_reads() {
+    let mut c = Cluster::new(MAJORITY);
+    c.commit("x");
+    for batcher in ["b1", "b2"] {
+        let hello = Envelope { log: c.log_id("a1"), epoch: Epoch(1), message: Message::Hello };
+        c.deliver(Sent::new("r1", batcher, hello));
+    }
+    let read = c.read();
+    assert_eq!(c.result(read), "x");
+}
+
+#[test]
 fn word_of_a_later_epoch_from_a_node_that_then_dies_only_delays_an_election() {
     let mut c = Cluster::new(MAJORITY);
     c.commit("x");
