@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use crate::Context;
+use crate::{Context, NodeId};
 
 /// Something that one node keeps repeating, and that another forgets unless it is repeated.
 ///
@@ -27,7 +27,7 @@ pub const DURABILITY_REPORT: Renewal = Renewal::new(5.0, 20, Duration::from_secs
 /// An acceptor tells the leaders that its disk is full, and they trim the log as far as is safe.
 pub const DISK_FULL_REPORT: Renewal = Renewal::new(1.0, 5, Duration::from_secs(1));
 /// A standby pings the leader, which hands over only to a standby that it knows to be up.
-pub const STANDBY_PING: Renewal = Renewal::new(1.0 / 3.0, 2, Duration::from_millis(400));
+pub const STANDBY_PING: Renewal = Renewal::new(1.0 / 8.0, 2, Duration::from_millis(400));
 /// The leader tells the proxies which of them are active, and they tell the batchers.
 pub const ACTIVE_PROXIES: Renewal = Renewal::new(2.5, 10, Duration::from_secs(1));
 /// A replica that loads a peer's checkpoint asks the peer to keep the journal that follows it.
@@ -48,6 +48,25 @@ impl Renewal {
     /// How long a receiver with this patience keeps it.
     pub fn lifetime(self, patience: Duration) -> Duration {
         (patience * self.lifetime_in_patiences).max(self.least_lifetime)
+    }
+}
+
+/// A standby takes over only if no acceptor has heard from `leader` for this long. Even an idle leader
+/// fills two slots in each patience. One on the standby's own host is given longer, since it is more
+/// likely to be waiting for a core than to have failed.
+pub(crate) fn leader_silence(leader: NodeId, cx: &Context) -> Duration {
+    match cx.membership.spans_hosts([leader, cx.me]) {
+        true => cx.patience() * 9 / 10,
+        false => cx.patience() * 3 / 2,
+    }
+}
+
+/// How long after a pong from `leader` a standby asks the acceptors. By then [`leader_silence`] has
+/// passed, even if the leader stopped just before the next ping. Standbys go in order of `rank`.
+pub(crate) fn standby_wait(leader: NodeId, rank: u32, cx: &Context) -> Duration {
+    match cx.membership.spans_hosts([leader, cx.me]) {
+        true => cx.patience() * 21 / 20 + cx.patience() / 8 * rank,
+        false => cx.patience() * 2 + cx.patience() / 4 * rank,
     }
 }
 

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use crate::disk_history::DiskHistory;
 use crate::grid::Standing;
 use crate::survey::{Expect, Survey};
+use crate::timeouts::leader_silence;
 use crate::wire::message::{Listing, Message, Progress, Report, ToAcceptor};
 use crate::{Ballot, Context, Incarnation, NodeId, Role, Slot, Ticket, Time};
 
@@ -99,7 +100,7 @@ impl Probe {
         self.reports.values().any(|Report { promised, last_heard, .. }| {
             promised.leader != cx.me
                 && promised.epoch == cx.membership.epoch
-                && last_heard.is_some_and(|ago| ago < cx.patience() * 3 / 2)
+                && last_heard.is_some_and(|ago| ago < leader_silence(promised.leader, cx))
         })
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::Rng;
 
 use crate::peers::DOWN;
-use crate::timeouts::STANDBY_PING;
+use crate::timeouts::{STANDBY_PING, standby_wait};
 use crate::wire::message::{Message, ToLeader};
 use crate::{Context, NodeId, Role, Time};
 
@@ -65,7 +65,7 @@ impl Watch {
 
     pub fn on_pong(&mut self, from: NodeId, cx: &Context) {
         self.leader = Some((from, cx.now));
-        self.stand_at = cx.now + cx.patience() * 2 + cx.patience() / 4 * rank(cx);
+        self.stand_at = cx.now + standby_wait(from, rank(cx), cx);
     }
 
     pub fn on_link_down(&mut self, peer: NodeId, cx: &Context) {

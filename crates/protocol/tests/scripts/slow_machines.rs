@@ -59,8 +59,9 @@ fn a_read_that_one_replica_is_slow_to_answer_goes_to_another_with_the_same_water
     assert!(c.sent("b2 > a Watermark").is_empty());
     assert!(c.reply(read).is_some());
 
+    let dropped = c.count("u1", Note::DuplicateResultsDropped);
     c.release("b2 > r Read");
-    assert_eq!(c.count("u1", Note::DuplicateResultsDropped), 1);
+    assert_eq!(c.count("u1", Note::DuplicateResultsDropped), dropped + 1);
 }
 
 #[test]
@@ -160,6 +161,18 @@ fn proxies_that_disagree_on_who_is_active_cause_no_more_pings() {
     c.commit("x");
     c.run_ms(250);
     assert!(c.sent("b1 > p1 Ping").len() <= 11);
+}
+
+#[test]
+fn a_frozen_leader_is_replaced_in_little_more_than_the_patience() {
+    for phase_ms in (0..35).step_by(5) {
+        let mut c = Cluster::new(MAJORITY);
+        c.run_ms(phase_ms);
+        c.commit("x");
+        c.isolate("l1");
+        c.run_ms(120);
+        assert!(c.leads("l2"), "{phase_ms} ms into the period of pings");
+    }
 }
 
 #[test]

@@ -18,7 +18,7 @@ fn assert_transcript(c: &Cluster, expected: &str) {
 }
 
 #[test]
-fn a_write_is_voted_by_one_column_and_answered_by_one_replica() {
+fn a_write_is_voted_by_one_column_and_answered_by_replicas() {
     let mut c = Cluster::new(Shape { proxies: 1, ..GRID });
     c.commit("x");
     assert_transcript(
@@ -36,6 +36,7 @@ fn a_write_is_voted_by_one_column_and_answered_by_one_replica() {
         p1 > l1 Chosen
         p1 > b1 Logged
         r1 > u1 Replies
+        r2 > u1 Replies      -- a second answer, while packets are to spare
         ",
     );
 }
@@ -65,6 +66,7 @@ fn on_the_short_path_a_write_does_not_come_back_through_its_proxy() {
         p1 > l1 Chosen
         p1 > b1 Logged
         r1 > u1 Replies
+        r2 > u1 Replies      -- a second answer, while packets are to spare
         ",
     );
 }

@@ -50,7 +50,8 @@ impl Register {
         for (_, value) in &round.slots {
             for (responder, Placed { command, .. }) in commands(value) {
                 self.contents = command.bytes.to_vec();
-                outcome.replies.extend((responder == me).then(|| self.reply(command.reply_to)));
+                let answers = responder == me || round.also_answers_for == Some(responder);
+                outcome.replies.extend(answers.then(|| self.reply(command.reply_to)));
             }
             self.log.push(value.clone());
         }
