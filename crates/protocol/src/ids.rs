@@ -42,7 +42,8 @@ id! {
     ConnId(#[serde(with = "postcard::fixint::le")] u64)
 }
 id! {
-    /// Chosen by a client to match a response to its request.
+    /// Chosen by a client to match a response to its request. A request may be answered twice, so a
+    /// tag must not be used again on the same connection.
     Tag(u64)
 }
 id! {
