@@ -62,6 +62,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [A drill with a hostile tenant](hostile-tenant-drill.md)
 - [The simulator](simulator.md), and [its bugs](bugs-found-by-simulation.md)
 - [Tenants, watchers and backups in the simulator](simulating-the-edges.md), and two tests that tested nothing
+- [Simulating one tree](simulating-one-tree.md), and [its nineteen traps](one-tree-traps.md), each with a test and a planted bug
 - [Reviving a past grid](reviving-a-grid.md): a fault budget that hid a bug
 - [Model checking](model-checking.md)
 - [Judging histories](judging-histories.md), and [bugs found with real processes](bugs-found-with-real-processes.md)

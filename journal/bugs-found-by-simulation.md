@@ -180,6 +180,22 @@ opens, the waiting retries enter at once. Admitting them at the rate of the queu
 
 At commit 92debd9, before these changes, the 98,000 seeds from 1,000,000 all passed.
 
+## Spare sessions
+
+Seeds 10820 and 28232 of [the simulator with a tree](simulating-one-tree.md) made no progress after the faults, each at
+the commit that was then current. In the first, callers asked for a session with `open_session` before any leader was elected.
+The library resent the request, the batcher kept every copy, and each copy later opened a session for the whole TTL
+of 90 s. Three calls left about 30 sessions that nobody knew of. One replica had so little memory that the tenant's
+share was 32, so the tenant could not write until those expired. The second also ended with the tenant refused a session, and its share taken.
+
+We had [known of such spares](what-tenants-hold.md), and had thought of them as one now and then. An outage makes
+one for every resend, for all callers at once. The ordinary seeds never call `open_session`.
+
+The library now opens provisional sessions, which last 15 s, and confirms the one that it is told of with a second
+record in the log. That doubles the time that `open_session` takes. Closing each spare when its answer arrives
+would have cost nothing, but a client that has changed connections meanwhile never gets those answers. The test is
+`of_the_sessions_that_resends_open_only_the_one_that_the_caller_gets_is_kept`.
+
 ## Mistakes in the simulator itself
 
 - It held a watermark against votes that were synced but not yet acknowledged, which an acceptor

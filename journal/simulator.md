@@ -39,6 +39,8 @@ The first four that were missed need a node that stays busy but does not hear on
 a rare order of ballots. A fault that withholds one kind of message from some nodes was added for
 them. The planted bugs have not been run again since.
 
+Other seeds [run the namespace itself](simulating-one-tree.md), and judge its answers.
+
 ## What it does not run
 
 Sockets, TLS, threads and the node's driver. Messages between two roles of one node never reach the
