@@ -14,7 +14,7 @@ use gridlog_transport::tls::Tls;
 
 use super::connection::{Connection, Pair, Tally};
 
-/// The volumes that its certificate covers. The second is there to rename files into.
+/// Its volumes that are not split. The second is there to rename files into.
 pub const VOLUMES: [&str; 2] = [VOLUME, "/hostile-2"];
 pub const VOLUME: &str = "/hostile";
 pub const FILE: &str = "/hostile/file";
@@ -51,6 +51,23 @@ pub enum Floor {
     Absent,
 }
 
+/// An encoded write, and where to send it.
+pub struct Command {
+    pub route: Route,
+    pub width: u32,
+    pub bytes: Vec<u8>,
+}
+
+impl From<Op<'_>> for Command {
+    fn from(op: Op<'_>) -> Command {
+        Command { route: op.route(), width: op.width(), bytes: codec::encode(&op) }
+    }
+}
+
+fn commands(ops: &[Op<'_>]) -> Vec<Command> {
+    ops.iter().copied().map(Command::from).collect()
+}
+
 impl Attacker {
     /// Connects to a node of any role. Between them, the attackers reach every node.
     pub async fn connect_to_any_node(&self) -> Result<Connection> {
@@ -74,16 +91,32 @@ impl Attacker {
 
     /// Repeats one read for ever.
     pub async fn flood_reads(&self, op: Op<'_>) -> Result<()> {
-        let mut pair = self.connect_as_client().await?;
-        flood(&mut pair.batcher, &read_request(&codec::encode(&op))).await
+        self.flood(&read_request(&codec::encode(&op))).await
+    }
+
+    /// Sends frames that are full of one request, for ever.
+    pub async fn flood(&self, request: &Request<'_>) -> Result<()> {
+        self.flood_requests(&codec::encode(request)).await
+    }
+
+    /// The same for several requests that have been encoded one after the other.
+    pub async fn flood_requests(&self, requests: &[u8]) -> Result<()> {
+        let (mut pair, payload) = (self.connect_as_client().await?, full_frame(requests));
+        loop {
+            pair.batcher.send(&payload).await?;
+        }
     }
 
     /// Writes `ops` in turn for ever, in one session.
     pub async fn flood_writes(&self, ops: &[Op<'_>]) -> Result<()> {
+        self.flood_commands(&commands(ops), Floor::Rising).await
+    }
+
+    pub async fn flood_commands(&self, commands: &[Command], floor: Floor) -> Result<()> {
         let mut pair = self.connect_as_client().await?;
-        let mut writes = Writes::new(pair.open_session().await?, Floor::Rising);
+        let mut writes = Writes::new(pair.open_session().await?, floor);
         loop {
-            pair.batcher.send(&writes.fill_frame(ops)).await?;
+            pair.batcher.send(&writes.frame_of_at_most(usize::MAX, commands)).await?;
         }
     }
 
@@ -94,16 +127,8 @@ impl Attacker {
         let mut interval = tokio::time::interval(PACED_INTERVAL);
         loop {
             interval.tick().await;
-            pair.batcher.send(&writes.frame_of_at_most(PACED_WRITES, &[op])).await?;
+            pair.batcher.send(&writes.frame_of_at_most(PACED_WRITES, &[op.into()])).await?;
         }
-    }
-}
-
-/// Sends frames that are full of one request, for ever.
-pub async fn flood(connection: &mut Connection, request: &Request<'_>) -> Result<()> {
-    let payload = full_frame(&codec::encode(request));
-    loop {
-        connection.send(&payload).await?;
     }
 }
 
@@ -132,19 +157,18 @@ impl Writes {
 
     /// A frame's payload with as many writes as fit, taking `ops` in turn.
     pub fn fill_frame(&mut self, ops: &[Op<'_>]) -> Vec<u8> {
-        self.frame_of_at_most(usize::MAX, ops)
+        self.frame_of_at_most(usize::MAX, &commands(ops))
     }
 
-    fn frame_of_at_most(&mut self, count: usize, ops: &[Op<'_>]) -> Vec<u8> {
+    pub fn frame_of_at_most(&mut self, count: usize, commands: &[Command]) -> Vec<u8> {
         let floor = match self.floor {
             Floor::Rising => self.next,
             Floor::Stuck => Seq(1),
             Floor::Absent => NO_FLOOR,
         };
-        let commands: Vec<(Route, u32, Vec<u8>)> =
-            ops.iter().map(|op| (op.route(), op.width(), codec::encode(op))).collect();
         let mut payload = Vec::new();
-        for &(ref route, width, ref command) in commands.iter().cycle().take(count) {
+        for &Command { ref route, width, bytes: ref command } in commands.iter().cycle().take(count)
+        {
             let route = route.clone();
             let (client, seq, tag, length) = (self.client, self.next, Tag(0), payload.len());
             let write = Request::Write { tag, client, seq, floor, route, width, command };

@@ -10,10 +10,11 @@ use gridlog_protocol::{ClientId, Position, Principal, Seq, Tag, codec};
 use gridlog_transport::frame;
 
 use super::attacker::{
-    Attacker, FILE, Floor, VOLUME, VOLUMES, WIDE_DIRECTORY, Writes, change, deepest_path, flood,
+    Attacker, FILE, Floor, VOLUME, VOLUMES, WIDE_DIRECTORY, Writes, change, deepest_path,
     full_frame, largest_import, read_request,
 };
 use super::connection::attach_request;
+use super::split_volumes;
 
 /// How many connections each attacker holds in the attacks that are about their number.
 const HELD_CONNECTIONS: usize = 64;
@@ -26,7 +27,9 @@ const CHURNED_SESSIONS: u64 = 400;
 const TAG: Tag = Tag(0);
 
 /// They run in this order. Those whose effects outlast them come last.
-#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum, strum::Display, strum::VariantArray)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, PartialOrd, clap::ValueEnum, strum::Display, strum::VariantArray,
+)]
 #[strum(serialize_all = "kebab-case")]
 pub enum Attack {
     /// Ask every node for the membership: two bytes in, a kilobyte out
@@ -71,6 +74,28 @@ pub enum Attack {
     FeedScans,
     /// Ask the change feed for its largest page
     FeedPages,
+    /// Have the change feed search every partition, as for a volume that is spread
+    SpreadWatches,
+    /// Ask for the routes of a heavily split volume
+    RouteQueries,
+    /// List a directory through the log, on the most partitions that a read may name
+    LoggedReads,
+    /// Ask for the usage of a directory that 448 partitions hold
+    Counts,
+    /// Rename a directory that 448 partitions hold
+    WideTransactions,
+    /// Rename the largest directories that a vote can carry between two volumes
+    CarriedRenames,
+    /// Rename a directory with 4,095 split children within its volume
+    SplitRenames,
+    /// Rename that directory between two volumes, which moves its part of the routing table
+    RehomingRenames,
+    /// Change the files of a spread volume, with writes that their caller numbers
+    NumberedWrites,
+    /// Send a write to each partition in turn, though it has nothing of the volume
+    MisroutedWrites,
+    /// Make directories with the longest names and split them, until the routing table is full
+    ForcedSplits,
     /// Renew many sessions in turn
     Renewals,
     /// Open and close sessions on many connections
@@ -85,7 +110,14 @@ pub enum Attack {
 
 impl Attack {
     pub fn reads_the_feed(self) -> bool {
-        matches!(self, Attack::FeedScans | Attack::FeedPages)
+        matches!(self, Attack::FeedScans | Attack::FeedPages | Attack::SpreadWatches)
+    }
+
+    /// Whether it gets an attacker of its own when attacks run together, and so takes none from the
+    /// others.
+    pub fn is_extra(self) -> bool {
+        (Attack::SpreadWatches..=Attack::ForcedSplits).contains(&self)
+            || self == Attack::SessionChurn
     }
 
     /// Whether it relies on staying cheap. Such an attack has just one attacker.
@@ -129,6 +161,17 @@ impl Attack {
             Attack::PacedRenames => paced_renames(attacker).await,
             Attack::FeedScans => feed(attacker, "/hostile/never-changed").await,
             Attack::FeedPages => feed(attacker, VOLUME).await,
+            Attack::SpreadWatches => split_volumes::spread_watches(attacker).await,
+            Attack::RouteQueries => split_volumes::route_queries(attacker).await,
+            Attack::LoggedReads => split_volumes::logged_reads(attacker).await,
+            Attack::Counts => split_volumes::counts(attacker).await,
+            Attack::WideTransactions => split_volumes::wide_transactions(attacker).await,
+            Attack::CarriedRenames => split_volumes::carried_renames(attacker).await,
+            Attack::SplitRenames => split_volumes::split_renames(attacker).await,
+            Attack::RehomingRenames => split_volumes::rehoming_renames(attacker).await,
+            Attack::NumberedWrites => split_volumes::numbered_writes(attacker).await,
+            Attack::MisroutedWrites => split_volumes::misrouted_writes(attacker).await,
+            Attack::ForcedSplits => split_volumes::forced_splits(attacker).await,
             Attack::Renewals => renewals(attacker).await,
             Attack::SessionChurn => session_churn(attacker).await,
             Attack::StoredResults => stored_results(attacker).await,
@@ -229,8 +272,7 @@ async fn feed(attacker: &Attacker, filter: &str) -> Result<()> {
         until: Position(u64::MAX),
         lacking: Vec::new(),
     };
-    let mut pair = attacker.connect_as_client().await?;
-    flood(&mut pair.batcher, &read_request(&question.encode())).await
+    attacker.flood(&read_request(&question.encode())).await
 }
 
 async fn renewals(attacker: &Attacker) -> Result<()> {
@@ -274,8 +316,7 @@ async fn stored_results(attacker: &Attacker) -> Result<()> {
 }
 
 async fn sessions(attacker: &Attacker) -> Result<()> {
-    let mut pair = attacker.connect_as_client().await?;
-    flood(&mut pair.batcher, &Request::OpenSession { tag: TAG }).await
+    attacker.flood(&Request::OpenSession { tag: TAG }).await
 }
 
 async fn fill(attacker: &Attacker) -> Result<()> {

@@ -8,6 +8,7 @@ mod attacks;
 mod bystanders;
 mod connection;
 mod memory;
+mod split_volumes;
 
 use std::ops::Range;
 use std::path::Path;
@@ -49,7 +50,7 @@ const TOLERATED_SLOWDOWN: f64 = 3.0;
 
 /// Have one tenant send every kind of request at its worst, beside a quiet tenant
 ///
-/// The cluster uses TLS. The hostile tenant has a certificate for two volumes, and sends raw frames.
+/// The cluster uses TLS. The hostile tenant has a certificate for five volumes, and sends raw frames.
 /// The drill reports the quiet tenant's latency. It fails if a request of the quiet tenant fails,
 /// or if a node uses more memory than its documented bound.
 #[derive(Debug, clap::Args)]
@@ -136,8 +137,11 @@ impl<'a> Drill<'a> {
         let quiet_volumes = probe_volumes().into_iter().chain((0..phases).map(newcomer_volume));
         let quiet_tls = issue_certificate(rig, "quiet", quiet_volumes)?;
         let quiet = Cluster::with_tls(rig.nodes.config(), Some(quiet_tls));
-        rig.runtime
-            .block_on(async { attacker::create_files(&rig.cluster.client().into()).await })?;
+        rig.runtime.block_on(async {
+            let files = rig.cluster.client().into();
+            attacker::create_files(&files).await?;
+            split_volumes::create_files(&files).await
+        })?;
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         let attack_runtime = builder.worker_threads(ATTACK_THREADS).enable_all().build()?;
         Ok(Drill { args, quiet, bystanders: Bystanders::prepare(rig)?, attack_runtime })
@@ -184,11 +188,9 @@ impl<'a> Drill<'a> {
         None
     }
 
-    /// The attack of each attacker. Every attack gets at least one. Beside other attacks the session
-    /// churn gets an extra attacker, and so takes none from them.
+    /// The attack of each attacker. Every attack gets at least one.
     fn deal(&self, attacks: &[Attack]) -> impl Iterator<Item = Attack> {
-        let is_extra =
-            |it: Attack| it.is_paced() || (it == Attack::SessionChurn && attacks.len() > 1);
+        let is_extra = |it: Attack| it.is_paced() || (it.is_extra() && attacks.len() > 1);
         let (extras, floods): (Vec<Attack>, Vec<Attack>) =
             attacks.iter().partition(|&&attack| is_extra(attack));
         let flooders = floods.len().max(self.args.attackers.into());
@@ -217,7 +219,7 @@ impl<'a> Drill<'a> {
 /// Each phase has a certificate of its own. Otherwise an attack that used up the hostile tenant's
 /// sessions or stored results would leave the later attacks harmless.
 fn prepare_attacker(rig: &Rig, phase: usize, attacks: &[Attack]) -> Result<Attacker> {
-    let volumes = attacker::VOLUMES.map(String::from);
+    let volumes = attacker::VOLUMES.into_iter().chain(split_volumes::VOLUMES).map(String::from);
     let tls = issue_certificate(rig, &format!("hostile-{phase}"), volumes)?;
     let mut feed_start = Position(0);
     if attacks.iter().any(|attack| attack.reads_the_feed()) {
