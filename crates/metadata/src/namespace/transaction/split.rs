@@ -6,10 +6,10 @@
 //! brought everything back.
 //!
 //! Both lock the directory's subtree, so the usage that the owner states is still true at the
-//! commit point. Neither is refused for lack of memory, since splitting is how a full partition
-//! sheds data, and the routing table is bounded.
+//! commit point. Splitting is how a full partition sheds data, so it goes on without memory, but only
+//! for about as many directories as the volume's boundaries need.
 
-use gridlog_machine::{Actions, PartitionId};
+use gridlog_machine::{Actions, Growth, PartitionId};
 
 use super::limits::directory;
 use super::votes::{End, Evidence};
@@ -22,6 +22,11 @@ use crate::namespace::Namespace;
 use crate::namespace::quota::first_share;
 use crate::path::Path;
 use crate::store::{EntryId, Usage};
+
+/// A volume that is out of memory may have this many split directories, and this many more for each
+/// boundary between two ranges. A tenant can split directories, but cannot make a boundary.
+const SPARE_DIRECTORIES: u32 = 2 * MAX_SPLIT_DEPTH as u32;
+const DIRECTORIES_PER_BOUNDARY: u32 = 4;
 
 pub struct SplitEffect<'a> {
     path: Path<'a>,
@@ -45,9 +50,13 @@ pub fn judge_split<'a>(
 ) -> Result<Effect<'a>, Halt> {
     let (target, found) = directory(evidence)?;
     let Some(limits) = evidence.limits else { return Ok(Effect::None) };
-    evidence.home(path)?;
+    let home = evidence.home(path)?;
     let table = evidence.ancestors.as_ref().ok_or(Redirect::NeedsSplit)?.size;
-    let most_directories = most_directories.min(MAX_SPLIT_DIRECTORIES);
+    let affordable = match [home, target.owner].map(|it| evidence.growth(it)) {
+        [Growth::Allowed, Growth::Allowed] => MAX_SPLIT_DIRECTORIES,
+        _ => SPARE_DIRECTORIES + DIRECTORIES_PER_BOUNDARY * (table.ranges - table.directories),
+    };
+    let most_directories = most_directories.min(MAX_SPLIT_DIRECTORIES).min(affordable);
     let is_full = table.directories >= most_directories || table.ranges >= MAX_RANGES;
     if is_full || path.depth() > MAX_SPLIT_DEPTH {
         return Err(Redirect::TableFull.into());

@@ -62,6 +62,24 @@ fn directories_are_split_from_the_top_and_within_the_limit() {
 }
 
 #[test]
+fn a_volume_that_is_out_of_memory_is_split_only_as_much_as_its_boundaries_need() {
+    let mut service = spread(&[]);
+    service.log.is_checked = false;
+    let paths = Vec::from_iter((0..400).map(|number| format!("/v/d{number}")));
+    paths.iter().for_each(|path| _ = service.run(mkdir(path)).unwrap());
+    service.at.growth = gridlog_machine::Growth::Stopped;
+    let attempt = |service: &mut Service, number: usize| {
+        service.follow(split(&paths[number]), Route::many([home(), A]))
+    };
+    let refused = (0..400).find(|&number| attempt(&mut service, number) != DONE);
+    assert_eq!(refused, Some(259));
+    assert_eq!(attempt(&mut service, 259), redirect(Redirect::TableFull));
+
+    service.at.growth = gridlog_machine::Growth::Allowed;
+    assert_eq!(attempt(&mut service, 259), DONE);
+}
+
+#[test]
 fn neither_splits_nor_renames_nest_split_directories_beyond_the_limit() {
     let mut service = spread(&["/v/e/", "/v/e/f/"]);
     service.log.is_checked = false;
