@@ -7,7 +7,7 @@
 //! The target's parent must be split, since every ancestor of a split directory is. Between volumes
 //! with different homes, the directory's part of the routing table travels in the old home's vote.
 
-use gridlog_machine::{Actions, MAX_VOTE_BYTES, Transaction};
+use gridlog_machine::{Actions, MAX_VOTE_BYTES, Transaction, codec};
 
 use super::rename::{MUST_BE_COPIED, RenameEffect};
 use super::votes::{Ancestors, End, Evidence, Fact, Statement};
@@ -28,8 +28,8 @@ const MAX_ROWS_BYTES: usize = MAX_VOTE_BYTES - (128 << 10);
 pub struct SplitMove<'a> {
     /// The directories above the target, from its volume down.
     ancestors: &'a [EntryId],
-    /// The directory and those below it, if they pass to another home partition.
-    rows: Option<&'a [Row]>,
+    /// The rows of the directory and those below it, if they pass to another home partition.
+    rows: Option<&'a [u8]>,
 }
 
 fn changes_home(rename: &Rename<'_>) -> bool {
@@ -56,7 +56,9 @@ impl Namespace {
             vote.say(Fact::TooDeep);
         } else if changes_home(rename) && top.totals.directories <= MAX_REHOMED_DIRECTORIES {
             let all = [top].into_iter().chain(self.layout.below(top.row.id));
-            vote.say_within(MAX_ROWS_BYTES, Fact::Rows(all.map(|it| it.row.clone()).collect()));
+            let mut rows = Vec::new();
+            all.for_each(|it| codec::append(&it.row, &mut rows));
+            vote.say_within(MAX_ROWS_BYTES, Fact::Rows(&rows));
         }
     }
 
@@ -78,7 +80,7 @@ pub fn judge<'a>(
     if evidence.home(rename.to).is_err() {
         return Err(Redirect::NeedsHolders.into());
     }
-    let rows = evidence.rows.as_deref();
+    let rows = evidence.rows;
     if evidence.is_too_deep || changes_home(rename) && rows.is_none() {
         return Err(MUST_BE_COPIED.into());
     }
@@ -179,12 +181,13 @@ impl Namespace {
     }
 
     /// Becomes the home of these directories. The first is known here already.
-    fn adopt_rows(&mut self, rows: &[Row]) {
-        for row in rows {
+    fn adopt_rows(&mut self, rows: &[u8]) {
+        for row in codec::decode_each::<Row>(rows) {
+            let row = row.expect("a replica encoded them");
             if self.layout.get(row.id).is_none() {
                 self.add_placeholder(self.directory_of(row.parent), &row.name, row.id);
             }
-            self.layout.set_ranges(row.id, row.ranges.clone());
+            self.layout.set_ranges(row.id, row.ranges);
             self.layout.set_ledger(row.id, row.ledger);
         }
     }

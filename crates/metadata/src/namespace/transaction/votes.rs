@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Halt, Question};
 use crate::api::{Error, Redirect, partition_of};
-use crate::layout::{Ledger, Row, SplitDirectory};
+use crate::layout::{Ledger, SplitDirectory};
 use crate::namespace::Namespace;
 use crate::namespace::command::Refusal;
 use crate::namespace::ownership::Found;
@@ -48,8 +48,9 @@ pub enum Fact<'a> {
     Ancestors(Ancestors),
     /// From the home partition: who owns the names that are to be transferred.
     RangeOwner(Result<PartitionId, Refusal>),
-    /// From the home partition: the source's part of the routing table, for another home.
-    Rows(Vec<Row>),
+    /// From the home partition: the source's part of the routing table, for another home. The rows
+    /// stay encoded, since every participant gets them and only that home reads them.
+    Rows(#[serde(with = "serde_bytes")] &'a [u8]),
     /// From the home partition: a split directory would be deeper than it may be.
     TooDeep,
     /// From the home partition: the volume does not exist.
@@ -204,7 +205,7 @@ pub struct Evidence<'a> {
     pub subtrees: Option<&'a [u8]>,
     pub ancestors: Option<Ancestors>,
     pub range_owner: Option<Result<PartitionId, Refusal>>,
-    pub rows: Option<Vec<Row>>,
+    pub rows: Option<&'a [u8]>,
     pub is_too_deep: bool,
     pub has_no_volume: bool,
     pub is_disputed: bool,
