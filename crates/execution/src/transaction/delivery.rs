@@ -1,6 +1,8 @@
 //! A lane's part in transactions. It takes their records to the recipients that it runs, and finds
 //! the records that its partitions are still waiting to see in the log.
 
+use std::collections::BTreeMap;
+
 use gridlog_machine::Participants;
 use gridlog_protocol::log_format::TRANSACTION_TIMEOUT_MS;
 use gridlog_protocol::wire::frontend::Refusal;
@@ -15,7 +17,8 @@ use crate::migration::pending::Record;
 use crate::output::Sink;
 use crate::partition::{Partition, RecordContext};
 
-/// A lane repeats about this much at most at one time. What is left out waits for the next.
+/// A lane repeats about this much at most at one time. What is left out waits for the next. Large
+/// votes may be held back, so each tenant's have a limit of their own, and crowd out nothing else.
 const MAX_REPEATED_BYTES: u64 = 4 << 20;
 
 impl<S: StateMachine> Lane<S> {
@@ -76,14 +79,15 @@ impl<S: StateMachine> Lane<S> {
     /// log yet, and an abort for each transaction that has timed out. Every replica should call this
     /// periodically for as long as [`Output::take_has_unsettled`] says so.
     pub fn repeat_submissions(&self, through: Slot, out: &mut Output) {
-        let mut bytes = 0;
+        let mut repeated = BTreeMap::<_, u64>::new();
         let unsettled = self.partitions.iter().filter(|(_, partition)| partition.is_unsettled());
         for (_, partition) in unsettled.filter(|&(&id, _)| self.is_live(id)) {
             out.has_unsettled = true;
             let late = partition.late_submissions(through, self.global.log_ms());
-            out.submissions.extend(late.take_while(|submission| {
-                let had_room = bytes < MAX_REPEATED_BYTES;
-                bytes += submission.size_bytes();
+            out.submissions.extend(late.filter(|submission| {
+                let bytes = repeated.entry(submission.large_vote().map(|it| it.0)).or_default();
+                let had_room = *bytes < MAX_REPEATED_BYTES;
+                *bytes += submission.size_bytes();
                 had_room
             }));
         }
@@ -93,18 +97,19 @@ impl<S: StateMachine> Lane<S> {
 impl<S: StateMachine> Partition<S> {
     fn late_submissions(&self, through: Slot, now_ms: u64) -> impl Iterator<Item = Submission> {
         let late = self.ledger.outbox.iter().filter(move |(slot, _)| *slot <= through);
-        let votes = self.queued().filter_map(move |queued| queued.late_record(through, now_ms));
+        let votes =
+            self.queued().filter_map(move |queued| queued.late_record::<S>(through, now_ms));
         votes.chain(late.map(|(_, submission)| submission.clone()))
     }
 }
 
 impl Queued {
-    fn late_record(&self, through: Slot, now_ms: u64) -> Option<Submission> {
+    fn late_record<S: StateMachine>(&self, through: Slot, now_ms: u64) -> Option<Submission> {
         let has_timed_out = self.kind == Kind::Transaction
             && now_ms.saturating_sub(self.arrival.at.log_ms) >= TRANSACTION_TIMEOUT_MS;
         match &self.stage {
             _ if has_timed_out || self.wants_abort => Some(self.abort_record()),
-            Stage::Cast { vote, at } if at.slot <= through => Some(self.vote_record(vote)),
+            Stage::Cast { vote, at } if at.slot <= through => Some(self.vote_record::<S>(vote)),
             _ => None,
         }
     }

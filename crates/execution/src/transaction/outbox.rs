@@ -10,7 +10,9 @@ use gridlog_machine::{MAX_PARTICIPANTS, MAX_VOTE_BYTES, Message, Participants};
 use gridlog_protocol::wire::addressed::Addressed;
 use gridlog_protocol::wire::builder::{BatchBuilder, MAX_COPIES_BYTES};
 use gridlog_protocol::wire::value::Batch;
-use gridlog_protocol::{ClientId, Epoch, NodeId, PartitionId, Placement, Position, Slot};
+use gridlog_protocol::{
+    ClientId, Epoch, NodeId, PartitionId, Placement, Position, Principal, Slot,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::output::MESSAGE_BYTES;
@@ -32,9 +34,21 @@ pub struct Submission {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum Body {
-    Vote { transaction: Position, client: ClientId, voter: u16, turn: u8, vote: Bytes },
-    Abort { transaction: Position },
-    Message { number: u64, message: Bytes },
+    Vote {
+        transaction: Position,
+        client: ClientId,
+        voter: u16,
+        turn: u8,
+        vote: Bytes,
+        payer: Option<Principal>,
+    },
+    Abort {
+        transaction: Position,
+    },
+    Message {
+        number: u64,
+        message: Bytes,
+    },
 }
 
 /// A partition's messages and aborts that have yet to appear in the log, each with the slot during
@@ -57,8 +71,9 @@ impl Submission {
         voter: u16,
         turn: u8,
         vote: &Bytes,
+        payer: Option<Principal>,
     ) -> Submission {
-        let body = Body::Vote { transaction, client, voter, turn, vote: vote.clone() };
+        let body = Body::Vote { transaction, client, voter, turn, vote: vote.clone(), payer };
         Submission { recipients: participants.clone(), body }
     }
 
@@ -70,9 +85,17 @@ impl Submission {
         &self.recipients
     }
 
+    /// If this is a vote that costs more than a batcher has charged for, whom to charge and its size.
+    pub fn large_vote(&self) -> Option<(Principal, usize)> {
+        match &self.body {
+            Body::Vote { payer, vote, .. } => Some(((*payer)?, vote.len())),
+            Body::Abort { .. } | Body::Message { .. } => None,
+        }
+    }
+
     pub fn record(&self) -> Addressed<'_> {
         match self.body {
-            Body::Vote { transaction, client, voter, turn, ref vote } => {
+            Body::Vote { transaction, client, voter, turn, ref vote, .. } => {
                 Addressed::Vote { transaction, client, voter, turn, vote }
             }
             Body::Abort { transaction } => Addressed::Abort { transaction },

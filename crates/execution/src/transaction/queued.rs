@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use gridlog_machine::{MAX_LATER_VOTES, Participants, Transaction, Vote};
 use gridlog_protocol::log_format::{QUEUED_COMMAND_BYTES, QUEUED_PARTICIPANT_BYTES};
-use gridlog_protocol::{PartitionId, Position};
+use gridlog_protocol::{PartitionId, Position, StateMachine};
 use serde::{Deserialize, Serialize};
 
 use super::outbox::Submission;
@@ -11,6 +11,8 @@ use crate::partition::{Arrival, Point};
 
 /// The position of a first vote that has yet to be logged. No record has it.
 const NOT_LOGGED: Position = Position(0);
+/// A batcher's charge for a participant covers a vote of this size.
+const PREPAID_VOTE_BYTES: usize = 1 << 10;
 
 /// An undecided transaction, or a write for one partition that had to wait for a lock.
 ///
@@ -166,9 +168,11 @@ impl Queued {
     }
 
     /// The record that carries this partition's vote of the present turn.
-    pub fn vote_record(&self, vote: &Bytes) -> Submission {
+    pub fn vote_record<S: StateMachine>(&self, vote: &Bytes) -> Submission {
+        let is_charged = vote.len() > PREPAID_VOTE_BYTES && !S::is_maintenance(&self.command);
+        let payer = is_charged.then_some(self.arrival.tenant);
         let transaction = (self.position(), self.arrival.client);
-        Submission::vote(&self.participants, transaction, self.own, self.turn(), vote)
+        Submission::vote(&self.participants, transaction, self.own, self.turn(), vote, payer)
     }
 
     pub fn abort_record(&self) -> Submission {

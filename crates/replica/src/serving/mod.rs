@@ -10,7 +10,7 @@
 //!   flight to each unbatcher.
 //! - [`second_answers`] decides whether to answer a peer's writes too.
 //! - [`submit`] sends the replica's own records to the log: votes and messages, and the reports that
-//!   [`memory`] and [`client_memory`] decide on.
+//!   [`memory`] and [`client_memory`] decide on. [`vote_pacing`] holds back a tenant's large votes.
 //! - [`state_hashes`] and [`log_check`] stop a replica whose state differs from its peers' or comes
 //!   from another log.
 
@@ -24,11 +24,13 @@ pub(crate) mod reads;
 pub(crate) mod second_answers;
 pub(crate) mod state_hashes;
 pub(crate) mod submit;
+mod vote_pacing;
 mod windows;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use gridlog_execution::Submission;
 use gridlog_execution::measurement::Measurement;
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::message::{Hedging, Message, Replies, ToBatcher};
@@ -139,7 +141,7 @@ impl Replica {
         self.progress.is_idle() && self.budgets.needs_round(cx) && self.is_serving(cx)
     }
 
-    pub(crate) fn on_ran(&mut self, outcome: Outcome, cx: &mut Context) {
+    pub(crate) fn on_ran(&mut self, mut outcome: Outcome, cx: &mut Context) {
         let before = self.progress.applied;
         let round = self.progress.finish_round(cx.now);
         cx.note_many(Note::SlotsApplied, self.progress.applied.since(before));
@@ -164,13 +166,22 @@ impl Replica {
         // A replica that is far behind makes votes that were mostly logged long ago, so it sends
         // only those that a repeat shows to be still missing.
         if !outcome.submissions.is_empty() && self.is_serving(cx) {
+            self.pace_votes(&mut outcome.submissions, cx);
             self.submitter.submit_fresh(submit::address(outcome.submissions, cx), cx);
         }
         if !outcome.late_submissions.is_empty() && self.state_hashes.is_sound() {
+            self.pace_votes(&mut outcome.late_submissions, cx);
             self.submitter.submit_late(submit::address(outcome.late_submissions, cx), cx);
         }
         if let Some(measurement) = outcome.measurement {
             self.on_measured(&measurement, cx);
+        }
+    }
+
+    fn pace_votes(&mut self, records: &mut Vec<Submission>, cx: &mut Context) {
+        if self.budgets.is_contended(cx) && records.iter().any(|it| it.large_vote().is_some()) {
+            let replicas = cx.membership.nodes.values().filter(|it| it.shard == Some(self.shard));
+            self.submitter.pacer.hold_back(records, replicas.count(), cx);
         }
     }
 

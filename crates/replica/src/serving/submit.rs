@@ -14,11 +14,14 @@ use gridlog_protocol::wire::message::{Message, ToProxy};
 use gridlog_protocol::wire::value::{Batch, Broadcast};
 use gridlog_protocol::{Context, NodeId, Note, Role, Slot, Time, codec};
 
+use super::vote_pacing::VotePacer;
+
 /// A record is repeated between one and two periods after it was made.
 const REPEAT_PERIODS_PER_TIMEOUT: u32 = 2;
 
 #[derive(Default)]
 pub(crate) struct Submitter {
+    pub pacer: VotePacer,
     /// The proxy for new votes: the one that took the last repeat, or the next if its link failed.
     fresh: Turn,
     /// The proxy for repeated votes. Repeats and reports each have a cursor that nothing else

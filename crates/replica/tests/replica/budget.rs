@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gridlog_kv::{Op, partition_of};
+use gridlog_kv::{MAX_ENTRY_BYTES, Op, partition_of};
 use gridlog_protocol::wire::frontend::{Refusal, Response};
 use gridlog_protocol::wire::message::{Hedging, Message, ToReplica};
 use gridlog_protocol::wire::value::Query;
@@ -196,4 +196,37 @@ fn a_few_long_answers_at_a_time_are_not_paced() {
     let mut shard = Shard::with_long_value();
     shard.make_contended();
     assert_eq!(keep_asking(&mut shard, &[(NOISY, b"long", 2)]), (100, 0));
+}
+
+/// Swaps `value` between two partitions 30 times, each time once the last swap has been answered.
+/// Returns how long that took.
+fn time_to_swap(value: &[u8], is_contended: bool) -> Duration {
+    let mut shard = Shard::with_long_value();
+    if is_contended {
+        shard.make_contended();
+    }
+    shard.log.write(Op::Put { key: b"key", value });
+    shard.run_for(PATIENCE);
+    shard.log.hold_time(true);
+    let mut elapsed = Duration::ZERO;
+    for _ in 0..30 {
+        shard.outbox.clear();
+        shard.log.write(Op::Swap { first: b"key", second: b"other" });
+        while shard.replies().is_empty() {
+            shard.log_submitted();
+            shard.run_for(PATIENCE / 10);
+            elapsed += PATIENCE / 10;
+        }
+        assert!(matches!(shard.replies()[..], [Response::Result { .. }]));
+    }
+    elapsed
+}
+
+#[test]
+fn large_votes_are_paced_only_beside_other_tenants_and_still_commit() {
+    let (small, large) = (&[7; 100], &[7; MAX_ENTRY_BYTES]);
+    let prompt = time_to_swap(small, false);
+    assert_eq!([time_to_swap(large, false), time_to_swap(small, true)], [prompt; 2]);
+    let paced = time_to_swap(large, true);
+    assert!((3.0..4.0).contains(&paced.as_secs_f64()) && paced > prompt, "{paced:?} {prompt:?}");
 }
