@@ -24,6 +24,10 @@ use crate::store::{DirectoryId, EntryId, Usage};
 
 /// Leaves room in the old home's vote for whatever else it says.
 const MAX_ROWS_BYTES: usize = MAX_VOTE_BYTES - (128 << 10);
+/// Committing a vote of this size takes about as long as finding that the rows are too large,
+const UNSENT_ROWS_PADDING_BYTES: usize = 64 << 10;
+/// and of this size as long as visiting one split directory.
+const VISIT_PADDING_BYTES: usize = 1;
 
 pub struct SplitMove<'a> {
     /// The directories above the target, from its volume down.
@@ -52,22 +56,37 @@ impl Namespace {
             self.state_ancestors(rename.to, rename.to.parent(), transaction, vote);
         }
         let Some(top) = source else { return };
-        if self.would_be_too_deep(top, rename) {
+        if self.would_be_too_deep(top, rename, vote) {
             vote.say(Fact::TooDeep);
         } else if changes_home(rename) && top.totals.directories <= MAX_REHOMED_DIRECTORIES {
             let all = [top].into_iter().chain(self.layout.below(top.row.id));
             let mut rows = Vec::new();
-            all.for_each(|it| codec::append(&it.row, &mut rows));
-            vote.say_within(MAX_ROWS_BYTES, Fact::Rows(&rows));
+            for directory in all {
+                codec::append(&directory.row, &mut rows);
+                if rows.len() > MAX_ROWS_BYTES {
+                    break;
+                }
+            }
+            match rows.len() {
+                ..=MAX_ROWS_BYTES => vote.say(Fact::Rows(&rows)),
+                _ => vote.pad(UNSENT_ROWS_PADDING_BYTES),
+            }
         }
     }
 
     /// The first two conditions usually save the walk.
-    fn would_be_too_deep(&self, top: &SplitDirectory, rename: &Rename<'_>) -> bool {
-        let depth = rename.to.depth();
-        depth > rename.from.depth()
-            && depth + top.totals.directories as usize - 1 > MAX_SPLIT_DEPTH
-            && depth + self.layout.height(top.row.id) > MAX_SPLIT_DEPTH
+    fn would_be_too_deep(
+        &self,
+        top: &SplitDirectory,
+        rename: &Rename<'_>,
+        vote: &mut Statement,
+    ) -> bool {
+        let (depth, directories) = (rename.to.depth(), top.totals.directories as usize);
+        if depth <= rename.from.depth() || depth + directories - 1 <= MAX_SPLIT_DEPTH {
+            return false;
+        }
+        vote.pad(VISIT_PADDING_BYTES * directories);
+        depth + self.layout.height(top.row.id) > MAX_SPLIT_DEPTH
     }
 }
 

@@ -57,6 +57,8 @@ pub enum Fact<'a> {
     NoVolume,
     /// From the home partition, in a later vote: the room that it grants.
     Grant(Result<Amounts, Refusal>),
+    /// Says nothing. A tenant is charged for a vote by its size, and this stands for other work.
+    Padding(#[serde(with = "serde_bytes")] &'a [u8]),
     /// From anybody, in place of all else: a volume is [disputed](crate::namespace::uneven).
     Disputed,
 }
@@ -111,13 +113,9 @@ impl Statement {
         codec::append(&fact, &mut self.0);
     }
 
-    /// Says nothing if the vote would then be longer than `most_bytes`.
-    pub fn say_within(&mut self, most_bytes: usize, fact: Fact<'_>) {
-        let before = self.0.len();
-        self.say(fact);
-        if self.0.len() > most_bytes {
-            self.0.truncate(before);
-        }
+    /// Has the tenant pay for a walk that leaves no other trace in the vote.
+    pub fn pad(&mut self, bytes: usize) {
+        self.say(Fact::Padding(&vec![0; bytes]));
     }
 
     pub fn cast(self) -> Voting {
@@ -268,6 +266,7 @@ impl<'a> Evidence<'a> {
                 Fact::Disputed => self.is_disputed = true,
                 Fact::NoVolume => self.has_no_volume = true,
                 Fact::Grant(grant) => self.grant = Some(grant),
+                Fact::Padding(_) => {}
             }
         }
     }
