@@ -86,7 +86,7 @@ impl Admitted {
     /// Replicas charge for the answers.
     pub fn add_logged_read(&mut self, partitions: usize, shards: &[ShardId], bytes: usize) {
         self.add_addressed(shards, 1, bytes);
-        self.cost += price::READ * partitions;
+        self.cost += price::LOGGED_PART * partitions;
     }
 
     fn add_addressed(&mut self, shards: &[ShardId], width: u32, bytes: usize) {

@@ -69,7 +69,9 @@ pub mod price {
     /// Each participant in a transaction: it takes locks, logs a vote and commits.
     pub const PARTICIPANT: Cost = Cost::from_micros(10);
     /// Giving one vote to one participant. Every participant gets every vote.
-    pub const VOTE_DELIVERY: Cost = Cost::from_nanos(100);
+    pub const VOTE_DELIVERY: Cost = Cost::from_nanos(500);
+    /// Each partition's part of a logged read. Unlike queries, parts are not answered in groups.
+    pub const LOGGED_PART: Cost = Cost::from_micros(4);
 }
 
 impl Cost {
