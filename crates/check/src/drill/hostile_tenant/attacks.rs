@@ -90,10 +90,10 @@ pub enum Attack {
     SplitRenames,
     /// Rename that directory between two volumes, which moves its part of the routing table
     RehomingRenames,
+    /// Try the same with a part of the routing table that is too large to be moved
+    OversizedRenames,
     /// Change the files of a spread volume, with writes that their caller numbers
     NumberedWrites,
-    /// Send a write to each partition in turn, though it has nothing of the volume
-    MisroutedWrites,
     /// Make directories with the longest names and split them, until the routing table is full
     ForcedSplits,
     /// Renew many sessions in turn
@@ -106,6 +106,8 @@ pub enum Attack {
     Sessions,
     /// Import files with the longest names, until there is no room for more
     Fill,
+    /// Send a write to each partition in turn, though it has nothing of the volume
+    MisroutedWrites,
 }
 
 impl Attack {
@@ -117,7 +119,7 @@ impl Attack {
     /// others.
     pub fn is_extra(self) -> bool {
         (Attack::SpreadWatches..=Attack::ForcedSplits).contains(&self)
-            || self == Attack::SessionChurn
+            || matches!(self, Attack::SessionChurn | Attack::MisroutedWrites)
     }
 
     /// Whether it relies on staying cheap. Such an attack has just one attacker.
@@ -169,6 +171,7 @@ impl Attack {
             Attack::CarriedRenames => split_volumes::carried_renames(attacker).await,
             Attack::SplitRenames => split_volumes::split_renames(attacker).await,
             Attack::RehomingRenames => split_volumes::rehoming_renames(attacker).await,
+            Attack::OversizedRenames => split_volumes::oversized_renames(attacker).await,
             Attack::NumberedWrites => split_volumes::numbered_writes(attacker).await,
             Attack::MisroutedWrites => split_volumes::misrouted_writes(attacker).await,
             Attack::ForcedSplits => split_volumes::forced_splits(attacker).await,

@@ -33,7 +33,10 @@ const TREE: &str = "/hostile-spread/tree";
 const TREE_DEEPER: &str = "/hostile-spread/deeper/tree";
 const TREE_ELSEWHERE: &str = "/hostile-spread-2/tree";
 /// With names of this length, the tree's part of the routing table nearly fills a vote.
-const TREE_NAME_BYTES: usize = 180;
+const TREE_NAME_BYTES: usize = 140;
+/// A directory whose split children have the longest names, and just too many for a vote.
+const OVERSIZED: &str = "/hostile-spread/oversized";
+const OVERSIZED_CHILDREN: u32 = 3400;
 
 /// How many directories are renamed back and forth, and how many files nearly fill a vote's 64 KiB.
 const CARRIED_DIRECTORIES: usize = 16;
@@ -80,6 +83,12 @@ async fn rename_tree(attacker: &Attacker, target: &str, other: &str) -> Result<(
     let renames = [rename(TREE, target), rename(target, TREE), rename(other, TREE)];
     let commands = renames.map(|op| transaction(op, holders().take(1)));
     attacker.flood_commands(&commands, Floor::Rising).await
+}
+
+pub async fn oversized_renames(attacker: &Attacker) -> Result<()> {
+    let target = &format!("{OTHER_VOLUME}/oversized");
+    let command = transaction(rename(OVERSIZED, target), holders().take(1));
+    attacker.flood_commands(&[command], Floor::Rising).await
 }
 
 /// Every holder votes on this rename before it is found to change nothing.
@@ -165,16 +174,20 @@ fn scattered_file(holder: PartitionId) -> String {
 /// Makes the files, and spreads them as the planner or an operator might have.
 pub async fn create_files(files: &Namespace) -> Result<()> {
     let (deeper, _) = TREE_DEEPER.rsplit_once('/').expect("it has a parent");
-    for path in VOLUMES.into_iter().chain([deeper, TREE]) {
+    for path in VOLUMES.into_iter().chain([deeper, TREE, OVERSIZED]) {
         create_split_directory(files, path).await?;
     }
-    let names = 1..MAX_REHOMED_DIRECTORIES;
-    let children = names.map(|name| format!("{TREE}/{name:-<TREE_NAME_BYTES$}"));
-    stream::iter(children)
+    let fitting = (1..MAX_REHOMED_DIRECTORIES).map(|it| format!("{TREE}/{it:-<TREE_NAME_BYTES$}"));
+    let oversized = (0..OVERSIZED_CHILDREN).map(|it| format!("{OVERSIZED}/{it:-<MAX_NAME_BYTES$}"));
+    stream::iter(fitting.chain(oversized))
         .map(async |path| create_split_directory(files, &path).await)
         .buffer_unordered(CONCURRENT_REQUESTS)
         .try_collect::<()>()
         .await?;
+    // These fail if the tree is too large for its attack.
+    for op in [rename(TREE, TREE_ELSEWHERE), rename(TREE_ELSEWHERE, TREE)] {
+        write(files, transaction(op, holders().take(1))).await?;
+    }
     create_scattered_directory(files).await?;
     create_carried_directories(files).await
 }
