@@ -42,6 +42,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Charging tenants at the edge](charging-tenants.md): one account for each, and backpressure
 - [Telling a heavy tenant from a flood](heavy-or-flooding.md): by its backlog, and not by its rate
 - [What a quiet tenant waits for](what-a-quiet-tenant-waits-for.md): huge pages, unread answers and a flood's first burst
+- [Charging for long answers and large votes](charging-for-votes.md): attacks with split volumes, and what the defences cost
 - [The read budget](read-budget.md): charging for work and answers inside a replica
 - [Addressed records and logged reads](addressed-records.md), and [the change feed of a spread volume](feed-of-a-spread-volume.md)
 - [The change feed](change-feed.md), [backups](backups.md) and [the gateway](gateway.md)

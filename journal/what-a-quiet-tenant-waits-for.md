@@ -67,6 +67,8 @@ At 500,000 a second on the shared machine it was 20.5 to 20.7 before, and 20.5 t
 
 ## What is left
 
+[A later entry](charging-for-votes.md) takes these up.
+
 **The aim of three times is still not met.** Seven attacks missed it in every run, and all at once did in one. `short-lists` and
 `feed-pages` did not improve. The longest p99 fell from 27 ms to 10 ms.
 
