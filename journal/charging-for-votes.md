@@ -54,6 +54,8 @@ Release builds on 32-core virtual machines, with `gridlog drill hostile-tenant -
 With timing probes in the event loop, `unread-answers` gave 2.3 and 2.4, and 22 when the host withheld the machine's cores.
 
 The new attacks ran with votes paced, but before the padding, the higher prices for vote deliveries and logged reads, and `oversized-renames`.
+After those, one run of 1 s on a busy machine gave **11.7** for `rehoming-renames`, whose rows now do move, and **5.1** for `oversized-renames`.
+
 Three later runs of the whole drill were lost. Before the last phase, the drill's own writes to fill the feed were refused for what
 their certificate held, and it printed no table. Probably the earlier attackers' sessions had left it a small share, though no
 shorter series did so. That step now waits and tries again.
