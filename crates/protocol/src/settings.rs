@@ -54,7 +54,7 @@ impl Default for Settings {
         Settings {
             patience: Duration::from_millis(100),
             messages_per_second: 20_000,
-            short_path: false,
+            short_path: true,
             shared_queue_delay: Duration::from_micros(500),
             trim_slack: Duration::from_secs(20),
             trust_disks: false,

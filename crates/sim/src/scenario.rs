@@ -104,7 +104,6 @@ impl Scenario {
             settings: Settings {
                 patience: PATIENCE,
                 messages_per_second,
-                short_path: true,
                 trim_slack: PATIENCE * pick(rng, [0, 0, 5, 200]),
                 trust_disks: rng.random_bool(0.25),
                 state_limit_bytes: if rng.random_bool(0.1) {
