@@ -72,3 +72,8 @@ Without the fix, a 60 s search on three rows did not reach the bug either.
 Six other cases were cut down after 200 s or 12 GB: reads on six acceptors (two cases) and on four rows, three faults
 on three rows, three ballots with `Q = 3`, and two ballots in a grown grid. Symmetry between the
 acceptors of a column is not used yet, and is the obvious next reduction.
+
+## The short path
+
+[The short write path](short-write-path.md) added nine cases, named `short-`, and six defences. Counting announced votes on the
+grid of another epoch takes 780,000 states to go wrong, and needs a new grid with a smaller quorum.

@@ -8,6 +8,9 @@
 //!                 batcher > one replica > unbatcher > client
 //! ```
 //!
+//! That is the relayed path. On the short path the proxy sends the payload out first, and the order
+//! goes `proxy > leader > acceptors > replicas`.
+//!
 //! Each role is a module. A [`Host`] holds the roles of one node: a driver feeds it events and
 //! carries out the [`Effect`]s that it leaves in its [`Context`].
 
