@@ -19,8 +19,8 @@ use gridlog_protocol::log_format::{
     BULK_RESERVE_DIVISOR, GROWTH_PER_POSITION_BYTES, LEAST_BULK_INTERVAL_BYTES,
     LEAST_BYTES_PER_POSITION,
 };
-use gridlog_protocol::wire::record::Record;
-use gridlog_protocol::wire::value::{Command, ShardRecords};
+use gridlog_protocol::wire::record::{CommandDecoder, Record};
+use gridlog_protocol::wire::value::Command;
 use serde::{Deserialize, Serialize};
 
 /// What one shard has admitted lately.
@@ -41,28 +41,45 @@ struct Account {
     asked_in_interval: u64,
 }
 
+/// A command that may add more than [`BULK_BYTES`] to the state.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct BulkCommand {
+    partition: PartitionId,
+    offset: u32,
+    growth_bytes: u64,
+}
+
+impl BulkCommand {
+    #[inline]
+    pub fn of(record: Record<'_>) -> Option<BulkCommand> {
+        // Most commands are too short to be bulk at any width, and are not decoded.
+        if growth_bytes(record.bytes, u32::MAX) <= BULK_BYTES {
+            return None;
+        }
+        let placed = CommandDecoder::default().decode(record)?;
+        let (partition, offset) = (placed.partition, placed.offset);
+        let growth_bytes = growth_bytes(placed.command.bytes, placed.command.width);
+        (growth_bytes > BULK_BYTES).then_some(BulkCommand { partition, offset, growth_bytes })
+    }
+}
+
 impl BulkLimiter {
-    /// Counts the bulk commands among these, and returns the offsets of those that must come again.
+    /// Counts one batch's bulk commands, and returns the offsets of those that must come again.
     ///
     /// A partition that has been stopped is neither charged nor held back.
     pub fn hold_back(
         &mut self,
-        records: &ShardRecords,
+        commands: &[BulkCommand],
         has_free_memory: impl Fn(PartitionId) -> bool,
         log_ms: u64,
         limit_bytes: u64,
     ) -> Vec<u32> {
         let budget = budget_bytes(limit_bytes);
         self.repay(log_ms / BULK_INTERVAL_MS, budget);
-        // Most commands are too short to be bulk at any width, and are not decoded.
-        let long = Record::each(&records.commands).filter(|it| {
-            growth_bytes(it.bytes, u32::MAX) > BULK_BYTES && has_free_memory(it.partition)
+        let held_back = commands.iter().filter(|it| {
+            has_free_memory(it.partition) && !self.admit(it.partition, it.growth_bytes, budget)
         });
-        let held_back = Record::commands(long).filter(|placed| {
-            let growth = growth_bytes(placed.command.bytes, placed.command.width);
-            growth > BULK_BYTES && !self.admit(placed.partition, growth, budget)
-        });
-        held_back.map(|placed| placed.offset).collect()
+        held_back.map(|command| command.offset).collect()
     }
 
     /// Counts one bulk command, and says whether it must come again.

@@ -14,7 +14,7 @@ use gridlog_protocol::{
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::bulk::{BulkLimiter, is_bulk};
+use crate::bulk::{BulkCommand, BulkLimiter, is_bulk};
 use crate::clock::LogClock;
 use crate::feed::Watches;
 use crate::release_0_1::Replay;
@@ -174,13 +174,20 @@ impl GlobalState {
 
     /// Advances to `slot`, and applies everything in it but its batches: the stamp, session expiry
     /// and any new membership. Returns what the shard gained and lost, if the placement changed.
-    pub(crate) fn enter(&mut self, slot: Slot, value: &Value, shard: ShardId) -> Option<Reshuffle> {
+    /// `hash` is the slot's, from a [`SlotIndex`](crate::SlotIndex).
+    pub(crate) fn enter(
+        &mut self,
+        slot: Slot,
+        value: &Value,
+        hash: u64,
+        shard: ShardId,
+    ) -> Option<Reshuffle> {
         assert_eq!(slot, self.slot.next(), "slots are applied in order");
         self.slot = slot;
         self.log = self.log.or(LogId::beginning_with(value.stamp));
         self.clock.observe(value.stamp);
         self.wall_ms = value.stamp.wall_ms;
-        self.log_digest = digest(self.log_digest, value, shard);
+        self.log_digest = xxh3_64_with_seed(&hash.to_le_bytes(), self.log_digest);
         self.sessions.remove_some_expired(self.log_ms());
         if let Some(replay) = &mut self.release_0_1 {
             replay.sessions.enter(&self.sessions, value, shard, self.clock.now_ms());
@@ -278,12 +285,12 @@ impl GlobalState {
         }
     }
 
-    /// The offsets of the bulk commands among these that must come again. See [`crate::bulk`].
-    pub(crate) fn hold_back_bulk(&mut self, records: &ShardRecords) -> Vec<u32> {
-        let Some(memory) = self.memory.get(&records.shard) else { return Vec::new() };
+    /// The offsets of those among a batch's bulk commands that must come again. See [`crate::bulk`].
+    pub(crate) fn hold_back_bulk(&mut self, shard: ShardId, commands: &[BulkCommand]) -> Vec<u32> {
+        let Some(memory) = self.memory.get(&shard) else { return Vec::new() };
         let Some(limit_bytes) = memory.smallest_limit_bytes() else { return Vec::new() };
         let has_free_memory = |partition| !memory.in_force().stops(partition);
-        self.bulk.hold_back(records, has_free_memory, self.clock.now_ms(), limit_bytes)
+        self.bulk.hold_back(commands, has_free_memory, self.clock.now_ms(), limit_bytes)
     }
 
     /// Whether this command for a moving partition must come again. Every lane of every shard must
@@ -352,23 +359,4 @@ fn memory_under(
         (shard, memory)
     };
     membership.shards().into_iter().map(carry_over).collect()
-}
-
-/// Extends the log digest with one slot. It leaves out other shards' records, which a replica may
-/// or may not have been sent.
-fn digest(before: u64, value: &Value, shard: ShardId) -> u64 {
-    let mut digest = before;
-    let mut absorb = |bytes: &[u8]| digest = xxh3_64_with_seed(bytes, digest);
-    absorb(&codec::encode(&(value.stamp, value.membership())));
-    for batch in value.batches() {
-        absorb(&batch.width.to_le_bytes());
-        absorb(&batch.broadcast_width.to_le_bytes());
-        absorb(&batch.broadcast);
-        for shard_records in
-            batch.by_shard.iter().filter(|shard_records| shard_records.shard == shard)
-        {
-            absorb(&shard_records.commands);
-        }
-    }
-    digest
 }

@@ -13,7 +13,8 @@
 //! [`Snapshot`].
 //!
 //! Start with `lane`, which applies slots and answers reads. It keeps the state that all partitions
-//! share in `global`, and runs commands in each `partition`. Each feature has a module of its own:
+//! share in `global`, and runs commands in each `partition`. It finds its own records
+//! through an `index` that all lanes share. Each feature has a module of its own:
 //!
 //! - `session` makes a retried command run at most once.
 //! - `transaction` runs commands for several partitions, and carries messages between partitions.
@@ -26,6 +27,7 @@ mod bulk;
 mod clock;
 mod feed;
 mod global;
+mod index;
 mod lane;
 pub mod measurement;
 mod migration;
@@ -41,6 +43,7 @@ pub use global::GlobalState;
 pub use gridlog_protocol::log_format::{
     MAX_KEPT_RESULT_BYTES, MAX_KEPT_RESULTS, MAX_LOCK_QUEUE_COMMANDS,
 };
+pub use index::{RecordId, RecordIndex, SlotIndex};
 pub use lane::{Lane, LaneConfig, Leftovers, ReadLimits, lane_of};
 pub use migration::memory_budget::MemoryBudget;
 pub use migration::pending::Backlog;

@@ -6,10 +6,10 @@ use gridlog_protocol::wire::record::Record;
 use gridlog_protocol::{StateMachine, codec};
 
 use super::Lane;
-use crate::Output;
 use crate::budget::accounts::Phase;
 use crate::budget::deferred::{Chunk, DeferredReads, FlowId};
 use crate::budget::{Budget, Charges, Cost, MAX_ROUNDS};
+use crate::{Output, RecordIndex};
 
 /// How much memory all of a replica's lanes give to reads. Reads are not state, so replicas may
 /// differ in this.
@@ -78,7 +78,8 @@ impl<S: StateMachine> Lane<S> {
         while out.accounts.can_read(account)
             && let Some(chunk) = self.deferred.pop_if(flow, |_| true)
         {
-            let leftovers = self.read_shared(&[(chunk.watermark, chunk.queries.into())], out);
+            let index = RecordIndex::new(vec![(chunk.watermark, chunk.queries.into())]);
+            let leftovers = self.read_shared(&index, &self.select(&index), out);
             let mut queries = Vec::new();
             self.answer_leftovers(leftovers, out, |_, query, _, _| {
                 codec::append(query, &mut queries);

@@ -21,10 +21,8 @@ mod share;
 mod upcoming;
 mod write;
 
-use gridlog_machine::cache::fetch_span;
 use gridlog_protocol::client_memory::{self, Holdings};
 use gridlog_protocol::memory::Usage;
-use gridlog_protocol::wire::record::{Record, Records};
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{Epoch, NodeId, PartitionId, PartitionSet, ShardId, Slot, StateMachine};
@@ -41,15 +39,14 @@ use crate::migration::pending::PendingPartitions;
 use crate::output::Sink;
 use crate::partition::{Partition, Point};
 use crate::{
-    DEFAULT_FEED_BYTES, DEFAULT_FEED_PAGE_COST, GlobalState, Hasher, MemoryBudget, Output, Snapshot,
+    DEFAULT_FEED_BYTES, DEFAULT_FEED_PAGE_COST, GlobalState, Hasher, MemoryBudget, Output,
+    SlotIndex, Snapshot,
 };
 
 /// A state hash is taken at each slot in which log time crosses a multiple of this.
 const STATE_HASH_INTERVAL_MS: u64 = 500;
 /// Each partition's results are swept once in this much log time.
 const SWEEP_INTERVAL_MS: u64 = 1000;
-/// The most bytes of encoded records that are prefetched at once.
-const MOST_FETCHED_BYTES: usize = 64 << 10;
 
 /// Where a lane runs. Nothing here may decide a result: whatever does is in the [`GlobalState`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -121,13 +118,23 @@ impl<S: StateMachine> Lane<S> {
 
     /// Applies the next slots. The more are given at once, the less each command costs.
     pub fn apply(&mut self, slots: &[(Slot, Value)], out: &mut Output) {
-        self.run(slots, Some(self.config.me), out);
+        self.apply_indexed(slots, &SlotIndex::new(slots, self.config.shard), out);
+    }
+
+    /// The same as [`apply`](Self::apply), with an index of the slots that all lanes can share.
+    pub fn apply_indexed(&mut self, slots: &[(Slot, Value)], index: &SlotIndex, out: &mut Output) {
+        self.run(slots, index, Some(self.config.me), out);
     }
 
     /// Applies the next slots without answering their writes or submitting any records,
     /// as when a replica replays its journal.
     pub fn replay(&mut self, slots: &[(Slot, Value)], out: &mut Output) {
-        self.run(slots, None, out);
+        self.replay_indexed(slots, &SlotIndex::new(slots, self.config.shard), out);
+    }
+
+    /// The same as [`replay`](Self::replay), with an index of the slots that all lanes can share.
+    pub fn replay_indexed(&mut self, slots: &[(Slot, Value)], index: &SlotIndex, out: &mut Output) {
+        self.run(slots, index, None, out);
     }
 
     pub fn global(&self) -> &GlobalState {
@@ -212,12 +219,20 @@ impl<S: StateMachine> Lane<S> {
         Point { slot: self.global.slot(), log_ms: self.global.log_ms() }
     }
 
-    fn run(&mut self, slots: &[(Slot, Value)], me: Option<NodeId>, out: &mut Output) {
-        let mut upcoming = Upcoming::new(slots, self.config.shard);
+    fn run(
+        &mut self,
+        slots: &[(Slot, Value)],
+        index: &SlotIndex,
+        me: Option<NodeId>,
+        out: &mut Output,
+    ) {
+        assert_eq!(slots.len(), index.hashes.len(), "the index is of these slots");
+        let selected = self.select(&index.records);
+        let mut upcoming = Upcoming::new(index, &selected);
         out.watches = Some(self.global.watches.clone());
-        for (slot, value) in slots {
+        for ((slot, value), &hash) in slots.iter().zip(&index.hashes) {
             let before_ms = self.global.log_ms();
-            if let Some(change) = self.global.enter(*slot, value, self.config.shard) {
+            if let Some(change) = self.global.enter(*slot, value, hash, self.config.shard) {
                 self.reshuffle(change, me.is_some(), out);
             }
             let mut scratch = std::mem::take(&mut self.scratch);
@@ -261,16 +276,4 @@ impl<S: StateMachine> Lane<S> {
         }
         self.swept = reached % (count.max(1) * SWEEP_INTERVAL_MS);
     }
-}
-
-#[inline]
-fn records_of(bytes: &[u8]) -> Records<'_> {
-    prefetch_records(bytes);
-    Record::each(bytes)
-}
-
-#[inline]
-fn prefetch_records(bytes: &[u8]) {
-    // Each record says where the next begins, so the processor cannot run ahead by itself.
-    fetch_span(bytes.as_ptr(), bytes.len().min(MOST_FETCHED_BYTES));
 }

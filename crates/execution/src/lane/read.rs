@@ -5,14 +5,14 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use gridlog_protocol::wire::feed::Question;
 use gridlog_protocol::wire::frontend::Refusal;
-use gridlog_protocol::wire::record::Record;
+use gridlog_protocol::wire::record::{Entry, Record};
 use gridlog_protocol::wire::value::Query;
 use gridlog_protocol::{PartitionId, Reading, Slot, StateMachine, codec};
 
-use super::{Lane, records_of};
-use crate::Output;
+use super::Lane;
 use crate::budget::accounts::{AccountId, cost_of};
 use crate::partition::PREFETCH_GROUP;
+use crate::{Output, RecordId, RecordIndex};
 
 /// The work that [`Lane::read_shared`] could not do without changing the lane. Pass it to
 /// [`Lane::settle`].
@@ -50,18 +50,29 @@ impl<S: StateMachine> Lane<S> {
     /// transaction changes nothing before its commit point. One that is over budget is answered by
     /// [`read_deferred`](Self::read_deferred) instead.
     pub fn read(&mut self, batches: &[(Slot, Bytes)], out: &mut Output) {
-        let leftovers = self.read_shared(batches, out);
+        let queries = RecordIndex::new(batches.to_vec());
+        let leftovers = self.read_shared(&queries, &self.select(&queries), out);
         self.settle(leftovers, out);
     }
 
     /// The part of [`read`](Self::read) that does not change the lane, which is nearly all of it.
-    /// Idle threads can call this to help a busy lane.
-    pub fn read_shared(&self, batches: &[(Slot, Bytes)], out: &mut Output) -> Leftovers {
-        let (mut left, mut group) = (Leftovers::default(), Group::new());
-        for &(watermark, ref queries) in batches {
-            assert!(watermark <= self.global.slot(), "a read waits for its watermark");
-            let ours = records_of(queries).filter(|record| self.runs(record.partition));
-            for query in ours.filter_map(Record::query) {
+    /// It answers `selected`, which the lane has [selected](Self::select). Idle threads can call
+    /// this to help a busy lane.
+    pub fn read_shared(
+        &self,
+        queries: &RecordIndex,
+        selected: &[RecordId],
+        out: &mut Output,
+    ) -> Leftovers {
+        let mut left =
+            Leftovers { answered: Vec::with_capacity(selected.len()), ..Leftovers::default() };
+        let mut group = Group::with_capacity(selected.len().min(PREFETCH_GROUP));
+        for ids in selected.chunks(PREFETCH_GROUP) {
+            queries.prefetch(ids);
+            for &id in ids {
+                let (watermark, Entry::Command(record)) = queries.get(id) else { continue };
+                assert!(watermark <= self.global.slot(), "a read waits for its watermark");
+                let Some(query) = record.query() else { continue };
                 let account = out.accounts.open(query.channel());
                 if out.accounts.can_read(account)
                     && let Some((partition, reading)) = self.plain_reading(&query)
@@ -71,12 +82,9 @@ impl<S: StateMachine> Lane<S> {
                 } else {
                     left.push(&query, watermark);
                 }
-                if group.members.len() == PREFETCH_GROUP {
-                    group.answer(&mut left, out);
-                }
             }
+            group.answer(&mut left, out);
         }
-        group.answer(&mut left, out);
         left
     }
 
@@ -167,9 +175,8 @@ impl Leftovers {
 }
 
 impl<S: StateMachine> Group<'_, S> {
-    fn new() -> Self {
-        let members = Vec::with_capacity(PREFETCH_GROUP);
-        Group { members, readings: Vec::with_capacity(PREFETCH_GROUP) }
+    fn with_capacity(count: usize) -> Self {
+        Group { members: Vec::with_capacity(count), readings: Vec::with_capacity(count) }
     }
 
     /// Empties the group. Members whose tenant runs out of budget on the way go to `left`.

@@ -4,6 +4,7 @@
 use gridlog_protocol::{PartitionId, StateMachine};
 
 use super::{Lane, LaneConfig};
+use crate::{RecordId, RecordIndex};
 
 /// Which of `count` lanes runs `partition`, until it is [handed over](Lane::hand_over).
 ///
@@ -20,6 +21,11 @@ impl<S: StateMachine> Lane<S> {
     pub fn runs(&self, partition: PartitionId) -> bool {
         let is_dealt = lane_of(partition, self.config.count) == self.config.index;
         is_dealt != self.exceptions.contains(partition)
+    }
+
+    /// The records that may be for this lane, until it next hands over or gains a partition.
+    pub fn select(&self, records: &RecordIndex) -> Vec<RecordId> {
+        records.select(|partition| self.runs(partition))
     }
 
     /// Whether this lane runs `partition`, and its shard holds it.

@@ -5,14 +5,15 @@
 //! commands may cross the boundaries of batches and slots.
 
 use std::collections::VecDeque;
-use std::vec;
 
 use gridlog_protocol::wire::addressed::{Addressed, Envelope, Opened};
-use gridlog_protocol::wire::record::{CommandDecoder, Entries, Entry};
-use gridlog_protocol::wire::value::{Command, Placed, ShardRecords, Value};
-use gridlog_protocol::{PartitionId, ShardId, Slot, StateMachine};
+use gridlog_protocol::wire::record::{CommandDecoder, Entry};
+use gridlog_protocol::wire::value::{Command, Placed};
+use gridlog_protocol::{PartitionId, StateMachine};
 
-use super::{Lane, prefetch_records};
+use super::Lane;
+use crate::bulk::BulkCommand;
+use crate::index::{RecordId, SlotIndex};
 use crate::partition::PREFETCH_GROUP;
 
 /// One of a shard's records that concerns this lane.
@@ -41,76 +42,65 @@ impl<'a> Step<'a> {
 
 /// One lane's records from a sequence of slots, in log order.
 ///
-/// Invariant: the lane visits the same [`ShardRecords`] in the same order, and takes all the
-/// commands of each.
+/// Invariant: the lane visits the index's buffers in order, and takes all the records of each.
 pub(super) struct Upcoming<'a> {
-    /// Commands that have been decoded and prefetched. `None` marks the end of each
-    /// [`ShardRecords`].
-    announced: VecDeque<Option<Step<'a>>>,
-    /// The rest of the [`ShardRecords`] that is partly decoded.
-    begun: Option<(Slot, Entries<'a>)>,
-    later: vec::IntoIter<(Slot, &'a ShardRecords)>,
+    index: &'a SlotIndex,
+    /// The buffer that the lane is applying.
+    buffer: usize,
+    /// Records that have been decoded and prefetched, each with its buffer.
+    announced: VecDeque<(usize, Step<'a>)>,
+    later: &'a [RecordId],
 }
 
 impl<'a> Upcoming<'a> {
-    pub fn new(slots: &'a [(Slot, Value)], shard: ShardId) -> Self {
-        let mut by_shard = Vec::new();
-        for (slot, value) in slots {
-            let ours = value.batches().iter().flat_map(|batch| batch.records_for(shard));
-            by_shard.extend(ours.map(|shard_records| (*slot, shard_records)));
-        }
-        Upcoming { announced: VecDeque::new(), begun: None, later: by_shard.into_iter() }
+    pub fn new(index: &'a SlotIndex, selected: &'a [RecordId]) -> Self {
+        let announced = VecDeque::with_capacity(selected.len().min(PREFETCH_GROUP));
+        Upcoming { index, buffer: 0, announced, later: selected }
     }
 
-    /// The next command of the current [`ShardRecords`], or `None` at its end. The call after that
-    /// moves on to the next one.
+    /// The bulk commands of the current buffer, whichever lanes they are for.
+    pub fn bulk_commands(&self) -> &'a [BulkCommand] {
+        &self.index.bulk[self.buffer]
+    }
+
+    /// The next record of the current buffer, or `None` at its end. The call after that moves on
+    /// to the next buffer.
     #[inline]
     pub fn next_for_shard<S: StateMachine>(&mut self, lane: &Lane<S>) -> Option<Step<'a>> {
-        if self.announced.is_empty() {
+        while self.announced.is_empty() && !self.later.is_empty() {
             self.announce(lane);
         }
-        self.announced.pop_front().expect("the lane goes through the same slices")
+        let next = self.announced.pop_front_if(|(buffer, _)| *buffer == self.buffer);
+        self.buffer += usize::from(next.is_none());
+        next.map(|(_, step)| step)
     }
 
-    /// Decodes the next group of commands and prefetches for them. It does not prefetch for
-    /// commands that a snapshot already includes.
+    /// Decodes the next group of records and prefetches for them. It does not prefetch for commands
+    /// that a snapshot already includes.
     fn announce<S: StateMachine>(&mut self, lane: &Lane<S>) {
-        let mut group = Vec::with_capacity(PREFETCH_GROUP);
-        self.announced.reserve(PREFETCH_GROUP);
-        let mut wanted = PREFETCH_GROUP;
-        while let Some((slot, mut entries)) = self.begun.take().or_else(|| self.begin_next()) {
-            let mut decoder = CommandDecoder::default();
-            let ours = entries.by_ref().filter_map(|entry| match entry {
-                Entry::Command(record) if !lane.runs(record.partition) => None,
+        let records = &self.index.records;
+        let (ids, later) = self.later.split_at(self.later.len().min(PREFETCH_GROUP));
+        self.later = later;
+        records.prefetch(ids);
+        let (mut group, mut decoder) = (Vec::with_capacity(ids.len()), CommandDecoder::default());
+        for &id in ids {
+            let (slot, entry) = records.get(id);
+            let step = match entry {
                 Entry::Command(record) => decoder.decode(record).map(Step::Command),
-                Entry::Addressed(envelope) => envelope
-                    .recipients()
-                    .any(|id| lane.runs(id))
-                    .then_some(Step::Addressed(envelope)),
-            });
-            for step in ours.take(wanted) {
-                if let Some((id, command)) = step.command(lane)
-                    && let Some(partition) = lane.partitions.get(&id)
-                    && partition.restored.slot < slot
-                {
-                    partition.prefetch_results(command.client);
-                    group.push((&partition.machine, command.bytes));
+                Entry::Addressed(envelope) => {
+                    let is_ours = envelope.recipients().any(|id| lane.runs(id));
+                    is_ours.then_some(Step::Addressed(envelope))
                 }
-                self.announced.push_back(Some(step));
-                wanted -= 1;
+            };
+            if let Some((partition, command)) = step.and_then(|step| step.command(lane))
+                && let Some(partition) = lane.partitions.get(&partition)
+                && partition.restored.slot < slot
+            {
+                partition.prefetch_results(command.client);
+                group.push((&partition.machine, command.bytes));
             }
-            if wanted == 0 {
-                self.begun = Some((slot, entries));
-                break;
-            }
-            self.announced.push_back(None);
+            self.announced.extend(step.map(|step| (records.buffer_of(id), step)));
         }
         S::prefetch(&group);
-    }
-
-    fn begin_next(&mut self) -> Option<(Slot, Entries<'a>)> {
-        let (slot, shard_records) = self.later.next()?;
-        prefetch_records(&shard_records.commands);
-        Some((slot, Entry::each(&shard_records.commands)))
     }
 }

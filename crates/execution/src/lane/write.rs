@@ -38,7 +38,7 @@ impl<S: StateMachine> Lane<S> {
         for shard_records in batch.records_for(self.config.shard) {
             sink.out.is_submitter =
                 self.global.name_submitter(shard_records) == Some(self.config.me);
-            let held_back = self.global.hold_back_bulk(shard_records);
+            let held_back = self.global.hold_back_bulk(self.config.shard, upcoming.bulk_commands());
             while let Some(step) = upcoming.next_for_shard(self) {
                 let placed = match step {
                     Step::Command(placed) => placed,

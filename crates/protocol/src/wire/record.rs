@@ -5,6 +5,8 @@
 //! partition. For an addressed record it is one more than the highest partition, and the first
 //! string lists the recipients. An empty first string stands for that of the last such record.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use super::addressed::Envelope;
@@ -76,7 +78,6 @@ pub struct Records<'a>(Entries<'a>);
 impl<'a> Iterator for Entries<'a> {
     type Item = Entry<'a>;
 
-    // Every lane passes over every record. Inlined, it need not build those that it skips.
     #[inline(always)]
     fn next(&mut self) -> Option<Entry<'a>> {
         let mut from = std::mem::take(&mut self.rest);
@@ -114,6 +115,61 @@ impl<'a> Entry<'a> {
     #[inline]
     pub fn each(bytes: &'a [u8]) -> Entries<'a> {
         Entries { rest: bytes, sender: &[], recipients: &[] }
+    }
+}
+
+/// Where an [`Entry`] lies in its buffer, so that it can be read without those before it.
+#[derive(Clone, Debug)]
+pub struct Location {
+    /// `None` for an addressed record.
+    partition: Option<PartitionId>,
+    /// The three byte strings. The first may be that of an earlier record.
+    strings: [Range<u32>; 3],
+}
+
+impl Location {
+    /// The locations of the entries that [`Entry::each`] gives.
+    #[inline]
+    pub fn each(buffer: &[u8]) -> impl Iterator<Item = Location> {
+        let range = |string: &[u8]| {
+            // An empty string need not point into the buffer.
+            let start = string.as_ptr().addr().wrapping_sub(buffer.as_ptr().addr());
+            let start = start.min(buffer.len()) as u32;
+            start..start + string.len() as u32
+        };
+        Entry::each(buffer).map(move |entry| {
+            let (partition, [first, head, rest]) = match entry {
+                Entry::Command(it) => (Some(it.partition), [it.sender, it.head, it.bytes]),
+                Entry::Addressed(it) => (None, [it.recipients, it.head, it.body]),
+            };
+            Location { partition, strings: [range(first), range(head), range(rest)] }
+        })
+    }
+
+    /// The partition of a command or a query. An addressed record has none.
+    #[inline]
+    pub fn partition(&self) -> Option<PartitionId> {
+        self.partition
+    }
+
+    /// The bytes that are the record's own.
+    #[inline]
+    pub fn span(&self) -> Range<usize> {
+        self.strings[1].start as usize..self.strings[2].end as usize
+    }
+
+    /// `buffer` must be the one in which it was found.
+    #[inline]
+    pub fn entry_in<'a>(&self, buffer: &'a [u8]) -> Entry<'a> {
+        let string = |index: usize| {
+            let Range { start, end } = self.strings[index];
+            &buffer[start as usize..end as usize]
+        };
+        let (first, head, bytes) = (string(0), string(1), string(2));
+        match self.partition {
+            Some(partition) => Entry::Command(Record { partition, sender: first, head, bytes }),
+            None => Entry::Addressed(Envelope { recipients: first, head, body: bytes }),
+        }
     }
 }
 
@@ -259,6 +315,11 @@ mod tests {
         all.iter().for_each(|placed| codec::append(&placed.after(&mut last), &mut encoded));
         assert!(Record::commands(Record::each(&encoded)).eq(all));
         assert!(Record::commands(Record::each(&encoded).skip(1)).eq(all[1..].iter().copied()));
+        let located = Location::each(&encoded).map(|it| match it.entry_in(&encoded) {
+            Entry::Command(record) => record,
+            Entry::Addressed(_) => panic!("there are only commands"),
+        });
+        assert!(Record::commands(located.skip(1)).eq(all[1..].iter().copied()));
         assert!(encoded.len() < codec::encode(&all).len());
         assert_eq!(Record::each(&encoded[..encoded.len() - 1]).count(), 3);
     }

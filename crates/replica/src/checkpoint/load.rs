@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use gridlog_execution::GlobalState;
+use gridlog_execution::{GlobalState, SlotIndex};
 use gridlog_protocol::wire::catch_up::FileId;
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{PartitionId, Slot, StateMachine};
@@ -24,7 +24,11 @@ use crate::sync::{Barrier, mpsc, thread};
 /// The lanes are balanced once in this many pages of the journal.
 const PAGES_PER_BALANCE: usize = 32;
 
-type Page = Arc<[(Slot, Value)]>;
+/// Consecutive slots of the journal.
+struct Page {
+    slots: Vec<(Slot, Value)>,
+    index: SlotIndex,
+}
 
 pub(crate) struct Loader<'a, S, F: Fs> {
     pub lanes: &'a Lanes<S>,
@@ -84,7 +88,9 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
         let lanes = 0..self.lanes.count();
         if !self.parallel {
             return self.read_journal(manifest_slot, |page| {
-                lanes.clone().for_each(|lane| check.on_replayed(self.lanes.replay(lane, &page)));
+                for lane in lanes.clone() {
+                    check.on_replayed(self.lanes.replay(lane, &page.slots, &page.index));
+                }
                 self.lanes.balance();
             });
         }
@@ -95,7 +101,7 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
         let pages_ahead = tuning.backlog_bytes / 2 / tuning.page_bytes as usize;
         thread::scope(|scope| {
             let start = |lane| {
-                let (queue, pages) = mpsc::sync_channel::<Page>(pages_ahead);
+                let (queue, pages) = mpsc::sync_channel::<Arc<Page>>(pages_ahead);
                 scope.spawn(move || self.replay_lane(lane, pages.iter(), meeting, check));
                 queue
             };
@@ -109,31 +115,37 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
     fn replay_lane(
         &self,
         lane: usize,
-        pages: impl Iterator<Item = Page>,
+        pages: impl Iterator<Item = Arc<Page>>,
         meeting: &Barrier,
         check: &ReplayCheck,
     ) {
         for (index, page) in pages.enumerate() {
-            check.on_replayed(self.lanes.replay(lane, &page));
+            check.on_replayed(self.lanes.replay(lane, &page.slots, &page.index));
             if index % PAGES_PER_BALANCE == 0 {
                 self.lanes.meet_to_balance(meeting);
             }
         }
     }
 
-    fn read_journal(&self, manifest_slot: Slot, apply: impl Fn(Page)) -> io::Result<Journal<F>> {
+    fn read_journal(
+        &self,
+        manifest_slot: Slot,
+        apply: impl Fn(Arc<Page>),
+    ) -> io::Result<Journal<F>> {
         let JournalWriter { fs, tuning, .. } = self.journal_writer;
+        let apply =
+            |slots: Vec<_>| apply(Arc::new(Page { index: self.lanes.index_slots(&slots), slots }));
         let (mut page, mut bytes) = (Vec::new(), 0);
         let journal =
             Journal::open(fs.clone(), manifest_slot, tuning.segment_bytes, |slot, value| {
                 bytes += value.size_bytes() as u64;
                 page.push((slot, value));
                 if bytes >= tuning.page_bytes {
-                    apply(std::mem::take(&mut page).into());
+                    apply(std::mem::take(&mut page));
                     bytes = 0;
                 }
             })?;
-        apply(page.into());
+        apply(page);
         Ok(journal)
     }
 }

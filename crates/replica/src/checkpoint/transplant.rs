@@ -68,8 +68,9 @@ impl<S: StateMachine, F: Fs> SourceShard<S, F> {
     pub fn replay(&mut self, values: Vec<Value>) -> Vec<StateHash> {
         let (lanes, last) = (&self.checkpointer.lanes, self.global().slot());
         let slots: &Vec<_> = &(1..).map(|step| last.plus(step)).zip(values).collect();
+        let index = &lanes.index_slots(slots);
         let mut parts: Vec<StateHash> = thread::scope(|scope| {
-            let spawn = |lane| scope.spawn(move || lanes.replay(lane, slots));
+            let spawn = |lane| scope.spawn(move || lanes.replay(lane, slots, index));
             let threads: Vec<_> = (0..lanes.count()).map(spawn).collect();
             threads.into_iter().flat_map(|it| it.join().expect("a lane has panicked")).collect()
         });

@@ -1,7 +1,7 @@
 //! A replica's lanes, and the locks through which threads share them.
 //!
 //! A lane executes the commands and reads of some of the shard's partitions. Every lane is given
-//! every round and picks out its own records, so lanes run in parallel. [`Lanes::run`] does one
+//! every round and picks out its own records from a [`RoundIndex`], so lanes run in parallel. [`Lanes::run`] does one
 //! lane's part of a round, and [`merge`](mod@merge) combines the parts. [`shared_reads`] lets lanes
 //! that finish early help with the reads of another, [`balance`] moves partitions from busy lanes
 //! to idle ones, and [`gauge`] decides in which rounds memory is measured.
@@ -14,7 +14,9 @@ pub(crate) mod shared_reads;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use gridlog_execution::{GlobalState, Lane, LaneConfig, MemoryBudget, Output, Snapshot, lane_of};
+use gridlog_execution::{
+    GlobalState, Lane, LaneConfig, MemoryBudget, Output, RecordIndex, SlotIndex, Snapshot, lane_of,
+};
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{PartitionId, Slot, StateMachine};
@@ -22,7 +24,7 @@ use gridlog_protocol::{PartitionId, Slot, StateMachine};
 use self::balance::Move;
 use self::gauge::Gauge;
 use self::merge::merge;
-use self::shared_reads::{Done, Helpers, Nobody, SharedReads, take_piece};
+use self::shared_reads::{Done, Helpers, Nobody, PIECE_READS, SharedReads};
 use crate::Setup;
 use crate::job::{Outcome, Round};
 use crate::migration::PendingImports;
@@ -50,6 +52,12 @@ struct Cell<S> {
     lane: Lane<S>,
     output: Output,
     gauge: Gauge,
+}
+
+/// The indexes of a round's slots and reads, which are built once for all lanes.
+pub(crate) struct RoundIndex {
+    slots: SlotIndex,
+    reads: Arc<RecordIndex>,
 }
 
 /// The view of the lanes from which a checkpoint is planned.
@@ -148,29 +156,54 @@ impl<S: StateMachine> Lanes<S> {
         meeting.wait();
     }
 
+    pub fn index_slots(&self, slots: &[(Slot, Value)]) -> SlotIndex {
+        SlotIndex::new(slots, self.setup.shard)
+    }
+
+    pub fn index(&self, round: &Round) -> RoundIndex {
+        let reads = Arc::new(RecordIndex::new(round.reads.clone()));
+        RoundIndex { slots: self.index_slots(&round.slots), reads }
+    }
+
     /// Replays slots on one lane, and returns its part of the state hashes that were due in them.
-    pub fn replay(&self, index: usize, slots: &[(Slot, Value)]) -> Vec<StateHash> {
+    pub fn replay(
+        &self,
+        lane: usize,
+        slots: &[(Slot, Value)],
+        index: &SlotIndex,
+    ) -> Vec<StateHash> {
         let mut output = Output::default();
-        self.lock(index).replay(slots, &mut output);
+        self.lock(lane).replay_indexed(slots, index, &mut output);
         output.take_state_hashes()
     }
 
     /// Does one lane's part of a round.
-    pub fn run(&self, index: usize, round: &Round, helpers: &impl Helpers) -> Outcome {
-        let mut cell = self.cells[index].write();
+    pub fn run(
+        &self,
+        number: usize,
+        round: &Round,
+        index: &RoundIndex,
+        helpers: &impl Helpers,
+    ) -> Outcome {
+        let mut cell = self.cells[number].write();
         let Cell { lane, output, .. } = &mut *cell;
         lane.begin_round(&round.budget, output);
         output.also_answers_for = round.also_answers_for;
-        lane.apply(&round.slots, output);
+        lane.apply_indexed(&round.slots, &index.slots, output);
         lane.read_deferred(output);
-        let mut reads = &round.reads[..];
-        while !(reads.is_empty() || helpers.are_free() && SharedReads::are_worthwhile(reads)) {
-            lane.read(take_piece(&mut reads), output);
+        let selected = lane.select(&index.reads);
+        let mut reads = &selected[..];
+        while !(reads.is_empty() || SharedReads::are_worthwhile(reads) && helpers.are_free()) {
+            let piece;
+            (piece, reads) = reads.split_at(reads.len().min(PIECE_READS));
+            let leftovers = lane.read_shared(&index.reads, piece, output);
+            lane.settle(leftovers, output);
         }
         let mut done = Done::default();
         if !reads.is_empty() {
-            (cell, done) =
-                share(cell, Arc::new(SharedReads::new(index, reads, &round.budget)), helpers);
+            let shared =
+                SharedReads::new(number, index.reads.clone(), reads.to_vec(), round.budget.clone());
+            (cell, done) = share(cell, Arc::new(shared), helpers);
         }
 
         let Cell { lane, output, gauge } = &mut *cell;
@@ -205,7 +238,8 @@ impl<S: StateMachine> Lanes<S> {
 
     /// Does a whole round on this thread.
     pub fn run_all(&self, round: &Round) -> Outcome {
-        merge((0..self.count()).map(|index| self.run(index, round, &Nobody)).collect())
+        let index = self.index(round);
+        merge((0..self.count()).map(|lane| self.run(lane, round, &index, &Nobody)).collect())
     }
 
     pub fn global(&self) -> GlobalState {

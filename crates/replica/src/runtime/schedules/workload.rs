@@ -12,11 +12,13 @@ use rand::rngs::SmallRng;
 
 use super::log;
 use crate::Round;
+use crate::lanes::shared_reads::PIECE_READS;
 
 const KEYS: u8 = 10;
-/// Long keys make a few hundred reads enough to be worth sharing between lanes.
+/// Long keys make a few reads too large a round for the calling thread.
 const KEY_BYTES: usize = 200;
-const READS_WORTH_SHARING: usize = 260;
+/// Half of the reads are of one key, so its lane has enough to share.
+const READS_WORTH_SHARING: usize = 5 * PIECE_READS;
 const CLIENT: ClientId = ClientId(1);
 /// Log time passes quickly, so that most rounds take a state hash.
 const MICROS_PER_SLOT: u64 = 300_000;

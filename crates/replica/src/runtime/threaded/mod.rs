@@ -20,9 +20,9 @@ use crate::allocator::collect_own_pages;
 use crate::checkpoint::checkpointer::Checkpointer;
 use crate::checkpoint::journal_writer::JournalWriter;
 use crate::job::{Event, Job, Outcome, Round};
-use crate::lanes::Lanes;
 use crate::lanes::merge::merge;
 use crate::lanes::shared_reads::{Helpers, SharedReads};
+use crate::lanes::{Lanes, RoundIndex};
 use crate::migration::Task as Migration;
 use crate::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use crate::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
@@ -66,6 +66,7 @@ struct Board {
 /// A round that the lanes are running. The last lane to finish merges and reports the outcome.
 struct Running {
     round: Arc<Round>,
+    index: RoundIndex,
     queues: Queues,
     /// The outcomes so far, each with the index of its lane.
     parts: Mutex<Vec<(usize, Outcome)>>,
@@ -222,7 +223,8 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
             next_balance.set(now + BALANCE_INTERVAL);
             Barrier::new(lanes.len())
         });
-        let running = Arc::new(Running { round, queues: lanes.clone(), parts, meeting });
+        let index = self.lanes.index(&round);
+        let running = Arc::new(Running { round, index, queues: lanes.clone(), parts, meeting });
         lanes.iter().for_each(|lane| _ = lane.send(Task::Run(running.clone())));
     }
 
@@ -304,7 +306,7 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
     }
 
     fn run_part(&self, index: usize, running: &Running) {
-        let part = self.lanes.run(index, &running.round, running);
+        let part = self.lanes.run(index, &running.round, &running.index, running);
         let mut parts = running.parts.lock();
         parts.push((index, part));
         if parts.len() == self.lanes.count() {

@@ -1,0 +1,129 @@
+//! Indexes of a round's records, from which each lane picks its own.
+//!
+//! Records lie end to end, so finding one means passing over all that precede it. That is done
+//! once, by a thread that has the bytes in its cache. A lane then reads only the index and its own
+//! records. An index lists partitions and not lanes, so it stays valid when lanes trade partitions.
+
+use bytes::Bytes;
+use gridlog_machine::cache::fetch_span;
+use gridlog_protocol::wire::record::{Entry, Location};
+use gridlog_protocol::wire::value::Value;
+use gridlog_protocol::{PartitionId, ShardId, Slot, codec};
+use twox_hash::XxHash3_64;
+
+use crate::bulk::BulkCommand;
+
+/// Only this much of a long record is prefetched. The processor then follows on by itself.
+const MOST_FETCHED_BYTES: usize = 512;
+/// A guess, for the first size of an index.
+const USUAL_RECORD_BYTES: usize = 128;
+
+/// Buffers of encoded records, and where each record lies in them.
+#[derive(Debug, Default)]
+pub struct RecordIndex {
+    /// Each with a slot: the one that holds its commands, or the watermark of its queries.
+    buffers: Vec<(Slot, Bytes)>,
+    /// Each record's buffer and its place there, in order.
+    records: Vec<(u32, Location)>,
+}
+
+/// The number of a record in a [`RecordIndex`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RecordId(u32);
+
+impl RecordIndex {
+    pub fn new(buffers: Vec<(Slot, Bytes)>) -> RecordIndex {
+        let total_bytes: usize = buffers.iter().map(|(_, bytes)| bytes.len()).sum();
+        let mut records = Vec::with_capacity(total_bytes / USUAL_RECORD_BYTES);
+        for (buffer, (_, bytes)) in (0..).zip(&buffers) {
+            records.extend(Location::each(bytes).map(|location| (buffer, location)));
+        }
+        RecordIndex { buffers, records }
+    }
+
+    /// The commands or queries whose partition is wanted, and all addressed records, in order.
+    pub(crate) fn select(&self, is_wanted: impl Fn(PartitionId) -> bool) -> Vec<RecordId> {
+        let (mut selected, mut count) = (vec![RecordId::default(); self.records.len()], 0);
+        // Which records are wanted cannot be predicted, so there is no branch on it.
+        for (id, (_, location)) in (0..).zip(&self.records) {
+            selected[count] = RecordId(id);
+            count += usize::from(location.partition().is_none_or(&is_wanted));
+        }
+        selected.truncate(count);
+        selected
+    }
+
+    /// A record, with the slot of its buffer.
+    #[inline]
+    pub(crate) fn get(&self, id: RecordId) -> (Slot, Entry<'_>) {
+        let (buffer, location) = &self.records[id.0 as usize];
+        let (slot, bytes) = &self.buffers[*buffer as usize];
+        (*slot, location.entry_in(bytes))
+    }
+
+    /// The number of the buffer that holds a record.
+    #[inline]
+    pub(crate) fn buffer_of(&self, id: RecordId) -> usize {
+        self.records[id.0 as usize].0 as usize
+    }
+
+    pub(crate) fn buffer_count(&self) -> usize {
+        self.buffers.len()
+    }
+
+    #[inline]
+    pub(crate) fn prefetch(&self, ids: &[RecordId]) {
+        for id in ids {
+            let (buffer, location) = &self.records[id.0 as usize];
+            let (start, span) = (self.buffers[*buffer as usize].1.as_ptr(), location.span());
+            fetch_span(start.wrapping_add(span.start), span.len().min(MOST_FETCHED_BYTES));
+        }
+    }
+}
+
+/// What every lane of one shard needs to know of some consecutive slots.
+#[derive(Debug)]
+pub struct SlotIndex {
+    /// It has a buffer for each of the shard's [`ShardRecords`], in log order.
+    ///
+    /// [`ShardRecords`]: gridlog_protocol::wire::value::ShardRecords
+    pub(crate) records: RecordIndex,
+    /// The bulk commands in each of those buffers.
+    pub(crate) bulk: Vec<Vec<BulkCommand>>,
+    /// The hash of each slot, for the log digest.
+    pub(crate) hashes: Vec<u64>,
+}
+
+impl SlotIndex {
+    pub fn new(slots: &[(Slot, Value)], shard: ShardId) -> SlotIndex {
+        let mut buffers = Vec::new();
+        for (slot, value) in slots {
+            let ours = value.batches().iter().flat_map(|batch| batch.records_for(shard));
+            buffers.extend(ours.map(|records| (*slot, records.commands.clone())));
+        }
+        let records = RecordIndex::new(buffers);
+        let mut bulk = vec![Vec::new(); records.buffer_count()];
+        for id in (0..records.records.len() as u32).map(RecordId) {
+            if let (_, Entry::Command(record)) = records.get(id)
+                && let Some(command) = BulkCommand::of(record)
+            {
+                bulk[records.buffer_of(id)].push(command);
+            }
+        }
+        let hashes = slots.iter().map(|(_, value)| hash(value, shard)).collect();
+        SlotIndex { records, bulk, hashes }
+    }
+}
+
+/// It leaves out other shards' records, which a replica may or may not have been sent.
+fn hash(value: &Value, shard: ShardId) -> u64 {
+    let mut summary = codec::encode(&(value.stamp, value.membership()));
+    for batch in value.batches() {
+        codec::append(&(batch.width, batch.broadcast_width), &mut summary);
+        let ours = batch.records_for(shard).map(|records| &records.commands);
+        for bytes in std::iter::once(&batch.broadcast).chain(ours) {
+            summary.extend(XxHash3_64::oneshot(bytes).to_le_bytes());
+        }
+    }
+    XxHash3_64::oneshot(&summary)
+}
