@@ -1,7 +1,7 @@
 // Asks this node for its survey of the cluster, for as long as somebody is looking.
 
 import { drawFigure } from "./figure.js";
-import { drawDetails, drawDirectories, drawGauges, drawHeader, drawLoads, drawTroubles, drawVerdict } from "./panels.js";
+import { drawDetails, drawDirectories, drawGauges, drawHeader, drawLoads, drawStages, drawStalls, drawTroubles, drawVerdict } from "./panels.js";
 import { Reading } from "./reading.js";
 
 const PERIOD_MS = 1000;
@@ -21,6 +21,8 @@ async function refresh() {
     drawFigure(reading, selected);
     drawTroubles(reading);
     drawLoads(reading);
+    drawStages(reading);
+    drawStalls(reading);
     drawDirectories(reading);
     drawDetails(reading.byId.get(selected) ?? reading.busiest);
   }

@@ -1,4 +1,4 @@
-// Everything around the figure: the verdict, the gauges, and the three cards below.
+// Everything around the figure: the verdict, the gauges, and the cards below.
 
 import { ROLES } from "./reading.js";
 import { bytes, compact, counted, duration, html, loaded, percent, put, svg, whole } from "./write.js";
@@ -6,6 +6,19 @@ import { bytes, compact, counted, duration, html, loaded, percent, put, svg, who
 const HISTORY = 60;
 const MOST_TROUBLES = 6;
 const MOST_NAMES = 5;
+const MOST_STALLS = 8;
+
+/** In the order in which a request meets them. The last two can delay any of the others. */
+const STAGES = {
+  socket_wait: "waiting in a socket",
+  log_batch: "logging a batch",
+  vote_sync: "syncing votes",
+  read_round: "asking a read quorum",
+  read_wait: "waiting for a watermark",
+  lane_round: "executing",
+  event_loop: "one round of the event loop",
+  not_running: "due, but not running",
+};
 
 export function drawVerdict(mood, text) {
   document.getElementById("verdict").className = mood;
@@ -114,6 +127,24 @@ export function drawLoads(reading) {
     return [html("span", {}, title), loaded(bar, load), html("b", {}, percent(load))];
   });
   put("loads", html("h2", {}, "Busiest thread of each role"), html("div", {}, rows));
+}
+
+export function drawStages(reading) {
+  const rows = Object.entries(STAGES).flatMap(([stage, title]) => {
+    const [median, p99] = [0.5, 0.99].map((share) => duration(reading.quantile(stage, share)));
+    return [html("dt", {}, title), html("dd", {}, `median ${median}, p99 ${p99}`)];
+  });
+  put("stages", html("h2", {}, "Time by stage"), html("dl", {}, rows));
+}
+
+export function drawStalls({ nodes }) {
+  const all = nodes.flatMap(({ name, status }) => (status?.stalls ?? []).map((stall) => ({ name, ...stall })));
+  const latest = all.sort((a, b) => b.ended_ms - a.ended_ms).slice(0, MOST_STALLS);
+  const rows = latest.flatMap(({ name, stage, ended_ms, took_ms }) => [
+    html("dt", {}, new Date(ended_ms).toLocaleString()),
+    html("dd", {}, `${name}: ${duration(took_ms)}, ${STAGES[stage] ?? stage}`),
+  ]);
+  put("stalls", html("h2", {}, "Latest stalls"), rows.length ? html("dl", {}, rows) : html("p", {}, "No stage has stalled."));
 }
 
 export function drawDetails(node) {

@@ -18,6 +18,7 @@ use crate::cache::MembershipCache;
 use crate::edge::Edge;
 use crate::inbox::News;
 use crate::snapshot::Snapshot;
+use crate::stopwatch::Stopwatch;
 use crate::votes::VoteWriter;
 
 /// How long a planned stop waits for work in progress to finish and for clients to leave.
@@ -60,14 +61,17 @@ pub struct EventLoop {
 impl EventLoop {
     pub fn run(mut self) -> Result<(), NodeError> {
         let mut wake = Some(self.started);
+        let mut stopwatch = Stopwatch::new(Instant::now());
         loop {
             self.endpoint.wait(wake)?;
             let now = self.set_clocks();
+            stopwatch.on_woken(wake, now, &mut self.edge.host.cx);
             let has_more_news = self.read_inbox(now)?;
             self.endpoint.receive(&mut self.edge);
             let next = self.edge.host.poll();
             self.carry_out_effects(now)?;
             self.endpoint.flush();
+            stopwatch.on_round_ended(now, &mut self.edge.host.cx);
 
             let lanes = || self.executor.iter().flat_map(Threaded::busy).collect();
             self.edge.gauges.sample_busy(now, lanes, &mut self.edge.host.cx.process);

@@ -46,6 +46,6 @@ impl Gauges {
     }
 }
 
-fn cpu_time(clock: ClockId) -> Duration {
+pub fn cpu_time(clock: ClockId) -> Duration {
     clock_gettime(clock).try_into().unwrap_or_default()
 }

@@ -23,6 +23,7 @@ mod resident;
 mod share;
 mod snapshot;
 mod start;
+mod stopwatch;
 mod votes;
 
 use std::path::{Path, PathBuf};

@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use strum::{EnumCount, VariantArray};
 
 use crate::disk::DiskJob;
-use crate::latency::{Histogram, Stage};
+use crate::latency::{Histogram, STALL, Stage, Stalls};
 use crate::wire::frontend::Response;
 use crate::wire::message::{Envelope, Message, ToLeader};
 use crate::wire::planner::PlannerStatus;
@@ -76,6 +76,7 @@ pub struct Context {
     tickets: u64,
     counts: [u64; Note::COUNT],
     latencies: [Histogram; Stage::COUNT],
+    pub(crate) stalls: Stalls,
 }
 
 impl Context {
@@ -105,6 +106,7 @@ impl Context {
             wake: Time::NEVER,
             counts: [0; Note::COUNT],
             latencies: Default::default(),
+            stalls: Stalls::default(),
         }
     }
 
@@ -233,6 +235,9 @@ impl Context {
 
     pub fn time(&mut self, stage: Stage, took: Duration) {
         self.latencies[stage as usize].record(took);
+        if took >= STALL {
+            self.stalls.record(stage, took, self.wall_ms);
+        }
     }
 
     pub fn latencies(&self) -> impl Iterator<Item = (Stage, &Histogram)> {

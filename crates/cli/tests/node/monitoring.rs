@@ -1,5 +1,5 @@
 use std::collections::BTreeSet;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use gridlog_client::admin;
 use gridlog_cluster::Layout;
@@ -39,6 +39,22 @@ async fn metrics_and_status_follow_the_work() {
     let status: Value = serde_json::from_str(&get(&member, "/status").1).unwrap();
     assert_eq!(status["name"], *member.name);
     assert_eq!(status["process"]["pid"], site.nodes.pid(&member.name).unwrap());
+}
+
+#[tokio::test]
+async fn a_node_that_was_frozen_says_that_it_was_not_running() {
+    const FROZEN_MS: u64 = 1500;
+    let mut site = Site::serving(&small()).await;
+    let member = site.member(0);
+    site.nodes.pause(&member.name);
+    tokio::time::sleep(Duration::from_millis(FROZEN_MS)).await;
+    site.nodes.resume(&member.name);
+    eventually(|| {
+        let status: Value = serde_json::from_str(&get(&member, "/status").1).unwrap();
+        let mut stalls = status["stalls"].as_array().unwrap().iter();
+        stalls
+            .any(|it| it["stage"] == "not_running" && it["took_ms"].as_u64() > Some(FROZEN_MS / 2))
+    });
 }
 
 #[tokio::test]

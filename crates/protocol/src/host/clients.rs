@@ -9,7 +9,7 @@ use crate::codec::{self, Malformed};
 use crate::tenants::{Admitted, Charge, Cost, Sender, Served, Turn, price};
 use crate::wire::frontend::{Admin, Refusal, Request, Response, Welcome};
 use crate::wire::status::ProcessStatus;
-use crate::{ConnId, Note, Principal, Tag};
+use crate::{ConnId, Note, Principal, Stage, Tag};
 
 impl<R: ReplicaRole> Host<R> {
     pub fn on_client_open(&mut self, conn: ConnId, credentials: Credentials) {
@@ -24,6 +24,7 @@ impl<R: ReplicaRole> Host<R> {
     /// The requests that come next are from a connection on which they wait this long to be read.
     pub fn on_client_backlog(&mut self, wait: Duration) {
         self.tenants.waited = wait;
+        self.cx.time(Stage::SocketWait, wait);
         self.batcher.iter_mut().for_each(|batcher| batcher.on_backlog(wait, &self.cx));
     }
 

@@ -262,6 +262,7 @@ impl<R: ReplicaRole> Host<R> {
             log: self.cx.log,
             counts: counts.collect(),
             latencies: latencies.collect(),
+            stalls: self.cx.stalls.clone(),
             ..Status::default()
         };
         status.process = self.cx.process.clone();

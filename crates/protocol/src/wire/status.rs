@@ -9,7 +9,7 @@ use super::load::Loads;
 use super::message::Progress;
 use super::planner::PlannerStatus;
 use crate::grid::Standing;
-use crate::latency::Histogram;
+use crate::latency::{Histogram, Stalls};
 use crate::{Ballot, Epoch, LogId, NodeId, PartitionId, Principal, Slot};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -31,6 +31,7 @@ pub struct Status {
     /// For each peer that it pings, how much later it usually answers than the best of those that do
     /// the same job. An entry for the node itself says how late its own timers usually fire.
     pub lateness: Vec<(NodeId, Duration)>,
+    pub stalls: Stalls,
     /// Filled in by the driver.
     pub process: ProcessStatus,
 }

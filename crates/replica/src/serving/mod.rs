@@ -35,7 +35,7 @@ use gridlog_execution::measurement::Measurement;
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::message::{Hedging, Message, Replies, ToBatcher};
 use gridlog_protocol::wire::value::Value;
-use gridlog_protocol::{Context, NodeId, Note, Role, Slot, Ticket, Time};
+use gridlog_protocol::{Context, NodeId, Note, Role, Slot, Stage, Ticket, Time};
 
 use self::reads::Read;
 use super::job::{Job, Outcome, Round};
@@ -144,6 +144,7 @@ impl Replica {
     pub(crate) fn on_ran(&mut self, mut outcome: Outcome, cx: &mut Context) {
         let before = self.progress.applied;
         let round = self.progress.finish_round(cx.now);
+        cx.time(Stage::LaneRound, cx.now.since(round.since));
         cx.note_many(Note::SlotsApplied, self.progress.applied.since(before));
         self.pending_imports = outcome.pending_imports;
         self.load.on_samples(outcome.samples, cx.now);
@@ -241,6 +242,7 @@ impl Replica {
             if self.is_outdated(&read, cx) {
                 read.send_back(cx);
             } else {
+                cx.time(Stage::ReadWait, cx.now.since(read.arrived));
                 bytes += read.queries.len();
                 round.reads.push((read.watermark, read.queries));
                 if let Hedging::Original(ticket) = read.hedging {

@@ -27,7 +27,7 @@ pub(crate) struct Progress {
 
 pub(crate) struct Running {
     through: Slot,
-    since: Time,
+    pub since: Time,
     /// When this became the oldest unfinished round.
     pub first_since: Time,
     pub repeats_votes: bool,

@@ -63,6 +63,7 @@ fn details(status: &Status) -> Value {
         "waiting": status.waiting,
         "process": status.process,
         "counts": status.counts,
+        "stalls": status.stalls,
         "leader": status.leader.as_ref().map(|leader| json!({
             "ballot": leader.ballot.to_string(),
             "committed": leader.progress.committed,
