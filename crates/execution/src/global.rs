@@ -320,11 +320,6 @@ impl GlobalState {
     }
 
     #[inline]
-    pub(crate) fn holds(&self, shard: ShardId, partition: PartitionId) -> bool {
-        self.placement.shard_of(partition) == shard
-    }
-
-    #[inline]
     pub(crate) fn moment(
         &self,
         shard: ShardId,

@@ -1,8 +1,8 @@
 //! Indexes of a round's records, from which each lane picks its own.
 //!
 //! Records lie end to end, so finding one means passing over all that precede it. That is done
-//! once, by a thread that has the bytes in its cache. A lane then reads only the index and its own
-//! records. An index lists partitions and not lanes, so it stays valid when lanes trade partitions.
+//! once, and a lane then reads only the index and its own records. An index lists partitions and not
+//! lanes, so it stays valid when lanes trade partitions.
 
 use bytes::Bytes;
 use gridlog_machine::cache::fetch_span;
@@ -15,6 +15,8 @@ use crate::bulk::BulkCommand;
 
 /// Only this much of a long record is prefetched. The processor then follows on by itself.
 const MOST_FETCHED_BYTES: usize = 512;
+/// The most bytes of a buffer that are prefetched before it is indexed.
+const MOST_FETCHED_BUFFER_BYTES: usize = 128 << 10;
 /// A guess, for the first size of an index.
 const USUAL_RECORD_BYTES: usize = 128;
 
@@ -36,6 +38,8 @@ impl RecordIndex {
         let total_bytes: usize = buffers.iter().map(|(_, bytes)| bytes.len()).sum();
         let mut records = Vec::with_capacity(total_bytes / USUAL_RECORD_BYTES);
         for (buffer, (_, bytes)) in (0..).zip(&buffers) {
+            // Each record says where the next begins, so the processor cannot run ahead by itself.
+            fetch_span(bytes.as_ptr(), bytes.len().min(MOST_FETCHED_BUFFER_BYTES));
             records.extend(Location::each(bytes).map(|location| (buffer, location)));
         }
         RecordIndex { buffers, records }

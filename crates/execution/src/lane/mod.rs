@@ -66,7 +66,10 @@ pub struct LaneConfig {
 pub struct Lane<S> {
     pub(crate) config: LaneConfig,
     pub(crate) global: GlobalState,
-    pub(crate) partitions: IndexMap<PartitionId, Partition<S>, Hasher>,
+    /// They are boxed so that the keys lie close together, and a lookup misses no cache.
+    pub(crate) partitions: IndexMap<PartitionId, Box<Partition<S>>, Hasher>,
+    /// The partitions that the shard holds. Asking the placement would search a tree each time.
+    pub(crate) held: PartitionSet,
     /// The partitions that have been handed to or from this lane, so that [`lane_of`] is wrong
     /// about whether it runs them.
     pub(crate) exceptions: PartitionSet,
@@ -99,6 +102,7 @@ impl<S: StateMachine> Lane<S> {
         Lane {
             config,
             whole_from: global.slot(),
+            held: global.placement().map.held_by(config.shard),
             global,
             partitions: IndexMap::default(),
             exceptions: PartitionSet::default(),
@@ -179,13 +183,13 @@ impl<S: StateMachine> Lane<S> {
     /// The memory that each tenant holds in stored results and queued commands. It visits each
     /// partition, and differs a little between replicas, which sweep at different times.
     pub fn holdings(&self) -> Holdings {
-        client_memory::add_up(self.partitions.values().flat_map(Partition::holdings))
+        client_memory::add_up(self.partitions.values().flat_map(|it| it.holdings()))
     }
 
     /// The digest of each partition that the shard holds, and that is not empty.
     pub fn digests(&self) -> impl Iterator<Item = (PartitionId, u64)> + '_ {
         let all = self.partitions.iter().map(|(&id, partition)| (id, partition.digest(id)));
-        all.filter(|&(id, digest)| digest != 0 && self.global.holds(self.config.shard, id))
+        all.filter(|&(id, digest)| digest != 0 && self.holds(id))
     }
 
     /// The wrapping sum of [`digests`](Self::digests).
@@ -212,7 +216,15 @@ impl<S: StateMachine> Lane<S> {
     pub fn install(&mut self, snapshot: Snapshot<S>) {
         assert!(self.runs(snapshot.partition()), "a snapshot goes to the lane that runs it");
         self.whole_from = self.whole_from.max(snapshot.slot());
-        self.partitions.insert(snapshot.partition(), snapshot.into_partition());
+        self.partitions.insert(snapshot.partition(), snapshot.into_partition().into());
+    }
+
+    /// Whether the shard holds `partition`, whichever lane runs it.
+    #[inline]
+    pub(crate) fn holds(&self, partition: PartitionId) -> bool {
+        let is_held = self.held.contains(partition);
+        debug_assert_eq!(is_held, self.global.placement().shard_of(partition) == self.config.shard);
+        is_held
     }
 
     pub(crate) fn now(&self) -> Point {
@@ -233,6 +245,7 @@ impl<S: StateMachine> Lane<S> {
         for ((slot, value), &hash) in slots.iter().zip(&index.hashes) {
             let before_ms = self.global.log_ms();
             if let Some(change) = self.global.enter(*slot, value, hash, self.config.shard) {
+                self.held = self.global.placement().map.held_by(self.config.shard);
                 self.reshuffle(change, me.is_some(), out);
             }
             let mut scratch = std::mem::take(&mut self.scratch);

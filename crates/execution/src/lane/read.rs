@@ -152,7 +152,7 @@ impl<S: StateMachine> Lane<S> {
 
     #[inline]
     fn can_answer_for(&self, partition: PartitionId) -> bool {
-        self.global.holds(self.config.shard, partition) && !self.is_pending(partition)
+        self.holds(partition) && !self.is_pending(partition)
     }
 
     /// The fast path: the index of the query's partition and the arguments for reading it. Returns

@@ -30,7 +30,7 @@ impl<S: StateMachine> Lane<S> {
 
     /// Whether this lane runs `partition`, and its shard holds it.
     pub(crate) fn owns(&self, partition: PartitionId) -> bool {
-        self.runs(partition) && self.global.holds(self.config.shard, partition)
+        self.runs(partition) && self.holds(partition)
     }
 
     /// Roughly how much work each partition has made since the last call, if it made any.

@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 
+use gridlog_machine::cache::{fetch, fetch_line};
 use gridlog_protocol::wire::addressed::{Addressed, Envelope, Opened};
 use gridlog_protocol::wire::record::{CommandDecoder, Entry};
 use gridlog_protocol::wire::value::{Command, Placed};
@@ -82,7 +83,8 @@ impl<'a> Upcoming<'a> {
         let (ids, later) = self.later.split_at(self.later.len().min(PREFETCH_GROUP));
         self.later = later;
         records.prefetch(ids);
-        let (mut group, mut decoder) = (Vec::with_capacity(ids.len()), CommandDecoder::default());
+        let (mut commands, mut decoder) =
+            (Vec::with_capacity(ids.len()), CommandDecoder::default());
         for &id in ids {
             let (slot, entry) = records.get(id);
             let step = match entry {
@@ -94,12 +96,20 @@ impl<'a> Upcoming<'a> {
             };
             if let Some((partition, command)) = step.and_then(|step| step.command(lane))
                 && let Some(partition) = lane.partitions.get(&partition)
-                && partition.restored.slot < slot
             {
-                partition.prefetch_results(command.client);
-                group.push((&partition.machine, command.bytes));
+                fetch_line(&partition.restored);
+                fetch(&partition.ledger.results);
+                commands.push((slot, &**partition, command.client, command.bytes));
             }
             self.announced.extend(step.map(|step| (records.buffer_of(id), step)));
+        }
+        // A loop of its own is short enough for the processor to overlap its cache misses.
+        let mut group = Vec::with_capacity(commands.len());
+        for (slot, partition, client, command) in commands {
+            if partition.restored.slot < slot {
+                partition.prefetch_results(client);
+                group.push((&partition.machine, command));
+            }
         }
         S::prefetch(&group);
     }

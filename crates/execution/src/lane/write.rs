@@ -151,7 +151,7 @@ impl<S: StateMachine> Lane<S> {
         // Commands for a moving partition must be broadcast. The destination shard is not sent this
         // shard's records, so it would miss this one.
         let shard = self.config.shard;
-        if !self.global.holds(shard, *partition) || self.global.placement().is_moving(*partition) {
+        if !self.holds(*partition) || self.global.placement().is_moving(*partition) {
             return sink.refuse(responder, command.reply_to, Refusal::Again);
         }
         match self.judge(shard, *partition, *partition, command, position, responder) {
@@ -241,6 +241,9 @@ impl<S: StateMachine> Lane<S> {
     /// snapshot that already includes this slot.
     #[inline]
     pub(crate) fn enter(&mut self, id: PartitionId) -> Option<&mut Partition<S>> {
-        self.partitions.entry(id).or_insert_with(|| Partition::new(id)).enter(self.global.slot())
+        self.partitions
+            .entry(id)
+            .or_insert_with(|| Partition::new(id).into())
+            .enter(self.global.slot())
     }
 }

@@ -75,7 +75,8 @@ impl<S: StateMachine> Lane<S> {
             pending.partitions.set(id, false);
             snapshot.catch_up(pending.take_backlog(id));
             let partition = Partition { changed: self.global.slot(), ..snapshot.into_partition() };
-            self.departed.extend(self.partitions.insert(id, partition).map(|old| old.machine));
+            self.departed
+                .extend(self.partitions.insert(id, partition.into()).map(|old| old.machine));
         }
     }
 
@@ -83,7 +84,7 @@ impl<S: StateMachine> Lane<S> {
     pub fn admit_rest(&mut self, partitions: &PartitionSet) {
         let Some(pending) = &mut self.pending else { return };
         for (id, backlog) in pending.strike(partitions) {
-            backlog.run(self.partitions.entry(id).or_insert_with(|| Partition::new(id)));
+            backlog.run(self.partitions.entry(id).or_insert_with(|| Partition::new(id).into()));
         }
         self.review_pending();
     }
@@ -100,13 +101,13 @@ impl<S: StateMachine> Lane<S> {
         let weights = self.partitions.iter_mut().map(|(&id, partition)| {
             (id, Weight { bytes: partition.size_bytes(), ops: std::mem::take(&mut partition.ops) })
         });
-        weights.filter(|&(id, _)| self.global.holds(self.config.shard, id)).collect()
+        weights.filter(|&(id, _)| self.held.contains(id)).collect()
     }
 
     /// The partitions that the shard holds, and that [have routes](StateMachine::has_routes).
     pub fn with_routes(&self) -> Vec<PartitionId> {
         let all = self.partitions.iter().filter(|(_, partition)| partition.machine.has_routes());
-        all.map(|(&id, _)| id).filter(|&id| self.global.holds(self.config.shard, id)).collect()
+        all.map(|(&id, _)| id).filter(|&id| self.holds(id)).collect()
     }
 
     #[inline]
@@ -127,7 +128,8 @@ impl<S: StateMachine> Lane<S> {
         } else if let Some(partition) = self.partitions.get_mut(&id) {
             record.run(partition, sink);
         } else if !record.is_vote() {
-            record.run(self.partitions.entry(id).or_insert_with(|| Partition::new(id)), sink);
+            record
+                .run(self.partitions.entry(id).or_insert_with(|| Partition::new(id).into()), sink);
         }
     }
 
@@ -146,7 +148,7 @@ impl<S: StateMachine> Lane<S> {
         for (&id, partition) in &mut self.partitions {
             if change.lost.contains(id) && partition.enter(now.slot).is_some() {
                 let empty = Partition { changed: now.slot, restored: now, ..Partition::new(id) };
-                let old = std::mem::replace(partition, empty);
+                let old = std::mem::replace(&mut **partition, empty);
                 // Queued commands will run on the destination shard, whose replicas are not their
                 // responders. So tell the clients to retry.
                 let unanswered = old.queued().filter(|it| it.is_first()).map(|it| &it.arrival);
