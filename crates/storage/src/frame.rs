@@ -12,7 +12,7 @@ use std::io;
 use gridlog_protocol::codec;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use twox_hash::XxHash3_64;
 
 pub const HEADER_BYTES: usize = 16;
 pub const PREAMBLE_BYTES: usize = HEADER_BYTES + 20;
@@ -57,9 +57,14 @@ impl Salt {
         Salt(self.0 ^ offset.wrapping_mul(0x9e37_79b9_7f4a_7c15))
     }
 
+    /// This library of XXH3 chooses the widest instructions that the processor has when it runs.
+    fn hash(self, bytes: &[u8]) -> u64 {
+        XxHash3_64::oneshot_with_seed(self.0, bytes)
+    }
+
     fn length_check(self, length: [u8; 4]) -> [u8; 4] {
         // Never zero, so that blank space is never a header.
-        (xxh3_64_with_seed(&length, self.0) as u32 | 1).to_le_bytes()
+        (self.hash(&length) as u32 | 1).to_le_bytes()
     }
 }
 
@@ -73,7 +78,7 @@ pub fn append(salt: Salt, bytes: &mut Vec<u8>, fill: impl FnOnce(&mut Vec<u8>)) 
     let length = (payload.len() as u32).to_le_bytes();
     header[..4].copy_from_slice(&length);
     header[4..8].copy_from_slice(&salt.length_check(length));
-    header[8..].copy_from_slice(&xxh3_64_with_seed(payload, salt.0).to_le_bytes());
+    header[8..].copy_from_slice(&salt.hash(payload).to_le_bytes());
 }
 
 /// Appends a frame that holds one encoded value.
@@ -120,7 +125,7 @@ fn payload_length(salt: Salt, header: &[u8; HEADER_BYTES]) -> Result<usize, BadF
 }
 
 fn verify(salt: Salt, header: &[u8; HEADER_BYTES], payload: &[u8]) -> Result<(), BadFrame> {
-    let sound = header[8..] == xxh3_64_with_seed(payload, salt.0).to_le_bytes();
+    let sound = header[8..] == salt.hash(payload).to_le_bytes();
     sound.then_some(()).ok_or(BadFrame::Damaged)
 }
 
