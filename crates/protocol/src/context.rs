@@ -167,9 +167,17 @@ impl Context {
     }
 
     pub fn answer(&mut self, conn: ConnId, response: &Response) {
-        let encoded = codec::encode(response);
-        self.answered_bytes += encoded.len();
+        let mut encoded = Vec::new();
+        self.append_answer(response, &mut encoded);
         self.effects.push(Effect::Answer(conn, encoded.into()));
+    }
+
+    /// Adds to `answers`, which the caller will send.
+    #[inline]
+    pub(crate) fn append_answer(&mut self, response: &Response, answers: &mut Vec<u8>) {
+        let before = answers.len();
+        codec::append(response, answers);
+        self.answered_bytes += answers.len() - before;
     }
 
     /// Each is higher than the one before.

@@ -35,7 +35,7 @@ impl Batcher {
             && let Some(tag) = request.tag()
         {
             cx.note(Note::RequestsRefused);
-            cx.answer(from.conn, &Response::Refused { tag, why });
+            cx.append_answer(&Response::Refused { tag, why }, &mut from.refusals);
         }
     }
 

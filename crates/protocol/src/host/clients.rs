@@ -9,7 +9,7 @@ use crate::codec::{self, Malformed};
 use crate::tenants::{Admitted, Charge, Cost, Sender, Served, Turn, price};
 use crate::wire::frontend::{Admin, Refusal, Request, Response, Welcome};
 use crate::wire::status::ProcessStatus;
-use crate::{ConnId, Note, Principal, Stage, Tag};
+use crate::{ConnId, Effect, Note, Principal, Stage, Tag};
 
 impl<R: ReplicaRole> Host<R> {
     pub fn on_client_open(&mut self, conn: ConnId, credentials: Credentials) {
@@ -55,7 +55,8 @@ impl<R: ReplicaRole> Host<R> {
     ) -> Served {
         let Credentials { principal, rights } = self.credentials(conn).clone();
         let credit = self.tenants.credit(principal, self.cx.now);
-        let mut sender = Sender { conn, principal, credit, admitted: Admitted::default() };
+        let (admitted, refusals) = (Admitted::default(), Vec::new());
+        let mut sender = Sender { conn, principal, credit, admitted, refusals };
         let (mut cost, mut outcome) = (Cost::ZERO, Ok(()));
         while !requests.is_empty() && cost + sender.admitted.cost < budget && outcome.is_ok() {
             let answered_before = self.cx.answered_bytes;
@@ -68,6 +69,9 @@ impl<R: ReplicaRole> Host<R> {
                 request.into_iter().for_each(|request| self.serve(&mut sender, request));
             });
             cost += price::ANSWER_BYTE * (self.cx.answered_bytes - answered_before);
+        }
+        if !sender.refusals.is_empty() {
+            self.cx.effects.push(Effect::Answer(conn, sender.refusals.into()));
         }
         self.tenants.record(principal, &rights, &sender.admitted, self.cx.now);
         Served { cost: cost + sender.admitted.cost, tenant: sender.principal, outcome }

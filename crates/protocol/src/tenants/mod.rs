@@ -78,6 +78,9 @@ pub(crate) struct Sender {
     /// As it was before any of `admitted`.
     pub credit: Credit,
     pub admitted: Admitted,
+    /// The batcher's encoded refusals. They are sent together, because under overload most requests
+    /// are refused, and that must cost much less than serving them.
+    pub refusals: Vec<u8>,
 }
 
 /// How much more a batcher may admit for a tenant.
