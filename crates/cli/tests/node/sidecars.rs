@@ -94,6 +94,12 @@ async fn a_client_finds_a_new_sidecar_does_without_it_and_comes_back() {
     read_until_at(&mut pipeline, batcher).await;
     site.nodes.start("web").unwrap();
     read_until_at(&mut pipeline, sidecar).await;
+
+    // Nothing waits for a sidecar, not even its own removal.
+    site.nodes.pause("web");
+    site.run("mkdir /acme");
+    site.run("member remove web");
+    read_until_at(&mut pipeline, batcher).await;
 }
 
 #[tokio::test]

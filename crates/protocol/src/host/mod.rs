@@ -248,8 +248,10 @@ impl<R: ReplicaRole> Host<R> {
         if cx.every(&mut self.next_hello, cx.settings.patience * 10) {
             let (me, membership) = (cx.me, cx.membership.clone());
             let ring = membership.nodes.range(me..).chain(membership.nodes.range(..me));
-            let neighbours = ring.map(|(&node, _)| node).filter(|&node| node != me).take(2);
-            neighbours.for_each(|node| cx.send(node, Message::Hello));
+            // Sidecars are too often down to be anybody's only source.
+            let is_server = |&node: &NodeId| !membership.has_role(node, Role::Sidecar);
+            let others = ring.map(|(&node, _)| node).filter(|&node| node != me);
+            others.filter(is_server).take(2).for_each(|node| cx.send(node, Message::Hello));
         }
     }
 
