@@ -38,6 +38,10 @@ impl Backoff {
         self.usual_us = (7 * self.usual_us + latency_us) / 8;
     }
 
+    pub fn usual_latency(&self) -> Duration {
+        Duration::from_micros(self.usual_us)
+    }
+
     /// How long to wait for an answer, when `silences` attempts have had none.
     pub fn after_silence(&self, silences: u32) -> Duration {
         let first = 2 * self.usual_us.clamp(self.patience_us, 10 * self.patience_us);

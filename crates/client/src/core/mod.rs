@@ -18,6 +18,7 @@ mod parts;
 mod requests;
 mod scout;
 mod shelf;
+mod spacing;
 mod steering;
 mod vacancies;
 mod window;
@@ -199,8 +200,9 @@ impl Session {
         if !demand.is_busy {
             self.steering.release_retired(Time::NEVER);
         }
+        let has_lost_sidecar = self.steering.has_lost_sidecar();
         if let Some(batcher) = self.steering.batcher() {
-            self.requests.send(batcher, &mut alarm);
+            self.requests.send(batcher, has_lost_sidecar, &mut alarm);
         }
         alarm.wake.min(self.requests.next_sweep())
     }

@@ -13,6 +13,7 @@ use super::backoff::Backoff;
 use super::link::Link;
 use super::numbering::Numbering;
 use super::parts::{Part, Parts};
+use super::spacing::Spacing;
 use super::steering::Demand;
 use super::window::{Kind, Number, Pending, Stage, StoredRoute, Window};
 use super::{Call, Diverted, Failure, Full, OnDone, OpenedSession, Options, ShouldDivert, Token};
@@ -33,6 +34,7 @@ pub struct Requests {
     numbering: Option<Numbering>,
     is_opening: bool,
     backoff: Backoff,
+    spacing: Spacing,
     rng: SmallRng,
     /// Requests have no timers of their own. All are looked at together, now and then.
     next_sweep: Time,
@@ -63,6 +65,7 @@ impl Requests {
             numbering: None,
             is_opening: false,
             backoff: Backoff::new(settings.patience),
+            spacing: Spacing::default(),
             rng: SmallRng::seed_from_u64(seed),
             next_sweep: Time::NEVER,
             overdue_since: None,
@@ -82,8 +85,9 @@ impl Requests {
             && self.numbering.as_ref().is_none_or(Numbering::has_room)
     }
 
+    /// Whether requests wait only for room on the link.
     pub fn has_queued(&self) -> bool {
-        !self.queue.is_empty()
+        !self.queue.is_empty() && !self.spacing.is_holding()
     }
 
     pub fn client(&self) -> Option<ClientId> {
@@ -172,9 +176,13 @@ impl Requests {
     }
 
     /// Sends what is queued, as far as the link has room.
-    pub fn send(&mut self, batcher: &mut Link, alarm: &mut Alarm) {
+    pub fn send(&mut self, batcher: &mut Link, has_lost_sidecar: bool, alarm: &mut Alarm) {
         let now = alarm.now;
         self.keep_session_alive(batcher, alarm);
+        let latency = has_lost_sidecar.then(|| self.backoff.usual_latency());
+        if self.queue.is_empty() || !self.spacing.admits(latency, self.settings.patience, alarm) {
+            return;
+        }
         let (first_due, watch) =
             (now + self.backoff.after_silence(0), now + self.settings.patience);
         while batcher.has_room() {

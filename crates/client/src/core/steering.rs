@@ -206,6 +206,10 @@ impl Steering {
         self.active.as_ref().is_some_and(|pair| pair.batcher.is_local)
     }
 
+    pub fn has_lost_sidecar(&self) -> bool {
+        !self.is_at_sidecar() && self.scout.view.as_ref().is_some_and(|it| !it.sidecars.is_empty())
+    }
+
     fn haste(&self) -> u32 {
         if self.is_at_sidecar() { SIDECAR_HASTE } else { 1 }
     }

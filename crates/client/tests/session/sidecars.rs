@@ -82,6 +82,26 @@ fn it_stays_with_a_sidecar_that_is_slow_but_answers() {
 }
 
 #[test]
+fn requests_share_packets_only_while_the_sidecar_is_lost_and_answers_are_slow() {
+    let packets_for_200_requests = |health, latency_ms| {
+        let (mut world, sidecar) = worlds().next().unwrap();
+        world.health.insert(sidecar, health);
+        world.otherwise = Answered(latency_ms);
+        world.read_for(2_000);
+        world.attempts.clear();
+        for _ in 0..200 {
+            world.submit(READ);
+            world.run_for(5);
+        }
+        world.run_until(|world| world.session.in_flight() == 0);
+        world.attempts.iter().map(|attempt| attempt.at_ms).collect::<BTreeSet<_>>().len()
+    };
+    assert_eq!(packets_for_200_requests(Health::Well, 60), 200);
+    assert_eq!(packets_for_200_requests(Health::Dead, 10), 200);
+    assert!(packets_for_200_requests(Health::Dead, 60) < 40);
+}
+
+#[test]
 fn it_finds_a_sidecar_that_starts_after_it() {
     static HAS_STARTED: AtomicBool = AtomicBool::new(false);
     let find = |address: &str| HAS_STARTED.load(Ordering::Relaxed) && address == "sidecar-2:1";
