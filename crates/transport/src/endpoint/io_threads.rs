@@ -9,10 +9,12 @@
 use std::io::{self, ErrorKind, Read, Write};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
+use std::time::Instant;
 
 use foldhash::HashMap;
 use mio::Token;
 
+use super::coalescing::Coalescing;
 use super::poller::{Poller, Readiness, Waker};
 use super::socket::Socket;
 
@@ -214,9 +216,14 @@ struct Worker {
 impl Worker {
     fn run(mut self) {
         let (mut events, mut jobs) = (Vec::new(), Vec::new());
+        let mut coalescing = Coalescing::new(Instant::now());
         loop {
             events.extend(self.poller.wait(None).expect("an open poller can be waited on"));
-            events.drain(..).for_each(|event| self.on_ready(event));
+            let began = Instant::now();
+            for event in events.drain(..) {
+                coalescing.on_read();
+                self.on_ready(event);
+            }
             self.report();
             std::mem::swap(&mut jobs, &mut lock(&self.mailbox.jobs));
             for job in jobs.drain(..) {
@@ -228,6 +235,7 @@ impl Worker {
                 }
             }
             self.report();
+            thread::sleep(coalescing.pause(self.sockets.len(), began, Instant::now()));
         }
     }
 

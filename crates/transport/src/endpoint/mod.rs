@@ -3,6 +3,7 @@
 mod backlog;
 mod book;
 mod clients;
+mod coalescing;
 mod connection;
 mod hangup;
 mod io_threads;
@@ -22,9 +23,9 @@ mod writing;
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
-use std::io;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
+use std::{io, thread};
 
 use foldhash::{HashMap, HashSet};
 use gridlog_protocol::tenants::{Charge, Cost, Served, Turn, price};
@@ -35,6 +36,7 @@ use mio::net::{TcpListener, UnixListener};
 use slab::Slab;
 
 use self::book::AddressBook;
+use self::coalescing::Coalescing;
 use self::connection::{Connection, Key, LinkId, Party};
 use self::hangup::Hangup;
 use self::io_threads::IoThreads;
@@ -117,6 +119,7 @@ pub struct Endpoint {
     listener: TcpListener,
     local_listener: Option<UnixListener>,
     io_threads: IoThreads,
+    coalescing: Coalescing,
     book: AddressBook,
     /// When the round began.
     now: Instant,
@@ -165,6 +168,7 @@ impl Endpoint {
             listener,
             local_listener: None,
             io_threads,
+            coalescing: Coalescing::new(now),
             book,
             now,
             connections: Slab::new(),
@@ -219,6 +223,9 @@ impl Endpoint {
     pub fn wait(&mut self, until: Option<Instant>) -> io::Result<()> {
         let is_idle = self.readable.is_empty() && self.notices.is_empty() && self.dirty.is_empty();
         let has_work = !is_idle || self.tenants.ready_count() > 0;
+        if !has_work {
+            thread::sleep(self.coalescing.pause(self.clients.len(), self.now, Instant::now()));
+        }
         let own = [self.accept_at, self.sweep_at, self.tenants.next_release()];
         let deadline = own.into_iter().chain([until, has_work.then_some(self.now)]).flatten().min();
         let mut events = std::mem::take(&mut self.events);

@@ -168,6 +168,7 @@ impl Endpoint {
         let room = if bill.is_limited { LIMITED_READ_BYTES } else { READ_BYTES };
         bill.spent += price::SOCKET_READ;
         let count = self.read_socket(key, &mut wire[..room])?;
+        self.coalescing.on_read();
         round.bytes = round.bytes.saturating_sub(count);
         bill.spent += price::WIRE_BYTE * count;
         if count == 0 {
