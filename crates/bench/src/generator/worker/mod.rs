@@ -31,9 +31,8 @@ use crate::unix_time;
 
 /// A thread that keeps up sends at most this often. A request's wait for its turn counts as latency.
 const SEND_EVERY: Nanos = 500_000;
-/// A thread that sent this many requests or packets in a turn is not woken by answers before the next.
+/// A thread that sent this many in a turn is not woken by answers before the next.
 const BUSY_TURN_REQUESTS: usize = 32;
-const BUSY_TURN_PACKETS: usize = 8;
 /// Linux lets a thread oversleep by this much.
 const TIMER_SLACK: Nanos = 50_000;
 /// A thread that is behind sends this many requests, then looks for answers.
@@ -320,8 +319,6 @@ impl<T: Traffic + 'static> Worker<T> {
     /// falls behind. That backlog takes no memory, and its requests keep their original due times.
     async fn offer(&mut self, mut schedule: Schedule, end: Nanos) -> io::Result<()> {
         let timeout = self.plan.workload.clients.timeout_ms * MILLISECOND;
-        let packet = self.plan.workload.clients.requests_per_packet as usize;
-        let busy_turn = BUSY_TURN_REQUESTS.min(BUSY_TURN_PACKETS * packet);
         loop {
             let now = self.state.borrow().now();
             let too_old =
@@ -340,7 +337,7 @@ impl<T: Traffic + 'static> Worker<T> {
             } else {
                 schedule.due().max(now + SEND_EVERY)
             };
-            if sent >= busy_turn && next <= now + SEND_EVERY {
+            if sent >= BUSY_TURN_REQUESTS && next <= now + SEND_EVERY {
                 self.nap_until(next).await;
             } else {
                 let now = self.state.borrow().now();
