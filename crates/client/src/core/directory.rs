@@ -12,6 +12,9 @@ use rand::rngs::SmallRng;
 /// Dialling costs far more than a request. If thousands of sessions did it at once, their process
 /// would stall, and every other session in it would take its own nodes for silent.
 const MOVES_AT_ONCE: usize = 32;
+/// A call to a frozen sidecar lasts until it times out. Sessions that try to return to it must
+/// leave most of the turns to those that have yet to get away.
+const RETURNS_AT_ONCE: usize = MOVES_AT_ONCE / 4;
 
 /// How often a process may look for the sidecars on its host, in multiples of the cluster's patience.
 const SIDECAR_SEARCH: u32 = 5;
@@ -144,8 +147,9 @@ impl Directory {
         self.lock().view.clone()
     }
 
-    pub(super) fn permit_to_move(&self) -> Option<Permit> {
-        (Arc::strong_count(&self.moves) <= MOVES_AT_ONCE).then(|| self.moves.clone())
+    pub(super) fn permit_to_move(&self, is_returning_to_sidecar: bool) -> Option<Permit> {
+        let limit = if is_returning_to_sidecar { RETURNS_AT_ONCE } else { MOVES_AT_ONCE };
+        (Arc::strong_count(&self.moves) <= limit).then(|| self.moves.clone())
     }
 
     /// Whether it is the caller's turn to fetch the membership.

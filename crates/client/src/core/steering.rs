@@ -207,7 +207,11 @@ impl Steering {
     }
 
     pub fn has_lost_sidecar(&self) -> bool {
-        !self.is_at_sidecar() && self.scout.view.as_ref().is_some_and(|it| !it.sidecars.is_empty())
+        self.has_sidecar() && !self.is_at_sidecar()
+    }
+
+    fn has_sidecar(&self) -> bool {
+        self.scout.view.as_ref().is_some_and(|view| !view.sidecars.is_empty())
     }
 
     fn haste(&self) -> u32 {
@@ -267,7 +271,8 @@ impl Steering {
         if !alarm.due(self.failed + self.pause(demand)) {
             return;
         }
-        self.permit = self.scout.directory.permit_to_move();
+        let is_returning = motive == Motive::Homing && self.has_sidecar();
+        self.permit = self.scout.directory.permit_to_move(is_returning);
         if self.permit.is_none() && self.active.is_some() {
             alarm.due(alarm.now + jittered(self.patience, &mut self.rng));
             return;

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use gridlog_client::Options;
-use gridlog_client::core::FindSidecar;
+use gridlog_client::core::{Directory, FindSidecar};
 use gridlog_cluster::Layout;
-use gridlog_protocol::{NodeId, Role};
+use gridlog_protocol::{Membership, NodeId, Role};
 
 use crate::world::Fate::Answered;
 use crate::world::{Health, READ, World, directory};
@@ -15,20 +15,28 @@ use crate::world::{Health, READ, World, directory};
 const SEEDS: u64 = 20;
 
 /// Four batchers and three sidecars, of which `find` says which are on this host.
-fn world(find: FindSidecar, seed: u64) -> World {
+fn cluster(find: FindSidecar) -> (Arc<Directory>, Arc<Membership>) {
     let layout =
         Layout { batchers: Some(4), unbatchers: Some(0), sidecars: Some(3), ..Layout::default() };
     let membership = Arc::new(layout.membership().unwrap());
     let directory = Arc::into_inner(directory(&membership)).unwrap().with_sidecars(find);
+    (directory.into(), membership)
+}
+
+fn world((directory, membership): (Arc<Directory>, Arc<Membership>), seed: u64) -> World {
     let options = Options { home: Some(0), ..Options::default() };
-    let mut world = World::sharing(directory.into(), membership, options, seed);
+    let mut world = World::sharing(directory, membership, options, seed);
     world.run_until(|world| world.session.attachment().is_some());
     world
 }
 
+fn is_the_second(address: &str) -> bool {
+    address.starts_with("sidecar-1:")
+}
+
 fn worlds() -> impl Iterator<Item = (World, NodeId)> {
     (0..SEEDS).map(|seed| {
-        let world = world(|address| address.starts_with("sidecar-1:"), seed);
+        let world = world(cluster(is_the_second), seed);
         let sidecar = world.membership.id_of("sidecar-1").unwrap();
         assert_eq!(world.session.attachment(), Some((sidecar, sidecar)));
         (world, sidecar)
@@ -47,6 +55,21 @@ fn it_leaves_a_frozen_sidecar_within_100_ms_and_returns_within_about_a_second_ho
         world.read_for(1_300);
         assert_eq!(world.batcher(), sidecar);
     }
+}
+
+#[test]
+fn sessions_that_call_a_frozen_sidecar_do_not_keep_another_from_leaving_it() {
+    let cluster = cluster(is_the_second);
+    let mut worlds: Vec<_> = (0..300).map(|seed| world(cluster.clone(), seed)).collect();
+    let sidecar = worlds[0].batcher();
+    worlds.iter_mut().for_each(|world| _ = world.health.insert(sidecar, Health::Frozen));
+    let (last, others) = worlds.split_last_mut().unwrap();
+    others.iter_mut().for_each(|world| _ = world.submit(READ));
+    for _ in 0..2_000 {
+        others.iter_mut().for_each(|world| world.run_for(1));
+    }
+    assert!(others.iter().all(|world| world.batcher() != sidecar));
+    assert!(last.read_for(10) < 100);
 }
 
 #[test]
@@ -105,7 +128,7 @@ fn requests_share_packets_only_while_the_sidecar_is_lost_and_answers_are_slow() 
 fn it_finds_a_sidecar_that_starts_after_it() {
     static HAS_STARTED: AtomicBool = AtomicBool::new(false);
     let find = |address: &str| HAS_STARTED.load(Ordering::Relaxed) && address == "sidecar-2:1";
-    let mut world = world(find, 0);
+    let mut world = world(cluster(find), 0);
     world.read_for(60_000);
     assert!(!world.membership.has_role(world.batcher(), Role::Sidecar));
     assert_eq!(world.dials, 2, "one for the membership, and one for its batcher");
