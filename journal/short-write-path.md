@@ -36,7 +36,8 @@ value, as before. Losing anything that is new is like losing one of the old mess
 One binary switched between the paths every second by the clock (commit `e476fdf`), and the load generator kept a
 histogram for each. That was on 47 three-core virtual machines, with frontends' clients, one million files and no TLS.
 Each trial ran once, for 9 to 20 s, so a path had 3 to 5 s of it. The hosts withheld 3% of the CPU on average in the first two
-rows and 9 to 17% in the others, and up to 57% of one machine's. We did not measure the floor. Cells are writes' p50/p99 in ms.
+rows and 9 to 17% in the others, and up to 57% of one machine's. We did not measure the floor, and nodes did not yet go round slow machines.
+The full peak of 3.9 million was not tried. Cells are writes' p50/p99 in ms.
 
 - **Relayed** is the earlier path.
 - **Assigned** has the leader assign the slot at the acceptors, but the votes go back through the proxy. It adds only six small messages.
@@ -91,23 +92,26 @@ makes a proxy leader use it for everything.
 - Each acceptor sends to every replica, up to `messages_per_second`. Under load it announces every 50 µs × replicas, so with 200 replicas a vote
   may wait 10 ms, which is more than it saves. We measured 4 and 20 replicas. Far beyond that, try `short_path = false`.
 - A replica that can hear proxy leaders but no acceptor used to keep up, and now does not. Batchers pass it over, as they do any replica that lags.
-- On one machine a crossing costs little, and the short path only adds messages.
+- On one machine a crossing costs little, and the short path mostly adds messages. With 4 shards of 2 replicas at 200,000 a second, on a busy machine,
+  the nodes used 1.99 cores against 1.92 in one pair of runs, and 1.65 against 1.52 in another. It is the default there too, so that local fault tests
+  run the path that production does.
 
 ## What checked it
 
 - **The model** came first. It has assignments that wait for their payloads, and replicas that decide from any votes that they have heard.
   Nine cases were exhausted, the largest with 7.9 million states, and each of six new defences is missed when it is taken out.
-- **The simulator** judges payload names, assignments and announcements, and can cut each new kind of message. It ran 118,000 fresh seeds, of which
-  22 failed. We found none of those to be the short path's doing, but see below.
+- **The simulator** judges payload names, assignments and announcements, and can cut each new kind of message. It ran 138,000 fresh seeds, of which
+  24 failed. We found none of those to be the short path's doing, but see below.
 - **Scripts** in `short_path.rs` take each trap message by message. The older scripts stop a value at its `Accept`, so they stay on the relayed path.
-- **Chaos** passed with real processes, in which over nine slots in ten took the short path unless the layout was plain.
+- **Fifteen planted bugs,** those in the table above, are each caught by these scripts.
+- **Chaos** passed 16 runs of 25 s with real processes, in which over nine slots in ten took the short path unless the layout was plain.
 
 | Failed seeds | What happened | Mended |
 | --- | --- | --- |
 | 10 | A past grid came back to life, though a node had heard from a later epoch. What it had heard was an inquiry about the log's ID, which did not count | Yes |
 | 5 | At a first start, a node left the log and had to join it again, because a quorum of acceptors had not yet heard its ID | No |
-| 3 | After every acceptor was wiped, a logged read's parts were of different log times. The client seems to join a part of the earlier log with parts of the new | No |
-| 1 | After such a wipe, a replica of the new log spoke with an epoch of the earlier one, and a batcher's reads waited for that epoch for ever | No |
+| 3 | After every acceptor was wiped, a logged read's parts were of different log times. The client joined a part of the earlier log with parts of the new | [Yes](keeping-logs-apart.md) |
+| 3 | After such a wipe, a replica of the new log spoke with an epoch of the earlier one, and a batcher's reads waited for that epoch for ever | [Yes](keeping-logs-apart.md) |
 | 3 | After such a wipe, a replica of the earlier log had not stopped in time. In the two that we traced, no payload had been sent | No |
 
 ## Wrong guesses
