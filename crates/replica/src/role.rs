@@ -172,6 +172,7 @@ impl ReplicaRole for Replica {
                 let read = Read { batcher: from, epoch, watermark, queries, hedging, arrived };
                 self.on_read(read, cx);
             }
+            ToReplica::ActiveProxies(active) => self.submitter.on_active_proxies(&active, cx),
             ToReplica::Ping { sent } => self.on_ping(from, sent, cx),
             ToReplica::StateHashes(state_hashes) if is_peer => {
                 self.state_hashes.on_theirs(from, state_hashes, self.shard, cx)

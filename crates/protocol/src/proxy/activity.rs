@@ -1,9 +1,9 @@
 //! A proxy's part in the leader's choice of active proxies: it reports its load to the leader, and
-//! passes the choice on to batchers, so that the leader need not talk to each of them.
+//! passes the choice on to batchers and replicas, so that the leader need not talk to each of them.
 
 use crate::timeouts::ACTIVE_PROXIES;
-use crate::wire::message::{Message, ToBatcher, ToLeader};
-use crate::{Context, NodeId, Time};
+use crate::wire::message::{Message, ToBatcher, ToLeader, ToReplica};
+use crate::{Context, NodeId, Role, Time};
 
 #[derive(Default)]
 pub(super) struct Activity {
@@ -39,12 +39,27 @@ impl Activity {
         self.choice.as_ref().map_or(0, |(active, _)| active.len())
     }
 
-    /// Goes with each pong to a batcher. A proxy that no longer hears the leader says nothing, or it
-    /// would contradict the others.
+    /// Goes with each pong to a batcher.
     pub fn tell(&self, batcher: NodeId, cx: &mut Context) {
-        let lifetime = ACTIVE_PROXIES.lifetime(cx.settings.patience);
-        if let Some((active, _)) = self.choice.as_ref().filter(|it| cx.now.since(it.1) < lifetime) {
-            cx.send(batcher, Message::Batcher(ToBatcher::ActiveProxies(active.clone())));
+        if let Some(active) = self.current(cx) {
+            cx.send(batcher, Message::Batcher(ToBatcher::ActiveProxies(active.to_vec())));
         }
+    }
+
+    /// Replicas ping no proxy, so a spare tells one when it submits a batch.
+    pub fn on_submit(&self, from: NodeId, cx: &mut Context) {
+        if let Some(active) = self.current(cx)
+            && !active.is_empty()
+            && !active.contains(&cx.me)
+            && cx.membership.has_role(from, Role::Replica)
+        {
+            cx.send(from, Message::Replica(ToReplica::ActiveProxies(active.to_vec())));
+        }
+    }
+
+    /// A proxy that no longer hears the leader says nothing, or it would contradict the others.
+    fn current(&self, cx: &Context) -> Option<&[NodeId]> {
+        let (active, heard) = self.choice.as_ref()?;
+        (cx.now.since(*heard) < ACTIVE_PROXIES.lifetime(cx.settings.patience)).then_some(active)
     }
 }

@@ -136,6 +136,7 @@ impl Proxy {
     }
 
     fn on_submit(&mut self, from: NodeId, ticket: Ticket, batch: Batch, cx: &mut Context) {
+        self.activity.on_submit(from, cx);
         let voting = self.rounds.values().flat_map(|round| &round.submissions);
         let mut held = voting.chain(&self.queue);
         let is_repeat = held.any(|other| (other.from, other.ticket) == (from, ticket));

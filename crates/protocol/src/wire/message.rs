@@ -283,6 +283,8 @@ pub enum ToReplica {
     Read { epoch: Epoch, watermark: Slot, queries: Bytes, hedging: Hedging },
     /// From a batcher.
     Ping { sent: Time },
+    /// From a spare proxy that was sent a batch: the leader would like batches to go to these.
+    ActiveProxies(Vec<NodeId>),
     /// From a peer of the same shard: its recent state hashes.
     StateHashes(Vec<StateHash>),
     /// From a peer of the same shard that is catching up.

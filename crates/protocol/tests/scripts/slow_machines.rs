@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use gridlog_protocol::wire::message::{Message, ToProxy, ToReplica};
-use gridlog_protocol::{Membership, Note};
+use gridlog_protocol::wire::value::Batch;
+use gridlog_protocol::{Membership, Note, Ticket};
 
 use crate::harness::{Cluster, GRID, MAJORITY, Sent, Shape};
 
@@ -123,6 +124,18 @@ fn a_light_load_goes_through_one_proxy_and_moves_when_that_is_usually_late() {
     assert_eq!(count(&sent, "b > p2 Submit"), count(&sent, "b > p Submit"));
     assert!(count(&sent, "b > p2 Submit") > 0);
     assert_eq!(c.count("l1", Note::ActiveProxiesChanged), changes + 1);
+}
+
+#[test]
+fn a_spare_proxy_logs_a_replicas_batch_and_tells_it_where_to_send_the_next() {
+    let mut c = Cluster::new(WITH_SPARES);
+    for proxy in ["p1", "p4"] {
+        let submit = ToProxy::Submit { ticket: Ticket(1), batch: Batch::default() };
+        c.inject("r1", proxy, Message::Proxy(submit));
+    }
+    assert_eq!(c.count("p4", Note::SlotsChosen), 1);
+    let [advice] = &c.sent("p > r1 ActiveProxies")[..] else { panic!("only the spare objects") };
+    assert_eq!(advice.message(), &Message::Replica(ToReplica::ActiveProxies(vec![c.id("p1")])));
 }
 
 #[test]

@@ -18,12 +18,16 @@ use super::vote_pacing::VotePacer;
 
 /// A record is repeated between one and two periods after it was made.
 const REPEAT_PERIODS_PER_TIMEOUT: u32 = 2;
+const STAY_IN_PATIENCES: u32 = 10;
 
 #[derive(Default)]
 pub(crate) struct Submitter {
     pub pacer: VotePacer,
-    /// The proxy for new votes: the one that took the last repeat, or the next if its link failed.
+    /// The proxy for new votes: an active one, or else the one that took the last repeat, or the next
+    /// if its link failed.
     fresh: Turn,
+    /// After a repeat it stays with that proxy for a while, as it may be unable to reach an active one.
+    stays_until: Time,
     /// The proxy for repeated votes. Repeats and reports each have a cursor that nothing else
     /// advances, so that their retries visit every proxy, whichever ones are dead.
     repeats: Turn,
@@ -105,6 +109,7 @@ impl Submitter {
         if !batches.is_empty() {
             cx.note(Note::TransactionVotesRepeated);
             self.fresh = self.repeats.advance();
+            self.stays_until = cx.now + cx.patience() * STAY_IN_PATIENCES;
             self.submit_fresh(batches, cx);
         }
     }
@@ -114,6 +119,14 @@ impl Submitter {
         cx.note(Note::MemoryReported);
         let broadcast = codec::encode(&Broadcast::Memory(&codec::encode(report))).into();
         self.reports.advance().submit(Batch { broadcast, ..Batch::default() }, cx);
+    }
+
+    /// A slot at a spare proxy would make every request wait for that machine too.
+    pub fn on_active_proxies(&mut self, active: &[NodeId], cx: &Context) {
+        let count = cx.membership.with_role(Role::Proxy).count();
+        let wanted = active.get(cx.me.0 as usize % active.len().max(1));
+        let turn = (0..count).map(Turn).find(|turn| Some(&turn.proxy(cx)) == wanted);
+        self.fresh = turn.filter(|_| cx.now >= self.stays_until).unwrap_or(self.fresh);
     }
 
     pub fn on_link_down(&mut self, peer: NodeId, cx: &Context) {

@@ -85,3 +85,21 @@ fn repeats_and_reports_each_come_to_every_proxy_whatever_happens_between_them() 
         }
     }
 }
+
+#[test]
+fn fresh_votes_go_to_an_active_proxy_unless_some_have_just_had_to_be_repeated() {
+    for active in [1, 2, 3].map(NodeId) {
+        let (mut submitter, mut cx) = (Submitter::default(), proxies(3));
+        submitter.on_active_proxies(&[active], &cx);
+        assert_eq!(submitter.fresh.proxy(&cx), active);
+
+        while submitter.fresh.proxy(&cx) == active {
+            submitter.submit_late(vec![Batch::default()], &mut cx);
+        }
+        submitter.on_active_proxies(&[active], &cx);
+        assert_ne!(submitter.fresh.proxy(&cx), active);
+        cx.now = cx.now + cx.patience() * 10;
+        submitter.on_active_proxies(&[active], &cx);
+        assert_eq!(submitter.fresh.proxy(&cx), active);
+    }
+}
