@@ -49,6 +49,7 @@ pub use migration::memory_budget::MemoryBudget;
 pub use migration::pending::Backlog;
 pub use output::Output;
 pub use partition::snapshot::{Snapshot, SnapshotHeader};
+pub use partition::vacancy::{PARTITION_BYTES, Vacancy};
 pub use sampler::SAMPLE_PERIOD;
 pub use transaction::outbox::Submission;
 

@@ -21,6 +21,8 @@ mod share;
 mod upcoming;
 mod write;
 
+use std::collections::BTreeMap;
+
 use gridlog_protocol::client_memory::{self, Holdings};
 use gridlog_protocol::memory::Usage;
 use gridlog_protocol::wire::status::StateHash;
@@ -40,7 +42,7 @@ use crate::output::Sink;
 use crate::partition::{Partition, Point};
 use crate::{
     DEFAULT_FEED_BYTES, DEFAULT_FEED_PAGE_COST, GlobalState, Hasher, MemoryBudget, Output,
-    SlotIndex, Snapshot,
+    SlotIndex, Snapshot, Vacancy,
 };
 
 /// A state hash is taken at each slot in which log time crosses a multiple of this.
@@ -70,6 +72,8 @@ pub struct Lane<S> {
     pub(crate) partitions: IndexMap<PartitionId, Box<Partition<S>>, Hasher>,
     /// The partitions that the shard holds. Asking the placement would search a tree each time.
     pub(crate) held: PartitionSet,
+    /// The partitions that have been used, and then freed. None of them is in `partitions`.
+    pub(crate) vacancies: BTreeMap<PartitionId, Vacancy>,
     /// The partitions that have been handed to or from this lane, so that [`lane_of`] is wrong
     /// about whether it runs them.
     pub(crate) exceptions: PartitionSet,
@@ -105,6 +109,7 @@ impl<S: StateMachine> Lane<S> {
             held: global.placement().map.held_by(config.shard),
             global,
             partitions: IndexMap::default(),
+            vacancies: BTreeMap::new(),
             exceptions: PartitionSet::default(),
             read_limits,
             deferred: DeferredReads::new(queue_bytes),
@@ -156,7 +161,7 @@ impl<S: StateMachine> Lane<S> {
         let mut usage = Usage { state_bytes, partitions: Vec::new() };
         for (&id, partition) in &self.partitions {
             let bytes = partition.size_bytes();
-            usage.state_bytes += bytes;
+            usage.state_bytes += bytes + partition.upkeep().map_or(0, |(_, bytes)| bytes);
             // A partition that is moving here takes memory already, so this shard may stop it too.
             if self.global.placement().sees(self.config.shard, id) {
                 usage.partitions.push((id, bytes));
@@ -183,7 +188,8 @@ impl<S: StateMachine> Lane<S> {
     /// The memory that each tenant holds in stored results and queued commands. It visits each
     /// partition, and differs a little between replicas, which sweep at different times.
     pub fn holdings(&self) -> Holdings {
-        client_memory::add_up(self.partitions.values().flat_map(|it| it.holdings()))
+        let all = self.partitions.values().flat_map(|it| it.holdings().chain(it.upkeep()));
+        client_memory::add_up(all)
     }
 
     /// The digest of each partition that the shard holds, and that is not empty.
@@ -199,15 +205,17 @@ impl<S: StateMachine> Lane<S> {
 
     /// The partitions for which a snapshot taken at `slot` or before may be out of date.
     pub fn changed_since(&self, slot: Slot) -> Vec<PartitionId> {
-        let changed = self.partitions.iter().filter(|(_, partition)| partition.changed > slot);
-        changed.map(|(&id, _)| id).collect()
+        let present = self.partitions.iter().map(|(&id, partition)| (id, partition.changed));
+        let all = present.chain(self.vacancies.iter().map(|(&id, vacancy)| (id, vacancy.changed)));
+        all.filter(|&(_, changed)| changed > slot).map(|(id, _)| id).collect()
     }
 
     /// A snapshot of the partition, if it has ever been used. It shares the state machine's memory
     /// copy-on-write, and copies the ledger.
     pub fn snapshot(&self, partition: PartitionId) -> Option<Snapshot<S>> {
         let now = if self.is_live(partition) { self.now() } else { Point::default() };
-        self.partitions.get(&partition).map(|state| Snapshot::of(state, now))
+        let freed = self.vacancies.get(&partition).map(|it| it.into_partition(partition).into());
+        self.partitions.get(&partition).or(freed.as_ref()).map(|state| Snapshot::of(state, now))
     }
 
     /// Restores a partition from a snapshot. The snapshot may be ahead of the lane, which then
@@ -216,7 +224,24 @@ impl<S: StateMachine> Lane<S> {
     pub fn install(&mut self, snapshot: Snapshot<S>) {
         assert!(self.runs(snapshot.partition()), "a snapshot goes to the lane that runs it");
         self.whole_from = self.whole_from.max(snapshot.slot());
-        self.partitions.insert(snapshot.partition(), snapshot.into_partition().into());
+        self.replace(snapshot.into_partition());
+    }
+
+    /// Puts a partition in the lane, and returns the one that it replaces.
+    pub(crate) fn replace(&mut self, partition: Partition<S>) -> Option<Box<Partition<S>>> {
+        if let Some(vacancy) = partition.as_vacancy() {
+            self.vacancies.insert(partition.id, vacancy);
+            return self.partitions.swap_remove(&partition.id);
+        }
+        self.vacancies.remove(&partition.id);
+        self.partitions.insert(partition.id, partition.into())
+    }
+
+    /// The partition, which is created if it is not in memory.
+    #[inline]
+    pub(crate) fn occupy(&mut self, id: PartitionId) -> &mut Partition<S> {
+        let create = || self.vacancies.remove(&id).unwrap_or_default().into_partition(id).into();
+        self.partitions.entry(id).or_insert_with(create)
     }
 
     /// Whether the shard holds `partition`, whichever lane runs it.
@@ -279,14 +304,24 @@ impl<S: StateMachine> Lane<S> {
         }
     }
 
-    /// Frees unneeded results in as many partitions as are due after `elapsed_ms`. This spreads the
-    /// work evenly over the interval.
+    /// Frees unneeded results in as many partitions as are due after `elapsed_ms`, and the partitions
+    /// that this leaves empty. This spreads the work evenly over the interval.
     fn sweep(&mut self, elapsed_ms: u64) {
         let count = self.partitions.len() as u64;
         let reached = self.swept + elapsed_ms.min(SWEEP_INTERVAL_MS) * count;
+        let mut emptied = Vec::new();
         for turn in self.swept / SWEEP_INTERVAL_MS..reached / SWEEP_INTERVAL_MS {
-            self.partitions[(turn % count) as usize].sweep(&self.global);
+            let partition = &mut self.partitions[(turn % count) as usize];
+            partition.sweep(&self.global);
+            emptied.extend(partition.as_vacancy().map(|vacancy| (partition.id, vacancy)));
         }
         self.swept = reached % (count.max(1) * SWEEP_INTERVAL_MS);
+        for (id, vacancy) in emptied {
+            self.partitions.swap_remove(&id);
+            self.vacancies.insert(id, vacancy);
+        }
+        if self.partitions.len() < self.partitions.capacity() / 4 {
+            self.partitions.shrink_to(self.partitions.len() * 2);
+        }
     }
 }

@@ -241,9 +241,7 @@ impl<S: StateMachine> Lane<S> {
     /// snapshot that already includes this slot.
     #[inline]
     pub(crate) fn enter(&mut self, id: PartitionId) -> Option<&mut Partition<S>> {
-        self.partitions
-            .entry(id)
-            .or_insert_with(|| Partition::new(id).into())
-            .enter(self.global.slot())
+        let slot = self.global.slot();
+        self.occupy(id).enter(slot)
     }
 }

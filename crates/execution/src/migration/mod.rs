@@ -8,7 +8,7 @@
 //!
 //! A partition is *live* on a lane if the shard holds or follows it, and it is not pending. One
 //! that is not live stays as it was at the last slot at which it was live. One that leaves is
-//! emptied but not removed, so that its next snapshot supersedes the older ones on disk.
+//! emptied but not forgotten, so that its next snapshot supersedes the older ones on disk.
 
 pub(crate) mod memory_budget;
 pub(crate) mod pending;
@@ -22,7 +22,7 @@ use crate::global::Reshuffle;
 use crate::lane::Lane;
 use crate::output::Sink;
 use crate::partition::Partition;
-use crate::{MemoryBudget, Output, Snapshot};
+use crate::{MemoryBudget, Output, Snapshot, Vacancy};
 
 impl<S: StateMachine> Lane<S> {
     /// Bounds the memory that the backlogs of pending partitions may take.
@@ -75,8 +75,8 @@ impl<S: StateMachine> Lane<S> {
             pending.partitions.set(id, false);
             snapshot.catch_up(pending.take_backlog(id));
             let partition = Partition { changed: self.global.slot(), ..snapshot.into_partition() };
-            self.departed
-                .extend(self.partitions.insert(id, partition.into()).map(|old| old.machine));
+            let old = self.replace(partition);
+            self.departed.extend(old.map(|old| old.machine));
         }
     }
 
@@ -84,7 +84,7 @@ impl<S: StateMachine> Lane<S> {
     pub fn admit_rest(&mut self, partitions: &PartitionSet) {
         let Some(pending) = &mut self.pending else { return };
         for (id, backlog) in pending.strike(partitions) {
-            backlog.run(self.partitions.entry(id).or_insert_with(|| Partition::new(id).into()));
+            backlog.run(self.occupy(id));
         }
         self.review_pending();
     }
@@ -127,9 +127,8 @@ impl<S: StateMachine> Lane<S> {
             pending.defer(id, &record);
         } else if let Some(partition) = self.partitions.get_mut(&id) {
             record.run(partition, sink);
-        } else if !record.is_vote() {
-            record
-                .run(self.partitions.entry(id).or_insert_with(|| Partition::new(id).into()), sink);
+        } else if !record.is_vote() || self.vacancies.contains_key(&id) {
+            record.run(self.occupy(id), sink);
         }
     }
 
@@ -147,7 +146,7 @@ impl<S: StateMachine> Lane<S> {
         let now = self.now();
         for (&id, partition) in &mut self.partitions {
             if change.lost.contains(id) && partition.enter(now.slot).is_some() {
-                let empty = Partition { changed: now.slot, restored: now, ..Partition::new(id) };
+                let empty = Vacancy::emptied_at(now).into_partition(id);
                 let old = std::mem::replace(&mut **partition, empty);
                 // Queued commands will run on the destination shard, whose replicas are not their
                 // responders. So tell the clients to retry.
@@ -156,6 +155,11 @@ impl<S: StateMachine> Lane<S> {
                     out.answer(arrival.reply_to, Err(Refusal::Again));
                 }
                 self.departed.push(old.machine);
+            }
+        }
+        for (&id, vacancy) in &mut self.vacancies {
+            if change.lost.contains(id) && now.slot > vacancy.restored.slot {
+                *vacancy = Vacancy::emptied_at(now);
             }
         }
         self.pending.iter_mut().for_each(|pending| drop(pending.strike(&change.lost)));

@@ -6,6 +6,7 @@
 //! transaction are in [`crate::transaction`].
 
 pub(crate) mod snapshot;
+pub(crate) mod vacancy;
 
 use std::collections::HashSet;
 
@@ -121,11 +122,6 @@ impl RecordContext {
 }
 
 impl<S: StateMachine> Partition<S> {
-    pub fn new(id: PartitionId) -> Self {
-        let (ledger, restored) = (Ledger::default(), Point::default());
-        Partition::restored(id, S::new(id), ledger, restored)
-    }
-
     pub fn restored(id: PartitionId, machine: S, ledger: Ledger, restored: Point) -> Self {
         let changed = restored.slot;
         Partition { id, machine, ledger, changed, restored, work: 0, ops: 0, run_bytes: 0 }
@@ -213,6 +209,13 @@ impl<S: StateMachine> Partition<S> {
     pub fn holdings(&self) -> impl Iterator<Item = (Principal, u64)> {
         let queued = self.ledger.queue.iter().flat_map(|queue| queue.holdings());
         self.ledger.results.holdings().chain(queued)
+    }
+
+    /// If it has no contents, it is in memory only for what tenants hold here. The first of them is
+    /// then charged for it.
+    pub fn upkeep(&self) -> Option<(Principal, u64)> {
+        let (tenant, _) = self.holdings().next().filter(|_| self.machine.digest() == 0)?;
+        Some((tenant, vacancy::PARTITION_BYTES))
     }
 
     /// The state machine's digest mixed with the partition's ID, or zero if it is empty.

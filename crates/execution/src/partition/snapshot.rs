@@ -8,7 +8,7 @@ use crate::output::Sink;
 use crate::partition::{Ledger, Partition, Point, RecordContext};
 use crate::transaction::lock_queue::LockQueue;
 use crate::transaction::queued::Queued;
-use crate::{Backlog, Output, release_0_1};
+use crate::{Backlog, Output, Vacancy, release_0_1};
 
 /// The version of a snapshot's header. A snapshot begins with eight bytes: seven for the length of
 /// the header, and one for this.
@@ -36,6 +36,16 @@ impl<S: StateMachine> Snapshot<S> {
 
     pub(crate) fn partition_mut(&mut self) -> &mut Partition<S> {
         &mut self.partition
+    }
+
+    /// A much smaller form of the snapshot, if the partition is empty.
+    pub fn as_vacancy(&self) -> Option<Vacancy> {
+        self.partition.as_vacancy()
+    }
+
+    /// The inverse of [`as_vacancy`](Self::as_vacancy).
+    pub fn from_vacancy(partition: PartitionId, vacancy: Vacancy) -> Self {
+        Snapshot { partition: vacancy.into_partition(partition) }
     }
 
     /// The state machine, for a restore to examine or repair.

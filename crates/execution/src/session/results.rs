@@ -77,6 +77,10 @@ impl Results {
         self.windows.shrink_to(self.windows.len() * 2);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.windows.is_empty()
+    }
+
     /// The memory that each tenant's results take.
     pub fn holdings(&self) -> impl Iterator<Item = (Principal, u64)> {
         self.holdings.0.iter().copied()

@@ -142,6 +142,14 @@ impl Submission {
 }
 
 impl Outbox {
+    pub fn numbering_from(next_number: u64) -> Outbox {
+        Outbox { next_number, ..Outbox::default() }
+    }
+
+    pub fn next_number(&self) -> u64 {
+        self.next_number
+    }
+
     /// Numbers a message and remembers it. Returns the record to submit.
     ///
     /// One that the log cannot carry is dropped, since a panic would stop every replica for good.

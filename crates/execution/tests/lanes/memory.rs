@@ -179,6 +179,41 @@ fn honest_frontends_stay_within_the_budget_of_a_small_machine_through_a_stall() 
     assert_eq!(client_memory::over_budget(&holdings, (8 << 30) / 100 * 70), []);
 }
 
+/// Sends a write that changes nothing to each of `count` partitions.
+fn scatter(cluster: &mut Cluster<Echo>, count: u16) -> gridlog_protocol::ClientId {
+    let client = cluster.open();
+    (1..=count).for_each(|partition| _ = cluster.add(&Write::new(client, 1, one(partition))));
+    cluster.tick(0);
+    client
+}
+
+#[test]
+fn empty_partitions_are_charged_to_the_tenant_that_keeps_them_and_are_then_freed() {
+    let mut cluster = Cluster::<Echo>::new(1, 2);
+    let client = scatter(&mut cluster, 10_000);
+    assert!(charge(&cluster, OWNER) > 10_000 * 1300 && size(&cluster) > 10_000 * 1300);
+    cluster.add_close(OWNER, client);
+    cluster.tick(1000);
+    assert!(size(&cluster) < 10_000, "{}", size(&cluster));
+    assert!(cluster.lanes.iter_mut().all(|lane| lane.weigh().is_empty()));
+}
+
+#[test]
+fn a_freed_partition_still_supersedes_its_old_snapshot_and_stays_free_after_a_restart() {
+    let (mut cluster, id) = (Cluster::<Echo>::new(1, 1), PartitionId(1));
+    let before = cluster.slot();
+    scatter(&mut cluster, 1);
+    cluster.tick(SESSION_TTL_MS + 1);
+    assert_eq!(cluster.lanes[0].changed_since(before), [id]);
+    let snapshot = cluster.lanes[0].snapshot(id).unwrap();
+    assert_eq!((snapshot.slot(), snapshot.size_bytes()), (cluster.slot(), 0));
+
+    cluster.lanes = lanes(ShardId(0), 1, cluster.lanes[0].global());
+    cluster.lanes[0].install(snapshot);
+    assert_eq!(cluster.lanes[0].changed_since(before), [id]);
+    assert!(cluster.lanes[0].weigh().is_empty());
+}
+
 /// Has no state, and answers each command with its own bytes.
 #[derive(Clone)]
 pub struct Echo;

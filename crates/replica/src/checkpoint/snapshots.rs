@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, BufRead};
 
-use gridlog_execution::{Snapshot, SnapshotHeader};
+use gridlog_execution::{Snapshot, SnapshotHeader, Vacancy};
 use gridlog_protocol::wire::catch_up::FileId;
 use gridlog_protocol::{PartitionId, Slot, StateMachine};
 use gridlog_storage::Fs;
@@ -21,7 +21,26 @@ use crate::sync::{Mutex, thread};
 /// A file this large is read by one thread and parsed by another.
 const READ_AHEAD_BYTES: u64 = 256 << 20;
 
-type Newest<S> = Mutex<BTreeMap<PartitionId, Snapshot<S>>>;
+type Newest<S> = Mutex<BTreeMap<PartitionId, Kept<S>>>;
+
+/// A snapshot that waits to be installed. Tens of thousands may be empty, so those are kept small.
+enum Kept<S> {
+    Empty(Vacancy),
+    Full(Box<Snapshot<S>>),
+}
+
+impl<S: StateMachine> Kept<S> {
+    fn new(snapshot: Snapshot<S>) -> Self {
+        snapshot.as_vacancy().map_or_else(|| Kept::Full(Box::new(snapshot)), Kept::Empty)
+    }
+
+    fn into_snapshot(self, partition: PartitionId) -> Snapshot<S> {
+        match self {
+            Kept::Empty(vacancy) => Snapshot::from_vacancy(partition, vacancy),
+            Kept::Full(snapshot) => *snapshot,
+        }
+    }
+}
 
 pub(super) struct SnapshotReader<'a, F: Fs> {
     pub files: &'a Files<F>,
@@ -45,7 +64,7 @@ impl<F: Fs> SnapshotReader<'_, F> {
             parse_bundle(bundle, &newest)
         })?;
         self.parse_each(own_files, |file| parse_own_file(file, &newest))?;
-        Ok(newest.into_inner().into_values())
+        Ok(newest.into_inner().into_iter().map(|(partition, kept)| kept.into_snapshot(partition)))
     }
 
     /// Gives each file to `parse`, which returns the latest slot that the file reflects.
@@ -83,7 +102,8 @@ fn parse_bundle<S: StateMachine>(from: &mut dyn BufRead, newest: &Newest<S>) -> 
     while !from.fill_buf()?.is_empty() {
         let snapshot = Snapshot::read_from(from)?;
         latest = latest.max(snapshot.slot());
-        newest.lock().insert(snapshot.partition(), snapshot);
+        let (partition, kept) = (snapshot.partition(), Kept::new(snapshot));
+        newest.lock().insert(partition, kept);
     }
     Ok(latest)
 }
@@ -91,12 +111,12 @@ fn parse_bundle<S: StateMachine>(from: &mut dyn BufRead, newest: &Newest<S>) -> 
 fn parse_own_file<S: StateMachine>(from: &mut dyn BufRead, newest: &Newest<S>) -> io::Result<Slot> {
     let header = SnapshotHeader::read_from(from)?;
     let (partition, slot) = (header.partition(), header.slot());
-    let bundled = newest.lock().remove(&partition);
+    let bundled = newest.lock().remove(&partition).map(|kept| kept.into_snapshot(partition));
     let snapshot = match bundled.filter(|bundled| bundled.slot() > slot) {
         // The file is still read to its end, which checks it: a peer may ask for it.
         Some(newer) => io::copy(from, &mut io::sink()).map(|_| newer)?,
         None => header.read_state(from)?,
     };
-    newest.lock().insert(partition, snapshot);
+    newest.lock().insert(partition, Kept::new(snapshot));
     Ok(slot)
 }

@@ -90,7 +90,7 @@ impl<S: StateMachine> Lanes<S> {
                 } else if let Some(snapshot) =
                     partitions.contains(id).then(|| lane.snapshot(id)).flatten()
                 {
-                    bytes += snapshot.size_bytes();
+                    bytes += snapshot.size_bytes().max(gridlog_execution::PARTITION_BYTES);
                     snapshots.push(snapshot);
                 }
             }
