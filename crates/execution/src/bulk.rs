@@ -5,15 +5,14 @@
 //! many times its own size in memory. So a shard admits only so much growth in each interval of log
 //! time, and then tells the senders of bulk commands to retry. Small commands are never held back.
 //!
-//! The partitions that ask share the budget equally. What a partition is admitted becomes its debt,
-//! each interval repays one share, and a partition that owes a share must wait. That takes an
-//! interval to settle, so a small reserve lets light users past a burst that has just begun.
+//! The [accounts](StateMachine::account_of) that ask share the budget equally. What one is admitted
+//! becomes its debt, each interval repays one share, and one that owes a share must wait. That takes
+//! an interval to settle, so a small reserve lets light users past a burst that has just begun.
 //!
 //! Every lane counts every partition's commands, from the log alone, so all decide alike.
 
 use std::collections::BTreeMap;
 
-use gridlog_protocol::PartitionId;
 use gridlog_protocol::log_format::{
     BULK_BYTES, BULK_INTERVAL_MS, BULK_INTERVALS_TO_THE_LIMIT, BULK_LIGHT_USERS,
     BULK_RESERVE_DIVISOR, GROWTH_PER_POSITION_BYTES, LEAST_BULK_INTERVAL_BYTES,
@@ -21,13 +20,14 @@ use gridlog_protocol::log_format::{
 };
 use gridlog_protocol::wire::record::{CommandDecoder, Record};
 use gridlog_protocol::wire::value::Command;
+use gridlog_protocol::{PartitionId, StateMachine};
 use serde::{Deserialize, Serialize};
 
 /// What one shard has admitted lately.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct BulkLimiter {
     interval: u64,
-    /// The partitions that owe anything, or that asked in this interval or the one before.
+    /// Those that owe anything, or that asked in this interval or the one before.
     accounts: BTreeMap<PartitionId, Account>,
     /// The debt of the whole shard, of which each interval repays one budget.
     debt_bytes: u64,
@@ -44,29 +44,32 @@ struct Account {
 /// A command that may add more than [`BULK_BYTES`] to the state.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct BulkCommand {
-    partition: PartitionId,
+    account: PartitionId,
     offset: u32,
     growth_bytes: u64,
 }
 
 impl BulkCommand {
     #[inline]
-    pub fn of(record: Record<'_>) -> Option<BulkCommand> {
+    pub fn of<S: StateMachine>(record: Record<'_>) -> Option<BulkCommand> {
         // Most commands are too short to be bulk at any width, and are not decoded.
         if growth_bytes(record.bytes, u32::MAX) <= BULK_BYTES {
             return None;
         }
         let placed = CommandDecoder::default().decode(record)?;
-        let (partition, offset) = (placed.partition, placed.offset);
         let growth_bytes = growth_bytes(placed.command.bytes, placed.command.width);
-        (growth_bytes > BULK_BYTES).then_some(BulkCommand { partition, offset, growth_bytes })
+        (growth_bytes > BULK_BYTES).then(|| BulkCommand {
+            account: S::account_of(placed.partition, placed.command.bytes),
+            offset: placed.offset,
+            growth_bytes,
+        })
     }
 }
 
 impl BulkLimiter {
     /// Counts one batch's bulk commands, and returns the offsets of those that must come again.
     ///
-    /// A partition that has been stopped is neither charged nor held back.
+    /// An account that has been stopped is neither charged nor held back.
     pub fn hold_back(
         &mut self,
         commands: &[BulkCommand],
@@ -77,7 +80,7 @@ impl BulkLimiter {
         let budget = budget_bytes(limit_bytes);
         self.repay(log_ms / BULK_INTERVAL_MS, budget);
         let held_back = commands.iter().filter(|it| {
-            has_free_memory(it.partition) && !self.admit(it.partition, it.growth_bytes, budget)
+            has_free_memory(it.account) && !self.admit(it.account, it.growth_bytes, budget)
         });
         held_back.map(|command| command.offset).collect()
     }
@@ -85,19 +88,19 @@ impl BulkLimiter {
     /// Counts one bulk command, and says whether it must come again.
     pub fn hold_back_one(
         &mut self,
-        partition: PartitionId,
+        account: PartitionId,
         command: &Command<'_>,
         log_ms: u64,
         limit_bytes: u64,
     ) -> bool {
         let budget = budget_bytes(limit_bytes);
         self.repay(log_ms / BULK_INTERVAL_MS, budget);
-        !self.admit(partition, growth_bytes(command.bytes, command.width), budget)
+        !self.admit(account, growth_bytes(command.bytes, command.width), budget)
     }
 
-    fn admit(&mut self, partition: PartitionId, growth: u64, budget: u64) -> bool {
-        let sharers = self.accounts.len() + usize::from(!self.accounts.contains_key(&partition));
-        let account = self.accounts.entry(partition).or_default();
+    fn admit(&mut self, id: PartitionId, growth: u64, budget: u64) -> bool {
+        let sharers = self.accounts.len() + usize::from(!self.accounts.contains_key(&id));
+        let account = self.accounts.entry(id).or_default();
         account.asked_in_interval = self.interval;
         if self.debt_bytes >= budget || account.debt_bytes >= budget / sharers as u64 {
             let reserve = budget / BULK_RESERVE_DIVISOR;

@@ -4,12 +4,12 @@
 use std::collections::BTreeMap;
 
 use gridlog_protocol::log_format::POSITIONS_SKIPPED_AT_RESTORE;
-use gridlog_protocol::memory::{MemoryReport, ShardMemory};
+use gridlog_protocol::memory::{MemoryReport, Restriction, ShardMemory};
 use gridlog_protocol::wire::frontend::{NO_FLOOR, Refusal};
 use gridlog_protocol::wire::value::{Body, Command, ShardRecords, Value};
 use gridlog_protocol::{
     ClientId, ClusterSettings, Epoch, Growth, LogId, Membership, Moment, NodeId, PartitionId,
-    PartitionSet, Placement, Position, Principal, Rules, Seq, ShardId, Slot, codec,
+    PartitionSet, Placement, Position, Principal, Rules, Seq, ShardId, Slot, StateMachine, codec,
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -231,11 +231,18 @@ impl GlobalState {
         std::mem::replace(&mut self.next_position, next)
     }
 
-    /// Whether a partition that `shard` holds may grow. While it moves it grows on the new shard
-    /// too, so either can stop it. In release 0.1 only the old one could.
+    /// Whether an account may grow in a partition that `shard` holds. While that moves it grows on
+    /// the new shard too, so either can stop it. In release 0.1 only the old one could.
     #[inline]
-    pub(crate) fn has_free_memory(&self, shard: ShardId, partition: PartitionId) -> bool {
-        let allows = |shard| self.memory(shard).is_none_or(|it| !it.in_force().stops(partition));
+    fn has_free_memory(
+        &self,
+        shard: ShardId,
+        partition: PartitionId,
+        account: impl Fn() -> PartitionId,
+    ) -> bool {
+        // Finding the account may mean decoding a command.
+        let stops = |it: &Restriction| !matches!(it, Restriction::None) && it.stops(account());
+        let allows = |shard| self.memory(shard).is_none_or(|it| !stops(it.in_force()));
         let target = self.placement.target.as_ref().filter(|_| self.release_0_1.is_none());
         allows(shard) && target.is_none_or(|target| allows(target.shard_of(partition)))
     }
@@ -289,20 +296,25 @@ impl GlobalState {
     pub(crate) fn hold_back_bulk(&mut self, shard: ShardId, commands: &[BulkCommand]) -> Vec<u32> {
         let Some(memory) = self.memory.get(&shard) else { return Vec::new() };
         let Some(limit_bytes) = memory.smallest_limit_bytes() else { return Vec::new() };
-        let has_free_memory = |partition| !memory.in_force().stops(partition);
+        let has_free_memory = |account| !memory.in_force().stops(account);
         self.bulk.hold_back(commands, has_free_memory, self.clock.now_ms(), limit_bytes)
     }
 
     /// Whether this command for a moving partition must come again. Every lane of every shard must
     /// ask. The smallest limit in the cluster applies, since all moves share one limiter.
-    pub(crate) fn hold_back_moving(&mut self, partition: PartitionId, command: &Command) -> bool {
-        if !is_bulk(command) || !self.has_free_memory(self.placement.shard_of(partition), partition)
-        {
+    pub(crate) fn hold_back_moving<S: StateMachine>(
+        &mut self,
+        partition: PartitionId,
+        command: &Command,
+    ) -> bool {
+        let account = || S::account_of(partition, command.bytes);
+        let holder = self.placement.shard_of(partition);
+        if !is_bulk(command) || !self.has_free_memory(holder, partition, account) {
             return false;
         }
         let limit_bytes = self.memory.values().filter_map(ShardMemory::smallest_limit_bytes).min();
         limit_bytes.is_some_and(|limit_bytes| {
-            self.moving_bulk.hold_back_one(partition, command, self.clock.now_ms(), limit_bytes)
+            self.moving_bulk.hold_back_one(account(), command, self.clock.now_ms(), limit_bytes)
         })
     }
 
@@ -324,18 +336,19 @@ impl GlobalState {
         &self,
         shard: ShardId,
         partition: PartitionId,
+        account: impl Fn() -> PartitionId,
         position: Position,
         width: u32,
     ) -> Moment {
         let (log_ms, wall_ms) = (self.log_ms(), self.wall_ms);
-        let growth = self.growth(shard, partition);
+        let growth = self.growth(self.has_free_memory(shard, partition, account));
         let rules = if self.release_0_1.is_some() { Rules::Release01 } else { Rules::Current };
         Moment { position, width, commit: position, log_ms, wall_ms, growth, rules }
     }
 
     #[inline]
-    fn growth(&self, shard: ShardId, partition: PartitionId) -> Growth {
-        match (self.has_free_memory(shard, partition), &self.release_0_1) {
+    fn growth(&self, has_free_memory: bool) -> Growth {
+        match (has_free_memory, &self.release_0_1) {
             (true, _) => Growth::Allowed,
             (false, None) => Growth::Stopped,
             (false, Some(_)) => Growth::StoppedInRelease01,

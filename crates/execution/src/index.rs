@@ -8,7 +8,7 @@ use bytes::Bytes;
 use gridlog_machine::cache::fetch_span;
 use gridlog_protocol::wire::record::{Entry, Location};
 use gridlog_protocol::wire::value::Value;
-use gridlog_protocol::{PartitionId, ShardId, Slot, codec};
+use gridlog_protocol::{PartitionId, ShardId, Slot, StateMachine, codec};
 use twox_hash::XxHash3_64;
 
 use crate::bulk::BulkCommand;
@@ -99,7 +99,7 @@ pub struct SlotIndex {
 }
 
 impl SlotIndex {
-    pub fn new(slots: &[(Slot, Value)], shard: ShardId) -> SlotIndex {
+    pub fn new<S: StateMachine>(slots: &[(Slot, Value)], shard: ShardId) -> SlotIndex {
         let mut buffers = Vec::new();
         for (slot, value) in slots {
             let ours = value.batches().iter().flat_map(|batch| batch.records_for(shard));
@@ -109,7 +109,7 @@ impl SlotIndex {
         let mut bulk = vec![Vec::new(); records.buffer_count()];
         for id in (0..records.records.len() as u32).map(RecordId) {
             if let (_, Entry::Command(record)) = records.get(id)
-                && let Some(command) = BulkCommand::of(record)
+                && let Some(command) = BulkCommand::of::<S>(record)
             {
                 bulk[records.buffer_of(id)].push(command);
             }

@@ -37,14 +37,14 @@ pub struct Moment {
     pub width: u32,
     /// The position at which the command takes effect. It is `position`, unless the command is a
     /// transaction or has waited for a lock. Effects happen in this order, so take fencing tokens
-    /// from here. The fields below are as of this position too.
+    /// from here. The times below are as of this position too.
     pub commit: Position,
     /// Log time. It never runs backwards or faster than real time, so it can end a lease.
     pub log_ms: u64,
     /// The leader's wall clock, in milliseconds since 1970. It may jump, so use it only for
     /// display.
     pub wall_ms: u64,
-    /// Whether this partition may take more memory.
+    /// Whether the command may take more memory in this partition, as of `position`.
     pub growth: Growth,
     pub rules: Rules,
 }
@@ -276,6 +276,20 @@ pub trait StateMachine: Clone + Send + Sync + 'static {
     /// Roughly how much memory the contents take. Count in advance whatever may be added while
     /// the partition is [stopped](Growth::Stopped). Replicas need not agree on this number.
     fn size_bytes(&self) -> u64;
+
+    /// The *account* to which a command's memory is charged, when it runs in the partition `here`.
+    /// A shard that is filling up stops its largest accounts first. Each partition is an account. A
+    /// service that spreads one thing over many partitions should charge them all to the same one.
+    ///
+    /// It is called only for bulk commands, and while some account is stopped.
+    fn account_of(here: PartitionId, _command: &[u8]) -> PartitionId {
+        here
+    }
+
+    /// How much of [`size_bytes`](Self::size_bytes) belongs to each account but this partition's own.
+    fn bytes_of_other_accounts(&self) -> Vec<(PartitionId, u64)> {
+        Vec::new()
+    }
 
     /// Whether this partition keeps routes to data that it has spread over others. Replicas list
     /// such partitions in their status, so that a service's planner need not ask every partition.

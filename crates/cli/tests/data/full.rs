@@ -6,8 +6,8 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use futures_util::{StreamExt, future, stream};
 use gridlog_client::Error::Rejected;
 use gridlog_cluster::Layout;
-use gridlog_metadata::api::Answer;
 use gridlog_metadata::api::Error::NoSpace;
+use gridlog_metadata::api::{Answer, partition_of};
 use gridlog_metadata::{ImportBatch, NewEntry};
 
 use crate::site::{Site, eventually, sharded};
@@ -109,6 +109,30 @@ async fn one_volume_cannot_take_all_of_64_mib() {
 #[tokio::test]
 async fn one_volume_cannot_take_all_of_256_mib() {
     one_volume_fills_its_shard_and_another_still_grows(256).await;
+}
+
+/// Splits `/v0` at `name`, and returns the partition that gets the names from there on.
+fn split_at(site: &Site, name: &str) -> u16 {
+    let said = site.run(&format!("split /v0 --at {name}"));
+    said.split([' ', ',']).find_map(|word| word.parse().ok()).unwrap()
+}
+
+#[tokio::test]
+async fn a_spread_volume_stops_as_a_whole_and_one_that_shares_its_partition_does_not() {
+    let site = Site::with_memory_limit(&sharded(1), 16).await;
+    site.run("mkdir /v0");
+    let [largest, _, _] = ["d0", "d8", "z"].map(|name| split_at(&site, name));
+    let mut volumes = (0..).map(|number| format!("/quiet{number}"));
+    let quiet = volumes.find(|it| partition_of(it).0 == largest).unwrap();
+    site.files.mkdir(&quiet).await.unwrap();
+
+    fill(&site, 0).await;
+    assert_eq!(fill(&site, VOLUMES).await, 0);
+    assert_eq!(site.files.create("/v0/z", 0).await, Err(Rejected(NoSpace)));
+    let create = async |file| _ = site.files.create(&format!("{quiet}/{file}"), 0).await.unwrap();
+    stream::iter(0..1000).for_each_concurrent(64, create).await;
+    assert_eq!(site.files.rename(&format!("{quiet}/0"), "/v0/z").await, Err(Rejected(NoSpace)));
+    site.check_replicas_agree().await;
 }
 
 #[tokio::test]

@@ -127,7 +127,7 @@ impl<S: StateMachine> Lane<S> {
 
     /// Applies the next slots. The more are given at once, the less each command costs.
     pub fn apply(&mut self, slots: &[(Slot, Value)], out: &mut Output) {
-        self.apply_indexed(slots, &SlotIndex::new(slots, self.config.shard), out);
+        self.apply_indexed(slots, &SlotIndex::new::<S>(slots, self.config.shard), out);
     }
 
     /// The same as [`apply`](Self::apply), with an index of the slots that all lanes can share.
@@ -138,7 +138,7 @@ impl<S: StateMachine> Lane<S> {
     /// Applies the next slots without answering their writes or submitting any records,
     /// as when a replica replays its journal.
     pub fn replay(&mut self, slots: &[(Slot, Value)], out: &mut Output) {
-        self.replay_indexed(slots, &SlotIndex::new(slots, self.config.shard), out);
+        self.replay_indexed(slots, &SlotIndex::new::<S>(slots, self.config.shard), out);
     }
 
     /// The same as [`replay`](Self::replay), with an index of the slots that all lanes can share.
@@ -158,13 +158,16 @@ impl<S: StateMachine> Lane<S> {
     fn usage(&self) -> Usage {
         let backlog_bytes = self.pending.as_ref().map_or(0, PendingPartitions::size_bytes);
         let state_bytes = self.global.sessions.size_bytes() + backlog_bytes;
-        let mut usage = Usage { state_bytes, partitions: Vec::new() };
+        let mut usage = Usage { state_bytes, accounts: Vec::new() };
         for (&id, partition) in &self.partitions {
             let bytes = partition.size_bytes();
             usage.state_bytes += bytes + partition.upkeep().map_or(0, |(_, bytes)| bytes);
             // A partition that is moving here takes memory already, so this shard may stop it too.
             if self.global.placement().sees(self.config.shard, id) {
-                usage.partitions.push((id, bytes));
+                let others = partition.machine.bytes_of_other_accounts();
+                let others_bytes = others.iter().map(|&(_, bytes)| bytes).sum();
+                usage.accounts.push((id, bytes.saturating_sub(others_bytes)));
+                usage.accounts.extend(others);
             }
         }
         usage

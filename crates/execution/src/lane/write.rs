@@ -123,7 +123,7 @@ impl<S: StateMachine> Lane<S> {
         responder: NodeId,
         sink: &mut Sink<'_>,
     ) {
-        let is_held_back = self.global.hold_back_moving(partition, command);
+        let is_held_back = self.global.hold_back_moving::<S>(partition, command);
         if !self.runs(partition) {
             return;
         }
@@ -219,7 +219,8 @@ impl<S: StateMachine> Lane<S> {
         if width == 0 {
             return Err(Refusal::Invalid);
         }
-        let at = self.global.moment(holder, partition, position, width);
+        let account = || S::account_of(partition, command.bytes);
+        let at = self.global.moment(holder, partition, account, position, width);
         let floor = self.global.sessions.judge(command, home, at.log_ms)?;
         let (slot, watched) = (self.global.slot(), !self.global.watches.is_empty());
         let result_limit = self.global.result_limit(floor);

@@ -110,9 +110,11 @@ impl Arrival {
 }
 
 impl RecordContext {
-    /// The moment of an earlier command that goes on at this record. It keeps only its positions.
+    /// The moment of an earlier command that goes on at this record. It keeps its positions, and
+    /// its permission to grow, which depended on the command.
     pub fn moment_of(&self, arrival: &Arrival) -> Moment {
-        Moment { position: arrival.at.position, width: arrival.at.width, ..self.at }
+        let Moment { position, width, growth, .. } = arrival.at;
+        Moment { position, width, growth, ..self.at }
     }
 
     /// An earlier command's arrival, for taking effect at this record.

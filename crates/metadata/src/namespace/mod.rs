@@ -10,7 +10,7 @@
 //!   [`placeholders`] keeps the paths to it. [`routes`] tells clients where things are.
 //! - [`transaction`] has the writes that involve several partitions, including those that split a
 //!   directory and move its ranges. [`locks`] says what each must have to itself.
-//! - [`quota`] keeps nested quotas exact across partitions.
+//! - [`quota`] keeps nested quotas exact across partitions, and [`memory`] says whose memory is whose.
 //! - [`invariants`] states all that must hold, as a check that tests run. [`uneven`] deals with
 //!   a backup in which it does not.
 //!
@@ -25,6 +25,7 @@ mod import;
 mod invariants;
 mod list;
 mod locks;
+mod memory;
 mod ownership;
 mod placeholders;
 mod quota;
@@ -235,6 +236,14 @@ impl StateMachine for Namespace {
 
     fn size_bytes(&self) -> u64 {
         self.store.size_bytes() + self.layout.size_bytes()
+    }
+
+    fn account_of(here: PartitionId, command: &[u8]) -> PartitionId {
+        memory::account_of(here, command)
+    }
+
+    fn bytes_of_other_accounts(&self) -> Vec<(PartitionId, u64)> {
+        self.bytes_of_guest_volumes()
     }
 
     fn checkpoint(&self, to: &mut dyn io::Write) -> io::Result<()> {

@@ -18,23 +18,24 @@ pub use self::policy::{Usage, grace_bytes};
 pub use self::reports::{MemoryReport, REPORT_LIFETIME_MS, ShardMemory};
 use crate::{PartitionId, PartitionSet};
 
-/// Which of a shard's partitions are out of memory, and must refuse commands that add state.
+/// Which [accounts](crate::StateMachine::account_of) are out of memory on a shard, so that commands
+/// may add no state for them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Restriction {
     #[default]
     None,
     /// The set is never empty.
     Largest(PartitionSet),
-    /// Every partition, including those that have yet to be used.
+    /// Every account, including those that have yet to be used.
     All,
 }
 
 impl Restriction {
     #[inline]
-    pub fn stops(&self, partition: PartitionId) -> bool {
+    pub fn stops(&self, account: PartitionId) -> bool {
         match self {
             Restriction::None => false,
-            Restriction::Largest(stopped) => stopped.contains(partition),
+            Restriction::Largest(stopped) => stopped.contains(account),
             Restriction::All => true,
         }
     }

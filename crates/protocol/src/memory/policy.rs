@@ -1,25 +1,27 @@
-//! Which partitions should stop growing: the largest first, so that one tenant cannot take the
-//! memory that all the others need.
+//! Which [accounts](crate::StateMachine::account_of) should stop growing: the largest first, so that
+//! one tenant cannot take the memory that all the others need.
 //!
-//! A partition may grow while it is smaller than a fixed multiple of the memory that is still free.
+//! An account may grow while it is smaller than a fixed multiple of the memory that is still free.
 //! This is the dynamic threshold by which switches share a packet buffer between queues (Choudhury
 //! and Hahne, 1998). It needs no count of tenants, and any that stop leave some memory to the rest.
+
+use std::collections::BTreeMap;
 
 use super::Restriction;
 use crate::{PartitionId, PartitionSet};
 
-/// One partition can take 16/17 of the limit, and `n` equal ones `16n / (16n + 1)`.
+/// One account can take 16/17 of the limit, and `n` equal ones `16n / (16n + 1)`.
 const SIZE_PER_FREE_BYTE: u64 = 16;
 /// The same for what is free of the limit and its [grace](grace_bytes) together.
 const GRACE_PER_SIZE: u64 = 8;
 const MOST_GRACE_BYTES: u64 = 32 << 20;
-/// A stopped partition grows again when it could under a limit that is a tenth lower, or when it
+/// A stopped account grows again when it could under a limit that is a tenth lower, or when it
 /// has become smaller than the free memory. With no margin, each delete would let a burst through.
 const RESUME_MARGIN_DIVISOR: u64 = 10;
 
-/// How far past the limit the smallest partitions may take the state.
+/// How far past the limit the smallest accounts may take the state.
 ///
-/// Writes that are under way when a partition is stopped still run. Under a small limit they can
+/// Writes that are under way when an account is stopped still run. Under a small limit they can
 /// take all the memory that was left for the others, who then use this instead.
 pub fn grace_bytes(limit_bytes: u64) -> u64 {
     MOST_GRACE_BYTES.min(limit_bytes.saturating_mul(2))
@@ -30,7 +32,8 @@ pub fn grace_bytes(limit_bytes: u64) -> u64 {
 pub struct Usage {
     /// All of the state, including what belongs to no partition of this shard's.
     pub state_bytes: u64,
-    pub partitions: Vec<(PartitionId, u64)>,
+    /// In any order. An account is here once for each partition that holds some of it.
+    pub accounts: Vec<(PartitionId, u64)>,
 }
 
 impl Usage {
@@ -42,16 +45,21 @@ impl Usage {
         }
         let lowered = self.size_allowed(limit_bytes - limit_bytes / RESUME_MARGIN_DIVISOR);
         let resume_at = lowered.max(stop_at.div_ceil(SIZE_PER_FREE_BYTE));
+        if self.state_bytes < resume_at {
+            return Restriction::None;
+        }
+        let mut totals = BTreeMap::<PartitionId, u64>::new();
+        self.accounts.iter().for_each(|&(id, bytes)| *totals.entry(id).or_default() += bytes);
         let mut stopped: Option<PartitionSet> = None;
-        for &(partition, bytes) in &self.partitions {
-            if bytes >= if in_force.stops(partition) { resume_at } else { stop_at } {
-                stopped.get_or_insert_default().set(partition, true);
+        for (account, bytes) in totals {
+            if bytes >= if in_force.stops(account) { resume_at } else { stop_at } {
+                stopped.get_or_insert_default().set(account, true);
             }
         }
         stopped.map_or(Restriction::None, Restriction::Largest)
     }
 
-    /// The size at which a partition stops growing.
+    /// The size at which an account stops growing.
     fn size_allowed(&self, limit_bytes: u64) -> u64 {
         let free = limit_bytes.saturating_sub(self.state_bytes);
         let with_grace = limit_bytes.saturating_add(grace_bytes(limit_bytes));

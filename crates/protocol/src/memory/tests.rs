@@ -5,8 +5,8 @@ const MIB: u64 = 1 << 20;
 const LIMIT: u64 = 1024 * MIB;
 
 fn usage(sizes: &[u64]) -> Usage {
-    let partitions = (0..).map(PartitionId).zip(sizes.iter().copied()).collect();
-    Usage { state_bytes: sizes.iter().sum(), partitions }
+    let accounts = (0..).map(PartitionId).zip(sizes.iter().copied()).collect();
+    Usage { state_bytes: sizes.iter().sum(), accounts }
 }
 
 /// Grows these partitions a mebibyte at a time, in turn, until all of them are stopped.
@@ -56,6 +56,16 @@ fn no_number_of_small_partitions_can_take_more_than_the_grace() {
     let mut sizes = [0; 2000];
     assert_eq!(fill(&mut sizes, 0..2000), Restriction::All);
     assert!(sizes.iter().sum::<u64>() <= LIMIT + grace_bytes(LIMIT));
+}
+
+#[test]
+fn an_account_is_judged_by_the_sum_of_its_parts() {
+    let (spread, whole) = (PartitionId(1), PartitionId(2));
+    let mut accounts = vec![(spread, 2 * MIB); 490];
+    accounts.push((whole, 20 * MIB));
+    let restriction =
+        Usage { state_bytes: 1000 * MIB, accounts }.restriction(LIMIT, &Restriction::None);
+    assert_eq!([spread, whole].map(|id| restriction.stops(id)), [true, false]);
 }
 
 fn report(replica: u32, measured_ms: u64, restriction: Restriction) -> MemoryReport {

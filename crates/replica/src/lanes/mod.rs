@@ -157,7 +157,7 @@ impl<S: StateMachine> Lanes<S> {
     }
 
     pub fn index_slots(&self, slots: &[(Slot, Value)]) -> SlotIndex {
-        SlotIndex::new(slots, self.setup.shard)
+        SlotIndex::new::<S>(slots, self.setup.shard)
     }
 
     pub fn index(&self, round: &Round) -> RoundIndex {

@@ -1,0 +1,57 @@
+//! Charges each volume's memory to its home partition, wherever the volume's parts are.
+//!
+//! A shard that is filling up stops its largest [accounts](StateMachine::account_of) first. A volume
+//! that is spread would otherwise pass for many small ones.
+
+use std::ops::ControlFlow;
+
+use gridlog_machine::{PartitionId, StateMachine};
+
+use super::Namespace;
+use crate::api::{Op, ROOT_PARTITION, decode_command, partition_of};
+use crate::store::{DirectoryId, EntryId, Packed};
+
+/// A split directory takes about as much memory as this many entries.
+const ENTRIES_PER_SPLIT_DIRECTORY: u64 = 10;
+
+/// The home of the volume that `command` can make larger. The catalogue pays for itself.
+pub fn account_of(here: PartitionId, command: &[u8]) -> PartitionId {
+    match decode_command(command) {
+        Ok((Op::Rename { to, .. }, _)) if here != ROOT_PARTITION => partition_of(to),
+        Ok((op, _)) if here != ROOT_PARTITION => partition_of(op.path()),
+        _ => here,
+    }
+}
+
+impl Namespace {
+    /// The store keeps one total of bytes. If it has several volumes, that is divided among them by
+    /// their numbers of entries.
+    pub(super) fn bytes_of_guest_volumes(&self) -> Vec<(PartitionId, u64)> {
+        let split = self.layout.children(EntryId::ROOT);
+        let guests = split.iter().filter(|&(_, &id)| self.layout[id].row.ledger.is_none());
+        let entries = guests.map(|(name, &id)| {
+            let below = self.store.directory(self.directory_of(id)).used.names;
+            (partition_of(name), below + self.split_weight(id))
+        });
+        let mut shares = Vec::from_iter(entries);
+        if !shares.is_empty() {
+            let (bytes, all) = (u128::from(self.size_bytes()), u128::from(self.total_weight()));
+            shares.iter_mut().for_each(|(_, it)| *it = (bytes * u128::from(*it) / all) as u64);
+        }
+        shares
+    }
+
+    fn split_weight(&self, id: EntryId) -> u64 {
+        ENTRIES_PER_SPLIT_DIRECTORY * u64::from(self.layout[id].totals.directories)
+    }
+
+    fn total_weight(&self) -> u64 {
+        let split = self.layout.children(EntryId::ROOT).values();
+        let mut total: u64 = split.map(|&id| self.split_weight(id)).sum();
+        let _ = self.store.directory(DirectoryId::ROOT).entries.scan_from(b"", |_, packed| {
+            total += Packed(packed).contents().map_or(0, |it| self.store.directory(it).used.names);
+            ControlFlow::<()>::Continue(())
+        });
+        total
+    }
+}
