@@ -1,7 +1,7 @@
 //! Verifies a backup, replays each of its shards, and distributes their partitions to the replicas
 //! of a new cluster.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -10,6 +10,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use gridlog_cluster::Config;
 use gridlog_execution::release_0_1::Unfinished;
 use gridlog_execution::{GlobalState, Snapshot};
+use gridlog_protocol::uneven::{Comparison, Repairs};
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::{Membership, NodeId, ShardId, ShardMap, Slot, StateMachine};
 use gridlog_replica::{Recipients, Setup, SourceShard, Tuning};
@@ -95,9 +96,9 @@ impl Replay<'_> {
         scratch: &F,
     ) -> Result<Disputed, Error> {
         let (Replay { place, manifest, .. }, mut global) = (self, None);
-        let disputed = self.find_disputed::<S, F>(scratch).await?;
+        let repairs = self.find_repairs::<S, F>(scratch).await?;
         let reconciled = |mut snapshot: Snapshot<S>| {
-            disputed.iter().for_each(|disputed| snapshot.machine_mut().reconcile(disputed));
+            repairs.iter().for_each(|repairs| repairs.apply(snapshot.machine_mut()));
             snapshot
         };
         let mut unfinished = Unfinished::default();
@@ -121,27 +122,26 @@ impl Replay<'_> {
         unfinished.finish().map_err(stuck)?.into_iter().try_for_each(|it| recipients.give(it))?;
         let global = global.ok_or_else(|| incoherent(place, "has no shards".into()))?;
         recipients.finish(global, manifest.slot)?;
-        Ok(disputed.unwrap_or_default())
+        Ok(repairs.map(|repairs| repairs.disputed).unwrap_or_default())
     }
 
     /// Replays an uneven backup once beforehand, to compare its shards. Gives `None` for any other.
-    async fn find_disputed<S: StateMachine, F: Fs>(
+    async fn find_repairs<S: StateMachine, F: Fs>(
         self,
         scratch: &F,
-    ) -> Result<Option<Disputed>, Error> {
+    ) -> Result<Option<Repairs>, Error> {
         let Some(uneven) = &self.manifest.uneven else { return Ok(None) };
         self.progress.inc_length(self.manifest.size_bytes());
-        let mut totals = BTreeMap::new();
+        let mut comparison = Comparison::default();
         for copy in &self.manifest.shards {
             let files = scratch.folder(&copy.shard.to_string())?;
             let source_shard = load::<S, F>(self, copy, files.clone()).await?;
             for mut snapshot in source_shard.snapshots(&uneven.owners).into_iter().flatten() {
-                snapshot.machine_mut().add_shared_state(&mut totals);
+                comparison.add(snapshot.machine_mut());
             }
             files.list()?.iter().try_for_each(|name| files.remove(name))?;
         }
-        totals.retain(|_, total| *total != 0);
-        Ok(Some(totals.into_keys().collect()))
+        Ok(Some(comparison.finish()))
     }
 }
 

@@ -12,6 +12,7 @@ mod machine_id;
 mod route;
 mod state_machine;
 pub mod transaction;
+pub mod uneven;
 mod without_log;
 
 pub use ids::{NodeId, PartitionId, Position};

@@ -308,6 +308,13 @@ pub trait StateMachine: Clone + Send + Sync + 'static {
     /// things whose totals were not zero. Messages that had been delivered to only some are lost.
     fn reconcile(&mut self, _disputed: &BTreeSet<String>) {}
 
+    /// Lists the IDs that must be unique across partitions, each with a hash of what it stands for.
+    /// In an uneven backup, something that was being moved may be in two places under one ID.
+    fn add_unique_ids(&self, _ids: &mut Vec<(u64, u64)>) {}
+
+    /// Replaces the IDs that stand for more than one thing in an uneven backup.
+    fn replace_ids(&mut self, _ambiguous: &BTreeSet<u64>) {}
+
     /// Writes the contents in a form that [`restore`](Self::restore) can read.
     fn checkpoint(&self, to: &mut dyn io::Write) -> io::Result<()>;
 

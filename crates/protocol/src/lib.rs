@@ -58,7 +58,7 @@ pub use grid::Grid;
 pub use gridlog_machine::{
     Growth, MAX_PARTICIPANTS, MachineId, MachineMismatch, Moment, NodeId, Participant,
     Participants, PartitionId, Position, Reading, Route, Rules, StateMachine, codec,
-    transact_without_log,
+    transact_without_log, uneven,
 };
 pub use host::{Host, ReplicaContext, ReplicaRole};
 pub use ids::*;

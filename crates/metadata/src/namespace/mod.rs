@@ -230,6 +230,14 @@ impl StateMachine for Namespace {
         self.recover_from_uneven_backup(disputed);
     }
 
+    fn add_unique_ids(&self, ids: &mut Vec<(u64, u64)>) {
+        ids.extend(self.directory_ids());
+    }
+
+    fn replace_ids(&mut self, ambiguous: &BTreeSet<u64>) {
+        self.renumber_directories(ambiguous);
+    }
+
     fn digest(&self) -> u64 {
         self.store.digest().wrapping_add(self.layout.digest())
     }

@@ -7,17 +7,23 @@
 //!   refuses all transactions. What it has can still be read and deleted.
 //! - In any split volume, a holder may have escrow that the home partition does not know of, and a
 //!   count may wait for a report that was lost. So all escrow is dropped, and counted afresh.
+//! - A directory whose rename was half done may be at two paths, with all that is below it. The layout
+//!   is keyed by ID, so each copy gets a new one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use gridlog_machine::{PartitionId, codec};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::Namespace;
-use crate::api::volume_of;
+use crate::api::{MAX_NUMBER, volume_of};
 use crate::layout::{Ledger, Row, SplitDirectory};
 use crate::path::Path;
 use crate::store::{DirectoryId, EntryId, Usage};
+
+/// An ID is otherwise a position in the log. New ones are drawn from the upper half of all numbers,
+/// which a log does not reach.
+const LEAST_NEW_ID: u64 = MAX_NUMBER / 2 + 1;
 
 impl Namespace {
     /// A home partition adds a hash of each row that it expects another to have, and the other
@@ -49,6 +55,31 @@ impl Namespace {
             // With no room left to grant, the first write that needs some starts a count.
             self.layout.set_ledger(id, ledger.map(|it| Ledger { granted: Usage::MOST, ..it }));
         }
+    }
+
+    /// Each directory's ID, with a hash of its path.
+    pub(super) fn directory_ids(&self) -> impl Iterator<Item = (u64, u64)> {
+        let all = self.store.all_directories();
+        all.map(|it| (self.store.directory(it).id().0, self.store.hash_of_path(it)))
+    }
+
+    /// A new ID follows from the old one and the path, so the holders of a split directory agree on it.
+    pub(super) fn renumber_directories(&mut self, ambiguous: &BTreeSet<u64>) {
+        let mut new_ids = BTreeMap::new();
+        for directory in Vec::from_iter(self.store.all_directories()) {
+            let old = self.store.directory(directory).id();
+            if ambiguous.contains(&old.0) {
+                let path = self.store.hash_of_path(directory);
+                let hash = xxh3_64_with_seed(&old.0.to_le_bytes(), path);
+                let new = EntryId(LEAST_NEW_ID + hash % (MAX_NUMBER - LEAST_NEW_ID));
+                self.store.renumber(directory, new);
+                new_ids.insert(old, new);
+            }
+        }
+        let new = |id| new_ids.get(&id).copied().unwrap_or(id);
+        let renumbered =
+            |row: &Row| Row { id: new(row.id), parent: new(row.parent), ..row.clone() };
+        self.layout = self.layout.below(EntryId::ROOT).map(|it| renumbered(&it.row)).collect();
     }
 
     pub(super) fn is_disputed(&self, path: Path<'_>) -> bool {

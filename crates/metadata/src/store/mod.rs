@@ -9,6 +9,7 @@ mod directory;
 mod hints;
 mod prefetch;
 mod record;
+mod renumber;
 mod restore;
 mod subtrees;
 mod table;

@@ -44,26 +44,31 @@ fn start(chooser: &mut Chooser, service: &mut Service) -> Option<Position> {
     (!service.is_locked(&all, &command, true)).then(|| service.begin_bytes(&all, &command))
 }
 
+/// Logs one random record: a command, a vote, an abort or a message.
+pub fn step(chooser: &mut Chooser, service: &mut Service, undecided: &mut Vec<Position>) {
+    service.at.log_ms += 1;
+    let some = undecided.choose(&mut chooser.rng).copied();
+    match (chooser.rng.random_range(0..100), some) {
+        (0, Some(transaction)) => service.abort(transaction),
+        (1..65, Some(transaction)) => _ = service.log_vote(transaction),
+        (65..80, _) if !service.log.messages.is_empty() => {
+            let index = chooser.rng.random_range(0..service.log.messages.len());
+            let letter = service.log.messages[index].clone();
+            if chooser.rng.random_bool(0.8) {
+                service.log.messages.remove(index);
+            }
+            service.deliver(&letter);
+        }
+        _ => undecided.extend(start(chooser, service)),
+    }
+    undecided.retain(|&transaction| service.is_undecided(transaction));
+}
+
 fn run(seed: u64) {
     let (mut chooser, mut service, mut undecided) =
         (Chooser::new(seed), Service::new(), Vec::new());
     for _ in 0..20_000 {
-        service.at.log_ms += 1;
-        let some = undecided.choose(&mut chooser.rng).copied();
-        match (chooser.rng.random_range(0..100), some) {
-            (0, Some(transaction)) => service.abort(transaction),
-            (1..65, Some(transaction)) => _ = service.log_vote(transaction),
-            (65..80, _) if !service.log.messages.is_empty() => {
-                let index = chooser.rng.random_range(0..service.log.messages.len());
-                let letter = service.log.messages[index].clone();
-                if chooser.rng.random_bool(0.8) {
-                    service.log.messages.remove(index);
-                }
-                service.deliver(&letter);
-            }
-            _ => undecided.extend(start(&mut chooser, &mut service)),
-        }
-        undecided.retain(|&transaction| service.is_undecided(transaction));
+        step(&mut chooser, &mut service, &mut undecided);
         check_invariants(service.partitions.values()).unwrap_or_else(|why| panic!("{seed}: {why}"));
     }
     undecided.into_iter().for_each(|transaction| drop(service.finish(transaction)));

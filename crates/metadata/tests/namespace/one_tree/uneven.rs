@@ -1,11 +1,11 @@
 //! Restores of uneven backups, in which some partitions are as of an earlier position than others.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use gridlog_machine::StateMachine;
+use gridlog_machine::uneven::Comparison;
 use gridlog_metadata::check_invariants;
+use rand::prelude::*;
 
 use super::*;
+use crate::random::Chooser;
 
 /// Restores a backup in which the partition `behind` lacks what `later` does. Returns the volumes
 /// that are disputed.
@@ -18,13 +18,17 @@ fn restore(
     later(service);
     service.partitions.insert(behind, old);
     service.log = Default::default();
-    let mut totals = BTreeMap::new();
-    service.partitions.values().for_each(|it| it.add_shared_state(&mut totals));
-    totals.retain(|_, total| *total != 0);
-    let disputed: BTreeSet<_> = totals.into_keys().collect();
-    service.partitions.values_mut().for_each(|it| it.reconcile(&disputed));
+    reconcile(service)
+}
+
+/// Does what a restore does to the partitions of an uneven backup.
+fn reconcile(service: &mut Service) -> Vec<String> {
+    let mut comparison = Comparison::default();
+    service.partitions.values().for_each(|it| comparison.add(it));
+    let repairs = comparison.finish();
+    service.partitions.values_mut().for_each(|it| repairs.apply(it));
     service.partitions = crate::checkpoints::round_trip(service).partitions;
-    disputed.into_iter().collect()
+    repairs.disputed.into_iter().collect()
 }
 
 #[test]
@@ -65,4 +69,62 @@ fn a_count_that_a_holder_never_heard_of_does_not_hold_up_later_ones() {
     };
     assert!(restore(&mut service, B, start_count).is_empty());
     assert!(matches!(service.run(get), Ok(Answer::Quota(Quota { used_names: 2, .. }))));
+}
+
+#[test]
+fn both_copies_of_a_directory_that_was_half_renamed_can_be_split_and_meet() {
+    let mut service = Service::with(&["/v/", "/w/", "/v/d/", "/v/d/e/", "/v/d/e/f", "/v/same/"]);
+    service.limit("/v/d", Some(9), None);
+    let untouched = service.stat("/v/same");
+    let half_rename = |it: &mut Service| _ = it.run(rename("/v/d", "/w/d")).unwrap();
+    assert!(restore(&mut service, home(), half_rename).is_empty());
+    service.log.is_checked = true;
+    for path in ["/v", "/v/d", "/v/d/e", "/w", "/w/d", "/w/d/e"] {
+        service.split(path);
+        service.transfer(path, "", None, A);
+    }
+    assert_eq!(service.run(rename("/w/d", "/v/d/e/d")), Ok(Answer::Done));
+    assert_eq!((service.audit("/v"), service.stat("/v/same")), ((7, 20), untouched));
+}
+
+#[test]
+fn half_of_the_creation_or_deletion_of_a_volume_is_mended_by_repeating_it() {
+    for behind in [ROOT_PARTITION, home()] {
+        for (before, op) in [(&["/w/"][..], mkdir("/v")), (&["/v/"][..], delete("/v"))] {
+            let mut service = Service::with(before);
+            restore(&mut service, behind, |it| _ = it.run(op).unwrap());
+            let _ = service.run(mkdir("/v"));
+            service.run(delete("/v")).unwrap();
+            service.run(mkdir("/v")).unwrap();
+            check_invariants(service.partitions.values()).unwrap();
+        }
+    }
+}
+
+/// Each partition is as of one of several positions in a random history, which then goes on.
+fn restore_at_random(chooser: &mut Chooser, service: &mut Service) {
+    let (mut undecided, mut past) = (Vec::new(), Vec::new());
+    for steps in [1500, 100, 10, 100] {
+        for _ in 0..chooser.rng.random_range(0..steps) {
+            super::misuse::step(chooser, service, &mut undecided);
+        }
+        let mut copy = service.clone();
+        undecided.iter().for_each(|&transaction| copy.abort(transaction));
+        past.push(copy);
+    }
+    service.log = Default::default();
+    for (&id, partition) in &mut service.partitions {
+        let copy = past.choose_mut(&mut chooser.rng).unwrap();
+        *partition = copy.partition(id).clone();
+        service.log.messages.extend(copy.log.messages.iter().filter(|it| it.to[0] == id).cloned());
+    }
+    reconcile(service);
+}
+
+#[test]
+fn no_uneven_backup_makes_a_partition_panic_later() {
+    for seed in 0..seeds(100) {
+        let (mut chooser, mut service) = (Chooser::new(seed), Service::new());
+        (0..4).for_each(|_| restore_at_random(&mut chooser, &mut service));
+    }
 }

@@ -1,0 +1,41 @@
+//! Finds directories by their IDs, and gives them new ones. Only a restore does this.
+
+use std::convert::Infallible;
+use std::ops::ControlFlow::Continue;
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::{DirectoryId, EntryId, Packed, Record, Store, Summary};
+
+impl Store {
+    /// Every directory but the root.
+    pub fn all_directories(&self) -> impl Iterator<Item = DirectoryId> {
+        let places = (0..self.directories.len() as u32).map(DirectoryId);
+        places.filter(|&place| !self.directory(place).name().is_empty())
+    }
+
+    /// A hash of a directory's path, which is the same in every partition.
+    pub fn hash_of_path(&self, directory: DirectoryId) -> u64 {
+        let upwards = self.upwards(directory, DirectoryId::ROOT);
+        upwards.fold(0, |hash, directory| xxh3_64_with_seed(directory.name(), hash))
+    }
+
+    pub fn renumber(&mut self, contents: DirectoryId, EntryId(id): EntryId) {
+        let directory = self.directory(contents).clone();
+        let name =
+            str::from_utf8(directory.name()).expect("names are checked before they are kept");
+        let place = self.place(directory.parent, name);
+        let record = Record { id, ..place.occupant.expect("its parent names it").record };
+        self.write(&place, Some((&record, Some(contents))));
+
+        // The ID is in the digest of each of its entries, and of its limits.
+        self.directory_mut(contents).id = id;
+        self.summary.remove(Summary::of_limits(&directory));
+        self.summary.add(Summary::of_limits(self.directory(contents)));
+        let Continue(()) = directory.entries.scan_from::<Infallible>(b"", |name, value| {
+            self.summary.remove(Summary::of_entry(directory.id, name, Packed(value)));
+            self.summary.add(Summary::of_entry(id, name, Packed(value)));
+            Continue(())
+        });
+    }
+}
