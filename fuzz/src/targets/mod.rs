@@ -10,6 +10,7 @@ mod manifest;
 mod messages;
 mod requests;
 mod responses;
+mod transactions;
 mod vote_log;
 mod workload;
 
@@ -69,6 +70,7 @@ targets! {
     messages: seeds::messages,
     requests: seeds::requests,
     responses: seeds::responses,
+    transactions: transactions::seeds,
     vote_log: seeds::any_bytes,
     workload: seeds::workloads,
 }

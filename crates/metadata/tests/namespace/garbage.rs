@@ -1,8 +1,10 @@
 //! Input that no honest client or replica would send.
 
-use gridlog_machine::{Participant, PartitionId, Route, StateMachine, codec};
+use gridlog_machine::{
+    Actions, Participant, PartitionId, Route, StateMachine, Tally, Transaction, Vote, Voting, codec,
+};
 use gridlog_metadata::api::{Error, MAX_NUMBER, Op, ROOT_PARTITION, Redirect, Reply, partition_of};
-use gridlog_metadata::{ImportBatch, NewEntry};
+use gridlog_metadata::{ImportBatch, Namespace, NewEntry};
 use rand::prelude::*;
 
 use crate::checkpoints::round_trip;
@@ -149,6 +151,57 @@ fn forged_read_sets_of_release_0_1_cannot_break_a_partition() {
                     [&a, &b],
                     &mut Vec::new(),
                 );
+            }
+        }
+        round_trip(&service);
+        if service.stat("/v").is_ok() {
+            service.audit("/v");
+        }
+    }
+}
+
+/// Commits `command` on both participants, with votes that come from `stranger` and are then garbled.
+fn commit_with_forged_votes(
+    (service, stranger): (&mut Service, &mut Service),
+    participants: &[PartitionId],
+    command: &[u8],
+    rng: &mut StdRng,
+) {
+    let (at, actions, mut votes) = (service.at, &mut Actions::default(), Vec::new());
+    let start = Transaction { position: at.position, command, participants, votes: &[] };
+    let mut forge = |voter, votes: &[Vote], rng: &mut StdRng| {
+        let transaction = Transaction { votes, ..start };
+        let vote = stranger.partition(voter).vote(at, &transaction, &mut Actions::default());
+        let bytes = match vote {
+            Voting::Cast(bytes) if !bytes.is_empty() => garble(bytes, rng),
+            _ => Vec::new(),
+        };
+        Vote { voter, position: at.position, bytes: bytes.into() }
+    };
+    participants.iter().for_each(|&voter| votes.push(forge(voter, &[], rng)));
+    if let Tally::Ask(voter) = Namespace::tally(at, &Transaction { votes: &votes, ..start }) {
+        votes.push(forge(voter, &votes, rng));
+        service.partition(voter).vote(at, &Transaction { votes: &votes[..2], ..start }, actions);
+    }
+    for &id in participants {
+        let transaction = Transaction { votes: &votes, ..start };
+        service.partition(id).commit(at, &transaction, &mut Vec::new(), actions);
+        stranger.partition(id).abort(&start, actions);
+    }
+}
+
+#[test]
+fn forged_votes_cannot_break_a_partition() {
+    for seed in 0..20 {
+        let mut chooser = Chooser::new(seed);
+        let mut service = chooser.busy_service();
+        let mut stranger = Chooser::new(seed + 100).busy_service();
+        for _ in 0..5000 {
+            let (command, _) = chooser.step(&mut service);
+            let route = codec::decode::<Op<'_>>(&command).unwrap().route();
+            if let participants @ [_, _] = route.partitions() {
+                let both = (&mut service, &mut stranger);
+                commit_with_forged_votes(both, participants, &command, &mut chooser.rng);
             }
         }
         round_trip(&service);

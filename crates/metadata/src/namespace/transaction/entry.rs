@@ -101,13 +101,24 @@ fn check_limits<'a>(
 }
 
 impl Namespace {
-    pub(super) fn apply_entry(&mut self, effect: &EntryEffect<'_>, actions: &mut Actions) {
+    pub(super) fn apply_entry(
+        &mut self,
+        effect: &EntryEffect<'_>,
+        actions: &mut Actions,
+    ) -> Result<(), Error> {
         let &EntryEffect { path, owner, record } = effect;
         let is_catalogue = self.partition == ROOT_PARTITION && path.depth() == 1;
         match self.layout.find(path) {
-            Some(split) if record.is_none() => self.remove_split(split.row.id, actions),
-            _ if self.partition == owner || is_catalogue => self.set_entry(path, record.as_ref()),
+            Some(split) if record.is_none() => {
+                self.check_can_remove(split)?;
+                self.remove_split(split.row.id, actions);
+            }
+            _ if self.partition == owner || is_catalogue => {
+                self.check_can_set(path, record.as_ref())?;
+                self.set_entry(path, record.as_ref());
+            }
             _ => {}
         }
+        Ok(())
     }
 }

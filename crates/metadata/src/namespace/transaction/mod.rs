@@ -6,7 +6,8 @@
 //! 2. [`judge`] decides from the votes. It is a pure function, so all participants agree. It runs
 //!    the same rules as a write in one partition, at the log time of the latest vote. Instead of
 //!    deciding it may ask one participant for [room](super::quota), and then runs again.
-//! 3. At the commit point each participant applies its share of the [`Effect`].
+//! 3. At the commit point each participant applies its share of the [`Effect`], if the
+//!    [`preconditions`] hold.
 //!
 //! No participant is trusted to be the right one. Roles follow from the votes, so a missing owner
 //! makes everybody answer with a redirect, and a superfluous participant has nothing to say or do.
@@ -17,6 +18,7 @@
 mod directory_wide;
 mod entry;
 mod limits;
+mod preconditions;
 mod rename;
 mod split;
 mod transfer;
@@ -131,7 +133,7 @@ fn judge<'a>(
     evidence: &'a Evidence<'a>,
 ) -> Result<(Effect<'a>, Reply), Halt> {
     let effect = match *request {
-        _ if evidence.is_disputed => return Err(Error::Invalid.into()),
+        _ if evidence.is_unusable => return Err(Error::Invalid.into()),
         Request::Entry(op, path) => return entry::judge(at, op, path, evidence),
         Request::Import(ref first) => return entry::judge_import(at, first, evidence),
         Request::Rename { ref rename, .. } => rename::judge(at, rename, evidence)?,
@@ -230,6 +232,10 @@ impl Namespace {
                 vote.say(Fact::Room(self.reserve_for(transaction.position, request, need)));
             }
             Err(Halt::Ask(_, Question::Grant(shortfalls))) => {
+                if !shortfalls.iter().all(|it| self.has_ledger(it.directory)) {
+                    vote.say(Fact::Grant(Err(Error::Invalid.into())));
+                    return vote.cast();
+                }
                 match self.grant(at, transaction.position, &shortfalls, actions) {
                     Some(grant) => vote.say(Fact::Grant(grant)),
                     None => return Voting::Wait,
@@ -242,7 +248,8 @@ impl Namespace {
     }
 
     fn reserve_for(&mut self, transaction: Position, request: &Request<'_>, need: Usage) -> Room {
-        let (path, place) = (request.target(), self.known_place(request.target()));
+        let path = request.target();
+        let Ok(place) = self.locate(path) else { return Room::Refused(Error::Invalid.into()) };
         let depth = match request {
             Request::Rename { rename, .. } => rename.common_depth(),
             _ => 0,
@@ -265,8 +272,7 @@ impl Namespace {
         self.apply_grant(request.target(), &evidence);
         match judge(at, &request, &evidence) {
             Ok((effect, reply)) => {
-                self.apply_effect(effect, actions);
-                reply
+                self.apply_effect(effect, actions).map_or_else(Reply::Err, |()| reply)
             }
             Err(Halt::Refused(refusal)) => refusal.into(),
             // The tally would have asked. Every participant finds the same, so this is safe.
@@ -277,6 +283,9 @@ impl Namespace {
     /// A grant holds whatever the outcome is, so that the next write need not ask again.
     fn apply_grant(&mut self, target: Path<'_>, evidence: &Evidence<'_>) {
         let Some(Ok(grant)) = &evidence.grant else { return };
+        if evidence.is_unusable || grant.iter().any(|&(id, _)| self.layout.get(id).is_none()) {
+            return;
+        }
         if self.partition == partition_of(target.as_str()) {
             self.record_grant(grant);
         }
@@ -286,16 +295,17 @@ impl Namespace {
         }
     }
 
-    fn apply_effect(&mut self, effect: Effect<'_>, actions: &mut Actions) {
+    fn apply_effect(&mut self, effect: Effect<'_>, actions: &mut Actions) -> Result<(), Error> {
         match effect {
             Effect::None => {}
-            Effect::Entry(effect) => self.apply_entry(&effect, actions),
-            Effect::Rename(effect) => self.apply_rename(&effect, actions),
+            Effect::Entry(effect) => self.apply_entry(&effect, actions)?,
+            Effect::Rename(effect) => self.apply_rename(&effect, actions)?,
             Effect::Limits(effect) => self.apply_limits(&effect),
             Effect::Split(effect) => self.apply_split(&effect),
             Effect::Merge(effect) => self.apply_merge(&effect, actions),
             Effect::Transfer(effect) => self.apply_transfer(&effect),
         }
+        Ok(())
     }
 
     /// Gives up all that a transaction has reserved or waits for.

@@ -110,8 +110,13 @@ pub fn judge<'a>(
 }
 
 impl Namespace {
-    pub(super) fn apply_rename(&mut self, effect: &RenameEffect<'_>, actions: &mut Actions) {
+    pub(super) fn apply_rename(
+        &mut self,
+        effect: &RenameEffect<'_>,
+        actions: &mut Actions,
+    ) -> Result<(), Error> {
         let RenameEffect { rename, moved, source_owner, target_owner, cargo } = effect;
+        let subtrees = self.check_rename(effect)?;
         if moved.replaced.is_some_and(|replaced| replaced.record.kind == Kind::Directory) {
             match self.layout.find(rename.to) {
                 Some(split) => self.remove_split(split.row.id, actions),
@@ -126,9 +131,35 @@ impl Namespace {
                 self.store.rename(&from, &to, self.common_ancestor(rename, &from, &to));
             }
             _ if self.partition == *source_owner => self.send_entry(effect),
-            _ if self.partition == *target_owner => self.receive_entry(effect),
+            _ if self.partition == *target_owner => self.receive_entry(effect, subtrees),
             _ => {}
         }
+        Ok(())
+    }
+
+    /// Checks the [preconditions](super::preconditions). Returns the directory that arrives here.
+    fn check_rename<'a>(&self, effect: &RenameEffect<'a>) -> Result<Option<Subtrees<'a>>, Error> {
+        let RenameEffect { rename, moved, source_owner, target_owner, cargo } = effect;
+        if matches!(cargo, Cargo::SplitDirectory(_)) {
+            return Ok(None);
+        }
+        if self.partition == *source_owner {
+            self.check_can_send(effect)?;
+        }
+        if self.partition != *target_owner {
+            return Ok(None);
+        }
+        let (subtrees, arriving) = match *cargo {
+            Cargo::Directory(bytes) => {
+                let parsed = Subtrees::parse(bytes).and_then(|it| it.renamed(rename.to.name()));
+                let subtrees = parsed.ok_or(Error::Invalid)?;
+                let weight = subtrees.weight();
+                (Some(subtrees), weight)
+            }
+            Cargo::File => (None, moved.source.record.weight()),
+            _ => (None, Usage::ZERO),
+        };
+        self.check_can_receive(effect, arriving).map(|()| subtrees)
     }
 
     /// The directories above both ends keep their usage, so there the share goes with the entry.
@@ -143,13 +174,16 @@ impl Namespace {
         }
     }
 
-    fn receive_entry(&mut self, RenameEffect { rename, moved, cargo, .. }: &RenameEffect<'_>) {
+    fn receive_entry(
+        &mut self,
+        RenameEffect { rename, moved, .. }: &RenameEffect<'_>,
+        subtrees: Option<Subtrees<'_>>,
+    ) {
         let place = self.known_place(rename.to);
         let common = self.ancestor_at(rename.common_depth(), rename.to, &place);
         self.shift_shares(common, DirectoryId::ROOT, Usage::ZERO, moved.weight);
-        if let Cargo::Directory(bytes) = cargo {
-            let subtrees = Subtrees::parse(bytes).and_then(|it| it.renamed(place.name));
-            self.store.insert_subtrees(place.parent, &subtrees.expect("a replica exported them"));
+        if let Some(subtrees) = subtrees {
+            self.store.insert_subtrees(place.parent, &subtrees);
         } else {
             self.store.set(&place, Some(&moved.source.record));
         }

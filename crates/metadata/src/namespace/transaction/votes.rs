@@ -206,7 +206,8 @@ pub struct Evidence<'a> {
     pub rows: Option<&'a [u8]>,
     pub is_too_deep: bool,
     pub has_no_volume: bool,
-    pub is_disputed: bool,
+    /// A volume is disputed, a vote is malformed, or a path has two owners.
+    pub is_unusable: bool,
     pub grant: Option<Result<Amounts, Refusal>>,
 }
 
@@ -242,7 +243,8 @@ impl<'a> Evidence<'a> {
 
     fn add(&mut self, voter: PartitionId, vote: &'a [u8]) {
         for fact in codec::decode_each(vote) {
-            match fact.expect("votes come from replicas, and not from clients") {
+            let Ok(fact) = fact else { return self.is_unusable = true };
+            match fact {
                 Fact::Growth(growth) => self.out_of_memory.push((voter, growth)),
                 Fact::Entry(end, entry) => {
                     let owned = |found: Option<Found>| {
@@ -250,7 +252,7 @@ impl<'a> Evidence<'a> {
                         Owned { owner: voter, found, is_split }
                     };
                     let other = self.ends[end as usize].entry.replace(entry.map(owned));
-                    assert!(other.is_none(), "a path has one owner");
+                    self.is_unusable |= other.is_some();
                 }
                 Fact::Part(end, used) => {
                     self.ends[end as usize].used = self.ends[end as usize].used + used;
@@ -263,7 +265,7 @@ impl<'a> Evidence<'a> {
                 Fact::RangeOwner(owner) => self.range_owner = Some(owner),
                 Fact::Rows(rows) => self.rows = Some(rows),
                 Fact::TooDeep => self.is_too_deep = true,
-                Fact::Disputed => self.is_disputed = true,
+                Fact::Disputed => self.is_unusable = true,
                 Fact::NoVolume => self.has_no_volume = true,
                 Fact::Grant(grant) => self.grant = Some(grant),
                 Fact::Padding(_) => {}
