@@ -5,9 +5,8 @@
 //! each is put at the shallowest place that is near enough to an even division. That also keeps a
 //! directory whole unless it is too heavy for one piece.
 
-use gridlog_metadata::api::MAX_SPLIT_DEPTH;
-
 use crate::interval::{Interval, ancestors, name_in, tree_order, volume_path};
+use crate::limits::MAX_CUT_DEPTH;
 
 /// How far a cut may be from an even division, as a share of one piece.
 const TOLERANCE: f64 = 0.15;
@@ -31,8 +30,8 @@ pub struct Profile {
 impl Profile {
     pub fn new(mut points: Vec<Point>) -> Profile {
         for Point { path, .. } in &mut points {
-            // No directory deeper than this can be split, so what is in one cannot be cut.
-            let slash = path.match_indices('/').nth(MAX_SPLIT_DEPTH + 1).map(|(slash, _)| slash);
+            // No directory deeper than this is split, so what is in one cannot be cut.
+            let slash = path.match_indices('/').nth(MAX_CUT_DEPTH + 1).map(|(slash, _)| slash);
             path.truncate(slash.unwrap_or(path.len()));
         }
         points.sort_by(|left, right| tree_order(&left.path, &right.path));
@@ -150,7 +149,7 @@ mod tests {
 
     #[test]
     fn a_directory_that_is_too_deep_to_split_is_kept_whole() {
-        for (depth, pieces) in [(MAX_SPLIT_DEPTH, 1), (MAX_SPLIT_DEPTH + 1, 0)] {
+        for (depth, pieces) in [(MAX_CUT_DEPTH, 1), (MAX_CUT_DEPTH + 1, 0)] {
             assert_eq!(profile(&[(&"/d".repeat(depth), 100)]).pieces(2).len(), pieces);
         }
     }

@@ -21,6 +21,11 @@ pub fn ancestors(path: &str) -> impl Iterator<Item = &str> {
     path.match_indices('/').skip(1).map(|(slash, _)| &path[..slash])
 }
 
+/// The same from its parent up.
+pub fn upwards(path: &str) -> impl Iterator<Item = &str> {
+    path.rmatch_indices('/').map(|(slash, _)| &path[..slash]).filter(|it| !it.is_empty())
+}
+
 /// The name in `directory` that `path` goes through, if it is below that directory.
 pub fn name_in<'a>(directory: &str, path: &'a str) -> Option<&'a str> {
     path.strip_prefix(directory)?.strip_prefix('/')?.split('/').next()

@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use gridlog_metadata::api::MAX_SPLIT_DIRECTORIES;
 
+/// The planner splits no directory that has more names than this in its path. Only a rename does.
+pub const MAX_CUT_DEPTH: usize = 128;
+
 /// Loads are shares of one thread. Each limit for merging is well below the one for splitting, so
 /// that what has been merged is not soon split again.
 #[derive(Clone, Copy, Debug, PartialEq)]

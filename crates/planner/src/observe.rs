@@ -5,11 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::{StreamExt, stream};
 use gridlog_client::Reader;
-use gridlog_metadata::api::{Holding, MAX_SPLIT_DEPTH, Sizes};
+use gridlog_metadata::api::{Holding, Sizes};
 use gridlog_protocol::PartitionId;
 
 use crate::cuts::Point;
 use crate::interval::{Interval, Names, ancestors, join, volume_path};
+use crate::limits::MAX_CUT_DEPTH;
 use crate::requests::{self, Error};
 use crate::table::Span;
 use crate::view::{Part, Request, View, Volume};
@@ -113,7 +114,7 @@ async fn measure(
         };
         for group in groups {
             let path = join(&directory, &group.first);
-            if group.is_one_large_directory && ancestors(&path).count() < MAX_SPLIT_DEPTH {
+            if group.is_one_large_directory && ancestors(&path).count() < MAX_CUT_DEPTH {
                 spans.push(Span { directory: path, names: Names::ALL, owner });
             } else {
                 points.push(Point { path, weight: group.entries as f64 });

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use gridlog_metadata::api::{DirectoryRoutes, Range, partition_of};
 use gridlog_protocol::PartitionId;
 
-use crate::interval::{Interval, Names, ancestors, join, name_in};
+use crate::interval::{Interval, Names, join, name_in, upwards};
 
 /// It is read in pages while the volume changes, so it is only ever a good guess.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,7 +44,7 @@ impl Table {
             let (ranges, name) = (self.directories.get(directory)?, name_in(directory, path)?);
             Some(ranges[..ranges.partition_point(|range| *range.start <= *name)].last()?.owner)
         };
-        ancestors(path).map_while(owner_in).last().unwrap_or(self.home)
+        upwards(path).find_map(owner_in).unwrap_or(self.home)
     }
 
     /// The home partition, and every partition that owns a range.

@@ -9,17 +9,20 @@ use serde::{Deserialize, Serialize};
 
 /// The most split directories in one volume.
 pub const MAX_SPLIT_DIRECTORIES: u32 = 32_768;
-/// The most names in the path of a split directory. A change to one costs its depth, so without a
-/// limit a chain of them could make one command take seconds.
-pub const MAX_SPLIT_DEPTH: usize = 128;
+/// The most names in the path of a split directory, which is the most that any legal path has. A
+/// rename can take what is below a directory deeper than that.
+pub const MAX_SPLIT_DEPTH: usize = super::MAX_PATH_BYTES / 2;
 /// The most split directories that one rename takes to another home partition.
 pub const MAX_REHOMED_DIRECTORIES: u32 = 4096;
 /// The most ranges in one volume.
 pub const MAX_RANGES: u32 = 131_072;
 /// The most ranges in one directory, which keeps its part of the routing table within one answer.
 pub const MAX_RANGES_PER_DIRECTORY: usize = 2048;
-/// The most holders of one volume. Those of two volumes must fit in one transaction.
+/// The most holders that transfers give one volume. Those of two volumes must fit in one transaction.
 pub const MAX_HOLDERS: usize = 480;
+/// A rename may bring a volume the holders of another, beside the two homes and the two entries'
+/// owners. The planner then merges parts until [`MAX_HOLDERS`] are left.
+pub const MAX_HOLDERS_AFTER_RENAME: usize = 2 * MAX_HOLDERS + 4;
 /// The most encoded entries that one [`Op::Transfer`](super::Op::Transfer) moves.
 pub const MAX_TRANSFER_BYTES: usize = 512 << 10;
 /// The most encoded entries that a rename between partitions carries in the source's vote.
@@ -30,11 +33,22 @@ pub const MAX_EXTRA_ROUTE_BYTES: u32 = 16 << 10;
 /// Consecutive ranges of one split directory.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct DirectoryRoutes {
+    /// In a long answer about routes this may be only a name, of a child of the directory before.
+    /// See [`expand_paths`].
     pub path: String,
     /// At least one, in order. Each ends where the next starts. A directory's first starts at `""`.
     pub ranges: Vec<Range>,
     /// Where the last of `ranges` ends, or `None` if it is the directory's last.
     pub end: Option<String>,
+}
+
+/// Gives each directory its whole path. Those along a path of 2,048 names would take 4 MiB to send.
+pub fn expand_paths(routes: &mut [DirectoryRoutes]) {
+    for index in 1..routes.len() {
+        if !routes[index].path.starts_with('/') {
+            routes[index].path = format!("{}/{}", routes[index - 1].path, routes[index].path);
+        }
+    }
 }
 
 /// The names from `start` up to, but not including, the start of the next range.

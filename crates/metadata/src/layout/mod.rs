@@ -11,6 +11,7 @@
 //! This module is the data structure alone. It is keyed by the directories' IDs, so a rename
 //! touches nothing below the directory that moves.
 
+mod propagation;
 mod ranges;
 mod totals;
 mod walk;
@@ -70,6 +71,8 @@ struct Index {
     volumes: BTreeMap<String, EntryId>,
     digest: u64,
     bytes: u64,
+    /// Is present only within one command.
+    batch: Option<propagation::Batch>,
 }
 
 impl Layout {
@@ -129,12 +132,14 @@ impl Layout {
     }
 
     pub fn set_ranges(&mut self, id: EntryId, ranges: Ranges) {
-        self.unlink(id);
-        let SplitDirectory { row, totals, .. } = self.directory_mut(id);
-        totals.add(&Totals::of(&ranges));
-        totals.remove(&Totals::of(&row.ranges));
+        self.change_totals(id, &Totals::of(&ranges), &Totals::of(&self[id].row.ranges));
+        let row = &mut self.directory_mut(id).row;
+        let (old_digest, old_bytes) = (row.digest(), row.size_bytes());
         row.ranges = ranges;
-        self.link(id);
+        let (digest, bytes) = (row.digest(), row.size_bytes());
+        let index = self.index();
+        index.digest = index.digest.wrapping_sub(old_digest).wrapping_add(digest);
+        index.bytes = index.bytes - old_bytes + bytes;
     }
 
     pub fn set_ledger(&mut self, id: EntryId, ledger: Option<Ledger>) {
@@ -150,7 +155,7 @@ impl Layout {
         let directory = self.0.directories[&id].clone();
         let row = &directory.row;
         self.children_mut(row.parent).insert(row.name.clone(), id);
-        self.change_totals(row.parent, |totals| totals.add(&directory.totals));
+        self.change_totals(row.parent, &directory.totals, &Totals::default());
         let index = self.index();
         index.digest = index.digest.wrapping_add(row.digest());
         index.bytes += row.size_bytes();
@@ -161,19 +166,10 @@ impl Layout {
         let directory = self.0.directories[&id].clone();
         let row = &directory.row;
         self.children_mut(row.parent).remove(&row.name);
-        self.change_totals(row.parent, |totals| totals.remove(&directory.totals));
+        self.change_totals(row.parent, &Totals::default(), &directory.totals);
         let index = self.index();
         index.digest = index.digest.wrapping_sub(row.digest());
         index.bytes -= row.size_bytes();
-    }
-
-    /// Changes the totals of `id` and of each directory above it.
-    fn change_totals(&mut self, mut id: EntryId, change: impl Fn(&mut Totals)) {
-        while id != EntryId::ROOT {
-            let directory = self.directory_mut(id);
-            change(&mut directory.totals);
-            id = directory.row.parent;
-        }
     }
 
     fn children_mut(&mut self, parent: EntryId) -> &mut BTreeMap<String, EntryId> {
@@ -204,7 +200,9 @@ impl std::ops::Index<EntryId> for Layout {
 impl FromIterator<Row> for Layout {
     fn from_iter<I: IntoIterator<Item = Row>>(rows: I) -> Layout {
         let mut layout = Layout::default();
+        layout.begin_batch();
         rows.into_iter().for_each(|row| layout.insert(row));
+        layout.end_batch();
         layout
     }
 }

@@ -7,6 +7,7 @@
 //! Invariant: a placeholder exists only at the home partition, which has one for every split
 //! directory whose entry it does not own, or above a range that this partition owns.
 
+use foldhash::HashMap;
 use gridlog_machine::Actions;
 
 use super::Namespace;
@@ -18,6 +19,20 @@ impl Namespace {
     /// Where a split directory that this partition knows is in the store.
     pub(super) fn directory_of(&self, id: EntryId) -> DirectoryId {
         self.known_directory(Path::of_stored(&self.layout.path_of(id)))
+    }
+
+    /// The same for several, and for those above them. It visits each of those once.
+    pub(super) fn directories_of(
+        &self,
+        ids: impl IntoIterator<Item = EntryId>,
+    ) -> HashMap<EntryId, DirectoryId> {
+        let mut found = HashMap::from_iter([(EntryId::ROOT, DirectoryId::ROOT)]);
+        for id in self.layout.with_ancestors(ids) {
+            let Row { parent, name, .. } = &self.layout[id].row;
+            let contents = self.store.get(found[parent], name).and_then(|entry| entry.contents());
+            found.insert(id, contents.expect("the directory is in the store"));
+        }
+        found
     }
 
     /// The directory at a path that a lock, or the layout, guarantees to be in the store.
@@ -37,9 +52,11 @@ impl Namespace {
 
     /// Makes the split directories along `path`, which have these IDs, known here. Returns the last.
     pub(super) fn add_placeholders(&mut self, path: Path<'_>, ids: &[EntryId]) -> DirectoryId {
-        let directories = path.names().zip(ids);
-        directories
-            .fold(DirectoryId::ROOT, |parent, (name, &id)| self.add_placeholder(parent, name, id))
+        self.layout.begin_batch();
+        let add = |parent, (name, &id)| self.add_placeholder(parent, name, id);
+        let last = path.names().zip(ids).fold(DirectoryId::ROOT, add);
+        self.layout.end_batch();
+        last
     }
 
     /// Makes a split directory known here, unless it is already.
@@ -76,29 +93,33 @@ impl Namespace {
         let parent = self.layout[id].row.parent;
         self.forget_counts(id, actions);
         self.erase(id);
-        self.prune_upwards(parent);
+        self.prune([parent]);
     }
 
-    /// Prunes a directory and each one above it, after a range or a child has left it.
-    pub(super) fn prune_upwards(&mut self, id: EntryId) {
-        let ids: Vec<_> = self.layout.upwards(id).map(|directory| directory.row.id).collect();
-        ids.into_iter().for_each(|id| self.prune(id));
-    }
-
-    /// If this partition is no longer a holder of the directory, it gives up its escrow there,
-    /// which no count would find. It removes the placeholder too, if nothing needs it.
-    pub(super) fn prune(&mut self, id: EntryId) {
-        let split = &self.layout[id];
-        if split.totals.is_held_by(self.partition) {
+    /// Prunes these directories and all above them, after ranges or children have left them.
+    ///
+    /// If this partition is no longer a holder of a directory, it gives up its escrow there, which no
+    /// count would find. It removes the placeholder too, if nothing needs it.
+    pub(super) fn prune(&mut self, ids: impl IntoIterator<Item = EntryId>) {
+        let mut unheld = self.layout.with_ancestors(ids);
+        unheld.retain(|&id| !self.layout[id].totals.is_held_by(self.partition));
+        if unheld.is_empty() {
             return;
         }
-        let is_needed = split.row.ledger.is_some() || !split.children.is_empty();
-        let path = self.layout.path_of(id);
-        let entry = self.known_place(Path::of_stored(&path)).occupant.expect("it is known");
-        self.store.set_limits(entry.contents.expect("it is a directory"), Usage::ZERO);
-        if entry.record.is_placeholder() && !is_needed {
-            self.erase(id);
+        let directories = self.directories_of(unheld.iter().copied());
+        self.layout.begin_batch();
+        for id in unheld.into_iter().rev() {
+            let split = &self.layout[id];
+            let is_needed = split.row.ledger.is_some() || !split.children.is_empty();
+            self.store.set_limits(directories[&id], Usage::ZERO);
+            let place = self.store.place(directories[&split.row.parent], &split.row.name);
+            if !is_needed && place.occupant.expect("it is known").record.is_placeholder() {
+                self.store.set_uncharged(&place, None);
+                self.remove_row(id);
+            }
         }
+        self.layout.end_batch();
+        self.store.free_unused_memory();
     }
 
     fn erase(&mut self, id: EntryId) {

@@ -38,9 +38,12 @@ impl Namespace {
         // The directories whose children are still to be added, the deepest on the path first.
         let mut parents = VecDeque::new();
         for (directory, name) in self.layout.along(path).zip(path.names().skip(1).chain([after])) {
-            let most = if bytes < MAX_EXTRA_ROUTE_BYTES as usize { most_ranges } else { 1 };
+            let (most, path) = match bytes < MAX_EXTRA_ROUTE_BYTES as usize {
+                true => (most_ranges, self.layout.path_of(directory.row.id)),
+                false => (1, directory.row.name.clone()),
+            };
             let first = directory.row.ranges.index_of(name).saturating_sub(most / 4);
-            routes.push(self.routes_of(directory, first, most, &mut bytes));
+            routes.push(routes_of(directory, path, first, most, &mut bytes));
             parents.push_front((directory, name));
         }
         let on_path: Vec<_> = parents.iter().rev().map(|(directory, _)| directory.row.id).collect();
@@ -51,7 +54,8 @@ impl Namespace {
                     return Ok(Answer::Routes(routes));
                 }
                 if !on_path.contains(id) {
-                    routes.push(self.routes_of(&self.layout[*id], 0, most_ranges, &mut bytes));
+                    let path = self.layout.path_of(*id);
+                    routes.push(routes_of(&self.layout[*id], path, 0, most_ranges, &mut bytes));
                     parents.push_back((&self.layout[*id], ""));
                 }
             }
@@ -79,7 +83,8 @@ impl Namespace {
             after.map_or(self.layout.find(volume), |after| self.layout.next_after(after));
         let (mut directories, mut bytes) = (Vec::new(), 0);
         while let Some(directory) = next.filter(|_| bytes < PAGE_BYTES) {
-            let routes = self.routes_of(directory, 0, usize::MAX, &mut bytes);
+            let path = self.layout.path_of(directory.row.id);
+            let routes = routes_of(directory, path, 0, usize::MAX, &mut bytes);
             next = self.layout.next_after(Path::of_stored(&routes.path));
             directories.push(routes);
         }
@@ -165,25 +170,6 @@ impl Namespace {
         next.break_value().filter(|_| self.partition != ROOT_PARTITION)
     }
 
-    /// At most `most` of a directory's ranges, from the one at `first`. Adds their size to `bytes`.
-    fn routes_of(
-        &self,
-        SplitDirectory { row, .. }: &SplitDirectory,
-        first: usize,
-        most: usize,
-        bytes: &mut usize,
-    ) -> DirectoryRoutes {
-        let ranges: Vec<_> = (first..row.ranges.len())
-            .take(most)
-            .map(|index| row.ranges.get(index))
-            .map(|it| Range { start: it.start.into(), owner: it.owner.expect("home knows all") })
-            .collect();
-        let end = row.ranges.get(first + ranges.len() - 1).end.map(Into::into);
-        let path = self.layout.path_of(row.id);
-        *bytes += path.len() + ranges.iter().map(|it| RANGE_BYTES + it.start.len()).sum::<usize>();
-        DirectoryRoutes { path, ranges, end }
-    }
-
     fn check_is_home(&self, path: Path<'_>) -> Result<(), Refusal> {
         match path.volume() {
             None => Err(Error::Invalid.into()),
@@ -191,4 +177,22 @@ impl Namespace {
             Some(_) => Err(Redirect::Misrouted.into()),
         }
     }
+}
+
+/// At most `most` of a directory's ranges, from the one at `first`. Adds their size to `bytes`.
+fn routes_of(
+    SplitDirectory { row, .. }: &SplitDirectory,
+    path: String,
+    first: usize,
+    most: usize,
+    bytes: &mut usize,
+) -> DirectoryRoutes {
+    let ranges: Vec<_> = (first..row.ranges.len())
+        .take(most)
+        .map(|index| row.ranges.get(index))
+        .map(|it| Range { start: it.start.into(), owner: it.owner.expect("home knows all") })
+        .collect();
+    let end = row.ranges.get(first + ranges.len() - 1).end.map(Into::into);
+    *bytes += path.len() + ranges.iter().map(|it| RANGE_BYTES + it.start.len()).sum::<usize>();
+    DirectoryRoutes { path, ranges, end }
 }

@@ -225,6 +225,12 @@ impl Store {
     pub fn set(&mut self, place: &Place<'_>, record: Option<&Record>) {
         let (before, after) = self.set_uncharged(place, record);
         self.charge(place.parent, DirectoryId::ROOT, before, after);
+        self.free_unused_memory();
+    }
+
+    /// To be called after entries have been deleted. Every [`DirectoryId`] is then stale.
+    #[inline]
+    pub fn free_unused_memory(&mut self) {
         if self.summary.bytes == 0 {
             // The last entry has gone, so the table of directories can be freed.
             *self = Store::new();

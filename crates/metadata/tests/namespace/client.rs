@@ -82,13 +82,14 @@ impl Service {
     }
 
     fn owner_in(&mut self, directory: &str, name: &str) -> PartitionId {
-        let Answer::Routes(routes) = self.ask_home(Op::Routes {
+        let Answer::Routes(mut routes) = self.ask_home(Op::Routes {
             path: directory,
             after: Some(name),
             extra_bytes: MAX_EXTRA_ROUTE_BYTES,
         }) else {
             panic!()
         };
+        expand_paths(&mut routes);
         match routes.iter().find(|routes| routes.path == directory) {
             Some(routes) => routes.ranges.iter().rfind(|it| *it.start <= *name).unwrap().owner,
             None => self.owner(directory),

@@ -6,11 +6,12 @@
 
 use std::collections::BTreeSet;
 
+use gridlog_metadata::api::MAX_HOLDERS;
 use gridlog_protocol::PartitionId;
 
 use super::shards::CROWDED_FILL;
 use super::{Destination, Facts, Job, Piece, Reason};
-use crate::interval::{Interval, ancestors};
+use crate::interval::{Interval, upwards};
 use crate::view::{Shard, Volume};
 
 /// A job that gathered more would keep the volume's next job waiting for too long.
@@ -25,12 +26,11 @@ pub fn directories(facts: Facts<'_>, path: &str, volume: &Volume) -> Option<Job>
     for (directory, ranges) in directories.iter().rev() {
         let is_ripe = ranges.iter().all(|it| history.is_ripe(path, directory, &it.start, now));
         if staying.contains(&**directory) || !is_ripe || !may_gather(facts, volume, directory) {
-            staying.extend(ancestors(directory).chain([&**directory]));
+            staying.extend(upwards(directory).take(1).chain([&**directory]));
         }
     }
     let is_top = |it: &&String| {
-        !staying.contains(&***it)
-            && ancestors(it).last().is_none_or(|above| staying.contains(above))
+        !staying.contains(&***it) && upwards(it).next().is_none_or(|above| staying.contains(above))
     };
     let merges: Vec<_> =
         directories.keys().filter(is_top).take(MAX_GATHERED_DIRECTORIES).cloned().collect();
@@ -59,6 +59,9 @@ fn may_gather(facts: Facts<'_>, volume: &Volume, directory: &str) -> bool {
 }
 
 /// Moves the smallest part that can be merged into a neighbouring part.
+///
+/// A rename from another volume can leave more than [`MAX_HOLDERS`], and the next may have to wait until
+/// there are fewer. Parts are then merged however new, large or busy they are.
 pub fn parts(facts: Facts<'_>, path: &str, volume: &Volume) -> Option<Job> {
     let Facts { history, limits, now, .. } = facts;
     let (mut neighbours, mut staying) = (BTreeSet::new(), BTreeSet::from([volume.table.home]));
@@ -75,11 +78,19 @@ pub fn parts(facts: Facts<'_>, path: &str, volume: &Volume) -> Option<Job> {
         }
     }
     let bytes = |id: PartitionId| volume.parts[&id].bytes;
-    let may_merge = |&(from, to): &(PartitionId, PartitionId)| {
-        !staying.contains(&from)
-            && facts.view.shard_of(from).is_some()
-            && has_room(facts, to, bytes(from), limits.merged_share)
-            && are_cold(facts, [from, to])
+    let holders = volume.table.directories.values().flatten().map(|range| range.owner);
+    let has_too_many = BTreeSet::from_iter(holders).len() > MAX_HOLDERS;
+    let shard_of = |id| facts.view.shard_of(id).map(|(shard, _)| shard);
+    let may_merge = |&(from, to): &(PartitionId, PartitionId)| match shard_of(from) {
+        None => false,
+        shard if has_too_many => {
+            shard == shard_of(to) || has_room(facts, to, bytes(from), f32::INFINITY)
+        }
+        Some(_) => {
+            !staying.contains(&from)
+                && has_room(facts, to, bytes(from), limits.merged_share)
+                && are_cold(facts, [from, to])
+        }
     };
     let (from, to) =
         neighbours.into_iter().filter(may_merge).min_by_key(|&(from, _)| bytes(from))?;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gridlog_metadata::api::{Range, partition_of};
+use gridlog_metadata::api::{MAX_HOLDERS, Range, partition_of};
 use gridlog_protocol::{NodeId, Placement};
 
 use super::*;
@@ -222,6 +222,23 @@ fn the_planners_own_cut_is_merged_only_once_its_load_has_been_gone_for_a_while()
         (pieces[0].from, pieces[0].to),
         (Some(beside_home(1)), Destination::Partition(home()))
     );
+}
+
+#[test]
+fn a_volume_that_a_rename_left_with_too_many_holders_loses_its_smallest_part_at_once() {
+    for (holders, is_merged) in [(MAX_HOLDERS as u16, false), (MAX_HOLDERS as u16 + 1, true)] {
+        let mut scene = Scene::new();
+        let names = Vec::from_iter((1..=holders).map(|n| (format!("{n:03}"), PartitionId(n))));
+        let mut ranges = Vec::from_iter(names.iter().map(|(name, id)| (&**name, *id)));
+        ranges[0].0 = "";
+        scene.split(VOLUME, &ranges);
+        for &(_, id) in &ranges {
+            scene.hold(id, if id.0 == 7 { 20 * MIB } else { 30 * MIB }, &[VOLUME]);
+        }
+        scene.hold(home(), 30 * MIB, &[]);
+        let from = scene.after(SECOND).and_then(|job| job.pieces[0].from);
+        assert_eq!(from, is_merged.then_some(PartitionId(7)));
+    }
 }
 
 #[test]

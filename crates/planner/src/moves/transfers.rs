@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use gridlog_metadata::api::{self, Answer, MAX_SPLIT_DEPTH, Op, Sizes, Survey};
+use gridlog_metadata::api::{self, Answer, Op, Sizes, Survey};
 use gridlog_protocol::PartitionId;
 use gridlog_protocol::log_format::MAX_LOCK_QUEUE_BYTES;
 
@@ -18,6 +18,7 @@ use super::Mover;
 use super::pace::Pace;
 use crate::Writer;
 use crate::interval::{Names, ancestors, join};
+use crate::limits::MAX_CUT_DEPTH;
 use crate::requests::{self, Error};
 use crate::table::Span;
 
@@ -186,7 +187,7 @@ impl<W: Writer> Mover<'_, W> {
 
     async fn open(&self, span: Span, to: PartitionId) -> Result<Vec<Step>, Error> {
         let child = join(&span.directory, &span.names.start);
-        if ancestors(&child).count() >= MAX_SPLIT_DEPTH {
+        if ancestors(&child).count() >= MAX_CUT_DEPTH {
             return Ok(alone(&span));
         }
         match self.split(&child, span.owner).await {

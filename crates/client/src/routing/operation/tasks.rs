@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use gridlog_metadata::Path;
-use gridlog_metadata::api::{Answer, Op, Redirect, Reply, decode_reply, partition_of};
+use gridlog_metadata::api::{
+    Answer, Op, Redirect, Reply, decode_reply, expand_paths, partition_of,
+};
 use gridlog_protocol::{PartitionId, Route, Time, codec};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -185,8 +187,9 @@ impl Operation {
     /// An error means that there is no such volume, or no such path, so nothing on it is split.
     fn on_routes(&mut self, cache: &RouteCache, path: &str, reply: Reply) {
         let Ok(path) = Path::parse(path) else { return };
-        let slices =
+        let mut slices =
             if let Reply::Ok(Answer::Routes(slices)) = reply { slices } else { Vec::new() };
+        expand_paths(&mut slices);
         cache.learn(path, &slices);
         let on_path = slices.iter().filter(|slice| is_on(path, &slice.path));
         self.own_routes.get_or_insert_with(Table::default).patch(path, on_path);

@@ -204,7 +204,15 @@ impl Namespace {
     /// Drops the counts of a directory and of those below it, which is about to be renamed, merged
     /// or deleted. Their waiters wake to look at their paths again.
     pub(in crate::namespace) fn forget_counts(&mut self, top: EntryId, actions: &mut Actions) {
-        let is_affected = |id| self.layout.upwards(id).any(|directory| directory.row.id == top);
+        let waited_for = self.counts.waiters.values().map(|waiter| waiter.directory);
+        let mut affected = BTreeSet::from([top]);
+        for id in self.layout.with_ancestors(self.counts.running.keys().copied().chain(waited_for))
+        {
+            if affected.contains(&self.layout[id].row.parent) {
+                affected.insert(id);
+            }
+        }
+        let is_affected = |id| affected.contains(&id);
         self.counts.running.retain(|&directory, _| !is_affected(directory));
         let woken = self.counts.waiters.extract_if(.., |_, waiter| is_affected(waiter.directory));
         woken.for_each(|(transaction, _)| actions.wake(transaction));
@@ -290,12 +298,12 @@ impl Namespace {
         directories: &BTreeMap<EntryId, Purpose>,
         actions: &mut Actions,
     ) {
-        let mut parts = Vec::new();
+        let (mut parts, places) = (Vec::new(), self.directories_of(directories.keys().copied()));
         for (&directory, &purpose) in directories {
             if !self.layout.get(directory).is_some_and(|it| it.totals.is_held_by(self.partition)) {
                 continue;
             }
-            let id = self.directory_of(directory);
+            let id = places[&directory];
             let (mut share, used) =
                 (self.store.directory(id).limits(), self.store.directory(id).used);
             if purpose == Purpose::Recall {

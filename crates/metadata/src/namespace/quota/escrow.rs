@@ -121,8 +121,9 @@ impl Namespace {
 
     /// Adds a grant to this partition's shares.
     pub(in crate::namespace) fn receive_grant(&mut self, grant: &Amounts) {
+        let directories = self.directories_of(grant.iter().map(|&(id, _)| id));
         for &(id, amount) in grant {
-            let id = self.directory_of(id);
+            let id = directories[&id];
             let (share, used) = (self.store.directory(id).limits(), self.store.directory(id).used);
             self.store.set_limits(id, share.max(used.where_nonzero(amount)) + amount);
         }

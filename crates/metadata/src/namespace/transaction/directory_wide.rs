@@ -9,12 +9,12 @@
 
 use gridlog_machine::{Actions, MAX_VOTE_BYTES, Transaction, codec};
 
-use super::rename::{MUST_BE_COPIED, RenameEffect};
+use super::rename::RenameEffect;
 use super::votes::{Ancestors, End, Evidence, Fact, Statement};
 use super::{Halt, Question};
 use crate::api::{
-    MAX_HOLDERS, MAX_RANGES, MAX_REHOMED_DIRECTORIES, MAX_SPLIT_DEPTH, MAX_SPLIT_DIRECTORIES,
-    Redirect, partition_of,
+    Error, MAX_HOLDERS_AFTER_RENAME, MAX_RANGES, MAX_REHOMED_DIRECTORIES, MAX_SPLIT_DEPTH,
+    MAX_SPLIT_DIRECTORIES, Redirect, partition_of,
 };
 use crate::layout::{Row, SplitDirectory};
 use crate::namespace::Namespace;
@@ -100,8 +100,12 @@ pub fn judge<'a>(
         return Err(Redirect::NeedsHolders.into());
     }
     let rows = evidence.rows;
-    if evidence.is_too_deep || changes_home(rename) && rows.is_none() {
-        return Err(MUST_BE_COPIED.into());
+    // No waiting helps, so this is the `EXDEV` on which tools such as `mv` copy instead.
+    if evidence.is_too_deep {
+        return Err(Error::CrossVolume.into());
+    }
+    if changes_home(rename) && rows.is_none() {
+        return Err(Redirect::TableFull.into());
     }
     let ancestors = evidence.ancestors.as_ref().ok_or(Redirect::NeedsSplit)?;
     if rename.crosses_volumes() {
@@ -134,12 +138,10 @@ fn check_room(
 /// Checks that the target's volume can take the directory. Merges soon make room in a full table.
 fn check_table(ancestors: &Ancestors, evidence: &Evidence<'_>) -> Result<(), Halt> {
     let Ancestors { size, most_holders, .. } = ancestors;
-    if *most_holders > MAX_HOLDERS {
-        return Err(MUST_BE_COPIED.into());
-    }
     let added = evidence.split(End::Source).map(|split| split.size).unwrap_or_default();
     let fits = size.directories + added.directories <= MAX_SPLIT_DIRECTORIES
-        && size.ranges + added.ranges <= MAX_RANGES;
+        && size.ranges + added.ranges <= MAX_RANGES
+        && *most_holders <= MAX_HOLDERS_AFTER_RENAME;
     if fits { Ok(()) } else { Err(Redirect::TableFull.into()) }
 }
 
@@ -173,8 +175,7 @@ impl Namespace {
             Some(_) if self.layout[id].row.ledger.is_some() => self.give_up_rows(id),
             _ => {}
         }
-        self.prune_upwards(id);
-        old_parent.into_iter().for_each(|parent| self.prune_upwards(parent));
+        self.prune([id].into_iter().chain(old_parent));
     }
 
     /// Moves the directory in the store and the layout. Returns what its entry weighed here.
@@ -201,23 +202,30 @@ impl Namespace {
 
     /// Becomes the home of these directories. The first is known here already.
     fn adopt_rows(&mut self, rows: &[u8]) {
-        for row in codec::decode_each::<Row>(rows) {
-            let row = row.expect("a replica encoded them");
+        let rows: Result<Vec<Row>, _> = codec::decode_each(rows).collect();
+        let rows = rows.expect("a replica encoded them");
+        let mut directories = self.directories_of(rows.iter().map(|row| row.id));
+        self.layout.begin_batch();
+        for row in rows {
             if self.layout.get(row.id).is_none() {
-                self.add_placeholder(self.directory_of(row.parent), &row.name, row.id);
+                let directory = self.add_placeholder(directories[&row.parent], &row.name, row.id);
+                directories.insert(row.id, directory);
             }
             self.layout.set_ranges(row.id, row.ranges);
             self.layout.set_ledger(row.id, row.ledger);
         }
+        self.layout.end_batch();
     }
 
     /// Ceases to be the home of `top` and the directories below it, and keeps only its own ranges.
     fn give_up_rows(&mut self, top: EntryId) {
-        let below: Vec<_> = self.layout.below(top).map(|split| split.row.id).collect();
-        for &id in below.iter().chain([&top]) {
+        let all: Vec<_> = self.layout.below(top).map(|split| split.row.id).chain([top]).collect();
+        self.layout.begin_batch();
+        for &id in &all {
             self.layout.set_ranges(id, self.layout[id].row.ranges.known_to(self.partition));
             self.layout.set_ledger(id, None);
         }
-        below.into_iter().rev().for_each(|id| self.prune(id));
+        self.layout.end_batch();
+        self.prune(all);
     }
 }

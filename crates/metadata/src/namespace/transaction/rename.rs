@@ -13,14 +13,10 @@ use gridlog_machine::{Actions, Moment, PartitionId, Transaction};
 use super::directory_wide::{self, SplitMove};
 use super::votes::{End, Evidence, Fact, Statement};
 use super::{Effect, Halt};
-use crate::api::{Error, Kind, MAX_SPLIT_DEPTH, Redirect};
+use crate::api::{Error, Kind, Redirect};
 use crate::namespace::Namespace;
 use crate::namespace::rename::{Move, Rename};
 use crate::store::{DirectoryId, Names, Place, Subtrees, Usage};
-
-/// The answer for a directory that is beyond a limit which waiting will not lift. It stands for
-/// `EXDEV`, on which tools such as `mv` copy instead.
-pub const MUST_BE_COPIED: Error = Error::CrossVolume;
 
 pub struct RenameEffect<'a> {
     pub rename: &'a Rename<'a>,
@@ -93,9 +89,6 @@ pub fn judge<'a>(
         Kind::File => Cargo::File,
         Kind::Directory => match evidence.subtrees {
             Some(subtrees) => Cargo::Directory(subtrees),
-            None if rename.from.depth().max(rename.to.depth()) > MAX_SPLIT_DEPTH => {
-                return Err(MUST_BE_COPIED.into());
-            }
             None => return Err(Redirect::NeedsSplit.into()),
         },
     };

@@ -14,9 +14,7 @@ use gridlog_machine::{Actions, Growth, PartitionId};
 use super::limits::directory;
 use super::votes::{End, Evidence};
 use super::{Effect, Halt};
-use crate::api::{
-    Error, MAX_RANGES, MAX_SPLIT_DEPTH, MAX_SPLIT_DIRECTORIES, Redirect, partition_of,
-};
+use crate::api::{Error, MAX_RANGES, MAX_SPLIT_DIRECTORIES, Redirect, partition_of};
 use crate::layout::{Ledger, Ranges, Row};
 use crate::namespace::Namespace;
 use crate::namespace::quota::first_share;
@@ -25,7 +23,7 @@ use crate::store::{EntryId, Usage};
 
 /// A volume that is out of memory may have this many split directories, and this many more for each
 /// boundary between two ranges. A tenant can split directories, but cannot make a boundary.
-const SPARE_DIRECTORIES: u32 = 2 * MAX_SPLIT_DEPTH as u32;
+const SPARE_DIRECTORIES: u32 = 256;
 const DIRECTORIES_PER_BOUNDARY: u32 = 4;
 
 pub struct SplitEffect<'a> {
@@ -57,8 +55,7 @@ pub fn judge_split<'a>(
         _ => SPARE_DIRECTORIES + DIRECTORIES_PER_BOUNDARY * (table.ranges - table.directories),
     };
     let most_directories = most_directories.min(MAX_SPLIT_DIRECTORIES).min(affordable);
-    let is_full = table.directories >= most_directories || table.ranges >= MAX_RANGES;
-    if is_full || path.depth() > MAX_SPLIT_DEPTH {
+    if table.directories >= most_directories || table.ranges >= MAX_RANGES {
         return Err(Redirect::TableFull.into());
     }
     let (id, used) = (EntryId(found.record.id), found.weight()? - found.record.weight());

@@ -109,7 +109,7 @@ impl Namespace {
         let owner = knows_owner.then_some(transfer.to);
         self.layout.set_ranges(id, split.row.ranges.with(transfer.start, transfer.end, owner));
         if self.partition == from {
-            self.prune_upwards(id);
+            self.prune([id]);
         }
     }
 
@@ -133,11 +133,10 @@ impl Namespace {
         let directory = self.known_directory(transfer.directory);
         let used = self.store.directory(directory).used;
         let is_split = |child: &Directory| self.layout.of(child).is_some();
-        for name in self.store.remove_subtrees(directory, transfer.names(), is_split) {
-            let child = self.layout[id].children[&name];
-            self.set_split_entry(child, None);
-            self.prune(child);
-        }
+        let names = self.store.remove_subtrees(directory, transfer.names(), is_split);
+        let children = Vec::from_iter(names.iter().map(|name| self.layout[id].children[name]));
+        children.iter().for_each(|&child| self.set_split_entry(child, None));
+        self.prune(children);
         let directory = self.known_directory(transfer.directory);
         let lost = used - self.store.directory(directory).used;
         self.shift_shares(directory, DirectoryId::ROOT, lost, Usage::ZERO);

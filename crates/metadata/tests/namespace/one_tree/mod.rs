@@ -8,6 +8,7 @@ mod counts;
 mod directory_wide;
 mod escrow;
 mod feed;
+mod limits;
 mod misuse;
 mod pages;
 mod ranges;

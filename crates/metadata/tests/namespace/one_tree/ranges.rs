@@ -80,41 +80,6 @@ fn a_volume_that_is_out_of_memory_is_split_only_as_much_as_its_boundaries_need()
 }
 
 #[test]
-fn neither_splits_nor_renames_nest_split_directories_beyond_the_limit() {
-    let mut service = spread(&["/v/e/", "/v/e/f/"]);
-    service.log.is_checked = false;
-    let at_depth = |depth: usize| format!("/v{}", "/d".repeat(depth - 1));
-    for depth in 2..=MAX_SPLIT_DEPTH + 1 {
-        service.run(mkdir(&at_depth(depth))).unwrap();
-        let reply = service.follow(split(&at_depth(depth)), Route::many([home(), A]));
-        assert_eq!(
-            reply,
-            if depth <= MAX_SPLIT_DEPTH { DONE } else { redirect(Redirect::TableFull) }
-        );
-    }
-    service.split("/v/e");
-    service.split("/v/e/f");
-    let mut move_under =
-        |depth| service.follow(rename("/v/e", &(at_depth(depth) + "/e")), Route::One(A));
-    assert_eq!(move_under(MAX_SPLIT_DEPTH - 1), Reply::Err(Error::CrossVolume));
-    assert_eq!(move_under(MAX_SPLIT_DEPTH - 2), DONE);
-}
-
-#[test]
-fn a_large_directory_that_is_too_deep_to_split_is_refused_for_good_and_not_as_overloaded() {
-    let mut service = spread(&["/v/large/", "/v/large/f"]);
-    service.log.is_checked = false;
-    service.options.most_carried_bytes = 0;
-    let mut deepest = "/v".to_owned();
-    for _ in 1..MAX_SPLIT_DEPTH {
-        deepest += "/x";
-        service.run(mkdir(&deepest)).unwrap();
-    }
-    assert_eq!(service.run(rename("/v/large", &format!("{deepest}/y"))), Err(Error::CrossVolume));
-    assert_eq!(service.run(rename("/v/large", &deepest)), Ok(Answer::Done));
-}
-
-#[test]
 fn a_transfer_that_is_too_large_or_spans_ranges_is_refused() {
     let mut service = spread(&["/v/d/"]);
     service.log.is_checked = false;
