@@ -33,6 +33,7 @@ pub struct Client {
     jobs: mpsc::Sender<Job>,
     machine: Option<MachineId>,
     timeout: Duration,
+    pub(crate) retries_refusals: bool,
     /// For a [`Namespace`](crate::Namespace) that is made from this client.
     pub(crate) routes: RouteCache,
 }
@@ -44,6 +45,7 @@ struct Job {
     call: Call<'static>,
     bytes: Vec<u8>,
     deadline: Instant,
+    is_tentative: bool,
     reply: Reply,
 }
 
@@ -52,7 +54,8 @@ impl Client {
     pub fn new(cluster: &Cluster, options: Options) -> Client {
         let (jobs, inbox) = mpsc::channel(options.window.clamp(QUEUED_JOBS, u32::MAX as usize));
         let (machine, routes) = (cluster.directory().machine, cluster.routes().clone());
-        let client = Client { jobs, machine, timeout: options.timeout, routes };
+        let (timeout, retries_refusals) = (options.timeout, options.retry_refusals);
+        let client = Client { jobs, machine, timeout, retries_refusals, routes };
         let pipeline = cluster.pipeline(options);
         let (taken, replies) = Default::default();
         let mut worker = Worker { pipeline, inbox, taken, replies, has_yielded: false };
@@ -72,7 +75,7 @@ impl Client {
             }
         };
         let (timeout, routes) = (Options::default().timeout, RouteCache::default());
-        (Client { jobs, machine: None, timeout, routes }, serving)
+        (Client { jobs, machine: None, timeout, retries_refusals: false, routes }, serving)
     }
 
     /// The same client, with another limit on how long each request is retried.
@@ -145,16 +148,17 @@ impl Client {
     }
 
     pub async fn call(&self, call: Call<'_>) -> Result<Vec<u8>, Failure> {
-        self.call_within(call, self.timeout()).await
+        self.call_within(call, self.timeout(), false).await
     }
 
     pub(crate) async fn call_within(
         &self,
         call: Call<'_>,
         timeout: Duration,
+        is_tentative: bool,
     ) -> Result<Vec<u8>, Failure> {
         let (call, bytes) = call.with_bytes(&[]);
-        self.send(call, bytes.to_vec(), Instant::now() + timeout).await
+        self.send(call, bytes.to_vec(), Instant::now() + timeout, is_tentative).await
     }
 
     /// Makes `call` with `bytes` in place of its own.
@@ -163,10 +167,12 @@ impl Client {
         call: Call<'static>,
         bytes: Vec<u8>,
         deadline: Instant,
+        is_tentative: bool,
     ) -> impl Future<Output = Result<Vec<u8>, Failure>> {
         let (reply, outcome) = oneshot::channel();
         // A timer and a job would make every call's future several times larger, so they are boxed.
-        let queueing = match self.jobs.try_send(Job { call, bytes, deadline, reply }) {
+        let queueing = match self.jobs.try_send(Job { call, bytes, deadline, is_tentative, reply })
+        {
             Ok(()) => None,
             Err(TrySendError::Full(job) | TrySendError::Closed(job)) => {
                 Some(Box::pin(timeout_at(deadline, self.jobs.send(job))))
@@ -225,7 +231,7 @@ impl Worker {
     fn submit_jobs(&mut self, cx: &mut Context<'_>) -> Poll<()> {
         let now = Instant::now();
         while self.pipeline.has_room() {
-            let Some(Job { call, bytes, deadline, reply }) = self.taken.pop() else {
+            let Some(Job { call, bytes, deadline, is_tentative, reply }) = self.taken.pop() else {
                 if ready!(self.inbox.poll_recv_many(cx, &mut self.taken, JOBS_AT_ONCE)) == 0 {
                     return Poll::Ready(());
                 }
@@ -234,7 +240,11 @@ impl Worker {
             };
             let (call, token) = (call.with_bytes(&bytes).0, self.replies.vacant_key() as Token);
             let timeout = deadline.saturating_duration_since(now);
-            self.pipeline.submit_within(call, timeout, token).expect("there was room");
+            let taken = match is_tentative {
+                true => self.pipeline.submit_tentatively(call, timeout, token),
+                false => self.pipeline.submit_within(call, timeout, token),
+            };
+            taken.expect("there was room");
             self.replies.insert((reply, bytes));
         }
         Poll::Pending

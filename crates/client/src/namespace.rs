@@ -126,13 +126,13 @@ impl Namespace {
         let is_plain = identity.is_none() && self.limits == Limits::default();
         let first_route = routing::first_route(self.routes(), op).filter(|_| is_plain);
         let result = match first_route {
-            Some(partition) => match self.attempt(op, partition, deadline).await? {
-                result if routing::is_outcome(&result) => result,
-                redirect => self.follow(redirect, op, partition, deadline).await?,
+            Some(partition) => match self.attempt(op, partition, deadline).await {
+                Ok(result) if routing::is_outcome(&result) => result,
+                other => self.follow(other, op, partition, deadline).await?,
             },
             None => {
                 let number = identity.map(|identity| CallerNumber { identity, floor });
-                self.run(Operation::new(op, number, self.limits, deadline)).await?
+                self.run(self.operation(op, number, deadline)).await?
             }
         };
         match api::decode_reply(&result) {
@@ -156,20 +156,24 @@ impl Namespace {
             true => Call::Read { partition, query: &[] },
             false => Call::Write { route: Route::One(partition), width: 1, command: &[] },
         };
-        self.client.send(call, command, instant_of(deadline))
+        let is_tentative = self.client.retries_refusals && op.route().first() != partition;
+        self.client.send(call, command, instant_of(deadline), is_tentative)
     }
 
-    /// Goes on with an operation whose first attempt, at `partition`, was redirected.
+    fn operation(&self, op: Op<'_>, number: Option<CallerNumber>, deadline: Time) -> Operation {
+        Operation::new(op, number, self.limits, deadline).rerouting(self.client.retries_refusals)
+    }
+
+    /// Goes on with an operation whose first attempt, at `partition`, was redirected or failed.
     fn follow(
         &self,
-        redirect: Vec<u8>,
+        outcome: Result<Vec<u8>, Failure>,
         op: Op<'_>,
         partition: PartitionId,
         deadline: Time,
     ) -> impl Future<Output = Result<Vec<u8>, Failure>> {
-        let mut operation =
-            Operation::new(op, None, self.limits, deadline).sent_on(Route::One(partition));
-        operation.on_outcome(self.routes(), Ok(redirect));
+        let mut operation = self.operation(op, None, deadline).sent_on(Route::One(partition));
+        operation.on_outcome(self.routes(), outcome);
         self.run(operation)
     }
 
@@ -182,9 +186,12 @@ impl Namespace {
         let deadline = operation.deadline();
         loop {
             let now = now();
-            match operation.next(self.routes(), now) {
-                Step::Send(call) => {
-                    let outcome = self.client.call_within(call, deadline.since(now)).await;
+            let step = operation.next(self.routes(), now);
+            let is_tentative = matches!(step, Step::Try(_));
+            match step {
+                Step::Send(call) | Step::Try(call) => {
+                    let outcome =
+                        self.client.call_within(call, deadline.since(now), is_tentative).await;
                     operation.on_outcome(self.routes(), outcome);
                 }
                 Step::Pause(until) => tokio::time::sleep(until.since(now)).await,

@@ -97,6 +97,15 @@ impl Pipeline {
         self.session.submit(Call::Read { partition, query }, token)
     }
 
+    pub(crate) fn submit_tentatively(
+        &mut self,
+        call: Call<'_>,
+        timeout: Duration,
+        token: Token,
+    ) -> Result<(), Full> {
+        self.session.submit_tentatively(call, timeout, token)
+    }
+
     /// Submits a logged read. See [`Call::ReadMany`].
     pub fn submit_read_many(
         &mut self,

@@ -97,7 +97,7 @@ impl Client {
         }
         if running.sent.is_none() {
             let request = match running.operation.next(&self.cache, now) {
-                Step::Send(call) => self.request_for(running.id, call),
+                Step::Send(call) | Step::Try(call) => self.request_for(running.id, call),
                 Step::Pause(until) => {
                     running.due = until;
                     return None;

@@ -8,7 +8,7 @@ use gridlog_client::{Cluster, Identity, Namespace, NamespacePipeline, Options};
 use gridlog_metadata::{ImportBatch, NewEntry};
 use gridlog_protocol::{PartitionId, Seq};
 
-use crate::site::{Site, sharded, small, succeed};
+use crate::site::{LONG, Site, sharded, small, succeed};
 
 const FILES: u64 = 3000;
 
@@ -51,7 +51,7 @@ fn sorted_numbers() -> Vec<String> {
 async fn a_pipeline_that_knows_no_routes_learns_them_once_and_answers_each_operation_once() {
     let site = spread_site().await;
     let cluster = with_empty_cache(&site);
-    let options = Options { window: 500, timeout: crate::site::LONG, ..Options::default() };
+    let options = Options { window: 500, timeout: LONG, ..Options::default() };
     let (mut pipeline, mut sent, mut answered) =
         (NamespacePipeline::new(&cluster, options), 0, BTreeSet::new());
     while sent < FILES || pipeline.in_flight() > 0 {
@@ -140,4 +140,34 @@ async fn a_page_is_found_behind_the_empty_ranges_of_many_large_owners() {
 
     let (entries, more) = site.files.list("/v", None).await.unwrap();
     assert!(more && entries.into_iter().map(|it| it.name).eq((0..1000).map(|it| name(OWNERS, it))));
+}
+
+#[tokio::test]
+async fn a_stale_route_to_a_dead_shard_does_not_stop_a_read() {
+    let mut site = Site::new(&sharded(2)).await;
+    site.run("split --pause");
+    site.files.mkdir("/v").await.unwrap();
+    site.files.create("/v/file", 0).await.unwrap();
+    let (home, placement) = (api::partition_of("/v"), site.nodes.membership().placement.clone());
+    let other = PartitionId(home.0 ^ 1);
+    assert_ne!(placement.shard_of(home), placement.shard_of(other));
+    site.files.execute(Op::Split { path: "/v", most_split_directories: 1 }).await.unwrap();
+    move_names(&site, "a", None, other.0).await;
+
+    let (stat, clusters) =
+        (Op::Stat { path: "/v/file" }, [(); 2].map(|()| with_empty_cache(&site)));
+    let files = |cluster: &Cluster| Namespace::from(cluster.client().with_timeout(LONG));
+    for cluster in &clusters {
+        files(cluster).execute(stat).await.unwrap();
+    }
+    move_names(&site, "a", None, home.0).await;
+    site.replicas(placement.shard_of(other).0).iter().for_each(|name| site.nodes.kill(name));
+
+    files(&clusters[0]).execute(stat).await.unwrap();
+    let options = Options { timeout: LONG, ..Options::default() };
+    let mut pipeline = NamespacePipeline::new(&clusters[1], options);
+    pipeline.submit(stat, 0).unwrap();
+    while pipeline.in_flight() > 0 {
+        pipeline.drive(|_, outcome| assert!(outcome.is_ok(), "{outcome:?}")).await;
+    }
 }

@@ -82,6 +82,19 @@ impl Session {
         self.requests.submit(call, timeout, token)
     }
 
+    /// Takes a request for which its caller may know another route. If its shard is down and it
+    /// certainly had no effect, it fails at once with [`Failure::Unavailable`]. A session that
+    /// diverts any outcomes diverts that one.
+    #[inline]
+    pub fn submit_tentatively(
+        &mut self,
+        call: Call<'_>,
+        timeout: Duration,
+        token: Token,
+    ) -> Result<(), Full> {
+        self.requests.submit(call, timeout, token).map(|()| self.requests.make_tentative())
+    }
+
     /// Opens the replicated session now, rather than with the first write.
     pub fn prepare_to_write(&mut self) {
         self.requests.open_own_session();

@@ -133,6 +133,14 @@ impl Requests {
         Ok(())
     }
 
+    /// Marks the request that has just been submitted.
+    #[inline]
+    pub fn make_tentative(&mut self) {
+        if let Some(pending) = self.fresh.last().and_then(|&(tag, ..)| self.window.get(tag)) {
+            pending.is_tentative = true;
+        }
+    }
+
     pub fn open_own_session(&mut self) {
         if self.numbering.is_none() && !std::mem::replace(&mut self.is_opening, true) {
             let tag = self.window.insert(Kind::OpenOwnSession, &[], 0);
@@ -338,7 +346,9 @@ impl Requests {
         let is_latest = pending.is_latest(tag);
         let (failure, is_final) = match why {
             Refusal::Overloaded => (Failure::Overloaded, !self.options.retry_refusals),
-            Refusal::Unavailable => (Failure::Unavailable, !self.options.retry_refusals),
+            Refusal::Unavailable => {
+                (Failure::Unavailable, !self.options.retry_refusals || pending.is_tentative)
+            }
             Refusal::TooManyResults => {
                 let is_final = !self.options.retry_refusals || pending.kind.has_callers_floor();
                 (Failure::TooManyResults, is_final)
@@ -399,6 +409,7 @@ impl Requests {
     ) {
         let Some(pending) = self.window.get(tag) else { return };
         let (token, outcome) = (pending.token, outcome.map_err(|failure| pending.verdict(failure)));
+        let may_go_elsewhere = pending.is_tentative && outcome == Err(Failure::Unavailable);
         if let Kind::Write { number: Some(Number { identity, is_own: true, .. }), .. } =
             pending.kind
         {
@@ -411,7 +422,10 @@ impl Requests {
         if let Kind::ReadMany { .. } = pending.kind {
             self.parts.forget(pending.first);
         }
-        if self.should_divert.is_some_and(|should_divert| should_divert(token, outcome)) {
+        if self
+            .should_divert
+            .is_some_and(|should_divert| may_go_elsewhere || should_divert(token, outcome))
+        {
             self.diverted.push_back(self.window.divert(tag, outcome));
         } else {
             on_done(token, outcome);

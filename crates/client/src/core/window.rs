@@ -85,6 +85,8 @@ pub struct Pending {
     /// How many attempts have gone unanswered.
     pub silences: u8,
     pub refusals: Refusals,
+    /// See [`Session::submit_tentatively`](super::Session::submit_tentatively).
+    pub is_tentative: bool,
     /// What to report at the deadline, if it is certain that nothing was done.
     pub excuse: Failure,
     /// The tag of its first attempt, which also names the request.
@@ -141,6 +143,7 @@ impl Window {
             deadline: Time::NEVER,
             waiting_since: Time::NEVER,
             silences: 0,
+            is_tentative: false,
             refusals: Refusals::default(),
             excuse: Failure::Unavailable,
             first,

@@ -4,10 +4,11 @@ use std::fmt;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize};
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
+use std::time::Duration;
 
 use gridlog_metadata::Path;
 use gridlog_metadata::api::{DirectoryRoutes, MAX_EXTRA_ROUTE_BYTES, partition_of};
-use gridlog_protocol::PartitionId;
+use gridlog_protocol::{PartitionId, Time};
 
 use super::counts::{Counters, Counts};
 use super::table::Table;
@@ -29,6 +30,10 @@ const SMALL_ANSWER_BYTES: u32 = 512;
 /// read again, in case the directory has been merged.
 const COUNTS_BEFORE_A_READ: u32 = 256;
 
+/// While a shard is down, a cache checks the routes to it this often at most. Most of them are right,
+/// and every client checks with the same home partition.
+const RECHECK_INTERVAL: Duration = Duration::from_millis(500);
+
 /// A bounded cache of the volumes' routing tables. Clones share it.
 ///
 /// A lookup in a volume that is not split tests one bit. Any other takes a read lock, so a thread
@@ -45,6 +50,7 @@ struct Shared {
     /// Each is counted by its clones.
     questions: [Permit; QUESTION_COUNTS],
     questions_asked: AtomicU32,
+    next_recheck: AtomicU64,
     counters: Counters,
 }
 
@@ -69,6 +75,7 @@ impl RouteCache {
             homes: (0..words).map(|_| AtomicU64::new(0)).collect(),
             questions: Default::default(),
             questions_asked: AtomicU32::new(0),
+            next_recheck: AtomicU64::new(0),
             counters: Counters::default(),
         }))
     }
@@ -117,6 +124,12 @@ impl RouteCache {
     pub(super) fn permit_to_ask(&self, home: PartitionId) -> Option<Permit> {
         let permits = &self.0.questions[usize::from(home.0) % QUESTION_COUNTS];
         (Arc::strong_count(permits) <= QUESTIONS_AT_ONCE).then(|| permits.clone())
+    }
+
+    /// Whether it is an operation's turn to check its route to a shard that is down.
+    pub(super) fn may_recheck(&self, now: Time) -> bool {
+        let later = |next| (next <= now.0).then_some((now + RECHECK_INTERVAL).0);
+        self.0.next_recheck.fetch_update(Relaxed, Relaxed, later).is_ok()
     }
 
     /// Counts a question to `home`, and says how many routes to ask for beside those needed.

@@ -120,6 +120,12 @@ fn owner_within(
     owner.unwrap_or_else(|| partition_of(directory))
 }
 
+/// Whether `route` has a partition that `homes`, the route in volumes that are not split, has not.
+#[inline]
+pub fn leaves_homes(route: &Route, homes: &Route) -> bool {
+    route.partitions().iter().any(|partition| !homes.partitions().contains(partition))
+}
+
 fn is_volume(path: &str) -> bool {
     path.len() == 1 + gridlog_metadata::api::volume_of(path).len()
 }

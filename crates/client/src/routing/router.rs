@@ -35,6 +35,8 @@ pub struct Router {
     ready: VecDeque<usize>,
     paused: BinaryHeap<Reverse<(Time, usize)>>,
     command: Vec<u8>,
+    /// See [`Operation::rerouting`].
+    reroutes: bool,
 }
 
 /// The one partition to which the first attempt at `op` goes, if that is all there is to sending it.
@@ -60,7 +62,8 @@ impl Router {
     pub fn new(cache: RouteCache, session: &mut Session) -> Router {
         session.divert(|token, outcome| token > MAX_TOKEN || !outcome.map_or(true, is_outcome));
         let (operations, vacant, fresh, ready, paused, command) = Default::default();
-        Router { cache, operations, vacant, fresh, ready, paused, command }
+        let reroutes = session.options().retry_refusals;
+        Router { cache, operations, vacant, fresh, ready, paused, command, reroutes }
     }
 
     /// The operations that are unfinished, whether or not they have a request in the session.
@@ -104,12 +107,15 @@ impl Router {
         if !self.has_room(session) {
             return Err(Full);
         }
+        let mut is_tentative = false;
         if route.partitions().iter().any(|&home| self.cache.may_be_split(home)) {
-            route = match op_of(command) {
+            let cached = match op_of(command) {
                 // It may have to be sent as a write.
                 Op::QuotaGet { .. } => return self.submit_slowly(session, command, token),
                 op => destination::route(&self.cache.table(), op, &Needs::default()),
             };
+            is_tentative = self.reroutes && destination::leaves_homes(&cached, &route);
+            route = cached;
         }
         let call = match route {
             Route::One(partition) if is_read => Call::Read { partition, query: command },
@@ -119,7 +125,10 @@ impl Router {
                 Call::Write { route, width: 1, command }
             }
         };
-        session.submit(call, token)
+        match is_tentative {
+            true => session.submit_tentatively(call, session.options().timeout, token),
+            false => session.submit(call, token),
+        }
     }
 
     fn submit_slowly(
@@ -137,8 +146,8 @@ impl Router {
             self.on_diverted(diverted);
         }
         while let Some((token, command)) = self.fresh.pop() {
-            let index =
-                self.insert(token, Operation::encoded(command, now + session.options().timeout));
+            let operation = Operation::encoded(command, now + session.options().timeout);
+            let index = self.insert(token, operation.rerouting(self.reroutes));
             self.ready.push_back(index);
         }
         while let Some(&Reverse((_, index))) = self.paused.peek().filter(|it| it.0.0 <= now) {
@@ -162,7 +171,10 @@ impl Router {
     fn on_diverted(&mut self, Diverted { token, route, bytes, deadline, outcome }: Diverted) {
         let index = match token.checked_sub(MAX_TOKEN + 1) {
             Some(index) => index as usize,
-            None => self.insert(token, Operation::encoded(bytes, deadline).sent_on(route)),
+            None => self.insert(
+                token,
+                Operation::encoded(bytes, deadline).rerouting(self.reroutes).sent_on(route),
+            ),
         };
         let (_, operation) = self.operations[index].as_mut().expect("it awaited this outcome");
         operation.on_outcome(&self.cache, outcome);
@@ -190,6 +202,10 @@ impl Router {
         match operation.next(&self.cache, now) {
             Step::Send(call) => {
                 let taken = session.submit_within(call, left, MAX_TOKEN + 1 + index as Token);
+                taken.expect("there was room");
+            }
+            Step::Try(call) => {
+                let taken = session.submit_tentatively(call, left, MAX_TOKEN + 1 + index as Token);
                 taken.expect("there was room");
             }
             Step::Pause(until) => self.paused.push(Reverse((until, index))),

@@ -133,3 +133,17 @@ fn owners_count_again_if_the_entries_that_they_counted_have_been_deleted() {
     answer_all(&mut script, None, 0);
     assert_eq!(script.outcome(), Ok(page("", false)));
 }
+
+#[test]
+fn a_page_does_without_a_dead_owner_that_it_does_not_need() {
+    let mut script = spanning().rerouting();
+    answer(&mut script, &[1, 2], &[part(0, "a"), part(1, "")]);
+    script.expect_request(LoggedRead(vec![1, 2, 3, 4]), LIST);
+    script.deliver(Err(gridlog_client::Failure::Unavailable));
+
+    script.expect(Read(1), LIST, Reply::Redirect(Redirect::SpansRanges));
+    answer(&mut script, &[1], &[part(0, "a")]);
+    answer(&mut script, &[1, 2], &[part(0, "a"), part(1, "")]);
+    answer(&mut script, &[1, 2, 3], &[part(0, "a"), part(1, ""), part(2, "no")]);
+    assert_eq!(script.outcome(), Ok(page("an", true)));
+}

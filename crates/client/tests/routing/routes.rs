@@ -143,3 +143,21 @@ fn a_transfer_that_fresh_routes_do_not_help_is_given_back_to_its_caller() {
     script.expect(Transaction(vec![home(), 1, 9]), op, MISROUTED);
     assert_eq!(script.outcome(), Ok(MISROUTED));
 }
+
+#[test]
+fn few_routes_to_a_dead_shard_are_checked_and_each_operation_then_waits_for_it() {
+    let (cache, op) = (cache_of([slice("/v", &[("", 1)])]), create("/v/a"));
+    let unavailable = gridlog_client::Failure::Unavailable;
+    let [mut first, mut second] = [(); 2].map(|()| Script::new(&cache, op).rerouting());
+    first.expect_request(Write(1), op);
+    first.deliver(Err(unavailable));
+    first.expect(Read(home()), ask_routes("/v/a"), routes([slice("/v", &[("", 1)])]));
+    first.expect_request(Write(1), op);
+    first.deliver(Err(unavailable));
+    assert_eq!(first.outcome(), Err(unavailable));
+
+    while second.send().0 == Write(1) {
+        second.deliver(Err(unavailable));
+    }
+    assert!(second.now >= gridlog_protocol::Time(500_000));
+}

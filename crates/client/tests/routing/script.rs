@@ -95,10 +95,14 @@ impl Script {
         Script { operation, cache: cache.clone(), now: Time(0) }
     }
 
+    pub fn rerouting(self) -> Script {
+        Script { operation: self.operation.rerouting(true), ..self }
+    }
+
     /// The next step, if it is a request. If it is a pause, that passes.
     pub fn step(&mut self) -> Result<Option<(Sent, Vec<u8>)>, Ended> {
         match self.operation.next(&self.cache, self.now) {
-            Step::Send(call) => Ok(Some(describe(call))),
+            Step::Send(call) | Step::Try(call) => Ok(Some(describe(call))),
             Step::Pause(until) => {
                 self.now = until;
                 Ok(None)

@@ -89,7 +89,7 @@ impl Library {
         loop {
             let now = self.io.time();
             match operation.next(&self.cache, now) {
-                Step::Send(call) => {
+                Step::Send(call) | Step::Try(call) => {
                     let (blank, bytes) = swap_bytes(call, &[]);
                     let sent = self.io.call_within(deadline.since(now), bytes.to_vec(), |bytes| {
                         swap_bytes(blank, bytes).0

@@ -8,6 +8,7 @@
 //! **Progress.** Once an operation has asked for routes, it goes by the answers that it got itself.
 //! So other operations cannot hold it back by evicting or overwriting the shared cache.
 
+mod dead_shards;
 mod redirects;
 mod tasks;
 
@@ -19,6 +20,7 @@ use gridlog_metadata::api::{
 };
 use gridlog_protocol::{Route, Seq, Time, codec};
 
+use self::dead_shards::Rerouting;
 use self::tasks::Task;
 use super::RouteCache;
 use super::cache::Permit;
@@ -57,6 +59,7 @@ pub struct Operation {
     /// Whether an earlier step may have had an effect, or may yet have one.
     is_in_doubt: bool,
     counted: Counted,
+    rerouting: Rerouting,
 }
 
 /// The number that a caller gave its write. See [`Call::WriteAs`].
@@ -81,6 +84,8 @@ pub struct Limits {
 pub enum Step<'a> {
     /// Send this, and let it fail at the operation's deadline.
     Send(Call<'a>),
+    /// The same, but [tentatively](crate::core::Session::submit_tentatively).
+    Try(Call<'a>),
     /// Call [`Operation::next`] again at this time.
     Pause(Time),
     /// The result is an encoded [`Outcome`]. Only an operation [about the layout](Op::is_about_layout)
@@ -145,6 +150,7 @@ impl Operation {
             excuse: Failure::Unavailable,
             is_in_doubt: false,
             counted: Counted::default(),
+            rerouting: Rerouting::default(),
         }
     }
 
@@ -169,8 +175,11 @@ impl Operation {
                 return Step::Done(Err(self.verdict(self.excuse)));
             }
             match self.tasks.front() {
-                None => return Step::Send(self.attempt(cache)),
-                Some(task) if task.is_request() => return Step::Send(self.send_task(cache)),
+                None => return self.attempt(cache),
+                Some(task) if task.is_request() => {
+                    let step = self.kind_of_step();
+                    return step(self.send_task(cache));
+                }
                 Some(_) => {
                     if let Some(until) = self.run_local_task(cache, now) {
                         return Step::Pause(until.min(self.deadline));
@@ -182,6 +191,9 @@ impl Operation {
 
     pub fn on_outcome(&mut self, cache: &RouteCache, outcome: Result<Vec<u8>, Failure>) {
         self.permit = None;
+        if outcome == Err(Failure::Unavailable) && self.is_tentative() {
+            return self.on_dead_shard();
+        }
         match (self.tasks.pop_front(), outcome) {
             (None, Ok(result)) => self.on_result(cache, result),
             (Some(task), Ok(result)) => self.on_task_result(cache, task, &result),
@@ -196,10 +208,13 @@ impl Operation {
         }
     }
 
-    fn attempt(&mut self, cache: &RouteCache) -> Call<'_> {
+    fn attempt(&mut self, cache: &RouteCache) -> Step<'_> {
         if let Progress::Page(page) = &self.progress {
             self.request = codec::encode(&page.query(op_of(&self.command), self.limits));
-            return Call::ReadMany { partitions: page.owners.clone(), query: &self.request };
+            return self.kind_of_step()(Call::ReadMany {
+                partitions: page.owners.clone(),
+                query: &self.request,
+            });
         }
         if self.tried.is_none()
             && let Op::QuotaGet { path } = op_of(&self.command)
@@ -214,13 +229,13 @@ impl Operation {
         }
         self.tried = Some(route.clone());
         let (op, command) = (op_of(&self.command), &self.command[..]);
-        match (route, self.number) {
+        self.kind_of_step()(match (route, self.number) {
             (Route::One(partition), _) if op.is_read() => Call::Read { partition, query: command },
             (route, Some(CallerNumber { identity, floor })) => {
                 Call::WriteAs { identity, floor, route, width: op.width(), command }
             }
             (route, None) => Call::Write { route, width: op.width(), command },
-        }
+        })
     }
 
     fn route(&self, cache: &RouteCache) -> Route {

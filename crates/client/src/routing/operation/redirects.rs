@@ -102,6 +102,9 @@ impl Operation {
         self.progress = Progress::Page(Page { owners: first.collect(), extent: None });
         let table = cache.table();
         let usual = split_directory(&table, &path).map_or(0, |it| it.hints.owners_per_page());
+        if self.rerouting.is_page_narrow {
+            return;
+        }
         let owners = usual.max(FIRST_OWNERS_PER_PAGE);
         if !self.add_page_owners(&table, &start, owners) {
             self.ask_for_routes();
@@ -131,8 +134,9 @@ impl Operation {
     fn on_gap(&mut self, cache: &RouteCache, path: String, start: String) {
         self.note_setback();
         let Progress::Page(Page { owners: asked, .. }) = &self.progress else { unreachable!() };
-        let (owners, table) = (asked.len() * OWNERS_GROWTH, cache.table());
-        if self.setbacks >= SETBACKS_BEFORE_ALL_HOLDERS {
+        let (is_narrow, table) = (self.rerouting.is_page_narrow, cache.table());
+        let owners = if is_narrow { asked.len() + 1 } else { asked.len() * OWNERS_GROWTH };
+        if self.setbacks >= SETBACKS_BEFORE_ALL_HOLDERS && !is_narrow {
             self.tasks.push_back(Task::AskHolders(path));
         } else if asked.contains(&child_owner(&table, &path, &start)) {
             let after = Some(start.clone());

@@ -37,6 +37,8 @@ pub enum Task {
         path: String,
         after: Option<String>,
     },
+    /// Asks for routes if it is this operation's turn. See [`super::dead_shards`].
+    Recheck,
     AskHolders(String),
     /// Finds, in the routes that were just fetched, the directories that must be split.
     PlanSplits,
@@ -81,6 +83,7 @@ impl Operation {
         match self.tasks.pop_front()? {
             Task::Pause(span) => return Some(now + self.jittered(span, now)),
             Task::AwaitRoutes { waits } => self.await_routes(cache, waits),
+            Task::Recheck => self.recheck(cache, now),
             Task::PlanSplits => self.plan_splits(),
             Task::AddPageOwners { start, owners } => {
                 let table = self.own_routes.take().unwrap_or_default();
