@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use gridlog_client::api::{self, Answer, Op};
-use gridlog_client::routing::RouteCache;
+use gridlog_client::routing::{Limits, RouteCache};
 use gridlog_client::{Cluster, Identity, Namespace, NamespacePipeline, Options};
 use gridlog_metadata::{ImportBatch, NewEntry};
 use gridlog_protocol::{PartitionId, Seq};
@@ -170,4 +170,23 @@ async fn a_stale_route_to_a_dead_shard_does_not_stop_a_read() {
     while pipeline.in_flight() > 0 {
         pipeline.drive(|_, outcome| assert!(outcome.is_ok(), "{outcome:?}")).await;
     }
+}
+
+#[tokio::test]
+async fn a_large_directory_is_renamed_between_partitions_to_a_very_deep_path() {
+    let site = spread_site().await;
+    site.run("split --pause");
+    let limits = Limits { most_carried_bytes: 0, ..Limits::default() };
+    let files = Namespace::from(site.cluster.client().with_timeout(LONG)).with_limits(limits);
+    let mut deep = "/v".to_owned();
+    for _ in 0..200 {
+        deep += "/9";
+        files.mkdir(&deep).await.unwrap();
+    }
+    deep += "/moved";
+    files.mkdir("/v/1").await.unwrap();
+    files.create("/v/1/file", 0).await.unwrap();
+    files.rename("/v/1", &deep).await.unwrap();
+    let newcomer = Namespace::from(with_empty_cache(&site).client().with_timeout(LONG));
+    assert_eq!(names_in(&newcomer, &deep).await, ["file"]);
 }
