@@ -72,6 +72,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Model checking](model-checking.md)
 - [Judging histories](judging-histories.md), and [bugs found with real processes](bugs-found-with-real-processes.md)
 - [Bugs found by review](bugs-found-by-review.md), and [a review of one tree on many partitions](attacking-one-tree.md)
+- [Mending what those reviews left open](mending-open-findings.md)
 - [Periodic work has its own deadline](timers.md)
 - [Checking the executor's threads](thread-schedules.md)
 - [Importing hostile names](importing-hostile-names.md), and [requests that never left the client](unsent-requests.md)

@@ -53,14 +53,14 @@ The home adds a hash of each row that it expects a partition to have, and the pa
 that it has. A volume whose sum is not zero refuses transactions. Every split volume drops its escrow and counts.
 
 One risk remains. A directory whose rename was half done may exist twice with one ID, and the layout is keyed by ID.
-If both copies are later split and meet in one partition, an assertion can still fail.
+If both copies are later split and meet in one partition, an assertion can still fail. [Since mended](mending-open-findings.md).
 
 ## Some renames were told to try again for ever
 
 A large directory cannot be renamed between partitions below a depth of 128, or to another volume with more than 4,096
 split directories or 480 holders. Those were refused as `overloaded`, or as `unknown` under a caller's own number, and
 a careful caller repeats both. They now answer `cross_volume`, which is definite, and stands for the `EXDEV` on
-which `mv` copies. The limits themselves remain.
+which `mv` copies. The limits have [since been lifted](mending-open-findings.md#limits-that-showed-in-an-answer).
 
 ## What held
 
@@ -79,4 +79,4 @@ which `mv` copies. The limits themselves remain.
 - A rename within a volume can answer `no_space` when its target's partition is out of memory. That is
   [documented](../docs/namespace.md#space), and allowing it would let a tenant overfill a shard.
 - A dead shard can stop more than its own names. A page may ask an owner that it turns out not to need, and a client
-  whose stale route points at a dead shard gets no redirect.
+  whose stale route points at a dead shard gets no redirect. [Since mended](mending-open-findings.md).

@@ -413,7 +413,7 @@ Two things were reproduced and left, and the documents now state them:
 
 - Misrouted writes to all 65,536 partitions took a replica from 26 to 110 MiB, and to 119 MiB after a restart, while it
   reported 78 KiB of state. An empty partition is never dropped. Dropping one must also remove its older snapshot from the
-  disk, and counting it as state would let one tenant stop the others' volumes for good.
+  disk, and counting it as state would let one tenant stop the others' volumes for good. [Since mended](mending-open-findings.md).
 - An uneven backup can hold half of the creation or deletion of a volume.
 
 ## Seen and left
