@@ -118,6 +118,14 @@ fn a_volume_that_fills_a_thread_is_cut_between_directories_and_dealt_over_both_s
 }
 
 #[test]
+fn a_volume_that_nearly_fills_a_thread_is_cut_into_pieces_that_are_worth_having() {
+    let mut scene = Scene::new();
+    scene.load(home(), 0.88);
+    let job = scene.after_sampling(|number| on(scattered(number))).unwrap();
+    assert_eq!((job.reason, job.pieces.len()), (Reason::Busy, 21));
+}
+
+#[test]
 fn a_busy_volume_stays_whole_while_every_lane_has_as_much() {
     let mut scene = Scene::new();
     scene.load(home(), 0.6);
