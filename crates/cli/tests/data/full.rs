@@ -2,15 +2,16 @@
 
 use std::fs;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, future, stream};
 use gridlog_client::Error::Rejected;
 use gridlog_cluster::Layout;
 use gridlog_metadata::api::Error::NoSpace;
-use gridlog_metadata::api::{Answer, partition_of};
+use gridlog_metadata::api::{Answer, Op, partition_of};
 use gridlog_metadata::{ImportBatch, NewEntry};
 
-use crate::site::{Site, eventually, sharded};
+use crate::site::{LONG, Site, eventually, sharded};
 
 const LIMIT_MIB: u64 = 256;
 /// A machine of this size, of which the limit is 70%, must be enough.
@@ -136,6 +137,30 @@ async fn a_spread_volume_stops_as_a_whole_and_one_that_shares_its_partition_does
 }
 
 #[tokio::test]
+async fn a_volume_that_the_planner_spreads_leaves_room_on_every_shard() {
+    let site = Site::with_memory_limit(&sharded(2), 16).await;
+    for shard in 0..2 {
+        site.run(&format!("mkdir /quiet{shard}"));
+        site.move_volume(&format!("quiet{shard}"), shard);
+    }
+    site.run("mkdir /v0");
+    // An import into a split directory takes a trip each time that its names change owners.
+    let fill = |writer| fill_with(&site, writer * VOLUMES, |file| format!("{file:0240}"));
+    fill(0).await;
+    let (deadline, holders) = (Instant::now() + LONG, Op::Holders { path: "/v0" });
+    while !matches!(site.files.execute(holders).await, Ok(Answer::Holders(all)) if all.len() > 1) {
+        assert!(Instant::now() < deadline, "the planner did not spread the volume");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    future::join_all((1..WRITERS).map(fill)).await;
+
+    let paths = (0..1000).map(|file| format!("/quiet{}/{file}", file % 2));
+    let create = async |path: String| _ = site.files.create(&path, 0).await.unwrap();
+    stream::iter(paths).for_each_concurrent(64, create).await;
+    site.check_replicas_agree().await;
+}
+
+#[tokio::test]
 async fn a_move_is_refused_if_the_volume_has_only_just_become_too_large() {
     let site = two_shards_that_keep_their_volumes(16).await;
     for shard in 0..2 {
@@ -178,6 +203,10 @@ async fn renames_to_longer_names_do_not_grow_a_stopped_volume() {
 
 /// Imports files into a directory of the writer's own until one is refused, and says how many fit.
 async fn fill(site: &Site, writer: usize) -> u64 {
+    fill_with(site, writer, name).await
+}
+
+async fn fill_with(site: &Site, writer: usize, name: fn(u64) -> String) -> u64 {
     let (directory, mut count) = (directory(writer), 0);
     match site.files.mkdir(&directory).await {
         Err(Rejected(NoSpace)) => return 0,
