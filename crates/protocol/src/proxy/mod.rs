@@ -341,11 +341,12 @@ impl Proxy {
     fn on_pong(&mut self, acceptor: NodeId, sent: Time, backlog: Duration, cx: &mut Context) {
         let was_down = self.columns.pool.delay(acceptor, cx) >= DOWN;
         self.columns.pool.on_pong(acceptor, sent, backlog, cx);
-        if was_down && self.columns.pool.delay(acceptor, cx) < DOWN {
-            for round in self.rounds.values_mut() {
+        let is_back = was_down && self.columns.pool.delay(acceptor, cx) < DOWN;
+        for round in self.rounds.values_mut() {
+            if is_back {
                 round.offer(acceptor, self.progress, cx);
-                round.on_acceptor_back(&self.columns, cx);
             }
+            round.on_pong(&self.columns, cx);
         }
     }
 

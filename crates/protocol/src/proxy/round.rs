@@ -78,9 +78,9 @@ impl Round {
         grid.columns[column].iter().for_each(|&acceptor| self.offer(acceptor, progress, cx));
     }
 
-    /// An acceptor that seemed to be down has answered. The present wait may have been reckoned from
-    /// its silence, so it is cut to what it would be now.
-    pub fn on_acceptor_back(&mut self, columns: &Columns, cx: &Context) {
+    /// An acceptor has answered a ping. The present wait may have been reckoned from its silence,
+    /// however short that was, so it is cut to what it would be now.
+    pub fn on_pong(&mut self, columns: &Columns, cx: &Context) {
         self.wait = self.wait.min(time_to_wait(self.attempts, columns, cx));
         self.resend = self.resend.min(cx.now + self.wait);
     }

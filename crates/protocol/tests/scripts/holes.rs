@@ -214,3 +214,21 @@ fn a_proxy_retries_soon_once_the_acceptors_are_back_even_if_their_first_answers_
     let repeats = c.sent(&format!("{proxy} > a Accept"));
     assert!(repeats.iter().any(|sent| sent.proposal() == Some(&vote)));
 }
+
+/// Until its first slots are chosen, a leader gives out no others that would show them up as holes.
+#[test]
+fn a_round_does_not_wait_for_seconds_because_the_acceptors_were_briefly_silent() {
+    let mut c = Cluster::formatted(MAJORITY);
+    c.lose("p > a Accept");
+    ["a1", "a2", "a3", "l1", "p1"].into_iter().for_each(|name| c.start(name));
+    for _ in 0..5 {
+        c.next("p1 > a1 Accept");
+    }
+    // The next attempt is made in a silence that is too short for the acceptors to count as down.
+    c.run_ms(140);
+    c.lose("a > p Pong");
+    c.next("p1 > a1 Accept");
+    c.heal();
+    c.run_ms(600);
+    assert!(c.leads("l1"), "the first slot is not chosen");
+}
