@@ -8,8 +8,8 @@
 
 use super::Acceptor;
 use crate::grid::Standing;
-use crate::wire::message::Progress;
-use crate::{Ballot, Context, LogId};
+use crate::wire::message::{LogInquiry, Progress};
+use crate::{Ballot, Context, LogId, Ticket};
 
 impl Acceptor {
     /// The log that it holds.
@@ -17,8 +17,15 @@ impl Acceptor {
         self.ledger.log()
     }
 
-    pub fn standing(&self) -> Standing {
-        self.standing
+    pub fn answer_log_inquiry(&self, ticket: Ticket) -> LogInquiry {
+        let (is_held, history) = (self.log().is_some(), self.history.clone());
+        LogInquiry::Answer {
+            ticket,
+            is_held,
+            standing: self.standing,
+            format: self.format,
+            history,
+        }
     }
 
     /// Whether `log` is named after the ballot that this disk has promised, or after its vote for

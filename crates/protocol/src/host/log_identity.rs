@@ -21,10 +21,11 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use super::{Host, ReplicaRole};
+use crate::disk_history::DiskHistory;
 use crate::grid::Standing;
 use crate::timeouts::log_inquiry_period;
 use crate::wire::message::{Envelope, LogInquiry, Message};
-use crate::{Context, Grid, LogId, NodeId, Note, Ticket, Time};
+use crate::{Context, FormatId, Grid, LogId, NodeId, Note, Ticket, Time};
 
 /// How many messages a node keeps while it finds out whether to join their log. That takes one
 /// round trip, and their senders would wait far longer before they sent them again.
@@ -46,15 +47,29 @@ pub(super) struct LogDiscovery {
 struct Inquiry {
     /// Only answers with this ticket count, so none is from before the inquiry began.
     ticket: Ticket,
-    answers: BTreeMap<NodeId, (Option<LogId>, Standing)>,
+    /// Those since it last asked. Acceptors that were in no log at different times are no quorum.
+    answers: BTreeMap<NodeId, Answer>,
+}
+
+struct Answer {
+    log: Option<LogId>,
+    standing: Standing,
+    format: Option<FormatId>,
+    history: DiskHistory,
 }
 
 impl Inquiry {
-    /// Whether the acceptors that are in `log` could elect a leader by themselves.
+    /// Whether the acceptors that are in `log` could elect a leader by themselves. As in an election,
+    /// a disk counts as lost if any of them knows that it was formatted a second time.
     fn has_quorum_in(&self, log: Option<LogId>, grid: &Grid) -> bool {
-        grid.is_election_quorum(|node| {
-            self.answers.get(&node).and_then(|&(its, standing)| (its == log).then_some(standing))
-        })
+        let in_log = self.answers.values().filter(|answer| answer.log == log);
+        let standing = |node| {
+            let answer = self.answers.get(&node).filter(|answer| answer.log == log)?;
+            let is_second_format = answer.standing.relies_on_disk()
+                && in_log.clone().any(|peer| peer.history.contradicts(node, answer.format));
+            Some(if is_second_format { Standing::Lost } else { answer.standing })
+        };
+        grid.is_election_quorum(standing)
     }
 }
 
@@ -68,6 +83,7 @@ impl LogDiscovery {
     pub fn poll(&mut self, cx: &mut Context) {
         let is_in_doubt = cx.log.is_none() || self.inquiry.is_some();
         if is_in_doubt && cx.every(&mut self.next_ask, log_inquiry_period(cx)) {
+            self.inquiry.iter_mut().for_each(|inquiry| inquiry.answers.clear());
             let ask = Message::Log(LogInquiry::Ask { ticket: self.begin_inquiry(cx) });
             cx.membership.clone().grid.acceptors().for_each(|node| cx.send(node, ask.clone()));
         }
@@ -128,13 +144,12 @@ impl<R: ReplicaRole> Host<R> {
         match inquiry {
             LogInquiry::Ask { ticket } => {
                 let Some(acceptor) = &self.acceptor else { return };
-                let (is_held, standing) = (acceptor.log().is_some(), acceptor.standing());
-                self.cx.send(from, Message::Log(LogInquiry::Answer { ticket, is_held, standing }));
+                self.cx.send(from, Message::Log(acceptor.answer_log_inquiry(ticket)));
             }
-            LogInquiry::Answer { ticket, is_held, standing } => {
+            LogInquiry::Answer { ticket, is_held, standing, format, history } => {
                 let open = self.discovery.inquiry.as_mut();
                 let Some(inquiry) = open.filter(|it| it.ticket == ticket) else { return };
-                inquiry.answers.insert(from, (log, standing));
+                inquiry.answers.insert(from, Answer { log, standing, format, history });
                 let is_settled = match self.cx.log {
                     None => is_held,
                     Some(_) => inquiry.has_quorum_in(log, &self.cx.membership.grid),

@@ -54,17 +54,19 @@ pub enum Message {
 }
 
 /// How a node finds out which log the acceptors are in. These alone pass between logs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LogInquiry {
     Ask {
         ticket: Ticket,
     },
     /// From an acceptor. The answer is in the envelope. `is_held` says that the acceptor has that
-    /// ID in its vote log, and has not only been told it.
+    /// ID in its vote log, and has not only been told it. The rest is as in its report to a candidate.
     Answer {
         ticket: Ticket,
         is_held: bool,
         standing: Standing,
+        format: Option<FormatId>,
+        history: DiskHistory,
     },
 }
 

@@ -429,3 +429,51 @@ fn one_disk_from_before_the_log_began_makes_no_node_leave_the_log() {
 fn one_disk_of_an_earlier_log_makes_no_node_leave_the_log() {
     assert_nobody_follows_a1(Disk::holding(LogId(u64::MAX)), &mut Cluster::new(UNANIMOUS));
 }
+
+fn assert_stays_in_its_log(name: &str, c: &mut Cluster) {
+    let log = c.log_id(name).expect("it is in a log");
+    c.forget_sent();
+    for _ in 0..300 {
+        c.run_ms(1);
+        assert_eq!(c.log_id(name), Some(log));
+    }
+    assert!(!c.sent(&format!("a > {name} Log")).is_empty());
+}
+
+/// `a1` would tell any candidate that `a2` has run before, so the two could elect nobody.
+#[test]
+fn a_second_format_and_an_acceptor_that_missed_the_first_slot_make_no_node_leave_the_log() {
+    let mut c = Cluster::formatted(MAJORITY);
+    c.settings.trust_disks = true;
+    ["a1", "a2", "a3", "l1"].into_iter().for_each(|name| c.start(name));
+    c.run_until("a1 is admitted", |c| c.is_voter("a1"));
+    c.isolate("a1");
+    ["l1", "p1"].into_iter().for_each(|name| c.start(name));
+    c.run_until("the log begins", |c| c.log_id("p1").is_some());
+    c.crash("l1");
+    c.heal();
+    c.isolate("a3");
+    c.start_on("a2", Disk::formatted_as(FormatId(2)));
+    assert_eq!([c.log_id("a1"), c.log_id("a2")], [None, None]);
+    assert_stays_in_its_log("p1", &mut c);
+}
+
+#[test]
+fn acceptors_that_were_in_no_log_at_different_times_make_no_node_leave_the_log() {
+    let mut c = Cluster::new(MAJORITY);
+    c.settings.trust_disks = true;
+    c.lose("a3 > p2 Log");
+    c.lose("a > a1 Log");
+    c.start_on("a1", Disk::formatted_as(FormatId(2)));
+    c.lose("a2 > p2 Log");
+    c.next("a1 > p2 Log");
+    c.heal();
+    c.lose("a > p2 Log");
+    c.run_until("a1 votes again", |c| c.is_voter("a1"));
+    c.run_ms(100);
+    c.heal();
+    c.lose("a1,a3 > p2 Log");
+    c.lose("a > a2 Log");
+    c.start_on("a2", Disk::formatted_as(FormatId(3)));
+    assert_stays_in_its_log("p2", &mut c);
+}

@@ -38,7 +38,8 @@ const LIMIT_MS: u64 = 10_000;
 
 pub struct Cluster {
     first: Arc<Membership>,
-    settings: Settings,
+    /// For the nodes that start from now on.
+    pub settings: Settings,
     nodes: BTreeMap<String, Node>,
     now: Time,
     starts: u64,
