@@ -117,12 +117,12 @@ impl Leader {
         let own = self.delays(cx);
         self.watch.on_ping(standby, delays, own, cx);
         if self.term.is_some() && self.watch.is_outdone_by(standby, cx) {
-            self.hand_over(standby, cx);
+            self.invite(standby, cx);
         } else if self.term.is_some() && self.change.is_none() && self.watch.is_calmer(standby, cx)
         {
             cx.note(Note::HandoversForSpeed);
             self.watch.remember_as_leader(own, cx);
-            self.hand_over(standby, cx);
+            self.invite(standby, cx);
         } else if self.is_in_office() && self.is_effective(cx) {
             cx.send(standby, Message::Leader(ToLeader::Pong));
         }
@@ -169,9 +169,15 @@ impl Leader {
         self.draining = true;
     }
 
-    fn hand_over(&mut self, heir: NodeId, cx: &mut Context) {
+    /// Asks a standby to take over, and leads on until it has. It may be unable to reach the acceptors.
+    fn invite(&mut self, heir: NodeId, cx: &mut Context) {
         tracing::info!(to = cx.membership.name_of(heir), "handing over");
         cx.send(heir, Message::Leader(ToLeader::TakeOver));
+        self.watch.on_invitation();
+    }
+
+    fn hand_over(&mut self, heir: NodeId, cx: &mut Context) {
+        self.invite(heir, cx);
         self.step_down(cx.patience() * 5, cx);
     }
 

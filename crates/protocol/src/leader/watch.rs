@@ -120,7 +120,13 @@ impl Watch {
     pub fn remember_as_leader(&mut self, own: Delays, cx: &Context) {
         let until = cx.now + cx.settings.patience * MEMORY_PATIENCES;
         self.as_leader = (own.usual.unwrap_or_default(), until);
-        self.standbys.values_mut().for_each(|standby| standby.calmer_since = None);
+    }
+
+    /// A standby has been asked to take over, so every comparison begins again.
+    pub fn on_invitation(&mut self) {
+        for standby in self.standbys.values_mut() {
+            (standby.quicker_since, standby.calmer_since) = (None, None);
+        }
     }
 
     /// The standbys that are up, quickest first.

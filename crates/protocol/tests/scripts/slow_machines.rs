@@ -199,6 +199,32 @@ fn a_leader_that_is_usually_late_gives_way_and_does_not_soon_take_over_again() {
     assert!(c.leads("l2"));
 }
 
+/// A standby's delays are those to the proxy leaders, which say nothing of its links to acceptors.
+#[test]
+fn a_leader_does_not_give_way_to_a_calmer_standby_that_cannot_be_elected() {
+    let mut c = Cluster::new(MAJORITY);
+    let ballot = c.ballot("l1");
+    c.lose("l2 > a");
+    run_with_late(&mut c, "l1", 8000);
+    assert!(c.count("l1", Note::HandoversForSpeed) > 0);
+    assert!(c.leads("l1") && c.ballot("l1") == ballot);
+}
+
+#[test]
+fn a_leader_does_not_give_way_to_a_much_quicker_standby_that_cannot_be_elected() {
+    let mut c = Cluster::new(MAJORITY);
+    let ballot = c.ballot("l1");
+    c.lose("l2 > a");
+    c.hold("p > l1 ProxyPong");
+    for _ in 0..25 {
+        c.next("p2 > l1 ProxyPong");
+        c.run_ms(15);
+        c.release("p > l1 ProxyPong");
+        assert!(c.leads("l1") && c.ballot("l1") == ballot);
+    }
+    assert!(!c.sent("l1 > l2 TakeOver").is_empty());
+}
+
 #[test]
 fn a_column_that_is_usually_late_gets_few_slots() {
     let mut c = Cluster::new(GRID);
