@@ -1,10 +1,11 @@
 //! What every part of a simulated world shares.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
 use gridlog_protocol::access::Credentials;
+use gridlog_protocol::grid::Standing;
 use gridlog_protocol::wire::message::{Envelope, Message, ToAcceptor, ToLeader};
 use gridlog_protocol::{ClientId, ConnId, LogId, NodeId, Time, codec};
 use rand::Rng;
@@ -42,6 +43,8 @@ pub struct Env {
     pub oracle: Oracle,
     /// The oracle of the earlier log, if the log has begun again. Nothing more is chosen there.
     pub earlier: Option<Oracle>,
+    /// The nodes whose disks have ever been emptied or rolled back.
+    pub replaced_disks: BTreeSet<NodeId>,
     pub counts: BTreeMap<&'static str, u64>,
     /// Of every byte sent, and when.
     pub fingerprint: u64,
@@ -66,6 +69,7 @@ impl Env {
             backups: Vec::new(),
             oracle,
             earlier: None,
+            replaced_disks: BTreeSet::new(),
             counts: BTreeMap::new(),
             fingerprint: 0,
             traffic: None,
@@ -84,6 +88,15 @@ impl Env {
 
     pub fn is_earlier(&self, log: Option<LogId>) -> bool {
         log.is_some() && self.earlier.as_ref().is_some_and(|earlier| earlier.log.id() == log)
+    }
+
+    /// Whether the first grid has been retired, and has had so many disks replaced that they could
+    /// hold an election. To a node that knows of no other grid, that is a log beginning again.
+    pub fn is_first_grid_gone(&self) -> bool {
+        let first = &self.scenario.first.grid;
+        let standing = |node| self.replaced_disks.contains(&node).then_some(Standing::Vouched);
+        self.oracle.log.memberships().iter().any(|later| later.grid.columns != first.columns)
+            && first.is_election_quorum(standing)
     }
 
     /// The oracle that judges whatever claims to be of `log`.

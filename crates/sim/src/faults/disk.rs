@@ -73,6 +73,7 @@ impl Nemesis {
         env: &mut Env,
     ) {
         node.stop(Ending::PowerCut, env);
+        env.replaced_disks.insert(node.id);
         node.disk.is_old = image.is_some();
         let empty =
             || DiskImage { files: Snapshot::default(), membership: node.configured.clone() };

@@ -250,7 +250,7 @@ impl Process {
                     matches!(envelope.message, Message::Leader(ToLeader::AlreadyCommitted { .. }));
                 let log = self.host.cx.log;
                 self.host.on_message(from, envelope);
-                let may_leave = log.is_none() || env.earlier.is_some();
+                let may_leave = log.is_none() || env.earlier.is_some() || env.is_first_grid_gone();
                 require!(Progress, may_leave || self.host.cx.log == log, "{me} left the only log");
                 if is_overtaken && let Some(leader) = self.host.status().leader {
                     env.count("recoveries_overtaken", 1);
