@@ -26,6 +26,8 @@ use crate::tree::TreeScenario;
 
 const STATELESS: [Role; 4] = [Role::Batcher, Role::Leader, Role::Proxy, Role::Unbatcher];
 const TINY_SHARE: f64 = 0.8;
+/// The share of the seeds in which nodes may take the short write path. The rest relay every slot.
+const SHORT_PATH_SHARE: f64 = 0.7;
 /// The share of the seeds that try to bring a past grid back to life.
 const REVIVAL_SHARE: f64 = 0.15;
 /// That takes two changes of membership first, so their storms last at least this long.
@@ -104,6 +106,7 @@ impl Scenario {
             settings: Settings {
                 patience: PATIENCE,
                 messages_per_second,
+                short_path: rng.random_bool(SHORT_PATH_SHARE),
                 trim_slack: PATIENCE * pick(rng, [0, 0, 5, 200]),
                 trust_disks: rng.random_bool(0.25),
                 state_limit_bytes: if rng.random_bool(0.1) {

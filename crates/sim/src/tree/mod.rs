@@ -15,7 +15,7 @@ use std::time::Duration;
 use gridlog_client::routing::Limits;
 use gridlog_metadata::api::{MAX_CARRIED_BYTES, MAX_SPLIT_DIRECTORIES};
 use gridlog_protocol::access::Rights;
-use gridlog_protocol::{AutoSplit, Membership, Settings, Time};
+use gridlog_protocol::{AutoSplit, Membership, Time};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -104,7 +104,6 @@ fn draw(rng: &mut SmallRng) -> Scenario {
     };
     Scenario {
         first: Arc::new(first),
-        settings: Settings { short_path: rng.random_bool(0.3), ..usual.settings },
         // A split or a rename takes many trips through the log, so in most runs the cluster must
         // serve for some time between faults.
         weather: if rng.random() { Weather::FAIR } else { usual.weather },
