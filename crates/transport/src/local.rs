@@ -13,8 +13,11 @@
 //!
 //! Both messages travel inside TLS, and each side sends nothing more until the exchange is over.
 
+use std::fs;
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::{UnixListener, UnixStream};
+use std::sync::LazyLock;
 
 use nix::sys::socket::getsockopt;
 use nix::sys::socket::sockopt::PeerCredentials;
@@ -27,9 +30,17 @@ const MOST_ADDRESS_BYTES: usize = 96;
 /// The kernel reports this ID for every user that the asker's user namespace has no name for.
 const UNMAPPED_USER: u32 = 65_534;
 
-/// The ID of the user that listens on the socket, as the client's kernel reports it.
+/// The inode of this process's user namespace, or zero if it cannot be found out.
+static OWN_NAMESPACE: LazyLock<u64> =
+    LazyLock::new(|| fs::metadata("/proc/self/ns/user").map_or(0, |it| it.ino()));
+
+/// The user that listens on the socket, as the client's kernel reports it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ListenerUser(pub u32);
+pub struct ListenerUser {
+    pub id: u32,
+    /// The client's user namespace. In another, the same ID may be another user's.
+    pub namespace: u64,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
@@ -40,20 +51,27 @@ pub enum Verdict {
 
 impl ListenerUser {
     pub fn of(socket: &UnixStream) -> io::Result<ListenerUser> {
-        Ok(ListenerUser(getsockopt(socket, PeerCredentials)?.uid()))
+        let id = getsockopt(socket, PeerCredentials)?.uid();
+        Ok(ListenerUser { id, namespace: *OWN_NAMESPACE })
     }
 
-    pub fn to_bytes(self) -> [u8; 4] {
-        self.0.to_le_bytes()
+    pub fn to_bytes(self) -> Vec<u8> {
+        [&self.id.to_le_bytes()[..], &self.namespace.to_le_bytes()].concat()
     }
 
-    pub fn from_bytes(bytes: [u8; 4]) -> ListenerUser {
-        ListenerUser(u32::from_le_bytes(bytes))
+    /// Takes one from the front of `bytes`, if all of it is there.
+    pub fn take(bytes: &mut &[u8]) -> Option<ListenerUser> {
+        let (&id, rest) = bytes.split_first_chunk()?;
+        let (&namespace, rest) = rest.split_first_chunk()?;
+        *bytes = rest;
+        Some(ListenerUser { id: u32::from_le_bytes(id), namespace: u64::from_le_bytes(namespace) })
     }
 
     /// What a sidecar in this process answers.
     pub fn verdict(self) -> Verdict {
-        let is_ours = self.0 == rustix::process::geteuid().as_raw() && self.0 != UNMAPPED_USER;
+        let own =
+            ListenerUser { id: rustix::process::geteuid().as_raw(), namespace: *OWN_NAMESPACE };
+        let is_ours = self == own && own.id != UNMAPPED_USER && own.namespace != 0;
         if is_ours { Verdict::DropTls } else { Verdict::KeepTls }
     }
 }

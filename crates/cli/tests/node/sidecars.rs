@@ -169,9 +169,13 @@ async fn a_sidecar_drops_tls_only_for_a_client_that_is_connected_to_it_directly(
     assert_eq!(greet(&mut handshake(own, Verdict::DropTls).sock), Some(Ok(sidecar)));
 
     // This is what a client reports when another user's process relays its handshake.
-    let relay = ListenerUser(own.0 + 1);
-    assert_eq!(greet(&mut handshake(relay, Verdict::KeepTls).sock), None);
-    assert_eq!(greet(&mut handshake(relay, Verdict::KeepTls)), Some(Ok(sidecar)));
+    let relay = ListenerUser { id: own.id + 1, ..own };
+    // In a container with IDs of its own, that user may have the number that the sidecar has here.
+    let relay_in_container = ListenerUser { namespace: own.namespace + 1, ..own };
+    for relay in [relay, relay_in_container] {
+        assert_eq!(greet(&mut handshake(relay, Verdict::KeepTls).sock), None);
+        assert_eq!(greet(&mut handshake(relay, Verdict::KeepTls)), Some(Ok(sidecar)));
+    }
 }
 
 #[tokio::test]

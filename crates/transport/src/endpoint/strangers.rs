@@ -104,12 +104,7 @@ impl Endpoint {
 
     /// Settles with a [local](crate::local) client whether to go on with TLS.
     fn read_listener_user(&mut self, key: Key, bytes: &[u8]) -> Result<(), Hangup> {
-        let take = |bytes: &mut &[u8]| {
-            Ok(bytes.split_first_chunk().map(|(&user, rest)| {
-                *bytes = rest;
-                ListenerUser::from_bytes(user)
-            }))
-        };
+        let take = |bytes: &mut &[u8]| Ok(ListenerUser::take(bytes));
         let connection = &mut self.connections[key];
         let Some((user, early)) = connection.read_opening(bytes, take)? else { return Ok(()) };
         if !early.is_empty() {
