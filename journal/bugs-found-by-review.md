@@ -416,6 +416,27 @@ Two things were reproduced and left, and the documents now state them:
   disk, and counting it as state would let one tenant stop the others' volumes for good. [Since mended](mending-open-findings.md).
 - An uneven backup can hold half of the creation or deletion of a volume.
 
+## A review of the short path, slow machines and sidecars
+
+The short path was read against every way of losing or changing a vote, and no wrong answer was found. Its acceptors
+vote through the same function as before, its replicas count by the proxy's rule, and a payload's name has one content.
+Nothing was found in hedged reads, second answers or the confirmation of sessions either. These five were reproduced:
+
+| What happened | Why | What changed | Test |
+| --- | --- | --- | --- |
+| A standby that could not reach the acceptors made a healthy leader resign, again and again, for half a second or more each time | Standbys are compared by their delays to the proxy leaders, and the leader stepped down as it sent the invitation | It leads until the standby's ballot fences it | `a_leader_does_not_give_way_to_a_calmer_standby_that_cannot_be_elected`, and the next |
+| After a lossy spell, a leader's first slot waited over 3 s while every acceptor answered. Two seeds in 108,000 | A round's wait was reckoned from a silence of 90 ms, and multiplied by its backoff. [The earlier fix](keeping-logs-apart.md) covered only acceptors that had counted as down | Every pong may shorten the wait | `a_round_does_not_wait_for_seconds_because_the_acceptors_were_briefly_silent` |
+| A node left the only log. Three seeds | One acceptor had missed the first slot, and another was formatted a second time. An election would have found that out, but the inquiry did not ask | Its answers carry the disks' history | `a_second_format_and_an_acceptor_that_missed_the_first_slot_make_no_node_leave_the_log` |
+| The same, in one more seed | An inquiry joined answers that were a second apart, from acceptors that were never blank together | It forgets its answers each time that it asks | `acceptors_that_were_in_no_log_at_different_times_make_no_node_leave_the_log` |
+| A sidecar could drop TLS for a connection that went through another user's relay | It compared user IDs as numbers. A client in a user namespace was told 0 for a listener whose ID on the host was 1234 | The client also names its namespace | `a_sidecar_drops_tls_only_for_a_client_that_is_connected_to_it_directly` |
+
+Leaving a log is as safe as a restart, so those two cost only time. A fifth seed that left the log was the oracle's fault. The node had been
+cut off while the whole first grid was retired and its disks were emptied, which it cannot tell from a log that begins again.
+The oracle now excuses that case alone. The relay was shown in two halves, the kernel's answer and the sidecar's verdict, and not end to end.
+
+The simulator had stopped running the relayed path by itself. Now 30% of its seeds do, 28% have the short path on every node,
+and in the rest the nodes disagree.
+
 ## Seen and left
 
 - A proxy looks through its whole queue to tell whether a batch is a repeat. That is quadratic during
