@@ -92,3 +92,14 @@ At 200,000 a second we froze a replica, an acceptor, each proxy and each leader 
 active proxy delayed requests by up to 142 ms. The frozen leader delayed them by 223 ms, with a gap of 159 in the answers, as in the older build.
 A standby on another host now pings eight times in a patience, and takes over after one patience instead of two. On one host
 it still waits for two, since a leader there is more likely to be short of a core than frozen.
+Scripts show a takeover within 120 ms. That change, and the final rule for pauses, have not been compared with their absence between machines.
+
+## What is open
+
+- **The cost on one machine** should be nil, since none of this is active among nodes of one host. We could not confirm it. Four
+  alternating pairs at 200,000 a second, with development builds on a very busy machine, gave 8.0, 8.7, 7.8 and 9.6 µs of the nodes' CPU
+  an operation before, and 9.7, 8.4, 10.9 and 9.5 after.
+- **The number of active proxies follows the bytes that got through.** A proxy that is full below 100 MB/s therefore calls in no
+  spare. And once three or more are active, a batcher's own three are all active ones. Proxies should also report their queues.
+- **Under heavy load the active set keeps changing,** about a hundred times in the life of one cluster of 71 machines. Load probably makes a proxy
+  later than a spare by more than the margin. A change costs no election, but it was meant to be rare.
