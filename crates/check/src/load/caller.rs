@@ -18,6 +18,9 @@ use crate::history::{OwnedOp, Reply};
 
 const LONGEST_PAUSE: Duration = Duration::from_millis(3);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(30);
+/// A session keeps its newest results in every partition, and callers keep moving to new partitions.
+/// So one that numbers its writes closes its session after this many, or it would fill its share.
+const WRITES_PER_SESSION: u64 = 4096;
 /// While volumes are being split, some callers find a routing table full at this many directories.
 const TINY_TABLE: u32 = 2;
 
@@ -111,6 +114,10 @@ impl Caller {
     }
 
     async fn next_identity(&mut self) -> Result<Identity, Failure> {
+        if let Some(full) = self.identity.take_if(|last| last.seq.0 == WRITES_PER_SESSION) {
+            // If this fails, the session expires.
+            _ = self.clients[0].client().close_session(full.client).await;
+        }
         let next = match self.identity {
             Some(last) => Identity { seq: Seq(last.seq.0 + 1), ..last },
             None => {

@@ -1,9 +1,8 @@
 //! The hostile tenant's volumes, and the ways in which it can send requests.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anstream::eprintln;
 use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use gridlog_client::Namespace;
@@ -25,9 +24,6 @@ pub const WIDE_DIRECTORY: &str = "/hostile/wide";
 const FEED_CHANGES: usize = 16_000;
 /// How many writes are in flight while those changes are made.
 const CONCURRENT_CHANGES: usize = 256;
-/// Longer than a session lasts.
-const FEED_TIMEOUT: Duration = Duration::from_secs(150);
-const FEED_RETRY_PAUSE: Duration = Duration::from_secs(5);
 /// A paced attack sends this many writes in each interval, which is 2,000 a second.
 const PACED_WRITES: usize = 20;
 const PACED_INTERVAL: Duration = Duration::from_millis(10);
@@ -226,21 +222,7 @@ pub async fn create_files(files: &Namespace) -> Result<()> {
 }
 
 /// Has the change feed record many changes, and returns the position before the first.
-///
-/// The sessions of earlier attacks keep their shares of the replicas' memory until they expire, and
-/// until then so many writes at once may be refused.
 pub async fn fill_feed(files: &Namespace) -> Result<Position> {
-    let deadline = Instant::now() + FEED_TIMEOUT;
-    loop {
-        match try_to_fill_feed(files).await {
-            Err(error) if Instant::now() < deadline => eprintln!("filling the feed again: {error}"),
-            outcome => return outcome,
-        }
-        tokio::time::sleep(FEED_RETRY_PAUSE).await;
-    }
-}
-
-async fn try_to_fill_feed(files: &Namespace) -> Result<Position> {
     let start = files.watch(VOLUME, None).await?.position();
     let changes = stream::iter(0..FEED_CHANGES).map(|_| files.execute(change(FILE)));
     changes.buffer_unordered(CONCURRENT_CHANGES).try_for_each(async |_| Ok(())).await?;
