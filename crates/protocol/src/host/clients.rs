@@ -9,10 +9,16 @@ use crate::codec::{self, Malformed};
 use crate::tenants::{Admitted, Charge, Cost, Sender, Served, Turn, price};
 use crate::wire::frontend::{Admin, Refusal, Request, Response, Welcome};
 use crate::wire::status::ProcessStatus;
-use crate::{ConnId, Effect, Note, Principal, Stage, Tag};
+use crate::{ConnId, Effect, Note, Principal, Route, Stage, Tag};
 
 impl<R: ReplicaRole> Host<R> {
+    /// A handshake is usually free, so that clients can move quickly after a failure. But a tenant that
+    /// is not reading the connections that it has pays for a new client's two, here and at a batcher.
     pub fn on_client_open(&mut self, conn: ConnId, credentials: Credentials) {
+        if self.receipts.is_slow_reader(credentials.principal, self.cx.now) {
+            let charge = Charge { cost: price::CONNECTION * 2, ..Charge::default() };
+            self.charge(credentials.principal, charge);
+        }
         self.clients.insert(conn, credentials);
     }
 
@@ -62,11 +68,16 @@ impl<R: ReplicaRole> Host<R> {
             let answered_before = self.cx.answered_bytes;
             cost += price::REQUEST;
             outcome = self.take_request(conn, &rights, requests).map(|request| {
-                if let Some(Request::Admin { .. }) = request {
+                let Some(request) = request else { return };
+                cost += price::NAMED_PARTITION * listed_partitions(&request);
+                if !self.authorize(conn, &rights, &request) {
+                    return;
+                }
+                if let Request::Admin { .. } = request {
                     cost += price::ORDER;
                     measure(&mut self.cx.process);
                 }
-                request.into_iter().for_each(|request| self.serve(&mut sender, request));
+                self.serve(&mut sender, request);
             });
             cost += price::ANSWER_BYTE * (self.cx.answered_bytes - answered_before);
         }
@@ -93,7 +104,7 @@ impl<R: ReplicaRole> Host<R> {
         self.clients.get_mut(&conn).expect("requests come only from open connections")
     }
 
-    /// Takes the next request off `requests`. `None` if it has been denied.
+    /// Takes the next request off `requests`. `None` if it is an order that has been denied.
     #[inline]
     fn take_request<'a>(
         &mut self,
@@ -111,8 +122,7 @@ impl<R: ReplicaRole> Host<R> {
             self.cx.answer(conn, &Response::Refused { tag, why: Refusal::Denied });
             return Ok(None);
         }
-        let request = codec::take(requests)?;
-        Ok(self.authorize(conn, rights, &request).then_some(request))
+        codec::take(requests).map(Some)
     }
 
     /// Whether the request is permitted. If it is not, the client is told so.
@@ -197,5 +207,14 @@ impl<R: ReplicaRole> Host<R> {
             (Admin::Vouch, _, None) => Err("this node is not an acceptor".into()),
         };
         self.cx.answer(conn, &Response::Done { tag, outcome });
+    }
+}
+
+#[inline]
+fn listed_partitions(request: &Request<'_>) -> usize {
+    match request {
+        Request::ReadMany { partitions, .. }
+        | Request::Write { route: Route::Many(partitions), .. } => partitions.len(),
+        _ => 0,
     }
 }

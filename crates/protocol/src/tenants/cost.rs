@@ -47,6 +47,8 @@ pub mod price {
 
     /// Any request, even one that is refused or has no effect.
     pub const REQUEST: Cost = Cost::from_nanos(200);
+    /// Each partition that a transaction or a logged read names: decoding, checking and locating it.
+    pub const NAMED_PARTITION: Cost = Cost::from_nanos(50);
     /// A byte of an answer that the node gives by itself. Replicas charge for their own answers.
     pub const ANSWER_BYTE: Cost = Cost::from_nanos(16);
     /// An operator's order.
@@ -68,7 +70,8 @@ pub mod price {
     pub const ADDRESSED_COPY: Cost = Cost::from_micros(1);
     /// Each participant in a transaction: it takes locks, logs a vote and commits.
     pub const PARTICIPANT: Cost = Cost::from_micros(10);
-    /// Giving one vote to one participant. Every participant gets every vote.
+    /// Giving one vote to one participant. Votes are usually combined, but a tenant can make its
+    /// participants vote one at a time.
     pub const VOTE_DELIVERY: Cost = Cost::from_nanos(500);
     /// Each partition's part of a logged read. Unlike queries, parts are not answered in groups.
     pub const LOGGED_PART: Cost = Cost::from_micros(4);

@@ -91,12 +91,15 @@ impl Receipts {
         self.slow_readers.insert(tenant, now + SLOW_READER_TIME);
     }
 
+    pub fn is_slow_reader(&self, tenant: Principal, now: Time) -> bool {
+        self.slow_readers.get(&tenant).is_some_and(|&until| now < until)
+    }
+
     pub fn on_ask(&mut self, replica: NodeId, receipt: Receipt, cx: &mut Context) {
-        match self.slow_readers.get(&receipt.principal) {
-            Some(&until) if cx.now < until => {
-                self.delayed.push_back((cx.now + RECEIPT_DELAY, replica, receipt));
-            }
-            _ => cx.send(replica, Message::Replica(ToReplica::Receipt(receipt))),
+        if self.is_slow_reader(receipt.principal, cx.now) {
+            self.delayed.push_back((cx.now + RECEIPT_DELAY, replica, receipt));
+        } else {
+            cx.send(replica, Message::Replica(ToReplica::Receipt(receipt)));
         }
     }
 

@@ -512,3 +512,28 @@ fn a_byte_of_a_large_command_costs_more_than_a_byte_of_a_small_one() {
     let (small, large) = (bytes_served(&[0; 1000]), bytes_served(&[0; 16_000]));
     assert!(large * 2 < small, "{large} against {small}");
 }
+
+#[test]
+fn a_request_that_is_refused_still_pays_for_each_partition_that_it_names() {
+    let refused = |named: u16| {
+        let mut c = cluster(1);
+        let hostile = Caller::connect(&mut c, "a1", HOSTILE, 0);
+        let partitions = (0..named).map(PartitionId).collect();
+        hostile.flood(&mut c, &[Request::ReadMany { tag: TAG, partitions, query: b"x" }], 100)
+    };
+    let (narrow, wide) = (refused(2), refused(1000));
+    assert!(wide * 50 < narrow, "{wide} against {narrow}");
+}
+
+#[test]
+fn only_a_tenant_that_leaves_its_answers_unread_pays_for_new_connections() {
+    for leaves_unread in [false, true] {
+        let mut c = cluster(1);
+        assert!(matches!(c.host("u1").next_turn(HOSTILE), Turn::Limited(_)));
+        if leaves_unread {
+            c.host("u1").on_answers_unread(HOSTILE);
+        }
+        (0..10).for_each(|_| _ = Caller::connect(&mut c, "u1", HOSTILE, 0));
+        assert_eq!(matches!(c.host("u1").next_turn(HOSTILE), Turn::After(_)), leaves_unread);
+    }
+}

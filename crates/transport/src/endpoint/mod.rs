@@ -55,7 +55,7 @@ use crate::tls::{Holder, Tls};
 /// Callers cannot flood the log: one of their faults is reported in this time.
 const COMPLAINT_GAP: Duration = Duration::from_secs(1);
 /// A tenant pays for the handshake of a connection that closes within this time. Those that last
-/// are free, so that thousands of clients can move to another node at once.
+/// are usually free, so that thousands of clients can move to another node at once.
 const SHORT_CONNECTION: Duration = Duration::from_secs(1);
 
 /// Takes what an [`Endpoint`] has received.
