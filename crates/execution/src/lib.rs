@@ -51,7 +51,7 @@ pub use output::Output;
 pub use partition::snapshot::{Snapshot, SnapshotHeader};
 pub use partition::vacancy::{PARTITION_BYTES, Vacancy};
 pub use sampler::SAMPLE_PERIOD;
-pub use transaction::outbox::Submission;
+pub use transaction::outbox::{Submission, VoteCharge};
 
 /// Seeded the same in every process, so that a simulated run replays exactly.
 type Hasher = foldhash::fast::FixedState;

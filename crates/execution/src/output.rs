@@ -19,7 +19,7 @@ use crate::budget::{Charges, Cost};
 use crate::feed::Watches;
 use crate::partition::Arrival;
 use crate::sampler::Sampler;
-use crate::transaction::outbox::Submission;
+use crate::transaction::outbox::{Submission, VoteCharge};
 
 /// A message is closed once it is this large.
 pub(crate) const MESSAGE_BYTES: usize = 512 << 10;
@@ -53,6 +53,7 @@ pub struct Output {
     /// records every topic. What nobody watches is soon dropped.
     pub(crate) watches: Option<Watches>,
     pub(crate) submissions: Vec<Submission>,
+    pub(crate) vote_charges: Vec<VoteCharge>,
     /// Whether this replica is the one to submit what the present records cause.
     pub(crate) is_submitter: bool,
     pub(crate) has_unsettled: bool,
@@ -103,6 +104,11 @@ impl Output {
     /// until they are in the log.
     pub fn take_submissions(&mut self) -> Vec<Submission> {
         take(&mut self.submissions)
+    }
+
+    /// Takes the charges for this shard's large votes that the log has delivered, whoever submitted them.
+    pub fn take_vote_charges(&mut self) -> Vec<VoteCharge> {
+        take(&mut self.vote_charges)
     }
 
     /// Whether, since the last call, a partition was seen to wait for a record to appear in the log.

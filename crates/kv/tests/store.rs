@@ -27,7 +27,7 @@ impl Stores {
             Route::One(id) => self.at(id).apply(at, &bytes, &mut result),
             Route::Many(ref participants) => {
                 let (position, actions) = (at.position, &mut Actions::default());
-                let swap = Transaction { position, command: &bytes, participants, votes: &[] };
+                let swap = Transaction::begin(position, &bytes, participants);
                 let vote = |&voter| match self.at(voter).vote(at, &swap, actions) {
                     Voting::Cast(vote) => Vote { voter, position, bytes: vote.into() },
                     other => panic!("a store always casts a vote, but said {other:?}"),

@@ -142,6 +142,13 @@ pub trait StateMachine: Clone + Send + Sync + 'static {
         Voting::Cast(Vec::new())
     }
 
+    /// Condenses the votes of a transaction with many participants into its
+    /// [`summary`](Transaction::summary). Each participant tallies and commits, but many share one call
+    /// of this. So a machine that implements it need not have all of them read every vote.
+    fn summarize(_transaction: &Transaction<'_>) -> Vec<u8> {
+        Vec::new()
+    }
+
     /// Decides whether the votes settle the outcome. It is called when all first votes are in, and
     /// after each later vote. Every participant must reach the same tally, so it must not use
     /// `at.growth`, which differs between them.
@@ -216,6 +223,12 @@ pub trait StateMachine: Clone + Send + Sync + 'static {
     /// those, and for the bytes of the query and of its answer. Called for every query.
     fn lookups(_query: &[u8]) -> usize {
         1
+    }
+
+    /// The work of making and committing a vote beyond what its size suggests, in bytes of a vote that
+    /// would take as long. A byte stands for about 25 ns. It only sets the pace of a tenant's votes.
+    fn extra_work(_vote: &[u8]) -> usize {
+        0
     }
 
     /// Whether a transaction is the service's own upkeep, which no tenant can send. The large votes

@@ -35,6 +35,16 @@ pub struct Transaction<'a> {
     /// Empty until every participant has voted. Then it has one vote for each, in the order of
     /// `participants`, followed by the later votes in the order in which they were asked for.
     pub votes: &'a [Vote],
+    /// What [`summarize`](crate::StateMachine::summarize) made of `votes`. It is empty if that was not
+    /// called, so it must only ever save work.
+    pub summary: &'a [u8],
+}
+
+impl<'a> Transaction<'a> {
+    /// A transaction for which not every participant has voted yet.
+    pub fn begin(position: Position, command: &'a [u8], participants: &'a [PartitionId]) -> Self {
+        Transaction { position, command, participants, votes: &[], summary: &[] }
+    }
 }
 
 /// A vote that is in the log.

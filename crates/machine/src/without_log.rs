@@ -16,7 +16,7 @@ pub fn transact_without_log<S: StateMachine>(
     participants: &[PartitionId],
     command: &[u8],
 ) -> Option<Vec<u8>> {
-    let start = Transaction { position: at.position, command, participants, votes: &[] };
+    let start = Transaction::begin(at.position, command, participants);
     let (mut votes, actions) = (Vec::new(), &mut Actions::default());
     let (mut voter, mut asked) = (participants[0], 0);
     while votes.len() < participants.len() + MAX_LATER_VOTES {

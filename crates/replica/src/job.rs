@@ -4,9 +4,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use gridlog_execution::Submission;
 use gridlog_execution::budget::{Budget, Charges};
 use gridlog_execution::measurement::Measurement;
+use gridlog_execution::{Submission, VoteCharge};
 use gridlog_protocol::wire::catch_up::{Answer, FileInfo, Question};
 use gridlog_protocol::wire::load::Sample;
 use gridlog_protocol::wire::message::Replies;
@@ -145,6 +145,8 @@ pub struct Outcome {
     pub submissions: Vec<Submission>,
     /// Those that [`Round::repeat_through`] asked for, with aborts for transactions that timed out.
     pub late_submissions: Vec<Submission>,
+    /// For the large votes that have appeared in the log.
+    pub vote_charges: Vec<VoteCharge>,
     /// Whether any partition was seen to wait for a record to appear in the log.
     pub has_unsettled: bool,
     pub state_hashes: Vec<StateHash>,

@@ -47,7 +47,7 @@ pub fn fuzz(input: &[u8]) {
 impl Tree {
     fn transact(&mut self, participants: &[PartitionId], command: &[u8]) {
         let at = self.next_moment(command.len().max(1) as u32);
-        let start = Transaction { position: at.position, command, participants, votes: &[] };
+        let start = Transaction::begin(at.position, command, participants);
         let (mut votes, mut voters) = (Vec::new(), VecDeque::from_iter(participants.to_vec()));
         while let Some(voter) = voters.pop_front() {
             let so_far = if votes.len() < participants.len() { &[] } else { &votes[..] };

@@ -123,6 +123,10 @@ impl StateMachine for Spy {
         voting
     }
 
+    fn summarize(transaction: &Transaction<'_>) -> Vec<u8> {
+        Namespace::summarize(&inner(transaction))
+    }
+
     fn tally(at: Moment, transaction: &Transaction<'_>) -> Tally {
         Namespace::tally(at, &inner(transaction))
     }

@@ -1,16 +1,17 @@
 //! Applies [addressed records](gridlog_protocol::wire::addressed) to the recipients that a lane runs.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
-use bytes::Bytes;
 use gridlog_protocol::wire::addressed::{Addressed, Envelope, Opened};
 use gridlog_protocol::wire::frontend::Refusal;
-use gridlog_protocol::{ClientId, NodeId, Position, StateMachine};
+use gridlog_protocol::{ClientId, NodeId, PartitionId, Position, StateMachine};
 
 use super::Lane;
 use super::logged_read::LoggedRead;
 use crate::migration::pending::Record;
 use crate::output::Sink;
+use crate::transaction::votes::LoggedVotes;
 
 impl<S: StateMachine> Lane<S> {
     /// `positions` are those that the batch has for its shards' records.
@@ -38,15 +39,15 @@ impl<S: StateMachine> Lane<S> {
                 let transaction = (&participants, &command);
                 self.apply_transaction(recipients, transaction, position, responder, sink);
             }
-            Addressed::Vote { transaction, client, voter, turn, vote } if self.is_open(client) => {
-                // A slice of the batch would keep all of it in memory. The recipients share one copy.
-                let vote = Bytes::copy_from_slice(vote);
-                let record =
-                    |now| Record::Vote { now, transaction, voter, turn, vote: vote.clone() };
-                self.apply_submitted(recipients, position, record, sink);
+            Addressed::Vote { transaction, client, voter, turn, vote } => {
+                let votes = &LoggedVotes::one(voter, turn, vote);
+                self.apply_votes(recipients, position, (transaction, client), votes, sink);
             }
-            // A queued command takes effect at a vote, and must not once its session has ended.
-            Addressed::Vote { transaction, .. } | Addressed::Abort { transaction } => {
+            Addressed::FirstVotes { transaction, client, votes } => {
+                let votes = &LoggedVotes::first(votes);
+                self.apply_votes(recipients, position, (transaction, client), votes, sink);
+            }
+            Addressed::Abort { transaction } => {
                 let record = |now| Record::Abort { now, transaction };
                 self.apply_submitted(recipients, position, record, sink);
             }
@@ -60,6 +61,24 @@ impl<S: StateMachine> Lane<S> {
                     self.answer_logged_read(&read, position, sink);
                 }
             }
+        }
+    }
+
+    /// A queued command takes effect at a vote, and must not once its session has ended.
+    fn apply_votes(
+        &mut self,
+        recipients: impl Iterator<Item = PartitionId>,
+        position: Position,
+        (transaction, client): (Position, ClientId),
+        votes: &LoggedVotes,
+        sink: &mut Sink<'_>,
+    ) {
+        if self.is_open(client) {
+            let record = |now| Record::Vote { now, transaction, votes: Cow::Borrowed(votes) };
+            self.apply_submitted(recipients, position, record, sink);
+        } else {
+            let record = |now| Record::Abort { now, transaction };
+            self.apply_submitted(recipients, position, record, sink);
         }
     }
 
@@ -79,7 +98,10 @@ impl<S: StateMachine> Lane<S> {
         let (partitions, reply_to) = match record {
             Addressed::Transaction { participants, command } => (participants, command.reply_to),
             Addressed::Read { partitions, reply_to, .. } => (partitions, *reply_to),
-            Addressed::Vote { .. } | Addressed::Abort { .. } | Addressed::Message { .. } => return,
+            Addressed::Vote { .. }
+            | Addressed::FirstVotes { .. }
+            | Addressed::Abort { .. }
+            | Addressed::Message { .. } => return,
         };
         if envelope.recipients().any(|id| partitions.first() == Some(&id) && self.runs(id)) {
             sink.refuse(responder, reply_to, Refusal::Again);

@@ -1,9 +1,9 @@
 //! Pending partitions: those that are migrating to this shard, and whose snapshots have not
 //! arrived. Their log records are kept in backlogs, to be run on the snapshots when they do.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use gridlog_machine::Participants;
 use gridlog_protocol::{PartitionId, PartitionSet, Position, Slot, StateMachine, codec};
 use serde::{Deserialize, Serialize};
@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::output::{Output, Sink};
 use crate::partition::{Arrival, Partition, RecordContext};
 use crate::transaction::queued::Kind;
+use crate::transaction::votes::LoggedVotes;
 
 /// A log record for one partition, together with all that it needs from the global state. It
 /// therefore has the same effect whenever it is run.
@@ -21,9 +22,7 @@ pub(crate) enum Record<'a> {
     Vote {
         now: RecordContext,
         transaction: Position,
-        voter: u16,
-        turn: u8,
-        vote: Bytes,
+        votes: Cow<'a, LoggedVotes>,
     },
     Abort {
         now: RecordContext,
@@ -82,8 +81,8 @@ impl Record<'_> {
                     it.on_command(&arrival, command, Kind::Transaction, &participants);
                 });
             }
-            Record::Vote { transaction, voter, turn, vote, .. } => {
-                partition.participate(now, sink, |it| it.on_vote(transaction, voter, turn, &vote));
+            Record::Vote { transaction, votes, .. } => {
+                partition.participate(now, sink, |it| it.on_votes(transaction, &votes));
             }
             Record::Abort { transaction, .. } => {
                 partition.participate(now, sink, |it| it.on_abort(transaction));

@@ -85,7 +85,8 @@ impl<S: StateMachine> Lane<S> {
             out.has_unsettled = true;
             let late = partition.late_submissions(through, self.global.log_ms());
             out.submissions.extend(late.filter(|submission| {
-                let bytes = repeated.entry(submission.large_vote().map(|it| it.0)).or_default();
+                let bytes =
+                    repeated.entry(submission.large_vote().map(|it| it.tenant)).or_default();
                 let had_room = *bytes < MAX_REPEATED_BYTES;
                 *bytes += submission.size_bytes();
                 had_room

@@ -11,6 +11,7 @@
 //! - [`lock_queue`] holds a partition's undecided transactions and waiting writes, each of which is
 //!   a [`queued`] command. It finds conflicts among the [`granted`] locks and in an
 //!   [`interval_tree`] of the others, and divides its room between tenants by [`shares`].
+//! - [`votes`] has what has been logged for a transaction, which a lane's participants share.
 //! - [`outbox`] has what a partition wants logged.
 
 mod delivery;
@@ -21,3 +22,4 @@ pub(crate) mod outbox;
 mod participant;
 pub(crate) mod queued;
 mod shares;
+pub(crate) mod votes;

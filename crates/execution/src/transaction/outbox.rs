@@ -7,14 +7,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use gridlog_machine::{MAX_PARTICIPANTS, MAX_VOTE_BYTES, Message, Participants};
-use gridlog_protocol::wire::addressed::Addressed;
+use gridlog_protocol::wire::addressed::{Addressed, FirstVote};
 use gridlog_protocol::wire::builder::{BatchBuilder, MAX_COPIES_BYTES};
 use gridlog_protocol::wire::value::Batch;
 use gridlog_protocol::{
-    ClientId, Epoch, NodeId, PartitionId, Placement, Position, Principal, Slot,
+    ClientId, Epoch, NodeId, PartitionId, Placement, Position, Principal, Slot, codec,
 };
 use serde::{Deserialize, Serialize};
 
+use super::votes::FEW_PARTICIPANTS;
 use crate::output::MESSAGE_BYTES;
 
 /// A partition remembers aborts of at most this total size. One that is forgotten is still submitted
@@ -22,6 +23,10 @@ use crate::output::MESSAGE_BYTES;
 const MAX_REMEMBERED_ABORT_BYTES: u64 = 1 << 20;
 /// About what a [`Submission`] takes in a map, apart from its recipients and payload.
 const SUBMISSION_BYTES: usize = 160;
+/// A vote is combined with others if it is no larger than this,
+const MOST_COMBINED_VOTE_BYTES: usize = 256;
+/// in records of about this size at most. Each shard gets a copy, and all must fit in a batch.
+const MOST_COMBINED_BYTES: usize = 6 << 10;
 
 /// A record that a replica should put in the log. It is addressed to shards only when it is sent,
 /// since the placement may change before that.
@@ -40,7 +45,7 @@ enum Body {
         voter: u16,
         turn: u8,
         vote: Bytes,
-        payer: Option<Principal>,
+        charge: Option<VoteCharge>,
     },
     Abort {
         transaction: Position,
@@ -49,6 +54,19 @@ enum Body {
         number: u64,
         message: Bytes,
     },
+    FirstVotes {
+        transaction: Position,
+        client: ClientId,
+        votes: Vec<u8>,
+    },
+}
+
+/// Who pays for a large vote, and its size together with the
+/// [work](gridlog_machine::StateMachine::extra_work) that it stands for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoteCharge {
+    pub tenant: Principal,
+    pub bytes: usize,
 }
 
 /// A partition's messages and aborts that have yet to appear in the log, each with the slot during
@@ -71,9 +89,9 @@ impl Submission {
         voter: u16,
         turn: u8,
         vote: &Bytes,
-        payer: Option<Principal>,
+        charge: Option<VoteCharge>,
     ) -> Submission {
-        let body = Body::Vote { transaction, client, voter, turn, vote: vote.clone(), payer };
+        let body = Body::Vote { transaction, client, voter, turn, vote: vote.clone(), charge };
         Submission { recipients: participants.clone(), body }
     }
 
@@ -85,11 +103,11 @@ impl Submission {
         &self.recipients
     }
 
-    /// If this is a vote that costs more than a batcher has charged for, whom to charge and its size.
-    pub fn large_vote(&self) -> Option<(Principal, usize)> {
+    /// The charge for a vote that costs more than a batcher has charged for.
+    pub fn large_vote(&self) -> Option<VoteCharge> {
         match &self.body {
-            Body::Vote { payer, vote, .. } => Some(((*payer)?, vote.len())),
-            Body::Abort { .. } | Body::Message { .. } => None,
+            Body::Vote { charge, .. } => *charge,
+            Body::FirstVotes { .. } | Body::Abort { .. } | Body::Message { .. } => None,
         }
     }
 
@@ -97,6 +115,9 @@ impl Submission {
         match self.body {
             Body::Vote { transaction, client, voter, turn, ref vote, .. } => {
                 Addressed::Vote { transaction, client, voter, turn, vote }
+            }
+            Body::FirstVotes { transaction, client, ref votes } => {
+                Addressed::FirstVotes { transaction, client, votes }
             }
             Body::Abort { transaction } => Addressed::Abort { transaction },
             Body::Message { number, ref message } => {
@@ -109,9 +130,42 @@ impl Submission {
     pub fn size_bytes(&self) -> u64 {
         let payload = match &self.body {
             Body::Vote { vote: bytes, .. } | Body::Message { message: bytes, .. } => bytes.len(),
+            Body::FirstVotes { votes, .. } => votes.len(),
             Body::Abort { .. } => 0,
         };
         (SUBMISSION_BYTES + size_of_val(self.recipients()) + payload) as u64
+    }
+
+    /// Puts a wide transaction's small first votes in one record, and keeps just one of its aborts.
+    /// Every participant gets each record, so one for each voter would cost the square of their number.
+    pub fn combine(submissions: impl IntoIterator<Item = Submission>) -> Vec<Submission> {
+        let (mut records, mut aborted) = (Vec::<Submission>::new(), BTreeSet::new());
+        // For each transaction, the index of the record that takes its next vote.
+        let mut filling = BTreeMap::new();
+        for Submission { recipients, body } in submissions {
+            let is_wide = recipients.len() > FEW_PARTICIPANTS;
+            match body {
+                Body::Vote { transaction, client, voter, turn: 0, vote, .. }
+                    if is_wide && vote.len() <= MOST_COMBINED_VOTE_BYTES =>
+                {
+                    let index = *filling.entry(transaction).or_insert_with(|| {
+                        let body = Body::FirstVotes { transaction, client, votes: Vec::new() };
+                        records.push(Submission { recipients, body });
+                        records.len() - 1
+                    });
+                    let Body::FirstVotes { votes, .. } = &mut records[index].body else {
+                        unreachable!("it was made to take votes")
+                    };
+                    codec::append(&FirstVote { voter, vote: &vote }, votes);
+                    if votes.len() >= MOST_COMBINED_BYTES {
+                        filling.remove(&transaction);
+                    }
+                }
+                Body::Abort { transaction } if is_wide && !aborted.insert(transaction) => {}
+                body => records.push(Submission { recipients, body }),
+            }
+        }
+        records
     }
 
     /// Packs records into batches of bounded size. `placement` must be that of `epoch`.
@@ -122,7 +176,9 @@ impl Submission {
         sender: NodeId,
     ) -> Vec<Batch> {
         let (mut builder, mut batches) = (BatchBuilder::default(), Vec::new());
-        for submission in submissions.into_iter().filter(|it| it.fits_in_a_batch(placement)) {
+        for submission in
+            Submission::combine(submissions).into_iter().filter(|it| it.fits_in_a_batch(placement))
+        {
             builder.push_addressed(&submission.recipients, &submission.record(), placement, epoch);
             if builder.size_bytes() >= MESSAGE_BYTES {
                 batches.push(builder.seal(|_| sender));

@@ -8,6 +8,7 @@ use gridlog_protocol::{Position, StateMachine};
 
 use super::lock_queue::LockQueue;
 use super::queued::{Kind, Queued, Stage};
+use super::votes::LoggedVotes;
 use crate::output::Sink;
 use crate::partition::{Arrival, Partition, Point, RecordContext};
 
@@ -110,12 +111,16 @@ impl<S: StateMachine> Participant<'_, '_, S> {
             && (is_free || queued.kind == Kind::Write || !is_congested())
     }
 
-    /// Takes a vote from the log. A repeat is ignored, as is a vote on a transaction that has ended.
-    pub fn on_vote(&mut self, position: Position, voter: u16, turn: u8, vote: &Bytes) {
+    /// Takes votes from the log. A repeat is ignored, as is a vote on a transaction that has ended.
+    pub fn on_votes(&mut self, position: Position, votes: &LoggedVotes) {
         let logged_at = self.now.at.commit;
-        let add = |it: &mut Queued| (it.cast_ms(voter), it.add_vote(voter, turn, logged_at, vote));
-        let Some((cast_ms, true)) = self.queue.update(position, add) else { return };
-        if let Some(cast_ms) = cast_ms {
+        let add = |it: &mut Queued| {
+            let own = it.cast_among(votes).map(|(vote, at)| (at.log_ms, it.charge_for::<S>(vote)));
+            (own, it.add_votes::<S>(votes, logged_at))
+        };
+        let Some((own, true)) = self.queue.update(position, add) else { return };
+        if let Some((cast_ms, charge)) = own {
+            self.sink.out.vote_charges.extend(charge.filter(|_| self.sink.me.is_some()));
             let (usual_ms, latest_ms) =
                 (&mut self.partition.ledger.trip_ms, self.now.at.log_ms.saturating_sub(cast_ms));
             *usual_ms = usual_ms.midpoint(latest_ms);

@@ -1,23 +1,21 @@
 //! One command in a lock queue, and the votes that have been logged for it.
 
 use bytes::Bytes;
-use gridlog_machine::{MAX_LATER_VOTES, Participants, Transaction, Vote};
+use gridlog_machine::{MAX_LATER_VOTES, Participants, Transaction};
 use gridlog_protocol::log_format::{QUEUED_COMMAND_BYTES, QUEUED_PARTICIPANT_BYTES};
 use gridlog_protocol::{PartitionId, Position, StateMachine};
 use serde::{Deserialize, Serialize};
 
-use super::outbox::Submission;
+use super::outbox::{Submission, VoteCharge};
+use super::votes::{LoggedVotes, Votes};
 use crate::partition::{Arrival, Point};
 
-/// The position of a first vote that has yet to be logged. No record has it.
-const NOT_LOGGED: Position = Position(0);
 /// A batcher's charge for a participant covers a vote of this size.
 const PREPAID_VOTE_BYTES: usize = 1 << 10;
 
 /// An undecided transaction, or a write for one partition that had to wait for a lock.
 ///
-/// Invariant: `own` is an index into `participants`, and `votes` begins with one element for each of
-/// those. `missing` of them are [`NOT_LOGGED`], and `vote_bytes` is the size of all in `votes`.
+/// Invariant: `own` and `asked` are indexes into `participants`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Queued {
     pub arrival: Arrival,
@@ -29,9 +27,7 @@ pub(crate) struct Queued {
     pub wants_abort: bool,
     participants: Participants,
     own: u16,
-    votes: Vec<Vote>,
-    missing: usize,
-    vote_bytes: usize,
+    votes: Votes,
     /// The participant whose later vote the tally is waiting for.
     asked: Option<u16>,
 }
@@ -66,7 +62,6 @@ impl Queued {
         own: PartitionId,
     ) -> Queued {
         let own = participants.iter().position(|&it| it == own).expect("it takes part") as u16;
-        let absent = |&voter| Vote { voter, position: NOT_LOGGED, bytes: Bytes::new() };
         Queued {
             arrival,
             command: command.to_vec(),
@@ -75,21 +70,17 @@ impl Queued {
             wants_abort: false,
             participants: participants.clone(),
             own,
-            votes: participants.iter().map(absent).collect(),
-            missing: participants.len(),
-            vote_bytes: 0,
+            votes: Votes::default(),
             asked: None,
         }
     }
 
     /// Checks the invariant of a command that has been read from a snapshot.
     pub fn is_sound(&self) -> bool {
-        let Some(first) = self.votes.get(..self.participants.len()) else { return false };
-        usize::from(self.own) < first.len()
-            && self.asked.is_none_or(|asked| usize::from(asked) < first.len())
-            && self.missing == first.iter().filter(|vote| vote.position == NOT_LOGGED).count()
-            && self.vote_bytes == self.votes.iter().map(|vote| vote.bytes.len()).sum()
-            && self.later_votes() <= MAX_LATER_VOTES
+        let count = self.participants.len();
+        usize::from(self.own) < count
+            && self.asked.is_none_or(|asked| usize::from(asked) < count)
+            && self.votes.are_sound(count)
     }
 
     pub fn position(&self) -> Position {
@@ -110,51 +101,48 @@ impl Queued {
         matches!(self.stage, Stage::Blocked | Stage::Asked)
     }
 
-    /// When this partition cast the vote that `voter` stands for, if it is still waiting to see it.
-    pub fn cast_ms(&self, voter: u16) -> Option<u64> {
-        match self.stage {
-            Stage::Cast { at, .. } if voter == self.own => Some(at.log_ms),
+    /// The vote that this partition is waiting to see and when it was cast, if it is among `logged`.
+    pub fn cast_among(&self, logged: &LoggedVotes) -> Option<(&Bytes, Point)> {
+        match &self.stage {
+            Stage::Cast { vote, at } if logged.includes(self.own) => Some((vote, *at)),
             _ => None,
         }
     }
 
     pub fn has_all_first_votes(&self) -> bool {
-        self.missing == 0
+        !self.votes.if_complete().0.is_empty()
     }
 
     pub fn vote_bytes(&self) -> usize {
-        self.vote_bytes
+        self.votes.bytes()
     }
 
     pub fn as_transaction(&self) -> Transaction<'_> {
-        let votes = if self.has_all_first_votes() { &self.votes[..] } else { &[] };
+        let (votes, summary) = self.votes.if_complete();
         let (position, command) = (self.position(), &self.command[..]);
-        Transaction { position, command, participants: &self.participants, votes }
+        Transaction { position, command, participants: &self.participants, votes, summary }
     }
 
-    /// Stores a vote from the log. Returns false for a repeat, which changes nothing.
-    pub fn add_vote(&mut self, voter: u16, turn: u8, position: Position, bytes: &Bytes) -> bool {
+    /// Stores the votes of the record at `at`. Returns false for repeats, which change nothing.
+    pub fn add_votes<S: StateMachine>(&mut self, logged: &LoggedVotes, at: Position) -> bool {
+        let (turn, has_own) = (logged.turn, logged.includes(self.own));
         let is_expected = match turn {
-            0 => self.votes[..self.participants.len()]
-                .get(usize::from(voter))
-                .is_some_and(|first| first.position == NOT_LOGGED),
-            _ => turn == self.turn() && self.asked == Some(voter),
+            0 => !self.has_all_first_votes(),
+            _ => turn == self.turn() && self.asked.is_some_and(|asked| logged.includes(asked)),
         };
-        let is_own = voter == self.own;
-        if !is_expected || (is_own && self.owes_vote()) {
-            return false;
+        let (position, command, participants) =
+            (self.position(), &self.command[..], &self.participants[..]);
+        let transaction = Transaction::begin(position, command, participants);
+        let is_new = is_expected
+            && !(has_own && self.owes_vote())
+            && self.votes.add::<S>(logged, at, &transaction);
+        if is_new {
+            self.asked = None;
         }
-        let index = usize::from(voter);
-        let vote = Vote { voter: self.participants[index], position, bytes: bytes.clone() };
-        match self.asked.take() {
-            None => (self.votes[index], self.missing) = (vote, self.missing - 1),
-            Some(_) => self.votes.push(vote),
-        }
-        self.vote_bytes += bytes.len();
-        if is_own {
+        if is_new && has_own {
             self.stage = Stage::Voted;
         }
-        true
+        is_new
     }
 
     /// Gives the next turn to `voter`. Returns false if it is no participant or no turn is left.
@@ -169,10 +157,15 @@ impl Queued {
 
     /// The record that carries this partition's vote of the present turn.
     pub fn vote_record<S: StateMachine>(&self, vote: &Bytes) -> Submission {
-        let is_charged = vote.len() > PREPAID_VOTE_BYTES && !S::is_maintenance(&self.command);
-        let payer = is_charged.then_some(self.arrival.tenant);
+        let charge = self.charge_for::<S>(vote);
         let transaction = (self.position(), self.arrival.client);
-        Submission::vote(&self.participants, transaction, self.own, self.turn(), vote, payer)
+        Submission::vote(&self.participants, transaction, self.own, self.turn(), vote, charge)
+    }
+
+    pub fn charge_for<S: StateMachine>(&self, vote: &[u8]) -> Option<VoteCharge> {
+        let (tenant, bytes) = (self.arrival.tenant, vote.len() + S::extra_work(vote));
+        let is_charged = bytes > PREPAID_VOTE_BYTES && !S::is_maintenance(&self.command);
+        is_charged.then_some(VoteCharge { tenant, bytes })
     }
 
     pub fn abort_record(&self) -> Submission {
@@ -183,7 +176,7 @@ impl Queued {
     pub fn size_bytes(&self) -> usize {
         let unlogged = if let Stage::Cast { vote, .. } = &self.stage { vote.len() } else { 0 };
         let fixed = QUEUED_COMMAND_BYTES + QUEUED_PARTICIPANT_BYTES * self.participants.len();
-        fixed + self.command.len() + self.vote_bytes + unlogged
+        fixed + self.command.len() + self.vote_bytes() + unlogged
     }
 
     /// First votes are in turn 0, and each later one has a turn of its own.
@@ -192,6 +185,6 @@ impl Queued {
     }
 
     fn later_votes(&self) -> usize {
-        self.votes.len() - self.participants.len()
+        self.votes.if_complete().0.len().saturating_sub(self.participants.len())
     }
 }

@@ -1,8 +1,9 @@
 //! Votes, commit points and aborts.
 
-use gridlog_execution::Output;
+use gridlog_execution::{Output, Snapshot, Submission};
 use gridlog_machine::{MAX_LATER_VOTES, MAX_VOTE_BYTES};
 use gridlog_protocol::log_format::TRANSACTION_TIMEOUT_MS;
+use gridlog_protocol::wire::addressed::Addressed;
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::value::{Body, Value};
 use gridlog_protocol::{NodeId, ShardId, Slot};
@@ -297,4 +298,42 @@ fn a_restore_aborts_what_is_undecided_and_still_sends_messages() {
     assert_eq!((cluster.votes.len(), cluster.settle()), (1, 2));
     assert_eq!((cluster.runs_of([1, 2]), cluster.state(1).messages.len()), ([0, 0], 2));
     assert!(cluster.holds_nothing([1, 2]));
+}
+
+#[test]
+fn a_wide_transaction_takes_one_record_of_votes_or_one_abort() {
+    let refusing = (1..=300).fold(Script::on(5), |script, id| script.with(id, Quirk::Aborts));
+    for (script, runs) in [(Script::on(5), 1), (refusing, 0)] {
+        let mut cluster = Cluster::<Scripted>::new(3, 2);
+        let client = cluster.open();
+        cluster.write(&script.write(client, 1, many(1..=400)));
+        let (votes, aborts): (Vec<_>, Vec<_>) = Submission::combine(cluster.votes.drain(..))
+            .into_iter()
+            .partition(|it| matches!(it.record(), Addressed::FirstVotes { .. }));
+        assert_eq!((votes.len(), aborts.len()), (1, 1 - runs as usize));
+        cluster.votes = [votes, aborts].concat();
+        assert_eq!((cluster.settle(), cluster.runs_of([1, 200, 400])), (1, [runs; 3]));
+        assert!(cluster.holds_nothing(1..=400));
+    }
+}
+
+#[test]
+fn combined_votes_may_overlap_and_reach_participants_that_no_longer_share_their_votes() {
+    let mut cluster = Cluster::<Scripted>::new(1, 2);
+    let (client, script) = (cluster.open(), Script { later_voters: vec![7], ..Script::on(5) });
+    let tag = cluster.write(&script.write(client, 1, many(1..=20)));
+    let first = std::mem::take(&mut cluster.votes);
+    for (voters, missing) in [(0..8, 12), (2..6, 12), (5..19, 1)] {
+        cluster.votes = Submission::combine(first[voters].iter().rev().cloned());
+        cluster.trip(0);
+        assert_eq!((cluster.late().len(), cluster.votes.len()), (missing, 0));
+        let (lane, mut stream) = (&mut cluster.lanes[0], Vec::new());
+        let id = lane.changed_since(Slot(0))[missing % 5];
+        lane.snapshot(id).unwrap().write_to(&mut stream).unwrap();
+        lane.install(Snapshot::read_from(&mut &stream[..]).unwrap());
+    }
+    cluster.votes = Submission::combine(first);
+    assert_eq!((cluster.settle(), cluster.seen(tag).runs), (2, 1));
+    let voters = Vec::from_iter((1..=20).chain([7]));
+    assert!((1..=20).all(|id| cluster.state(id).voters == voters) && cluster.holds_nothing(1..=20));
 }

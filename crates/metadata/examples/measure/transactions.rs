@@ -30,7 +30,7 @@ impl Namespaces {
     /// Does all the work of every participant. The transaction must not need a count.
     pub fn transact(&mut self, participants: &[PartitionId], command: &[u8], result: &mut Vec<u8>) {
         let (at, mut actions) = (self.next_moment(), Actions::default());
-        let transaction = Transaction { position: at.position, command, participants, votes: &[] };
+        let transaction = Transaction::begin(at.position, command, participants);
         let mut vote = |voter, votes: &[Vote]| match self.get(voter).vote(
             at,
             &Transaction { votes, ..transaction },

@@ -98,6 +98,10 @@ impl StateMachine for Namespace {
         self.cast_vote(at, transaction, actions)
     }
 
+    fn summarize(transaction: &Transaction<'_>) -> Vec<u8> {
+        transaction::summarize(transaction)
+    }
+
     fn tally(at: Moment, transaction: &Transaction<'_>) -> Tally {
         transaction::tally(at, transaction)
     }
@@ -173,6 +177,10 @@ impl StateMachine for Namespace {
     #[inline]
     fn lookups(query: &[u8]) -> usize {
         count_slashes(query)
+    }
+
+    fn extra_work(vote: &[u8]) -> usize {
+        transaction::extra_work(vote)
     }
 
     /// Only operators and the planner may send a transfer, and they pace themselves.

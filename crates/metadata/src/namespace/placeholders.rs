@@ -66,20 +66,33 @@ impl Namespace {
         name: &str,
         id: EntryId,
     ) -> DirectoryId {
-        let is_new = self.layout.get(id).is_none();
-        if is_new {
-            let place = self.store.place(parent, name);
-            assert!(place.occupant.is_none(), "no other entry has a split directory's name");
-            self.store.set_uncharged(&place, Some(&Record::placeholder(id)));
+        if self.layout.get(id).is_some() {
+            return self.contents_of(parent, name);
         }
-        let contents = self.store.get(parent, name).and_then(|entry| entry.contents());
-        let directory = contents.expect("a split directory that is known is in the store");
-        if is_new {
-            self.store.set_limits(directory, Usage::ZERO);
-            let (parent, ranges) = (self.store.directory(parent).id(), Ranges::whole(None));
-            self.layout.insert(Row { id, parent, name: name.into(), ranges, ledger: None });
-        }
+        let directory = self.store_placeholder(parent, name, id);
+        let (parent, ranges) = (self.store.directory(parent).id(), Ranges::whole(None));
+        self.layout.insert(Row { id, parent, name: name.into(), ranges, ledger: None });
         directory
+    }
+
+    /// Puts a placeholder in the store. The caller must add its row to the layout.
+    pub(super) fn store_placeholder(
+        &mut self,
+        parent: DirectoryId,
+        name: &str,
+        id: EntryId,
+    ) -> DirectoryId {
+        let place = self.store.place(parent, name);
+        assert!(place.occupant.is_none(), "no other entry has a split directory's name");
+        self.store.set_uncharged(&place, Some(&Record::placeholder(id)));
+        let directory = self.contents_of(parent, name);
+        self.store.set_limits(directory, Usage::ZERO);
+        directory
+    }
+
+    fn contents_of(&self, parent: DirectoryId, name: &str) -> DirectoryId {
+        let contents = self.store.get(parent, name).and_then(|entry| entry.contents());
+        contents.expect("a split directory that is known is in the store")
     }
 
     /// Gives a split directory its true entry, or with `None` leaves a placeholder in its place.

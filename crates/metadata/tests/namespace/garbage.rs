@@ -168,7 +168,7 @@ fn commit_with_forged_votes(
     rng: &mut StdRng,
 ) {
     let (at, actions, mut votes) = (service.at, &mut Actions::default(), Vec::new());
-    let start = Transaction { position: at.position, command, participants, votes: &[] };
+    let start = Transaction::begin(at.position, command, participants);
     let mut forge = |voter, votes: &[Vote], rng: &mut StdRng| {
         let transaction = Transaction { votes, ..start };
         let vote = stranger.partition(voter).vote(at, &transaction, &mut Actions::default());

@@ -51,7 +51,7 @@ impl Undecided {
     fn view(&self, position: Position) -> Transaction<'_> {
         let Undecided { command, participants, votes, .. } = self;
         let votes = if votes.len() < participants.len() { &[] } else { &votes[..] };
-        Transaction { position, command, participants, votes }
+        Transaction { votes, ..Transaction::begin(position, command, participants) }
     }
 }
 
@@ -212,9 +212,12 @@ impl Service {
     fn commit(&mut self, transaction: Position, now: Position) {
         let undecided = self.log.undecided[&transaction].clone();
         let mut results = Vec::new();
-        for &id in &undecided.participants {
+        // A summary must only save work, so every other participant goes without it.
+        let summary = Namespace::summarize(&undecided.view(transaction));
+        for (&id, summary) in undecided.participants.iter().zip([&summary[..], &[]].iter().cycle())
+        {
             let (at, mut result) = (self.moment(id, transaction, now), Vec::new());
-            let view = undecided.view(transaction);
+            let view = Transaction { summary, ..undecided.view(transaction) };
             self.act(id, now, |it, actions| it.commit(at, &view, &mut result, actions));
             self.log.last_write = Some(at);
             results.push(decode_exactly(&result));

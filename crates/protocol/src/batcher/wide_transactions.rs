@@ -1,10 +1,10 @@
 //! Limits on transactions that have many participants.
 //!
-//! Every participant keeps its own copy of the command and of every vote. So a transaction's
-//! *footprint* on a shard, in memory and in work, grows with the square of their number, and a
-//! request of a few kilobytes can take tens of megabytes. A client may name any partitions, and
-//! replicas report the memory that a tenant holds only once it has been taken. So the batcher bounds
-//! each footprint, and paces each tenant's.
+//! Every participant keeps the command and every vote. Those of one lane share the votes, but not
+//! after a restart or a migration. So a transaction's worst *footprint* on a shard, in memory and in
+//! work, grows with the square of their number, and a request of a few kilobytes can take tens of
+//! megabytes. A client may name any partitions, and replicas report the memory that a tenant holds
+//! only once it has been taken. So the batcher bounds each footprint, and paces each tenant's.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -51,6 +51,22 @@ pub enum Addressed<'a> {
         #[serde(borrow, with = "serde_bytes")]
         query: &'a [u8],
     },
+    /// The first votes of several participants, which are all logged at this record's position.
+    FirstVotes {
+        transaction: Position,
+        client: ClientId,
+        /// A sequence of [`FirstVote`]s.
+        #[serde(borrow, with = "serde_bytes")]
+        votes: &'a [u8],
+    },
+}
+
+/// One of [`Addressed::FirstVotes`]. `voter` is an index into the participants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FirstVote<'a> {
+    pub voter: u16,
+    #[serde(borrow, with = "serde_bytes")]
+    pub vote: &'a [u8],
 }
 
 impl Addressed<'_> {
@@ -59,6 +75,7 @@ impl Addressed<'_> {
         match self {
             Addressed::Transaction { command, .. } => command.width.max(1),
             Addressed::Vote { .. }
+            | Addressed::FirstVotes { .. }
             | Addressed::Abort { .. }
             | Addressed::Message { .. }
             | Addressed::Read { .. } => 1,

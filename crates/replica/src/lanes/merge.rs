@@ -25,6 +25,7 @@ pub(crate) fn merge(parts: Vec<Outcome>) -> Outcome {
         state_hashes.extend(part.state_hashes);
         whole.submissions.extend(part.submissions);
         whole.late_submissions.extend(part.late_submissions);
+        whole.vote_charges.extend(part.vote_charges);
         whole.has_unsettled |= part.has_unsettled;
         measurements.extend(part.measurement);
         whole.charges.add(part.charges);

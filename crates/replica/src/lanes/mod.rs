@@ -218,6 +218,7 @@ impl<S: StateMachine> Lanes<S> {
             replies: done.replies,
             submissions,
             late_submissions: output.take_submissions(),
+            vote_charges: output.take_vote_charges(),
             has_unsettled: output.take_has_unsettled(),
             state_hashes,
             measurement: is_measured.then(|| lane.measure()),

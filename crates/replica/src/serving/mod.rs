@@ -164,6 +164,10 @@ impl Replica {
             round.repeats_votes,
             cx,
         );
+        if !outcome.vote_charges.is_empty() && self.budgets.is_contended(cx) && self.is_serving(cx)
+        {
+            self.submitter.pacer.on_logged(&outcome.vote_charges, cx.now);
+        }
         // A replica that is far behind makes votes that were mostly logged long ago, so it sends
         // only those that a repeat shows to be still missing.
         if !outcome.submissions.is_empty() && self.is_serving(cx) {
@@ -181,8 +185,7 @@ impl Replica {
 
     fn pace_votes(&mut self, records: &mut Vec<Submission>, cx: &mut Context) {
         if self.budgets.is_contended(cx) && records.iter().any(|it| it.large_vote().is_some()) {
-            let replicas = cx.membership.nodes.values().filter(|it| it.shard == Some(self.shard));
-            self.submitter.pacer.hold_back(records, replicas.count(), cx);
+            self.submitter.pacer.hold_back(records, cx);
         }
     }
 

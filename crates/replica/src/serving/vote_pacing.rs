@@ -2,14 +2,14 @@
 //!
 //! A batcher charges for a transaction by its command, and cannot know what the votes will carry. A
 //! rename of a few bytes may put a whole directory through the log, and have it rebuilt on a lane that
-//! others share. So the replica charges for a vote when it submits it, and holds back the large votes
-//! of a tenant that is in debt. They need no queue, since any vote that is missing from the log is
+//! others share. So the replica charges for each large vote, and holds back those of a tenant that is
+//! in debt. They need no queue, since any vote that is missing from the log is
 //! [repeated](super::submit). A transaction that waits holds only its own locks, and may time out.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gridlog_execution::Submission;
+use gridlog_execution::{Submission, VoteCharge};
 use gridlog_protocol::{Context, Note, Principal, Time};
 
 /// The rate for one tenant on one shard. It takes about a tenth of a lane to commit so much.
@@ -20,28 +20,49 @@ const BURST: Duration = Duration::from_millis(100);
 const LONG_VOTE_BYTES: usize = 16 << 10;
 const LONG_VOTE_SURCHARGE: usize = 3;
 
+/// Any replica of a shard may submit a vote, so each goes by the log, which they all see. It also
+/// counts what it submits itself, since that takes a while to get there.
 #[derive(Default)]
 pub(crate) struct VotePacer {
-    /// When the votes that this replica has submitted for each tenant will have been paid for.
-    paid_at: BTreeMap<Principal, Time>,
+    logged: Debts,
+    submitted: Debts,
 }
 
+/// When each tenant's votes will have been paid for.
+#[derive(Default)]
+struct Debts(BTreeMap<Principal, Time>);
+
 impl VotePacer {
-    /// Removes the votes that must wait, and charges for the others. The shard's `replicas` all submit
-    /// votes, so each has an equal part of the rate.
-    pub fn hold_back(&mut self, records: &mut Vec<Submission>, replicas: usize, cx: &mut Context) {
-        self.paid_at.retain(|_, paid_at| *paid_at > cx.now);
+    pub fn on_logged(&mut self, charges: &[VoteCharge], now: Time) {
+        charges.iter().for_each(|&charge| self.logged.add(charge, now));
+    }
+
+    /// Removes the votes that must wait, and charges for the others.
+    pub fn hold_back(&mut self, records: &mut Vec<Submission>, cx: &mut Context) {
         records.retain(|record| {
-            let Some((tenant, bytes)) = record.large_vote() else { return true };
-            let paid_at = self.paid_at.entry(tenant).or_insert(cx.now);
-            if paid_at.since(cx.now) >= BURST {
+            let Some(charge) = record.large_vote() else { return true };
+            let debt = |debts: &Debts| debts.of(charge.tenant, cx.now);
+            if debt(&self.logged).max(debt(&self.submitted)) >= BURST {
                 cx.note(Note::TenantsHeldBack);
                 return false;
             }
-            let charged = bytes + LONG_VOTE_SURCHARGE * bytes.saturating_sub(LONG_VOTE_BYTES);
-            let seconds = (charged * replicas) as f64 / BYTES_PER_SECOND;
-            *paid_at = *paid_at + Duration::from_secs_f64(seconds);
+            self.submitted.add(charge, cx.now);
             true
         });
+    }
+}
+
+impl Debts {
+    fn of(&self, tenant: Principal, now: Time) -> Duration {
+        self.0.get(&tenant).map_or(Duration::ZERO, |paid_at| paid_at.since(now))
+    }
+
+    fn add(&mut self, VoteCharge { tenant, bytes }: VoteCharge, now: Time) {
+        let charged = bytes + LONG_VOTE_SURCHARGE * bytes.saturating_sub(LONG_VOTE_BYTES);
+        let debt =
+            self.of(tenant, now) + Duration::from_secs_f64(charged as f64 / BYTES_PER_SECOND);
+        if self.0.insert(tenant, now + debt).is_none() {
+            self.0.retain(|_, paid_at| *paid_at > now);
+        }
     }
 }

@@ -29,6 +29,10 @@ impl Shard {
 
     /// Sends one batch of reads, whose tags are their tenant's number.
     fn get(&mut self, watermark: Slot, reads: &[(Principal, &[u8], usize)]) {
+        self.get_from(0, watermark, reads);
+    }
+
+    fn get_from(&mut self, replica: usize, watermark: Slot, reads: &[(Principal, &[u8], usize)]) {
         let mut queries = Vec::new();
         for &(principal, key, times) in reads {
             let (partition, bytes) = (partition_of(key), &Op::Get { key }.encode());
@@ -36,7 +40,7 @@ impl Shard {
             queries.extend(codec::encode(&query).repeat(times));
         }
         self.tell(
-            0,
+            replica,
             ToReplica::Read {
                 epoch: Epoch(0),
                 watermark,
@@ -205,6 +209,10 @@ fn time_to_swap(value: &[u8], is_contended: bool) -> Duration {
     if is_contended {
         shard.make_contended();
     }
+    time_to_swap_on(shard, value)
+}
+
+fn time_to_swap_on(mut shard: Shard, value: &[u8]) -> Duration {
     shard.log.write(Op::Put { key: b"key", value });
     shard.run_for(PATIENCE);
     shard.log.hold_time(true);
@@ -217,7 +225,10 @@ fn time_to_swap(value: &[u8], is_contended: bool) -> Duration {
             shard.run_for(PATIENCE / 10);
             elapsed += PATIENCE / 10;
         }
-        assert!(matches!(shard.replies()[..], [Response::Result { .. }]));
+        // A peer of the responder may answer too.
+        let replies = shard.replies();
+        let are_results = replies.iter().all(|it| matches!(it, Response::Result { .. }));
+        assert!(are_results && replies.len() <= shard.nodes.len(), "{replies:?}");
     }
     elapsed
 }
@@ -229,4 +240,14 @@ fn large_votes_are_paced_only_beside_other_tenants_and_still_commit() {
     assert_eq!([time_to_swap(large, false), time_to_swap(small, true)], [prompt; 2]);
     let paced = time_to_swap(large, true);
     assert!((3.0..4.0).contains(&paced.as_secs_f64()) && paced > prompt, "{paced:?} {prompt:?}");
+}
+
+#[test]
+fn the_replicas_of_a_shard_share_one_rate_for_large_votes() {
+    let mut shard = Shard::new(3);
+    for replica in 0..3 {
+        shard.get_from(replica, Slot(0), &[(NOISY, b"short", 1), (QUIET, b"short", 1)]);
+    }
+    let paced = time_to_swap_on(shard, &[7; MAX_ENTRY_BYTES]);
+    assert!((3.0..4.0).contains(&paced.as_secs_f64()), "{paced:?}");
 }

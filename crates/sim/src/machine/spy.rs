@@ -135,6 +135,14 @@ impl StateMachine for Spy {
         voting
     }
 
+    fn extra_work(vote: &[u8]) -> usize {
+        Namespace::extra_work(vote)
+    }
+
+    fn summarize(transaction: &Transaction<'_>) -> Vec<u8> {
+        Namespace::summarize(transaction)
+    }
+
     fn tally(at: Moment, transaction: &Transaction<'_>) -> Tally {
         Namespace::tally(at, transaction)
     }

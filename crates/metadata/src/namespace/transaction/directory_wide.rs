@@ -24,10 +24,11 @@ use crate::store::{DirectoryId, EntryId, Usage};
 
 /// Leaves room in the old home's vote for whatever else it says.
 const MAX_ROWS_BYTES: usize = MAX_VOTE_BYTES - (128 << 10);
-/// Committing a vote of this size takes about as long as finding that the rows are too large,
-const UNSENT_ROWS_PADDING_BYTES: usize = 64 << 10;
-/// and of this size as long as visiting one split directory.
-const VISIT_PADDING_BYTES: usize = 1;
+/// The [work](Fact::Work) of moving one row from the old home's table to the new home's,
+const MOVED_ROW_WORK: usize = 400;
+/// and of visiting one split directory. Each byte of a row that is encoded in vain counts too.
+const VISIT_WORK: usize = 4;
+const ENCODED_BYTES_PER_WORK: usize = 4;
 
 pub struct SplitMove<'a> {
     /// The directories above the target, from its volume down.
@@ -68,8 +69,11 @@ impl Namespace {
                 }
             }
             match rows.len() {
-                ..=MAX_ROWS_BYTES => vote.say(Fact::Rows(&rows)),
-                _ => vote.pad(UNSENT_ROWS_PADDING_BYTES),
+                ..=MAX_ROWS_BYTES => {
+                    vote.say(Fact::Work(MOVED_ROW_WORK * top.totals.directories as usize));
+                    vote.say(Fact::Rows(&rows));
+                }
+                bytes => vote.say(Fact::Work(bytes / ENCODED_BYTES_PER_WORK)),
             }
         }
     }
@@ -85,7 +89,7 @@ impl Namespace {
         if depth <= rename.from.depth() || depth + directories - 1 <= MAX_SPLIT_DEPTH {
             return false;
         }
-        vote.pad(VISIT_PADDING_BYTES * directories);
+        vote.say(Fact::Work(VISIT_WORK * directories));
         depth + self.layout.height(top.row.id) > MAX_SPLIT_DEPTH
     }
 }
@@ -207,12 +211,14 @@ impl Namespace {
         let mut directories = self.directories_of(rows.iter().map(|row| row.id));
         self.layout.begin_batch();
         for row in rows {
-            if self.layout.get(row.id).is_none() {
-                let directory = self.add_placeholder(directories[&row.parent], &row.name, row.id);
+            if self.layout.get(row.id).is_some() {
+                self.layout.set_ranges(row.id, row.ranges);
+                self.layout.set_ledger(row.id, row.ledger);
+            } else {
+                let directory = self.store_placeholder(directories[&row.parent], &row.name, row.id);
                 directories.insert(row.id, directory);
+                self.layout.insert(row);
             }
-            self.layout.set_ranges(row.id, row.ranges);
-            self.layout.set_ledger(row.id, row.ledger);
         }
         self.layout.end_batch();
     }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use gridlog_machine::{Growth, PartitionId, Transaction, Voting, codec};
+use gridlog_machine::{Growth, PartitionId, Transaction, Vote, Voting, codec};
 use serde::{Deserialize, Serialize};
 
 use super::{Halt, Question};
@@ -57,8 +57,8 @@ pub enum Fact<'a> {
     NoVolume,
     /// From the home partition, in a later vote: the room that it grants.
     Grant(Result<Amounts, Refusal>),
-    /// Says nothing. A tenant is charged for a vote by its size, and this stands for other work.
-    Padding(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// Decides nothing. The tenant is charged as if the vote were this many bytes longer.
+    Work(usize),
     /// From anybody, in place of all else: a volume is [disputed](crate::namespace::uneven).
     Disputed,
 }
@@ -111,11 +111,6 @@ impl Statement {
 
     pub fn say(&mut self, fact: Fact<'_>) {
         codec::append(&fact, &mut self.0);
-    }
-
-    /// Has the tenant pay for a walk that leaves no other trace in the vote.
-    pub fn pad(&mut self, bytes: usize) {
-        self.say(Fact::Padding(&vec![0; bytes]));
     }
 
     pub fn cast(self) -> Voting {
@@ -192,10 +187,48 @@ impl SplitState {
     }
 }
 
+/// Most participants of a wide transaction only say what they hold, and whether they have memory.
+#[derive(Default, Serialize, Deserialize)]
+struct Summary {
+    /// For each end, the sum of all the parts.
+    used: [Usage; 2],
+    /// The indexes of the votes that say more than that.
+    notable: Vec<u16>,
+}
+
+pub fn summarize(transaction: &Transaction<'_>) -> Vec<u8> {
+    let mut summary = Summary::default();
+    for (index, vote) in (0..).zip(transaction.votes) {
+        let mut is_notable = false;
+        for fact in codec::decode_each(&vote.bytes) {
+            match fact {
+                Ok(Fact::Part(end, used)) => {
+                    summary.used[end as usize] = summary.used[end as usize] + used;
+                }
+                Ok(Fact::Growth(_)) => {}
+                Ok(_) => is_notable = true,
+                Err(_) => return Vec::new(),
+            }
+        }
+        summary.notable.extend(is_notable.then_some(index));
+    }
+    codec::encode(&summary)
+}
+
+pub fn extra_work(vote: &[u8]) -> usize {
+    facts(vote).map(|fact| if let Fact::Work(bytes) = fact { bytes } else { 0 }).sum()
+}
+
+fn facts(vote: &[u8]) -> impl Iterator<Item = Fact<'_>> {
+    codec::decode_each(vote).map_while(Result::ok)
+}
+
 /// All the facts in a transaction's votes.
 #[derive(Default)]
 pub struct Evidence<'a> {
     participants: &'a [PartitionId],
+    /// The votes, if only the notable ones have been read.
+    summarized: &'a [Vote],
     ends: [EndEvidence; 2],
     out_of_memory: Vec<(PartitionId, Growth)>,
     pub limits: Option<Usage>,
@@ -230,7 +263,16 @@ pub struct Owned {
 impl<'a> Evidence<'a> {
     pub fn of(transaction: &Transaction<'a>) -> Self {
         let mut evidence = Evidence { participants: transaction.participants, ..Self::default() };
-        transaction.votes.iter().for_each(|vote| evidence.add(vote.voter, &vote.bytes));
+        if transaction.summary.is_empty() {
+            transaction.votes.iter().for_each(|vote| evidence.add(vote.voter, &vote.bytes));
+            return evidence;
+        }
+        let Summary { used, notable } = codec::decode(transaction.summary).expect("it is our own");
+        for vote in notable.into_iter().map(|index| &transaction.votes[usize::from(index)]) {
+            evidence.add(vote.voter, &vote.bytes);
+        }
+        evidence.ends.iter_mut().zip(used).for_each(|(end, used)| end.used = used);
+        evidence.summarized = transaction.votes;
         evidence
     }
 
@@ -268,7 +310,7 @@ impl<'a> Evidence<'a> {
                 Fact::Disputed => self.is_unusable = true,
                 Fact::NoVolume => self.has_no_volume = true,
                 Fact::Grant(grant) => self.grant = Some(grant),
-                Fact::Padding(_) => {}
+                Fact::Work(_) => {}
             }
         }
     }
@@ -293,6 +335,13 @@ impl<'a> Evidence<'a> {
     }
 
     pub fn growth(&self, participant: PartitionId) -> Growth {
+        if let Some(vote) = self.summarized.iter().find(|vote| vote.voter == participant) {
+            // A first vote begins with this fact, if it has it.
+            return match facts(&vote.bytes).next() {
+                Some(Fact::Growth(growth)) => growth,
+                _ => Growth::Allowed,
+            };
+        }
         let stated = self.out_of_memory.iter().find(|(voter, _)| *voter == participant);
         stated.map_or(Growth::Allowed, |&(_, growth)| growth)
     }
