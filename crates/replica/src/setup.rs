@@ -56,8 +56,6 @@ pub struct Tuning {
     /// How long a lane's replies wait for those of the other lanes, so that they can share
     /// messages.
     pub reply_wait: Duration,
-    /// How long a lane waits for a thread that is running other lanes, before another is woken.
-    pub lane_wait: Duration,
 }
 
 impl Default for Tuning {
@@ -80,7 +78,6 @@ impl Default for Tuning {
             feed_page_cost: gridlog_execution::DEFAULT_FEED_PAGE_COST,
             reads: ReadLimits::default(),
             reply_wait: Duration::from_millis(1),
-            lane_wait: Duration::from_micros(300),
         }
     }
 }

@@ -77,10 +77,9 @@ pub fn draw_tuning(env: &mut Env) -> Tuning {
         resident_bytes: || 0,
         feed_bytes: usual.feed_bytes,
         state_limit_bytes: pick(rng, [TINY_STATE_LIMIT_BYTES, u64::MAX]),
-        // Only the threaded executor has a clock, and so a use for these three.
+        // Only the threaded executor has a clock, and so a use for these two.
         checkpoint_bytes_per_second: usual.checkpoint_bytes_per_second,
         reply_wait: usual.reply_wait,
-        lane_wait: usual.lane_wait,
     }
 }
 

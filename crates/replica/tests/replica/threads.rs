@@ -126,7 +126,7 @@ fn threads_reach_the_same_state_hashes_through_checkpoints_and_restarts_with_oth
 fn idle_lanes_answer_a_busy_one_s_reads_once_each_and_from_the_state_of_their_round() {
     const READS: u64 = 4800;
     const IN_FLIGHT: u64 = 3;
-    // Replies then never leave early.
+    // Replies then leave early only when the lanes meet to be balanced.
     let tuning = Tuning { reply_wait: Duration::MAX, ..Tuning::tiny() };
     let mut driver = Driver::load_with(tuning, MemFs::new(), NodeId(2));
     let mut log = Log::new(&Arc::new(membership(1)));

@@ -178,8 +178,8 @@ impl Replica {
     }
 
     fn load(&mut self, rng: &mut SmallRng) -> Slot {
-        let mut any_wait = || Duration::from_millis([0, 10, 1000][rng.random_range(0..3)]);
-        let tuning = Tuning { reply_wait: any_wait(), lane_wait: any_wait(), ..self.setup.tuning };
+        let reply_wait = Duration::from_millis([0, 10, 1000][rng.random_range(0..3)]);
+        let tuning = Tuning { reply_wait, ..self.setup.tuning };
         let setup = Setup { lanes: rng.random_range(2..=4), tuning, ..self.setup.clone() };
         let (sink, events) = mpsc::channel();
         let sink = move |event| _ = sink.send(event);

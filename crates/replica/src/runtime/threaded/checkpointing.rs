@@ -7,12 +7,12 @@ use std::time::Duration;
 use gridlog_protocol::StateMachine;
 use gridlog_storage::Fs;
 
-use super::Crew;
+use super::{Crew, Queues, Task};
 use crate::allocator::return_free_memory;
 use crate::checkpoint::checkpointer::{Checkpointer, Step};
 use crate::checkpoint::plan::Haste;
 use crate::job::Job;
-use crate::sync::mpsc::{Receiver, RecvTimeoutError};
+use crate::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use crate::sync::{Instant, thread};
 
 /// How often the checkpointer checks whether a checkpoint is due.
@@ -29,6 +29,7 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
         &self,
         mut checkpointer: Checkpointer<S, F>,
         jobs: Receiver<Job>,
+        lanes: &Queues,
     ) -> io::Result<()> {
         let mut next_step = Instant::now() + CHECKPOINTER_INTERVAL;
         loop {
@@ -38,7 +39,7 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
                     let waiting = jobs.try_iter().take(JOBS_BETWEEN_STEPS - 1);
                     for job in std::iter::once(first).chain(waiting) {
                         if matches!(job, Job::Load) {
-                            self.release_old_state();
+                            release_old_state(lanes);
                         }
                         checkpointer.run(job)?.into_iter().for_each(|event| self.emit(event));
                     }
@@ -51,14 +52,6 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
                 next_step = Instant::now() + pause;
             }
         }
-    }
-
-    /// Returns the memory of a discarded state to the system. The load's threads could not use the
-    /// pages that the lanes' threads own, so the process would otherwise hold the old state beside
-    /// the new.
-    fn release_old_state(&self) {
-        self.board.pool.release_memory();
-        return_free_memory();
     }
 
     /// Writes one file of a checkpoint, if one is due, and returns the pause before the next step.
@@ -93,4 +86,13 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
         *since = Instant::now();
         Ok(())
     }
+}
+
+/// Returns the memory of a discarded state to the system. The load's threads could not use the pages
+/// that the lanes' threads own, so the process would otherwise hold the old state beside the new.
+fn release_old_state(lanes: &Queues) {
+    let (done, reports) = mpsc::channel();
+    let asked = lanes.iter().filter(|lane| lane.send(Task::ReleaseMemory(done.clone())).is_ok());
+    (0..asked.count()).for_each(|_| _ = reports.recv());
+    return_free_memory();
 }

@@ -1,14 +1,12 @@
-//! An executor with a [`pool`] of threads for the lanes, a thread for the journal writer and one for
-//! the checkpointer.
+//! An executor with a thread for each lane, one for the journal writer and one for the checkpointer.
 
 mod checkpointing;
-mod pool;
-mod work_queue;
 
 use std::cell::Cell;
+use std::collections::VecDeque;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::{AcqRel, Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use gridlog_execution::Output;
@@ -17,8 +15,6 @@ use gridlog_protocol::wire::catch_up::Question;
 use gridlog_protocol::{NodeId, StateMachine, Ticket};
 use gridlog_storage::Fs;
 
-use self::pool::{Pool, Task, Worker};
-use self::work_queue::{Balancing, Work};
 use crate::Setup;
 use crate::allocator::collect_own_pages;
 use crate::checkpoint::checkpointer::Checkpointer;
@@ -31,7 +27,7 @@ use crate::migration::Task as Migration;
 use crate::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use crate::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use crate::sync::thread::{self, JoinHandle};
-use crate::sync::{Instant, Mutex};
+use crate::sync::{Barrier, Instant, Mutex};
 
 /// The journal is saved after about this many bytes of slots, within a range of intervals. The
 /// writes are kept small because an acceptor on the same disk waits behind them to sync its votes.
@@ -49,17 +45,15 @@ const SMALL_ROUND_BYTES: usize = 2 << 10;
 /// The executor that a node uses. Its queues are unbounded, because the role bounds the number of
 /// jobs that it has outstanding.
 pub struct Threaded {
-    /// Sends each job to its thread. It owns the queues, so dropping it ends `threads`.
+    /// Sends each job to its thread. It owns the queues, so dropping it ends the threads.
     route: Option<Box<dyn Fn(Job) + Send>>,
     board: Arc<Board>,
     threads: Vec<JoinHandle<()>>,
-    pool_threads: Vec<JoinHandle<()>>,
 }
 
 /// State that all the executor's threads share.
 struct Board {
     sink: Box<dyn Fn(io::Result<Event>) + Send + Sync>,
-    pool: Pool<Arc<Running>>,
     unfinished_rounds: AtomicUsize,
     busy_nanos: Vec<AtomicU64>,
     journal_bytes_per_second: AtomicU64,
@@ -73,17 +67,35 @@ struct Board {
 struct Running {
     round: Arc<Round>,
     index: RoundIndex,
-    /// The outcomes of the lanes that have finished.
-    parts: Mutex<Vec<Outcome>>,
+    queues: Queues,
+    /// The outcomes so far, each with the index of its lane.
+    parts: Mutex<Vec<(usize, Outcome)>>,
+    /// Set if the lanes must wait for each other and be balanced before this round.
+    meeting: Option<Barrier>,
 }
 
-impl Helpers for Board {
+enum Task {
+    Run(Arc<Running>),
+    Help(Arc<SharedReads>),
+    /// Release the memory of a state that has been discarded, and then report on this channel.
+    ReleaseMemory(Sender<()>),
+}
+
+/// The task queue of each lane.
+type Queues = Arc<[Sender<Task>]>;
+
+/// The rounds that one lane has finished, and when. An entry expires once all lanes have finished.
+type Ahead = VecDeque<(Instant, Weak<Running>)>;
+
+impl Helpers for Running {
     fn are_free(&self) -> bool {
-        self.pool.spare_threads() > 0
+        !self.parts.lock().is_empty()
     }
 
     fn call(&self, reads: &Arc<SharedReads>) {
-        self.pool.ask_for_help(reads);
+        for &(lane, _) in self.parts.lock().iter().take(reads.pieces_left() - 1) {
+            _ = self.queues[lane].send(Task::Help(reads.clone()));
+        }
     }
 }
 
@@ -102,10 +114,8 @@ impl Threaded {
         sink: impl Fn(io::Result<Event>) + Send + Sync + 'static,
     ) -> io::Result<Threaded> {
         let checkpointer = Checkpointer::<S, F>::new(fs, &setup, true);
-        let (pool, workers) = Pool::new(setup.lanes, &setup.tuning);
         let board = Arc::new(Board {
             sink: Box::new(sink),
-            pool,
             unfinished_rounds: AtomicUsize::new(0),
             busy_nanos: (0..setup.lanes).map(|_| AtomicU64::new(0)).collect(),
             journal_bytes_per_second: AtomicU64::new(0),
@@ -116,23 +126,24 @@ impl Threaded {
             (checkpointer.lanes.clone(), checkpointer.journal_writer.clone());
         let crew = Arc::new(Crew { lanes, journal_writer, board: board.clone() });
 
-        // If a thread cannot be started, dropping this ends the others.
-        let mut executor =
-            Threaded { route: None, board, threads: Vec::new(), pool_threads: Vec::new() };
-        for worker in workers {
-            let (thread, crew) =
-                (thread::Builder::new().name(format!("lane-{}", worker.number)), crew.clone());
-            executor.pool_threads.push(thread.spawn(move || crew.run_lanes(&worker))?);
+        let mut threads = Vec::new();
+        let mut lanes = Vec::new();
+        for index in 0..setup.lanes {
+            let work = move |crew: &Crew<S, F>, tasks| crew.run_lane(index, tasks);
+            lanes.push(crew.hire(format!("lane-{index}"), &mut threads, work)?);
         }
-        let threads = &mut executor.threads;
-        let journal_writer = crew.hire("journal".to_owned(), threads, Crew::run_journal_writer)?;
-        let work = move |crew: &Crew<S, F>, jobs| crew.run_checkpointer(checkpointer, jobs);
-        let checkpointer = crew.hire("compaction".to_owned(), threads, work)?;
+        let lanes = Queues::from(lanes);
+        let journal_writer =
+            crew.hire("journal".to_owned(), &mut threads, Crew::run_journal_writer)?;
+        let queues = lanes.clone();
+        let work =
+            move |crew: &Crew<S, F>, jobs| crew.run_checkpointer(checkpointer, jobs, &queues);
+        let checkpointer = crew.hire("compaction".to_owned(), &mut threads, work)?;
 
         // A send fails only if its thread has ended with an error, which the sink has been given.
         let next_balance = Cell::new(Instant::now());
         let route = move |job| match job {
-            Job::Run(round) => crew.start(round, &next_balance),
+            Job::Run(round) => crew.start(round, &lanes, &next_balance),
             Job::Answer { to, ticket, question } => _ = journal_writer.send((to, ticket, question)),
             Job::Hold(hold) => *crew.journal_writer.hold.lock() = hold,
             Job::Load => {
@@ -152,8 +163,7 @@ impl Threaded {
                 crew.board.is_move_waiting.fetch_or(is_move, Relaxed);
             }
         };
-        executor.route = Some(Box::new(route));
-        Ok(executor)
+        Ok(Threaded { route: Some(Box::new(route)), board, threads })
     }
 
     /// Starts a job without waiting for the disk or for earlier rounds. If no round is in flight, a
@@ -164,7 +174,7 @@ impl Threaded {
         }
     }
 
-    /// How long each lane has worked so far.
+    /// How long each lane's thread has worked so far.
     pub fn busy(&self) -> Vec<Duration> {
         self.board.busy_nanos.iter().map(|it| Duration::from_nanos(it.load(Relaxed))).collect()
     }
@@ -175,9 +185,6 @@ impl Drop for Threaded {
         self.board.stopping.store(true, Relaxed);
         self.route = None;
         self.threads.drain(..).for_each(|thread| _ = thread.join());
-        // Only now, since the checkpointer may wait for the pool's threads.
-        self.board.pool.stop();
-        self.pool_threads.drain(..).for_each(|thread| _ = thread.join());
     }
 }
 
@@ -201,24 +208,24 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
         Ok(sender)
     }
 
-    fn start(&self, round: Arc<Round>, next_balance: &Cell<Instant>) {
+    fn start(&self, round: Arc<Round>, lanes: &Queues, next_balance: &Cell<Instant>) {
         let alone = self.board.unfinished_rounds.fetch_add(1, AcqRel) == 0;
         let has_hidden_work = round.repeat_through.is_some() || round.has_deferred_reads;
-        let bytes = round.size_bytes();
-        let is_small = !has_hidden_work && bytes <= SMALL_ROUND_BYTES;
+        let is_small = !has_hidden_work && round.size_bytes() <= SMALL_ROUND_BYTES;
         // While the copy guard is armed a round may have to wait, which the calling thread must
         // not.
         if alone && is_small && !self.journal_writer.copy_guard.is_armed() {
             return self.finish(&round, self.lanes.run_all(&round));
         }
-        let (now, mut balancing) = (Instant::now(), Balancing::NotNeeded);
-        if now >= next_balance.get() {
+        let parts = Mutex::new(Vec::with_capacity(lanes.len()));
+        let now = Instant::now();
+        let meeting = (now >= next_balance.get()).then(|| {
             next_balance.set(now + BALANCE_INTERVAL);
-            balancing = Balancing::Due;
-        }
+            Barrier::new(lanes.len())
+        });
         let index = self.lanes.index(&round);
-        let parts = Mutex::new(Vec::with_capacity(self.lanes.count()));
-        self.board.pool.submit(Arc::new(Running { round, index, parts }), bytes, balancing);
+        let running = Arc::new(Running { round, index, queues: lanes.clone(), parts, meeting });
+        lanes.iter().for_each(|lane| _ = lane.send(Task::Run(running.clone())));
     }
 
     /// Journals and reports a finished round. Rounds arrive here in order, because the lane that
@@ -232,61 +239,78 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
         self.board.unfinished_rounds.fetch_sub(1, AcqRel);
     }
 
-    fn run_lanes(&self, worker: &Worker) {
-        let (mut output, mut finished) = (Output::default(), None);
-        while let Some(task) = self.board.pool.next(worker, finished.take()) {
-            match &task {
-                Task::Work(Work::Part { lane, round }) => self.run_part(*lane, round),
-                Task::Work(Work::Balance) => self.lanes.balance(),
-                Task::Help(reads) => {
-                    self.count_as_busy(worker.number, || self.lanes.help(reads, &mut output));
+    fn run_lane(&self, index: usize, tasks: Receiver<Task>) -> io::Result<()> {
+        let (mut output, mut ahead) = (Output::default(), Ahead::new());
+        while let Some(task) = self.next_task(&tasks, &mut ahead) {
+            if matches!(&task, Task::Run(running) if !running.round.slots.is_empty()) {
+                self.wait_for_memory(&mut ahead);
+            }
+            if let Task::Run(running) = &task
+                && let Some(meeting) = &running.meeting
+            {
+                self.reply_early(&mut ahead);
+                self.lanes.meet_to_balance(meeting);
+            }
+            let start = Instant::now();
+            match task {
+                Task::Run(running) => {
+                    self.run_part(index, &running);
+                    ahead.push_back((Instant::now(), Arc::downgrade(&running)));
                 }
-                Task::Reply(running) => self.reply_early(running),
+                Task::Help(reads) => self.lanes.help(&reads, &mut output),
+                Task::ReleaseMemory(done) => {
+                    collect_own_pages();
+                    _ = done.send(());
+                }
             }
-            finished = Some(task);
+            self.board.busy_nanos[index].fetch_add(start.elapsed().as_nanos() as u64, Relaxed);
         }
-    }
-
-    fn run_part(&self, lane: usize, running: &Running) {
-        let Running { round, index, parts } = running;
-        if !round.slots.is_empty() {
-            self.wait_for_memory();
-        }
-        self.count_as_busy(lane, || {
-            let part = self.lanes.run(lane, round, index, &*self.board);
-            let mut parts = parts.lock();
-            parts.push(part);
-            if parts.len() == self.lanes.count() {
-                self.finish(round, merge(std::mem::take(&mut parts)));
-            }
-        });
-    }
-
-    fn count_as_busy(&self, lane: usize, work: impl FnOnce()) {
-        let start = Instant::now();
-        work();
-        self.board.busy_nanos[lane].fetch_add(start.elapsed().as_nanos() as u64, Relaxed);
+        Ok(())
     }
 
     /// Blocks while the checkpoint's copy guard is tripped (see `checkpoint::copy_guard`). The lane
     /// holds no lock meanwhile, so the checkpoint can continue.
-    fn wait_for_memory(&self) {
+    fn wait_for_memory(&self, ahead: &mut Ahead) {
         while self.journal_writer.copy_guard.is_tripped() {
-            while let Some(running) = self.board.pool.take_held_replies() {
-                self.reply_early(&running);
-            }
+            self.reply_early(ahead);
             thread::sleep(MEMORY_POLL);
         }
     }
 
-    /// Replies are held so that those of several lanes can share messages, but this sends those
-    /// that a slower lane delays. It holds the round's lock, so that they are reported before the
-    /// round's outcome.
-    fn reply_early(&self, running: &Running) {
+    /// Waits for a lane's next task. Replies are held so that those of several lanes can share
+    /// messages, but this sends them early if a slower lane delays them by more than `reply_wait`.
+    fn next_task(&self, tasks: &Receiver<Task>, ahead: &mut Ahead) -> Option<Task> {
+        loop {
+            while ahead.pop_front_if(|(_, running)| running.strong_count() == 0).is_some() {}
+            let Some((since, _)) = ahead.front() else { return tasks.recv().ok() };
+            match self.journal_writer.tuning.reply_wait.checked_sub(since.elapsed()) {
+                Some(left) => match tasks.recv_timeout(left) {
+                    Err(RecvTimeoutError::Timeout) => {}
+                    received => return received.ok(),
+                },
+                None => self.reply_early(ahead),
+            }
+        }
+    }
+
+    /// Sends the replies collected so far for the rounds in `ahead`. It holds each round's lock, so
+    /// that they are reported before the round's outcome.
+    fn reply_early(&self, ahead: &mut Ahead) {
+        for running in ahead.drain(..).filter_map(|(_, running)| running.upgrade()) {
+            let mut parts = running.parts.lock();
+            let replies: Vec<_> = parts.iter_mut().flat_map(|it| it.1.replies.drain(..)).collect();
+            if !replies.is_empty() {
+                self.emit(Event::Replied(replies));
+            }
+        }
+    }
+
+    fn run_part(&self, index: usize, running: &Running) {
+        let part = self.lanes.run(index, &running.round, &running.index, running);
         let mut parts = running.parts.lock();
-        let replies: Vec<_> = parts.iter_mut().flat_map(|part| part.replies.drain(..)).collect();
-        if !replies.is_empty() {
-            self.emit(Event::Replied(replies));
+        parts.push((index, part));
+        if parts.len() == self.lanes.count() {
+            self.finish(&running.round, merge(parts.drain(..).map(|(_, part)| part).collect()));
         }
     }
 
