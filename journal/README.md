@@ -59,7 +59,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [What makes the tail](the-tail.md)
 - The bottlenecks in turn, [on one machine](one-machine-bottlenecks.md) and [between machines](many-machines.md)
 - [A cheaper replica](a-cheaper-replica.md): reads, replies and memory
-- [The plumbing](plumbing.md): indexed rounds, cheap refusals, and why not compression or fewer copies
+- [The plumbing](plumbing.md): indexed rounds, cheap refusals, and why not a pool of threads, compression or fewer copies
 - [Tracing stalls](tracing-stalls.md)
 
 **Checks, and what they found**

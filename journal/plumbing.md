@@ -1,7 +1,7 @@
 # The plumbing
 
 The servers took 5 to 7 µs of CPU for an operation of the mix, and the lanes under half of that. The aim was
-0.6 of release 0.1.0's. The layout is 2 shards of 2 replicas of 4 lanes, with 3 batchers and 3 unbatchers.
+0.6 of release 0.1.0's, and **it is missed: the CPU an operation is about what it was.** The layout is 2 shards of 2 replicas of 4 lanes, with 3 batchers and 3 unbatchers.
 
 The *busy* machine had a load average of 90 to 160 from other work. There every role is late, so pauses and
 batches are at their longest, and it shows the cost of an operation but hides the cost of a message. Its figures
@@ -51,6 +51,40 @@ cluster answered 605,000 and 667,000, against 539,000 and 520,000 in alternating
 So **overload still costs throughput** where batchers share cores with replicas. What is left of a refusal is
 reading and checking the request, which only a client that sends less can save.
 
+## On the quiet machine
+
+These are single runs of 5 s on 32 AMD EPYC cores with nothing else running, each just after 20 million files had been
+imported, with CPU time taken over 2 s. The newer build had all of the above, the [short write path](short-write-path.md),
+everything else since the release, and the pool of threads that is described below. At 2 million a second:
+
+| | All servers, ns | Lanes | Replicas' loops | Write p50 and p99, ms |
+| --- | --- | --- | --- | --- |
+| Release 0.1.0 | 7,572; 8,031 | 3,574; 3,530 | 593; 732 | 6.5, 14.8; 5.1, 8.2 |
+| Newer, waking a thread for each lane | 8,015; 8,322 | 3,279; 3,348 | 939; 980 | 4.5, 7.3; 4.6, 7.6 |
+| With the pool | 7,865; 8,162 | 3,104; 3,252 | 875; 899 | 4.7, 8.0; 4.8, 7.9 |
+| The pool, without the short path | 7,905 | 3,236 | 791 | 4.8, 8.2 |
+| The pool, and rounds of up to 32 KiB on the event loop | 8,219 | 3,248 | 970 | 5.2, 9.5 |
+| The pool, and pauses of up to 1 ms | 7,381 | 2,984 | 809 | 4.6, 7.1 |
+| The same, without the short path | 7,563 | 3,342 | 668 | 5.8, 9.2 |
+| The pool, and pauses of up to 2 ms | 7,000 | 3,083 | 688 | 5.9, 8.8 |
+
+About 590 ns of each figure is the checkpoint that follows the import. Offered 3.9 million a second, the release answered 3.53
+million and the newer build 3.67, both at 4.95 µs an answer. `deep-paths` at 500,000 a second took 31.2 µs and 30.6, of which the
+lanes had 11.4 and 8.9. Its batchers were 78% busy in both, over half of that in the kernel.
+
+**A pool of threads for the lanes** was built, and removed (POOL). Any thread could run any lane, and another was woken only for each
+48 KiB of work or after 300 µs. A standby thread rescued work that was stuck behind a slow lane. The lanes' threads slept 15,000 times
+a second in place of 24,000, which saved 2% of the CPU and cost 0.2 ms. Under churn on the busy machine, 4 million files took 117 bytes
+each against 113, in one pair of runs. That did not pay for 400 lines of scheduling.
+
+It rested on a wrong guess. From 2 to 3.7 million a second the servers go only from 16 cores to 18, so we took most of the cost
+for wakeups. But the lanes spend only 6 to 9% of their time in the kernel. They are slower at the lower rate in their own code, probably because
+small groups overlap fewer cache misses.
+
+**Longer pauses on a busy node** were tried as 2 or 4 ms times the busy share of the node's thread, up to a half. They are the only change
+that saved much: 4 to 13%, and nothing at the peak, where pauses are long already. They were not kept. They save CPU only while there is some to
+spare, the aim for p99 is missed too, and a flooding tenant would lengthen the pauses that a quiet one meets.
+
 ## Ruled out
 
 **Compression.** A write is 205 bytes in a vote log or a journal, and with three acceptors and two replicas the device
@@ -77,3 +111,14 @@ costs, and whichever copy or checksum comes first pays for it. So we did not bui
 
 **Replies that skip the event loop.** The loop must hear of each round's end anyway, to start the next and to check that
 the replica may still answer. So this would save no wakeup, and would need sockets that threads share. It was not built.
+
+## What to try next
+
+1. Larger groups for a lane at moderate load, without a wait: give it all its queued rounds at once, or use fewer lanes.
+2. A client that slows down when it is refused. That is the rest of the cure for overload.
+3. Fewer packets to clients. Unbatchers take a tenth of the CPU at the peak, four fifths of it in the kernel, since a packet's answers
+   come back in pieces by shard and by kind.
+4. Fewer small messages. The short path's votes, the leader's notice of a chosen slot and the batcher's could ride on other traffic.
+   Acceptors and the leader take 0.15 to 0.2 µs more with the short path than without.
+5. Checkpoints of changed directories and not whole partitions, and direct I/O for the journal and the vote log. After an import, checkpoints
+   were 7% of the CPU and 40% of the bytes on disk.
