@@ -68,11 +68,12 @@ everything else since the release, and the pool of threads that is described bel
 | The same, without the short path | 7,563 | 3,342 | 668 | 5.8, 9.2 |
 | The pool, and pauses of up to 2 ms | 7,000 | 3,083 | 688 | 5.9, 8.8 |
 
+On the mix, what the lanes saved is about what the replicas' loops gained, from the index and from the short path's votes.
 About 590 ns of each figure is the checkpoint that follows the import. Offered 3.9 million a second, the release answered 3.53
 million and the newer build 3.67, both at 4.95 µs an answer. `deep-paths` at 500,000 a second took 31.2 µs and 30.6, of which the
 lanes had 11.4 and 8.9. Its batchers were 78% busy in both, over half of that in the kernel.
 
-**A pool of threads for the lanes** was built, and removed (POOL). Any thread could run any lane, and another was woken only for each
+**A pool of threads for the lanes** was built, as `71fa7c5`, and removed. Any thread could run any lane, and another was woken only for each
 48 KiB of work or after 300 µs. A standby thread rescued work that was stuck behind a slow lane. The lanes' threads slept 15,000 times
 a second in place of 24,000, which saved 2% of the CPU and cost 0.2 ms. Under churn on the busy machine, 4 million files took 117 bytes
 each against 113, in one pair of runs. That did not pay for 400 lines of scheduling.
