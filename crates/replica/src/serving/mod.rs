@@ -175,6 +175,12 @@ impl Replica {
             self.submitter.submit_fresh(submit::address(outcome.submissions, cx), cx);
         }
         if !outcome.late_submissions.is_empty() && self.state_hashes.is_sound() {
+            // A paced vote is missing from the log on purpose, which says nothing about congestion.
+            let is_contended = self.budgets.is_contended(cx);
+            let is_paced = |it: &Submission| is_contended && it.large_vote().is_some();
+            if !outcome.late_submissions.iter().all(is_paced) {
+                self.submitter.back_off(cx);
+            }
             self.pace_votes(&mut outcome.late_submissions, cx);
             self.submitter.submit_late(submit::address(outcome.late_submissions, cx), cx);
         }

@@ -4,6 +4,9 @@
 //! Every replica of a shard makes the same votes, but only the one that a batcher has named submits
 //! them at once. It may have failed, or its batch may be lost. So while anything is unsettled, every
 //! replica looks periodically for what has been missing from the log for a whole period, and repeats it.
+//!
+//! A record may also be late because the log is congested, and repeats then make that worse. So the
+//! period doubles with each repeat that finds something, and shrinks again once none does.
 
 use std::time::Duration;
 
@@ -19,6 +22,10 @@ use super::vote_pacing::VotePacer;
 /// A record is repeated between one and two periods after it was made.
 const REPEAT_PERIODS_PER_TIMEOUT: u32 = 2;
 const STAY_IN_PATIENCES: u32 = 10;
+/// The longest period still allows two repeats before a transaction times out.
+const MOST_DOUBLINGS: u32 = 2;
+/// The period is halved after this long without a late record.
+const CALM_IN_PATIENCES: u32 = 10;
 
 #[derive(Default)]
 pub(crate) struct Submitter {
@@ -37,6 +44,31 @@ pub(crate) struct Submitter {
     /// How many more repeats must find nothing unsettled before they can stop. Rounds that were in
     /// flight during a load or an import may not have seen the new partitions.
     stale_repeats: usize,
+    backoff: Backoff,
+}
+
+/// Lengthens the period of repeats while records keep being late.
+#[derive(Default)]
+struct Backoff {
+    /// How often the period had been doubled when a record was last late.
+    doublings: u32,
+    last_late: Time,
+}
+
+impl Backoff {
+    fn doublings_now(&self, cx: &Context) -> u32 {
+        let calm = cx.now.since(self.last_late).div_duration_f32(cx.patience() * CALM_IN_PATIENCES);
+        self.doublings.saturating_sub(calm as u32)
+    }
+
+    fn on_late(&mut self, cx: &Context) {
+        let doublings = (self.doublings_now(cx) + 1).min(MOST_DOUBLINGS);
+        *self = Backoff { doublings, last_late: cx.now };
+    }
+
+    fn period(&self, cx: &Context) -> Duration {
+        cx.patience() / REPEAT_PERIODS_PER_TIMEOUT * (1 << self.doublings_now(cx))
+    }
 }
 
 struct Repeat {
@@ -83,7 +115,7 @@ impl Submitter {
             *after = Some(committed);
         }
         after.take_if(|after| dispatched >= *after)?;
-        cx.every(due, repeat_period(cx)).then(|| std::mem::replace(through, dispatched))
+        cx.every(due, self.backoff.period(cx)).then(|| std::mem::replace(through, dispatched))
     }
 
     /// Starts or stops the repeats after a round that ended at the slot `applied`. Only a round that
@@ -91,7 +123,7 @@ impl Submitter {
     pub fn on_round(&mut self, applied: Slot, has_unsettled: bool, was_repeat: bool, cx: &Context) {
         if has_unsettled {
             self.next_repeat.get_or_insert(Repeat {
-                due: cx.now + repeat_period(cx),
+                due: cx.now + self.backoff.period(cx),
                 through: applied,
                 after: None,
             });
@@ -103,6 +135,11 @@ impl Submitter {
 
     pub fn submit_fresh(&mut self, batches: Vec<Batch>, cx: &mut Context) {
         batches.into_iter().for_each(|batch| self.fresh.submit(batch, cx));
+    }
+
+    /// Lengthens the period of repeats, since a record has been slow to reach the log.
+    pub fn back_off(&mut self, cx: &Context) {
+        self.backoff.on_late(cx);
     }
 
     pub fn submit_late(&mut self, batches: Vec<Batch>, cx: &mut Context) {
@@ -139,10 +176,6 @@ impl Submitter {
 /// Addresses records to shards under the newest epoch that this node knows.
 pub(crate) fn address(submissions: Vec<Submission>, cx: &Context) -> Vec<Batch> {
     Submission::into_batches(submissions, &cx.membership.placement, cx.membership.epoch, cx.me)
-}
-
-fn repeat_period(cx: &Context) -> Duration {
-    cx.patience() / REPEAT_PERIODS_PER_TIMEOUT
 }
 
 impl Turn {

@@ -56,6 +56,25 @@ fn a_replica_looks_through_its_own_backlog_before_it_calls_a_vote_late() {
     assert_eq!(submitter.take_due_repeat(Slot(30), Slot(30), &mut cx), None);
 }
 
+#[test]
+fn repeats_come_less_often_while_votes_are_late_and_then_as_before() {
+    let (mut submitter, mut cx) = (Submitter::default(), two_proxies());
+    submitter.on_round(Slot(1), true, false, &cx);
+    let mut repeats_in_a_second = |are_votes_late: bool| {
+        let is_repeat = |_: &u32| {
+            cx.now = cx.now + cx.patience() / 100;
+            let is_due = submitter.take_due_repeat(Slot(1), Slot(1), &mut cx).is_some();
+            if is_due && are_votes_late {
+                submitter.back_off(&cx);
+            }
+            is_due
+        };
+        (0..1000).filter(is_repeat).count()
+    };
+    let counts = [false, true, true, false, false, false].map(&mut repeats_in_a_second);
+    assert_eq!([counts[0], counts[2], counts[5]], [20, 5, 20], "{counts:?}");
+}
+
 type Event = fn(&mut Submitter, &mut Context);
 
 const FRESH: Event = |it, cx| it.submit_fresh(vec![Batch::default()], cx);
