@@ -434,6 +434,12 @@ Leaving a log is as safe as a restart, so those two cost only time. A fifth seed
 cut off while the whole first grid was retired and its disks were emptied, which it cannot tell from a log that begins again.
 The oracle now excuses that case alone. The relay was shown in two halves, the kernel's answer and the sidecar's verdict, and not end to end.
 
+**A grid could be stuck for good after a change of membership.** Fresh seeds then found this, at seed 3,000,643. A new acceptor's
+empty disk becomes whole when the entry names the run that copied votes onto it. The acceptor restarted, copied again for a late order, and
+so overwrote that name. After one more restart its disk counted as lost, and with a write quorum of lost disks no leader could be
+elected. No vote was lost. Such a disk now keeps its first name, and the entry gives the run that finished the copy among its known runs.
+Keeping every name on disk would have been plainer, but changes the vote log's format.
+
 The simulator had stopped running the relayed path by itself. Now 30% of its seeds do, 28% have the short path on every node,
 and in the rest the nodes disagree.
 

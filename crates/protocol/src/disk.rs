@@ -22,7 +22,7 @@ pub enum Record {
     Membership(Arc<Membership>),
     /// The acceptor has caught up with its column, so the disk lacks nothing.
     Whole,
-    /// This run has copied votes for a seat. That makes the disk whole if the entry names the run.
+    /// Votes were copied for a seat in this run's name. That makes the disk whole if the entry names it.
     Inherited(Incarnation),
     /// The operator's word that this acceptor has never voted, so that the disk lacks nothing.
     Formatted(FormatId),

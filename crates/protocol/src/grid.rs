@@ -12,7 +12,7 @@ pub struct Grid {
     pub columns: Vec<Vec<NodeId>>,
     /// `Q`: how many acceptors of one column make a slot chosen.
     pub write_quorum: usize,
-    /// For each acceptor that had to copy votes to take its seat: when, and which run of it did.
+    /// For each acceptor that had to copy votes to take its seat: when, and in which run's name.
     /// Filled in by the leader.
     pub seated: BTreeMap<NodeId, (Epoch, Incarnation)>,
     /// The runs that the leader had heard from when it proposed this grid. Any other may have come

@@ -12,8 +12,8 @@ use crate::{Context, Incarnation, NodeId, Note, Role, Slot, Ticket};
 pub(super) enum Goal {
     /// Copy everything from all of these, which promised the ballot that admitted this run.
     Rejoin { sources: Vec<(NodeId, Incarnation)> },
-    /// Copy chosen slots from a read quorum of each of these columns.
-    Inherit { leader: NodeId, columns: Vec<usize>, through: Slot },
+    /// Copy chosen slots from a read quorum of each of these columns, in the name of `copier`.
+    Inherit { leader: NodeId, columns: Vec<usize>, through: Slot, copier: Incarnation },
 }
 
 pub(super) enum Outcome {
@@ -78,7 +78,7 @@ impl CatchUp {
             }
             ledger.record(match self.goal {
                 Goal::Rejoin { .. } => Record::Whole,
-                Goal::Inherit { .. } => Record::Inherited(cx.incarnation),
+                Goal::Inherit { copier, .. } => Record::Inherited(copier),
             });
             self.stage = Stage::Syncing(ledger.flush(cx));
         }

@@ -55,7 +55,7 @@ pub(crate) struct Acceptor {
     catch_up: Option<CatchUp>,
     /// How far it has copied for the change of grid with this ticket.
     inherited: (Ticket, Slot),
-    /// The earlier run that last copied votes onto this disk for a seat.
+    /// The earlier run in whose name votes were last copied onto this disk for a seat.
     heir: Option<Incarnation>,
     /// The write that says that the disk is whole, if taking a seat has made it so.
     made_whole: Option<Ticket>,
@@ -264,14 +264,25 @@ impl Acceptor {
         }
         cx.send(leader, self.report_inherited(cx));
         if self.inherited.1 < through && self.catch_up.is_none() {
-            let goal = Goal::Inherit { leader, columns, through };
+            let goal = Goal::Inherit { leader, columns, through, copier: self.copier(cx) };
             self.catch_up = Some(CatchUp::new(goal, self.inherited.1.next(), cx));
         }
     }
 
+    /// The run in whose name this one copies. Only that name can make a lost disk whole, and an entry
+    /// with an earlier run's name may already be chosen, so such a disk keeps the name that it has.
+    fn copier(&self, cx: &Context) -> Incarnation {
+        self.heir.filter(|_| self.standing == Standing::Lost).unwrap_or(cx.incarnation)
+    }
+
     fn report_inherited(&self, cx: &Context) -> Message {
-        let (ticket, through) = self.inherited;
-        Message::Leader(ToLeader::Inherited { ticket, incarnation: cx.incarnation, through })
+        let ((ticket, through), copier) = (self.inherited, self.copier(cx));
+        Message::Leader(ToLeader::Inherited {
+            ticket,
+            incarnation: cx.incarnation,
+            copier,
+            through,
+        })
     }
 
     fn list(&self, ticket: Ticket, from: Slot, through: Slot, cx: &Context) -> Listing {
@@ -332,7 +343,9 @@ impl Acceptor {
         let known = grid.known_runs.get(&cx.me) == Some(&cx.incarnation);
         let copier = new_seat.map(|&(_, run)| run);
         let was_lost = self.standing == Standing::Lost;
-        if copier == Some(cx.incarnation) {
+        let is_seated_now = new_seat.is_some_and(|&(since, _)| since == cx.membership.epoch);
+        let finished_the_copy = is_seated_now && known && copier == Some(self.copier(cx));
+        if copier == Some(cx.incarnation) || finished_the_copy {
             self.standing = Standing::Voter;
             self.ledger.hold_log(cx);
         } else if was_lost && copier.is_some() && copier == self.heir {

@@ -44,8 +44,16 @@ pub(super) struct Change {
 
 struct Heir {
     columns: Vec<usize>,
-    copied: Option<(Incarnation, Slot)>,
+    copied: Option<Copied>,
     heard: Time,
+}
+
+/// An heir's report. See [`ToLeader::Inherited`](crate::wire::message::ToLeader::Inherited).
+#[derive(Clone, Copy)]
+pub(super) struct Copied {
+    pub run: Incarnation,
+    pub copier: Incarnation,
+    pub through: Slot,
 }
 
 pub(super) enum Step {
@@ -88,13 +96,7 @@ impl Change {
         self.paused_at.is_some()
     }
 
-    pub fn on_inherited(
-        &mut self,
-        from: NodeId,
-        ticket: Ticket,
-        copied: (Incarnation, Slot),
-        cx: &Context,
-    ) {
+    pub fn on_inherited(&mut self, from: NodeId, ticket: Ticket, copied: Copied, cx: &Context) {
         if let Some(heir) = self.heirs.get_mut(&from).filter(|_| ticket == self.ticket) {
             (heir.copied, heir.heard) = (Some(copied), cx.now);
         }
@@ -108,7 +110,7 @@ impl Change {
             return self.wait_for_quorum(cx);
         }
         let committed = term.committed();
-        let reached = |heir: &Heir| heir.copied.is_some_and(|(_, slot)| slot >= self.target);
+        let reached = |heir: &Heir| heir.copied.is_some_and(|it| it.through >= self.target);
         if self.heirs.values().all(reached) {
             self.advanced = cx.now;
             let close = self.heirs.is_empty() || committed.since(self.target) < CLOSE_ENOUGH_SLOTS;
@@ -193,14 +195,16 @@ impl Change {
         };
         let mut seated = cx.membership.grid.seated.clone();
         seated.retain(|&node, _| next.grid.column_of(node).is_some());
-        for (&node, heir) in &self.heirs {
-            let (incarnation, _) = heir.copied.expect("every heir has reached the target");
-            seated.insert(node, (next.epoch, incarnation));
-        }
-        next.grid.seated = seated;
         next.grid.known_runs = term.roll.runs();
         // A voter that missed the last election would otherwise enter the epoch as a witness.
         next.grid.known_runs.extend(self.probe.runs());
+        for (&node, heir) in &self.heirs {
+            let Copied { run, copier, .. } =
+                heir.copied.expect("every heir has reached the target");
+            seated.insert(node, (next.epoch, copier));
+            next.grid.known_runs.insert(node, run);
+        }
+        next.grid.seated = seated;
         next
     }
 

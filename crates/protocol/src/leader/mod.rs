@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::active_proxies::ActiveProxies;
-use self::change::{Change, Step};
+use self::change::{Change, Copied, Step};
 use self::office::{Election, Motive};
 use self::term::{Ask, Given, Term};
 use self::trim::Checkpoints;
@@ -108,9 +108,14 @@ impl Leader {
             ToLeader::ProxyLoad { bytes_per_second } => {
                 self.active_proxies.on_load(from, bytes_per_second)
             }
-            ToLeader::Inherited { ticket, incarnation, through } => {
+            ToLeader::Inherited { ticket, incarnation, copier, through } => {
                 if let Some(change) = &mut self.change {
-                    change.on_inherited(from, ticket, (incarnation, through), cx);
+                    change.on_inherited(
+                        from,
+                        ticket,
+                        Copied { run: incarnation, copier, through },
+                        cx,
+                    );
                 }
             }
             ToLeader::Report { ticket, report, history } => {

@@ -165,7 +165,8 @@ pub enum ToLeader {
     /// From an acceptor that is not a voter, and would like to be.
     Rejoin,
     /// From an acceptor: it holds its inheritance up to `through`.
-    Inherited { ticket: Ticket, incarnation: Incarnation, through: Slot },
+    /// Its disk records the copy under the name `copier`, which is this run or an earlier one.
+    Inherited { ticket: Ticket, incarnation: Incarnation, copier: Incarnation, through: Slot },
     /// From a replica that is waiting for `slot`: fill the log that far, and say what is committed.
     Need { slot: Slot },
     /// From a replica, now and then. It could restart from its own disk at `durable`.

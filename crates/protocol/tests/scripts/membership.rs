@@ -321,6 +321,40 @@ fn heirs_that_began_empty_and_restart_before_they_hear_of_their_seats_can_still_
 }
 
 #[test]
+fn heirs_that_copy_again_for_a_late_order_and_restart_again_can_still_take_their_seats() {
+    let mut c = Cluster::new(Shape { spares: 3, ..MAJORITY });
+    let names = ["a4", "a5", "a6"];
+    names.into_iter().for_each(|heir| c.start_on(heir, Disk::default()));
+    c.commit("x");
+    c.lose("* > a Membership");
+    let heirs = names.map(|heir| c.id(heir)).to_vec();
+    c.reconfigure(|next| next.grid.columns = vec![heirs]).unwrap();
+    for heir in names {
+        let late = c.sent(&format!("l1 > {heir} Inherit")).pop().expect("it was told to copy");
+        c.start(heir);
+        c.run_until("it has joined the log", |c| c.log_id(heir).is_some());
+        c.deliver(late);
+        c.start(heir);
+    }
+    c.heal();
+    assert_eq!(c.contents(), "x");
+}
+
+#[test]
+fn a_run_that_finishes_the_copying_of_an_earlier_one_votes_at_once() {
+    let mut c = Cluster::new(Shape { spares: 1, ..MAJORITY });
+    c.start_on("a4", Disk::default());
+    c.run_until("it has joined the log", |c| c.log_id("a4").is_some());
+    let earlier = ToAcceptor::Inherit { ticket: Ticket(1), columns: vec![0], through: Slot(3) };
+    c.inject("l2", "a4", Message::Acceptor(earlier));
+    c.start("a4");
+    c.lose("l > a4 Admit");
+    let heir = c.id("a4");
+    c.reconfigure(|next| next.grid.columns[0][2] = heir).unwrap();
+    assert!(c.is_voter("a4"));
+}
+
+#[test]
 fn a_membership_that_deals_partitions_to_no_shard_does_not_decode() {
     let empty = Membership { placement: Placement::even(0), ..MAJORITY.membership() };
     assert!(codec::decode::<Membership>(&codec::encode(&empty)).is_err());
