@@ -19,8 +19,13 @@ fn durable(world: &World, replica: NodeId) -> Option<Slot> {
 /// that again, a second bad disk in its shard could lose the only copy.
 #[test]
 fn a_disk_whose_damage_went_unnoticed_is_bad_until_it_has_all_that_it_reported() {
-    let was_reached = (0..8).map(damage_a_replica_and_restart_it_later).collect::<Vec<_>>();
-    assert!(was_reached.contains(&true), "no replica came back with less than it had reported");
+    // Every seed is judged, but only about one in four reaches the case.
+    let mut times_reached = 0;
+    let is_enough = |seed| {
+        times_reached += u32::from(damage_a_replica_and_restart_it_later(seed));
+        seed >= 7 && times_reached >= 3
+    };
+    assert!((0..100).any(is_enough), "too few replicas came back with less than they had reported");
 }
 
 /// Says whether the replica came to hold all from before the damage, but less than it had reported.
