@@ -3,10 +3,13 @@
 //! A port that is free now may be taken before its node binds it, or while the node is down. So
 //! launchers divide ports into blocks, and claim a block by binding the *UDP* port with its first
 //! number. Nodes use only TCP, so a claim never stands in the way of any node of any cluster.
+//!
+//! A stopped cluster has no launcher to hold its claim, and may be about to resume. The kernel
+//! remembers its connections for a minute (TIME_WAIT), so blocks without any are chosen first.
 
 use std::collections::BTreeMap;
 use std::io;
-use std::net::{Ipv4Addr, ToSocketAddrs, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::ops::Range;
 
 use socket2::{Domain, Socket, Type};
@@ -52,17 +55,32 @@ impl Ports {
         let start = rand::random_range(BLOCKS);
         let firsts =
             (start..BLOCKS.end).chain(BLOCKS.start..start).map(|block| block * BLOCK_PORTS);
-        // A block in which something listens may be that of a cluster with no launcher.
-        let is_quiet =
-            |&first: &u16| (first..first + BLOCK_PORTS).all(|port| probe(&loopback(port)).is_ok());
-        let (first, claim) = firsts
-            .filter(is_quiet)
-            .find_map(|first| Some((first, claim_block(first).ok()?)))
+        let block = (firsts.clone().find_map(Ports::idle_block))
+            .or_else(|| firsts.clone().find_map(Ports::free_block))
             .ok_or_else(|| io::Error::other("no loopback ports are free; stop another cluster"))?;
-        self.claims.push(claim);
-        self.unused = first..first + BLOCK_PORTS;
+        self.claims.extend(block.claims);
+        self.unused = block.unused;
         Ok(())
     }
+
+    /// Claims the block that begins at `first`, if it is free and has not been used lately.
+    pub fn idle_block(first: u16) -> Option<Ports> {
+        // The claim comes first, because this check would keep a starting node from its port.
+        Ports::free_block(first).filter(|block| !block.unused.clone().any(has_connections))
+    }
+
+    fn free_block(first: u16) -> Option<Ports> {
+        let unused = BLOCKS.contains(&(first / BLOCK_PORTS)).then(|| first..first + BLOCK_PORTS)?;
+        // A block in which something listens may be that of a cluster with no launcher.
+        unused.clone().try_for_each(|port| probe(&loopback(port))).ok()?;
+        Some(Ports { claims: vec![claim_block(first).ok()?], unused, ..Ports::default() })
+    }
+}
+
+/// Without `SO_REUSEADDR`, even a connection that was closed in the last minute prevents a bind.
+fn has_connections(port: u16) -> bool {
+    let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port)).into();
+    Socket::new(Domain::IPV4, Type::STREAM, None).and_then(|socket| socket.bind(&address)).is_err()
 }
 
 /// Fails if a node could not listen at `address`.
@@ -90,9 +108,22 @@ pub fn loopback(port: u16) -> String {
 
 #[cfg(test)]
 mod tests {
-    use std::net::{SocketAddr, TcpListener};
+    use std::net::{TcpListener, TcpStream};
 
     use super::*;
+
+    #[test]
+    fn the_block_of_a_cluster_that_has_just_stopped_is_only_a_last_resort() {
+        let mut ports = Ports::default();
+        let node = TcpListener::bind(ports.take().unwrap()).unwrap();
+        let address = node.local_addr().unwrap();
+        let client = TcpStream::connect(address).unwrap();
+        drop(node.accept().unwrap());
+        drop((client, node, ports));
+
+        assert!(Ports::idle_block(address.port() - address.port() % BLOCK_PORTS).is_none());
+        probe(&address.to_string()).expect("its node can listen there again");
+    }
 
     #[test]
     fn a_claimed_ephemeral_port_is_kept_for_its_node() {

@@ -1,6 +1,5 @@
 //! Clusters on ports that the user chose.
 
-use std::net::UdpSocket;
 use std::path::Path;
 
 use gridlog_cluster::{Layout, LocalCluster, LocalError, Ports};
@@ -15,13 +14,13 @@ const BLOCK_PORTS: u16 = 32;
 const CLUSTER_PORTS: u16 = 6;
 
 /// The port at which two blocks meet, and the claims that keep other tests out of both.
-fn boundary_between_blocks() -> (u16, (Ports, UdpSocket)) {
+fn boundary_between_blocks() -> (u16, [Ports; 2]) {
     loop {
         let mut lower = Ports::default();
         let port: u16 = lower.take().unwrap().rsplit(':').next().unwrap().parse().unwrap();
         let boundary = (port + 1).next_multiple_of(BLOCK_PORTS);
-        if let Ok(upper) = UdpSocket::bind(("127.0.0.1", boundary)) {
-            return (boundary, (lower, upper));
+        if let Some(upper) = Ports::idle_block(boundary) {
+            return (boundary, [lower, upper]);
         }
     }
 }
