@@ -8,12 +8,12 @@ use gridlog_cluster::{Config, ConfigError};
 use gridlog_protocol::{MachineId, NodeId, Principal, Settings};
 use gridlog_transport::local;
 use gridlog_transport::tls::{Tls, TlsFiles};
-use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
 use crate::core::Directory;
 use crate::routing::RouteCache;
+use crate::stream::Stream;
 use crate::{Client, Options, Pipeline, sidecar};
 
 /// Where a cluster is, and what has been learned about it. Make one for a process, and clone it.
@@ -24,10 +24,6 @@ pub struct Cluster {
     routes: RouteCache,
     pub(crate) acting_for: Option<Principal>,
 }
-
-pub(crate) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
-
-impl<S: AsyncRead + AsyncWrite + Send + Unpin> Stream for S {}
 
 impl Cluster {
     /// If the cluster uses TLS, this shows the certificate that the configuration names.

@@ -32,6 +32,7 @@ mod pipeline;
 mod reader;
 pub mod routing;
 mod sidecar;
+mod stream;
 mod watch;
 
 pub use gridlog_metadata::api;

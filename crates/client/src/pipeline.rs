@@ -15,9 +15,9 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::runtime::Handle;
 use tokio::time::Sleep;
 
-use crate::cluster::Stream;
 use crate::core::{Link, LinkId, OnDone, Session};
 use crate::routing::Router;
+use crate::stream::Stream;
 use crate::{Call, Cluster, Failure, Full, Options, Token};
 
 const READ_BYTES: usize = 256 << 10;

@@ -16,7 +16,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::unix::pipe::{Receiver, Sender};
 use tokio_rustls::TlsConnector;
 
-use crate::cluster::Stream;
+use crate::stream::Stream;
 
 pub async fn connect(sidecar: &Member, tls: Option<&Tls>) -> io::Result<Box<dyn Stream>> {
     let socket = local::connect(&sidecar.address)?;

@@ -12,7 +12,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::{Error, PATIENCE};
 use crate::Cluster;
-use crate::cluster::Stream;
+use crate::stream::Stream;
 
 const READ_BYTES: usize = 64 << 10;
 

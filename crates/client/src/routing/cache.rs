@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
 use std::time::Duration;
 
@@ -26,9 +26,6 @@ const QUESTION_COUNTS: usize = 32;
 const FIRST_LARGE_ANSWERS: u32 = 8;
 const QUESTIONS_PER_LARGE_ANSWER: u32 = 16;
 const SMALL_ANSWER_BYTES: u32 = 512;
-/// After a `quota_get` needed a count, this many ask for one at once. Then one is sent as a plain
-/// read again, in case the directory has been merged.
-const COUNTS_BEFORE_A_READ: u32 = 256;
 
 /// While a shard is down, a cache checks the routes to it this often at most. Most of them are right,
 /// and every client checks with the same home partition.
@@ -56,14 +53,6 @@ struct Shared {
 
 /// Held by an operation while it asks for routes.
 pub type Permit = Arc<()>;
-
-/// What earlier operations have found out about a split directory, which saves later ones a step.
-#[derive(Debug, Default)]
-pub struct Hints {
-    counts_left: AtomicU32,
-    /// How many owners the last page that spanned ranges needed.
-    owners_per_page: AtomicUsize,
-}
 
 impl RouteCache {
     /// When the routes take more than `capacity_bytes`, whole volumes are forgotten.
@@ -166,24 +155,5 @@ impl Default for RouteCache {
 impl fmt::Debug for RouteCache {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("RouteCache").field("size_bytes", &self.size_bytes()).finish()
-    }
-}
-
-impl Hints {
-    pub fn note_count_needed(&self) {
-        self.counts_left.store(COUNTS_BEFORE_A_READ, Relaxed);
-    }
-
-    /// Whether the next `quota_get` should ask for a count at once.
-    pub fn take_count(&self) -> bool {
-        self.counts_left.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok()
-    }
-
-    pub fn note_owners_per_page(&self, owners: usize) {
-        self.owners_per_page.store(owners, Relaxed);
-    }
-
-    pub fn owners_per_page(&self) -> usize {
-        self.owners_per_page.load(Relaxed)
     }
 }

@@ -12,6 +12,7 @@
 mod cache;
 mod counts;
 mod destination;
+mod hints;
 mod import;
 mod operation;
 mod page;

@@ -8,6 +8,8 @@ use gridlog_metadata::Path;
 use gridlog_metadata::api::DirectoryRoutes;
 use gridlog_protocol::PartitionId;
 
+use super::hints::Hints;
+
 #[derive(Debug, Default)]
 pub struct Table {
     /// Stands for `/`, which has no ranges. Its children are the split volumes.
@@ -24,7 +26,7 @@ pub struct Directory {
     children: HashMap<Box<str>, Directory>,
     /// The number of the last patch that reached it.
     patched: u64,
-    pub hints: super::cache::Hints,
+    pub hints: Hints,
 }
 
 #[derive(Debug)]
