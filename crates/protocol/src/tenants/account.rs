@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::allowance::Allowance;
 use super::bucket::Bucket;
-use super::limit::Limit;
+use super::limit::{Limit, Window};
 use super::{Admitted, Charge, Credit, Paths, Queued, Queues, Turn};
 use crate::{Context, Note, Principal, Role, Time};
 
@@ -43,13 +43,6 @@ enum State {
     Unlimited(Allowance),
     /// It was flooding. The limit is lifted when the penalty is over and its backlog is gone.
     Limited { limit: Limit, penalty: Duration },
-}
-
-/// What a tenant has used since the rates were last adapted.
-#[derive(Default)]
-pub(super) struct Window {
-    pub admitted: Admitted,
-    pub charge: Charge,
 }
 
 impl Account {

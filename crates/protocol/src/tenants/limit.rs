@@ -7,9 +7,8 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use super::account::Window;
 use super::bucket::{BURST_TIME, Bucket};
-use super::{Cost, Credit, Paths, Queued, Turn};
+use super::{Admitted, Charge, Cost, Credit, Paths, Queued, Turn};
 use crate::{Principal, Time};
 
 /// The rate of onward work that a tenant may grow to without showing that it needs more.
@@ -63,6 +62,13 @@ enum Excess {
     Waits,
     /// They would wait too long, so they are refused until the sockets are empty.
     Refused,
+}
+
+/// What a tenant has used since the rates were last adapted.
+#[derive(Default)]
+pub(super) struct Window {
+    pub admitted: Admitted,
+    pub charge: Charge,
 }
 
 impl Limit {
