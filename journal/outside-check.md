@@ -8,7 +8,7 @@ before they were documented, and to find the causes below.
 
 ```sh
 cargo build --release
-tools/outside-check/run                    # about eleven minutes
+tools/outside-check/run                    # about twelve minutes
 
 # Against a cluster whose faults come from elsewhere. Any number of machines may record at once.
 tools/outside-check/run record --config cluster.toml --gridlog BIN --seconds 120 --out a.jsonl
@@ -454,3 +454,72 @@ The [earlier list](#not-covered) stands, except for `no_space`, the bound on mem
 - No custom state machine was run. The key-value machine stood in for another name.
 - No backup of release 0.1.0 was taken with a wrong `session_ttl_s`.
 - The power cuts were not aimed at checkpoints, and had no change of members, stepped clock or packet loss beside them.
+
+## A ninth reviewer, after volumes were spread
+
+Somebody who had written none of the system or of this check listed what the documents promise of spread volumes, the short
+write path, hedged reads and sidecars. Three layouts were added, each with 20 more clients and all its background load in one volume:
+
+| Layout | What is special |
+| --- | --- |
+| *Spread* | Three shards with `auto-split` at `stress`, so that ranges are split, moved and merged all the time |
+| *Sidecars* | The same on two shards, with TLS and two sidecars. Each node has a loopback address of its own, since nodes on one host do not hedge |
+| *One tree* | The usual limits, a million files and 60,000 operations a second, with floods |
+
+In all three, `gridlog split` runs several times a second on the directories in use, and every earlier client and fault takes part.
+
+| Promise | Check |
+| --- | --- |
+| Where entries live shows in no answer | All the earlier checks, unchanged, on volumes that are spread |
+| A page is of one moment, however many partitions it joins | One client renames a directory's 24 files in turn, to scattered names. The directory follows from the number of steps, so each page, with its `more`, must fit one rising step. IDs must stay |
+| A directory moves between volumes whole, at one moment | Two circle four volumes, and one is too large to copy. Listings and use on both sides must fit one rising hop. Their files, IDs and quotas must stay, and a file inside is a register that is written meanwhile |
+| Quotas on split directories are exact | Four writers without identities fill and empty a nested limit of 48 files, so escrow is granted and taken back. Each success, refusal and use must fit the files that could have been there |
+| `quota_get` counts afresh | Three clients each create a file in one directory and then ask for its use |
+| The feed of a spread volume is that of one that is not | The long watches must have each of the writes above once and in order, and nothing for a split, transfer or merge. A volume is split, emptied and left to merge, and then watched from before all that |
+| A backup of a spread volume is one moment | It is restored to another layout and judged as a read. Each moving directory is in it once, and each use equals its listing |
+| Transfers survive faults | While a split runs, a shard is frozen past the transactions' timeout, or killed and brought back with an old, empty or damaged disk first. Or everything is killed, or the planner's node is frozen |
+| Nothing waits for a sidecar, and it has nothing to keep | One or both are killed and wiped, frozen, or cut off from the cluster. Clients must be served meanwhile, and go back to a sidecar afterwards |
+| Hedged reads and second answers change no answer | Nodes of each role keep stalling for 10 to 60 ms. One replica of each shard is frozen while another hears reads but not the log |
+| The short path changes no answer | It is the default in every layout. In *mixed settings* each start of a node draws it on or off |
+| A large directory can be renamed to any depth | Without load: to a path of 2,048 names in another volume, and back |
+
+Answers are judged from the clients' record alone. The cluster's counters are used only to fail a run that proves too little:
+one with no splits, merges, hedges or second answers, or in which a recorded volume was never on two shards.
+
+**The new checks can fail.** There are 25 more doctored records, 64 in all. Six of the [planted bugs](planted-bugs.md) were also run on real clusters, for 30 to 50 s each:
+
+| Planted bug | Caught as |
+| --- | --- |
+| `page-passes-over-a-gap` | 79 pages that fit no step |
+| `numbered-write-leaves-home` | 4,198 violations of at most once |
+| `transfer-locks-no-range` | A shard's replicas stop on a broken invariant |
+| `hedge-drops-watermark` | Missed at first. With the fault that makes a replica lag: stale reads, pages and use |
+| `refusal-from-an-old-count` | Missed at first. In a second run, two wrong counts, so this one is caught only sometimes |
+| `home-answers-for-spread-topic` | Missed at first. With the volume that merges again: 12 of 18 replays had gaps |
+
+The three misses are why the lagging replica, the clients that count their own writes and the merging volume exist. All the doctored records
+had been caught by then: they show that a checker can fail, but not that the clients and faults reach the case.
+
+**Faults of the check itself.** The first trials found no fault in the system, and these in the check:
+
+- It took session IDs for log positions, which they [no longer are](keeping-logs-apart.md). It now requires one offset that puts them in order with all other IDs and tokens.
+- It gave release 0.1.0 a workload file with settings that this release has added.
+- It gave the deepest rename one timeout of 30 s, and that ran out at a load average of 300. The rename splits its 2,046 ancestors one trip at a time, and a
+  repeat goes on from where the last attempt stopped. It took 7 s at a load average of 260. The check now repeats it only while the number of split directories rises.
+- One cluster did not resume on its fixed ports, and the check had discarded the reason. Other clusters on the machine were taking ports, but that was not
+  confirmed as the cause. Those trials now have a network of their own, and keep the reason.
+- A frozen leader died of `SIGHUP`, in the second in which the shell that had started the check ended. Later runs had a session of their own, and it did not recur.
+
+### The runs
+
+The first whole run was of `41b511d`, at load averages of 140 to 330 on 32 cores, before the three additions above. Eleven layouts had 365 faults
+and 686,187 calls, and no answer broke a promise. The run still failed, for the second, third and fourth faults of the check, and because the greedy tenant
+opened only 4,357 sessions on so slow a machine and never reached its share. That layout was left as it is.
+
+### Still not covered
+
+- The gateway with spread volumes, a greedy tenant beside one, and a shard that runs out of memory while the planner spreads.
+- The limits of the routing table, pages over more than 16 owners, imports into a split volume, and uneven restores.
+- A lease inside a directory that moves between volumes is tried only without load.
+- No latency is judged, and so neither is the gap during a transfer or a sidecar's failover.
+- Real power loss has not been repeated since the short path became the default.

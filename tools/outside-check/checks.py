@@ -5,49 +5,50 @@ things happened, so it is enough to hold that order against real time.
 """
 
 import bisect
-import heapq
+import itertools
 import math
 from collections import defaultdict
 from dataclasses import replace
 
 from feed_check import check_feed
 from history import READS, grouped
-from lease_check import check_claims, check_leases, token_refusal
+from lease_check import check_claims, check_leases
+from order_check import check_register, check_rising
 from session_check import check_sessions, check_sessions_were_tried
 from tenant import check_tenants
+from tree import ROOMY
+from tree_check import TREE_CHECKS
 from workloads import FILE_BYTES, REMEMBERED, ROOM, VOLUMES
 
 
-def check_rising(promise, calls, place):
-    """Checks calls on a value that only rises, in the order in which they began.
-
-    `place(call, floor)` is the least value, from `floor` up, that explains the call, or None.
-    Taking the least leaves the most room for later calls, so a failure here is a real one.
-    """
-    running, floor, witness = [], 0, None
-    for index, call in enumerate(calls):
-        while running and running[0][0] < call.t0:
-            _, _, value, ended = heapq.heappop(running)
-            if value > floor:
-                floor, witness = value, ended
-        value = place(call, floor)
-        if value is None:
-            yield promise, f"{call}\n  cannot follow {witness}"
-        else:
-            heapq.heappush(running, (call.t1, index, value, call))
-
-
 def check_order(history):
-    """IDs and tokens are log positions: unique, and rising with real time over all shards."""
+    """IDs and tokens are log positions: unique, and rising with real time over all shards.
+
+    So are session IDs, less an offset that is the same for the whole log."""
     def position(call):
-        return call.ans.get("id") or call.ans.get("token") or call.ans.get("client")
+        return call.ans.get("id") or call.ans.get("token") or call.ans["client"] - offset
 
     makers = {"create", "mkdir", "lease_acquire", "open_session"}
     calls = [c for c in history.calls if c.ok and c.op in makers and "seq" not in c.req]
+    offset = session_offset([c for c in calls if c.op == "open_session"],
+                            sorted((c.t1, position(c)) for c in calls if c.op != "open_session"))
     yield from check_rising("one order", calls, lambda c, floor: position(c) if position(c) > floor else None)
     for same in grouped(calls, position).values():
         if len(same) > 1:
             yield "one order", f"{same[0]}\n  shares its position with {same[1]}"
+
+
+def session_offset(openings, others):
+    """The greatest offset that gives each session a free position above all that were given out before it.
+
+    `others` has the time and position of every other answer. The true offset can be no greater, and a
+    smaller one leaves less room for later calls, so if this one does not fit then none does."""
+    ends, positions = [end for end, _ in others], [position for _, position in others]
+    floors, taken = [0, *itertools.accumulate(positions, max)], set(positions)
+    offset = min((c.ans["client"] - floors[bisect.bisect_left(ends, c.t0)] - 1 for c in openings), default=0)
+    while any(call.ans["client"] - offset in taken for call in openings):
+        offset -= 1
+    return offset
 
 
 def as_register(call):
@@ -60,41 +61,7 @@ def as_register(call):
 def check_registers(history):
     registers = history.of("register") + [as_register(call) for call in history.of("volume")]
     for calls in grouped(registers, lambda call: call.path).values():
-        writes = {call.req["size"]: call for call in calls if call.op == "set_attr"}
-        yield from check_versions(calls, writes)
-        # A version is reached only once enough writes that may have happened have begun.
-        begun = [write.t0 for write in writes.values() if write.may_have_happened]
-
-        def place(call, floor):
-            if call.error == "version_mismatch":
-                version = max(floor, call.req["if_version"] + 1)
-            elif call.ok and call.ans["version"] >= floor + (call.op == "set_attr"):
-                version = call.ans["version"]
-            else:
-                # Whether a lease can have lived then is for `check_claims` to say.
-                is_fenced = not call.ok and call.error == token_refusal(call) and call.path.endswith("/leased")
-                return floor if is_fenced else None
-            return version if version <= 1 + bisect.bisect(begun, call.t1) else None
-
-        yield from check_rising("linearizable", [call for call in calls if call.settled], place)
-
-
-def check_versions(calls, writes):
-    """Every write has a size of its own, so sizes and versions must pair off."""
-    version_of, size_of = {0: 1}, {1: 0}
-    for call in (call for call in calls if call.ok):
-        size, version = (call.req if call.op == "set_attr" else call.ans)["size"], call.ans["version"]
-        if version_of.setdefault(size, version) != version:
-            yield "at most once", f"{call}\n  but that write made version {version_of[size]}"
-        if size_of.setdefault(version, size) != size:
-            yield "one order", f"{call}\n  but that version had size {size_of[version]}"
-        write = writes.get(size)
-        if size and (write is None or write.t0 > call.t1):
-            yield "linearizable", f"{call}\n  shows a size that nobody had sent"
-        elif size and not write.may_have_happened:
-            yield "definite errors", f"{call}\n  shows the effect of {write}"
-        elif size and write.req.get("if_version", version - 1) != version - 1:
-            yield "linearizable", f"{call}\n  passed the guard of {write}"
+        yield from check_register(calls)
 
 
 class Life:
@@ -139,7 +106,7 @@ def check_names(history):
         elif call.op == "create" and (call.ok or call.error == "quota_exceeded"):
             # A repeat gets the answer of whichever attempt ran.
             attempts = replace(call, t0=folders[folder][name].first.t0)
-            yield from counts[folder].judge_create(attempts, is_limited=not folder.endswith("/kept"))
+            yield from counts[folder].judge_create(attempts, room_in(folder))
         elif call.op == "quota_get" and call.ok:
             yield from counts.get(call.path, Census([])).judge_use(call)
         elif call.op == "list" and call.ok:
@@ -148,10 +115,16 @@ def check_names(history):
             yield "at most once" if call.error == "exists" else "durable", f"{call}\n  has no explanation"
 
 
+def room_in(folder):
+    return {"kept": math.inf, "roomy": ROOMY}.get(folder.rsplit("/", 1)[1], ROOM)
+
+
 def check_page(call, lives):
     entries = {entry["name"]: entry for entry in call.ans["entries"]}
-    if list(entries) != sorted(entries) or not entries.keys() <= lives.keys():
+    if [entry["name"] for entry in call.ans["entries"]] != sorted(entries) or not entries.keys() <= lives.keys():
         yield "linearizable", f"{call}\n  is out of order, or has a name that nobody made"
+    if len(entries) > room_in(call.path):
+        yield "exact quotas", f"{call}\n  shows more files than the quota allows"
     last = max(entries) if call.ans["more"] else None
     for name, life in lives.items():
         if name > call.req.get("after", "") and (last is None or name <= last):
@@ -174,16 +147,14 @@ class Census:
     def most(self, call):
         return bisect.bisect(self.may_from, call.t1) - bisect.bisect(self.may_until, call.t0)
 
-    def judge_create(self, call, is_limited):
-        if call.ok and is_limited and self.least(call) >= ROOM:
+    def judge_create(self, call, room):
+        if call.ok and self.least(call) >= room:
             yield "exact quotas", f"{call}\n  passed a full quota"
-        if not call.ok and not (is_limited and self.most(call) >= ROOM):
+        if not call.ok and self.most(call) < room:
             yield "exact quotas", f"{call}\n  was refused with at most {self.most(call)} files there"
 
     def judge_use(self, call):
-        used, least, most = call.ans["used_names"], self.least(call), self.most(call)
-        if not call.path.endswith("/kept"):
-            most = min(most, ROOM)
+        used, least, most = call.ans["used_names"], self.least(call), min(self.most(call), room_in(call.path))
         if not least <= used <= most or call.ans["used_bytes"] != used * FILE_BYTES:
             yield "exact quotas", f"{call}\n  but there were {least} to {most} files"
 
@@ -284,7 +255,7 @@ def check_notes(history):
 
 CHECKS = [check_order, check_registers, check_names, check_shuttles, check_once, check_tally,
           check_leases, check_claims, check_feed, check_silences, check_notes,
-          check_sessions, check_sessions_were_tried, check_tenants]
+          check_sessions, check_sessions_were_tried, check_tenants, *TREE_CHECKS]
 
 
 def violations(history):

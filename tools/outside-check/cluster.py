@@ -1,6 +1,8 @@
 """A cluster on this machine whose processes, disks and links the check can break."""
 
+import collections
 import contextlib
+import itertools
 import json
 import os
 import random
@@ -8,6 +10,7 @@ import re
 import shutil
 import signal
 import subprocess
+import tempfile
 import time
 from pathlib import Path
 
@@ -16,12 +19,13 @@ from program import Program
 # A node's packets are told from another's by the user that it runs as.
 FIRST_UID = 61000
 DISK_BYTES = 4 << 30
+OWN_HOSTS_PORT = 7600
 # What a node may be given at each start. `session_ttl_s` must be ignored.
 MIXED_SETTINGS = {
     "patience_ms": [20, 50, 100, 200, 400], "messages_per_second": [2000, 20_000, 100_000],
     "shared_queue_delay_us": [100, 1000, 20_000], "trim_slack_s": [1, 2, 5], "lanes": [1, 2, 3, 5],
     "memory_limit_mib": [512, 900, 4096], "journal_floor_kib": [64, 512, 8192], "feed_mib": [64, 256],
-    "session_ttl_s": [1, 5, 90, 10_000],
+    "session_ttl_s": [1, 5, 90, 10_000], "short_path": ["true", "false"],
 }
 
 
@@ -42,10 +46,11 @@ def prepare_network():
 
 
 def bring_up(binary, folder, *layout):
-    up = subprocess.Popen([binary, "up", "--dir", folder, *layout], stdout=subprocess.PIPE,
-                          stderr=subprocess.DEVNULL, text=True)
-    if not any(line.startswith("ready") for line in up.stdout):
-        raise RuntimeError(f"`gridlog up --dir {folder}` ended without being ready")
+    with tempfile.TemporaryFile("w+") as errors:
+        up = subprocess.Popen([binary, "up", "--dir", folder, *layout], stdout=subprocess.PIPE, stderr=errors, text=True)
+        if not any(line.startswith("ready") for line in up.stdout):
+            errors.seek(0)
+            raise RuntimeError(f"`gridlog up --dir {folder}` ended without being ready: {errors.read()}")
     return up
 
 
@@ -74,13 +79,15 @@ def freeze_overwriting(pids, folder, seconds):
 
 
 class Cluster:
-    def __init__(self, binary, folder, layout, can_cut, own_disks=False, settings=None):
+    def __init__(self, binary, folder, layout, can_cut, own_disks=False, settings=None, own_hosts=False):
         """`settings` gives the values from which each start of a node draws its own."""
-        self.settings, self.peaks, self.roles = settings, [], {}
+        self.settings, self.peaks, self.roles, self.counters = settings, [], {}, {}
         self.folder, self.can_cut, self.own_disks = Path(folder), can_cut, own_disks
         self.program = Program(binary, str(self.folder / "cluster.toml"))
         self.processes, self.uids, self.rules, self.node_args = {}, {}, [], ["--log", "info,gridlog_replica=debug"]
-        up = bring_up(binary, folder, *layout)
+        if own_hosts:
+            self.lay_out_on_hosts(layout)
+        up = bring_up(binary, folder, *([] if own_hosts else layout))
         self.look()
         self.first_nodes = set(self.nodes)
         up.terminate()
@@ -92,12 +99,36 @@ class Cluster:
             self.keep_image(name)
             self.start(name)
 
+    def lay_out_on_hosts(self, layout):
+        """Gives each node a loopback address of its own, since hedging and the like work only between hosts."""
+        self.folder.mkdir()
+        hosts, config, numbers = self.folder / "hosts", Path(self.program.config), itertools.count()
+        hosts.write_text("127.0.0.1 zone\n127.0.0.2 zone sidecar\n")
+        self.program.run("init", "--hosts", hosts, "-o", config, *layout).check_returncode()
+        # A node has two addresses. Ports stay distinct, since links are cut by port.
+        address = lambda n: f"127.0.0.{2 + n // 2}:{OWN_HOSTS_PORT + n}"
+        config.write_text(re.sub(r"127\.0\.0\.\d:\d+", lambda _: address(next(numbers)), config.read_text()))
+        for name in re.findall(r'name = "(acceptor.*)"', config.read_text()):
+            self.program.run("format", "--name", name, "--data", self.folder / name).check_returncode()
+
     def look(self):
         answer = self.program.run("status", "--json")
         self.status = json.loads(answer.stdout)
         self.nodes = {node["name"]: node for node in self.status["nodes"]}
         self.roles |= {name: node["roles"] for name, node in self.nodes.items()}
+        for node in self.nodes.values():
+            planned = (self.status.get("planner") or {}).get("counts", {}) if node["leading"] else {}
+            for counter, value in ((node.get("counts") or {}) | planned).items():
+                self.counters[counter, node["pid"]] = max(value, self.counters.get((counter, node["pid"]), 0))
         return self.nodes
+
+    def counts(self):
+        """The least that each counter has counted, over every process that has been seen."""
+        totals = collections.Counter()
+        for (counter, _), value in self.counters.items():
+            totals[counter] += value
+        totals["slots_on_the_short_path"] = totals["slots_chosen"] - totals["slots_relayed"]
+        return totals
 
     def named(self, role):
         return [name for name, node in self.nodes.items() if role in node["roles"]]

@@ -61,6 +61,14 @@ def position_goes_back(lines):
     return answer(lines, middle(lines, "names", "create", lambda l: l["ans"]["ok"] and "seq" not in l["req"]), id=1)
 
 
+def session_is_out_of_order(lines):
+    """The sessions still rise among themselves, but the last has a position that the log never reached."""
+    last = max((l for l in lines if l.get("work") and "client" in l["ans"]), key=lambda line: line["t0"])
+    files = [l["ans"]["id"] for l in lines if l.get("work") == "names" and l["req"]["op"] == "create" and l["ans"]["ok"]]
+    later = middle(lines, "names", "create", lambda l: l["ans"]["ok"] and "seq" not in l["req"])
+    return again_at_the_end(answer(lines, last, client=last["ans"]["client"] + 10**12), later | {"ans": {"ok": True, "id": max(files) + 10**9}})
+
+
 def last_stop(lines, is_occupied):
     return [l for l in lines if l.get("work") == "shuttle" and l["req"]["op"] == "list" and l["ans"]["ok"]
             and bool(l["ans"]["entries"]) == is_occupied and not l.get("copy")][-1]
@@ -275,6 +283,7 @@ LIES = [
     (write_runs_twice, checks.check_registers, "at most once"),
     (repeat_runs_again, checks.check_once, "at most once"),
     (position_goes_back, checks.check_order, "one order"),
+    (session_is_out_of_order, checks.check_order, "one order"),
     (file_in_two_volumes, checks.check_shuttles, "atomic rename"),
     (file_in_no_volume, checks.check_shuttles, "atomic rename"),
     (use_off_by_one, checks.check_names, "exact quotas"),

@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 from history import READS, grouped
 
 PROMISE = "change feed"
+JUDGED_ONE_BY_ONE = ("register", "names", "shuttle", "volume", "abacus", "caravan", "tide")
 
 
 def identify(op, fields):
@@ -31,7 +32,7 @@ def check_feed(history):
             yield PROMISE, "resumed after {after}, the watch of {path} gave {differs[0]}\n  for {differs[1]}".format(**resumed)
     notes = grouped(history.notes("change"), lambda note: note["path"])
     feeds = {opened["path"]: [note["change"] for note in notes[opened["path"]]] for opened in history.notes("watching")}
-    writes = [c for c in history.calls if c.work in ("register", "names", "shuttle", "volume") and c.op not in READS]
+    writes = [c for c in history.calls if c.work in JUDGED_ONE_BY_ONE and c.op not in READS]
     for opened in history.notes("watching"):
         watched, attempts = opened["path"], defaultdict(list)
         for call in writes:

@@ -1,5 +1,6 @@
 """Tries the names and shapes that scripts rely on, and the odd input that scripts send."""
 
+import contextlib
 import errno
 import json
 import os
@@ -13,7 +14,8 @@ import urllib.request
 from pathlib import Path
 
 from cluster import bring_up, wait_for
-from program import Program
+from history import is_settled
+from program import Pipe, Program
 
 FLAGS = {
     "demo": "",
@@ -248,6 +250,33 @@ def backups(t):
         t.holds(restore(f"{folder}/bad").returncode != 0 and not os.path.exists(f"{folder}/bad"), "a damaged backup was restored")
 
 
+def rename_with_progress(t, ends):
+    """Each ancestor is split in a trip of its own, which may outlast a timeout. A repeat must then get further."""
+    split = lambda: (json.loads(t.program.run("status", "--json").stdout)["planner"] or {}).get("split_directories", 0)
+    request = {"op": "rename", "from": ends[0], "to": ends[1]}
+    with contextlib.closing(Pipe(t.program, None, 30)) as pipe:
+        reached = split()
+        while not is_settled(answer := pipe.exchange(request)) and split() > reached:
+            reached = split()
+    # A repeat may find it done. The reads that follow say whether it was.
+    t.holds(answer.get("error") in (None, "not_found"), f"a rename stopped at {reached} split directories, with {answer}")
+
+
+def deepest_rename(t):
+    """A directory that is too large to copy moves from another volume to the deepest path there is, and back."""
+    deepest = "/y" + "/x" * 2047
+    for path in ["/y", "/z", "/z/large", *(deepest[:end] for end in range(4, len(deepest), 2))]:
+        t.ask("mkdir", path)
+    for number in range(400):
+        t.ask("create", f"/z/large/{random.Random(number).randbytes(100).hex()}", size=1)
+    for ends, used in [(("/z/large", deepest), {"/y": 400, "/z": 0}), ((deepest, "/z/large"), {"/y": 0, "/z": 400})]:
+        rename_with_progress(t, ends)
+        t.ask("stat", ends[0], "not_found")
+        t.holds(len(t.ask("list", ends[1]).get("entries", [])) == 400, "a directory lost files on its way")
+        for volume, count in used.items():
+            t.ask("quota_get", volume, gives={"used_bytes": count})
+
+
 def like_linux(t):
     """The same random operations on this machine's own file system must end the same way."""
     def remove(path):
@@ -315,7 +344,7 @@ def run(binary):
         up = bring_up(binary, folder, "--shards", "2", "--lanes", "2", "--tls")
         try:
             t = Trial(Program(binary, f"{folder}/cluster.toml"))
-            for part in (odd_input, pages, leases_and_quotas, identities, credentials, feed, backups, like_linux):
+            for part in (odd_input, pages, leases_and_quotas, identities, credentials, feed, backups, deepest_rename, like_linux):
                 part(t)
             nodes = commands(t)
             up.send_signal(signal.SIGINT)

@@ -6,6 +6,7 @@ import time
 from cluster import wait_for
 from history import History, Recorder
 from program import Pipe
+from tree import TreeClients, TreePlaces
 from watcher import Watcher
 from workloads import Clients, Places
 
@@ -13,17 +14,17 @@ END_SECONDS = 10
 
 
 class Recording:
-    def __init__(self, program, path, watch_all=True, gateway=None):
+    def __init__(self, program, path, watch_all=True, gateway=None, is_tree=False):
         self.program, self.recorder = program, Recorder(path)
         tag = "oc" + secrets.token_hex(4)
-        self.recorder.note("start", tag=tag, unix=time.time())
-        self.places = Places(tag)
+        self.recorder.note("start", tag=tag, unix=time.time(), is_tree=is_tree)
+        self.places = (TreePlaces if is_tree else Places)(tag)
         self.pipe = Pipe(program, self.recorder, 2)
         self.places.make(self.pipe)
         # Leases are judged with the feed's help, so both volumes that have one are always watched.
         watched = ["/" if watch_all else self.places.volumes[3], self.places.volumes[0]]
         self.watchers = [Watcher(program, self.recorder, path, tag) for path in watched]
-        self.clients = Clients(program, self.recorder, self.places, gateway)
+        self.clients = (TreeClients if is_tree else Clients)(program, self.recorder, self.places, gateway)
         self.clients.start()
 
     def finish(self):
@@ -64,5 +65,6 @@ def reread(program, path):
     history = History.load(path)
     last = max(line.get("t1", line.get("t")) for line in history.lines)
     pipe = Pipe(program, Recorder(path, resume_at=last + 1), 2)
-    read_back(program, pipe, Places(history.notes("start")[0]["tag"]))
+    start = history.notes("start")[0]
+    read_back(program, pipe, (TreePlaces if start.get("is_tree") else Places)(start["tag"]))
     pipe.close()

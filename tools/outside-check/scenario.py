@@ -8,13 +8,16 @@ from pathlib import Path
 
 import tenant
 from cluster import MIXED_SETTINGS, Cluster, bring_up, prepare_network
-from operator_faults import OperatorFaults
 from program import Pipe, Program
 from recording import Recording
+from tree_faults import TreeFaults
 
-WORKLOAD = Path(__file__).resolve().parents[2] / "workloads/larchmont.toml"
+WORKLOADS = Path(__file__).resolve().parents[2] / "workloads"
 GRID_FAULTS = ["kill_most_tolerated", "spoil_most_tolerated"]
 OPERATOR_FAULTS = ["change_ttl", "format_again", "formatted_quorum", "race_orders", "import_tree", "must_trim"]
+TREE_FAULTS = ["kill_shard_in_transfer", "freeze_shard_in_transfer"] * 2 + ["kill_all_in_transfer", "freeze_planner"]
+HOST_FAULTS = ["kill_sidecars", "freeze_sidecars", "cut_off_sidecars", "stutter", "hedge_to_laggard"] * 2
+STRESS_COUNTERS = ["splits", "merges", "transfers", "slots_on_the_short_path"]
 
 
 @dataclass
@@ -29,6 +32,9 @@ class Layout:
     settings: dict = None  # The values from which each start of a node draws its settings.
     greedy_tenant: bool = False
     old_release: bool = False  # Release 0.1.0 runs it, and this release restores its backup.
+    auto_split: str = None  # If given, the clients of tree.py take part, and the load is all in one volume.
+    own_hosts: bool = False  # Each node has a loopback address of its own.
+    counters: list = field(default_factory=list)  # What the cluster must have counted, or the run proves too little.
 
 
 LAYOUTS = {
@@ -42,14 +48,19 @@ LAYOUTS = {
     "tenants": Layout("--lanes 2 --tls", ["change_ttl"] + ["welcome_newcomer"] * 4, length=2, gateway=True,
                       settings={"memory_limit_mib": [tenant.MEMORY_LIMIT_MIB]}, greedy_tenant=True),
     "upgrade": Layout("--lanes 2 --shards 2", length=0.3, old_release=True),
+    "spread": Layout("--lanes 2 --shards 3", TREE_FAULTS, length=2, auto_split="stress", counters=STRESS_COUNTERS),
+    "sidecars": Layout("--lanes 2 --shards 2 --proxies 3 --sidecars 2 --tls", TREE_FAULTS + HOST_FAULTS, length=2, auto_split="stress",
+                       own_hosts=True, counters=[*STRESS_COUNTERS, "reads_hedged", "duplicate_results_dropped"]),
+    "one-tree": Layout("--lanes 3 --shards 3 --tls", [*TREE_FAULTS, "flood"], files=1_000_000, weight=12, length=2,
+                       auto_split="on", counters=["transfers"]),
 }
 
 
 class Load:
     """`gridlog bench`, which checks its own answers."""
 
-    def __init__(self, cluster, files):
-        self.cluster, self.args = cluster, ["bench", "--workload", WORKLOAD, "--files", files]
+    def __init__(self, cluster, files, workload):
+        self.cluster, self.args = cluster, ["bench", "--workload", workload, "--files", files]
         cluster.program.run(*self.args, "--load-only").check_returncode()
 
     def start(self, rate, seconds, connections=8, threads=1):
@@ -72,19 +83,21 @@ def run(options):
     own_disks, seconds = layout.own_disks and options.own_network, round(options.seconds * layout.length)
     with contextlib.ExitStack() as cleanup:
         binary = options.old_gridlog if layout.old_release else options.gridlog
-        cluster = Cluster(binary, folder, layout.flags.split(), options.own_network, own_disks, layout.settings)
+        cluster = Cluster(binary, folder, layout.flags.split(), options.own_network, own_disks, layout.settings, layout.own_hosts)
         cleanup.callback(cluster.close)
         cluster.node_args += ["--trust-disk"] * options.lie_about_disks
-        load = Load(cluster, layout.files)
+        load = Load(cluster, layout.files, workload_of(layout, folder))
         gateway = open_gateway(cluster, cleanup) if layout.gateway else None
         # A flood offers more writes than one watcher can read, and the documents say that it may be trimmed.
         watch_all = "flood" not in layout.extra_faults and not layout.greedy_tenant
-        recording = Recording(cluster.program, f"{folder}.jsonl", watch_all, gateway)
+        recording = Recording(cluster.program, f"{folder}.jsonl", watch_all, gateway, is_tree=bool(layout.auto_split))
+        if layout.auto_split:
+            cluster.program.run("settings", "set", "auto-split", layout.auto_split).check_returncode()
         greedy = tenant.GreedyTenant(cluster, recording) if layout.greedy_tenant else None
         bench = load.start(options.rate * layout.weight, seconds)
         cleanup.callback(bench.kill)
         cluster.wait_until_whole(30)
-        faults = OperatorFaults(cluster, recording, load, layout.extra_faults + ["fill_acceptors", "fill_replicas"] * own_disks)
+        faults = TreeFaults(cluster, recording, load, layout.extra_faults + ["fill_acceptors", "fill_replicas"] * own_disks)
         faults.run(seconds, options.only)
         if layout.old_release:
             faults.take_backup()
@@ -93,10 +106,18 @@ def run(options):
         recording.finish()
         load.finish(bench, recording.recorder)
         recording.recorder.note("compactions", count=cluster.compactions())
+        recording.recorder.note("counts", counts=cluster.counts(), wanted=layout.counters)
     for peak in cluster.peaks if greedy else []:
         recording.recorder.note("peak", **peak)
     if faults.backup:
         read_backup(options.gridlog, recording, *faults.backup)
+
+
+def workload_of(layout, folder):
+    if layout.old_release:  # It refuses the settings that have been added since. Its defaults are the same mix.
+        (folder / "defaults.toml").touch()
+        return folder / "defaults.toml"
+    return WORKLOADS / ("one-volume.toml" if layout.auto_split else "larchmont.toml")
 
 
 def open_gateway(cluster, cleanup):

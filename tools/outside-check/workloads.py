@@ -85,16 +85,21 @@ class Clients:
         # Held while the TTL is short, so that workloads which count on long sessions open none then.
         self.long_ttl = threading.Lock()
 
-    def start(self):
+    def jobs(self):
         jobs = [(self.write_registers,)] * 3 + [(self.read,)] * 4 + [(self.keep_names,)] * 2
         jobs += [(self.fill, path) for path in self.places.limited * 2]
         jobs += [(self.hold_leases, path) for path in self.places.leased * 2]
         jobs += [(self.shuttle, n) for n in range(SHUTTLES)] + [(self.repeat,)]
         jobs += [(self.turn,), (self.write_volume,), (self.read_moving,), (self.intrude,), (self.tally,)]
-        jobs += [(self.read_leased,)] + [(self.use_briefly, idle) for idle in (0.1, 1, 4)]
-        for index, job in enumerate(jobs):
-            # Impatient clients are the ones that get `unknown` and `unavailable`.
-            thread = threading.Thread(target=self.run, args=(5 if index % 2 else 0.3, *job), daemon=True)
+        return jobs + [(self.read_leased,)] + [(self.use_briefly, idle) for idle in (0.1, 1, 4)]
+
+    def timeout(self, index, _job):
+        """Impatient clients are the ones that get `unknown` and `unavailable`."""
+        return 5 if index % 2 else 0.3
+
+    def start(self):
+        for index, job in enumerate(self.jobs()):
+            thread = threading.Thread(target=self.run, args=(self.timeout(index, job[0]), *job), daemon=True)
             thread.start()
             self.threads.append(thread)
 
