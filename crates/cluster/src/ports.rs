@@ -58,6 +58,7 @@ impl Ports {
         let block = (firsts.clone().find_map(Ports::idle_block))
             .or_else(|| firsts.clone().find_map(Ports::free_block))
             .ok_or_else(|| io::Error::other("no loopback ports are free; stop another cluster"))?;
+        _ = leave_a_connection(block.unused.start);
         self.claims.extend(block.claims);
         self.unused = block.unused;
         Ok(())
@@ -65,22 +66,35 @@ impl Ports {
 
     /// Claims the block that begins at `first`, if it is free and has not been used lately.
     pub fn idle_block(first: u16) -> Option<Ports> {
-        // The claim comes first, because this check would keep a starting node from its port.
-        Ports::free_block(first).filter(|block| !block.unused.clone().any(has_connections))
+        // Looking for connections takes each port for a moment, or for longer if another thread is
+        // starting a process. So the block is claimed before that, and probed again after it.
+        let block = Ports::free_block(first)?;
+        (!block.unused.clone().any(has_connections) && are_free(&block.unused)).then_some(block)
     }
 
     fn free_block(first: u16) -> Option<Ports> {
         let unused = BLOCKS.contains(&(first / BLOCK_PORTS)).then(|| first..first + BLOCK_PORTS)?;
         // A block in which something listens may be that of a cluster with no launcher.
-        unused.clone().try_for_each(|port| probe(&loopback(port))).ok()?;
-        Some(Ports { claims: vec![claim_block(first).ok()?], unused, ..Ports::default() })
+        let claim = are_free(&unused).then(|| claim_block(first))?.ok()?;
+        Some(Ports { claims: vec![claim], unused, ..Ports::default() })
     }
+}
+
+fn are_free(ports: &Range<u16>) -> bool {
+    ports.clone().all(|port| probe(&loopback(port)).is_ok())
 }
 
 /// Without `SO_REUSEADDR`, even a connection that was closed in the last minute prevents a bind.
 fn has_connections(port: u16) -> bool {
     let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port)).into();
     Socket::new(Domain::IPV4, Type::STREAM, None).and_then(|socket| socket.bind(&address)).is_err()
+}
+
+/// Connects a port to itself and hangs up. This keeps the block of a cluster that has never run,
+/// such as one that has just been restored, until its launcher starts.
+fn leave_a_connection(port: u16) -> io::Result<()> {
+    let socket = bind_without_listening(&loopback(port))?;
+    socket.connect(&socket.local_addr()?)
 }
 
 /// Fails if a node could not listen at `address`.
@@ -108,21 +122,15 @@ pub fn loopback(port: u16) -> String {
 
 #[cfg(test)]
 mod tests {
-    use std::net::{TcpListener, TcpStream};
+    use std::net::TcpListener;
 
     use super::*;
 
     #[test]
-    fn the_block_of_a_cluster_that_has_just_stopped_is_only_a_last_resort() {
-        let mut ports = Ports::default();
-        let node = TcpListener::bind(ports.take().unwrap()).unwrap();
-        let address = node.local_addr().unwrap();
-        let client = TcpStream::connect(address).unwrap();
-        drop(node.accept().unwrap());
-        drop((client, node, ports));
-
+    fn a_block_that_has_just_been_given_up_is_only_a_last_resort() {
+        let address: SocketAddr = Ports::default().take().unwrap().parse().unwrap();
         assert!(Ports::idle_block(address.port() - address.port() % BLOCK_PORTS).is_none());
-        probe(&address.to_string()).expect("its node can listen there again");
+        TcpListener::bind(address).expect("its node can still listen there");
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use gridlog_cluster::{Layout, LocalCluster, LocalError, Ports};
+use gridlog_cluster::{FIRST_EPHEMERAL_PORT, Layout, LocalCluster, LocalError, Ports};
 use rustix::process::Signal;
 
 use crate::harness::{Shell, eventually};
@@ -15,14 +15,10 @@ const CLUSTER_PORTS: u16 = 6;
 
 /// The port at which two blocks meet, and the claims that keep other tests out of both.
 fn boundary_between_blocks() -> (u16, [Ports; 2]) {
-    loop {
-        let mut lower = Ports::default();
-        let port: u16 = lower.take().unwrap().rsplit(':').next().unwrap().parse().unwrap();
-        let boundary = (port + 1).next_multiple_of(BLOCK_PORTS);
-        if let Some(upper) = Ports::idle_block(boundary) {
-            return (boundary, [lower, upper]);
-        }
-    }
+    let claim_both =
+        |at| Some((at, [Ports::idle_block(at - BLOCK_PORTS)?, Ports::idle_block(at)?]));
+    let boundaries = (BLOCK_PORTS..FIRST_EPHEMERAL_PORT).step_by(BLOCK_PORTS.into());
+    boundaries.cycle().find_map(claim_both).unwrap()
 }
 
 #[test]
