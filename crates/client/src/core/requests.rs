@@ -191,8 +191,8 @@ impl Requests {
         if self.queue.is_empty() || !self.spacing.admits(latency, self.settings.patience, alarm) {
             return;
         }
-        let (first_due, watch) =
-            (now + self.backoff.after_silence(0), now + self.settings.patience);
+        let patience = self.settings.patience;
+        let (first_due, watch) = (now + self.backoff.after_silence(0), now + patience);
         while batcher.has_room() {
             let Some(tag) = self.queue.pop_front() else { break };
             let Some(pending) = self.window.get(tag) else { continue };
@@ -210,7 +210,7 @@ impl Requests {
                 0 => first_due,
                 silences => now + self.backoff.after_silence(silences.into()),
             };
-            pending.stage = Stage::Sent { at: now, due };
+            pending.stage = Stage::Sent { at: now, due: due + pending.extra_wait(patience) };
             pending.waiting_since = pending.waiting_since.min(now);
             batcher.send(&self.window.attempt(tag));
             self.next_sweep = self.next_sweep.min(watch);
@@ -245,6 +245,7 @@ impl Requests {
     pub fn sweep(&mut self, now: Time, on_done: &mut impl OnDone) -> Time {
         let (mut alarm, mut expired) = (Alarm::at(now), Vec::new());
         let (mut oldest_wait, mut oldest_attempt) = (Time::NEVER, Time::NEVER);
+        let patience = self.settings.patience;
         for pending in self.window.iter_mut() {
             if alarm.due(pending.deadline) {
                 let since = Some(pending.waiting_since).filter(|&since| since != Time::NEVER);
@@ -252,7 +253,7 @@ impl Requests {
                 expired.push((pending.first, pending.excuse));
                 continue;
             }
-            oldest_wait = oldest_wait.min(pending.waiting_since);
+            oldest_wait = oldest_wait.min(pending.waiting_since + pending.extra_wait(patience));
             match pending.stage {
                 Stage::Sent { due, .. } | Stage::Resting { due } if alarm.due(due) => {
                     let was_sent = matches!(pending.stage, Stage::Sent { .. });
@@ -264,7 +265,6 @@ impl Requests {
                 _ => {}
             }
         }
-        let patience = self.settings.patience;
         self.overdue_since = alarm.due(oldest_wait + patience).then_some(oldest_wait);
         if self.overdue_since.is_some() {
             alarm.due(now + patience / 2);

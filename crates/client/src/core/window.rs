@@ -3,6 +3,7 @@
 use gridlog_machine::cache::fetch;
 use gridlog_protocol::wire::frontend::{NO_FLOOR, Request};
 use gridlog_protocol::{ClientId, Participants, PartitionId, Route, Seq, Tag, Time, codec};
+use std::time::Duration;
 
 use super::backoff::Refusals;
 use super::shelf::{Shelf, Span};
@@ -256,6 +257,20 @@ fn take_participants(bytes: &mut &[u8]) -> Participants {
 }
 
 impl Pending {
+    /// How much longer than other requests it may take before it counts as unanswered. A bulk write
+    /// queues behind others like it, and a copy of it would only make that queue longer.
+    #[inline]
+    pub fn extra_wait(&self, patience: Duration) -> Duration {
+        /// A bulk write gets one `patience` for each so many of its positions.
+        const WIDTH_PER_PATIENCE: u32 = 64;
+        match self.kind {
+            Kind::Write { width, .. } if width >= WIDTH_PER_PATIENCE => {
+                patience * (width / WIDTH_PER_PATIENCE)
+            }
+            _ => Duration::ZERO,
+        }
+    }
+
     #[inline]
     fn tag_of(&self, attempt: u32) -> Tag {
         Tag(self.first.0 + (u64::from(attempt) << self.place_bits))

@@ -71,3 +71,15 @@ fn grouping_keeps_each_entry_behind_its_directory() {
         [&["/v/a/", "/v/s/a", "/v/a/z"][..], &["/v/z"], &["/v/s/x/", "/v/s/x/1"]].map(batch);
     assert!(grouped.groups.iter().map(ImportBatch::op).eq(expected.iter().map(ImportBatch::op)));
 }
+
+#[test]
+fn a_large_import_that_lacks_escrow_from_the_start_sends_the_home_partition_only_one_entry() {
+    let paths = Vec::from_iter((100..200).map(|number| format!("/v/x{number}")));
+    let paths = Vec::from_iter(paths.iter().map(String::as_str));
+    let all = batch(&paths);
+    let mut script = Script::new(&cache(), all.op());
+    script.expect(Write(2), all.op(), Reply::Redirect(Redirect::NeedsHome));
+    let one = Reply::Ok(Answer::Imported(created(1)));
+    script.expect(Transaction(vec![2, home()]), batch(&paths[..1]).op(), one);
+    script.expect_request(Write(2), batch(&paths[1..]).op());
+}

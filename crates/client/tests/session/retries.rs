@@ -2,8 +2,8 @@
 
 use gridlog_client::{Call, Failure, Full, Options};
 use gridlog_cluster::Layout;
-use gridlog_protocol::PartitionId;
 use gridlog_protocol::wire::frontend::{MAX_COMMAND_BYTES, Refusal};
+use gridlog_protocol::{PartitionId, Route};
 
 use crate::world::Fate::{self, Answered, Lost, Refused};
 use crate::world::{Health, READ, WRITE, World};
@@ -137,4 +137,14 @@ fn the_largest_commands_are_framed_within_the_limit_and_larger_ones_are_invalid(
     world.run_until(|world| world.session.in_flight() == 0);
     assert!(tokens.iter().all(|token| world.outcomes[token].as_deref() == Ok(&bytes[1..])));
     assert_eq!(world.attempts.len(), 10);
+}
+
+#[test]
+fn a_bulk_write_is_given_time_in_proportion_to_its_width() {
+    let mut world = World::new();
+    world.script = [Lost].into();
+    let route = Route::One(PartitionId(1));
+    world.call(Call::Write { route, width: 1280, command: b"command" }).0.unwrap();
+    let [first, second] = world.attempts[..] else { panic!("{:?}", world.attempts) };
+    assert_eq!(second.at_ms - first.at_ms, 2200);
 }

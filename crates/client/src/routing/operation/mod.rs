@@ -15,8 +15,8 @@ mod tasks;
 use std::collections::VecDeque;
 
 use gridlog_metadata::api::{
-    self, Answer, MAX_CARRIED_BYTES, MAX_SPLIT_DIRECTORIES, Op, Outcome, Reply, decode_reply,
-    partition_of,
+    self, Answer, MAX_CARRIED_BYTES, MAX_SPLIT_DIRECTORIES, Op, Outcome, Redirect, Reply,
+    decode_reply, partition_of,
 };
 use gridlog_protocol::{Route, Seq, Time, codec};
 
@@ -30,6 +30,9 @@ use super::import::Remainder;
 use super::page::{MOST_OWNERS_WITHOUT_COUNTS, Page};
 use super::table::Table;
 use crate::{Call, Failure, Identity};
+
+/// An import of up to this many entries is not worth cutting short for a transaction.
+const SMALL_IMPORT: u32 = 16;
 
 /// Call [`next`](Self::next) and do what it says, until it says [`Step::Done`]. At most one request
 /// is in flight, and its outcome must be passed to [`on_outcome`](Self::on_outcome) first.
@@ -263,6 +266,12 @@ impl Operation {
             self.number = None;
         }
         match decode_reply(&result) {
+            // A transaction imports only the first entry, so it should not carry a large batch.
+            Ok(Reply::Redirect(why @ Redirect::NeedsHome))
+                if op_of(&self.command).width() > SMALL_IMPORT =>
+            {
+                self.on_imported(cache, api::Imported::default(), Some(why));
+            }
             Ok(Reply::Redirect(redirect)) => self.on_redirect(cache, redirect),
             Ok(Reply::PartlyImported(step, redirect)) => self.on_imported(cache, step, redirect),
             Ok(Reply::Ok(Answer::Imported(step))) => self.on_imported(cache, step, None),
