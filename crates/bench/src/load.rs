@@ -18,7 +18,7 @@ use gridlog_metadata::api::{self, Answer, Imported};
 use gridlog_planner::{Boundaries, Live};
 use indicatif::{HumanCount, ProgressBar};
 
-use crate::namespace::{Import, Outline, Piece, Step};
+use crate::namespace::{Import, Piece, Step};
 use crate::{Part, progress_bar};
 
 const MARKERS: &str = "/gridlog-bench";
@@ -81,12 +81,8 @@ impl Loader {
                 continue;
             }
             let live = Live::new(cluster.clone());
-            let mut outlines = import.outlines();
-            outlines.sort_by_key(|outline| std::cmp::Reverse(outline.files));
-            for outline in outlines {
-                if !self.declare_boundaries(&live, outline).await? {
-                    break;
-                }
+            for boundaries in Boundaries::plan(&live, import.outlines()).await? {
+                self.declare(&live, &boundaries).await?;
             }
             live.close().await;
             self.mark(SPREAD).await?;
@@ -94,17 +90,12 @@ impl Loader {
         Ok(())
     }
 
-    /// Says whether the volume needed any.
-    async fn declare_boundaries(&self, live: &Live, outline: Outline) -> Result<bool> {
-        let Outline { volume, files, sample } = outline;
-        let Some(boundaries) = Boundaries::plan(live, &volume, files, sample).await? else {
-            return Ok(false);
-        };
-        for step in Step::making(&volume, boundaries.directories()) {
+    async fn declare(&self, live: &Live, boundaries: &Boundaries) -> Result<()> {
+        let volume = boundaries.volume();
+        for step in Step::making(volume, boundaries.directories()) {
             self.take(&step).await?;
         }
-        boundaries.declare(live).await.with_context(|| format!("cannot spread {volume}"))?;
-        Ok(true)
+        boundaries.declare(live).await.with_context(|| format!("cannot spread {volume}"))
     }
 
     async fn load_all(

@@ -4,7 +4,8 @@ use std::cell::Cell;
 use std::collections::BTreeSet;
 
 use gridlog_metadata::Path;
-use gridlog_protocol::AutoSplit;
+use gridlog_metadata::api::partition_of;
+use gridlog_protocol::{AutoSplit, PartitionId};
 
 use crate::cuts::{Point, Profile};
 use crate::decide::Shards;
@@ -19,10 +20,61 @@ use crate::{Limits, Observer, Writer};
 const ENTRY_BYTES: u64 = 50;
 /// Each piece is planned to fill this share of a partition, which leaves room for a poor sample.
 const PIECE_SHARE: f64 = 0.6;
-/// A smaller import than this many partitions is left to the planner.
-const LEAST_PARTITIONS: u64 = 2;
+/// An import that would fill less than this share of a partition is left whole.
+const LEAST_SHARE: f64 = 0.8;
 /// A smaller one than this is not worth asking how large partitions are.
 const LEAST_BYTES: u64 = 8 << 20;
+
+/// What an import is about to add below a directory.
+pub struct Outline {
+    pub directory: String,
+    pub entries: u64,
+    /// Some of the new paths. Each should stand for the same amount of memory.
+    pub sample: Vec<String>,
+}
+
+impl Outline {
+    /// Drops the paths that cannot be imported, and estimates the memory that the import will take.
+    fn measured(mut self) -> (Outline, u64) {
+        let Outline { directory, entries, sample } = &mut self;
+        sample.retain(|path| name_in(directory, path).is_some() && Path::parse(path).is_ok());
+        let name_bytes: u64 = sample.iter().map(|it| split_last(it).1.len() as u64).sum();
+        let bytes = *entries * (ENTRY_BYTES + name_bytes / sample.len().max(1) as u64);
+        (self, bytes)
+    }
+}
+
+/// A large import, cut into even pieces. The first stays with `source`, and the rest are `intervals`.
+struct Division {
+    volume: String,
+    table: Table,
+    source: PartitionId,
+    intervals: Vec<Interval>,
+}
+
+impl Division {
+    /// For an import that would fill this many partitions. `None` if its directory is spread already.
+    async fn of(
+        env: &impl Observer,
+        Outline { directory, sample, .. }: Outline,
+        partitions: f64,
+    ) -> Result<Option<Division>, Error> {
+        let volume = volume_path(&directory);
+        let table = match requests::table(env, volume).await {
+            Err(Error::Rejected(_)) => Table::unsplit(volume),
+            table => table?,
+        };
+        if table.subtree(&directory).any(|(_, ranges)| ranges.len() > 1) {
+            return Ok(None);
+        }
+        let wanted = (partitions / PIECE_SHARE).ceil() as usize;
+        let count = wanted.min(Limits::USUAL.most_holders.saturating_sub(table.holders().len()));
+        let points = sample.into_iter().map(|path| Point { path, weight: 1.0 });
+        let intervals = Profile::new(points.collect()).pieces_to_the_end_of(&directory, count);
+        let source = table.owner_of(&directory);
+        Ok(Some(Division { volume: volume.into(), table, source, intervals }))
+    }
+}
 
 /// The pieces of an import, each with the partition that is to hold it.
 ///
@@ -37,49 +89,51 @@ pub struct Boundaries {
 }
 
 impl Boundaries {
-    /// Plans for about `entries` new entries below `directory`, of which `sample` is a uniform
-    /// sample. Returns `None` if they are few, if the directory is spread already, or if automatic
-    /// splitting is paused.
+    /// Plans for several imports together, so that the shards fill evenly: the pieces of the large
+    /// ones go where the small ones leave room. An import gets no boundaries if it is small, if its
+    /// directory is spread already, or if automatic splitting is paused.
     pub async fn plan(
         env: &impl Observer,
-        directory: &str,
-        entries: u64,
-        mut sample: Vec<String>,
-    ) -> Result<Option<Boundaries>, Error> {
-        sample.retain(|path| name_in(directory, path).is_some() && Path::parse(path).is_ok());
-        let name_bytes = sample.iter().map(|it| split_last(it).1.len() as u64);
-        let bytes = entries * (ENTRY_BYTES + name_bytes.sum::<u64>() / sample.len().max(1) as u64);
-        if bytes < LEAST_BYTES {
-            return Ok(None);
+        outlines: impl IntoIterator<Item = Outline>,
+    ) -> Result<Vec<Boundaries>, Error> {
+        let outlines = Vec::from_iter(outlines.into_iter().map(Outline::measured));
+        if outlines.iter().all(|&(_, bytes)| bytes < LEAST_BYTES) {
+            return Ok(Vec::new());
         }
-        let Some(statistics) = env.statistics().await else { return Ok(None) };
-        let (view, volume) = (View::of(&statistics), volume_path(directory));
-        let partition_bytes = view.partition_bytes(&Limits::USUAL);
+        let Some(statistics) = env.statistics().await else { return Ok(Vec::new()) };
+        let view = View::of(&statistics);
         let is_paused = statistics.membership.settings.auto_split() == AutoSplit::Paused;
-        if is_paused || view.shards.is_empty() || bytes < partition_bytes * LEAST_PARTITIONS {
-            return Ok(None);
+        if is_paused || view.shards.is_empty() {
+            return Ok(Vec::new());
         }
-        let table = match requests::table(env, volume).await {
-            Err(Error::Rejected(_)) => Table::unsplit(volume),
-            table => table?,
-        };
-        if table.subtree(directory).any(|(_, ranges)| ranges.len() > 1) {
-            return Ok(None);
+        let (mut shards, mut divisions) = (Shards::of(&view), Vec::new());
+        let partition_bytes = view.partition_bytes(&Limits::USUAL) as f64;
+        for (outline, bytes) in outlines {
+            let partitions = bytes as f64 / partition_bytes;
+            if bytes < LEAST_BYTES || partitions < LEAST_SHARE {
+                shards.expect(view.placement.shard_of(partition_of(&outline.directory)), bytes);
+            } else if let Some(division) = Division::of(env, outline, partitions).await? {
+                let source = view.placement.shard_of(division.source);
+                let piece_bytes = bytes / (division.intervals.len() as u64 + 1);
+                shards.expect(source, piece_bytes);
+                divisions.push((division, source, piece_bytes));
+            }
         }
+        let mut plans = Vec::new();
+        for (Division { volume, table, intervals, .. }, source, piece_bytes) in divisions {
+            let shards = shards.place_new(source, intervals.len(), piece_bytes);
+            let partitions = unused_partitions(env, &view.placement, &table, &shards).await?;
+            let directories = intervals.iter().flat_map(Interval::boundary_directories);
+            let ahead = directories.map(String::from).collect();
+            let moves = intervals.into_iter().zip(partitions);
+            let moves = moves.map(|(interval, to)| Move { interval, from: None, to }).collect();
+            plans.push(Boundaries { volume, moves, ahead });
+        }
+        Ok(plans)
+    }
 
-        let wanted = (bytes as f64 / (partition_bytes as f64 * PIECE_SHARE)).ceil() as usize;
-        let count = wanted.min(Limits::USUAL.most_holders.saturating_sub(table.holders().len()));
-        let points = sample.into_iter().map(|path| Point { path, weight: 1.0 });
-        let intervals = Profile::new(points.collect()).pieces_to_the_end_of(directory, count);
-        let source = view.placement.shard_of(table.owner_of(directory));
-        let shards =
-            Shards::of(&view).place_new(source, intervals.len(), bytes / count.max(1) as u64);
-        let partitions = unused_partitions(env, &view.placement, &table, &shards).await?;
-        let directories = intervals.iter().flat_map(Interval::boundary_directories);
-        let ahead = directories.map(String::from).collect();
-        let moves = intervals.into_iter().zip(partitions);
-        let moves = moves.map(|(interval, to)| Move { interval, from: None, to }).collect();
-        Ok(Some(Boundaries { volume: volume.into(), moves, ahead }))
+    pub fn volume(&self) -> &str {
+        &self.volume
     }
 
     /// The directories that boundaries pass through, parents first.

@@ -30,7 +30,7 @@ mod run;
 mod table;
 mod view;
 
-pub use self::boundaries::Boundaries;
+pub use self::boundaries::{Boundaries, Outline};
 pub use self::environment::{Observer, Statistics, Writer};
 pub use self::limits::Limits;
 pub use self::live::Live;

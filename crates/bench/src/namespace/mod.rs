@@ -15,7 +15,7 @@ use gridlog_protocol::{PartitionId, codec};
 
 pub use large::LargeDirectory;
 pub use name::{MIN_NAME_BYTES, Names, text};
-pub use piece::{Import, Outline, Piece, Step};
+pub use piece::{Import, Piece, Step};
 
 use crate::random::{SCATTER, Zipf, below, hash};
 use crate::workload::{Shape, Workload};

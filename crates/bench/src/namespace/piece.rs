@@ -5,13 +5,17 @@ use std::ops::Range;
 
 use gridlog_metadata::api::Op;
 use gridlog_metadata::{ImportBatch, NewEntry};
+use gridlog_planner::Outline;
 
-use super::{Files, Folder, Model, Names, quota_limits, text};
+use super::{Files, Folder, Model, Names, Volume, quota_limits, text};
 use crate::random::hash;
 
 const PIECE_FILES: u64 = 250_000;
-/// How many paths outline a volume. One with fewer files than a piece has no outline.
-const OUTLINE_PATHS: u64 = 16_384;
+/// A volume's outline has one path for so many files, up to a limit.
+const FILES_PER_OUTLINE_PATH: u64 = 256;
+const MAX_OUTLINE_PATHS: u64 = 16_384;
+/// A folder, with its share of the ancestors, takes about as much memory as this many files.
+const FOLDER_WEIGHT: u64 = 4;
 
 /// A set of files that is loaded before a run.
 pub trait Import: Send + Sync {
@@ -27,17 +31,10 @@ pub trait Import: Send + Sync {
         Vec::new()
     }
 
-    /// The volumes that may be too large for a partition.
+    /// What each volume will hold, so that the large ones can be spread beforehand.
     fn outlines(&self) -> Vec<Outline> {
         Vec::new()
     }
-}
-
-/// A volume's size, and a uniform sample of its files' paths.
-pub struct Outline {
-    pub volume: String,
-    pub files: u64,
-    pub sample: Vec<String>,
 }
 
 /// Some of the files of one tree, with all the directories above them.
@@ -114,7 +111,7 @@ impl Import for Model {
         let volume = self.volume(piece.tree);
         let mut steps = Steps::new(text(&volume.path));
         let mut path = Vec::new();
-        for number in self.folder_of(piece.tree, piece.files.start)..volume.folders {
+        for number in self.folder_at(volume, piece.files.start, 0)..volume.folders {
             let before = self.files_before(volume, number);
             if before >= piece.files.end {
                 break;
@@ -133,32 +130,35 @@ impl Import for Model {
     }
 
     fn outlines(&self) -> Vec<Outline> {
-        let large = (0..self.shape.volumes).filter(|&it| self.volume(it).files > PIECE_FILES);
-        large.map(|number| self.outline(number)).collect()
+        (0..self.shape.volumes).map(|number| self.outline(number)).collect()
     }
 }
 
 impl Model {
+    /// The sample is even in memory and not in files, since a file in a small folder takes more.
     fn outline(&self, number: u32) -> Outline {
         let (volume, mut path) = (self.volume(number), Vec::new());
+        let paths = volume.files.div_ceil(FILES_PER_OUTLINE_PATH).min(MAX_OUTLINE_PATHS);
         let path_of = |index| {
-            let file = index * volume.files / OUTLINE_PATHS;
-            let folder = Folder { volume: number, number: self.folder_of(number, file) as u32 };
-            let within = file - self.files_before(volume, folder.number.into());
-            self.file_path(folder, self.files_in(folder), within, &mut path);
+            let weight = index * (volume.files + FOLDER_WEIGHT * volume.folders) / paths;
+            let at = self.folder_at(volume, weight, FOLDER_WEIGHT);
+            let folder = Folder { volume: number, number: at as u32 };
+            let within = weight - self.files_before(volume, at) - FOLDER_WEIGHT * at;
+            let files = self.files_in(folder);
+            self.file_path(folder, files, within.min(files.count - 1), &mut path);
             text(&path).to_owned()
         };
-        let sample = (0..OUTLINE_PATHS).map(path_of).collect();
-        Outline { volume: text(&volume.path).into(), files: volume.files, sample }
+        let sample = (0..paths).map(path_of).collect();
+        Outline { directory: text(&volume.path).into(), entries: volume.files, sample }
     }
 
-    /// The folder that holds a volume's file with this number.
-    fn folder_of(&self, volume: u32, file: u64) -> u64 {
-        let volume = self.volume(volume);
+    /// The folder in which a running total passes `weight`. It adds one for each file, and
+    /// `folder_weight` for each folder.
+    fn folder_at(&self, volume: &Volume, weight: u64, folder_weight: u64) -> u64 {
         let (mut low, mut high) = (0, volume.folders);
         while high - low > 1 {
             let middle = low.midpoint(high);
-            if self.files_before(volume, middle) <= file {
+            if self.files_before(volume, middle) + folder_weight * middle <= weight {
                 low = middle;
             } else {
                 high = middle;

@@ -48,9 +48,13 @@ impl Shards {
         self.add(source, count, bytes, load, purpose)
     }
 
-    /// Places `count` pieces that are yet to be filled. One more like them stays on `source`.
+    /// Counts entries that are about to be added to a shard, and will stay there.
+    pub fn expect(&mut self, shard: ShardId, bytes: u64) {
+        self.0.entry(shard).and_modify(|shard| shard.state_bytes += bytes);
+    }
+
+    /// Places `count` pieces that are yet to be filled. Those that fit nowhere stay on `source`.
     pub fn place_new(&mut self, source: ShardId, count: usize, bytes: u64) -> Vec<ShardId> {
-        self.0.entry(source).and_modify(|shard| shard.state_bytes += bytes);
         self.add(source, count, bytes, 0.0, Purpose::Room)
     }
 

@@ -12,7 +12,7 @@ use std::path::Path;
 use anstream::eprintln;
 use gridlog_client::Cluster;
 use gridlog_metadata::api::volume_of;
-use gridlog_planner::{Boundaries, Live};
+use gridlog_planner::{Boundaries, Live, Outline};
 
 use super::bookmark::Position;
 use super::listing::{Listing, Record, Terminator};
@@ -40,11 +40,17 @@ impl Spreader {
         into: &str,
     ) -> Spreader {
         let mut spreader = Spreader { live: Live::new(cluster), plans: BTreeMap::new() };
-        for (volume, (entries, paths)) in sample(listing, terminator, into).unwrap_or_default() {
-            let directory = if into.is_empty() { &volume } else { into };
-            match Boundaries::plan(&spreader.live, directory, entries as u64, paths).await {
-                Ok(plan) => spreader.plans.extend(plan.map(|plan| (volume, plan))),
-                Err(error) => warn(&volume, error),
+        let volumes = sample(listing, terminator, into).unwrap_or_default().into_iter();
+        let outlines = volumes.map(|(volume, (entries, sample))| {
+            let directory = if into.is_empty() { volume } else { into.into() };
+            Outline { directory, entries: entries as u64, sample }
+        });
+        match Boundaries::plan(&spreader.live, outlines).await {
+            Ok(plans) => {
+                spreader.plans.extend(plans.into_iter().map(|it| (it.volume().into(), it)))
+            }
+            Err(error) => {
+                eprintln!("cannot spread the import in advance, so the cluster will: {error}")
             }
         }
         spreader
@@ -58,17 +64,14 @@ impl Spreader {
     /// The batches that make those directories must have been answered.
     pub async fn declare(&self, volume: &str) {
         if let Err(error) = self.plans[volume].declare(&self.live).await {
-            warn(volume, error);
+            let volume = escape::word(volume);
+            eprintln!("cannot spread {volume} in advance, so the cluster will: {error}");
         }
     }
 
     pub async fn close(&self) {
         self.live.close().await;
     }
-}
-
-fn warn(volume: &str, error: gridlog_planner::Error) {
-    eprintln!("cannot spread {} in advance, so the cluster will: {error}", escape::word(volume));
 }
 
 /// For each volume, about how many entries the listing has, and some of their paths.
