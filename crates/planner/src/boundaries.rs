@@ -1,6 +1,5 @@
 //! Spreads a directory before a bulk import fills it, so that its entries need not move afterwards.
 
-use std::cell::Cell;
 use std::collections::BTreeSet;
 
 use gridlog_metadata::Path;
@@ -10,7 +9,7 @@ use gridlog_protocol::{AutoSplit, PartitionId};
 use crate::cuts::{Point, Profile};
 use crate::decide::Shards;
 use crate::interval::{Interval, ancestors, name_in, split_last, volume_path};
-use crate::moves::{Move, Mover, unused_partitions};
+use crate::moves::{Move, Mover, Shared, unused_partitions};
 use crate::requests::{self, Error};
 use crate::table::Table;
 use crate::view::View;
@@ -149,6 +148,6 @@ impl Boundaries {
 
     /// Puts the boundaries in the directories that exist, and moves what is on the wrong side.
     pub async fn declare(&self, env: &impl Writer) -> Result<(), Error> {
-        Mover::new(env, Limits::USUAL, &self.volume, &Cell::default()).make(&self.moves).await
+        Mover::new(env, Limits::USUAL, &self.volume, &Shared::default()).make(&self.moves).await
     }
 }

@@ -46,7 +46,7 @@ pub struct Limits {
 
     /// The size that a transfer aims for.
     pub transfer_bytes: u32,
-    /// How fast entries leave a partition that keeps up with its clients.
+    /// How fast transfers may bring entries to, from or through a shard that keeps up.
     pub bytes_per_second: u64,
 }
 

@@ -1,6 +1,5 @@
 //! What operators' commands ask for.
 
-use std::cell::Cell;
 use std::collections::BTreeSet;
 
 use gridlog_client::Reader;
@@ -10,7 +9,7 @@ use gridlog_protocol::PartitionId;
 
 use crate::decide::{Purpose, Shards};
 use crate::interval::{Interval, join, volume_path};
-use crate::moves::{Move, Mover, unused_partitions};
+use crate::moves::{Move, Mover, Shared, unused_partitions};
 use crate::requests::{self, Error};
 use crate::view::View;
 use crate::{Limits, Observer};
@@ -47,8 +46,7 @@ pub async fn split_at(
     let to = unused_partitions(env, &view.placement, &table, &shard).await?[0];
     let end = next.map(|range| join(directory, &range.start));
     let interval = Interval { directory: directory.into(), start, end };
-    let counts = Cell::default();
-    Mover::new(env, Limits::USUAL, volume, &counts)
+    Mover::new(env, Limits::USUAL, volume, &Shared::default())
         .make(&[Move { interval, from: None, to }])
         .await?;
     Ok(to)

@@ -1,6 +1,5 @@
 //! The planner's loop. It is one future that spawns nothing, so any executor can run it.
 
-use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::pin::pin;
 
@@ -11,7 +10,7 @@ use gridlog_protocol::wire::planner::PlannerCounts;
 use gridlog_protocol::{AutoSplit, Placement};
 
 use crate::decide::{self, Destination, Facts, History, Job, Reason};
-use crate::moves::{Move, Mover, unused_partitions};
+use crate::moves::{Move, Mover, Shared, unused_partitions};
 use crate::report::Reporter;
 use crate::requests::Error;
 use crate::view::{View, Volume};
@@ -23,18 +22,18 @@ const MAX_JOBS: usize = 16;
 /// Plans for ever, within the limits that the cluster's `auto-split` setting selects. It may be
 /// dropped at any time.
 pub async fn run(env: &impl Observer) {
-    let counts = Cell::default();
+    let shared = Shared::default();
     let (mut planner, mut running) = (Planner::default(), FuturesUnordered::new());
     loop {
-        let (round, ended) = alongside(&mut running, planner.round(env, &counts)).await;
-        ended.into_iter().for_each(|ended| planner.on_ended(env, ended, &counts));
+        let (round, ended) = alongside(&mut running, planner.round(env, &shared)).await;
+        ended.into_iter().for_each(|ended| planner.on_ended(env, ended, &shared));
         match round {
             Round::Paused => {
                 running.clear();
                 planner.moving.clear();
             }
             Round::Planned(orders) => {
-                running.extend(orders.into_iter().map(|order| order.carry_out(env, &counts)));
+                running.extend(orders.into_iter().map(|order| order.carry_out(env, &shared)));
             }
         }
     }
@@ -75,6 +74,7 @@ struct Order {
     volume: Volume,
     placement: Placement,
     limits: Limits,
+    can_wait: bool,
 }
 
 struct Ended {
@@ -89,9 +89,10 @@ impl Planner {
         if self.mode == Some(AutoSplit::Stress) { Limits::TINY } else { Limits::USUAL }
     }
 
-    async fn round(&mut self, env: &impl Observer, counts: &Cell<PlannerCounts>) -> Round {
+    async fn round(&mut self, env: &impl Observer, shared: &Shared) -> Round {
         env.sleep(self.limits().round).await;
         let Some(statistics) = env.statistics().await else { return Round::Planned(Vec::new()) };
+        shared.pace.borrow_mut().observe(&statistics);
         self.mode = Some(statistics.membership.settings.auto_split());
         let (limits, mut view) = (self.limits(), View::of(&statistics));
         let is_paused = self.mode == Some(AutoSplit::Paused);
@@ -110,7 +111,7 @@ impl Planner {
         let facts = Facts { view: &view, history: &self.history, limits: &limits, now };
         let jobs = if is_paused { Vec::new() } else { decide::jobs(facts, self.moving.is_empty()) };
         let orders = self.start(jobs, &view);
-        env.report(self.reporter.status(&view, &self.moving, is_paused, counts.get()));
+        env.report(self.reporter.status(&view, &self.moving, is_paused, shared.counts.get()));
         self.history.keep_requests(&mut view);
         if is_paused { Round::Paused } else { Round::Planned(orders) }
     }
@@ -119,32 +120,37 @@ impl Planner {
         jobs.sort_by_key(|job| job.reason == Reason::SmallAndCold);
         jobs.truncate(MAX_JOBS.saturating_sub(self.moving.len()));
         self.moving.extend(jobs.iter().map(|job| job.volume.clone()));
+        let has_room = view.shards.values().all(|shard| shard.fill() <= decide::MOST_FILL);
         let order = |job: Job| {
             if job.reason != Reason::SmallAndCold && self.mode != Some(AutoSplit::Stress) {
                 let (volume, reason, pieces) = (&job.volume, job.reason, job.pieces.len());
                 tracing::info!(?volume, ?reason, pieces, "moving parts of a volume");
             }
             let (volume, placement) = (view.volumes[&job.volume].clone(), view.placement.clone());
-            Order { job, volume, placement, limits: self.limits() }
+            let can_wait = job.reason != Reason::Busy && has_room;
+            Order { job, volume, placement, limits: self.limits(), can_wait }
         };
         jobs.into_iter().map(order).collect()
     }
 
-    fn on_ended(&mut self, env: &impl Observer, ended: Ended, counts: &Cell<PlannerCounts>) {
+    fn on_ended(&mut self, env: &impl Observer, ended: Ended, shared: &Shared) {
         let (Ended { job, moved, outcome }, limits, now) = (ended, self.limits(), env.now());
         self.moving.remove(&job.volume);
         self.history.on_job_ended(&job, moved, &limits, now);
         if let Err(error) = outcome {
             tracing::debug!(volume = ?job.volume, "a move was left unfinished: {error}");
-            counts.update(|it| PlannerCounts { unfinished_moves: it.unfinished_moves + 1, ..it });
+            shared
+                .counts
+                .update(|it| PlannerCounts { unfinished_moves: it.unfinished_moves + 1, ..it });
             self.history.rest(&job.volume, now + limits.rest_after_failure);
         }
     }
 }
 
 impl Order {
-    async fn carry_out(self, env: &impl Writer, counts: &Cell<PlannerCounts>) -> Ended {
-        let mover = Mover::new(env, self.limits, &self.job.volume, counts);
+    async fn carry_out(self, env: &impl Writer, shared: &Shared) -> Ended {
+        let mut mover = Mover::new(env, self.limits, &self.job.volume, shared);
+        mover.can_wait = self.can_wait;
         let outcome = async {
             let made = mover.make(&self.moves(env).await?).await;
             if !self.job.merges.is_empty() {

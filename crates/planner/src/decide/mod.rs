@@ -18,7 +18,7 @@ use std::time::Instant;
 use gridlog_protocol::{PartitionId, ShardId};
 
 pub use self::history::History;
-pub use self::shards::{Purpose, Shards};
+pub use self::shards::{MOST_FILL, Purpose, Shards};
 pub use self::split::{too_busy, too_large};
 use crate::Limits;
 use crate::interval::Interval;

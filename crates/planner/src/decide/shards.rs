@@ -9,7 +9,7 @@ use crate::interval::Interval;
 use crate::view::{Shard, View, Volume};
 
 /// No piece is sent to a shard that it would fill beyond this share of its memory limit.
-const MOST_FILL: f32 = 0.8;
+pub const MOST_FILL: f32 = 0.8;
 /// Pieces leave a shard that is fuller than this, for one that is emptier by this much.
 pub(super) const CROWDED_FILL: f32 = 0.6;
 const FILL_GAP: f32 = 0.2;

@@ -9,7 +9,7 @@ mod destinations;
 mod pace;
 mod transfers;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 
 use futures_util::{StreamExt, stream};
 use gridlog_metadata::api::{self, Op};
@@ -17,6 +17,7 @@ use gridlog_protocol::PartitionId;
 use gridlog_protocol::wire::planner::PlannerCounts;
 
 pub use self::destinations::unused_partitions;
+use self::pace::Pace;
 use crate::interval::{Interval, ancestors};
 use crate::requests::{self, Error};
 use crate::table::{Span, Table};
@@ -35,26 +36,37 @@ pub struct Move {
     pub to: PartitionId,
 }
 
+/// What all the movers of a planner have in common.
+#[derive(Default)]
+pub struct Shared {
+    pub counts: Cell<PlannerCounts>,
+    pub pace: RefCell<Pace>,
+}
+
 /// Changes the layout of one volume.
 pub struct Mover<'a, W> {
     env: &'a W,
     limits: Limits,
     volume: &'a str,
-    /// What all the movers of a planner have done.
-    counts: &'a Cell<PlannerCounts>,
-    /// What this one has.
+    shared: &'a Shared,
+    /// Whether nobody suffers while its moves are unfinished.
+    pub can_wait: bool,
+    /// What this mover has done.
     transfers: Cell<u64>,
     pub moved_entries: Cell<u64>,
 }
 
 impl<'a, W: Writer> Mover<'a, W> {
-    pub fn new(
-        env: &'a W,
-        limits: Limits,
-        volume: &'a str,
-        counts: &'a Cell<PlannerCounts>,
-    ) -> Self {
-        Mover { env, limits, volume, counts, transfers: Cell::new(0), moved_entries: Cell::new(0) }
+    pub fn new(env: &'a W, limits: Limits, volume: &'a str, shared: &'a Shared) -> Self {
+        Mover {
+            env,
+            limits,
+            volume,
+            shared,
+            can_wait: false,
+            transfers: Cell::new(0),
+            moved_entries: Cell::new(0),
+        }
     }
 
     /// Makes the moves, whose intervals must not overlap, all at once.
@@ -142,9 +154,9 @@ impl<'a, W: Writer> Mover<'a, W> {
     }
 
     fn count(&self, change: impl FnOnce(&mut PlannerCounts)) {
-        let mut counts = self.counts.get();
+        let mut counts = self.shared.counts.get();
         change(&mut counts);
-        self.counts.set(counts);
+        self.shared.counts.set(counts);
     }
 }
 
