@@ -440,6 +440,9 @@ so overwrote that name. After one more restart its disk counted as lost, and wit
 elected. No vote was lost. Such a disk now keeps its first name, and the entry gives the run that finished the copy among its known runs.
 Keeping every name on disk would have been plainer, but changes the vote log's format.
 
+That search ran 9,000 seeds before this fix and 14,500 after it, where 100,000 were planned. One more failed, and is the test's fault: in a world
+whose log begins again, an acceptor with a patience of 500 ms rightly abstained from elections for 5 s, and the test allows 3 s. It is not yet mended.
+
 The simulator had stopped running the relayed path by itself. Now 30% of its seeds do, 28% have the short path on every node,
 and in the rest the nodes disagree.
 
