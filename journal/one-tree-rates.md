@@ -32,6 +32,7 @@ We paced the surveys too, and halved the pace to 24 MiB/s. The p99 became 19/17 
 both changes together, and do not know their shares. The price is time: at that load the volume was
 still moving after 40 s, where it had been done in about 20. A slow pace is useless under overload, so a move hurries when its own
 transfers are slow. That needs no statistics, and also covers an import that outruns the planner.
+On many machines that rule fed on the overload that it caused, and [we replaced it](home-shard.md).
 
 ## Rising names needed no striping
 
