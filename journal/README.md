@@ -47,6 +47,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Telling a heavy tenant from a flood](heavy-or-flooding.md): by its backlog, and not by its rate
 - [What a quiet tenant waits for](what-a-quiet-tenant-waits-for.md): huge pages, unread answers and a flood's first burst
 - [Charging for long answers and large votes](charging-for-votes.md): attacks with split volumes, and what the defences cost
+- [Wide transactions, and the first whole drill](wide-transactions.md): sharing votes, and the figures for every attack
 - [The read budget](read-budget.md): charging for work and answers inside a replica
 - [Addressed records and logged reads](addressed-records.md), and [the change feed of a spread volume](feed-of-a-spread-volume.md)
 - [The change feed](change-feed.md), [backups](backups.md) and [the gateway](gateway.md)

@@ -77,6 +77,8 @@ exceeded in the runs that counted it, even those that refused millions. Both ver
 
 ## What is left
 
+[A later entry](wide-transactions.md) takes these up, and has the true cause of the refusals above.
+
 - **A transaction with 448 participants takes a replica about 200 ms** in the development profile, since each gets and decodes every vote. A price makes that rare but not short.
   The partitions of one lane should share one copy of the votes, and one tally.
 - `unread-answers` makes 1,500 TLS handshakes a second, which nobody is charged for.
