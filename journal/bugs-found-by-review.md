@@ -432,7 +432,7 @@ Nothing was found in hedged reads, second answers or the confirmation of session
 
 Leaving a log is as safe as a restart, so those two cost only time. A fifth seed that left the log was the oracle's fault. The node had been
 cut off while the whole first grid was retired and its disks were emptied, which it cannot tell from a log that begins again.
-The oracle now excuses that case alone. The relay was shown in two halves, the kernel's answer and the sidecar's verdict, and not end to end.
+The oracle now excuses that case. The relay was shown in two halves, the kernel's answer and the sidecar's verdict, and not end to end.
 
 **A grid could be stuck for good after a change of membership.** Fresh seeds then found this, at seed 3,000,643. A new acceptor's
 empty disk becomes whole when the entry names the run that copied votes onto it. The acceptor restarted, copied again for a late order, and
@@ -445,6 +445,29 @@ whose log begins again, an acceptor with a patience of 500 ms rightly abstained 
 
 The simulator had stopped running the relayed path by itself. Now 30% of its seeds do, 28% have the short path on every node,
 and in the rest the nodes disagree.
+
+## A last review of the newest changes
+
+An independent review read the last changes before the release: shared votes, the back-off of repeats, freed partitions,
+memory by volume, and the fixes above. It reproduced one wrong answer.
+
+**A logged read could be answered from a later snapshot, if that snapshot was empty.** After a restart, a partition's snapshot may be
+ahead of the slot that the replica is applying, and a logged read of it must then be refused. Since
+[empty partitions are freed](mending-open-findings.md), an empty snapshot is installed as a small record, which that check did not look at.
+So a partition that later migrated away answered as if it had already been empty at the read's position. It was shown on one lane, and not on
+real processes, where the client must still be waiting when the replica has restarted. Ordinary reads are safe, since they wait until no
+snapshot is ahead. It is not yet mended.
+
+Nothing else was found. For shared votes, 400 random runs had three transactions of 3 to 29 participants, on two shards of one to three lanes.
+Votes were lost, repeated, reordered and combined, participants were reloaded from snapshots, and one migrated meanwhile. All participants
+committed at the same position. That search used a scripted state machine and was not kept. The namespace's summary of votes, and the other
+changes, were only read.
+
+The review also judged the tests whose expectations had changed. Two gaps remain:
+
+- The simulator's excuse for leaving the log is wider than the one case above. It counts every disk of the first grid that was ever
+  replaced, even at different times, once any acceptor has changed. It excuses only a loss of time, and two scripts cover the same fault.
+- The tests of the planner's pace are told each shard's health. None pins the backlogs at which a shard counts as behind.
 
 ## Seen and left
 
