@@ -456,7 +456,7 @@ ahead of the slot that the replica is applying, and a logged read of it must the
 [empty partitions are freed](mending-open-findings.md), an empty snapshot is installed as a small record, which that check did not look at.
 So a partition that later migrated away answered as if it had already been empty at the read's position. It was shown on one lane, and not on
 real processes, where the client must still be waiting when the replica has restarted. Ordinary reads are safe, since they wait until no
-snapshot is ahead. It is not yet mended.
+snapshot is ahead. The check now looks at freed partitions too.
 
 Nothing else was found. For shared votes, 400 random runs had three transactions of 3 to 29 participants, on two shards of one to three lanes.
 Votes were lost, repeated, reordered and combined, participants were reloaded from snapshots, and one migrated meanwhile. All participants

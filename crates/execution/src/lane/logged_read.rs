@@ -59,8 +59,9 @@ impl<S: StateMachine> Lane<S> {
     /// Whether a partition's state is exactly that of the record being applied. It is not if its
     /// snapshot has yet to arrive from another shard, or was taken after this record.
     fn is_current(&self, id: PartitionId) -> bool {
-        let partition = self.partitions.get(&id);
-        !self.is_pending(id) && partition.is_none_or(|it| it.restored.slot < self.global.slot())
+        let present = self.partitions.get(&id).map(|partition| partition.restored);
+        let restored = present.or_else(|| self.vacancies.get(&id).map(|vacancy| vacancy.restored));
+        !self.is_pending(id) && restored.is_none_or(|it| it.slot < self.global.slot())
     }
 
     fn read_part(&mut self, id: PartitionId, query: &[u8], part: &mut Vec<u8>) {

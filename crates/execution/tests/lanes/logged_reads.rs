@@ -160,6 +160,23 @@ fn a_replay_answers_nothing_and_nor_does_a_partition_whose_snapshot_is_ahead() {
 }
 
 #[test]
+fn a_partition_whose_snapshot_is_ahead_and_empty_does_not_answer_either() {
+    let mut cluster = Cluster::<Probe>::new(2, 1);
+    let client = cluster.open();
+    cluster.write(&Write::new(client, 1, one(1)));
+    let (before, read) = (cluster.lanes[1].global().clone(), read_of(&[1], &cluster.membership));
+    assert_eq!(log(&mut cluster, read.clone()).parts, [(0, 1)]);
+    begin_moving_partition_1(&mut cluster);
+    let finished = cluster.membership.placement.finished();
+    place(&mut cluster, finished);
+
+    let (mut lane, mut out) = (lanes(ShardId(1), 1, &before).remove(0), Output::default());
+    lane.install(cluster.lanes[1].snapshot(PartitionId(1)).unwrap());
+    lane.apply(&[(before.slot().next(), read)], &mut out);
+    assert_eq!(heard(out), Heard { refusals: vec![Refusal::Again], ..Heard::default() });
+}
+
+#[test]
 fn a_read_is_answered_whole_while_its_tenant_has_budget_and_then_the_next_is_refused() {
     let (mut cluster, mut batch) = (Cluster::<Probe>::new(1, 1), BatchBuilder::default());
     add_read(&mut batch, &[1, 2, 3], b"", &cluster.membership);
