@@ -8,7 +8,7 @@ before they were documented, and to find the causes below.
 
 ```sh
 cargo build --release
-tools/outside-check/run                    # about twelve minutes
+tools/outside-check/run                    # about eleven minutes
 
 # Against a cluster whose faults come from elsewhere. Any number of machines may record at once.
 tools/outside-check/run record --config cluster.toml --gridlog BIN --seconds 120 --out a.jsonl
@@ -515,6 +515,31 @@ had been caught by then: they show that a checker can fail, but not that the cli
 The first whole run was of `41b511d`, at load averages of 140 to 330 on 32 cores, before the three additions above. Eleven layouts had 365 faults
 and 686,187 calls, and no answer broke a promise. The run still failed, for the second, third and fourth faults of the check, and because the greedy tenant
 opened only 4,357 sessions on so slow a machine and never reached its share. That layout was left as it is.
+
+The three new layouts then held at `eb3c5d9`, with 192 faults and 769,964 calls.
+
+**After the last fixes, the whole check was run once on a release build of `de49fa7`, and passed.** It took ten and a half minutes, on a
+shared machine whose load average was 55 at the start and 51 at the end.
+
+| Layout | Faults | Calls | Writes acknowledged | In doubt | Refused | Changes watched |
+| --- | --- | --- | --- | --- | --- | --- |
+| Default | 45 | 77,366 | 36,240 | 574 | 580 | 142,977 |
+| Plain | 38 | 75,586 | 34,674 | 755 | 488 | 144,163 |
+| Three shards, TLS | 31 | 58,766 | 28,129 | 404 | 272 | 132,528 |
+| 3×2 grid, two shards | 40 | 66,618 | 33,323 | 574 | 323 | 147,088 |
+| Heavy | 57 | 216,943 | 97,961 | 1,524 | 752 | 45,444 |
+| Five rows | 70 | 152,323 | 71,355 | 3,025 | 1,400 | 33,067 |
+| Mixed settings | 58 | 203,873 | 87,951 | 1,403 | 759 | 300,359 |
+| Tenants | 79 | 103,318 | 50,192 | 2,869 | 1,588 | 23,574 |
+| Upgrade | 12 | 23,561 | 11,460 | 153 | 160 | 46,009 |
+| Spread | 78 | 213,998 | 97,456 | 1,455 | 1,549 | 346,777 |
+| Sidecars | 65 | 191,700 | 89,947 | 1,301 | 1,431 | 334,918 |
+| One tree | 68 | 211,694 | 100,147 | 1,435 | 1,693 | 59,898 |
+| All | 641 | 1,595,746 | 738,835 | 15,472 | 10,995 | 1,756,802 |
+
+It met all 15,570 expectations and caught all 64 lies. The background load had no wrong answer, and the greedy tenant reached both of its limits.
+*Spread* and *Sidecars* counted at least 23,564 splits, 23,752 merges and 146,303 transfers by the planner, and *Sidecars* 17,358 hedged reads.
+In *One tree* the planner was seen to make only 222 transfers, so that layout rests on its 355 forced splits and says little about the planner under load.
 
 ### Still not covered
 
