@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use gridlog_protocol::access::Credentials;
 use gridlog_protocol::grid::Standing;
-use gridlog_protocol::wire::message::{Envelope, Message, ToAcceptor, ToLeader};
-use gridlog_protocol::{ClientId, ConnId, LogId, NodeId, Time, codec};
+use gridlog_protocol::wire::message::{Envelope, LogInquiry, Message, ToAcceptor, ToLeader};
+use gridlog_protocol::{ClientId, ConnId, LogId, NodeId, Ticket, Time, codec};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -43,8 +43,10 @@ pub struct Env {
     pub oracle: Oracle,
     /// The oracle of the earlier log, if the log has begun again. Nothing more is chosen there.
     pub earlier: Option<Oracle>,
-    /// The nodes whose disks have ever been emptied or rolled back.
-    pub replaced_disks: BTreeSet<NodeId>,
+    /// The nodes whose disks were emptied or rolled back while they had no seat in the grid.
+    pub replaced_when_retired: BTreeSet<NodeId>,
+    /// What those have answered when asked for their log, by asker and inquiry.
+    answers_of_retired: BTreeMap<(NodeId, Ticket), BTreeMap<NodeId, (Option<LogId>, Standing)>>,
     pub counts: BTreeMap<&'static str, u64>,
     /// Of every byte sent, and when.
     pub fingerprint: u64,
@@ -69,7 +71,8 @@ impl Env {
             backups: Vec::new(),
             oracle,
             earlier: None,
-            replaced_disks: BTreeSet::new(),
+            replaced_when_retired: BTreeSet::new(),
+            answers_of_retired: BTreeMap::new(),
             counts: BTreeMap::new(),
             fingerprint: 0,
             traffic: None,
@@ -90,13 +93,21 @@ impl Env {
         log.is_some() && self.earlier.as_ref().is_some_and(|earlier| earlier.log.id() == log)
     }
 
-    /// Whether the first grid has been retired, and has had so many disks replaced that they could
-    /// hold an election. To a node that knows of no other grid, that is a log beginning again.
-    pub fn is_first_grid_gone(&self) -> bool {
-        let first = &self.scenario.first.grid;
-        let standing = |node| self.replaced_disks.contains(&node).then_some(Standing::Vouched);
-        self.oracle.log.memberships().iter().any(|later| later.grid.columns != first.columns)
-            && first.is_election_quorum(standing)
+    /// Whether, with this answer, an election quorum of the first grid has told one inquiry of the
+    /// same log, and all of them have retired and had their disks replaced. To a node that knows no
+    /// other grid, that is a log beginning again.
+    pub fn completes_retired_quorum(&mut self, from: NodeId, to: NodeId, sent: &Envelope) -> bool {
+        let Message::Log(LogInquiry::Answer { ticket, standing, .. }) = sent.message else {
+            return false;
+        };
+        let is_seated = self.oracle.log.membership().grid.column_of(from).is_some();
+        if is_seated || !self.replaced_when_retired.contains(&from) {
+            return false;
+        }
+        let answers = self.answers_of_retired.entry((to, ticket)).or_default();
+        answers.insert(from, (sent.log, standing));
+        let agreeing = |node| answers.get(&node).filter(|it| it.0 == sent.log).map(|it| it.1);
+        self.scenario.first.grid.is_election_quorum(agreeing)
     }
 
     /// The oracle that judges whatever claims to be of `log`.

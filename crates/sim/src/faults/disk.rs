@@ -73,7 +73,9 @@ impl Nemesis {
         env: &mut Env,
     ) {
         node.stop(Ending::PowerCut, env);
-        env.replaced_disks.insert(node.id);
+        if env.oracle.log.membership().grid.column_of(node.id).is_none() {
+            env.replaced_when_retired.insert(node.id);
+        }
         node.disk.is_old = image.is_some();
         let empty =
             || DiskImage { files: Snapshot::default(), membership: node.configured.clone() };

@@ -249,8 +249,13 @@ impl Process {
                 let is_overtaken =
                     matches!(envelope.message, Message::Leader(ToLeader::AlreadyCommitted { .. }));
                 let log = self.host.cx.log;
+                let is_misled = env.completes_retired_quorum(from, me, &envelope)
+                    && self.host.cx.membership.grid.columns == env.scenario.first.grid.columns;
+                let may_follow_to = is_misled.then_some(envelope.log);
                 self.host.on_message(from, envelope);
-                let may_leave = log.is_none() || env.earlier.is_some() || env.is_first_grid_gone();
+                let may_leave = log.is_none()
+                    || env.earlier.is_some()
+                    || may_follow_to == Some(self.host.cx.log);
                 require!(Progress, may_leave || self.host.cx.log == log, "{me} left the only log");
                 if is_overtaken && let Some(leader) = self.host.status().leader {
                     env.count("recoveries_overtaken", 1);
