@@ -14,7 +14,7 @@ import urllib.request
 from pathlib import Path
 
 from cluster import bring_up, wait_for
-from history import is_settled
+from history import DOUBTS, is_settled
 from program import Pipe, Program
 
 FLAGS = {
@@ -255,11 +255,11 @@ def rename_with_progress(t, ends):
     split = lambda: (json.loads(t.program.run("status", "--json").stdout)["planner"] or {}).get("split_directories", 0)
     request = {"op": "rename", "from": ends[0], "to": ends[1]}
     with contextlib.closing(Pipe(t.program, None, 30)) as pipe:
-        reached = split()
+        reached, may_be_done = split(), False
         while not is_settled(answer := pipe.exchange(request)) and split() > reached:
-            reached = split()
-    # A repeat may find it done. The reads that follow say whether it was.
-    t.holds(answer.get("error") in (None, "not_found"), f"a rename stopped at {reached} split directories, with {answer}")
+            reached, may_be_done = split(), may_be_done or answer.get("error") in DOUBTS
+    # A repeat after an answer in doubt may find it done. The reads that follow say whether it was.
+    t.holds(answer.get("error") is None or (may_be_done and answer["error"] == "not_found"), f"a rename stopped at {reached} split directories, with {answer}")
 
 
 def deepest_rename(t):
