@@ -215,3 +215,18 @@ little go, and took it back:
   would still have passed. It now does so only for a client that knows no present member.
 
 With both, the first 5,000 seeds pass.
+
+## Two state transfers mixed on one disk
+
+Seed 5050518, one of 70,000 fresh ones, ended with two replicas of a shard in different states. The code at fault is in release 0.1 too.
+
+1. A replica with an empty disk copied a checkpoint of slot 161 from a peer. The peer died, and the replica gave the transfer up. But
+   it had already passed the last chunk to its disk, which went on to install the manifest.
+2. It turned to another peer, whose checkpoint was of slot 98, and replaced its bundle of snapshots with that older one.
+3. It lost power before the manifest was replaced too. It restarted at slot 161, with partitions as they were at slot 98.
+
+The storage layer said that a peer's manifest must be later than its own, and nothing checked that. The caller only knew that it was later
+than the state in *memory*. Now a disk with a later manifest takes no files, and the replica loads what it has.
+
+It needed a transfer that is abandoned in its last moment, a second peer with an older checkpoint, and a crash between two files.
+The 2,000 seeds of the tests never had all three.

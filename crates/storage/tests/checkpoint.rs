@@ -258,3 +258,17 @@ fn a_file_that_does_not_fit_leaves_the_old_one_and_nothing_else() {
     assert_eq!(write(&files, &[0; 2000]).unwrap_err().kind(), io::ErrorKind::StorageFull);
     assert_eq!((read(&fs).unwrap(), fs.list().unwrap().len()), (b"old".to_vec(), 1));
 }
+
+#[test]
+fn no_file_is_taken_from_a_peer_whose_checkpoint_is_earlier() {
+    let checkpoint_at = |slot: u64| {
+        let files = Files::new(MemFs::new());
+        let pace = &mut |_| Ok(());
+        files.write(BUNDLE, pace, |to| to.write_all(&[slot as u8]).map(|()| Slot(slot))).unwrap();
+        files.write_manifest(Slot(slot), &(), &mut |_| Ok(())).unwrap();
+        files
+    };
+    let ours = checkpoint_at(20);
+    assert_eq!(ours.expect(checkpoint_at(10).list()).files(), []);
+    assert_eq!(ours.expect(checkpoint_at(30).list()).files().len(), 2);
+}

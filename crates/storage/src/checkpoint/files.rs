@@ -253,9 +253,16 @@ impl<F: Fs> Files<F> {
         Ok((self.get(info.id) == Some(info)).then_some(chunk))
     }
 
-    /// Prepares to receive those of a peer's files that are needed. The peer's manifest must be
-    /// later than any on this disk.
+    /// Prepares to receive those of a peer's files that are needed.
+    ///
+    /// None is needed if this disk has a later manifest, as it may after a transfer that was given
+    /// up just as it finished. Files are replaced one by one, so a crash could otherwise leave that
+    /// manifest beside bundles that lack the commands before it.
     pub fn expect(&self, mut files: Vec<FileInfo>) -> Incoming<F> {
+        let theirs = files.iter().find(|file| file.id == FileId::Manifest).map(|file| file.slot);
+        if self.get(FileId::Manifest).is_some_and(|ours| theirs.is_some_and(|it| it < ours.slot)) {
+            files.clear();
+        }
         files.sort_by_key(|file| file.id);
         files.retain(|theirs| match (theirs.id, self.get(theirs.id)) {
             (FileId::Snapshot(_), Some(ours)) => ours.slot < theirs.slot,
