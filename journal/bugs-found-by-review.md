@@ -463,10 +463,10 @@ Votes were lost, repeated, reordered and combined, participants were reloaded fr
 committed at the same position. That search used a scripted state machine and was not kept. The namespace's summary of votes, and the other
 changes, were only read.
 
-The review also judged the tests whose expectations had changed. Two gaps remain:
+The review also judged the tests whose expectations had changed. It found two gaps:
 
-- The simulator's excuse for leaving the log is wider than the one case above. It counts every disk of the first grid that was ever
-  replaced, even at different times, once any acceptor has changed. It excuses only a loss of time, and two scripts cover the same fault.
+- The simulator's excuse for leaving the log was wider than the one case above. It took three more reviews to narrow it. A node is now
+  excused only if it knows no other grid, and follows the answers to one inquiry from an election quorum of retired, replaced disks.
 - The tests of the planner's pace are told each shard's health. None pins the backlogs at which a shard counts as behind.
 
 ## Seen and left

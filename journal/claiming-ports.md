@@ -26,3 +26,10 @@ The same kind of fault has a second form. From port 32,768 up, the kernel may gi
 one of the cluster's own outgoing connections. The launcher now binds such ports without listening,
 which keeps the kernel off them and still lets the node listen. Nothing protects them while the
 cluster is stopped, so `up` warns.
+
+## A folder's lock had the same trouble
+
+A test's fresh cluster twice never became ready, each time while other tests were starting processes. A process that is
+being started holds a copy of every open file for a moment, and so of the lock on a folder that has just been formatted.
+A node would then refuse its folder. We did not catch that happening, and a taken port would look the same. A data
+folder is now unlocked before it is closed, and the test has not failed in 27 runs since.

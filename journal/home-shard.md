@@ -29,7 +29,7 @@ only out of a shard that stays far behind while moves are at their slowest or ab
 Moves that are not for load go at a quarter of the speed.
 
 The price is time. A whole volume now moves at 16 to 24 MiB/s, where each of its partitions did. The thresholds are
-reasoned and not tuned, and we had not measured them under load when this was written.
+reasoned and not tuned, and [the next run at the peak](one-tree-at-the-peak.md) met them only in its first minute.
 
 ## Imports
 
