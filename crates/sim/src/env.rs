@@ -24,6 +24,9 @@ use crate::stranding::{self, Stranded};
 /// The production default. Simulated time is free, so there is no need to scale it.
 pub const PATIENCE: Duration = Duration::from_millis(100);
 
+/// The log that each acceptor said it was in, and its standing.
+type LogAnswers = BTreeMap<NodeId, (Option<LogId>, Standing)>;
+
 pub struct Env {
     /// True time. No node can read it.
     pub now: Time,
@@ -46,7 +49,7 @@ pub struct Env {
     /// The nodes whose disks were emptied or rolled back while they had no seat in the grid.
     pub replaced_when_retired: BTreeSet<NodeId>,
     /// What those have answered when asked for their log, by asker and inquiry.
-    answers_of_retired: BTreeMap<(NodeId, Ticket), BTreeMap<NodeId, (Option<LogId>, Standing)>>,
+    answers_of_retired: BTreeMap<(NodeId, Ticket), LogAnswers>,
     pub counts: BTreeMap<&'static str, u64>,
     /// Of every byte sent, and when.
     pub fingerprint: u64,
