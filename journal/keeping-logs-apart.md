@@ -129,3 +129,12 @@ Among 108,000 fresh seeds, four failed after the log had begun again, in two way
 - **A batcher stopped reading for good.** A replica of the new log ran on a node that had joined the earlier one,
   and so sent the new log's ID with the earlier log's epoch. The batcher waited for that epoch. Such a replica now
   claims no epoch, and word of a later epoch lapses for reads after a second, as it did for elections.
+
+## Open: snapshots do not name their log
+
+Seed 5107424 (`gridlog-sim --seed 5107424`) gives a replica a wrong state, and is **not yet mended**. The replica had copied some
+snapshots from a peer, but not yet the manifest, when every acceptor was wiped and the log began again. Only the manifest and the journal
+name a log. So the replica restarted as if it were empty, joined the new log, and ran its commands on the earlier log's snapshots.
+
+Discarding snapshots when a load finds neither manifest nor journal would mend this seed, but not a replica that stays up and loads them
+later. Each snapshot file should name its log, and a load should discard those of another.

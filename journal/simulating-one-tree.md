@@ -82,7 +82,7 @@ We expected wrong answers from the new code, and have had none. The one failure 
 
 At commit `dd1976f`, after that fix, `gridlog-sim --tree --from 1000000` ran 210,000 seeds, and one failed. In seed 1128551 a node
 left the only log after a power cut. That is no fault of the tree, and looks like the faults of log inquiries that
-[a review](bugs-found-by-review.md) then mended. At `de49fa7`, 70,000 seeds from 2000000 passed. The aim of a million has not been reached.
+[a review](bugs-found-by-review.md) then mended. At `de49fa7`, 100,000 seeds from 2000000 passed. The aim of a million has not been reached.
 
 It does not reach the limits that no command carries: transfers of 512 KiB, 480 holders, or a grant of 4,096 names
 used up. The namespace's own tests cover those. The partitions of a restored cluster are judged only by their answers.
