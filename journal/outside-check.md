@@ -541,6 +541,9 @@ It met all 15,570 expectations and caught all 64 lies. The background load had n
 *Spread* and *Sidecars* counted at least 23,564 splits, 23,752 merges and 146,303 transfers by the planner, and *Sidecars* 17,358 hedged reads.
 In *One tree* the planner was seen to make only 222 transfers, so that layout rests on its 355 forced splits and says little about the planner under load.
 
+The simulator then found [a bug in state transfers](bugs-found-by-simulation.md#two-state-transfers-mixed-on-one-disk), which this check had not reached.
+After its fix the whole check was repeated, at `31bacb1`, and passed: 679 faults, 1,785,154 calls and 837,654 acknowledged writes.
+
 ### Still not covered
 
 - The gateway with spread volumes, a greedy tenant beside one, and a shard that runs out of memory while the planner spreads.
