@@ -10,7 +10,7 @@ use crate::timeouts::rendezvous_lifetime;
 use crate::wire::assignment::{Assignment, PayloadId};
 use crate::wire::value::Batch;
 use crate::wire::vote::Vote;
-use crate::{Context, Note, Time};
+use crate::{Context, NodeId, Note, Time};
 
 /// About what an entry takes, apart from its batches.
 const ENTRY_BYTES: usize = 256;
@@ -60,6 +60,12 @@ impl Rendezvous {
         }
         self.keep(assignment.payload, Part::Assignment(assignment), limit_bytes, cx);
         None
+    }
+
+    /// The proxy of each payload that is waiting for its assignment, in order and with repeats.
+    pub fn proxies_of_payloads(&self) -> impl Iterator<Item = NodeId> {
+        let payloads = self.waiting.iter().filter(|(_, (_, it))| matches!(it, Part::Payload(_)));
+        payloads.map(|(id, _)| id.proxy)
     }
 
     /// Drops what has waited too long, such as the payloads of a proxy that died before it asked.

@@ -35,6 +35,9 @@ pub const STATE_TRANSFER_HOLD: Renewal = Renewal::new(3.0, 30, Duration::from_se
 /// A replica that gains a partition asks again for a chunk, and the source keeps the chunk for it.
 pub const MIGRATION_REQUEST: Renewal = Renewal::new(2.0, 20, Duration::from_secs(6));
 
+/// A replica that cannot hear enough acceptors asks proxies to confirm what they have chosen.
+pub const CONFIRMATION_REQUEST: Renewal = Renewal::new(1.0, 10, Duration::from_secs(1));
+
 impl Renewal {
     const fn new(period: f64, lifetime: u32, least_lifetime: Duration) -> Renewal {
         Renewal { period_in_patiences: period, lifetime_in_patiences: lifetime, least_lifetime }
@@ -117,5 +120,15 @@ pub(crate) fn log_inquiry_period(cx: &Context) -> Duration {
 /// How long a payload waits for its assignment, or an assignment for its payload. By then the proxy
 /// leader has long since relayed the whole value.
 pub(crate) fn rendezvous_lifetime(cx: &Context) -> Duration {
+    cx.patience() * 10
+}
+
+/// How often a proxy leader tries the short path on a column where it has failed.
+pub(crate) fn short_path_trial_period(cx: &Context) -> Duration {
+    cx.patience()
+}
+
+/// How often a leader checks that it could still win an election.
+pub(crate) fn quorum_check_period(cx: &Context) -> Duration {
     cx.patience() * 10
 }

@@ -152,6 +152,7 @@ impl ReplicaRole for Replica {
             | ToReplica::Committed { .. }
             | ToReplica::Payload { .. }
             | ToReplica::Voted { .. }
+            | ToReplica::Confirmed(_)
                 if self.is_loading() => {}
 
             ToReplica::Payload { ticket, batches } => {
@@ -160,6 +161,7 @@ impl ReplicaRole for Replica {
             ToReplica::Voted { votes, committed } => {
                 self.learner.on_voted(from, &votes, committed, cx);
             }
+            ToReplica::Confirmed(chosen) => self.learner.on_confirmed(from, &chosen, cx),
             ToReplica::Chosen { epoch, slot, value, committed } => {
                 self.learner.on_chosen(epoch, slot, value, committed, cx);
             }

@@ -68,11 +68,15 @@ impl Probe {
             let probe = Message::Acceptor(ToAcceptor::Probe { ticket: self.ticket });
             grid.acceptors().for_each(|node| cx.send(node, probe.clone()));
         }
-        if !grid.is_election_quorum(|node| self.standing(node)) || self.finds_log_gone(cx) {
+        if !self.has_quorum(cx) || self.finds_log_gone(cx) {
             return false;
         }
         let settles = *self.settles.get_or_insert(cx.now + cx.patience() / 20);
         grid.acceptors().all(|node| self.has_heard(node)) || cx.due(settles)
+    }
+
+    pub fn has_quorum(&self, cx: &Context) -> bool {
+        cx.membership.grid.is_election_quorum(|node| self.standing(node))
     }
 
     /// Whether the node is in a log that none of these acceptors holds. Every true quorum has a
@@ -110,7 +114,7 @@ impl Probe {
             return Some("waiting to be told the membership of a later epoch".into());
         }
         let grid = &cx.membership.grid;
-        if grid.is_election_quorum(|node| self.standing(node)) {
+        if self.has_quorum(cx) {
             let why = "the acceptors that answer have none of this log; were they formatted again?";
             return self.finds_log_gone(cx).then(|| why.into());
         }

@@ -44,6 +44,10 @@ pub(crate) struct Leader {
     active_at: Time,
     /// Why the last probe found no quorum.
     obstacle: Option<String>,
+    /// When to check again that it can reach a quorum.
+    next_check: Time,
+    /// The standby that was last asked to take over because this node could not.
+    last_invited: NodeId,
     /// All that acceptors have reported to this process, and all that it has sent them.
     disk_history: DiskHistory,
     progress: Progress,
@@ -72,6 +76,8 @@ impl Leader {
             probe_doublings: 0,
             active_at: cx.now,
             obstacle: None,
+            next_check: cx.now,
+            last_invited: cx.me,
             disk_history: DiskHistory::default(),
             progress: Progress::default(),
             chosen: BTreeSet::new(),
@@ -291,7 +297,7 @@ impl Leader {
             DOWN => given.at + timeout * 2,
             _ => (given.confirmed + timeout).min(self.stuck_at(given, cx)),
         };
-        if cx.due(deadline) && self.election.is_none() {
+        if cx.due(deadline) && !self.seeks_ballot() {
             cx.note(Note::SlotsOverdue);
             self.stand(Motive::Hole, cx);
         }

@@ -7,6 +7,7 @@ use super::election::{Campaign, Probe};
 use super::term::Term;
 use super::watch::Delays;
 use crate::grid::Standing;
+use crate::timeouts::quorum_check_period;
 use crate::wire::message::{Found, Message, Report, ToLeader, ToProxy};
 use crate::{Ballot, Context, Incarnation, LogId, NodeId, Note, Role, Slot, Ticket};
 
@@ -28,6 +29,9 @@ pub(super) enum Motive {
     Hole,
     /// This acceptor wants to vote again.
     Rejoin(NodeId),
+    /// The leader only wants to know that it could win. It needs an election to fill a hole or to
+    /// admit an acceptor, so one that cannot reach a quorum should give way before that happens.
+    Check,
 }
 
 impl Leader {
@@ -46,7 +50,7 @@ impl Leader {
 
     pub(super) fn on_rejoin(&mut self, acceptor: NodeId, cx: &mut Context) {
         let settled = self.term.as_ref().is_some_and(|term| term.age(cx) > cx.patience() * 2);
-        if settled && self.election.is_none() {
+        if settled && !self.seeks_ballot() {
             self.stand(Motive::Rejoin(acceptor), cx);
         }
     }
@@ -176,6 +180,20 @@ impl Leader {
         self.watch.on_invitation();
     }
 
+    /// Standbys are invited in turn, since some of them may be cut off too.
+    fn invite_next_standby(&mut self, cx: &mut Context) {
+        let standbys = self.watch.standbys(cx).into_iter();
+        if let Some(next) = standbys.min_by_key(|&node| (node <= self.last_invited, node)) {
+            self.last_invited = next;
+            self.invite(next, cx);
+        }
+    }
+
+    /// Whether it is trying for a new ballot. A mere check does not count, and may be replaced.
+    pub(super) fn seeks_ballot(&self) -> bool {
+        self.election.as_ref().is_some_and(|it| !matches!(it, Election::Probing(Motive::Check, _)))
+    }
+
     fn hand_over(&mut self, heir: NodeId, cx: &mut Context) {
         self.invite(heir, cx);
         self.step_down(cx.patience() * 5, cx);
@@ -195,6 +213,12 @@ impl Leader {
             if self.election.is_none() && self.watch.should_stand(cx) {
                 self.stand(Motive::Silence, cx);
             }
+        }
+        if self.term.is_none() || self.change.is_some() {
+            self.next_check = cx.now + quorum_check_period(cx);
+        } else if self.election.is_none() && cx.every(&mut self.next_check, quorum_check_period(cx))
+        {
+            self.stand(Motive::Check, cx);
         }
         if let Some(Election::Probing(motive, probe)) =
             self.election.take_if(|e| matches!(e, Election::Probing(..)))
@@ -222,6 +246,9 @@ impl Leader {
                 let doublings = self.probe_doublings + u32::from(probe.has_heard_late);
                 self.probe_doublings = doublings.min(MAX_PROBE_DOUBLINGS);
                 self.obstacle = probe.obstacle(cx);
+                if self.term.is_some() && !probe.has_quorum(cx) {
+                    self.invite_next_standby(cx);
+                }
                 cx.wake_soon();
             } else {
                 self.election = Some(Election::Probing(motive, probe));
@@ -233,6 +260,7 @@ impl Leader {
             self.probe_doublings = 0;
         }
         match motive {
+            Motive::Check => {}
             Motive::Rejoin(acceptor) if probe.standing(acceptor) == Some(Standing::Voter) => {}
             Motive::Invited => self.campaign(probe, cx),
             _ if probe.sees_a_rival(cx) => self.step_down(cx.patience() / 5, cx),

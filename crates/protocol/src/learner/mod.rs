@@ -10,13 +10,14 @@
 
 mod tally;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use self::tally::Tally;
 use crate::rendezvous::Rendezvous;
 use crate::survey::{Download, Expect, Survey};
+use crate::timeouts::CONFIRMATION_REQUEST;
 use crate::wire::assignment::{Assignment, PayloadId};
-use crate::wire::message::{Found, ToLeader};
+use crate::wire::message::{Found, Message, ToLeader, ToProxy};
 use crate::wire::value::{Batch, Value};
 use crate::{Context, Epoch, NodeId, Note, Role, ShardId, Slot, Time};
 
@@ -36,6 +37,8 @@ pub struct Learner {
     tally: Tally,
     /// Payloads that are not known to be chosen, and chosen assignments that lack their payloads.
     early: Rendezvous,
+    /// When each proxy that confirms its payloads may next be asked to go on.
+    next_renewals: BTreeMap<NodeId, Time>,
     committed: Slot,
     highest_chosen: Slot,
     /// The committed slot in the first report that this learner received.
@@ -65,6 +68,7 @@ impl Learner {
             buffered_bytes: 0,
             tally: Tally::default(),
             early: Rendezvous::default(),
+            next_renewals: BTreeMap::new(),
             committed: Slot::default(),
             highest_chosen: Slot::default(),
             first_heard: None,
@@ -142,13 +146,33 @@ impl Learner {
     ) {
         self.on_committed(committed);
         for &vote in votes {
-            if vote.slot <= self.delivered || !self.tally.count(acceptor, &vote, cx) {
-                continue;
+            if vote.slot > self.delivered && self.tally.count(acceptor, &vote, cx) {
+                self.on_assignment_chosen(vote, cx);
             }
-            self.highest_chosen = self.highest_chosen.max(vote.slot);
-            if let Some(chosen) = self.early.on_assignment(vote, early_limit_bytes(cx), cx) {
-                self.insert(chosen.ballot.epoch, chosen.slot, chosen.value, cx);
+        }
+    }
+
+    /// A proxy has counted the votes in the learner's place. It is asked to go on for as long as
+    /// its word comes before the acceptors' does.
+    pub fn on_confirmed(&mut self, proxy: NodeId, chosen: &[Assignment], cx: &mut Context) {
+        let mut is_news = false;
+        for &chosen in chosen {
+            if chosen.slot > self.delivered && !self.buffer.contains_key(&chosen.slot) {
+                is_news = true;
+                self.on_assignment_chosen(chosen, cx);
             }
+        }
+        let next = self.next_renewals.entry(proxy).or_default();
+        if is_news && *next <= cx.now {
+            *next = cx.now + CONFIRMATION_REQUEST.period(cx.settings.patience);
+            cx.send(proxy, Message::Proxy(ToProxy::Confirm { after: self.delivered }));
+        }
+    }
+
+    fn on_assignment_chosen(&mut self, assignment: Assignment, cx: &Context) {
+        self.highest_chosen = self.highest_chosen.max(assignment.slot);
+        if let Some(chosen) = self.early.on_assignment(assignment, early_limit_bytes(cx), cx) {
+            self.insert(chosen.ballot.epoch, chosen.slot, chosen.value, cx);
         }
     }
 
@@ -232,6 +256,11 @@ impl Learner {
         let far_behind = self.committed.since(next) > SLOTS_PER_SURVEY / 4 && self.surveyed != next;
         let overdue = cx.every(&mut deadline, grace);
         self.stall = Some((next, deadline));
+        if overdue {
+            for proxy in self.early.proxies_of_payloads().collect::<BTreeSet<_>>() {
+                cx.send(proxy, Message::Proxy(ToProxy::Confirm { after: self.delivered }));
+            }
+        }
         if overdue && self.committed < next {
             cx.tell_leaders(ToLeader::Need { slot: self.wanted.max(next) });
         } else if (overdue || far_behind) && self.repair.is_none() && !self.is_trimmed_past() {

@@ -4,17 +4,31 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use crate::Context;
 use crate::acceptor::FULL_DISK_DELAY;
 use crate::peers::{self, DOWN, Pool};
+use crate::timeouts::short_path_trial_period;
+use crate::{Context, Time};
 
 pub(super) struct Columns {
     pub pool: Pool,
     turn: usize,
     /// For each column. See [`peers::take_turn`].
     credits: Vec<f32>,
-    /// How long the last two rounds took.
+    /// How long the last two rounds took that needed only one attempt.
     rounds: [Duration; 2],
+    /// How often a new round's timeout is doubled, because rounds have been timing out.
+    doublings: u32,
+    /// For each column on which the short path has failed, when to try it again.
+    next_trials: Vec<Option<Time>>,
+}
+
+/// How a payload first goes to a column.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Path {
+    Short,
+    Relayed,
+    /// Both at once. That shows whether the short path works again, and delays nobody if it does not.
+    Both,
 }
 
 impl Columns {
@@ -24,11 +38,41 @@ impl Columns {
             turn: cx.me.0 as usize,
             credits: vec![0.0; cx.membership.grid.columns.len()],
             rounds: Default::default(),
+            doublings: 0,
+            next_trials: vec![None; cx.membership.grid.columns.len()],
         }
     }
 
-    pub fn on_chosen(&mut self, took: Duration) {
-        self.rounds = [took, self.rounds[0]];
+    /// A value has been chosen at the first attempt. A round that was retried says nothing of how
+    /// long an attempt takes, and a timeout that learned from it would feed itself (Karn's rule).
+    pub fn on_chosen_at_once(&mut self, took: Duration) {
+        (self.rounds, self.doublings) = ([took, self.rounds[0]], 0);
+    }
+
+    /// A value has been chosen only after its timeout was doubled so often. New rounds begin with
+    /// that timeout. Otherwise none would ever be timed once the acceptors had become slower.
+    pub fn on_chosen_late(&mut self, doublings: u32) {
+        self.doublings = doublings;
+    }
+
+    pub fn doublings(&self) -> u32 {
+        self.doublings
+    }
+
+    pub fn path_to(&mut self, column: usize, cx: &Context) -> Path {
+        match &mut self.next_trials[column] {
+            None => Path::Short,
+            Some(trial) if cx.now < *trial => Path::Relayed,
+            Some(trial) => {
+                *trial = cx.now + short_path_trial_period(cx);
+                Path::Both
+            }
+        }
+    }
+
+    /// Records whether a payload that went ahead to `column` was chosen without being relayed.
+    pub fn on_short_path(&mut self, column: usize, has_worked: bool, cx: &Context) {
+        self.next_trials[column] = (!has_worked).then_some(cx.now + short_path_trial_period(cx));
     }
 
     /// About how long the next round will take. Pings overtake payloads, so they cannot show that

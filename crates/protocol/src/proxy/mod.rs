@@ -16,7 +16,7 @@ use std::time::Duration;
 use self::activity::Activity;
 use self::columns::Columns;
 use self::round::Round;
-use self::short_path::SentAhead;
+use self::short_path::{Confirmations, SentAhead};
 use crate::flow::Flow;
 use crate::pace::Pace;
 use crate::peers::DOWN;
@@ -52,6 +52,7 @@ pub(crate) struct Proxy {
     chosen: Flow,
     recoveries: BTreeMap<Slot, Recovery>,
     columns: Columns,
+    confirmations: Confirmations,
     activity: Activity,
     shards: BTreeMap<ShardId, Vec<NodeId>>,
     progress: Progress,
@@ -96,6 +97,7 @@ impl Proxy {
             chosen: Flow::default(),
             recoveries: BTreeMap::new(),
             columns: Columns::new(cx),
+            confirmations: Confirmations::default(),
             activity: Activity::default(),
             shards: cx.membership.replicas_by_shard(),
             progress: Progress::default(),
@@ -113,7 +115,7 @@ impl Proxy {
             }
             ToProxy::Propose { vote, progress } => {
                 if self.obeys(vote.ballot, progress, cx) {
-                    self.begin(Round::new(vote, Vec::new(), cx.now), cx);
+                    self.begin(Round::new(vote, Vec::new(), &self.columns, cx.now), cx);
                 }
             }
             ToProxy::Recover { ballot, slot, voted, holder, progress } => {
@@ -125,6 +127,7 @@ impl Proxy {
             }
             ToProxy::Accepted { ballot, slot } => self.on_accepted(from, ballot, slot, cx),
             ToProxy::Voted(assignment) => self.on_voted(from, assignment, cx),
+            ToProxy::Confirm { after } => self.confirmations.on_request(from, after, cx),
             ToProxy::Ballot(ballot) => self.on_ballot(from, ballot, cx),
             ToProxy::Ping { asker, sent } => self.on_ping(from, asker, sent, cx),
             ToProxy::Pong { sent, backlog } => self.on_pong(from, sent, backlog, cx),
@@ -178,12 +181,12 @@ impl Proxy {
         let Some(index) = self.asks.iter().position(|&(open, _)| open == ask) else { return };
         let (_, sent_ahead) = self.asks.remove(index).expect("just found");
         self.ask_again = None;
-        let (taken, batches, column) = match sent_ahead {
-            Some(SentAhead { batches, orders, column }) => {
+        let (taken, batches, route) = match sent_ahead {
+            Some(SentAhead { batches, orders, route }) => {
                 let queue = std::mem::take(&mut self.queue).into_iter();
                 let (taken, others) = queue.partition(|it| orders.contains(&it.order));
                 self.queue = others;
-                (Vec::from(taken), batches, column)
+                (Vec::from(taken), batches, route)
             }
             None => {
                 let taken: Vec<_> = self.queue.drain(..self.count_for(ask)).collect();
@@ -193,9 +196,10 @@ impl Proxy {
         };
         self.queued_bytes -= taken.iter().map(Submission::size_bytes).sum::<usize>();
         let value = Value { stamp, body: Body::Batches(batches) };
-        let mut round = Round::new(Vote { slot, ballot: stamp.ballot, value }, taken, cx.now);
-        if let Some(column) = column {
-            round.on_sent_ahead(column, &mut self.columns, cx);
+        let vote = Vote { slot, ballot: stamp.ballot, value };
+        let mut round = Round::new(vote, taken, &self.columns, cx.now);
+        if let Some(route) = route {
+            round.begin_at(route, &mut self.columns, self.progress, cx);
         }
         self.begin(round, cx);
     }
@@ -219,7 +223,8 @@ impl Proxy {
             if recovery.ticket == ticket && recovery.voted == vote.ballot {
                 let ballot = recovery.ballot;
                 self.recoveries.remove(&vote.slot);
-                self.begin(Round::new(Vote { ballot, ..vote }, Vec::new(), cx.now), cx);
+                let vote = Vote { ballot, ..vote };
+                self.begin(Round::new(vote, Vec::new(), &self.columns, cx.now), cx);
             }
         }
     }
@@ -235,9 +240,8 @@ impl Proxy {
         }
     }
 
-    /// The replicas do not hear of this vote, so they may not be able to count a quorum.
     fn on_accepted(&mut self, from: NodeId, ballot: Ballot, slot: Slot, cx: &mut Context) {
-        self.rounds.entry(slot).and_modify(|round| round.is_relayed = true);
+        self.rounds.entry(slot).and_modify(|round| round.on_relayed_vote(from));
         self.count_vote(from, ballot, slot, cx);
     }
 
@@ -245,16 +249,19 @@ impl Proxy {
     fn on_voted(&mut self, from: NodeId, vote: Assignment, cx: &mut Context) {
         if vote.ballot().epoch == cx.membership.epoch {
             self.on_grant(vote.payload.ticket, vote.slot, vote.stamp, cx);
-            self.count_vote(from, vote.ballot(), vote.slot, cx);
+            if self.count_vote(from, vote.ballot(), vote.slot, cx) {
+                self.confirmations.on_chosen(vote, cx);
+            }
         }
     }
 
-    fn count_vote(&mut self, from: NodeId, ballot: Ballot, slot: Slot, cx: &mut Context) {
+    /// Returns whether this is the vote that has chosen the value.
+    fn count_vote(&mut self, from: NodeId, ballot: Ballot, slot: Slot, cx: &mut Context) -> bool {
         let chosen = self.rounds.get_mut(&slot).is_some_and(|round| round.count(from, ballot, cx));
         if !chosen {
-            return;
+            return false;
         }
-        self.columns.on_chosen(self.rounds[&slot].age(cx.now));
+        self.rounds[&slot].teach(&mut self.columns, cx);
         let column = cx.membership.grid.column_of(from);
         self.rounds.range_mut(slot..).for_each(|(_, later)| later.on_line_moved(column, cx.now));
         let Round { vote, submissions, is_relayed, .. } =
@@ -273,6 +280,7 @@ impl Proxy {
         for Submission { from, ticket, .. } in submissions {
             cx.send(from, Message::Batcher(ToBatcher::Logged { ticket }));
         }
+        true
     }
 
     fn tell_replicas(&self, vote: &Vote, cx: &mut Context) {
@@ -358,7 +366,7 @@ impl Proxy {
         self.abandon_below(Ballot { epoch: cx.membership.epoch, ..Ballot::default() }, cx);
         self.columns = Columns::new(cx);
         self.shards = cx.membership.replicas_by_shard();
-        self.asks.iter_mut().flat_map(|(_, sent)| sent).for_each(|sent| sent.column = None);
+        self.asks.iter_mut().flat_map(|(_, sent)| sent).for_each(|sent| sent.route = None);
         self.ask_again = None;
     }
 
@@ -426,7 +434,7 @@ impl Proxy {
         // Without a leader that is known to answer, a payload would go out again with every ask.
         let leader = self.leader.filter(|_| self.ask_again.is_none());
         let sent_ahead = leader.and_then(|_| self.send_ahead(ticket, cx));
-        let ask = ToLeader::Ask { ticket, column: sent_ahead.as_ref().and_then(|it| it.column) };
+        let ask = ToLeader::Ask { ticket, column: sent_ahead.as_ref().and_then(SentAhead::column) };
         match leader {
             Some(leader) => cx.send(leader, Message::Leader(ask)),
             None => cx.tell_leaders(ask),

@@ -4,10 +4,14 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::Submission;
-use super::columns::Columns;
+use super::columns::{Columns, Path};
+
 use crate::wire::message::{Message, Progress, ToAcceptor};
 use crate::wire::vote::Vote;
 use crate::{Ballot, Context, NodeId, Note, Time};
+
+/// A timeout is doubled at most this often.
+const MAX_DOUBLINGS: u32 = 4;
 
 pub(super) struct Round {
     pub vote: Vote,
@@ -15,9 +19,15 @@ pub(super) struct Round {
     /// Whether the replicas must be told the outcome. They need not be while the payload has gone
     /// ahead and every vote has been announced to them.
     pub is_relayed: bool,
+    /// The column that the payload went ahead to.
+    pub ahead: Option<usize>,
+    /// Whether an acceptor has voted because the value was relayed to it.
+    has_needed_relay: bool,
     voters: BTreeSet<NodeId>,
     column: Option<usize>,
     attempts: u32,
+    /// How often the timeout of its first attempt was doubled.
+    doublings: u32,
     began: Time,
     resend: Time,
     /// How long the present attempt is given.
@@ -25,22 +35,59 @@ pub(super) struct Round {
 }
 
 impl Round {
-    pub fn new(vote: Vote, submissions: Vec<Submission>, began: Time) -> Round {
-        let (voters, resend, wait) = (BTreeSet::new(), Time::default(), Duration::ZERO);
-        let (is_relayed, column, attempts) = (true, None, 0);
-        Round { vote, submissions, is_relayed, voters, column, attempts, began, resend, wait }
+    pub fn new(vote: Vote, submissions: Vec<Submission>, columns: &Columns, began: Time) -> Round {
+        Round {
+            vote,
+            submissions,
+            is_relayed: true,
+            ahead: None,
+            has_needed_relay: false,
+            voters: BTreeSet::new(),
+            column: None,
+            attempts: 0,
+            doublings: columns.doublings(),
+            began,
+            resend: Time::default(),
+            wait: Duration::ZERO,
+        }
     }
 
-    /// Takes the short path for the first attempt: `column` has the payload and its assignment.
-    pub fn on_sent_ahead(&mut self, column: usize, columns: &mut Columns, cx: &Context) {
-        (self.is_relayed, self.column, self.attempts) = (false, Some(column), 1);
-        self.wait = time_to_wait(self.attempts, columns, cx);
+    /// Makes the first attempt at `column`, which was chosen before the slot was known.
+    pub fn begin_at(
+        &mut self,
+        (column, path): (usize, Path),
+        columns: &mut Columns,
+        progress: Progress,
+        cx: &mut Context,
+    ) {
+        (self.column, self.attempts) = (Some(column), 1);
+        self.ahead = (path != Path::Relayed).then_some(column);
+        self.is_relayed = path != Path::Short;
+        self.wait = self.timeout(columns, cx);
         self.resend = cx.now + self.wait;
         columns.pool.touch(cx);
+        if self.is_relayed {
+            self.offer_to_column(column, progress, cx);
+        }
     }
 
-    pub fn age(&self, now: Time) -> Duration {
-        now.since(self.began)
+    /// The value has been chosen. Later rounds learn from how that went.
+    pub fn teach(&self, columns: &mut Columns, cx: &Context) {
+        if let Some(column) = self.ahead {
+            columns.on_short_path(column, !self.has_needed_relay, cx);
+        }
+        match self.attempts {
+            1 => columns.on_chosen_at_once(cx.now.since(self.began)),
+            // Waiting longer would not have helped a short path that did not work.
+            _ if self.ahead.is_some() && self.has_needed_relay => {}
+            _ => columns.on_chosen_late(self.doublings_now(cx)),
+        }
+    }
+
+    /// The replicas do not hear of a vote for a relayed value, so they may not count a quorum.
+    pub fn on_relayed_vote(&mut self, acceptor: NodeId) {
+        self.is_relayed = true;
+        self.has_needed_relay |= !self.voters.contains(&acceptor);
     }
 
     /// An earlier slot has only now been chosen in `column`, so this one is in line, and not lost.
@@ -59,29 +106,33 @@ impl Round {
 
     /// Sends the value to a column, and to the next one for as long as it is not chosen.
     pub fn poll(&mut self, columns: &mut Columns, progress: Progress, cx: &mut Context) {
-        let membership = cx.membership.clone();
-        let grid = &membership.grid;
         if !cx.due(self.resend) {
             return;
         }
-        self.wait = time_to_wait(self.attempts + 1, columns, cx);
+        self.attempts += 1;
+        self.wait = self.timeout(columns, cx);
         cx.every(&mut self.resend, self.wait);
         let column = columns.next(self.column, cx);
         if self.column.replace(column).is_some_and(|late| late != column) {
             cx.note(Note::ColumnsSkipped);
         }
-        self.attempts += 1;
         self.is_relayed = true;
         if !self.submissions.is_empty() {
             columns.pool.touch(cx);
         }
-        grid.columns[column].iter().for_each(|&acceptor| self.offer(acceptor, progress, cx));
+        self.offer_to_column(column, progress, cx);
+    }
+
+    fn offer_to_column(&self, column: usize, progress: Progress, cx: &mut Context) {
+        for &acceptor in &cx.membership.clone().grid.columns[column] {
+            self.offer(acceptor, progress, cx);
+        }
     }
 
     /// An acceptor has answered a ping. The present wait may have been reckoned from its silence,
     /// however short that was, so it is cut to what it would be now.
     pub fn on_pong(&mut self, columns: &Columns, cx: &Context) {
-        self.wait = self.wait.min(time_to_wait(self.attempts, columns, cx));
+        self.wait = self.wait.min(self.timeout(columns, cx));
         self.resend = self.resend.min(cx.now + self.wait);
     }
 
@@ -92,11 +143,16 @@ impl Round {
             cx.send(acceptor, Message::Acceptor(accept));
         }
     }
-}
 
-/// How long to wait after this many attempts. It doubles only with each lap of the columns: another
-/// column can help at once, but repeating a payload to a busy one mostly adds load.
-fn time_to_wait(attempts: u32, columns: &Columns, cx: &Context) -> Duration {
-    let laps = attempts / cx.membership.grid.columns.len() as u32;
-    (cx.patience() / 4 + columns.usual(cx) * 4) * (1 << laps.min(4))
+    /// How long to wait for the present attempt.
+    fn timeout(&self, columns: &Columns, cx: &Context) -> Duration {
+        (cx.patience() / 4 + columns.usual(cx) * 4) * (1 << self.doublings_now(cx))
+    }
+
+    /// The timeout doubles only with each lap of the columns: another column can help at once, but
+    /// repeating a payload to a busy one mostly adds load.
+    fn doublings_now(&self, cx: &Context) -> u32 {
+        let laps = self.attempts / cx.membership.grid.columns.len() as u32;
+        laps.max(self.doublings).min(MAX_DOUBLINGS)
+    }
 }

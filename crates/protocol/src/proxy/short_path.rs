@@ -3,23 +3,72 @@
 //! The leader then assigns the slot at the acceptors, and they announce their votes to the replicas,
 //! so the write does not come back through the proxy. The proxy still counts the votes, to tell the
 //! leader and the batchers, and it relays the whole value if they are late.
+//!
+//! The short path needs two kinds of link that the relayed path does not, and it falls back if either
+//! is cut:
+//!
+//! - **From the leader to the acceptors.** The proxy sees that a value was chosen only once it had
+//!   been relayed. It then relays that column's values from the start, and now and then sends one by
+//!   [both paths](Path::Both).
+//! - **From the acceptors to a replica.** The replica holds payloads whose votes it cannot count, and
+//!   asks their proxies for [`Confirmations`].
 
+use std::collections::{BTreeMap, VecDeque};
+
+use super::columns::Path;
 use super::{Proxy, Submission};
+use crate::timeouts::{CONFIRMATION_REQUEST, rendezvous_lifetime};
+use crate::wire::assignment::Assignment;
 use crate::wire::message::{Message, ToAcceptor, ToReplica};
 use crate::wire::value::Batch;
-use crate::{Context, Ticket};
+use crate::{Context, NodeId, Slot, Ticket, Time};
 
 /// A larger payload spends its time on the wire, and not in crossings. Its votes would overtake it,
 /// and replicas would fetch what is already on its way to them.
 const MAX_PAYLOAD_BYTES: usize = 256 << 10;
 
-/// A payload that has gone out under the ticket of an ask. That ticket can never carry another.
+/// The payload of an ask. It may have gone out already, so that ticket can never carry another.
 pub(super) struct SentAhead {
     pub batches: Vec<Batch>,
     /// The `order` of each submission in it. They stay queued until they have a slot.
     pub orders: Vec<Ticket>,
-    /// The column that has it, unless the membership has changed since.
-    pub column: Option<usize>,
+    /// The column that is to vote on it, unless the membership has changed since.
+    pub route: Option<(usize, Path)>,
+}
+
+impl SentAhead {
+    /// The column that has the payload, where the leader should assign its slot.
+    pub fn column(&self) -> Option<usize> {
+        self.route.filter(|&(_, path)| path != Path::Relayed).map(|(column, _)| column)
+    }
+}
+
+/// Tells replicas that cannot hear enough acceptors which payloads were chosen on the short path.
+#[derive(Default)]
+pub(super) struct Confirmations {
+    /// What has been chosen for as long as a replica keeps a payload, oldest first.
+    recent: VecDeque<(Time, Assignment)>,
+    /// Until when each replica is to be told.
+    subscribers: BTreeMap<NodeId, Time>,
+}
+
+impl Confirmations {
+    pub fn on_request(&mut self, replica: NodeId, after: Slot, cx: &mut Context) {
+        let until = cx.now + CONFIRMATION_REQUEST.lifetime(cx.settings.patience);
+        self.subscribers.insert(replica, until);
+        let missed = self.recent.iter().map(|&(_, chosen)| chosen).filter(|it| it.slot > after);
+        cx.send(replica, Message::Replica(ToReplica::Confirmed(missed.collect())));
+    }
+
+    pub fn on_chosen(&mut self, chosen: Assignment, cx: &mut Context) {
+        let (now, lifetime) = (cx.now, rendezvous_lifetime(cx));
+        while self.recent.pop_front_if(|(at, _)| now.since(*at) > lifetime).is_some() {}
+        self.recent.push_back((now, chosen));
+        self.subscribers.retain(|_, until| now < *until);
+        for &replica in self.subscribers.keys() {
+            cx.send(replica, Message::Replica(ToReplica::Confirmed(vec![chosen])));
+        }
+    }
 }
 
 impl Proxy {
@@ -36,8 +85,16 @@ impl Proxy {
         }
         let (orders, batches): (_, Vec<_>) = payload.map(|it| (it.order, it.batch.clone())).unzip();
         let column = self.columns.next(None, cx);
+        let path = self.columns.path_to(column, cx);
+        if path != Path::Relayed {
+            self.send_payload(ticket, &batches, column, cx);
+        }
+        Some(SentAhead { batches, orders, route: Some((column, path)) })
+    }
+
+    fn send_payload(&self, ticket: Ticket, batches: &[Batch], column: usize, cx: &mut Context) {
         for &acceptor in &cx.membership.clone().grid.columns[column] {
-            let batches = batches.clone();
+            let batches = batches.to_vec();
             cx.send(acceptor, Message::Acceptor(ToAcceptor::Payload { ticket, batches }));
         }
         for (&shard, replicas) in &self.shards {
@@ -45,6 +102,5 @@ impl Proxy {
             let payload = Message::Replica(ToReplica::Payload { ticket, batches });
             replicas.iter().for_each(|&replica| cx.send(replica, payload.clone()));
         }
-        Some(SentAhead { batches, orders, column: Some(column) })
     }
 }

@@ -224,6 +224,9 @@ pub enum ToProxy {
     Pong { sent: Time, backlog: Duration },
     /// From an acceptor, once the vote is on disk. It tells the replicas too.
     Voted(Assignment),
+    /// From a replica that cannot count enough votes: say which of your payloads are chosen in slots
+    /// after this one, now and for a while.
+    Confirm { after: Slot },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -305,6 +308,8 @@ pub enum ToReplica {
     Payload { ticket: Ticket, batches: Vec<Batch> },
     /// From an acceptor: these votes are on its disk.
     Voted { votes: Vec<Assignment>, committed: Slot },
+    /// From a proxy that was sent [`ToProxy::Confirm`]: it has counted a write quorum for each.
+    Confirmed(Vec<Assignment>),
 }
 
 /// Whether a batch of reads may be sent to a second replica.

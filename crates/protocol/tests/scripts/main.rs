@@ -1,6 +1,7 @@
 //! Real hosts, driven message by message through the places where Paxos systems go wrong.
 
 mod admission;
+mod cut_links;
 mod disks;
 mod fencing;
 mod formatting;
