@@ -55,6 +55,24 @@ id! {
     Principal(u64)
 }
 
+impl Principal {
+    /// The principal of a node's own certificate, whose name has this hash. Nodes get the highest 2^32
+    /// values, so that a replica can tell the planner's requests from a tenant's.
+    pub fn of_node(hash: u64) -> Principal {
+        Principal(!(hash >> 32))
+    }
+
+    /// The principal of any other certificate, whose name has this hash.
+    pub fn of_tenant(hash: u64) -> Principal {
+        Principal(if Principal(hash).is_node() { !hash } else { hash }.max(1))
+    }
+
+    /// Whether it is the cluster's own work, and not a tenant's.
+    pub fn is_node(self) -> bool {
+        !self.0 >> 32 == 0
+    }
+}
+
 impl Tag {
     /// On a response that no request asked for.
     pub const UNASKED: Tag = Tag(u64::MAX);

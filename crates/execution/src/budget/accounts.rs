@@ -11,7 +11,7 @@ use gridlog_protocol::wire::receipt::Channel;
 use gridlog_protocol::{Principal, StateMachine};
 use indexmap::IndexMap;
 
-use crate::budget::{Budget, Charges, Congestion, Cost, LONG_ANSWER_BYTES, Sent, Tenants};
+use crate::budget::{Budget, Charges, Congestion, Cost, Sent, Tenants};
 
 /// The fixed cost of a query: decoding it, finding its partition and addressing its answer.
 const QUERY_COST: Cost = 200;
@@ -79,9 +79,6 @@ struct Account {
     tenant: usize,
     congestion: Option<Congestion>,
     answer_bytes: u64,
-    /// The parts of that which were answers to reads, up to [`LONG_ANSWER_BYTES`] each and longer.
-    short_bytes: u64,
-    long_bytes: u64,
     reads_answered: u64,
 }
 
@@ -184,24 +181,16 @@ impl Accounts {
 
     #[inline]
     pub fn charge_read(&mut self, id: AccountId, work: Cost, answer_bytes: usize) {
-        let account = &mut self.channels[id.0];
-        account.reads_answered += 1;
-        match answer_bytes {
-            ..=LONG_ANSWER_BYTES => account.short_bytes += answer_bytes as u64,
-            _ => account.long_bytes += answer_bytes as u64,
-        }
+        self.channels[id.0].reads_answered += 1;
         self.charge(id, work, answer_bytes);
     }
 
     /// The round's charges. The lane adds what concerns deferred reads, since it owns the queues.
     pub fn charges(&self) -> Charges {
-        let all = self.channels.iter().map(|(&channel, account)| Sent {
-            channel,
-            window_bytes: account.window_bytes(),
-            short_bytes: account.short_bytes,
-            long_bytes: account.long_bytes,
-            has_backlog: false,
-        });
+        let all = self
+            .channels
+            .iter()
+            .map(|(&channel, account)| Sent { channel, window_bytes: account.window_bytes() });
         let least = self.budget.least_reported_bytes.max(1);
         let sent = all.filter(|sent| sent.window_bytes >= least).collect();
         let Accounts { tenants, reads_refused, .. } = *self;
@@ -209,7 +198,9 @@ impl Accounts {
     }
 
     fn add(&mut self, channel: Channel) -> usize {
-        self.tenants.add(Tenants::One(channel.principal));
+        if !channel.principal.is_node() {
+            self.tenants.add(Tenants::One(channel.principal));
+        }
         let entry = self.spent.entry(channel.principal);
         let tenant = entry.index();
         entry.or_default();

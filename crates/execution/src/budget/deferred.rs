@@ -8,12 +8,12 @@ use std::collections::VecDeque;
 
 use foldhash::HashMap;
 use gridlog_protocol::wire::receipt::Channel;
-use gridlog_protocol::wire::record::Record;
+
 use gridlog_protocol::wire::value::Query;
 use gridlog_protocol::{PartitionId, Principal, Slot, Time, codec};
 
 use super::shares::Shares;
-use crate::budget::{BACKLOG_READS, Budget, Congestion, Deferred};
+use crate::budget::{Budget, Congestion, Deferred};
 
 /// A flow's queries are stored, and given back to the lane, in chunks of about this size.
 const CHUNK_BYTES: usize = 4 << 10;
@@ -115,13 +115,6 @@ impl DeferredReads {
 
     pub fn has_any_for(&self, partition: PartitionId) -> bool {
         self.turns.iter().any(|id| id.partition == partition)
-    }
-
-    /// Whether at least [`BACKLOG_READS`] of the channel's reads are waiting.
-    pub fn has_backlog(&self, channel: Channel) -> bool {
-        let flows = self.flows.iter().filter(|(id, _)| id.channel == channel);
-        let chunks = flows.flat_map(|(_, flow)| &flow.chunks);
-        chunks.flat_map(|chunk| Record::each(&chunk.queries)).nth(BACKLOG_READS - 1).is_some()
     }
 
     /// Since when the oldest read has waited, and whose it is.

@@ -32,14 +32,6 @@ pub type Cost = u64;
 /// The budget of a tenant that has the replica to itself. Long rounds are the most efficient.
 pub const COST_ALONE: Cost = 2_000_000;
 
-/// An answer is long if it has more bytes than this. Each node on its way copies and encrypts it in
-/// one piece, while other tenants' answers wait. A usual page of a listing has about 4 KiB.
-pub const LONG_ANSWER_BYTES: usize = 16 << 10;
-
-/// A channel has a backlog in a lane that has deferred this many of its reads. It is a count and not
-/// a time, so that a client with a few reads in flight never has one, however slowly they go.
-pub const BACKLOG_READS: usize = 8;
-
 /// What the role allows the lanes in one round.
 #[derive(Clone, Debug)]
 pub struct Budget {
@@ -76,11 +68,6 @@ pub struct Sent {
     pub channel: Channel,
     /// How much of the channel's window they take.
     pub window_bytes: u64,
-    /// The size of the answers to reads that are not [long](LONG_ANSWER_BYTES), and of those that are.
-    pub short_bytes: u64,
-    pub long_bytes: u64,
-    /// Some were long, and the lane still has [`BACKLOG_READS`] of the channel's reads deferred.
-    pub has_backlog: bool,
 }
 
 /// Whether a round saw requests from no tenant, one or several. A lone tenant gets a larger budget.

@@ -50,11 +50,7 @@ impl<S: StateMachine> Lane<S> {
     /// What has been charged to `out` in this round, and what the deferred reads now wait for.
     pub fn charges(&self, out: &Output) -> Charges {
         let deferred = self.deferred.state(&out.accounts.budget);
-        let mut charges = out.accounts.charges();
-        for sent in charges.sent.iter_mut().filter(|sent| sent.long_bytes > 0) {
-            sent.has_backlog = self.deferred.has_backlog(sent.channel);
-        }
-        Charges { deferred, oldest_deferred: self.deferred.oldest(), ..charges }
+        Charges { deferred, oldest_deferred: self.deferred.oldest(), ..out.accounts.charges() }
     }
 
     /// Answers deferred reads, as far as the budget allows. Call it before the round's new reads.

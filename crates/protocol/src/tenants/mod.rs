@@ -167,7 +167,7 @@ impl Tenants {
         // A gateway has every volume too, but its requests are those of its callers.
         account.is_trusted = matches!(rights, Rights::Admin | Rights::AllVolumes);
         account.record(admitted, self.waited);
-        if admitted.cost > Cost::ZERO {
+        if admitted.cost > Cost::ZERO && !tenant.is_node() {
             self.active.on_admitted(tenant, now);
         }
     }

@@ -86,7 +86,7 @@ impl Budgets {
         match self.deferred {
             Deferred::None => false,
             Deferred::ForChannel => {
-                self.windows.has_cleared(cx) || cx.every(&mut self.next_expiry_check, period)
+                self.windows.has_cleared() || cx.every(&mut self.next_expiry_check, period)
             }
             Deferred::ForRound => true,
         }

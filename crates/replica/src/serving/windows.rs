@@ -7,11 +7,6 @@
 //!
 //! The replica asks for a [`Receipt`] behind the answers, on the same connection, and the unbatcher
 //! sends it straight back. So a window also covers the kernel's buffers and a busy unbatcher.
-//!
-//! A window bounds the queue, but a tenant that keeps it full of long answers still keeps a lane,
-//! the replica's event loop and the unbatcher busy all the time. So beside other tenants, a channel
-//! that has a backlog of reads also has its long answers paced. Its short answers pay for as many
-//! bytes of long ones, so a busy tenant that lists a large directory now and then is not slowed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -28,10 +23,6 @@ const BUFFER_BYTES_PER_WINDOW: u64 = 4 << 20;
 const RECEIPTS_PER_WINDOW: u64 = 4;
 /// A request for a receipt may be lost, so it is repeated this often while the window is full.
 const REPEATS_PER_PATIENCE: u32 = 2;
-/// The rate at which a paced channel carries long answers.
-const PACED_BYTES_PER_SECOND: f64 = 4e6;
-/// A paced channel may be this far ahead of its rate, which is about one of the largest pages.
-const PACED_BURST: Duration = Duration::from_millis(50);
 /// A channel is forgotten when it has carried nothing for this long.
 const IDLE_LIMIT: Duration = Duration::from_secs(5);
 
@@ -53,17 +44,13 @@ struct Window {
     asked: u64,
     confirmed: u64,
     last_used: Time,
-    /// When the long answers that were sent from a backlog will have been paid for.
-    paid_at: Time,
-    /// A paced channel counts as full until then.
-    paused_until: Option<Time>,
 }
 
 impl Windows {
     /// Charges answers to a channel's window. Call it after sending them, so that a request for a
     /// receipt follows the answers that it covers.
     pub fn on_sent(&mut self, sent: Sent, is_contended: bool, cx: &mut Context) {
-        let Sent { channel, window_bytes, .. } = sent;
+        let Sent { channel, window_bytes } = sent;
         // Clients name their own unbatchers, and answers to an unknown node use no link.
         if !cx.membership.nodes.contains_key(&channel.unbatcher) {
             return;
@@ -77,9 +64,6 @@ impl Windows {
             cx.note(Note::AnswerWindowsFilled);
             self.last_full.insert(channel, cx.now);
         }
-        if is_contended && window.pace(sent, cx.now) {
-            self.last_full.insert(channel, cx.now);
-        }
     }
 
     pub fn on_receipt(&mut self, unbatcher: NodeId, Receipt { principal, through_bytes }: Receipt) {
@@ -91,13 +75,8 @@ impl Windows {
         }
     }
 
-    /// Whether a congested channel may have room again, because of a receipt or the end of a pause.
-    pub fn has_cleared(&mut self, cx: &mut Context) -> bool {
-        for channel in self.last_full.keys() {
-            if let Some(window) = self.all.get_mut(channel) {
-                self.has_cleared |= window.paused_until.take_if(|until| cx.due(*until)).is_some();
-            }
-        }
+    /// Whether a congested channel may have room again.
+    pub fn has_cleared(&self) -> bool {
         self.has_cleared
     }
 
@@ -110,7 +89,7 @@ impl Windows {
         self.has_cleared = false;
         let (limit, mut congestion) = (limit(is_contended, cx), Vec::new());
         self.last_full.retain(|&channel, last_full| {
-            if self.all.get(&channel).is_some_and(|window| window.is_full(limit, cx.now)) {
+            if self.all.get(&channel).is_some_and(|window| window.unconfirmed() >= limit) {
                 *last_full = cx.now;
                 congestion.push((channel, Congestion::Full));
                 return true;
@@ -139,20 +118,6 @@ impl Windows {
 impl Window {
     fn unconfirmed(&self) -> u64 {
         self.sent - self.confirmed
-    }
-
-    fn is_full(&self, limit: u64, now: Time) -> bool {
-        self.unconfirmed() >= limit || self.paused_until.is_some_and(|until| now < until)
-    }
-
-    /// Counts answers against the rate for long ones. Returns whether the channel must now pause.
-    fn pace(&mut self, sent: Sent, now: Time) -> bool {
-        let time_for = |bytes| Duration::from_secs_f64(bytes as f64 / PACED_BYTES_PER_SECOND);
-        let charged = time_for(if sent.has_backlog { sent.long_bytes } else { 0 });
-        let debt = (self.paid_at.since(now) + charged).saturating_sub(time_for(sent.short_bytes));
-        self.paid_at = now + debt;
-        self.paused_until = debt.checked_sub(PACED_BURST).map(|pause| now + pause);
-        self.paused_until.is_some()
     }
 
     fn ask(&mut self, Channel { principal, unbatcher }: Channel, cx: &mut Context) {

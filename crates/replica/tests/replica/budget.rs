@@ -184,22 +184,22 @@ fn keep_asking(shard: &mut Shard, reads: &[(Principal, &[u8], usize)]) -> (usize
 }
 
 #[test]
-fn a_backlog_of_long_answers_is_paced_only_beside_other_tenants() {
+fn a_backlog_of_long_answers_is_worked_off_beside_other_tenants_too() {
     let flood: &[(Principal, &[u8], usize)] = &[(NOISY, b"long", 20)];
     assert_eq!(keep_asking(&mut Shard::with_long_value(), flood), (1000, 0));
 
     let mut shard = Shard::with_long_value();
     shard.make_contended();
-    let (answered, refused) = keep_asking(&mut shard, flood);
-    assert!((2 << 20..4 << 20).contains(&(answered * LONG_BYTES)), "{answered} in 600 ms");
-    assert_eq!(answered + refused, 1000);
+    shard.get(Slot(0), flood);
+    assert_eq!(keep_asking(&mut shard, &[(NOISY, b"long", 2)]), (120, 0));
 }
 
 #[test]
-fn a_few_long_answers_at_a_time_are_not_paced() {
+fn the_planner_is_not_a_second_tenant() {
     let mut shard = Shard::with_long_value();
-    shard.make_contended();
-    assert_eq!(keep_asking(&mut shard, &[(NOISY, b"long", 2)]), (100, 0));
+    shard.get(Slot(0), &[(NOISY, b"short", 1), (Principal::of_node(7), b"short", 1)]);
+    let large = &[7; MAX_ENTRY_BYTES];
+    assert_eq!(time_to_swap_on(shard, large), time_to_swap(large, false));
 }
 
 /// Swaps `value` between two partitions 30 times, each time once the last swap has been answered.

@@ -43,7 +43,8 @@ impl Holder {
     /// Sessions belong to this. It outlives a renewal, and is never the zero of a cluster without
     /// TLS.
     pub fn principal(&self) -> Principal {
-        Principal(XxHash3_64::oneshot(self.title().as_bytes()).max(1))
+        let hash = XxHash3_64::oneshot(self.title().as_bytes());
+        if self.kind == Kind::Node { Principal::of_node(hash) } else { Principal::of_tenant(hash) }
     }
 
     /// What a connection that presents this certificate may do.
