@@ -16,7 +16,7 @@ const REPLICAS_AT_ONCE: usize = 32;
 
 type Report = Box<dyn Fn(&PlannerStatus) + Send + Sync>;
 
-/// It must be used inside a tokio runtime, with an operator's or a node's certificate.
+/// It must be used inside a tokio runtime, with an operator's or a leader node's certificate.
 pub struct Live {
     cluster: Cluster,
     /// Made on first use, so that a cluster with nothing to spread has no client of its own.

@@ -6,8 +6,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use crate::wire::frontend::Request;
-use crate::{Principal, Route};
+use crate::wire::frontend::{Admin, Request};
+use crate::{Membership, Principal, Role, Route};
 
 /// Says whether a command or query, sent on this route, stays within these volumes. The log knows
 /// nothing of volumes, so the service supplies it. It must refuse whatever it cannot decode.
@@ -32,6 +32,13 @@ pub enum Rights {
     AllVolumes,
     /// May use only these volumes.
     Volumes(Arc<BTreeSet<String>>),
+    /// The key of the node with this name. By itself it may only ask for the membership. While the
+    /// node is a member, it has one of the next two instead.
+    Node(Arc<str>),
+    /// May ask for a node's status, which every member's status page needs.
+    Member,
+    /// May also use every volume and see samples of requests. A leader node runs the planner.
+    Planner,
 }
 
 impl Credentials {
@@ -41,6 +48,23 @@ impl Credentials {
 }
 
 impl Rights {
+    /// The rights as they are under this membership. Only those of a node's key depend on it.
+    #[inline]
+    pub(crate) fn under(self, membership: &Membership) -> Rights {
+        let Rights::Node(name) = &self else { return self };
+        match membership.id_of(name) {
+            Some(node) if membership.has_role(node, Role::Leader) => Rights::Planner,
+            Some(_) => Rights::Member,
+            None => self,
+        }
+    }
+
+    /// Whether there is any order that it may give.
+    #[inline]
+    pub(crate) fn include_orders(&self) -> bool {
+        matches!(self, Rights::Admin | Rights::Planner | Rights::Member)
+    }
+
     /// Whether the request may go on to the node's roles.
     #[inline]
     pub(crate) fn permit(&self, request: &Request<'_>, gate: Gate) -> bool {
@@ -52,13 +76,18 @@ impl Rights {
             Request::ReadMany { ref partitions, query, .. } => {
                 self.cover(&Route::Many(partitions.clone()), query, gate)
             }
+            Request::Admin { order: Admin::Status, .. } => self.include_orders(),
+            Request::Admin { order: Admin::Samples(_), .. } => {
+                matches!(self, Rights::Admin | Rights::Planner)
+            }
             Request::Admin { .. } => *self == Rights::Admin,
             Request::ActFor { .. } => *self == Rights::Gateway,
             // Only replicas know who owns a session, so they check that.
-            Request::OpenSession { .. } | Request::OpenProvisionalSession { .. } => true,
-            Request::Renew { .. }
+            Request::OpenSession { .. }
+            | Request::OpenProvisionalSession { .. }
+            | Request::Renew { .. }
             | Request::ConfirmSession { .. }
-            | Request::CloseSession { .. } => true,
+            | Request::CloseSession { .. } => !matches!(self, Rights::Node(_) | Rights::Member),
             Request::Hello { .. } | Request::Attach { .. } | Request::Membership { .. } => true,
         }
     }
@@ -66,8 +95,9 @@ impl Rights {
     #[inline]
     fn cover(&self, route: &Route, bytes: &[u8], gate: Gate) -> bool {
         match self {
-            Rights::Admin | Rights::Gateway | Rights::AllVolumes => true,
+            Rights::Admin | Rights::Gateway | Rights::AllVolumes | Rights::Planner => true,
             Rights::Volumes(volumes) => gate(volumes, route, bytes),
+            Rights::Node(_) | Rights::Member => false,
         }
     }
 }

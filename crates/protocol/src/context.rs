@@ -17,8 +17,8 @@ use crate::wire::planner::PlannerStatus;
 use crate::wire::status::ProcessStatus;
 use crate::wire::value::Stamp;
 use crate::{
-    ConnId, Epoch, Incarnation, LogId, Membership, NodeId, Note, Role, Settings, Ticket, Time,
-    codec,
+    ConnId, Epoch, Incarnation, LogId, Member, Membership, NodeId, Note, Role, Settings, Ticket,
+    Time, codec,
 };
 
 const PATIENCE_IN_ROUND_TRIPS: u32 = 3;
@@ -111,6 +111,10 @@ impl Context {
     }
 
     pub fn send(&mut self, to: NodeId, message: Message) {
+        debug_assert!(
+            to == self.me || self.is_trusted() || message.may_come_from_sidecar(),
+            "no node would take this from a sidecar: {message:?}"
+        );
         self.note(Note::MessagesSent);
         // A replica may speak in another log than its node's, where the node's epoch means nothing.
         let is_foreign = self.membership.log.is_some_and(|log| Some(log) != self.log);
@@ -120,6 +124,19 @@ impl Context {
             true => self.to_self.push_back(envelope),
             false => self.effects.push(Effect::Send(to, envelope)),
         }
+    }
+
+    /// Whether its peers [trust](Member::is_trusted) this node. Those that have not yet heard of a
+    /// server's removal still do.
+    pub(crate) fn is_trusted(&self) -> bool {
+        self.membership.nodes.get(&self.me).is_none_or(Member::is_trusted)
+    }
+
+    /// Sends the membership to a node that lacks it. A sidecar would not be believed, so it only
+    /// shows its epoch, and the other node then asks the servers.
+    pub(crate) fn send_membership(&mut self, to: NodeId) {
+        let news = Message::Membership(self.membership.clone());
+        self.send(to, if self.is_trusted() { news } else { Message::Hello });
     }
 
     /// For when the sender does not know which of them leads.
@@ -147,7 +164,9 @@ impl Context {
     /// A message has come from a node that is in this epoch.
     pub(crate) fn hear_of(&mut self, epoch: Epoch) {
         if epoch > self.membership.epoch {
-            self.later_epoch = (epoch.max(self.later_epoch.0), self.now);
+            // An epoch that somebody made up must not outlast its own lapse.
+            let standing = self.has_heard_of_later_epoch().then_some(self.later_epoch.0);
+            self.later_epoch = (epoch.max(standing.unwrap_or_default()), self.now);
         }
     }
 

@@ -59,8 +59,8 @@ pub struct Member {
     pub shard: Option<ShardId>,
 }
 
-/// A membership is chosen in the log, so there is one for each epoch, and whoever holds a later one
-/// may pass it on to anybody in that log.
+/// A membership is chosen in the log, so there is one for each epoch, and any
+/// [trusted](Member::is_trusted) member that holds a later one may pass it on to anybody in that log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {
     /// The log in which it was chosen. The first membership comes before the log, and has none.
@@ -107,6 +107,13 @@ pub enum Unsound {
 }
 
 impl Member {
+    /// Whether other nodes take its word for the membership, and act on any message that it sends.
+    /// A sidecar's key lies on a frontend's host, so it may send only what a batcher must. One that
+    /// was also made a proxy leader cannot be confined in that way.
+    pub fn is_trusted(&self) -> bool {
+        !self.roles.contains(&Role::Sidecar) || self.roles.contains(&Role::Proxy)
+    }
+
     /// The machine that it runs on: its address without the port.
     pub fn host(&self) -> &str {
         self.address.rsplit_once(':').map_or(&self.address, |(host, _)| host)

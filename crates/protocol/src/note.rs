@@ -9,6 +9,7 @@ pub enum Note {
     MessagesReceived,
     MembershipsLearned,
     RequestsDenied,
+    MessagesDenied,
     TenantsHeldBack,
     TenantsLimited,
     // Batcher

@@ -384,7 +384,9 @@ impl Requests {
             pending.stage = Stage::Resting { due };
             self.next_sweep = self.next_sweep.min(due);
         }
-        if why == Refusal::TooManySessions && pending.kind == Kind::OpenOwnSession {
+        if matches!(why, Refusal::TooManySessions | Refusal::Denied)
+            && pending.kind == Kind::OpenOwnSession
+        {
             self.explain_to_parked(failure);
         }
     }

@@ -60,6 +60,7 @@ impl<R: ReplicaRole> Host<R> {
         mut measure: impl FnMut(&mut ProcessStatus),
     ) -> Served {
         let Credentials { principal, rights } = self.credentials(conn).clone();
+        let rights = rights.under(&self.cx.membership);
         let credit = self.tenants.credit(principal, self.cx.now);
         let (admitted, refusals) = (Admitted::default(), Vec::new());
         let mut sender = Sender { conn, principal, credit, admitted, refusals };
@@ -114,7 +115,7 @@ impl<R: ReplicaRole> Host<R> {
     ) -> Result<Option<Request<'a>>, Malformed> {
         // An order may hold a membership, which decodes to many times its size. So one that will
         // be denied is not decoded, and since its end is then unknown, the frame ends with it.
-        if *rights != Rights::Admin
+        if !rights.include_orders()
             && let Some(tag) = Request::tag_of_order(requests)
         {
             *requests = &[];
@@ -181,7 +182,10 @@ impl<R: ReplicaRole> Host<R> {
     fn on_admin(&mut self, conn: ConnId, tag: Tag, order: Admin) {
         let outcome = match (order, &mut self.leader, &mut self.acceptor) {
             (Admin::Status, ..) => {
-                let status = Box::new(self.status());
+                let mut status = Box::new(self.status());
+                if self.credentials(conn).rights != Rights::Admin {
+                    status.planner.iter_mut().for_each(|planner| planner.hide_paths());
+                }
                 return self.cx.answer(conn, &Response::Status { tag, status });
             }
             (Admin::AskReplica(question), ..) => match &mut self.replica {

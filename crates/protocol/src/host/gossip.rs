@@ -7,14 +7,22 @@
 //! messages keep acceptors and leaders out of the elections of their own epoch (see
 //! [`Context::has_heard_of_later_epoch`]). So a node that sends to one of those, and has not heard
 //! from it in the same epoch, also sends the membership unasked.
+//!
+//! A node believes only the servers of its own membership. If any other node shows a later epoch, it
+//! asks those servers, two at a time.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use crate::wire::message::Message;
 use crate::{Context, Effect, Epoch, NodeId, Role, Time};
 
 /// How long a peer may stay unheard before it is sent the membership, and between repeats.
 const PUSH_INTERVAL_PATIENCES: u32 = 5;
+/// For how long, in each epoch, a node heeds claims of a later one that no server has confirmed.
+/// The cluster stalls for this long if only new members know of a change, so it does not grow with
+/// the configured timeout.
+const UNCONFIRMED_EPOCH_TIME: Duration = Duration::from_secs(5);
 
 /// What a node knows of its peers in the current epoch. Each new epoch starts afresh.
 #[derive(Default)]
@@ -22,6 +30,11 @@ pub(super) struct Gossip {
     /// When each node of another epoch may next be answered.
     next_answer: BTreeMap<NodeId, Time>,
     peers: BTreeMap<NodeId, Peer>,
+    /// How many of the servers that follow this node it passes over when it says hello.
+    servers_skipped: usize,
+    next_hello: Time,
+    /// When a node that is not believed first showed a later epoch.
+    first_unconfirmed: Option<Time>,
 }
 
 enum Peer {
@@ -33,6 +46,41 @@ enum Peer {
 }
 
 impl Gossip {
+    pub fn on_membership(&mut self) {
+        *self = Gossip { next_hello: self.next_hello, ..Gossip::default() };
+    }
+
+    /// Shows its epoch to two servers now and then. A spare, or a node that has been removed, may
+    /// have no other way to hear of a change.
+    pub fn say_hello(&mut self, cx: &mut Context) {
+        if cx.every(&mut self.next_hello, cx.settings.patience * 10) {
+            let (me, nodes) = (cx.me, &cx.membership.nodes);
+            let ring = nodes.range(me..).chain(nodes.range(..me)).map(|(&node, _)| node);
+            let is_server = |&node: &NodeId| !cx.membership.has_role(node, Role::Sidecar);
+            let mut servers: Vec<_> = ring.filter(|&node| node != me).filter(is_server).collect();
+            let skipped = self.servers_skipped % servers.len().max(1);
+            servers.rotate_left(skipped);
+            servers.into_iter().take(2).for_each(|node| cx.send(node, Message::Hello));
+        }
+    }
+
+    /// A node that is not believed has shown a later epoch. The next hello comes soon, and goes to
+    /// the next two servers, since the last two may have been removed.
+    ///
+    /// The claim may be true, so for a while it keeps this node out of elections as a server's would.
+    /// It may also come from a stolen key, which must not keep that up for ever.
+    pub fn on_unconfirmed_epoch(&mut self, epoch: Epoch, cx: &mut Context) {
+        let since = *self.first_unconfirmed.get_or_insert(cx.now);
+        if cx.now.since(since) < UNCONFIRMED_EPOCH_TIME {
+            cx.hear_of(epoch);
+        }
+        let soon = cx.now + cx.patience() / 2;
+        if self.next_hello > soon {
+            self.next_hello = soon;
+            self.servers_skipped += 2;
+        }
+    }
+
     /// Takes note of a message that `peer` sent in `epoch`.
     pub fn on_message(&mut self, peer: NodeId, epoch: Epoch, cx: &mut Context) {
         if epoch == cx.membership.epoch {
@@ -43,8 +91,7 @@ impl Gossip {
         if *next <= cx.now {
             *next = cx.now + cx.patience() / 2;
             let is_behind = epoch < cx.membership.epoch;
-            let news = Message::Membership(cx.membership.clone());
-            cx.send(peer, if is_behind { news } else { Message::Hello });
+            if is_behind { cx.send_membership(peer) } else { cx.send(peer, Message::Hello) }
         }
     }
 
@@ -61,7 +108,7 @@ impl Gossip {
 
     /// Looks at whom this round's messages go to, and sends the membership to those that are due.
     pub fn push(&mut self, cx: &mut Context) {
-        if cx.membership.epoch == Epoch::default() {
+        if cx.membership.epoch == Epoch::default() || !cx.is_trusted() {
             return;
         }
         let next_push = cx.now + cx.patience() * PUSH_INTERVAL_PATIENCES;

@@ -107,8 +107,7 @@ impl LogDiscovery {
         if *next <= cx.now && peer != cx.me {
             *next = cx.now + log_inquiry_period(cx);
             let lacks_membership = log.is_none() && cx.membership.log.is_some();
-            let news = Message::Membership(cx.membership.clone());
-            cx.send(peer, if lacks_membership { news } else { Message::Hello });
+            if lacks_membership { cx.send_membership(peer) } else { cx.send(peer, Message::Hello) }
         }
     }
 }

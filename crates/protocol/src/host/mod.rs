@@ -22,7 +22,7 @@ use crate::tenants::Tenants;
 use crate::unbatcher::{self, Duplicates, Receipts, Unbatcher};
 use crate::wire::message::{Envelope, Found, Message};
 use crate::wire::status::Status;
-use crate::{ConnId, Context, Effect, Epoch, Membership, NodeId, Note, Role, Tag, Time};
+use crate::{ConnId, Context, Effect, Epoch, Member, Membership, NodeId, Note, Role, Tag, Time};
 
 /// A driver sets the clocks in [`cx`](Self::cx), reports a round of events, calls
 /// [`poll`](Self::poll), and carries out the effects. The longer the round, the larger the batches.
@@ -41,7 +41,6 @@ pub struct Host<R: ReplicaRole> {
     tenants: Tenants,
     gossip: Gossip,
     discovery: LogDiscovery,
-    next_hello: Time,
     draining_since: Option<Time>,
 }
 
@@ -81,7 +80,6 @@ impl<R: ReplicaRole> Host<R> {
             tenants: Tenants::new(&cx),
             gossip: Gossip::default(),
             discovery: LogDiscovery::default(),
-            next_hello: cx.now,
             draining_since: None,
             cx,
         }
@@ -94,6 +92,9 @@ impl<R: ReplicaRole> Host<R> {
 
     pub fn on_message(&mut self, from: NodeId, envelope: Envelope) {
         self.cx.note(Note::MessagesReceived);
+        let Some(envelope) = self.authorize_message(from, envelope) else {
+            return self.cx.note(Note::MessagesDenied);
+        };
         let is_in_same_log = self.is_in_log_of(from, &envelope);
         match envelope.message {
             Message::Log(inquiry) => {
@@ -106,6 +107,27 @@ impl<R: ReplicaRole> Host<R> {
             message if is_in_same_log => self.on_message_in_log(from, envelope.epoch, message),
             _ => {}
         }
+    }
+
+    /// As much of a message as its sender may say. The driver has made sure of who the sender is if
+    /// that is a member. Any node's key can claim an ID that is not a member's.
+    fn authorize_message(&mut self, from: NodeId, envelope: Envelope) -> Option<Envelope> {
+        let cx = &mut self.cx;
+        let (sender, own_epoch) = (cx.membership.nodes.get(&from), cx.membership.epoch);
+        if from == cx.me || sender.is_some_and(Member::is_trusted) {
+            return Some(envelope);
+        }
+        let is_sidecar = sender.is_some();
+        if envelope.epoch > own_epoch {
+            self.gossip.on_unconfirmed_epoch(envelope.epoch, cx);
+        } else if !is_sidecar && from < cx.membership.next_id && envelope.epoch < own_epoch {
+            // It has been removed, and this tells it so.
+            self.gossip.on_message(from, envelope.epoch, cx);
+        }
+        // A later epoch has been dealt with above, and must not count as a server's word.
+        let epoch = envelope.epoch.min(own_epoch);
+        (is_sidecar && envelope.message.may_come_from_sidecar())
+            .then_some(Envelope { epoch, ..envelope })
     }
 
     fn on_message_in_log(&mut self, from: NodeId, epoch: Epoch, message: Message) {
@@ -173,7 +195,7 @@ impl<R: ReplicaRole> Host<R> {
         cx.note(Note::MembershipsLearned);
         cx.membership = membership.clone();
         cx.effects.push(Effect::Membership(membership));
-        self.gossip = Gossip::default();
+        self.gossip.on_membership();
         self.duplicates = Duplicates::new(cx);
         self.batcher.iter_mut().for_each(|batcher| batcher.on_membership(cx));
         self.leader.iter_mut().for_each(|leader| leader.on_membership(cx));
@@ -223,8 +245,8 @@ impl<R: ReplicaRole> Host<R> {
                 self.on_message(self.cx.me, envelope);
             }
             self.cx.take_wake();
-            self.say_hello();
             let cx = &mut self.cx;
+            self.gossip.say_hello(cx);
             self.discovery.poll(cx);
             self.batcher.iter_mut().for_each(|batcher| batcher.poll(cx));
             let batcher = self.batcher.as_mut();
@@ -239,19 +261,6 @@ impl<R: ReplicaRole> Host<R> {
                 self.gossip.push(cx);
                 return cx.take_wake();
             }
-        }
-    }
-
-    /// A spare, or a node that has been removed, may have no other way to hear of a change.
-    fn say_hello(&mut self) {
-        let cx = &mut self.cx;
-        if cx.every(&mut self.next_hello, cx.settings.patience * 10) {
-            let (me, membership) = (cx.me, cx.membership.clone());
-            let ring = membership.nodes.range(me..).chain(membership.nodes.range(..me));
-            // Sidecars are too often down to be anybody's only source.
-            let is_server = |&node: &NodeId| !membership.has_role(node, Role::Sidecar);
-            let others = ring.map(|(&node, _)| node).filter(|&node| node != me);
-            others.filter(is_server).take(2).for_each(|node| cx.send(node, Message::Hello));
         }
     }
 

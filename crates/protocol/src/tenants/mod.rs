@@ -165,7 +165,7 @@ impl Tenants {
     pub fn record(&mut self, tenant: Principal, rights: &Rights, admitted: &Admitted, now: Time) {
         let Some(account) = self.accounts.get_mut(&tenant) else { return };
         // A gateway has every volume too, but its requests are those of its callers.
-        account.is_trusted = matches!(rights, Rights::Admin | Rights::AllVolumes);
+        account.is_trusted = matches!(rights, Rights::Admin | Rights::AllVolumes | Rights::Planner);
         account.record(admitted, self.waited);
         if admitted.cost > Cost::ZERO && !tenant.is_node() {
             self.active.on_admitted(tenant, now);

@@ -86,6 +86,21 @@ impl Message {
         )
     }
 
+    /// Whether a batcher or an unbatcher needs to send it. Nothing else is taken from a sidecar.
+    pub fn may_come_from_sidecar(&self) -> bool {
+        matches!(
+            self,
+            Message::Proxy(ToProxy::Submit { .. } | ToProxy::Ping { asker: Role::Batcher, .. })
+                | Message::Acceptor(ToAcceptor::Watermark { .. })
+                | Message::Replica(
+                    ToReplica::Read { .. } | ToReplica::Ping { .. } | ToReplica::Receipt(_)
+                )
+                | Message::Tenants(Census::Report(_))
+                | Message::Log(LogInquiry::Ask { .. })
+                | Message::Hello
+        )
+    }
+
     /// Bulky messages travel on a connection of their own, so that nothing urgent waits for them.
     pub fn is_bulky(&self) -> bool {
         match self {

@@ -10,6 +10,7 @@ mod holes;
 mod log_identity;
 mod membership;
 mod missed_epochs;
+mod node_keys;
 mod over_budget;
 mod reads;
 mod receipts;

@@ -23,7 +23,7 @@ pub struct Holder {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Kind {
-    /// May speak as the member of that name, and do all that an administrator may.
+    /// May speak as the member of that name, and ask for what that member's roles need.
     Node,
     /// May inspect and change the cluster, and use every volume.
     Admin,
@@ -51,7 +51,8 @@ impl Holder {
     pub fn into_credentials(self) -> Credentials {
         let principal = self.principal();
         let rights = match self.kind {
-            Kind::Node | Kind::Admin => Rights::Admin,
+            Kind::Node => Rights::Node(self.name.into()),
+            Kind::Admin => Rights::Admin,
             Kind::Gateway => Rights::Gateway,
             Kind::Client(Grant::All) => Rights::AllVolumes,
             Kind::Client(Grant::Only(volumes)) => Rights::Volumes(volumes.into()),

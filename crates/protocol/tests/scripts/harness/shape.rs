@@ -20,6 +20,8 @@ pub struct Shape {
     pub replicas: usize,
     /// Without it every slot is relayed, so a script can stop a value at one kind of message.
     pub short_path: bool,
+    /// Whether `b2` is a sidecar.
+    pub has_sidecar: bool,
 }
 
 pub const MAJORITY: Shape = Shape {
@@ -33,6 +35,7 @@ pub const MAJORITY: Shape = Shape {
     shards: 1,
     replicas: 2,
     short_path: false,
+    has_sidecar: false,
 };
 
 /// The paper's grid: `a1` and `a2` write, or `a3` and `a4` do.
@@ -58,6 +61,9 @@ impl Shape {
         for (id, node) in &mut nodes {
             if self.proxies_share_a_host && node.roles.contains(&Role::Proxy) {
                 node.address = format!("proxies:{id}");
+            }
+            if self.has_sidecar && node.name == "b2" {
+                node.roles = Role::OF_SIDECAR.into();
             }
         }
         let seated: Vec<_> = nodes.keys().copied().take(seats).collect();

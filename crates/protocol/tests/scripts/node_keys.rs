@@ -1,0 +1,117 @@
+//! What a node can do with messages that it makes up, if it is a sidecar or no longer a member.
+
+use std::sync::Arc;
+
+use gridlog_protocol::wire::message::{Envelope, Message, ToAcceptor};
+use gridlog_protocol::{Epoch, Membership, NodeId, Role, Slot, Ticket};
+
+use crate::harness::{Cluster, MAJORITY, Shape};
+
+fn with_sidecar() -> Cluster {
+    Cluster::new(Shape { has_sidecar: true, ..MAJORITY })
+}
+
+fn without_b2() -> Cluster {
+    let mut c = Cluster::new(MAJORITY);
+    let b2 = c.id("b2");
+    c.reconfigure(|next| _ = next.nodes.remove(&b2)).unwrap();
+    c.crash("b2");
+    c.run_ms(500);
+    c
+}
+
+/// Gives `to` a message from the node with this ID, which claims to be one epoch ahead.
+fn send_from_next_epoch(c: &mut Cluster, from: NodeId, to: &str, is_membership: bool) {
+    let host = c.host(to);
+    let (log, epoch) = (host.cx.log, Epoch(host.cx.membership.epoch.0 + 1));
+    let forged = Arc::new(Membership { log, epoch, ..Membership::clone(&host.cx.membership) });
+    let message = if is_membership { Message::Membership(forged) } else { Message::Hello };
+    host.on_message(from, Envelope { log, epoch, message });
+}
+
+/// A sidecar, a node that has been removed, and an ID that has not been given out.
+fn untrusted_senders() -> [(Cluster, NodeId); 3] {
+    let (sidecar, removed) = (with_sidecar(), without_b2());
+    let (sidecar_id, removed_id) = (sidecar.id("b2"), removed.id("b2"));
+    [(sidecar, sidecar_id), (removed, removed_id), (without_b2(), NodeId(999))]
+}
+
+#[test]
+fn a_sidecar_serves_reads_and_writes_across_a_change_of_membership() {
+    let mut c = with_sidecar();
+    c.reconfigure(|next| next.settings.session_ttl_ms = 5000).unwrap();
+    c.run_ms(500);
+    let client = c.connect("b2", 0);
+    let write = c.write_as(client, "x");
+    assert_eq!(c.result(write), "x");
+    assert_eq!(c.contents(), "x");
+}
+
+#[test]
+fn only_a_server_can_pass_on_a_membership() {
+    for (mut c, sender) in untrusted_senders() {
+        let (before, server) = (c.host("a1").cx.membership.epoch, c.id("b1"));
+        send_from_next_epoch(&mut c, sender, "a1", true);
+        assert_eq!(c.host("a1").cx.membership.epoch, before, "it believed {sender}");
+        send_from_next_epoch(&mut c, server, "a1", true);
+        assert!(c.host("a1").cx.membership.epoch > before);
+    }
+}
+
+#[test]
+fn an_unconfirmed_claim_of_a_later_epoch_holds_up_an_election_only_for_a_while() {
+    for (mut c, sender) in untrusted_senders() {
+        let leader = c.leader();
+        let standby = if leader == "l1" { "l2" } else { "l1" };
+        c.crash(&leader);
+        let leads_despite_claims = |c: &mut Cluster| {
+            for node in [standby, "a1", "a2", "a3"] {
+                send_from_next_epoch(c, sender, node, false);
+            }
+            c.leads(standby)
+        };
+        // If the claim were true, an election could revive a past grid.
+        for _ in 0..50 {
+            assert!(!leads_despite_claims(&mut c));
+            c.run_ms(100);
+        }
+        c.run_until("the standby leads", leads_despite_claims);
+    }
+}
+
+#[test]
+fn neither_a_sidecar_nor_a_removed_node_can_fetch_the_log() {
+    let (asker, slots) = (Role::Replica, vec![Slot(1)]);
+    let fetch = ToAcceptor::Fetch { asker, ticket: Ticket(1), slots, shard: None };
+    for mut c in [with_sidecar(), without_b2()] {
+        for (sender, answers) in [("b2", 0), ("r1", 1)] {
+            c.forget_sent();
+            c.inject(sender, "a1", Message::Acceptor(fetch.clone()));
+            assert_eq!(c.sent(&format!("a1 > {sender} Votes")).len(), answers, "for {sender}");
+        }
+    }
+}
+
+#[test]
+fn a_removed_node_is_still_told_that_it_has_been_removed() {
+    let mut c = without_b2();
+    c.start("b2");
+    c.run_until("b2 knows", |c| c.host("b2").cx.membership.epoch == Epoch(1));
+}
+
+#[test]
+fn a_node_that_an_unknown_one_tells_of_a_later_epoch_asks_every_server_that_it_knows() {
+    let mut c = Cluster::new(MAJORITY);
+    c.isolate("b1");
+    c.reconfigure(|next| next.settings.session_ttl_ms = 5000).unwrap();
+    c.run_ms(500);
+    c.heal();
+    // A batcher has no reason of its own to call an unbatcher.
+    c.lose("a,l,p,r,b2 > b1");
+    let log = c.log_id("b1");
+    c.run_until("b1 is in epoch 1", |c| {
+        let envelope = Envelope { log, epoch: Epoch(1), message: Message::Hello };
+        c.host("b1").on_message(NodeId(999), envelope);
+        c.host("b1").cx.membership.epoch == Epoch(1)
+    });
+}
