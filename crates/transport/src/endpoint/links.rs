@@ -154,10 +154,21 @@ impl Endpoint {
         Ok(rest)
     }
 
-    /// Takes a call from another node, even one that has joined since our membership was chosen.
+    /// Takes a call from another node, even one that is not in our membership. It may have joined
+    /// since, or need to be told that it has been removed. The roles do not act on what it says.
     pub(super) fn accept_link(&mut self, key: Key, id: LinkId) -> Result<(), Hangup> {
         self.check_certificate(key, id.node).map_err(Hangup::Refused)?;
         tune_link(&self.connections[key].stream.socket, self.limits.stall)?;
+        // Links take their descriptors from clients, so one key must not hold ever more of them.
+        if self.book.name(id.node).is_none()
+            && let Some(holder) = self.connections[key].stream.holder()
+        {
+            self.close_links(|this, other, node| {
+                node != id.node
+                    && this.book.name(node).is_none()
+                    && this.connections[other].stream.holder().as_ref() == Some(&holder)
+            });
+        }
         self.make_room_for_link();
         self.welcome(key, Party::Node(id));
 
@@ -182,6 +193,21 @@ impl Endpoint {
                 holder.kind == Kind::Node && self.book.name(node).is_none_or(|n| n == holder.name)
             });
         if fits { Ok(()) } else { Err(Rejection::WrongCertificate) }
+    }
+
+    /// A link may have been opened under an ID that has only now been given to a member.
+    pub(super) fn close_impostors(&mut self) {
+        self.close_links(|this, key, node| this.check_certificate(key, node).is_err());
+    }
+
+    /// Closes the connections that other nodes have made and that `is_unwanted`.
+    fn close_links(&mut self, is_unwanted: impl Fn(&Self, Key, NodeId) -> bool) {
+        let accepted = self.links.iter().filter_map(|(id, link)| Some((link.accepted?, id.node)));
+        let unwanted: Vec<_> =
+            accepted.filter(|&(key, node)| is_unwanted(self, key, node)).collect();
+        for (key, _) in unwanted {
+            self.close(key, Hangup::Refused(Rejection::WrongCertificate));
+        }
     }
 
     fn send_waiting(&mut self, id: LinkId, key: Key) {

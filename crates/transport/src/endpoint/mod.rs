@@ -217,6 +217,7 @@ impl Endpoint {
     /// removed can still be told so.
     pub fn set_membership(&mut self, membership: &Membership) {
         self.book.update(membership);
+        self.close_impostors();
     }
 
     /// Sleeps until there may be something to receive, a [`Waker`] is used, or `until` comes.

@@ -137,3 +137,30 @@ fn an_expired_certificate_is_refused_by_name_when_it_is_loaded() {
         error.is_some_and(|error| error.contains("old.pem") && error.contains("expired"))
     });
 }
+
+#[test]
+fn a_link_under_an_unused_id_ends_when_another_node_is_given_that_id() {
+    let dir = tempdir().unwrap();
+    let node = |id, name| Node::with(id, limits(), Some(certified(dir.path(), name, Kind::Node)));
+    let (mut impostor, mut b) = (node(1, "removed"), node(2, "node-2"));
+    impostor.knows(b.id, b.address);
+    assert!(gets_through(&mut impostor, &mut b));
+
+    b.knows(impostor.id, impostor.address);
+    b.heard = Heard::default();
+    assert!(!gets_through(&mut impostor, &mut b));
+}
+
+#[test]
+fn a_key_holds_links_under_only_one_id_that_is_not_a_members() {
+    let dir = tempdir().unwrap();
+    let node = |id, name| Node::with(id, limits(), Some(certified(dir.path(), name, Kind::Node)));
+    let mut b = node(2, "node-2");
+    let mut impostors = [node(7, "removed"), node(8, "removed")];
+    for impostor in &mut impostors {
+        impostor.knows(b.id, b.address);
+        b.heard = Heard::default();
+        assert!(gets_through(impostor, &mut b));
+    }
+    both_until(&mut impostors[0], &mut b, |first, _| !first.heard.down.is_empty());
+}
