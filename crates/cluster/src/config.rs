@@ -186,12 +186,10 @@ impl Config {
         })
     }
 
-    /// Every address at which the cluster may be found, the likeliest first.
+    /// Every address of a server at which the cluster may be found, the likeliest first.
     pub fn seeds(&self) -> Vec<String> {
-        let mut members: Vec<_> = self.first.nodes.values().collect();
-        members.sort_by_key(|member| {
-            (member.roles.contains(&Role::Sidecar), !member.roles.contains(&Role::Batcher))
-        });
+        let mut members: Vec<_> = self.first.nodes.values().filter(|it| it.is_trusted()).collect();
+        members.sort_by_key(|member| !member.roles.contains(&Role::Batcher));
         let first = members.into_iter().map(|member| member.address.clone());
         self.extra_seeds.iter().cloned().chain(first).collect()
     }

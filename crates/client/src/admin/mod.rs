@@ -63,12 +63,13 @@ impl Error {
     }
 }
 
-/// The membership that some node has, or a later one if that was known before.
+/// The membership that some server has, or a later one if that was known before.
 pub async fn membership(cluster: &Cluster) -> Result<Arc<Membership>, Error> {
     let directory = cluster.directory();
     let known = directory.membership();
-    let members = known.iter().flat_map(|known| known.nodes.values()).map(|member| &member.address);
-    let mut addresses: Vec<_> = members.chain(&directory.seeds).cloned().collect();
+    let members = known.iter().flat_map(|known| known.nodes.values());
+    let servers = members.filter(|member| member.is_trusted()).map(|member| &member.address);
+    let mut addresses: Vec<_> = servers.chain(&directory.seeds).cloned().collect();
     addresses.sort_unstable();
     addresses.dedup();
     addresses.shuffle(&mut rand::rng());

@@ -47,10 +47,11 @@ pub async fn status_in_turns(cluster: &Cluster, at_once: usize) -> Result<Survey
     }
     loop {
         // A failure here leaves the survey as the best that can be had.
-        match survey.up().map(|(.., status)| status.epoch).max() {
+        let servers = || survey.up().filter(|(_, member, _)| member.is_trusted());
+        match servers().map(|(.., status)| status.epoch).max() {
             Some(latest) if latest <= survey.membership.epoch => return Ok(survey),
             Some(latest) => {
-                let informed = survey.up().filter(|(.., status)| status.epoch == latest);
+                let informed = servers().filter(|(.., status)| status.epoch == latest);
                 let addresses: Vec<_> = informed.map(|(_, member, _)| &member.address).collect();
                 for address in addresses.into_iter().take(NODES_TO_TRY) {
                     if membership_at(cluster, address).await.is_ok() {
@@ -94,7 +95,8 @@ impl Survey {
 
     /// The active leader. One that has been deposed may not know yet, so the higher ballot wins.
     pub fn leader(&self) -> Option<NodeId> {
-        let leaders = self.up().filter_map(|(id, _, status)| Some((id, status.leader.as_ref()?)));
+        let servers = self.up().filter(|(_, member, _)| member.is_trusted());
+        let leaders = servers.filter_map(|(id, _, status)| Some((id, status.leader.as_ref()?)));
         let active = leaders.filter(|(_, leader)| leader.leading);
         active.max_by_key(|(_, leader)| leader.ballot).map(|(id, _)| id)
     }

@@ -298,7 +298,8 @@ impl LocalCluster {
     /// Keeps the cluster findable from its file, even once every first member has been replaced.
     fn add_seeds(&mut self, next: &Membership) -> Result<(), LocalError> {
         let known = self.config.seeds();
-        let addresses = next.nodes.values().map(|member| &member.address);
+        let servers = next.nodes.values().filter(|member| member.is_trusted());
+        let addresses = servers.map(|member| &member.address);
         let new: Vec<_> = addresses.filter(|&address| !known.contains(address)).cloned().collect();
         if new.is_empty() {
             return Ok(());
