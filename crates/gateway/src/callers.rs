@@ -50,7 +50,8 @@ impl Callers {
         Callers { cluster, connections_each, upstreams: Mutex::default() }
     }
 
-    /// There is no holder without TLS. Returns `None` if it has all the connections that it may.
+    /// There is no holder without TLS. Returns `None` if it has all the connections that it may,
+    /// which for a node's certificate is none.
     pub fn admit(&self, holder: Option<Holder>) -> Option<Caller> {
         let principal = holder.as_ref().map(Holder::principal).unwrap_or_default();
         let mut upstreams = self.upstreams.lock();
@@ -59,9 +60,8 @@ impl Callers {
         *in_use_at = Instant::now();
         let only = match holder.map(|holder| holder.kind) {
             Some(Kind::Client(Grant::Only(volumes))) => Some(volumes),
-            Some(Kind::Client(Grant::All) | Kind::Gateway | Kind::Admin | Kind::Node) | None => {
-                None
-            }
+            Some(Kind::Client(Grant::All) | Kind::Gateway | Kind::Admin) | None => None,
+            Some(Kind::Node) => return None,
         };
         let connection = upstream.connections.clone().try_acquire_owned().ok()?;
         Some(Caller { only, upstream: upstream.clone(), _connection: connection })

@@ -113,3 +113,30 @@ fn a_certificate_is_good_for_one_holder_only() {
     std::fs::copy(path(&other), path(&name)).unwrap();
     site.refuses(&format!("node --name {name} --data {name}"), "is not that node's");
 }
+
+#[tokio::test]
+async fn a_nodes_key_gives_no_orders_and_reads_no_files_unless_the_node_may_run_the_planner() {
+    let layout = Layout { sidecars: Some(1), tls: true, lanes: Some(1), ..Layout::default() };
+    let site = Site::serving(&layout).await;
+    site.run("mkdir /secret");
+    let orders = ["settings set session-ttl 1s", "member remove proxy-1", "backup --to copy"];
+    for node in ["sidecar-0", "leader-0"] {
+        site.run(&format!("--as {node} status"));
+        for order in orders {
+            site.refuses(&format!("--as {node} {order}"), "denied");
+        }
+    }
+    site.refuses("--as sidecar-0 stat /secret", "denied");
+    site.refuses("--as replica-0-0 rm /secret --timeout 3", "denied");
+    site.run("--as leader-1 split /secret --at m");
+
+    let leader = namespace(&cluster_as(&site, "leader-1"));
+    leader.stat("/secret").await.unwrap();
+    for node in ["sidecar-0", "leader-1"] {
+        site.run(&format!("member remove {node}"));
+        let status = || site.command(&format!("--as {node} status")).output().unwrap();
+        eventually(|| String::from_utf8_lossy(&status().stderr).contains("denied"));
+    }
+    // Its connection was open before it was removed.
+    assert_eq!(leader.stat("/secret").await, Err(DENIED));
+}

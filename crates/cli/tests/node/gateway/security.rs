@@ -121,3 +121,11 @@ fn a_gateway_does_not_start_unprotected() {
     site.refuses("gateway --listen 127.0.0.1:0", "gridlog certs gateway");
     site.refuses("gateway --listen 127.0.0.1:0 --as admin", "not a gateway's certificate");
 }
+
+#[tokio::test]
+async fn a_gateway_does_not_serve_a_nodes_key() {
+    let (site, gateway) = secured().await;
+    site.run("mkdir /acme");
+    let mut node = gateway.files_as(&site, Some("certs/node-0"));
+    assert_eq!(error(node.stat(request!(StatRequest, "/acme")).await), "");
+}
