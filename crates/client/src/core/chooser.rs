@@ -32,11 +32,14 @@ pub struct Chooser {
     came_home: Option<Time>,
     /// How often it has been driven out or failed to get home, since its last long stay there.
     exiles: u32,
+    /// How often it has tried to leave a server for a sidecar, since it was last at one. Any process
+    /// may listen under a sidecar's name, so each try goes to the next of those on this host.
+    sidecar_tries: usize,
 }
 
 impl Chooser {
     pub fn new(home: Option<u32>, taste: u64) -> Chooser {
-        Chooser { home, taste, blamed: Vec::new(), came_home: None, exiles: 0 }
+        Chooser { home, taste, blamed: Vec::new(), came_home: None, exiles: 0, sidecar_tries: 0 }
     }
 
     /// Blames those of the pair's nodes that `is_guilty`.
@@ -53,11 +56,13 @@ impl Chooser {
         let bears_grudges = self.home.is_none() && view.sidecars.is_empty();
         self.blamed
             .retain(|&(blamed, _)| bears_grudges && blamed != batcher && blamed != unbatcher);
+        let is_at_sidecar = view.sidecars.contains(&batcher);
+        self.sidecar_tries = if is_at_sidecar { 0 } else { self.sidecar_tries + 1 };
     }
 
     pub fn choose(&mut self, view: &View, redirect: Option<NodeId>, now: Time) -> Choice {
         self.blamed.retain(|&(_, at)| now.since(at) < GRUDGE);
-        self.choose_despite(&self.blamed, view, redirect)
+        self.choose_despite(&self.blamed, self.sidecar_tries, view, redirect)
     }
 
     /// Says how long to stay with `choice` before looking for a better one, if there may be any.
@@ -70,7 +75,7 @@ impl Chooser {
     ) -> Option<Duration> {
         // This host's sidecar may only be late in starting.
         let may_find_sidecar = view.sidecars.is_empty() && view.has_unseen_sidecars;
-        if choice == self.choose_despite(&[], view, None) && !may_find_sidecar {
+        if choice == self.choose_despite(&[], 0, view, None) && !may_find_sidecar {
             self.came_home.get_or_insert(now);
             return None;
         }
@@ -95,6 +100,7 @@ impl Chooser {
     fn choose_despite(
         &self,
         blamed: &[(NodeId, Time)],
+        sidecar_tries: usize,
         view: &View,
         redirect: Option<NodeId>,
     ) -> Choice {
@@ -107,8 +113,7 @@ impl Chooser {
         let index = directed.unwrap_or_else(|| self.best(batchers, blamed, rank));
         let mut batcher = batchers[index];
         if directed.is_none() && !sidecars.is_empty() {
-            let finalists = [sidecars[self.best(sidecars, blamed, |_| 0)], batcher];
-            batcher = finalists[self.best(&finalists, blamed, |index| index)];
+            batcher = self.sidecar_or(batcher, sidecars, blamed, sidecar_tries);
         }
         if membership.has_role(batcher, Role::Unbatcher) {
             return Choice { batcher, unbatcher: batcher };
@@ -117,6 +122,27 @@ impl Chooser {
         let groups = batchers.len().min(unbatchers.len());
         let rank = |other| usize::from(other % groups != index % groups);
         Choice { batcher, unbatcher: unbatchers[self.best(unbatchers, blamed, rank)] }
+    }
+
+    /// One of the `sidecars`, unless `server` has the better record. A host may have two sidecars, but
+    /// any number of processes that pose as one, so two failures count against them all.
+    fn sidecar_or(
+        &self,
+        server: NodeId,
+        sidecars: &[NodeId],
+        blamed: &[(NodeId, Time)],
+        tries: usize,
+    ) -> NodeId {
+        let due = (self.best(sidecars, &[], |_| 0) + tries.saturating_sub(1)) % sidecars.len();
+        let sidecar = sidecars[self.best(sidecars, blamed, |index| usize::from(index != due))];
+        let nodes = || blamed.iter().map(|&(node, _)| node);
+        let last_but_one = nodes().rev().filter(|node| sidecars.contains(node)).nth(1);
+        let blame = |node| nodes().position(|blamed| blamed == node);
+        if blame(sidecar).max(last_but_one.and_then(blame)) <= blame(server) {
+            sidecar
+        } else {
+            server
+        }
     }
 
     fn best(

@@ -136,3 +136,35 @@ fn it_finds_a_sidecar_that_starts_after_it() {
     world.read_for(21_000);
     assert_eq!(world.membership.name_of(world.batcher()), "sidecar-2");
 }
+
+/// Something listens on this host under the name of each of 40 sidecars, and never answers.
+fn world_with_squatters(seed: u64) -> World {
+    let layout = Layout { unbatchers: Some(0), sidecars: Some(40), ..Layout::default() };
+    let membership = Arc::new(layout.membership().unwrap());
+    let directory = Arc::into_inner(directory(&membership)).unwrap().with_sidecars(|_| true);
+    directory.learn(membership.clone());
+    let mut world = World::sharing(directory.into(), membership.clone(), Options::default(), seed);
+    world.health.extend(membership.with_role(Role::Sidecar).map(|node| (node, Health::Frozen)));
+    world
+}
+
+#[test]
+fn listeners_that_take_every_sidecars_name_delay_a_session_by_half_a_second() {
+    for mut world in (0..SEEDS).map(world_with_squatters) {
+        let stall = world.read_for(60_000);
+        assert!(stall < 500, "it stalled for {stall} ms");
+        world.health.insert(world.batcher(), Health::Dead);
+        let stall = world.read_for(5_000);
+        assert!(stall < 1_000, "it stalled for {stall} ms when its batcher died");
+    }
+}
+
+#[test]
+fn it_finds_its_own_sidecar_among_listeners_that_take_the_others_names() {
+    for mut world in (0..SEEDS).map(world_with_squatters) {
+        let sidecar = world.membership.id_of("sidecar-7").unwrap();
+        world.health.remove(&sidecar);
+        world.read_for(60_000);
+        assert_eq!(world.batcher(), sidecar);
+    }
+}
