@@ -9,7 +9,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use gridlog_protocol::Member;
-use gridlog_transport::local::{self, ListenerUser, Verdict};
+use gridlog_transport::local::{self, ListenerProcess, Verdict};
 use gridlog_transport::tls::{Holder, Kind, Tls};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
@@ -20,7 +20,7 @@ use crate::stream::Stream;
 
 pub async fn connect(sidecar: &Member, tls: Option<&Tls>) -> io::Result<Box<dyn Stream>> {
     let socket = local::connect(&sidecar.address)?;
-    let user = ListenerUser::of(&socket)?;
+    let listener = ListenerProcess::of(&socket)?;
     let stream = LocalStream::new(socket)?;
     let Some(tls) = tls else { return Ok(Box::new(stream)) };
     // Files that cannot be used leave the old certificate in place, which may yet be good.
@@ -28,13 +28,13 @@ pub async fn connect(sidecar: &Member, tls: Option<&Tls>) -> io::Result<Box<dyn 
     let connector = TlsConnector::from(tls.client_config());
     let mut stream = connector.connect(Tls::server_name(), stream).await?;
 
-    // A relay could lead to another host, whose sidecar runs under the ID that the relay has here.
+    // Any node's key completes the handshake, and a relay could lead to any node.
     let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
     let expected = Holder { name: sidecar.name.clone(), kind: Kind::Node };
     if certificate.and_then(Holder::of) != Some(expected) {
         return Err(io::Error::other("another node answers on the sidecar's socket"));
     }
-    stream.write_all(&user.to_bytes()).await?;
+    stream.write_all(&listener.to_bytes()).await?;
     stream.flush().await?;
     let drops_tls = stream.read_u8().await? == Verdict::DropTls as u8;
     Ok(if drops_tls { Box::new(stream.into_inner().0) } else { Box::new(stream) })

@@ -7,9 +7,9 @@
 //! begin with the usual mutual handshake, which tells each who the other is. They need no
 //! encryption after that, provided that the kernel connects them directly and not through a relay:
 //!
-//! 1. The client sends the [`ListenerUser`]: the user that the kernel says is listening.
-//! 2. The sidecar answers with a [`Verdict`]. If that user is its own, the listener is the sidecar,
-//!    or a process that could read the sidecar's key anyway. Both sides then go on without TLS.
+//! 1. The client sends the [`ListenerProcess`]: the process that its kernel says is listening.
+//! 2. The sidecar answers with a [`Verdict`]. If it is that process, both sides go on without TLS.
+//!    If the client is on another machine, something relays it, and the sidecar hangs up instead.
 //!
 //! Both messages travel inside TLS, and each side sends nothing more until the exchange is over.
 
@@ -30,49 +30,80 @@ const MOST_ADDRESS_BYTES: usize = 96;
 /// The kernel reports this ID for every user that the asker's user namespace has no name for.
 const UNMAPPED_USER: u32 = 65_534;
 
-/// The inode of this process's user namespace, or zero if it cannot be found out.
-static OWN_NAMESPACE: LazyLock<u64> =
-    LazyLock::new(|| fs::metadata("/proc/self/ns/user").map_or(0, |it| it.ino()));
+/// This process, as a client that is connected to it directly would report it.
+static OWN_PROCESS: LazyLock<ListenerProcess> = LazyLock::new(|| {
+    let namespace = |kind| fs::metadata(format!("/proc/self/ns/{kind}")).map_or(0, |it| it.ino());
+    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+    ListenerProcess {
+        boot_id: u128::from_str_radix(&boot.trim().replace('-', ""), 16).unwrap_or(0),
+        pid_namespace: namespace("pid"),
+        user_namespace: namespace("user"),
+        pid: std::process::id(),
+        user: rustix::process::geteuid().as_raw(),
+    }
+});
 
-/// The user that listens on the socket, as the client's kernel reports it.
+/// The process that listens on the socket, as the client's kernel reports it. An ID means something
+/// only in one namespace of one kernel, so the client names its own. Zero stands for one that
+/// cannot be found out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ListenerUser {
-    pub id: u32,
-    /// The client's user namespace. In another, the same ID may be another user's.
-    pub namespace: u64,
+pub struct ListenerProcess {
+    /// The random number that the kernel draws each time it starts.
+    pub boot_id: u128,
+    pub pid_namespace: u64,
+    pub user_namespace: u64,
+    pub pid: u32,
+    /// A process ID is used again, so another user could arrange to have had the sidecar's.
+    pub user: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
-    /// There may be a relay between the two, or a user namespace hides that there is none.
+    /// There may be a relay between the two, or a namespace hides that there is none.
     KeepTls = 0,
     DropTls = 1,
 }
 
-impl ListenerUser {
-    pub fn of(socket: &UnixStream) -> io::Result<ListenerUser> {
-        let id = getsockopt(socket, PeerCredentials)?.uid();
-        Ok(ListenerUser { id, namespace: *OWN_NAMESPACE })
+impl ListenerProcess {
+    pub fn of(socket: &UnixStream) -> io::Result<ListenerProcess> {
+        let peer = getsockopt(socket, PeerCredentials)?;
+        Ok(ListenerProcess { pid: peer.pid() as u32, user: peer.uid(), ..*OWN_PROCESS })
     }
 
     pub fn to_bytes(self) -> Vec<u8> {
-        [&self.id.to_le_bytes()[..], &self.namespace.to_le_bytes()].concat()
+        let mut bytes = self.boot_id.to_le_bytes().to_vec();
+        bytes.extend([self.pid_namespace, self.user_namespace].map(u64::to_le_bytes).concat());
+        bytes.extend([self.pid, self.user].map(u32::to_le_bytes).concat());
+        bytes
     }
 
     /// Takes one from the front of `bytes`, if all of it is there.
-    pub fn take(bytes: &mut &[u8]) -> Option<ListenerUser> {
-        let (&id, rest) = bytes.split_first_chunk()?;
-        let (&namespace, rest) = rest.split_first_chunk()?;
+    pub fn take(bytes: &mut &[u8]) -> Option<ListenerProcess> {
+        let (&boot_id, rest) = bytes.split_first_chunk()?;
+        let (&pid_namespace, rest) = rest.split_first_chunk()?;
+        let (&user_namespace, rest) = rest.split_first_chunk()?;
+        let (&pid, rest) = rest.split_first_chunk()?;
+        let (&user, rest) = rest.split_first_chunk()?;
         *bytes = rest;
-        Some(ListenerUser { id: u32::from_le_bytes(id), namespace: u64::from_le_bytes(namespace) })
+        Some(ListenerProcess {
+            boot_id: u128::from_le_bytes(boot_id),
+            pid_namespace: u64::from_le_bytes(pid_namespace),
+            user_namespace: u64::from_le_bytes(user_namespace),
+            pid: u32::from_le_bytes(pid),
+            user: u32::from_le_bytes(user),
+        })
     }
 
-    /// What a sidecar in this process answers.
-    pub fn verdict(self) -> Verdict {
-        let own =
-            ListenerUser { id: rustix::process::geteuid().as_raw(), namespace: *OWN_NAMESPACE };
-        let is_ours = self == own && own.id != UNMAPPED_USER && own.namespace != 0;
-        if is_ours { Verdict::DropTls } else { Verdict::KeepTls }
+    /// What a sidecar in this process answers. `None` if the client is known to be on another machine.
+    pub fn verdict(self) -> Option<Verdict> {
+        let own = *OWN_PROCESS;
+        let are_kernels_known = self.boot_id != 0 && own.boot_id != 0;
+        if are_kernels_known && self.boot_id != own.boot_id {
+            return None;
+        }
+        let are_namespaces_known = own.pid_namespace != 0 && own.user_namespace != 0;
+        let is_certain = are_kernels_known && are_namespaces_known && own.user != UNMAPPED_USER;
+        Some(if is_certain && self == own { Verdict::DropTls } else { Verdict::KeepTls })
     }
 }
 

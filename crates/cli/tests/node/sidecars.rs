@@ -10,7 +10,7 @@ use gridlog_cluster::Layout;
 use gridlog_metadata::api::{Op, partition_of};
 use gridlog_protocol::{NodeId, codec};
 use gridlog_transport::handshake::{Greeting, Rejection, Reply};
-use gridlog_transport::local::{self, ListenerUser, Verdict};
+use gridlog_transport::local::{self, ListenerProcess, Verdict};
 use tokio_rustls::rustls;
 
 use crate::site::*;
@@ -157,25 +157,33 @@ async fn a_sidecar_drops_tls_only_for_a_client_that_is_connected_to_it_directly(
     assert_eq!(greet(&mut connect(&address)), Some(Err(Rejection::TlsRequired)));
 
     let config = tls_of(&site, "admin").client_config();
-    let handshake = |user: ListenerUser, expected: Verdict| {
+    let report = |listener: ListenerProcess| {
         let session = rustls::ClientConnection::new(config.clone(), Tls::server_name()).unwrap();
         let (mut stream, mut verdict) = (rustls::StreamOwned::new(session, connect(&address)), [9]);
-        stream.write_all(&user.to_bytes()).unwrap();
-        stream.read_exact(&mut verdict).unwrap();
-        assert_eq!(verdict, [expected as u8]);
+        stream.write_all(&listener.to_bytes()).unwrap();
+        (stream.read_exact(&mut verdict).ok().map(|()| verdict[0]), stream)
+    };
+    let handshake = |listener, expected: Verdict| {
+        let (verdict, stream) = report(listener);
+        assert_eq!(verdict, Some(expected as u8));
         stream
     };
-    let own = ListenerUser::of(&connect(&address)).unwrap();
+    let own = ListenerProcess::of(&connect(&address)).unwrap();
     assert_eq!(greet(&mut handshake(own, Verdict::DropTls).sock), Some(Ok(sidecar)));
 
-    // This is what a client reports when another user's process relays its handshake.
-    let relay = ListenerUser { id: own.id + 1, ..own };
-    // In a container with IDs of its own, that user may have the number that the sidecar has here.
-    let relay_in_container = ListenerUser { namespace: own.namespace + 1, ..own };
-    for relay in [relay, relay_in_container] {
+    // This is what a client reports when this process relays it, under the sidecar's own user.
+    let (relays_end, _) = UnixStream::pair().unwrap();
+    let relay = ListenerProcess::of(&relays_end).unwrap();
+    let other_user = ListenerProcess { user: own.user + 1, ..own };
+    // In a container with IDs of its own, a relay may have the numbers that the sidecar has here.
+    let other_users = ListenerProcess { user_namespace: own.user_namespace + 1, ..own };
+    let other_pids = ListenerProcess { pid_namespace: own.pid_namespace + 1, ..own };
+    for relay in [relay, other_user, other_users, other_pids] {
         assert_eq!(greet(&mut handshake(relay, Verdict::KeepTls).sock), None);
         assert_eq!(greet(&mut handshake(relay, Verdict::KeepTls)), Some(Ok(sidecar)));
     }
+    // So it may on another machine, whose clients this sidecar does not serve at all.
+    assert_eq!(report(ListenerProcess { boot_id: !own.boot_id, ..own }).0, None);
 }
 
 #[tokio::test]

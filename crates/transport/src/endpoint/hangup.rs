@@ -17,6 +17,8 @@ pub enum Hangup {
     Wire(#[from] WireError),
     #[error("it was sent away: {0}")]
     Refused(Rejection),
+    #[error("it is on another machine, and some process relays it to this sidecar's local socket")]
+    Relayed,
     #[error("it took too long to connect")]
     Slow,
     #[error("a newer connection has taken its place")]

@@ -9,7 +9,7 @@ use super::hangup::Hangup;
 use super::socket::Socket;
 use super::stream::Stream;
 use crate::handshake::{Greeting, MAGIC, Rejection, Reply, Speaker, WireError};
-use crate::local::ListenerUser;
+use crate::local::ListenerProcess;
 
 const ACCEPTS_PER_ROUND: usize = 64;
 /// When strangers fill their room, the oldest gives way to a new caller, but not before it has had
@@ -87,8 +87,8 @@ impl Endpoint {
         key: Key,
         bytes: &'a [u8],
     ) -> Result<&'a [u8], Hangup> {
-        if self.connections[key].stream.awaits_listener_user() {
-            return self.read_listener_user(key, bytes).map(|()| &[][..]);
+        if self.connections[key].stream.awaits_listener_process() {
+            return self.read_listener_process(key, bytes).map(|()| &[][..]);
         }
         let Some((greeting, rest)) = self.connections[key].read_opening(bytes, Greeting::take)?
         else {
@@ -103,16 +103,17 @@ impl Endpoint {
     }
 
     /// Settles with a [local](crate::local) client whether to go on with TLS.
-    fn read_listener_user(&mut self, key: Key, bytes: &[u8]) -> Result<(), Hangup> {
-        let take = |bytes: &mut &[u8]| Ok(ListenerUser::take(bytes));
+    fn read_listener_process(&mut self, key: Key, bytes: &[u8]) -> Result<(), Hangup> {
+        let take = |bytes: &mut &[u8]| Ok(ListenerProcess::take(bytes));
         let connection = &mut self.connections[key];
-        let Some((user, early)) = connection.read_opening(bytes, take)? else { return Ok(()) };
+        let Some((process, early)) = connection.read_opening(bytes, take)? else { return Ok(()) };
         if !early.is_empty() {
             return Err(Hangup::Refused(Rejection::Unreadable));
         }
         let holder = connection.stream.holder();
         let holder = holder.ok_or(Hangup::Refused(Rejection::WrongCertificate))?;
-        connection.stream.give_verdict(holder, user.verdict(), &mut connection.outbox)?;
+        let verdict = process.verdict().ok_or(Hangup::Relayed)?;
+        connection.stream.give_verdict(holder, verdict, &mut connection.outbox)?;
         self.mark_dirty(key);
         Ok(())
     }

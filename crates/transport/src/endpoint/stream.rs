@@ -61,8 +61,9 @@ impl Stream {
         self.tls.is_some() || self.local_holder.is_some()
     }
 
-    /// Whether this is a local client whose next bytes are its [`ListenerUser`](crate::local::ListenerUser).
-    pub fn awaits_listener_user(&self) -> bool {
+    /// Whether this is a local client whose next bytes are its
+    /// [`ListenerProcess`](crate::local::ListenerProcess).
+    pub fn awaits_listener_process(&self) -> bool {
         self.socket.is_local() && self.tls.is_some() && self.local_holder.is_none()
     }
 
