@@ -41,6 +41,7 @@ struct Upstream {
 pub struct Caller {
     /// From this connection's certificate. Another of the same name may grant other volumes.
     only: Option<BTreeSet<String>>,
+    is_admin: bool,
     upstream: Arc<Upstream>,
     _connection: OwnedSemaphorePermit,
 }
@@ -58,13 +59,14 @@ impl Callers {
         let (upstream, in_use_at) =
             upstreams.entry(principal).or_insert_with(|| (self.connect(principal), Instant::now()));
         *in_use_at = Instant::now();
+        let is_admin = holder.as_ref().is_none_or(|holder| holder.kind == Kind::Admin);
         let only = match holder.map(|holder| holder.kind) {
             Some(Kind::Client(Grant::Only(volumes))) => Some(volumes),
             Some(Kind::Client(Grant::All) | Kind::Gateway | Kind::Admin) | None => None,
             Some(Kind::Node) => return None,
         };
         let connection = upstream.connections.clone().try_acquire_owned().ok()?;
-        Some(Caller { only, upstream: upstream.clone(), _connection: connection })
+        Some(Caller { only, is_admin, upstream: upstream.clone(), _connection: connection })
     }
 
     pub fn forget_idle(&self) {
@@ -94,19 +96,20 @@ impl Callers {
 }
 
 impl Caller {
-    /// A caller that has `client` to itself, and no connection.
+    /// A caller that has `client` to itself, and no connection. Without a list of volumes, it is an
+    /// administrator.
     pub fn alone(client: Client, only: Option<BTreeSet<String>>) -> Caller {
         let [calls, connections] = [CALLS_AT_ONCE, 1].map(|limit| Arc::new(Semaphore::new(limit)));
         let connection = connections.clone().try_acquire_owned().expect("it is the first");
         let upstream = Arc::new(Upstream { client, calls, connections, memory: Budget::default() });
-        Caller { only, upstream, _connection: connection }
+        Caller { is_admin: only.is_none(), only, upstream, _connection: connection }
     }
 
     /// The same test that a node puts to a client that comes directly.
     pub fn check(&self, op: Op<'_>) -> Result<(), Failure> {
-        let covers =
-            |volumes| gridlog_metadata::stays_within(volumes, &op.route(), &codec::encode(&op));
-        self.only.as_ref().is_none_or(covers).then_some(()).ok_or(Failure::Denied)
+        let is_permitted = self.is_admin
+            || gridlog_metadata::permits(self.only.as_ref(), &op.route(), &codec::encode(&op));
+        is_permitted.then_some(()).ok_or(Failure::Denied)
     }
 
     /// Leave to make one call, which lasts until it is dropped.

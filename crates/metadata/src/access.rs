@@ -1,4 +1,4 @@
-//! Which requests a client with a list of volumes may make.
+//! Which requests a client that is not an administrator may make.
 
 use std::collections::BTreeSet;
 
@@ -7,6 +7,24 @@ use gridlog_machine::feed::{Question, Scope};
 
 use crate::Path;
 use crate::api::{Op, decode_command, partition_of, volume_of};
+
+/// Whether a client that has `volumes`, or all if that is `None`, may send this encoded request.
+///
+/// It is decided from the request alone, before anything is logged, so it cannot change the result
+/// of a command that is in the log.
+pub fn permits(volumes: Option<&BTreeSet<String>>, route: &Route, request: &[u8]) -> bool {
+    !changes_a_volumes_limits(request)
+        && volumes.is_none_or(|volumes| stays_within(volumes, route, request))
+}
+
+/// Deleting a volume counts, because the volume could then be made again without its limits.
+fn changes_a_volumes_limits(request: &[u8]) -> bool {
+    let Ok((Op::QuotaSet { path, .. } | Op::Delete { path, .. }, _)) = decode_command(request)
+    else {
+        return false;
+    };
+    Path::parse(path).is_ok_and(|path| path.depth() == 1)
+}
 
 /// Whether an encoded operation or watch, sent on `route`, touches only `volumes`.
 ///

@@ -15,7 +15,7 @@ mod search;
 mod store;
 mod tree;
 
-pub use access::stays_within;
+pub use access::{permits, stays_within};
 pub use batch::{ImportBatch, ImportItem, NewEntry};
 pub use change::{Change, scope_of};
 pub use namespace::{Namespace, check_invariants};

@@ -29,6 +29,7 @@ mod votes;
 use std::path::{Path, PathBuf};
 
 use gridlog_cluster::Config;
+use gridlog_protocol::access::NO_VOLUMES;
 use gridlog_protocol::memory::Budget;
 use gridlog_protocol::{FormatId, Role, StateMachine};
 use gridlog_storage::{DataDir, Fs, Identity, VoteLog, VoteLogOptions};
@@ -74,7 +75,7 @@ impl Options {
             insecure: false,
             planner: None,
             fit_allocator: |_| Ok(()),
-            gate: |_, _, _| false,
+            gate: NO_VOLUMES,
         }
     }
 

@@ -9,10 +9,14 @@ use std::sync::Arc;
 use crate::wire::frontend::{Admin, Request};
 use crate::{Membership, Principal, Role, Route};
 
-/// Says whether a command or query, sent on this route, stays within these volumes. The log knows
-/// nothing of volumes, so the service supplies it. It must refuse whatever it cannot decode.
-/// The route of a logged read is a [`Route::Many`] of its partitions.
-pub type Gate = fn(&BTreeSet<String>, &Route, &[u8]) -> bool;
+/// Says whether a client that is not an administrator may send a command or query on this route.
+/// It is given the client's volumes, or `None` if the client has all. The log knows nothing of
+/// volumes, so the service supplies it. For a client with only some, it must refuse whatever it
+/// cannot decode. The route of a logged read is a [`Route::Many`] of its partitions.
+pub type Gate = fn(Option<&BTreeSet<String>>, &Route, &[u8]) -> bool;
+
+/// The gate of a service that has no volumes. It serves only the clients that have all.
+pub const NO_VOLUMES: Gate = |volumes, _, _| volumes.is_none();
 
 /// Who is at the other end of a connection, and what they may do.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -95,8 +99,10 @@ impl Rights {
     #[inline]
     fn cover(&self, route: &Route, bytes: &[u8], gate: Gate) -> bool {
         match self {
-            Rights::Admin | Rights::Gateway | Rights::AllVolumes | Rights::Planner => true,
-            Rights::Volumes(volumes) => gate(volumes, route, bytes),
+            // A gateway puts its callers' requests through the gate itself.
+            Rights::Admin | Rights::Gateway => true,
+            Rights::AllVolumes | Rights::Planner => gate(None, route, bytes),
+            Rights::Volumes(volumes) => gate(Some(volumes), route, bytes),
             Rights::Node(_) | Rights::Member => false,
         }
     }

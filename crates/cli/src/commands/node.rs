@@ -76,7 +76,7 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     match BuiltIn::find(config.machine)? {
         BuiltIn::Metadata => {
             let options =
-                Options { gate: gridlog_metadata::stays_within, planner: Some(plan), ..options };
+                Options { gate: gridlog_metadata::permits, planner: Some(plan), ..options };
             gridlog_node::run::<gridlog_metadata::Namespace>(&config, &options)?;
         }
         BuiltIn::Kv => gridlog_node::run::<gridlog_kv::Store>(&config, &options)?,

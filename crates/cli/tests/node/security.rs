@@ -140,3 +140,27 @@ async fn a_nodes_key_gives_no_orders_and_reads_no_files_unless_the_node_may_run_
     // Its connection was open before it was removed.
     assert_eq!(leader.stat("/secret").await, Err(DENIED));
 }
+
+#[tokio::test]
+async fn only_an_administrator_can_lift_a_volumes_limits() {
+    let site = Site::serving(&secured()).await;
+    site.run("certs client shop --volume acme");
+    site.run("certs client frontend --all-volumes");
+    site.run("--as shop mkdir /acme");
+    site.run("quota set /acme --names 1");
+
+    for holder in ["shop", "frontend", "node-0"] {
+        let files = namespace(&cluster_as(&site, holder));
+        assert_eq!(files.quota_set("/acme", Some(9), None).await, Err(DENIED), "{holder}");
+        assert_eq!(files.quota_set("/acme", None, None).await, Err(DENIED), "{holder}");
+        // A volume that is made again has no limits.
+        assert_eq!(files.delete("/acme").await, Err(DENIED), "{holder}");
+
+        files.mkdir("/acme/d").await.unwrap();
+        files.quota_set("/acme/d", Some(9), None).await.unwrap();
+        site.refuses(&format!("--as {holder} create /acme/d/f"), "quota_exceeded");
+        files.delete("/acme/d").await.unwrap();
+    }
+    site.run("quota set /acme");
+    site.run("rm /acme");
+}

@@ -126,7 +126,10 @@ pub enum Failure {
     Unavailable,
     #[error("the request is too large or malformed, and nothing was done")]
     Invalid,
-    #[error("these credentials do not cover that volume or session, and nothing was done")]
+    #[error(
+        "nothing was done, since these credentials do not cover that volume or session; \
+         deleting a volume or changing its own limits takes an administrator's"
+    )]
     Denied,
     #[error("no answer came in time, so the write may have happened, once: read to find out")]
     Unknown,

@@ -13,7 +13,7 @@ use self::log_identity::LogDiscovery;
 use self::replica::Hosted;
 pub use self::replica::{ReplicaContext, ReplicaRole};
 use crate::acceptor::Acceptor;
-use crate::access::{Credentials, Gate};
+use crate::access::{Credentials, Gate, NO_VOLUMES};
 use crate::batcher::Batcher;
 use crate::disk::{DiskEvent, Recovered};
 use crate::leader::Leader;
@@ -76,7 +76,7 @@ impl<R: ReplicaRole> Host<R> {
             receipts: Receipts::default(),
             duplicates: Duplicates::new(&cx),
             clients: BTreeMap::new(),
-            gate: |_, _, _| false,
+            gate: NO_VOLUMES,
             tenants: Tenants::new(&cx),
             gossip: Gossip::default(),
             discovery: LogDiscovery::default(),

@@ -5,7 +5,7 @@ use std::io;
 use std::time::Duration;
 
 use gridlog_metadata::stays_within;
-use gridlog_protocol::access::Credentials;
+use gridlog_protocol::access::{Credentials, Gate};
 use gridlog_protocol::disk::{DiskEvent, DiskJob};
 use gridlog_protocol::tenants::{Charge, Cost, price};
 use gridlog_protocol::wire::frontend::{Admin, MAX_REQUEST_FRAME_BYTES, Request, Response};
@@ -92,7 +92,11 @@ impl Process {
         let settings = draw_settings(env);
         let mut cx = Context::new(me, disk.membership.clone(), settings, env.rng.random());
         cx.now = env.now + clock_offset;
-        let gate = if env.scenario.tree.is_some() { stays_within } else { machine::gate };
+        // The simulated tenants also set their volumes' limits, which takes an administrator on a node.
+        let gate: Gate = match env.scenario.tree {
+            Some(_) => |only, route, bytes| only.is_none_or(|it| stays_within(it, route, bytes)),
+            None => |only, route, bytes| only.is_none_or(|it| machine::gate(it, route, bytes)),
+        };
         let mut process = Process {
             host: Host::new(cx, recovered).with_gate(gate),
             paused_until: env.now,

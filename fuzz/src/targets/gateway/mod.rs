@@ -53,7 +53,10 @@ async fn run(script: Script, client: Client, backend: &RefCell<Backend>) {
         let outcome = send(call.clone(), &mut files).await;
         let is_outside = |path: &&str| !TENANT_VOLUMES.contains(&volume_of(path));
         let error = outcome.as_ref().err().map(String::as_str);
-        if script.is_tenant && call.paths().iter().any(is_outside) {
+        let is_volume = |path: &&str| path.strip_prefix('/') == Some(volume_of(path));
+        let takes_admin = matches!(call, Call::QuotaSet(_) | Call::Delete(_))
+            && call.paths().iter().any(is_volume);
+        if script.is_tenant && (takes_admin || call.paths().iter().any(is_outside)) {
             assert!(matches!(error, Some("denied" | "invalid")), "{call:?} got {outcome:?}");
         } else if call.identity().is_some_and(|it| it.seq == 0 || it.floor > it.seq) {
             assert_eq!(error, Some("invalid"));

@@ -25,6 +25,8 @@ const NEW_VOLUME_PAUSE: Duration = Duration::from_millis(100);
 pub struct Bystanders {
     busy: Namespace,
     creator: Namespace,
+    /// Only an administrator may delete the new volume again.
+    admin: Namespace,
 }
 
 /// How the two fared in one period.
@@ -45,7 +47,7 @@ impl Bystanders {
             busy.mkdir(BUSY_VOLUME).await?;
             busy.create(BUSY_FILE, 0).await
         })?;
-        Ok(Bystanders { busy, creator })
+        Ok(Bystanders { busy, creator, admin: Cluster::new(rig.nodes.config())?.client().into() })
     }
 
     /// Runs both for `length`. Fails if any request of theirs does.
@@ -74,7 +76,7 @@ impl Bystanders {
             self.creator.mkdir(NEW_VOLUME).await?;
             slowest = slowest.max(asked.elapsed());
             let delete = Op::Delete { path: NEW_VOLUME, if_version: None, token: None };
-            self.creator.execute(delete).await?;
+            self.admin.execute(delete).await?;
             tokio::time::sleep(NEW_VOLUME_PAUSE).await;
         }
         Ok(slowest)

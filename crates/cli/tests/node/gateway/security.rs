@@ -129,3 +129,19 @@ async fn a_gateway_does_not_serve_a_nodes_key() {
     let mut node = gateway.files_as(&site, Some("certs/node-0"));
     assert_eq!(error(node.stat(request!(StatRequest, "/acme")).await), "");
 }
+
+#[tokio::test]
+async fn only_an_administrator_can_lift_a_volumes_limits_through_a_gateway() {
+    let (site, gateway) = secured().await;
+    site.run("certs client frontend --all-volumes");
+    site.run("mkdir /acme");
+    let (lift, delete) = (request!(QuotaSetRequest, "/acme"), request!(DeleteRequest, "/acme"));
+    for holder in ["certs/shop", "certs/frontend"] {
+        let mut files = gateway.files_as(&site, Some(holder));
+        assert_eq!(error(files.quota_set(lift.clone()).await), "denied");
+        assert_eq!(error(files.delete(delete.clone()).await), "denied");
+    }
+    let mut admin = gateway.files_as(&site, Some("certs/admin"));
+    admin.quota_set(lift).await.unwrap();
+    admin.delete(delete).await.unwrap();
+}
