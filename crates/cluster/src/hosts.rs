@@ -6,7 +6,7 @@ use gridlog_protocol::{Member, Membership, NodeId, Role, ShardId};
 
 use crate::LayoutError;
 
-/// One line of a hosts file: `HOST [ZONE [ROLE,ROLE...]]`.
+/// One line of a hosts file: `HOST [ZONE] [ROLE,ROLE...]`. A zone cannot have a role's name.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Host {
     pub name: String,
@@ -28,18 +28,19 @@ pub fn parse(text: &str) -> Result<Vec<Host>, String> {
         hosts.push(host);
     }
     if hosts.is_empty() {
-        return Err("it names no hosts; write one `HOST [ZONE [ROLE,...]]` a line".into());
+        return Err("it names no hosts; write one `HOST [ZONE] [ROLE,...]` a line".into());
     }
     Ok(hosts)
 }
 
 fn parse_line(line: &str) -> Result<Option<Host>, String> {
-    let mut words = line.split_whitespace();
+    let mut words = line.split_whitespace().peekable();
     let Some(name) = words.next() else { return Ok(None) };
     if name.contains(':') && !name.ends_with(']') {
         return Err(format!("{name} must have no port (see --base-port); put IPv6 in [brackets]"));
     }
-    let zone = words.next().unwrap_or_default();
+    let is_zone = |word: &&str| !word.contains(',') && parse_role(word).is_err();
+    let zone = words.next_if(is_zone).unwrap_or_default();
     let roles = words.flat_map(|list| list.split(',')).map(parse_role).collect::<Result<_, _>>()?;
     Ok(Some(Host { name: name.into(), zone: zone.into(), roles }))
 }

@@ -122,6 +122,14 @@ fn each_frontends_host_gets_one_sidecar_and_nothing_else() {
 }
 
 #[test]
+fn a_host_may_have_roles_and_no_zone() {
+    let hosts = hosts::parse("web1 sidecar\ndb1 leader,proxy\ndb2 east").unwrap();
+    let read: Vec<_> = hosts.iter().map(|host| (&*host.zone, host.roles.len())).collect();
+    assert_eq!(read, [("", 1), ("", 2), ("east", 0)]);
+    assert!(hosts::parse("db1 leader,cook").unwrap_err().contains("not a role"));
+}
+
+#[test]
 fn sidecars_do_not_count_as_the_batcher_that_a_cluster_needs() {
     let mut membership = Layout { sidecars: Some(2), ..Layout::default() }.membership().unwrap();
     membership.nodes.retain(|_, node| !node.name.starts_with("batcher"));

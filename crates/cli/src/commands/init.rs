@@ -14,7 +14,7 @@ use crate::common::{block_on, say};
 /// zones, and says which failures the result tolerates.
 #[derive(clap::Args)]
 pub struct Args {
-    /// A line for each machine: HOST [ZONE [ROLE,ROLE...]]. Roles keep the host for those alone.
+    /// A line for each machine: HOST [ZONE] [ROLE,ROLE...]. Roles keep the host for those alone.
     /// The role `sidecar` marks a frontend's host, which gets a batcher for its own clients
     #[arg(long, value_name = "FILE")]
     hosts: PathBuf,
