@@ -40,13 +40,15 @@ pub struct Operator {
     has_begun: Cell<bool>,
     /// Held until the nodes that were given them have started.
     ports: Ports,
+    base_port: Option<u16>,
 }
 
 impl Operator {
     pub fn new(config: &ConfigPath, Patience { timeout }: Patience) -> anyhow::Result<Operator> {
         let (cluster, config_path) = (config.cluster()?, config.path());
         let (has_begun, ports) = Default::default();
-        Ok(Operator { cluster, config_path, timeout, has_begun, ports })
+        let base_port = config.load()?.base_port;
+        Ok(Operator { cluster, config_path, timeout, has_begun, ports, base_port })
     }
 
     /// For a wait that starts now.
@@ -131,7 +133,10 @@ impl Operator {
             "say where {} will run with --address HOST:PORT",
             member.name
         );
-        (member.address, member.http) = (self.ports.take()?, self.ports.take()?);
+        (member.address, member.http) = match self.base_port {
+            Some(base) => self.ports.take_pair_from(base, of)?,
+            None => (self.ports.take()?, self.ports.take()?),
+        };
         Ok(())
     }
 

@@ -22,6 +22,8 @@ pub struct Config {
     pub first: Arc<Membership>,
     /// More addresses at which to find the cluster, for when its first members have gone.
     pub extra_seeds: Vec<String>,
+    /// Set for a cluster on one machine whose ports were chosen. New nodes take theirs from here up.
+    pub base_port: Option<u16>,
     pub tuning: Tuning,
     pub tls: Option<Tls>,
     pub restored: Option<Restored>,
@@ -110,6 +112,7 @@ impl Config {
             machine,
             first: Arc::new(first),
             extra_seeds: Vec::new(),
+            base_port: None,
             tuning: Tuning::default(),
             tls: None,
             restored: None,

@@ -17,8 +17,9 @@ const VERSION: u32 = 1;
 const PREAMBLE: &str = "\
 # A gridlog cluster. Give every node and client the same file.
 #
-# `seeds`, [settings] and [tls] may be edited. The rest is the state that the log begins with: once
-# the cluster is formatted, nodes refuse a file in which more of it than addresses and zones differs.
+# `seeds`, `base_port`, [settings] and [tls] may be edited. The rest is the state that the log begins
+# with: once the cluster is formatted, nodes refuse a file in which more of it than addresses and
+# zones differs.
 # Use `gridlog member`, `gridlog grid`, `gridlog shard` and `gridlog settings` instead.
 ";
 
@@ -38,6 +39,7 @@ pub struct File {
     shards: u16,
     #[serde(default)]
     seeds: Vec<String>,
+    base_port: Option<u16>,
     #[serde(default)]
     settings: Tuning,
     /// The logged settings at the start of the log. A restored cluster has those of its backup.
@@ -131,6 +133,7 @@ impl File {
             plain: first.plain,
             shards: first.placement.map.spread.len() as u16,
             seeds: config.extra_seeds.clone(),
+            base_port: config.base_port,
             settings: config.tuning.clone(),
             first_settings: first.settings,
             tls: config.tls.clone(),
@@ -176,6 +179,7 @@ impl File {
             machine,
             first: Arc::new(first),
             extra_seeds: self.seeds,
+            base_port: self.base_port,
             tuning: self.settings,
             tls: self.tls,
             restored: self.restored,

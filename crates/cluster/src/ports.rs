@@ -7,12 +7,15 @@
 //! A stopped cluster has no launcher to hold its claim, and may be about to resume. The kernel
 //! remembers its connections for a minute (TIME_WAIT), so blocks without any are chosen first.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::ops::Range;
 
+use gridlog_protocol::Membership;
 use socket2::{Domain, Socket, Type};
+
+use crate::hosts::split_address;
 
 /// From here up, Linux gives ports to outgoing connections, unless it is configured otherwise.
 pub const FIRST_EPHEMERAL_PORT: u16 = 32_768;
@@ -39,6 +42,17 @@ impl Ports {
                 None => self.claim_another_block()?,
             }
         }
+    }
+
+    /// The first two ports in a row, from `base` up, that are free and that no member has.
+    pub fn take_pair_from(&mut self, base: u16, of: &Membership) -> io::Result<(String, String)> {
+        let used = of.nodes.values().flat_map(|member| [&member.address, &member.http]);
+        let used: BTreeSet<_> = used.filter_map(|it| Some(split_address(it)?.1)).collect();
+        let is_free = |port| !used.contains(&port) && probe(&loopback(port)).is_ok();
+        let port = ((base..u16::MAX).find(|&port| is_free(port) && is_free(port + 1)))
+            .ok_or_else(|| io::Error::other("no ports above the cluster's base port are free"))?;
+        [port, port + 1].into_iter().for_each(|port| self.claim(port));
+        Ok((loopback(port), loopback(port + 1)))
     }
 
     /// Keeps others away from a port that has already been chosen, as far as that is possible.

@@ -31,7 +31,7 @@ pub struct Args {
     /// The cluster's folder
     #[arg(long, value_name = "DIR", default_value = DEFAULT_DIR)]
     dir: PathBuf,
-    /// Use the ports from this one up, two for each node [default: any that are free]
+    /// Use the ports from this one up, two for each node, also for those added later [default: any that are free]
     #[arg(long, value_name = "P", value_parser = clap::value_parser!(u16).range(1..))]
     base_port: Option<u16>,
     /// Start a node again when it dies

@@ -65,3 +65,18 @@ fn resume(shell: &mut Shell, dir: &str) {
     let mut list = shell.command(&format!("ls --config {dir}/cluster.toml"));
     eventually("it serves its files", || list.output().unwrap().stdout == b"kept/\n");
 }
+
+#[test]
+fn nodes_that_are_added_take_the_next_free_ports_from_the_base_port_up() {
+    let (boundary, _claims) = boundary_between_blocks();
+    let base = boundary - BLOCK_PORTS;
+    let shell = Shell::with_cluster(&format!("--lanes 1 --replicas 2 --base-port {base}"));
+    shell.run("shard add --replicas 2");
+    shell.run("member add proxy");
+    let port = |node: &serde_json::Value| -> u16 {
+        node["address"].as_str().unwrap().rsplit(':').next().unwrap().parse().unwrap()
+    };
+    let mut ports: Vec<_> = shell.nodes().iter().map(port).collect();
+    ports.sort_unstable();
+    assert_eq!(ports, (base..).step_by(2).take(ports.len()).collect::<Vec<_>>());
+}

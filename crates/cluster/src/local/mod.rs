@@ -102,7 +102,8 @@ impl LocalCluster {
     /// The configuration of a new cluster on this machine, and the claim on its ports.
     pub fn plan(layout: &Layout, base_port: Option<u16>) -> Result<(Config, Ports), LocalError> {
         let mut ports = Ports::default();
-        Ok((layout.config(|first| assign_ports(first, &mut ports, base_port))?, ports))
+        let config = layout.config(|first| assign_ports(first, &mut ports, base_port))?;
+        Ok((Config { base_port, ..config }, ports))
     }
 
     fn certify(&self, nodes: Vec<String>) -> Result<(), ConfigError> {
