@@ -22,8 +22,8 @@ use crate::escape;
 const SAMPLES: u64 = 16_384;
 const LEAST_LISTING_BYTES: u64 = 1 << 20;
 const READ_BYTES: usize = 1 << 10;
-/// The search for the start of a record gives up after this.
-const MAX_SKIPPED_BYTES: u64 = 16 << 10;
+/// A sample reads no more than this, for the end of one record and the whole of the next.
+const MAX_SAMPLE_BYTES: u64 = 16 << 10;
 
 pub struct Spreader {
     live: Live,
@@ -88,10 +88,15 @@ fn sample(
     }
     let (mut input, stride) =
         (BufReader::with_capacity(READ_BYTES, File::open(listing)?), bytes / SAMPLES);
+    // The import reports a listing in the wrong format. Each sample of it would read to the limit.
+    if Listing::new(&mut input, terminator, Position::default()).next().is_err() {
+        return Ok(volumes);
+    }
     for index in 0..SAMPLES {
         input.seek(SeekFrom::Start(index * stride))?;
-        (&mut input).take(MAX_SKIPPED_BYTES).skip_until(terminator as u8)?;
-        let mut records = Listing::new(&mut input, terminator, Position::default());
+        let mut nearby = (&mut input).take(MAX_SAMPLE_BYTES);
+        nearby.skip_until(terminator as u8)?;
+        let mut records = Listing::new(nearby, terminator, Position::default());
         let Ok(Some(Record::Entry(entry))) = records.next() else { continue };
         let path = format!("{into}/{}", entry.name);
         let (entries, paths) = volumes.entry(format!("/{}", volume_of(&path))).or_default();
@@ -99,4 +104,24 @@ fn sample(
         paths.push(path);
     }
     Ok(volumes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many bytes this thread has read from files.
+    fn bytes_read() -> u64 {
+        let counts = std::fs::read_to_string("/proc/thread-self/io").unwrap();
+        counts.lines().find_map(|line| line.strip_prefix("rchar: ")).unwrap().parse().unwrap()
+    }
+
+    #[test]
+    fn sampling_a_listing_with_the_wrong_terminator_stops_at_its_first_record() {
+        let (file, lines) = (tempfile::NamedTempFile::new().unwrap(), "/v/a\n".repeat(220_000));
+        std::fs::write(&file, &lines).unwrap();
+        let before = bytes_read();
+        assert!(sample(file.path(), Terminator::Nul, "").unwrap().is_empty());
+        assert!(bytes_read() - before < 2 * lines.len() as u64);
+    }
 }
