@@ -63,7 +63,11 @@ pub enum Refusal {
     OtherGenesis,
     #[error("it holds {0:?} but is not a gridlog data folder; choose an empty one")]
     NotEmpty(String),
-    #[error("it is already in use, and a node is formatted only once; just start the node")]
+    #[error(
+        "it is already in use, and a node is formatted only once; just start the node. \
+         If the cluster has never served, because this acceptor first ran unformatted, \
+         delete the folder and format it"
+    )]
     AlreadyFormatted,
     #[error("another release of gridlog wrote it: {0}")]
     OtherRelease(BadFrame),

@@ -21,8 +21,9 @@ const UNFINISHED_FORMAT: &str = "format-unfinished";
 
 /// Run every node that the configuration places on one machine
 ///
-/// Each is its own process, with its data in DIR/NAME and its log in DIR/NAME.log. One that dies is
-/// started again. SIGINT or SIGTERM stops them all.
+/// Each is its own process, with its data in DIR/NAME and its log in DIR/NAME.log. One that dies or
+/// is stopped is started again, unless it has been removed. SIGINT or SIGTERM to this command stops
+/// them all.
 #[derive(clap::Args)]
 pub struct Args {
     /// This machine, as the hosts file named it [default: its host name]
@@ -71,8 +72,11 @@ fn format_acceptors(config: &Config, members: &[&Member], data: &Path) -> anyhow
     if let Some(node) = claimed.filter(|_| !marker.exists()) {
         bail!(
             "will not format: {} shows that this machine has been in a cluster before. \
-             Leave out --format, and a node whose folder is empty will copy what it needs",
-            node.data.display()
+             Leave out --format, and a node whose folder is empty will copy what it needs. \
+             If the cluster has never served, because this machine first ran without \
+             --format, delete {} and run this again",
+            node.data.display(),
+            data.display()
         );
     }
     fs::write(&marker, "").with_context(|| format!("cannot write {}", marker.display()))?;
@@ -129,10 +133,14 @@ impl Launcher<'_> {
             for (name, mut process) in std::mem::take(&mut nodes) {
                 match process.exit_status() {
                     None => nodes.push((name, process)),
-                    // It has been stopped on purpose.
-                    Some(exit) if exit.success() || exit.code() == Some(EXIT_REMOVED.into()) => {}
+                    Some(exit) if exit.code() == Some(EXIT_REMOVED.into()) => {
+                        eprintln!("{name} has been removed from the cluster, and stays down");
+                    }
                     Some(exit) => {
-                        eprintln!("{name} died ({exit}); see its log");
+                        match exit.success() {
+                            true => eprintln!("{name} was stopped; stop the host to keep it down"),
+                            false => eprintln!("{name} died ({exit}); see its log"),
+                        }
                         nodes.push((name, self.start(name)?));
                     }
                 }

@@ -11,6 +11,7 @@ use gridlog_client::{Cluster, Namespace};
 use gridlog_cluster::{Config, Layout, Ports, Process, terminate};
 use gridlog_protocol::Role;
 use gridlog_protocol::grid::Standing;
+use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 use crate::site::{LONG, Site, eventually, gridlog, refuses, small, succeed};
@@ -132,6 +133,42 @@ async fn a_format_that_failed_at_a_hosts_second_acceptor_can_be_repeated() {
     machines.wait_for_voters(6).await;
     machines.stop(0);
     machines.refuses(0, "host --format", "has been in a cluster before").await;
+}
+
+#[tokio::test]
+async fn hosts_that_first_started_unformatted_are_told_how_to_begin_the_cluster() {
+    const ADVICE: &str = "If the cluster has never served";
+    let mut machines = Machines::new("--plain --lanes 1");
+    machines.start(0, "host --format");
+    (1..3).for_each(|host| machines.start(host, "host"));
+    let status = || gridlog(machines.dir.path(), "status --config cluster.toml").output().unwrap();
+    eventually("status advises", || String::from_utf8_lossy(&status().stdout).contains(ADVICE))
+        .await;
+
+    for host in 1..3 {
+        machines.stop(host);
+        machines.refuses(host, "host --format", ADVICE).await;
+        let node =
+            format!("--config cluster.toml --name node-{host} --data disk-{host}/node-{host}");
+        refuses(&mut gridlog(machines.dir.path(), &format!("format {node}")), ADVICE);
+        machines.wipe(&format!("disk-{host}"));
+    }
+    (1..3).for_each(|host| machines.start(host, "host --format"));
+    machines.wait_for_voters(3).await;
+    machines.files().mkdir("/acme").await.unwrap();
+}
+
+#[tokio::test]
+async fn a_host_says_that_a_node_was_stopped_and_starts_it_again() {
+    let mut machines = Machines::new("--plain --lanes 1");
+    (0..3).for_each(|host| machines.start(host, "host --format"));
+    machines.wait_for_voters(3).await;
+    let said = || fs::read_to_string(machines.dir.path().join("0.log")).unwrap();
+    let pid = said().split_whitespace().last().unwrap().parse().unwrap();
+    kill_process(Pid::from_raw(pid).unwrap(), Signal::TERM).unwrap();
+    eventually("it is started again", || said().matches("started node-0").count() == 2).await;
+    assert!(said().contains("node-0 was stopped"), "{}", said());
+    machines.wait_for_voters(3).await;
 }
 
 #[tokio::test]

@@ -125,6 +125,11 @@ impl Probe {
         let (absent, lost) = (names(None), names(Some(Standing::Lost)));
         let restarted = names(Some(Standing::Restarted));
         Some(match (absent.is_empty(), restarted.is_empty()) {
+            (true, _) if cx.log.is_none() => format!(
+                "too many acceptors have empty or damaged disks: {lost}. If the cluster has never \
+                 served, they were not formatted: stop each, delete its folder and format it. \
+                 Otherwise do not format them, but bring back their disks or restore a backup"
+            ),
             (true, _) => format!("too many acceptors have empty or damaged disks: {lost}"),
             (false, true) => format!("waiting for {absent}"),
             (false, false) => format!(
