@@ -1,5 +1,7 @@
 # A batcher on each frontend's host
 
+*[A later design](confining-keys.md) confines a sidecar's key, and replaces the check of the listener's user that is described here.*
+
 A frontend sends about 130 requests a second, so each is a packet in and a packet out. A batcher's machine
 ran out of packets at about 70,000 requests a second, the peak needed 82 such machines, and every request
 crossed the network twice before and after the real work. A [sidecar](../docs/sidecars.md) moves the batcher to the
