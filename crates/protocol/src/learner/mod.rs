@@ -37,8 +37,10 @@ pub struct Learner {
     tally: Tally,
     /// Payloads that are not known to be chosen, and chosen assignments that lack their payloads.
     early: Rendezvous,
-    /// When each proxy that confirms its payloads may next be asked to go on.
-    next_renewals: BTreeMap<NodeId, Time>,
+    /// A slot that a proxy has confirmed and whose votes have not come, and when it was confirmed.
+    unheard: Option<(Slot, Time)>,
+    /// The proxies that have confirmed anything since they were last asked to.
+    confirmers: BTreeSet<NodeId>,
     committed: Slot,
     highest_chosen: Slot,
     /// The committed slot in the first report that this learner received.
@@ -68,7 +70,8 @@ impl Learner {
             buffered_bytes: 0,
             tally: Tally::default(),
             early: Rendezvous::default(),
-            next_renewals: BTreeMap::new(),
+            unheard: None,
+            confirmers: BTreeSet::new(),
             committed: Slot::default(),
             highest_chosen: Slot::default(),
             first_heard: None,
@@ -146,32 +149,42 @@ impl Learner {
     ) {
         self.on_committed(committed);
         for &vote in votes {
-            if vote.slot > self.delivered && self.tally.count(acceptor, &vote, cx) {
+            let is_awaited = self.unheard.is_some_and(|(slot, _)| slot == vote.slot);
+            if (vote.slot > self.delivered || is_awaited) && self.tally.count(acceptor, &vote, cx) {
+                self.unheard.take_if(|_| is_awaited);
                 self.on_assignment_chosen(vote, cx);
             }
         }
     }
 
-    /// A proxy has counted the votes in the learner's place. It is asked to go on for as long as
-    /// its word comes before the acceptors' does.
+    /// A proxy has counted the votes in the learner's place. Proxies are asked to go on for as long as
+    /// the votes for what they confirm do not come at all. Votes that are merely later do not count, or
+    /// one hiccup would double the proxies' messages for good.
     pub fn on_confirmed(&mut self, proxy: NodeId, chosen: &[Assignment], cx: &mut Context) {
-        let mut is_news = false;
+        let period = CONFIRMATION_REQUEST.period(cx.settings.patience);
+        self.confirmers.insert(proxy);
+        if self.unheard.take_if(|(_, since)| cx.now.since(*since) >= period).is_some() {
+            for proxy in std::mem::take(&mut self.confirmers) {
+                cx.send(proxy, Message::Proxy(ToProxy::Confirm { after: self.delivered }));
+            }
+        }
         for &chosen in chosen {
-            if chosen.slot > self.delivered && !self.buffer.contains_key(&chosen.slot) {
-                is_news = true;
+            if self.lacks(chosen.slot) {
+                self.unheard.get_or_insert((chosen.slot, cx.now));
                 self.on_assignment_chosen(chosen, cx);
             }
         }
-        let next = self.next_renewals.entry(proxy).or_default();
-        if is_news && *next <= cx.now {
-            *next = cx.now + CONFIRMATION_REQUEST.period(cx.settings.patience);
-            cx.send(proxy, Message::Proxy(ToProxy::Confirm { after: self.delivered }));
-        }
+    }
+
+    fn lacks(&self, slot: Slot) -> bool {
+        slot > self.delivered && !self.buffer.contains_key(&slot)
     }
 
     fn on_assignment_chosen(&mut self, assignment: Assignment, cx: &Context) {
         self.highest_chosen = self.highest_chosen.max(assignment.slot);
-        if let Some(chosen) = self.early.on_assignment(assignment, early_limit_bytes(cx), cx) {
+        if assignment.slot > self.delivered
+            && let Some(chosen) = self.early.on_assignment(assignment, early_limit_bytes(cx), cx)
+        {
             self.insert(chosen.ballot.epoch, chosen.slot, chosen.value, cx);
         }
     }
@@ -237,7 +250,10 @@ impl Learner {
     }
 
     pub fn poll(&mut self, cx: &mut Context) {
-        self.tally.forget_through(self.delivered);
+        let awaited = self.unheard.filter(|&(_, since)| cx.now.since(since) < cx.patience());
+        self.tally.forget_through(
+            awaited.map_or(self.delivered, |(slot, _)| slot.previous().min(self.delivered)),
+        );
         self.early.poll(cx);
         self.poll_repair(cx);
         if self.first_heard.is_none() && cx.every(&mut self.next_inquiry, cx.patience() / 2) {
