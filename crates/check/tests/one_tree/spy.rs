@@ -5,11 +5,13 @@
 //! reports, by telling some partitions at some times that they may not grow.
 
 use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::ControlFlow;
 
 use gridlog_machine::{
-    Actions, Growth, Locks, Moment, PartitionId, Reading, StateMachine, Tally, Transaction, Voting,
+    Actions, Growth, Locks, Moment, Participant, Participants, PartitionId, Position, Reading,
+    StateMachine, Tally, Transaction, Voting,
 };
 use gridlog_metadata::Namespace;
 
@@ -94,9 +96,15 @@ fn report(at: Moment, command: &[u8], result: &[u8], transaction: Option<&Transa
     REPORTS.with_borrow_mut(|reports| reports.executions.push(execution));
 }
 
+// A method that fell back on the trait's default would hide the namespace's own from every test.
+#[deny(clippy::missing_trait_methods)]
 impl StateMachine for Spy {
     const NAME: &str = Namespace::NAME;
     const VERSION: u32 = Namespace::VERSION;
+
+    fn restores(version: u32) -> bool {
+        Namespace::restores(version)
+    }
 
     fn new(partition: PartitionId) -> Spy {
         Spy(partition, Namespace::new(partition))
@@ -164,6 +172,21 @@ impl StateMachine for Spy {
         Namespace::is_stored(split(command).1, result)
     }
 
+    fn read_set_in_release_0_1(&self, _: Moment, _: Participant, _: &[u8]) -> Vec<u8> {
+        unreachable!("these tests restore no backup of release 0.1")
+    }
+
+    fn commit_in_release_0_1(
+        &mut self,
+        _: Moment,
+        _: Participant,
+        _: &[u8],
+        _: [&[u8]; 2],
+        _: &mut Vec<u8>,
+    ) {
+        unreachable!("these tests restore no backup of release 0.1")
+    }
+
     fn read(&self, log_ms: u64, query: &[u8], result: &mut Vec<u8>) {
         if query == INSPECT {
             return REPORTS.with_borrow_mut(|it| it.copies.push(self.1.clone()));
@@ -186,6 +209,52 @@ impl StateMachine for Spy {
         self.1.read_part(log_ms, query, result);
     }
 
+    fn lookups(query: &[u8]) -> usize {
+        Namespace::lookups(query)
+    }
+
+    fn extra_work(vote: &[u8]) -> usize {
+        Namespace::extra_work(vote)
+    }
+
+    fn is_maintenance(command: &[u8]) -> bool {
+        Namespace::is_maintenance(split(command).1)
+    }
+
+    /// Goes through [`read`](Self::read), which runs both of the namespace's paths.
+    fn read_all(
+        readings: &[Reading<'_, Spy>],
+        mut answer: impl FnMut(usize, &[u8]) -> ControlFlow<()>,
+    ) {
+        _ = readings.iter().enumerate().try_for_each(|(index, reading)| {
+            let mut result = Vec::new();
+            reading.machine.read(reading.log_ms, reading.query, &mut result);
+            answer(index, &result)
+        });
+    }
+
+    fn describe_change(command: &[u8], result: &[u8], change: &mut Vec<u8>) {
+        Namespace::describe_change(split(command).1, result, change);
+    }
+
+    fn topics(&self, here: PartitionId, command: &[u8]) -> Participants {
+        self.1.topics(here, split(command).1)
+    }
+
+    fn spread_until(&self, filter: &[u8]) -> Position {
+        self.1.spread_until(filter)
+    }
+
+    fn show_change(filter: &[u8], change: &[u8], shown: &mut Vec<u8>) {
+        Namespace::show_change(filter, change, shown);
+    }
+
+    /// Only commands arrive here, because [`read_all`](Self::read_all) does not announce queries.
+    fn prefetch(upcoming: &[(&Spy, &[u8])]) {
+        let inner = upcoming.iter().map(|&(spy, command)| (&spy.1, split(command).1));
+        Namespace::prefetch(&inner.collect::<Vec<_>>());
+    }
+
     fn digest(&self) -> u64 {
         self.1.digest()
     }
@@ -194,8 +263,40 @@ impl StateMachine for Spy {
         self.1.size_bytes()
     }
 
+    fn account_of(here: PartitionId, command: &[u8]) -> PartitionId {
+        Namespace::account_of(here, split(command).1)
+    }
+
+    fn bytes_of_other_accounts(&self) -> Vec<(PartitionId, u64)> {
+        self.1.bytes_of_other_accounts()
+    }
+
+    fn has_routes(&self) -> bool {
+        self.1.has_routes()
+    }
+
+    fn add_shared_state(&self, totals: &mut BTreeMap<String, u64>) {
+        self.1.add_shared_state(totals);
+    }
+
+    fn reconcile(&mut self, disputed: &BTreeSet<String>) {
+        self.1.reconcile(disputed);
+    }
+
+    fn add_unique_ids(&self, ids: &mut Vec<(u64, u64)>) {
+        self.1.add_unique_ids(ids);
+    }
+
+    fn replace_ids(&mut self, ambiguous: &BTreeSet<u64>) {
+        self.1.replace_ids(ambiguous);
+    }
+
     fn checkpoint(&self, to: &mut dyn io::Write) -> io::Result<()> {
         self.1.checkpoint(to)
+    }
+
+    fn into_checkpoint(self, to: &mut dyn io::Write) -> io::Result<()> {
+        self.1.into_checkpoint(to)
     }
 
     fn restore(partition: PartitionId, from: &mut dyn io::BufRead) -> io::Result<Spy> {

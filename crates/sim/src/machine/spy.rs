@@ -1,9 +1,10 @@
 //! The real namespace, in a wrapper that reports all that it does and changes none of it.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::ControlFlow;
 
-use gridlog_machine::{Actions, Growth, Locks, Reading, Tally, Transaction, Voting};
+use gridlog_machine::{Actions, Growth, Locks, Participant, Reading, Tally, Transaction, Voting};
 use gridlog_metadata::Namespace;
 use gridlog_metadata::api::{Op, Wanted, decode_command};
 use gridlog_protocol::{Moment, Participants, PartitionId, Position, StateMachine};
@@ -101,9 +102,15 @@ impl Spy {
     }
 }
 
+// A method that fell back on the trait's default would hide the namespace's own from every seed.
+#[deny(clippy::missing_trait_methods)]
 impl StateMachine for Spy {
     const NAME: &str = "spy";
     const VERSION: u32 = 1;
+
+    fn restores(version: u32) -> bool {
+        version == Self::VERSION
+    }
 
     fn new(partition: PartitionId) -> Spy {
         Spy { partition, version: Version::default(), namespace: Namespace::new(partition) }
@@ -137,6 +144,10 @@ impl StateMachine for Spy {
 
     fn extra_work(vote: &[u8]) -> usize {
         Namespace::extra_work(vote)
+    }
+
+    fn is_maintenance(command: &[u8]) -> bool {
+        Namespace::is_maintenance(command)
     }
 
     fn summarize(transaction: &Transaction<'_>) -> Vec<u8> {
@@ -180,6 +191,21 @@ impl StateMachine for Spy {
 
     fn is_stored(command: &[u8], result: &[u8]) -> bool {
         Namespace::is_stored(command, result)
+    }
+
+    fn read_set_in_release_0_1(&self, _: Moment, _: Participant, _: &[u8]) -> Vec<u8> {
+        unreachable!("the simulator restores no backup of release 0.1")
+    }
+
+    fn commit_in_release_0_1(
+        &mut self,
+        _: Moment,
+        _: Participant,
+        _: &[u8],
+        _: [&[u8]; 2],
+        _: &mut Vec<u8>,
+    ) {
+        unreachable!("the simulator restores no backup of release 0.1")
     }
 
     fn read(&self, log_ms: u64, query: &[u8], result: &mut Vec<u8>) {
@@ -242,14 +268,42 @@ impl StateMachine for Spy {
         self.namespace.size_bytes()
     }
 
+    fn account_of(here: PartitionId, command: &[u8]) -> PartitionId {
+        Namespace::account_of(here, command)
+    }
+
+    fn bytes_of_other_accounts(&self) -> Vec<(PartitionId, u64)> {
+        self.namespace.bytes_of_other_accounts()
+    }
+
     fn has_routes(&self) -> bool {
         self.namespace.has_routes()
     }
 
+    fn add_shared_state(&self, totals: &mut BTreeMap<String, u64>) {
+        self.namespace.add_shared_state(totals);
+    }
+
+    fn reconcile(&mut self, disputed: &BTreeSet<String>) {
+        self.namespace.reconcile(disputed);
+    }
+
+    fn add_unique_ids(&self, ids: &mut Vec<(u64, u64)>) {
+        self.namespace.add_unique_ids(ids);
+    }
+
+    fn replace_ids(&mut self, ambiguous: &BTreeSet<u64>) {
+        self.namespace.replace_ids(ambiguous);
+    }
+
     fn checkpoint(&self, to: &mut dyn io::Write) -> io::Result<()> {
+        self.clone().into_checkpoint(to)
+    }
+
+    fn into_checkpoint(self, to: &mut dyn io::Write) -> io::Result<()> {
         to.write_all(&self.version.position.0.to_le_bytes())?;
         to.write_all(&self.version.calls.to_le_bytes())?;
-        self.namespace.checkpoint(to)
+        self.namespace.into_checkpoint(to)
     }
 
     fn restore(partition: PartitionId, from: &mut dyn io::BufRead) -> io::Result<Spy> {
