@@ -130,11 +130,22 @@ Among 108,000 fresh seeds, four failed after the log had begun again, in two way
   and so sent the new log's ID with the earlier log's epoch. The batcher waited for that epoch. Such a replica now
   claims no epoch, and word of a later epoch lapses for reads after a second, as it did for elections.
 
-## Open: snapshots do not name their log
+## Snapshots name their log
 
-Seed 5107424 (`gridlog-sim --seed 5107424`) gives a replica a wrong state, and is **not yet mended**. The replica had copied some
-snapshots from a peer, but not yet the manifest, when every acceptor was wiped and the log began again. Only the manifest and the journal
-name a log. So the replica restarted as if it were empty, joined the new log, and ran its commands on the earlier log's snapshots.
+Seed 5107424 gave a replica a wrong state at commit `949bdb3`. The replica had copied some snapshots from a peer, but not yet
+the manifest, when every acceptor was wiped and the log began again. Only the manifest and the journal named a log. So the
+replica restarted as if it were empty, joined the new log, and ran its commands on the earlier log's snapshots.
 
-Discarding snapshots when a load finds neither manifest nor journal would mend this seed, but not a replica that stays up and loads them
-later. Each snapshot file should name its log, and a load should discard those of another.
+Each snapshot's header now names its log, for 9 bytes. Headers of the previous version are still read, so backups still restore.
+The question was what to do with snapshots on a disk that has no manifest and no journal. A load runs before the node knows
+which log it will join.
+
+- **Discard them at every load.** A restart would then lose a first copy that may have taken many minutes, in the common case
+  that the log is the same.
+- **Treat their log as the replica's own.** The replica would stop and wait for an operator, to protect files that are no
+  copy of anything.
+- **Keep them until the replica learns its log, and discard them if it is another.** This was built. No slot runs before that.
+
+Files of two logs on one disk count as damage. A restore writes snapshots that name no log, because the new log has no ID yet.
+If a restored replica has later snapshots and no journal, the snapshots' log is its own: discarding them would lose the
+restored data with them.

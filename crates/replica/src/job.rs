@@ -127,7 +127,7 @@ pub struct Loaded {
     /// The last slot that was applied. It is also durable.
     pub slot: Slot,
     pub epoch: Epoch,
-    /// The log that the state comes from, or `None` if no slot has been applied.
+    /// The log that the manifest, the journal and the snapshots name, if any of them names one.
     pub log: Option<LogId>,
     /// The slot of the newest snapshot that was loaded. Until it has been applied, some partitions
     /// are ahead of others, so the state must not be read and its hash must not be compared.

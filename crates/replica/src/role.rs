@@ -214,6 +214,7 @@ impl ReplicaRole for Replica {
 
     fn on_found(&mut self, from: NodeId, found: Found, cx: &mut JobContext) {
         if !self.is_loading() {
+            self.log.adopt(cx.log);
             self.learner.on_found(from, found, cx);
         }
     }
@@ -325,6 +326,9 @@ impl Replica {
         match self.state {
             State::Loading { source: Some(source) } => self.keep_source(source, cx),
             State::Loading { source: None } => {}
+            State::Loaded if self.log.has_foreign_snapshots(cx) => {
+                return self.discard_foreign_snapshots(cx);
+            }
             State::Loaded => self.dispatch(cx),
             // If the acceptors have the next slot after all, the log can rebuild the state.
             State::Damaged(_) | State::Overtaken if self.learner.pop().is_some() => {
@@ -342,6 +346,15 @@ impl Replica {
         }
         if !self.is_loading() {
             self.poll_imports(cx);
+        }
+    }
+
+    fn discard_foreign_snapshots(&mut self, cx: &mut JobContext) {
+        // The disk may change only while the lanes are idle.
+        if self.progress.is_idle() {
+            tracing::warn!("discarding snapshots that were copied in another log");
+            self.wipe(cx);
+            self.load(None, cx);
         }
     }
 
@@ -410,7 +423,7 @@ impl Replica {
 
     fn on_loaded(&mut self, state: State, loaded: Loaded, cx: &mut Context) {
         self.state = state;
-        self.log.adopt(loaded.log);
+        self.log.on_loaded(&loaded);
         self.epoch = loaded.epoch;
         self.whole_at = loaded.whole_at;
         self.progress = Progress::at(loaded.slot);

@@ -218,7 +218,8 @@ impl<S: StateMachine> Lane<S> {
     pub fn snapshot(&self, partition: PartitionId) -> Option<Snapshot<S>> {
         let now = if self.is_live(partition) { self.now() } else { Point::default() };
         let freed = self.vacancies.get(&partition).map(|it| it.into_partition(partition).into());
-        self.partitions.get(&partition).or(freed.as_ref()).map(|state| Snapshot::of(state, now))
+        let state = self.partitions.get(&partition).or(freed.as_ref())?;
+        Some(Snapshot::of(state, now, self.global.log()))
     }
 
     /// Restores a partition from a snapshot. The snapshot may be ahead of the lane, which then

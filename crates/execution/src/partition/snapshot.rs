@@ -2,7 +2,7 @@
 
 use std::io::{self, BufRead, Read, Write};
 
-use gridlog_protocol::{Moment, PartitionId, Position, Slot, StateMachine, codec};
+use gridlog_protocol::{LogId, Moment, PartitionId, Position, Slot, StateMachine, codec};
 
 use crate::output::Sink;
 use crate::partition::{Ledger, Partition, Point, RecordContext};
@@ -12,7 +12,9 @@ use crate::{Backlog, Output, Vacancy, release_0_1};
 
 /// The version of a snapshot's header. A snapshot begins with eight bytes: seven for the length of
 /// the header, and one for this.
-const HEADER_VERSION: u8 = 2;
+const HEADER_VERSION: u8 = 3;
+/// The version before headers named their log. Backups may still have it.
+const VERSION_WITHOUT_LOG: u8 = 2;
 const VERSION_SHIFT: u32 = 56;
 
 /// A partition's whole state at one slot: its state machine, stored results, lock queue,
@@ -22,12 +24,15 @@ const VERSION_SHIFT: u32 = 56;
 pub struct Snapshot<S> {
     /// Its `restored` is the point at which the snapshot was taken.
     partition: Partition<S>,
+    /// See [`SnapshotHeader::log`].
+    log: Option<LogId>,
 }
 
 impl<S: StateMachine> Snapshot<S> {
-    pub(crate) fn of(partition: &Partition<S>, now: Point) -> Self {
+    pub(crate) fn of(partition: &Partition<S>, now: Point, log: Option<LogId>) -> Self {
         let restored = partition.restored.max(now);
-        Snapshot { partition: Partition { changed: restored.slot, restored, ..partition.clone() } }
+        let partition = Partition { changed: restored.slot, restored, ..partition.clone() };
+        Snapshot { partition, log }
     }
 
     pub(crate) fn into_partition(self) -> Partition<S> {
@@ -43,14 +48,19 @@ impl<S: StateMachine> Snapshot<S> {
         self.partition.as_vacancy()
     }
 
-    /// The inverse of [`as_vacancy`](Self::as_vacancy).
+    /// The inverse of [`as_vacancy`](Self::as_vacancy), except that the result names no log.
     pub fn from_vacancy(partition: PartitionId, vacancy: Vacancy) -> Self {
-        Snapshot { partition: vacancy.into_partition(partition) }
+        Snapshot { partition: vacancy.into_partition(partition), log: None }
     }
 
     /// The state machine, for a restore to examine or repair.
     pub fn machine_mut(&mut self) -> &mut S {
         &mut self.partition.machine
+    }
+
+    /// Makes the snapshot part of a restored cluster's initial state, which belongs to no log.
+    pub fn leave_log(&mut self) {
+        self.log = None;
     }
 
     /// Aborts the undecided transactions and drops the waiting writes, for a restore. It must be
@@ -95,7 +105,8 @@ impl<S: StateMachine> Snapshot<S> {
         }
         let queued: Vec<_> = self.partition.queued().collect();
         let Ledger { results, outbox, trip_ms, changes, .. } = ledger;
-        let head = codec::encode(&(id, restored, results, queued, outbox, trip_ms, changes));
+        let head =
+            codec::encode(&(self.log, (id, restored, results, queued, outbox, trip_ms, changes)));
         let prefix = u64::from(HEADER_VERSION) << VERSION_SHIFT | head.len() as u64;
         to.write_all(&prefix.to_le_bytes())?;
         to.write_all(&head)?;
@@ -110,6 +121,7 @@ impl<S: StateMachine> Snapshot<S> {
 
 /// The start of an encoded snapshot, which tells a reader whether it wants the rest.
 pub struct SnapshotHeader {
+    log: Option<LogId>,
     id: PartitionId,
     restored: Point,
     /// It lacks the lock queue, which only the state machine can rebuild from `queued`.
@@ -125,16 +137,20 @@ impl SnapshotHeader {
         let mut header = Vec::new();
         from.take(prefix & ((1 << VERSION_SHIFT) - 1)).read_to_end(&mut header)?;
         match (prefix >> VERSION_SHIFT) as u8 {
-            HEADER_VERSION => {
-                let (id, restored, results, queued, outbox, trip_ms, changes) =
-                    codec::decode(&header).map_err(invalid)?;
+            version @ (HEADER_VERSION | VERSION_WITHOUT_LOG) => {
+                let decoded = match version {
+                    HEADER_VERSION => codec::decode(&header),
+                    _ => codec::decode(&header).map(|fields| (None, fields)),
+                };
+                let (log, (id, restored, results, queued, outbox, trip_ms, changes)) =
+                    decoded.map_err(invalid)?;
                 let ledger = Ledger { results, outbox, trip_ms, changes, ..Ledger::default() };
-                Ok(SnapshotHeader { id, restored, ledger, queued })
+                Ok(SnapshotHeader { log, id, restored, ledger, queued })
             }
             0 => {
                 let (id, restored, ledger) =
                     release_0_1::upgrade_header(&header).map_err(invalid)?;
-                Ok(SnapshotHeader { id, restored, ledger, queued: Vec::new() })
+                Ok(SnapshotHeader { log: None, id, restored, ledger, queued: Vec::new() })
             }
             unknown => {
                 Err(invalid(format!("a snapshot has a header of the unknown version {unknown}")))
@@ -146,6 +162,12 @@ impl SnapshotHeader {
         self.id
     }
 
+    /// The log whose slots the snapshot reflects. It is `None` for the state that a restore wrote,
+    /// on which any log of the new cluster may run.
+    pub fn log(&self) -> Option<LogId> {
+        self.log
+    }
+
     /// See [`Snapshot::slot`].
     pub fn slot(&self) -> Slot {
         self.restored.slot
@@ -153,12 +175,13 @@ impl SnapshotHeader {
 
     /// Reads the state machine that follows the header.
     pub fn read_state<S: StateMachine>(self, from: &mut dyn BufRead) -> io::Result<Snapshot<S>> {
-        let SnapshotHeader { id, restored, mut ledger, queued } = self;
+        let SnapshotHeader { log, id, restored, mut ledger, queued } = self;
         if !queued.is_empty() {
             let queue = LockQueue::restore::<S>(queued);
             ledger.queue = Some(Box::new(queue.ok_or_else(|| invalid("a lock queue is damaged"))?));
         }
-        Ok(Snapshot { partition: Partition::restored(id, S::restore(id, from)?, ledger, restored) })
+        let partition = Partition::restored(id, S::restore(id, from)?, ledger, restored);
+        Ok(Snapshot { partition, log })
     }
 }
 

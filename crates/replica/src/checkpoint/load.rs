@@ -3,6 +3,7 @@
 //! A replica that shares its machine has few lanes, but is of no use until it has loaded. So the
 //! load runs on a temporary set of lanes, which may be larger, and then hands over the partitions.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use gridlog_execution::{GlobalState, SlotIndex};
 use gridlog_protocol::wire::catch_up::FileId;
 use gridlog_protocol::wire::value::Value;
-use gridlog_protocol::{PartitionId, Slot, StateMachine};
+use gridlog_protocol::{LogId, PartitionId, Slot, StateMachine};
 use gridlog_storage::Fs;
 use gridlog_storage::checkpoint::Journal;
 
@@ -60,7 +61,10 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
 
         let (mut whole_at, mut outdated) = (manifest.slot(), Vec::new());
         let reader = SnapshotReader { files, threads: self.parallel.then(|| self.lanes.count()) };
-        for snapshot in reader.read_newest(present.into_iter().collect(), manifest.slot())? {
+        let (logs, snapshots) =
+            reader.read_newest(present.into_iter().collect(), manifest.slot())?;
+        let files_log = only_log(logs.into_iter().chain(manifest.log()))?;
+        for snapshot in snapshots {
             let partition = snapshot.partition();
             whole_at = whole_at.max(snapshot.slot());
             if files.get(FileId::Snapshot(partition)).is_some_and(|own| own.slot < snapshot.slot())
@@ -77,11 +81,9 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
         self.journal_writer.open(journal);
         let global = self.lanes.global();
         let (epoch, pending_imports) = (global.epoch(), pending_imports(&self.lanes.lock(0)));
-        let (slot, log) = (global.slot(), global.log());
-        Ok((
-            Loaded { slot, epoch, log, whole_at, manifest_slot: manifest.slot(), pending_imports },
-            outdated,
-        ))
+        let (slot, manifest_slot) = (global.slot(), manifest.slot());
+        let log = only_log(files_log.into_iter().chain(global.log()))?;
+        Ok((Loaded { slot, epoch, log, whole_at, manifest_slot, pending_imports }, outdated))
     }
 
     fn replay(&self, manifest_slot: Slot, check: &ReplayCheck) -> io::Result<Journal<F>> {
@@ -147,5 +149,18 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
             })?;
         apply(page);
         Ok(journal)
+    }
+}
+
+/// The log that the files on a disk name. Files of two logs count as damage, so that the replica
+/// discards them all once it can be rebuilt.
+fn only_log(named: impl Iterator<Item = LogId>) -> io::Result<Option<LogId>> {
+    let mut logs = BTreeSet::from_iter(named).into_iter();
+    match (logs.next(), logs.next()) {
+        (Some(one), Some(other)) => {
+            let complaint = format!("it has files of both log {one} and log {other}");
+            Err(io::Error::new(io::ErrorKind::InvalidData, complaint))
+        }
+        (only, _) => Ok(only),
     }
 }

@@ -11,7 +11,7 @@ use std::io::{self, BufRead};
 
 use gridlog_execution::{Snapshot, SnapshotHeader, Vacancy};
 use gridlog_protocol::wire::catch_up::FileId;
-use gridlog_protocol::{PartitionId, Slot, StateMachine};
+use gridlog_protocol::{LogId, PartitionId, Slot, StateMachine};
 use gridlog_storage::Fs;
 use gridlog_storage::checkpoint::Files;
 
@@ -21,7 +21,11 @@ use crate::sync::{Mutex, thread};
 /// A file this large is read by one thread and parsed by another.
 const READ_AHEAD_BYTES: u64 = 256 << 20;
 
-type Newest<S> = Mutex<BTreeMap<PartitionId, Kept<S>>>;
+/// What the files that have been read so far hold.
+struct Found<S> {
+    newest: BTreeMap<PartitionId, Kept<S>>,
+    logs: BTreeSet<LogId>,
+}
 
 /// A snapshot that waits to be installed. Tens of thousands may be empty, so those are kept small.
 enum Kept<S> {
@@ -49,22 +53,24 @@ pub(super) struct SnapshotReader<'a, F: Fs> {
 }
 
 impl<F: Fs> SnapshotReader<'_, F> {
-    /// Reads the files in `present`, and returns the snapshots in the order of their partitions.
+    /// Reads the files in `present`. Returns the logs that they name, and the snapshots in the order
+    /// of their partitions.
     pub fn read_newest<S: StateMachine>(
         &self,
         present: BTreeSet<FileId>,
         manifest_slot: Slot,
-    ) -> io::Result<impl Iterator<Item = Snapshot<S>>> {
+    ) -> io::Result<(BTreeSet<LogId>, impl Iterator<Item = Snapshot<S>>)> {
         // With no manifest, replay starts from the first slot, so no snapshot is required.
         let is_missing = |id| manifest_slot > Slot::default() && !present.contains(&id);
         let (bundles, own_files) = present.iter().partition(|id| matches!(id, FileId::Bundle(_)));
-        let newest = Newest::default();
+        let found = Mutex::new(Found { newest: BTreeMap::new(), logs: BTreeSet::new() });
         self.parse_each(bundles, |bundle| {
             check_outgrown(bundle, is_missing)?;
-            parse_bundle(bundle, &newest)
+            parse_bundle(bundle, &found)
         })?;
-        self.parse_each(own_files, |file| parse_own_file(file, &newest))?;
-        Ok(newest.into_inner().into_iter().map(|(partition, kept)| kept.into_snapshot(partition)))
+        self.parse_each(own_files, |file| parse_own_file(file, &found))?;
+        let Found { newest, logs } = found.into_inner();
+        Ok((logs, newest.into_iter().map(|(partition, kept)| kept.into_snapshot(partition))))
     }
 
     /// Gives each file to `parse`, which returns the latest slot that the file reflects.
@@ -97,26 +103,35 @@ impl<F: Fs> SnapshotReader<'_, F> {
     }
 }
 
-fn parse_bundle<S: StateMachine>(from: &mut dyn BufRead, newest: &Newest<S>) -> io::Result<Slot> {
+fn parse_bundle<S: StateMachine>(
+    from: &mut dyn BufRead,
+    found: &Mutex<Found<S>>,
+) -> io::Result<Slot> {
     let mut latest = Slot::default();
     while !from.fill_buf()?.is_empty() {
-        let snapshot = Snapshot::read_from(from)?;
+        let header = SnapshotHeader::read_from(from)?;
+        found.lock().logs.extend(header.log());
+        let snapshot = header.read_state(from)?;
         latest = latest.max(snapshot.slot());
         let (partition, kept) = (snapshot.partition(), Kept::new(snapshot));
-        newest.lock().insert(partition, kept);
+        found.lock().newest.insert(partition, kept);
     }
     Ok(latest)
 }
 
-fn parse_own_file<S: StateMachine>(from: &mut dyn BufRead, newest: &Newest<S>) -> io::Result<Slot> {
+fn parse_own_file<S: StateMachine>(
+    from: &mut dyn BufRead,
+    found: &Mutex<Found<S>>,
+) -> io::Result<Slot> {
     let header = SnapshotHeader::read_from(from)?;
     let (partition, slot) = (header.partition(), header.slot());
-    let bundled = newest.lock().remove(&partition).map(|kept| kept.into_snapshot(partition));
+    found.lock().logs.extend(header.log());
+    let bundled = found.lock().newest.remove(&partition).map(|kept| kept.into_snapshot(partition));
     let snapshot = match bundled.filter(|bundled| bundled.slot() > slot) {
         // The file is still read to its end, which checks it: a peer may ask for it.
         Some(newer) => io::copy(from, &mut io::sink()).map(|_| newer)?,
         None => header.read_state(from)?,
     };
-    newest.lock().insert(partition, Kept::new(snapshot));
+    found.lock().newest.insert(partition, Kept::new(snapshot));
     Ok(slot)
 }

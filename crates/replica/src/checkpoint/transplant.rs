@@ -131,6 +131,7 @@ impl<F: Fs> Recipients<F> {
         let shard = self.first.placement.shard_of(snapshot.partition());
         let Some(replicas) = self.replicas.get(&shard) else { return Ok(()) };
         snapshot.abort_undecided();
+        snapshot.leave_log();
         if snapshot.size_bytes() >= Tuning::default().large_partition_bytes {
             let fill = |to: &mut dyn Write| snapshot.clone().write_to(to).map(|()| snapshot.slot());
             let own = FileId::Snapshot(snapshot.partition());

@@ -1,14 +1,20 @@
 //! Which log the replica's state comes from. See [`LogId`].
 //!
 //! The host keeps the messages of other logs from the replica. All that is left to do here is to
-//! stop when the cluster has gone on to another log, and to tell the operator.
+//! stop when the cluster has gone on to another log, and to tell the operator. A replica that has
+//! only part of a peer's checkpoint discards it instead.
 
-use gridlog_protocol::{Context, LogId};
+use gridlog_protocol::{Context, LogId, Slot};
+
+use crate::job::Loaded;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct LogCheck {
     /// It never changes once it is set.
     own: Option<LogId>,
+    /// The log of the snapshots that an unfinished state transfer left, on a disk with no manifest
+    /// or journal. They are no copy of the data, so they do not tie the replica to that log.
+    partial_copy: Option<LogId>,
     /// The log that the acceptors are in, as far as the node knows.
     acceptors: Option<LogId>,
 }
@@ -17,6 +23,17 @@ impl LogCheck {
     /// The log that the replica's state belongs to, or `None` if it has followed no log yet.
     pub fn own(self) -> Option<LogId> {
         self.own
+    }
+
+    pub fn on_loaded(&mut self, loaded: &Loaded) {
+        let has_slots = loaded.slot > Slot::default();
+        self.adopt(loaded.log.filter(|_| has_slots));
+        self.partial_copy = loaded.log.filter(|_| !has_slots);
+    }
+
+    /// Whether the loaded snapshots are of another log than the one that the replica now follows.
+    pub fn has_foreign_snapshots(self, cx: &Context) -> bool {
+        self.partial_copy.is_some_and(|log| Some(log) != cx.log)
     }
 
     /// Takes the log of a loaded checkpoint, or of the first message to a replica that had none.

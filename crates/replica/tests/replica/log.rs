@@ -16,7 +16,6 @@ use gridlog_replica::{Setup, Tuning};
 pub const HUB: NodeId = NodeId(100);
 pub const PROXIES: [NodeId; 2] = [NodeId(101), NodeId(102)];
 const SHARD: ShardId = ShardId(0);
-const CLIENT: ClientId = ClientId(1);
 
 pub fn membership(replicas: u32) -> Membership {
     let member = |id: NodeId, roles: &[Role]| {
@@ -81,18 +80,28 @@ pub struct Log {
     pub values: Vec<Value>,
     pub state_hashes: Vec<StateHash>,
     reference: Lane<Store>,
+    ballot: Ballot,
+    client: ClientId,
     seq: u64,
     /// The slot whose time all later ones share, if time is being held.
     held_at: Option<Slot>,
 }
 
 impl Log {
+    /// A log whose slots do not name it.
     pub fn new(first: &Arc<Membership>) -> Log {
+        Log::begun_by(Ballot::default(), first)
+    }
+
+    pub fn begun_by(ballot: Ballot, first: &Arc<Membership>) -> Log {
         let Setup { me, shard, .. } = setup(HUB, first, Tuning::tiny());
         let config = LaneConfig { me, shard, index: 0, count: 1 };
         let reference = Lane::new(config, GlobalState::genesis(first));
+        let id = LogId::beginning_with(Stamp { ballot, ..Stamp::default() });
+        let client = id.map_or(ClientId(1), |id| ClientId::opened_at(Position(1), id));
+        let (values, state_hashes) = Default::default();
         let mut log =
-            Log { values: Vec::new(), state_hashes: Vec::new(), reference, seq: 0, held_at: None };
+            Log { values, state_hashes, reference, ballot, client, seq: 0, held_at: None };
         let (reply_to, principal) = (reply_to(0), Principal(0));
         log.broadcast(&Broadcast::OpenSession { reply_to, responder: HUB, principal });
         log
@@ -114,7 +123,7 @@ impl Log {
     pub fn push(&mut self, body: Body) {
         let slot = self.end().next();
         let clock = (slot > Slot(1)).then_some(Time(self.held_at.unwrap_or(slot).0 * 100_000));
-        let value = Value { stamp: Stamp { clock, ..Stamp::default() }, body };
+        let value = Value { stamp: Stamp { clock, ballot: self.ballot, ..Stamp::default() }, body };
         let mut output = Output::default();
         self.reference.apply(&[(slot, value.clone())], &mut output);
         self.state_hashes.extend(output.take_state_hashes());
@@ -133,7 +142,7 @@ impl Log {
         let (seq, bytes, responder) = (Seq(self.seq), &codec::encode(&op), NodeId(0));
         let (reply_to, principal) = (reply_to(seq.0), Principal(0));
         let command =
-            Command { reply_to, principal, client: CLIENT, seq, floor: seq, width: 1, bytes };
+            Command { reply_to, principal, client: self.client, seq, floor: seq, width: 1, bytes };
         match op.route() {
             Route::One(partition) => {
                 let commands = codec::encode(&Placed { partition, offset: 0, command }).into();

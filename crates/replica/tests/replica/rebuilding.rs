@@ -340,3 +340,69 @@ fn power_may_fail_at_any_step_of_mending_a_damaged_replica() {
         shard.assert_catches_up(0);
     }
 }
+
+/// The first replica has lost power with some of a peer's snapshots, and no manifest or journal.
+fn half_copied() -> Shard {
+    let mut shard = Shard::new(2);
+    shard.begin_log(1);
+    shard.nodes.iter().for_each(|node| node.fs.wipe());
+    shard.start(1);
+    shard.churn(200);
+    shard.trimmed = shard.replica(1).durable;
+    shard.start(0);
+    shard.run_until(|shard| snapshot_files(shard) > 2);
+    shard.crash(0);
+    assert!(!shard.nodes[0].fs.list().unwrap().contains(&"base".into()));
+    shard
+}
+
+fn snapshot_files(shard: &Shard) -> usize {
+    shard.nodes[0].fs.list().unwrap().iter().filter(|name| name.starts_with("image-")).count()
+}
+
+#[test]
+fn snapshots_that_were_copied_in_an_earlier_log_are_discarded() {
+    for is_trimmed in [false, true] {
+        let mut shard = half_copied();
+        shard.begin_log(2);
+        shard.nodes[1].fs.wipe();
+        shard.start(1);
+        // Other contents than the earlier log had, and fewer slots.
+        shard.log.write(Op::Put { key: b"new", value: b"log" });
+        shard.churn(100);
+        shard.trimmed = if is_trimmed { shard.replica(1).durable } else { Slot(0) };
+        shard.start(0);
+        shard.assert_catches_up(0);
+    }
+}
+
+#[test]
+fn snapshots_that_were_copied_in_the_same_log_outlive_a_restart() {
+    let mut shard = half_copied();
+    let copied = snapshot_files(&shard);
+    shard.start(0);
+    while shard.count(0, Note::Rebuilds) == 0 {
+        shard.tick();
+        assert!(snapshot_files(&shard) >= copied);
+    }
+    shard.assert_catches_up(0);
+}
+
+#[test]
+fn a_snapshot_of_another_log_beside_a_manifest_is_damage() {
+    let mut shard = half_copied();
+    let names = shard.nodes[0].fs.list().unwrap();
+    let name = names.iter().find(|name| name.starts_with("image-")).unwrap();
+    let stray = shard.nodes[0].fs.read_file(name).unwrap().unwrap();
+    shard.begin_log(2);
+    for index in 0..2 {
+        shard.nodes[index].fs.wipe();
+        shard.start(index);
+    }
+    shard.churn(100);
+    shard.crash(0);
+    shard.nodes[0].fs.replace_file(name, &stray).unwrap();
+    shard.start(0);
+    shard.assert_catches_up(0);
+    assert_eq!(shard.count(0, Note::CheckpointsDamaged), 1);
+}

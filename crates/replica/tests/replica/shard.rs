@@ -88,6 +88,15 @@ impl Shard {
         shard
     }
 
+    /// Stops every replica and begins a new log, as if the acceptors had been formatted again.
+    pub fn begin_log(&mut self, round: u64) {
+        (0..self.nodes.len()).for_each(|index| self.crash(index));
+        let ballot = Ballot { round, ..Ballot::default() };
+        Arc::make_mut(&mut self.first).log = Some(LogId::begun_by(ballot));
+        self.log = Log::begun_by(ballot, &self.first);
+        (self.trimmed, self.announced, self.network) = Default::default();
+    }
+
     pub fn reseed(&mut self, seed: u64) {
         self.rng = SmallRng::seed_from_u64(seed);
     }

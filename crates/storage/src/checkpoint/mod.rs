@@ -15,6 +15,7 @@
 //! So files may be replaced one at a time by later versions, this replica's or a peer's, with no
 //! other bookkeeping. They need only follow the order of [`FileId`]: a partition gets a file of its
 //! own before it leaves its bundle, and the manifest is replaced last. With no manifest, B is zero.
+//! All this holds within one log, so the manifest and each snapshot name theirs.
 //!
 //! [`Files`] manages the manifest, snapshots and bundles, whose contents are up to the caller.
 //! `stream` encodes them as checksummed blocks, and `ahead` reads large ones on a second thread.
