@@ -42,6 +42,8 @@ pub use take::{Plan, take, take_from};
 pub enum Error {
     #[error("{0} is not a place for a backup; give a folder, or s3://BUCKET/PREFIX")]
     BadPlace(String),
+    #[error("{place} needs credentials; set {missing}, or name a role as docs/backup.md describes")]
+    NoCredentials { place: String, missing: &'static str },
     #[error("cannot use {place}: {cause}")]
     Store { place: String, cause: Box<object_store::Error> },
     #[error("{0} is not empty; give each backup a place of its own")]

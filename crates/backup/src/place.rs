@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::memory::InMemory;
 use object_store::path::Path;
@@ -49,8 +49,11 @@ impl Place {
             Some(("s3", rest)) if !rest.is_empty() && !rest.starts_with('/') => {
                 let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
                 choose_cryptography();
-                let store = AmazonS3Builder::from_env().with_bucket_name(bucket).build();
-                let store = store.map_err(|cause| failed(&name, cause))?;
+                let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
+                if let Some(missing) = missing_credentials(&builder) {
+                    return Err(Error::NoCredentials { place: name, missing });
+                }
+                let store = builder.build().map_err(|cause| failed(&name, cause))?;
                 Arc::new(PrefixStore::new(store, Path::parse(prefix).map_err(|_| bad())?))
             }
             Some(_) => return Err(bad()),
@@ -122,6 +125,23 @@ impl fmt::Display for Place {
     }
 }
 
+/// Names the variables that must still be set, unless the environment names a source of credentials.
+/// With no source, the library would ask the cloud's instance-metadata address for some.
+fn missing_credentials(builder: &AmazonS3Builder) -> Option<&'static str> {
+    use AmazonS3ConfigKey::*;
+    let has = |key| builder.get_config_value(&key).is_some_and(|value| !value.is_empty());
+    let has_role = (has(WebIdentityTokenFile) && has(RoleArn))
+        || has(ContainerCredentialsRelativeUri)
+        || (has(ContainerCredentialsFullUri) && has(ContainerAuthorizationTokenFile))
+        || has(MetadataEndpoint);
+    match (has(AccessKeyId), has(SecretAccessKey)) {
+        (true, true) => None,
+        (true, false) => Some("AWS_SECRET_ACCESS_KEY"),
+        (false, true) => Some("AWS_ACCESS_KEY_ID"),
+        (false, false) => (!has_role).then_some("AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"),
+    }
+}
+
 #[allow(deprecated, reason = "ring has no post-quantum key exchange; docs/security.md says so")]
 fn choose_cryptography() {
     // This fails only if a provider has already been installed.
@@ -139,4 +159,33 @@ fn folder(path: &std::path::Path) -> Option<Path> {
 
 fn failed(place: &str, cause: object_store::Error) -> Error {
     Error::Store { place: place.into(), cause: Box::new(cause) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// No client is built, so nothing can be contacted.
+    #[test]
+    fn a_bucket_is_used_only_with_a_source_of_credentials_that_was_named() {
+        let both = Some("AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
+        let cases: [(&[(&str, &str)], _); 9] = [
+            (&[], both),
+            (&[("access_key_id", ""), ("secret_access_key", "")], both),
+            (&[("role_arn", "dummy")], both),
+            (&[("container_credentials_full_uri", "http://127.0.0.1:1")], both),
+            (&[("access_key_id", "dummy")], Some("AWS_SECRET_ACCESS_KEY")),
+            (&[("secret_access_key", "dummy")], Some("AWS_ACCESS_KEY_ID")),
+            (&[("access_key_id", "dummy"), ("secret_access_key", "dummy")], None),
+            (&[("role_arn", "dummy"), ("web_identity_token_file", "dummy")], None),
+            (&[("metadata_endpoint", "http://127.0.0.1:1")], None),
+        ];
+        for (settings, missing) in cases {
+            let local = AmazonS3Builder::new().with_endpoint("http://127.0.0.1:1");
+            let builder = settings.iter().fold(local, |builder, &(key, value)| {
+                builder.with_config(key.parse().unwrap(), value)
+            });
+            assert_eq!(missing_credentials(&builder), missing, "{settings:?}");
+        }
+    }
 }

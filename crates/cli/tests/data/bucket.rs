@@ -54,10 +54,16 @@ impl Bucket {
         Bucket { endpoint, uploads, is_holding, _root: root }
     }
 
+    /// Points `command` at this server alone. An inherited variable could name another endpoint.
     pub fn reach(&self, mut command: Command) -> Command {
+        for (name, _) in std::env::vars_os() {
+            if name.as_encoded_bytes().starts_with(b"AWS_") {
+                command.env_remove(name);
+            }
+        }
         command.envs([("AWS_ACCESS_KEY_ID", KEY), ("AWS_SECRET_ACCESS_KEY", SECRET)]);
         command.envs([("AWS_ENDPOINT", &self.endpoint[..]), ("AWS_ALLOW_HTTP", "true")]);
-        command.env("NO_PROXY", "127.0.0.1").env_remove("AWS_SESSION_TOKEN");
+        command.env("NO_PROXY", "127.0.0.1");
         command
     }
 }

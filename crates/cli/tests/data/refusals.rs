@@ -6,6 +6,7 @@ use gridlog_cluster::{Config, Layout};
 use gridlog_protocol::Role;
 use serde_json::Value;
 
+use crate::bucket::Bucket;
 use crate::site::{Site, gridlog, refuses, small, succeed};
 
 #[tokio::test]
@@ -57,6 +58,18 @@ async fn only_an_operator_may_take_a_backup() {
     site.refuses("--as shop backup --to copy", "denied");
     assert!(!site.dir.path().join("copy").exists());
     site.run("backup --to copy");
+}
+
+/// One dummy key is always set, so that not even a faulty program looks for credentials elsewhere.
+#[tokio::test]
+async fn a_bucket_without_full_credentials_is_refused_with_what_is_missing() {
+    let (site, bucket) = (Site::new(&small()).await, Bucket::start().await);
+    for words in ["backup --to s3://vault/monday", "restore --from s3://vault/monday --check"] {
+        for missing in ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"] {
+            let complaint = format!("s3://vault/monday needs credentials; set {missing},");
+            refuses(bucket.reach(site.command(words)).env_remove(missing), &complaint);
+        }
+    }
 }
 
 #[tokio::test]
