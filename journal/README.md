@@ -54,6 +54,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [The read budget](read-budget.md): charging for work and answers inside a replica
 - [Addressed records and logged reads](addressed-records.md), and [the change feed of a spread volume](feed-of-a-spread-volume.md)
 - [The change feed](change-feed.md), [backups](backups.md) and [the gateway](gateway.md)
+- [Generations](generations.md): why a restore cannot repeat a fencing token
 - [Naming the state machine](naming-the-state-machine.md), and [claiming ports](claiming-ports.md)
 - [The status page](status-page.md)
 

@@ -1,5 +1,7 @@
 # Backups
 
+[Generations](generations.md) have replaced the leap of 2^42 positions that this entry describes.
+
 All shards must be copied at one slot, while serving, in bounded memory.
 
 The first idea was a record in the log at which every lane clones its partitions. A clone is free at
@@ -21,7 +23,7 @@ the acceptors are formatted as if they had trimmed through the backup's slot, wh
 replicas handle already.
 
 Carrying on from the backup's last position would have given out again the fencing tokens that the old
-cluster issued after it. Positions leap by 2^42.
+cluster issued after it. Positions leapt by 2^42, until [generations](generations.md) replaced that.
 
 ## Figures
 

@@ -11,9 +11,11 @@
 //!
 //! To take a backup, `take` runs a copier from `shard` for each shard. They read from a [`Source`]
 //! and write to a [`Place`], and the [`Manifest`] is written last. To restore one, `restore`
-//! verifies and replays it, and `nodes` makes the new data folders. `release_0_1` converts the
-//! formats of that release. `salvage` takes a backup from replicas whose acceptors are gone.
+//! verifies and replays it, and `nodes` makes the new data folders. `generations` chooses the
+//! new cluster's positions, and `release_0_1` converts the formats of that release.
+//! `salvage` takes a backup from replicas whose acceptors are gone.
 
+mod generations;
 mod manifest;
 mod nodes;
 mod place;
@@ -28,8 +30,9 @@ use std::io;
 use std::path::PathBuf;
 
 use gridlog_client::{Failure, admin};
-use gridlog_protocol::{LogId, MachineMismatch, ShardId, Slot};
+use gridlog_protocol::{Generation, LogId, MachineMismatch, ShardId, Slot};
 
+pub use generations::{GenerationChoice, Reservation};
 pub use manifest::{Manifest, Uneven};
 pub use nodes::{check_made_for, check_vacant, restore};
 pub use place::Place;
@@ -65,6 +68,23 @@ pub enum Error {
         "the configuration was not made for this backup; make one with `gridlog init --restore {0}`"
     )]
     OtherBackup(String),
+    #[error(
+        "cannot record the new cluster's generation in {place}: {cause}; allow that, or give \
+         --generation a number above {own} and above that of every earlier restore"
+    )]
+    Unrecorded { place: String, cause: Box<object_store::Error>, own: Generation },
+    #[error(
+        "generation {0} has been used, so IDs and fencing tokens could be given out again; choose \
+         a later one, or accept that with --force"
+    )]
+    GenerationUsed(Generation),
+    #[error("the generation must be from {0} to {last}", last = Generation::LAST)]
+    GenerationOutOfRange(Generation),
+    #[error(
+        "the last generation has been used; choose one to use again with --generation N --force \
+         (see \"Generations\" in docs/backup.md)"
+    )]
+    NoGenerationLeft,
     #[error("{0} is not empty, and a restore overwrites nothing; choose another")]
     NotVacant(PathBuf),
     #[error("cannot tell whether {folder} is empty: {cause}")]

@@ -8,7 +8,8 @@ use gridlog_cluster::{Config, Restored};
 use gridlog_protocol::wire::catch_up::FileInfo;
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::{
-    ClusterSettings, MachineId, MachineMismatch, ShardId, ShardMap, Slot, codec, log_format,
+    ClusterSettings, Generation, MachineId, MachineMismatch, ShardId, ShardMap, Slot, codec,
+    log_format,
 };
 use gridlog_storage::frame::Format;
 use serde::{Deserialize, Serialize};
@@ -162,9 +163,21 @@ impl Manifest {
         self.shards.iter_mut().for_each(|shard| shard.state_hash = None);
     }
 
-    /// Makes `config` that of a cluster which begins where this backup ends. It leaves
-    /// `config.machine` to the caller, since a later version of the machine may take over.
-    pub fn bequeath(&self, config: &mut Config) {
+    /// The generation of the cluster that was copied.
+    pub fn generation(&self) -> Generation {
+        self.config().generation()
+    }
+
+    /// The ID of the original cluster, from which the one that was copied may have been restored.
+    pub(crate) fn origin(&self) -> String {
+        let Config { cluster, restored, .. } = self.config();
+        restored.and_then(|restored| restored.origin).unwrap_or_else(|| cluster.to_string())
+    }
+
+    /// Makes `config` that of a cluster which begins where this backup ends, in the generation of a
+    /// [`Reservation`](crate::Reservation). It leaves `config.machine` to the caller, since a later
+    /// version of the machine may take over.
+    pub fn bequeath(&self, config: &mut Config, generation: Generation) {
         let old = self.config();
         let settings =
             self.settings.unwrap_or_else(|| release_0_1::Upgrade::new(&old).settings.clamped());
@@ -177,7 +190,8 @@ impl Manifest {
             ..old.tuning
         };
         Arc::make_mut(&mut config.first).settings = settings;
-        config.restored = Some(Restored { backup: self.id.clone(), slot: self.slot });
+        let (backup, origin) = (self.id.clone(), Some(self.origin()));
+        config.restored = Some(Restored { backup, slot: self.slot, generation, origin });
     }
 
     /// The last slot that the backup has of `shard`.

@@ -5,13 +5,13 @@ use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures_util::StreamExt;
+use futures_util::{StreamExt, TryStreamExt};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -20,7 +20,23 @@ use crate::Error;
 #[derive(Clone, Debug)]
 pub struct Place {
     name: String,
+    store: PrefixStore<Arc<dyn ObjectStore>>,
+    root: Root,
+    path: Path,
+}
+
+/// The whole file system or bucket that a place is part of.
+#[derive(Clone, Debug)]
+struct Root {
+    /// What comes before a path in the name of a place.
+    name: String,
     store: Arc<dyn ObjectStore>,
+}
+
+impl Root {
+    fn place(self, name: String, path: Path) -> Place {
+        Place { name, store: PrefixStore::new(self.store.clone(), path.clone()), root: self, path }
+    }
 }
 
 /// A reference to one object of a backup, with the size and checksum by which to verify it.
@@ -41,10 +57,10 @@ impl Place {
     pub fn new(text: &str) -> Result<Place, Error> {
         let bad = || Error::BadPlace(text.into());
         let name = text.trim_end_matches('/').to_owned();
-        let store: Arc<dyn ObjectStore> = match text.split_once("://") {
+        let (root, path) = match text.split_once("://") {
             None => {
-                let store = LocalFileSystem::new().with_fsync(true);
-                Arc::new(PrefixStore::new(store, folder(text.as_ref()).ok_or_else(bad)?))
+                let store = Arc::new(LocalFileSystem::new().with_fsync(true));
+                (Root { name: "/".into(), store }, folder(text.as_ref()))
             }
             Some(("s3", rest)) if !rest.is_empty() && !rest.starts_with('/') => {
                 let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
@@ -53,17 +69,40 @@ impl Place {
                 if let Some(missing) = missing_credentials(&builder) {
                     return Err(Error::NoCredentials { place: name, missing });
                 }
-                let store = builder.build().map_err(|cause| failed(&name, cause))?;
-                Arc::new(PrefixStore::new(store, Path::parse(prefix).map_err(|_| bad())?))
+                let store = Arc::new(builder.build().map_err(|cause| failed(&name, cause))?);
+                (Root { name: format!("s3://{bucket}/"), store }, Path::parse(prefix).ok())
             }
             Some(_) => return Err(bad()),
         };
-        Ok(Place { name, store })
+        Ok(root.place(name, path.ok_or_else(bad)?))
     }
 
     /// An in-memory place, which lasts until its last clone is dropped.
     pub fn in_memory() -> Place {
-        Place { name: "memory".into(), store: Arc::new(InMemory::new()) }
+        let root = Root { name: "memory/".into(), store: Arc::new(InMemory::new()) };
+        root.place("memory".into(), Path::default())
+    }
+
+    /// The place called `name` in this one's parent, or in this one if it has no parent.
+    pub(crate) fn sibling(&self, name: &str) -> Place {
+        let mut parts: Vec<_> = self.path.parts().collect();
+        parts.pop();
+        let path = Path::from_iter(parts.into_iter().chain([name.into()]));
+        self.root.clone().place(format!("{}{path}", self.root.name), path)
+    }
+
+    pub(crate) async fn names(&self) -> Result<Vec<String>, Error> {
+        let names = self.store.list(None).map_ok(|object| object.location.to_string());
+        names.try_collect().await.map_err(|cause| failed(&self.name, cause))
+    }
+
+    /// Creates an empty object, atomically. Returns false if it exists already.
+    pub(crate) async fn create(&self, object: &str) -> Result<bool, Error> {
+        match self.store.put_opts(&object.into(), PutPayload::new(), PutMode::Create.into()).await {
+            Ok(_) => Ok(true),
+            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+            Err(cause) => Err(failed(&self.name, cause)),
+        }
     }
 
     pub(crate) fn name_of(&self, object: &str) -> String {

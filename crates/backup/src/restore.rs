@@ -71,7 +71,12 @@ pub(crate) async fn write_checkpoints<S: StateMachine>(
     let folders = targets.iter().map(|target| Ok((target.shard, RealFs::new(&target.folder)?)));
     let folders = folders.collect::<io::Result<Vec<_>>>()?;
     folders.iter().try_for_each(|(_, folder)| claim_for(config.machine, folder))?;
-    let recipients = Recipients::new(config.membership(), folders, scratch.folder("packs")?);
+    let recipients = Recipients::new(
+        config.membership(),
+        config.generation(),
+        folders,
+        scratch.folder("packs")?,
+    );
     let lanes = std::thread::available_parallelism().map_or(1, usize::from).min(MOST_LANES);
     let replay = Replay { place, manifest, old: &manifest.config(), lanes, progress };
     replay.onto::<S, _>(recipients, &scratch.folder("shard")?).await
@@ -121,6 +126,11 @@ impl Replay<'_> {
         let stuck = |id| incoherent(place, format!("lacks a vote that partition {id} waits for"));
         unfinished.finish().map_err(stuck)?.into_iter().try_for_each(|it| recipients.give(it))?;
         let global = global.ok_or_else(|| incoherent(place, "has no shards".into()))?;
+        if global.generation() != self.old.generation() {
+            let fault =
+                format!("is of generation {}, and its cluster.toml is not", global.generation());
+            return Err(incoherent(place, fault));
+        }
         recipients.finish(global, manifest.slot)?;
         Ok(repairs.map(|repairs| repairs.disputed).unwrap_or_default())
     }

@@ -6,7 +6,8 @@ use std::time::Duration;
 use std::{fs, io};
 
 use gridlog_protocol::{
-    ClusterId, ClusterSettings, GenesisHash, MachineId, Membership, Role, Settings, Slot,
+    ClusterId, ClusterSettings, Generation, GenesisHash, MachineId, Membership, Role, Settings,
+    Slot,
 };
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +39,12 @@ pub struct Config {
 pub struct Restored {
     pub backup: String,
     pub slot: Slot,
+    /// The range of positions that this cluster gives out.
+    #[serde(default)]
+    pub generation: Generation,
+    /// The cluster that this one descends from, through any number of restores.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub origin: Option<String>,
 }
 
 /// The `[settings]` table. Each node may have its own, and none of them can change the result of a
@@ -155,6 +162,10 @@ impl Config {
     /// The slot of the backup that the log continues from, or else zero.
     pub fn restored_at(&self) -> Slot {
         self.restored.as_ref().map(|restored| restored.slot).unwrap_or_default()
+    }
+
+    pub fn generation(&self) -> Generation {
+        self.restored.as_ref().map(|restored| restored.generation).unwrap_or_default()
     }
 
     pub fn genesis(&self) -> GenesisHash {

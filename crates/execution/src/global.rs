@@ -3,13 +3,13 @@
 
 use std::collections::BTreeMap;
 
-use gridlog_protocol::log_format::POSITIONS_SKIPPED_AT_RESTORE;
 use gridlog_protocol::memory::{MemoryReport, Restriction, ShardMemory};
 use gridlog_protocol::wire::frontend::{NO_FLOOR, Refusal};
 use gridlog_protocol::wire::value::{Body, Command, ShardRecords, Value};
 use gridlog_protocol::{
-    ClientId, ClusterSettings, Epoch, Growth, LogId, Membership, Moment, NodeId, PartitionId,
-    PartitionSet, Placement, Position, Principal, Rules, Seq, ShardId, Slot, StateMachine, codec,
+    ClientId, ClusterSettings, Epoch, Generation, Growth, LogId, Membership, Moment, NodeId,
+    PartitionId, PartitionSet, Placement, Position, Principal, Rules, Seq, ShardId, Slot,
+    StateMachine, codec,
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -88,12 +88,12 @@ impl GlobalState {
     }
 
     /// The initial state of a new cluster that is restored from this one at `slot`. Log time
-    /// continues, and sessions and watches end. Positions skip ahead, so that IDs and fencing
-    /// tokens which the old cluster issued after the backup are not issued again.
-    pub fn reborn(self, first: &Membership, slot: Slot) -> GlobalState {
+    /// continues, and sessions and watches end. Positions skip ahead to `start`, which should
+    /// begin a [`Generation`] that no cluster has used. They never go back.
+    pub fn reborn(self, first: &Membership, slot: Slot, start: Position) -> GlobalState {
         GlobalState {
             slot,
-            next_position: Position(self.next_position.0 + POSITIONS_SKIPPED_AT_RESTORE),
+            next_position: self.next_position.max(start),
             clock: self.clock.reborn(),
             wall_ms: self.wall_ms,
             ..GlobalState::genesis(first)
@@ -154,6 +154,16 @@ impl GlobalState {
     /// The last position given out.
     pub fn last_position(&self) -> Position {
         Position(self.next_position.0 - 1)
+    }
+
+    pub fn generation(&self) -> Generation {
+        Generation::of(self.next_position)
+    }
+
+    /// How many more positions can be given out. The generation's last is held back, so that the
+    /// next position always lies in it.
+    pub fn positions_left(&self) -> u64 {
+        self.generation().last_position().0 - self.next_position.0
     }
 
     /// A hash of everything that this shard has been sent since it was last vacant.
@@ -225,10 +235,11 @@ impl GlobalState {
         self.submitter
     }
 
-    /// Gives out `width` positions, and returns the first.
-    pub(crate) fn take_positions(&mut self, width: u32) -> Position {
+    /// Gives out `width` positions and returns the first, unless the generation has too few left.
+    pub(crate) fn take_positions(&mut self, width: u32) -> Option<Position> {
         let next = Position(self.next_position.0 + u64::from(width));
-        std::mem::replace(&mut self.next_position, next)
+        let fits = u64::from(width) <= self.positions_left();
+        fits.then(|| std::mem::replace(&mut self.next_position, next))
     }
 
     /// Whether an account may grow in a partition that `shard` holds. While that moves it grows on

@@ -7,6 +7,8 @@ use gridlog_protocol::memory::{ShardMemory, Usage};
 #[derive(Clone, Debug)]
 pub struct Measurement {
     pub log_ms: u64,
+    /// How many more positions the cluster's generation has.
+    pub positions_left: u64,
     pub usage: Usage,
     pub clients: Box<ClientMemory>,
     /// The memory reports for this shard that were in the log at that point.

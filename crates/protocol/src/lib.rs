@@ -33,6 +33,7 @@ pub mod cluster_settings;
 pub mod context;
 pub mod disk;
 pub mod disk_history;
+mod generation;
 pub mod genesis;
 pub mod grid;
 pub mod ids;
@@ -53,6 +54,7 @@ pub mod wire;
 
 pub use cluster_settings::{AutoSplit, ClusterSettings, Setting};
 pub use context::{Context, Effect};
+pub use generation::Generation;
 pub use genesis::GenesisHash;
 pub use grid::Grid;
 pub use gridlog_machine::{

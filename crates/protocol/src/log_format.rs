@@ -90,10 +90,9 @@ pub const BULK_LIGHT_USERS: u64 = 8;
 pub const REPORT_LIFETIME_MS: u64 = 10_000;
 /// Changes are recorded for this long, in log time, after the last question about them.
 pub const LINGER: Duration = Duration::from_secs(15 * 60);
-/// A restored cluster skips this many positions. The old one went on giving out IDs and fencing
-/// tokens after its backup, and none may be given again. This is 50 days' worth at a million a
-/// second, and 2,000 such leaps stay below 2^53.
-pub const POSITIONS_SKIPPED_AT_RESTORE: u64 = 1 << 42;
+/// The size of a [`Generation`](crate::Generation). It lasts almost nine years at a million
+/// positions a second, and 32 of them fit below 2^53.
+pub const POSITIONS_PER_GENERATION: u64 = 1 << 48;
 
 #[cfg(test)]
 mod tests {
@@ -128,8 +127,8 @@ mod tests {
         let rate = (BULK_INTERVAL_MS, BULK_INTERVALS_TO_THE_LIMIT, LEAST_BULK_INTERVAL_BYTES);
         assert_eq!(rate, (100, 16, 4_194_304), "{ADVICE}");
         assert_eq!((BULK_RESERVE_DIVISOR, BULK_LIGHT_USERS), (8, 8), "{ADVICE}");
-        let rest = (REPORT_LIFETIME_MS, LINGER.as_secs(), POSITIONS_SKIPPED_AT_RESTORE);
-        assert_eq!(rest, (10_000, 900, 1 << 42), "{ADVICE}");
+        let rest = (REPORT_LIFETIME_MS, LINGER.as_secs(), POSITIONS_PER_GENERATION);
+        assert_eq!(rest, (10_000, 900, 1 << 48), "{ADVICE}");
         assert_eq!(PartitionId::of(b"acme"), PartitionId(37757), "{ADVICE}");
     }
 }

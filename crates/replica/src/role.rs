@@ -57,6 +57,8 @@ pub struct Replica {
     pub(crate) whole_at: Slot,
     pub(crate) saved: Saved,
     pub(crate) state_bytes: u64,
+    /// See [`ReplicaStatus::positions_left`].
+    pub(crate) positions_left: Option<u64>,
     pub(crate) memory: MemoryReporter,
     pub(crate) reads: Reads,
     pub(crate) budgets: Budgets,
@@ -112,6 +114,7 @@ impl ReplicaRole for Replica {
             whole_at: Slot::default(),
             saved: Saved::default(),
             state_bytes: 0,
+            positions_left: None,
             memory: MemoryReporter::default(),
             reads: Reads::default(),
             budgets: Budgets::default(),
@@ -284,6 +287,13 @@ impl ReplicaRole for Replica {
         if self.pending_imports.has_pending {
             status.waiting.push("copying the partitions that are moving to this shard".into());
         }
+        // From here on, a batch may be too wide for what is left.
+        if let Some(left) = self.positions_left.filter(|&left| left < u32::MAX.into()) {
+            status.waiting.push(format!(
+                "the cluster's generation has {left} positions left, and writes stop at its end; \
+                 back the cluster up and restore it (see \"Generations\" in docs/backup.md)"
+            ));
+        }
         if self.saved.lapsed {
             status.waiting.push(format!(
                 "the disk is too slow or too full, so the checkpoint is stuck at slot {}",
@@ -301,6 +311,7 @@ impl ReplicaRole for Replica {
             on_disk: self.on_disk(),
             backlog: self.backlog(cx),
             state_bytes: self.state_bytes,
+            positions_left: self.positions_left,
             state_limit_bytes: cx.settings.state_limit_bytes,
             state_hashes: self.state_hashes.own.iter().copied().collect(),
             weights: self.statistics.weights.clone(),

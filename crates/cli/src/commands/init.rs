@@ -2,10 +2,10 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use anyhow::{Context, anyhow, ensure};
-use gridlog_backup::{Manifest, Place};
 use gridlog_cluster::{CONFIG_FILE, Config, Layout, Tls, Tolerance, certificates, hosts};
 use gridlog_protocol::{Membership, Role};
 
+use super::restore::{Backup, Overrides};
 use crate::common::{block_on, say};
 
 /// Write the configuration of a cluster on real machines
@@ -13,6 +13,7 @@ use crate::common::{block_on, say};
 /// Spreads each column of acceptors, each shard's replicas and each other role over the hosts and
 /// zones, and says which failures the result tolerates.
 #[derive(clap::Args)]
+#[command(mut_group("Overrides", |group| group.requires("restore")))]
 pub struct Args {
     /// A line for each machine: HOST [ZONE] [ROLE,ROLE...]. Roles keep the host for those alone.
     /// The role `sidecar` marks a frontend's host, which gets a batcher for its own clients
@@ -34,6 +35,8 @@ pub struct Args {
     #[arg(long, value_name = "PLACE")]
     restore: Option<String>,
     #[command(flatten)]
+    overrides: Overrides,
+    #[command(flatten)]
     layout: Layout,
 }
 
@@ -49,16 +52,19 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
         (None, None) => Vec::new(),
         (rate, files) => args.layout.size_for(rate.unwrap_or(0), files.unwrap_or(0)),
     };
-    let mut config = args.layout.config(|first| hosts::spread(first, &hosts, args.base_port))?;
-    if let Some(place) = &args.restore {
-        let manifest = block_on(async { Ok(Manifest::read(&Place::new(place)?).await?) })?;
-        super::restore::inherit(&manifest, &args.layout, &mut config)?;
-    }
+    let config = args.layout.config(|first| hosts::spread(first, &hosts, args.base_port))?;
     ensure!(
         !args.output.exists(),
         "{output} exists, and may be a cluster's only configuration; move it, or choose another --output"
     );
-    config.save(&args.output)?;
+    let save = async |config: &Config| Ok(config.save(&args.output)?);
+    match &args.restore {
+        Some(place) => block_on(async {
+            let backup = Backup::open(place).await?;
+            backup.inherit((&args.layout, &args.overrides), config.clone(), save).await
+        })?,
+        None => config.save(&args.output)?,
+    }
     sizing.iter().try_for_each(|reason| say!("{reason}"))?;
     if !sizing.is_empty() && hosts.len() < config.first.nodes.len() {
         say!("Those figures are for a machine a node. With {} hosts, expect less.", hosts.len())?;

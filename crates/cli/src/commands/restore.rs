@@ -1,9 +1,11 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
-use gridlog_backup::{Manifest, Place, check_made_for, check_vacant, restore};
+use gridlog_backup::{
+    GenerationChoice, Manifest, Place, Reservation, check_made_for, check_vacant, restore,
+};
 use gridlog_cluster::{CONFIG_FILE, Config, Layout, LocalCluster};
-use gridlog_protocol::Member;
+use gridlog_protocol::{Generation, Member};
 
 use super::backup::{progress, warn_if_uneven};
 use super::host::members_on;
@@ -26,10 +28,10 @@ pub struct Args {
     #[arg(long, value_name = "DIR", group = "into")]
     dir: Option<PathBuf>,
     /// The folder for this host's nodes' folders, as for `gridlog host`
-    #[arg(long, value_name = "DIR", group = "into", conflicts_with = "Layout")]
+    #[arg(long, value_name = "DIR", group = "into", conflicts_with_all = ["Layout", "Overrides"])]
     data: Option<PathBuf>,
     /// Only check that the backup is whole
-    #[arg(long, group = "into", conflicts_with = "Layout")]
+    #[arg(long, group = "into", conflicts_with_all = ["Layout", "Overrides"])]
     check: bool,
     /// With --data: this machine, as the hosts file named it [default: its host name]
     #[arg(long, conflicts_with_all = ["dir", "check"])]
@@ -45,28 +47,41 @@ pub struct Args {
     #[arg(long, conflicts_with = "check")]
     ignore_state_hash: bool,
     #[command(flatten)]
+    overrides: Overrides,
+    #[command(flatten)]
     layout: Layout,
 }
 
-struct Backup {
+/// The ways in which a restored cluster may depart from the safe defaults.
+#[derive(clap::Args)]
+pub struct Overrides {
+    /// The range of IDs and fencing tokens to give out, up to 31 [default: the next that is not
+    /// recorded beside the backup]
+    #[arg(long, value_name = "N")]
+    generation: Option<u8>,
+    /// Allow a --generation that has been used
+    #[arg(long)]
+    force: bool,
+}
+
+pub struct Backup {
     place: Place,
     manifest: Manifest,
 }
 
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
-    let place = Place::new(&args.from)?;
     block_on(async {
-        let mut manifest = Manifest::read(&place).await?;
+        let mut backup = Backup::open(&args.from).await?;
+        let manifest = &mut backup.manifest;
         if let Some(seconds) = args.session_ttl {
             manifest.confirm_session_ttl(seconds)?;
         }
         if args.ignore_state_hash {
             manifest.ignore_state_hashes();
         }
-        warn_if_uneven(&manifest)?;
-        let backup = Backup { manifest, place };
+        warn_if_uneven(manifest)?;
         match (&args.dir, &args.data) {
-            (Some(dir), _) => backup.make_local(dir, &args.layout, args.base_port).await,
+            (Some(dir), _) => backup.make_local(dir, &args).await,
             (_, Some(data)) => backup.make_host(&config.load()?, args.host.as_deref(), data).await,
             (None, None) => {
                 backup.verify().await?;
@@ -76,33 +91,61 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     })
 }
 
-/// Makes `config` that of a cluster which begins where the backup ends.
-pub fn inherit(manifest: &Manifest, layout: &Layout, config: &mut Config) -> anyhow::Result<()> {
-    manifest.bequeath(config);
-    let old = manifest.machine();
-    config.machine = layout.machine.unwrap_or(BuiltIn::successor_of(old));
-    ensure!(
-        config.machine.name() == old.name(),
-        "the backup is of a {} cluster, not a {} cluster; leave out --machine",
-        old.name(),
-        config.machine.name()
-    );
-    Ok(())
-}
-
 impl Backup {
-    async fn make_local(
+    pub async fn open(place: &str) -> anyhow::Result<Backup> {
+        let place = Place::new(place)?;
+        Ok(Backup { manifest: Manifest::read(&place).await?, place })
+    }
+
+    /// Makes `config` that of a cluster which begins where the backup ends, and has `create` write
+    /// that cluster to disk. If `create` fails, the cluster's generation is given back.
+    pub async fn inherit(
         &self,
-        dir: &Path,
-        layout: &Layout,
-        port: Option<u16>,
+        (layout, overrides): (&Layout, &Overrides),
+        mut config: Config,
+        create: impl AsyncFnOnce(&Config) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
+        let old = self.manifest.machine();
+        config.machine = layout.machine.unwrap_or(BuiltIn::successor_of(old));
+        ensure!(
+            config.machine.name() == old.name(),
+            "the backup is of a {} cluster, not a {} cluster; leave out --machine",
+            old.name(),
+            config.machine.name()
+        );
+        let choice = match overrides.generation.map(Generation) {
+            None => GenerationChoice::Next,
+            Some(generation) if overrides.force => GenerationChoice::Forced(generation),
+            Some(generation) => GenerationChoice::Unused(generation),
+        };
+        let reservation = Reservation::make(&self.place, &self.manifest, choice).await?;
+        self.manifest.bequeath(&mut config, reservation.generation);
+        if let Err(error) = create(&config).await {
+            reservation.cancel().await;
+            return Err(error);
+        }
+        let Reservation { generation, recorded_in } = reservation;
+        match recorded_in {
+            Some(place) => anstream::eprintln!(
+                "The new cluster is of generation {generation}. Keep {place}, which records that."
+            ),
+            None => anstream::eprintln!(
+                "The new cluster is of generation {generation}. No record of that was made, so \
+                 give the next restore a higher --generation."
+            ),
+        }
+        Ok(())
+    }
+
+    async fn make_local(&self, dir: &Path, args: &Args) -> anyhow::Result<()> {
         check_vacant(dir)?;
-        let (mut config, _ports) = LocalCluster::plan(layout, port)?;
-        inherit(&self.manifest, layout, &mut config)?;
-        self.make_nodes(&config, &config.first.nodes.values().collect::<Vec<_>>(), dir).await?;
-        // Last, for `gridlog up` refuses a folder that has files and no configuration.
-        config.save(dir.join(CONFIG_FILE))?;
+        let (config, _ports) = LocalCluster::plan(&args.layout, args.base_port)?;
+        let create = async |config: &Config| {
+            self.make_nodes(config, &config.first.nodes.values().collect::<Vec<_>>(), dir).await?;
+            // Last, for `gridlog up` refuses a folder that has files and no configuration.
+            Ok(config.save(dir.join(CONFIG_FILE))?)
+        };
+        self.inherit((&args.layout, &args.overrides), config, create).await?;
         let (slot, dir) = (self.manifest.slot, dir.display());
         Ok(say!("restored slot {slot}; start the cluster with: gridlog up --dir {dir}")?)
     }

@@ -8,6 +8,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use serde_json::{Value, json};
 
@@ -19,7 +20,11 @@ const RESTORE: &str = "restore --from backup --dir gridlog-data --shards 3 --rep
 fn beside(sample: &str) -> (Shell, PathBuf) {
     let sample = Path::new(env!("CARGO_MANIFEST_DIR")).join("../backup/samples").join(sample);
     let shell = Shell::new();
-    std::os::unix::fs::symlink(sample.join("backup"), shell.path("backup")).unwrap();
+    // A copy, because a restore records its generation beside the backup.
+    let mut copy = Command::new("cp");
+    assert!(
+        copy.arg("-R").arg(sample.join("backup")).arg(shell.path("")).status().unwrap().success()
+    );
     (shell, sample)
 }
 

@@ -105,7 +105,7 @@ async fn restore<S: StateMachine>(root: &Path, config: &mut Config) -> Result<()
     let place = Place::new(root.join("copy").to_str().unwrap()).unwrap();
     let manifest = Manifest::read(&place).await.unwrap();
     config.machine = MachineId::of::<S>();
-    manifest.bequeath(config);
+    manifest.bequeath(config, gridlog_protocol::Generation(1));
     let members: Vec<_> = config.first.nodes.values().collect();
     let (dir, progress) = (root.join("new"), ProgressBar::hidden());
     let restoring =

@@ -6,6 +6,7 @@ mod earlier_log;
 mod feed;
 mod formatting;
 mod full;
+mod generations;
 mod ledger;
 mod machines;
 mod moves;

@@ -63,7 +63,8 @@ impl Site {
         Site::start(dir, &Layout::default(), |_| {}).await
     }
 
-    async fn start(dir: TempDir, layout: &Layout, tune: impl FnOnce(&mut Tuning)) -> Site {
+    /// Starts the cluster in `dir/cluster`, first making it if there is none.
+    pub async fn start(dir: TempDir, layout: &Layout, tune: impl FnOnce(&mut Tuning)) -> Site {
         let opened =
             LocalCluster::open_with(GRIDLOG, dir.path().join("cluster"), layout, None, |config| {
                 config.tuning.trim_slack_s = 1;

@@ -178,6 +178,7 @@ impl<S: StateMachine> Lane<S> {
         let shard = self.config.shard;
         Measurement {
             log_ms: self.global.log_ms(),
+            positions_left: self.global.positions_left(),
             usage: self.usage(),
             clients: Box::new(ClientMemory {
                 lanes: 1,

@@ -15,14 +15,20 @@ use crate::partition::{Arrival, Partition};
 
 impl<S: StateMachine> Lane<S> {
     /// Assigns positions to a batch's records and applies them. A record that would take positions
-    /// beyond the batch's range is skipped, so that no two commands share a position.
+    /// beyond the batch's range is skipped, so that no two commands share a position. So is a whole
+    /// batch that would pass the end of the generation, by every lane of every shard alike.
     pub(super) fn apply_batch(
         &mut self,
         batch: &Batch,
         upcoming: &mut Upcoming<'_>,
         sink: &mut Sink<'_>,
     ) {
-        let start = self.global.take_positions(batch.width).0;
+        let Some(Position(start)) = self.global.take_positions(batch.width) else {
+            for _ in batch.records_for(self.config.shard) {
+                while upcoming.next_for_shard(self).is_some() {}
+            }
+            return;
+        };
         let end = start + u64::from(batch.width);
         let broadcast_end = end.min(start + u64::from(batch.broadcast_width));
 

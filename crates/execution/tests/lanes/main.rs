@@ -4,6 +4,7 @@ mod budget;
 mod equivalence;
 mod feed;
 mod feed_topics;
+mod generations;
 mod harness;
 mod locks;
 mod logged_reads;

@@ -56,6 +56,13 @@ impl Collector for Snapshot {
         if let Some(limit) = self.state_limit_bytes.filter(|_| status.replica.is_some()) {
             page.gauge("replica_state_limit_bytes", "Its shard refuses to grow from here.", limit)?;
         }
+        if let Some(left) = status.replica.as_ref().and_then(|replica| replica.positions_left) {
+            page.gauge(
+                "replica_positions_left",
+                "Writes stop when the generation has none.",
+                left,
+            )?;
+        }
         if let Some(expiry) = self.certificate_expiry_s {
             page.gauge("certificate_expiry_seconds", "When it runs out, since 1970.", expiry)?;
         }

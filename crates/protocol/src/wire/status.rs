@@ -86,6 +86,9 @@ pub struct ReplicaStatus {
     pub backlog: Duration,
     pub state_bytes: u64,
     pub state_limit_bytes: u64,
+    /// How many positions the cluster's [`Generation`](crate::Generation) has left, once the state
+    /// has been measured.
+    pub positions_left: Option<u64>,
     /// The most recent state hashes, oldest first.
     #[serde(rename = "marks")]
     pub state_hashes: Vec<StateHash>,

@@ -10,7 +10,7 @@ use gridlog_execution::{GlobalState, Snapshot};
 use gridlog_protocol::wire::catch_up::{FileId, FileInfo};
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::wire::value::Value;
-use gridlog_protocol::{Membership, ShardId, ShardMap, Slot, StateMachine};
+use gridlog_protocol::{Generation, Membership, ShardId, ShardMap, Slot, StateMachine};
 use gridlog_storage::checkpoint::{Files, Incoming, bundle_of};
 use gridlog_storage::fs::Reader;
 use gridlog_storage::{File, Fs};
@@ -109,6 +109,7 @@ impl<S: StateMachine, F: Fs> SourceShard<S, F> {
 /// Some or all of the replicas of a cluster that has never run.
 pub struct Recipients<F> {
     first: Arc<Membership>,
+    generation: Generation,
     replicas: BTreeMap<ShardId, Vec<Files<F>>>,
     /// Where bundles are assembled, since one may take partitions from every old shard.
     scratch: F,
@@ -117,12 +118,17 @@ pub struct Recipients<F> {
 
 impl<F: Fs> Recipients<F> {
     /// All the folders must be empty.
-    pub fn new(first: Arc<Membership>, folders: Vec<(ShardId, F)>, scratch: F) -> Self {
+    pub fn new(
+        first: Arc<Membership>,
+        generation: Generation,
+        folders: Vec<(ShardId, F)>,
+        scratch: F,
+    ) -> Self {
         let mut replicas = BTreeMap::<_, Vec<_>>::new();
         for (shard, folder) in folders {
             replicas.entry(shard).or_default().push(Files::new(folder));
         }
-        Recipients { first, replicas, scratch, bundles: BTreeSet::new() }
+        Recipients { first, generation, replicas, scratch, bundles: BTreeSet::new() }
     }
 
     /// Writes a partition for those replicas of its new shard that are among the recipients. Its
@@ -152,7 +158,7 @@ impl<F: Fs> Recipients<F> {
     /// Writes the bundles and manifests. `global` is the latest global state of any old shard. The
     /// new log begins after `slot`, and no snapshot may be of a later one.
     pub fn finish(self, global: GlobalState, slot: Slot) -> io::Result<()> {
-        let global = global.reborn(&self.first, slot);
+        let global = global.reborn(&self.first, slot, self.generation.first_position());
         for &(shard, bundle) in &self.bundles {
             let name = scratch_name((shard, bundle));
             let file = self.scratch.open(&name)?;

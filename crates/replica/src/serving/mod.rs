@@ -199,6 +199,7 @@ impl Replica {
     /// is when its shard grows fastest.
     fn on_measured(&mut self, measurement: &Measurement, cx: &mut Context) {
         self.state_bytes = measurement.usage.state_bytes;
+        self.positions_left = Some(measurement.positions_left);
         self.load.loads.lanes = measurement.clients.lanes as u32;
         let is_whole = self.is_sound() && self.has_caught_up() && !self.pending_imports.is_lacking;
         self.tenants.on_measured(&measurement.clients, cx);

@@ -7,7 +7,7 @@ use futures_util::FutureExt;
 use gridlog_backup::Replay;
 use gridlog_client::Reader;
 use gridlog_protocol::access::Credentials;
-use gridlog_protocol::{PartitionId, codec};
+use gridlog_protocol::{Generation, PartitionId, codec};
 use gridlog_replica::Recipients;
 use gridlog_storage::{Fs, MemFs};
 use indicatif::ProgressBar;
@@ -70,7 +70,7 @@ fn fill_disks(
     let folders = first.nodes.iter().filter_map(|(id, member)| {
         Some((member.shard?, world.nodes[id].disk.fs.folder("replica").expect("a new disk works")))
     });
-    let recipients = Recipients::new(first.clone(), folders.collect(), MemFs::new());
+    let recipients = Recipients::new(first.clone(), Generation(1), folders.collect(), MemFs::new());
     let (lanes, progress) = (world.env.rng.random_range(1..=2), &ProgressBar::hidden());
     let restored = async {
         gridlog_backup::verify(place, manifest, progress).await?;

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use gridlog_check::history::{OwnedOp, import_entries, verb_of};
 use gridlog_check::model::Namespace as Model;
 use gridlog_metadata::api::{Answer, Error, Imported, Kind, Op, Outcome, Reply, volume_of};
-use gridlog_protocol::log_format::POSITIONS_SKIPPED_AT_RESTORE;
+use gridlog_protocol::Generation;
 use gridlog_protocol::{Moment, Position};
 
 use super::{OperationId, Run, Tree, circumstances, decode};
@@ -64,7 +64,7 @@ impl Timeline {
     /// The timeline of a cluster that is restored from a backup of `position`.
     pub fn restored_at(&self, position: Position) -> Timeline {
         let last = self.0.iter().rfind(|it| it.position <= position).expect("it begins at zero");
-        let position = Position(position.0 + POSITIONS_SKIPPED_AT_RESTORE);
+        let position = Position(Generation(1).first_position().0 - 1);
         Timeline(vec![Point { position, log_ms: 0, model: last.model.clone() }])
     }
 

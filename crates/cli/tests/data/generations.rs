@@ -1,0 +1,136 @@
+//! No restore gives out an ID or a fencing token that an earlier cluster may have given out.
+
+use std::fs;
+use std::time::Duration;
+
+use gridlog_client::{Namespace, admin};
+use gridlog_cluster::{Config, Layout};
+use gridlog_execution::GlobalState;
+use gridlog_protocol::{Generation, Position};
+use gridlog_storage::RealFs;
+use gridlog_storage::checkpoint::Files;
+
+use crate::site::{LONG, Site, small};
+
+const PATH: &str = "/acme/file";
+
+async fn with_a_file() -> Site {
+    let site = Site::new(&small()).await;
+    site.files.mkdir("/acme").await.unwrap();
+    site.files.create(PATH, 0).await.unwrap();
+    site
+}
+
+async fn new_token(site: &Site) -> u64 {
+    let token = site.files.lease_acquire(PATH, LONG).await.unwrap();
+    site.files.lease_release(PATH, token).await.unwrap();
+    token
+}
+
+fn back_up_beside(first: &Site, site: &Site, name: &str) {
+    site.run(&format!("backup --to {}", first.dir.path().join(name).display()));
+}
+
+async fn restored(first: &Site, name: &str) -> Site {
+    Site::restored(first.command(&format!("restore --from {name}")), "--plain --lanes 1").await
+}
+
+/// Restores `copy` to the folder `dir` without starting it.
+fn generation_of(site: &Site, dir: &str, flags: &str) -> u8 {
+    site.run(format!("restore --from copy --dir {dir} {flags}").trim_end());
+    let config = Config::load(site.dir.path().join(dir).join("cluster.toml")).unwrap();
+    config.restored.unwrap().generation.0
+}
+
+#[tokio::test]
+async fn tokens_rise_through_any_order_of_restores() {
+    let first = with_a_file().await;
+    first.run("backup --to sunday");
+    first.run("backup --to monday");
+    let mut tokens = vec![new_token(&first).await];
+
+    let second = restored(&first, "monday").await;
+    back_up_beside(&first, &second, "tuesday");
+    tokens.push(new_token(&second).await);
+    drop(second);
+    // The same backup again, an older one, one of a restored cluster, and the oldest after that.
+    for name in ["monday", "sunday", "tuesday", "sunday"] {
+        tokens.push(new_token(&restored(&first, name).await).await);
+    }
+    assert!(tokens.is_sorted_by(|earlier, later| earlier < later), "{tokens:?}");
+}
+
+#[tokio::test]
+async fn a_generation_is_used_twice_only_by_force() {
+    let site = with_a_file().await;
+    site.run("backup --to copy");
+    assert_eq!(generation_of(&site, "a", "--generation 30"), 30);
+    site.refuses("restore --from copy --dir b --generation 7", "generation 30 has been used");
+    site.refuses("restore --from copy --dir b --generation 32", "from 0 to 31");
+
+    // A restore that fails gives its generation back.
+    let id = fs::read_dir(site.dir.path().join("copy")).unwrap().map(|it| it.unwrap().path());
+    let (parts, aside) =
+        (id.filter(|it| it.is_dir()).last().unwrap(), site.dir.path().join("aside"));
+    fs::rename(&parts, &aside).unwrap();
+    site.refuses("restore --from copy --dir b", "is missing");
+    fs::rename(&aside, &parts).unwrap();
+
+    assert_eq!(generation_of(&site, "b", ""), 31);
+    site.refuses("restore --from copy --dir c", "the last generation has been used");
+    assert_eq!(generation_of(&site, "c", "--generation 31 --force"), 31);
+}
+
+#[tokio::test]
+async fn a_restore_that_cannot_record_its_generation_must_be_given_one() {
+    let site = with_a_file().await;
+    site.run("backup --to copy");
+    let records = format!("generations-{}", site.nodes.config().cluster);
+    fs::write(site.dir.path().join(records), "a file, in which not even root can make another")
+        .unwrap();
+    site.refuses("restore --from copy --dir new", "--generation");
+    assert_eq!(generation_of(&site, "new", "--generation 1"), 1);
+}
+
+/// Moves a restored cluster that has never run on to `position`, which takes years of writes.
+fn skip_to(dir: &std::path::Path, position: Position) {
+    let config = Config::load(dir.join("cluster.toml")).unwrap();
+    for member in config.first.nodes.values().filter(|member| member.shard.is_some()) {
+        let files = Files::new(RealFs::new(dir.join(&member.name).join("replica")).unwrap());
+        let global: GlobalState = files.read_manifest(&files.scan().unwrap()).unwrap().unwrap();
+        let global = global.reborn(&config.first, config.restored_at(), position);
+        files.write_manifest(global.slot(), &global, &mut |_| Ok(())).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn writes_stop_at_the_end_of_a_generation_and_go_on_after_a_restore() {
+    let first = with_a_file().await;
+    first.run("backup --to young");
+    let (dir, end) = (tempfile::tempdir().unwrap(), Generation(1).last_position());
+    let folder = dir.path().join("cluster");
+    first.run(&format!("restore --from young --shards 2 --lanes 2 --dir {}", folder.display()));
+    skip_to(&folder, Position(end.0 - 50));
+    let old = Site::start(dir, &Layout::default(), |_| {}).await;
+
+    let brief = Namespace::from(old.files.client().with_timeout(Duration::from_secs(1)));
+    let mut ids = Vec::new();
+    for number in 0.. {
+        ids.extend(brief.create(&format!("/acme/{number}"), 0).await);
+        assert!(ids.iter().all(|&id| id <= end.0), "{ids:?} pass {end}");
+        let survey = admin::status(&old.cluster).await.unwrap();
+        let mut reasons = survey.up().flat_map(|(.., status)| &status.waiting);
+        if reasons.any(|why| why.contains("generation has 0 positions left")) {
+            break;
+        }
+    }
+    assert!(brief.lease_acquire(PATH, LONG).await.is_err());
+    assert_eq!(old.files.stat(PATH).await.unwrap().lease, None);
+    old.check_replicas_agree().await;
+
+    back_up_beside(&first, &old, "aged");
+    drop(old);
+    let new = restored(&first, "aged").await;
+    assert!(new.files.list("/acme", None).await.unwrap().0.len() > ids.len());
+    assert!(new_token(&new).await > end.0);
+}
