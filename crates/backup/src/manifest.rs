@@ -8,8 +8,8 @@ use gridlog_cluster::{Config, Restored};
 use gridlog_protocol::wire::catch_up::FileInfo;
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::{
-    ClusterSettings, Generation, MachineId, MachineMismatch, ShardId, ShardMap, Slot, codec,
-    log_format,
+    ClusterSettings, Generation, MachineId, MachineMismatch, Membership, ShardId, ShardMap, Slot,
+    codec, log_format,
 };
 use gridlog_storage::frame::Format;
 use serde::{Deserialize, Serialize};
@@ -47,6 +47,9 @@ pub struct Manifest {
     pub(crate) settings: Option<ClusterSettings>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub uneven: Option<Uneven>,
+    /// The membership when the backup was taken. Older backups lack it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) membership: Option<Membership>,
     /// Whether the operator has said what session TTL the replicas of release 0.1 ran with.
     #[serde(skip)]
     pub(crate) is_ttl_confirmed: bool,
@@ -161,6 +164,11 @@ impl Manifest {
     /// Lets a restore accept a replay that gives another state than the replicas had.
     pub fn ignore_state_hashes(&mut self) {
         self.shards.iter_mut().for_each(|shard| shard.state_hash = None);
+    }
+
+    /// The latest membership that is known of the cluster that was copied.
+    pub fn membership(&self) -> Membership {
+        self.membership.clone().unwrap_or_else(|| Membership::clone(&self.config().first))
     }
 
     /// The generation of the cluster that was copied.

@@ -171,7 +171,7 @@ async fn copy(
     let slot = goals.values().copied().chain(files).max().unwrap_or_default();
     let is_uneven = slot < last.since || goals.values().any(|&goal| goal < slot);
     let uneven = is_uneven.then(|| Uneven { ends: goals, owners: last.placement.map.clone() });
-    Ok(Manifest { uneven, ..plan.manifest(slot, shards, last.settings) })
+    Ok(Manifest { uneven, ..plan.manifest(slot, shards, last) })
 }
 
 fn choose_log(asked: Option<LogId>, replicas: &BTreeMap<NodeId, Found>) -> Result<LogId, Error> {

@@ -9,7 +9,7 @@ use gridlog_client::{Cluster, Failure, Reader, admin};
 use gridlog_cluster::Config;
 use gridlog_protocol::grid::Standing;
 use gridlog_protocol::wire::feed;
-use gridlog_protocol::{ClusterSettings, LogId, Membership, PartitionId, Role, Slot};
+use gridlog_protocol::{LogId, Membership, PartitionId, Role, Slot};
 use indicatif::ProgressBar;
 
 use crate::manifest::ShardCopy;
@@ -47,7 +47,7 @@ impl<'a> Plan<'a> {
         &self,
         slot: Slot,
         shards: Vec<ShardCopy>,
-        settings: ClusterSettings,
+        membership: &Membership,
     ) -> Manifest {
         let taken = self.began.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
         Manifest {
@@ -57,7 +57,8 @@ impl<'a> Plan<'a> {
             release: env!("CARGO_PKG_VERSION").into(),
             config: self.config.to_toml(),
             shards,
-            settings: Some(settings),
+            settings: Some(membership.settings),
+            membership: Some(membership.clone()),
             uneven: None,
             is_ttl_confirmed: false,
         }
@@ -137,7 +138,7 @@ async fn copy(
     if latest.placement != membership.placement {
         return Err(Error::Moving);
     }
-    let manifest = plan.manifest(goal.get(), shards, latest.settings);
+    let manifest = plan.manifest(goal.get(), shards, &latest);
     manifest.write(plan.place).await.map(|()| manifest)
 }
 

@@ -2,7 +2,7 @@
 //!
 //! Each step is an edit, which [`Change`] derives from the latest membership and makes at most once.
 
-use std::cell::Cell;
+use std::cell::OnceCell;
 use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
@@ -10,12 +10,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anstream::eprintln;
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use gridlog_client::Cluster;
 use gridlog_client::admin::{self, Survey};
 use gridlog_cluster::change::{Change, Step};
 use gridlog_cluster::edit::{self, Purpose, Stale};
-use gridlog_cluster::{LocalCluster, Ports, Tolerance, is_local};
+use gridlog_cluster::{LocalCluster, Ports, Tolerance, Weakening, is_local};
 use gridlog_protocol::{Member, Membership, NodeId, Role, ShardId};
 use tokio::time::{Instant, sleep};
 
@@ -33,11 +33,20 @@ pub struct Patience {
     timeout: Duration,
 }
 
+#[derive(clap::Args)]
+pub struct Force {
+    /// Allow a change that leaves a shard with one copy, or a node that the cluster cannot lose
+    #[arg(long, global = true)]
+    force: bool,
+}
+
 pub struct Operator {
     pub cluster: Cluster,
     config_path: PathBuf,
     timeout: Duration,
-    has_begun: Cell<bool>,
+    /// The membership when the command first saw the cluster.
+    initial: OnceCell<Arc<Membership>>,
+    may_weaken: bool,
     /// Held until the nodes that were given them have started.
     ports: Ports,
     base_port: Option<u16>,
@@ -46,9 +55,13 @@ pub struct Operator {
 impl Operator {
     pub fn new(config: &ConfigPath, Patience { timeout }: Patience) -> anyhow::Result<Operator> {
         let (cluster, config_path) = (config.cluster()?, config.path());
-        let (has_begun, ports) = Default::default();
+        let (initial, ports) = Default::default();
         let base_port = config.load()?.base_port;
-        Ok(Operator { cluster, config_path, timeout, has_begun, ports, base_port })
+        Ok(Operator { cluster, config_path, timeout, initial, may_weaken: false, ports, base_port })
+    }
+
+    pub fn with_force(self, Force { force }: Force) -> Operator {
+        Operator { may_weaken: force, ..self }
     }
 
     /// For a wait that starts now.
@@ -61,13 +74,13 @@ impl Operator {
     /// The first look gives up early, as the configuration may be wrong. Later ones wait out an
     /// outage, so that a command is not left half done.
     pub async fn survey(&self) -> anyhow::Result<(Survey, NodeId)> {
-        let has_begun = self.has_begun.get();
+        let has_begun = self.initial.get().is_some();
         let patience = if has_begun { self.timeout } else { self.timeout.min(LEADERLESS) };
         let deadline = Instant::now() + patience;
         loop {
             let survey = admin::status(&self.cluster).await?;
             if let Some(leader) = survey.leader() {
-                self.has_begun.set(true);
+                self.initial.get_or_init(|| survey.membership.clone());
                 return Ok((survey, leader));
             }
             let has_time = Instant::now() < deadline;
@@ -100,6 +113,7 @@ impl Operator {
                 }
                 Step::Propose(next) => *next,
             };
+            self.check_redundancy(&present, &next)?;
             let (epoch, left) = (next.epoch, deadline.saturating_duration_since(Instant::now()));
             match admin::reconfigure(&self.cluster, &present, leader, next, left).await {
                 Ok(()) => change = Change::Made(epoch),
@@ -117,6 +131,18 @@ impl Operator {
                 }
             }
             sleep(POLL).await;
+        }
+    }
+
+    /// Refuses a step that gives up redundancy, unless it only takes back what the command itself
+    /// has added, as when it replaces a shard's only replica.
+    fn check_redundancy(&self, present: &Membership, next: &Membership) -> anyhow::Result<()> {
+        let initial = self.initial.get().map_or(present, |initial| initial);
+        match Weakening::between(initial, next).and(Weakening::between(present, next)) {
+            Some(weakening) if !self.may_weaken => {
+                bail!("{weakening}; to accept that, add --force")
+            }
+            _ => Ok(()),
         }
     }
 

@@ -133,6 +133,46 @@ impl Layout {
         Ok(membership)
     }
 
+    /// Fills in what these flags leave open from `original`, for a cluster that is restored from it.
+    /// Nothing carries over if the flags turn the plain layout into the other, or the reverse.
+    pub fn or_as_in(&self, original: &Membership) -> Layout {
+        let Layout { batchers, leaders, proxies, shards, replicas, unbatchers, sidecars, .. } =
+            *self;
+        let counts = [batchers, leaders, proxies, shards, replicas, unbatchers, sidecars];
+        let plain = self.plain || (original.plain && counts.iter().all(Option::is_none));
+        let mut layout = Layout { plain, ..self.clone() };
+        if plain != original.plain {
+            return layout;
+        }
+        let count = |count: usize| u16::try_from(count).unwrap_or(u16::MAX);
+        let Grid { columns, write_quorum, .. } = &original.grid;
+        let rows = count(columns.iter().map(Vec::len).max().unwrap_or(0));
+        let shape = *layout.grid.get_or_insert(Shape { rows, columns: count(columns.len()) });
+        // The write quorum goes with the rows, and the number of replicas with the write quorum.
+        if shape.rows == rows {
+            layout.write_quorum.get_or_insert(count(*write_quorum));
+        }
+        if plain {
+            return layout;
+        }
+        let by_shard = original.replicas_by_shard();
+        let copies = count(by_shard.values().map(Vec::len).max().unwrap_or(1));
+        let needs_no_more = layout.write_quorum() <= count(*write_quorum);
+        let servers = |role| original.servers_with_role(role);
+        let apart =
+            servers(Role::Unbatcher).filter(|&node| !original.has_role(node, Role::Batcher));
+        Layout {
+            batchers: batchers.or(Some(count(servers(Role::Batcher).count()))),
+            leaders: leaders.or(Some(count(servers(Role::Leader).count()))),
+            proxies: proxies.or(Some(count(servers(Role::Proxy).count()))),
+            shards: shards.or(Some(count(by_shard.len()))),
+            replicas: replicas.or(needs_no_more.then_some(copies)),
+            unbatchers: unbatchers.or(Some(count(apart.count()))),
+            sidecars: sidecars.or(Some(count(original.with_role(Role::Sidecar).count()))),
+            ..layout
+        }
+    }
+
     /// Whether a cluster with this configuration is one that these flags could have made.
     pub fn describes(&self, config: &Config) -> bool {
         let outline = |membership: &Membership| {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use gridlog_protocol::{Member, Membership, NodeId, Role};
+use gridlog_protocol::{Member, Membership, NodeId, Role, ShardId};
 use strum::VariantArray;
 
 use crate::hosts::split_address;
@@ -34,6 +34,39 @@ impl Tolerance {
             node: worst(membership, |member| &member.name),
             host: worst(membership, |member| split_address(&member.address).unwrap_or_default().0),
             zone: zoned.then(|| worst(membership, |member| &member.zone)),
+        }
+    }
+}
+
+/// A way in which a change of membership gives up redundancy, which the operator must confirm.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Weakening {
+    #[error("shard {0} would be left with one copy of its data")]
+    OneCopy(ShardId),
+    #[error("the cluster would stop serving without node {node}, which would hold {holds}")]
+    ServiceAtRisk { node: String, holds: String },
+    #[error("the cluster could lose data with node {node}, which would hold {holds}")]
+    DataAtRisk { node: String, holds: String },
+}
+
+impl Weakening {
+    /// What `after` gives up that `before` had. A risk that the cluster already runs does not count.
+    pub fn between(before: &Membership, after: &Membership) -> Option<Weakening> {
+        let had = before.replicas_by_shard();
+        // A new shard is compared with the best that there was.
+        let most = had.values().map(Vec::len).max().unwrap_or(0);
+        let had_copies = |shard| had.get(&shard).map_or(most, Vec::len) > 1;
+        let mut shards = after.replicas_by_shard().into_iter();
+        if let Some((shard, _)) = shards.find(|(shard, has)| has.len() == 1 && had_copies(*shard)) {
+            return Some(Weakening::OneCopy(shard));
+        }
+        let [(was, _), (is, node)] = [before, after].map(|it| worst(it, |member| &member.name));
+        match (was, is) {
+            (Loss::Nothing, Loss::Service(holds)) => Some(Weakening::ServiceAtRisk { node, holds }),
+            (Loss::Nothing | Loss::Service(_), Loss::Data(holds)) => {
+                Some(Weakening::DataAtRisk { node, holds })
+            }
+            _ => None,
         }
     }
 }

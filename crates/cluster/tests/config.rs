@@ -3,8 +3,10 @@
 use std::collections::BTreeSet;
 use std::net::TcpListener;
 
-use gridlog_cluster::{Config, Layout, LayoutError, Loss, Ports, Tolerance, edit, hosts};
-use gridlog_protocol::{Membership, NodeId, Role};
+use gridlog_cluster::{
+    Config, Layout, LayoutError, Loss, Ports, Tolerance, Weakening, edit, hosts,
+};
+use gridlog_protocol::{Membership, NodeId, Role, ShardId};
 
 fn config(layout: &Layout) -> Config {
     layout.config(|_| Ok::<_, LayoutError>(())).unwrap()
@@ -170,4 +172,51 @@ fn claims_on_ports_never_overlap_even_while_nothing_listens() {
     let addresses: BTreeSet<_> = taken.collect();
     assert_eq!(addresses.len(), 40 * 40);
     TcpListener::bind(addresses.first().unwrap()).unwrap();
+}
+
+#[test]
+fn a_restored_layout_is_the_originals_except_where_flags_say_otherwise() {
+    let large = Layout {
+        batchers: Some(3),
+        leaders: Some(1),
+        proxies: Some(4),
+        write_quorum: Some(3),
+        shards: Some(2),
+        replicas: Some(5),
+        unbatchers: Some(0),
+        sidecars: Some(1),
+        ..grid("3x2")
+    };
+    let (plain, none) = (Layout { plain: true, ..grid("5x1") }, Layout::default);
+    let three_shards = Layout { shards: Some(3), ..none() };
+    let cases = [
+        (&large, none(), large.clone()),
+        (&plain, none(), plain.clone()),
+        (&large, three_shards.clone(), Layout { shards: Some(3), ..large.clone() }),
+        (&plain, three_shards.clone(), three_shards),
+        (&large, Layout { plain: true, ..none() }, Layout { plain: true, ..none() }),
+        (&none(), grid("5x1"), grid("5x1")),
+    ];
+    for (original, flags, expected) in cases {
+        let restored = flags.or_as_in(&original.membership().unwrap());
+        assert_eq!(restored.membership(), expected.membership(), "{flags:?} after {original:?}");
+    }
+}
+
+#[test]
+fn only_a_risk_that_is_new_counts_as_weakening() {
+    let between = |before: &Layout, after: &Layout| {
+        Weakening::between(&before.membership().unwrap(), &after.membership().unwrap())
+    };
+    let usual = Layout::default;
+    let copies =
+        |shards, replicas| Layout { shards: Some(shards), replicas: Some(replicas), ..usual() };
+    assert_eq!(between(&copies(1, 3), &copies(1, 2)), None);
+    assert_eq!(between(&copies(1, 2), &copies(1, 1)), Some(Weakening::OneCopy(ShardId(0))));
+    assert_eq!(between(&copies(1, 1), &copies(2, 1)), None);
+
+    let one_leader = Layout { leaders: Some(1), ..usual() };
+    assert!(matches!(between(&usual(), &one_leader), Some(Weakening::ServiceAtRisk { .. })));
+    assert_eq!(between(&one_leader, &Layout { proxies: Some(1), ..one_leader.clone() }), None);
+    assert!(matches!(between(&one_leader, &grid("1x1")), Some(Weakening::DataAtRisk { .. })));
 }

@@ -24,6 +24,9 @@ pub struct Args {
     /// How long a certificate is good for. None can be revoked, so shorter is safer
     #[arg(long, global = true, value_name = "N", default_value_t = DEFAULT_DAYS, value_parser = clap::value_parser!(u32).range(1..))]
     days: u32,
+    /// Overwrite the key of a holder that has one. The old certificate stays good until it expires
+    #[arg(long, global = true)]
+    force: bool,
 }
 
 #[derive(clap::Subcommand)]
@@ -60,7 +63,8 @@ fn volume(text: &str) -> Result<String, &'static str> {
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     let folder = args.dir.map_or_else(|| configured_folder(config), Ok)?;
     let lifetime = certificates::days(args.days);
-    let one = |name, kind| issue(&folder, Holder { name, kind }, lifetime).map(|it| vec![it]);
+    let one =
+        |name, kind| issue(&folder, Holder { name, kind }, lifetime, args.force).map(|it| vec![it]);
     let made = match args.order {
         None => {
             let first = config.load()?.first;
@@ -94,7 +98,7 @@ fn configured_folder(config: &ConfigPath) -> anyhow::Result<PathBuf> {
     Ok(tls.dir)
 }
 
-fn issue(folder: &Path, holder: Holder, lifetime: Duration) -> anyhow::Result<Holder> {
+fn issue(folder: &Path, holder: Holder, lifetime: Duration, force: bool) -> anyhow::Result<Holder> {
     let authority = Authority::open_or_create(folder)?;
     let clashes =
         |other: &Holder| other.name == holder.name && other.principal() != holder.principal();
@@ -102,6 +106,13 @@ fn issue(folder: &Path, holder: Holder, lifetime: Duration) -> anyhow::Result<Ho
         !authority.holders()?.iter().any(clashes),
         "{} already has a certificate of another kind; choose another name",
         holder.name
+    );
+    let files = TlsFiles::in_folder(folder, &holder.name);
+    // No holder may take the authority's name, which `issue` explains.
+    ensure!(
+        force || !files.identity.exists() || files.identity == files.authorities,
+        "{} holds a key already; choose another name, or overwrite it with --force",
+        files.identity.display()
     );
     authority.issue(&holder, lifetime)?;
     Ok(holder)

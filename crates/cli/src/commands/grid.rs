@@ -6,7 +6,7 @@ use gridlog_protocol::membership::Unsound;
 use gridlog_protocol::{Membership, NodeId, Role};
 
 use crate::common::{ConfigPath, block_on, say};
-use crate::operator::{Operator, Patience, report};
+use crate::operator::{Force, Operator, Patience, report};
 use crate::table::some_of;
 
 /// More than this on one machine is a slip of the finger.
@@ -19,6 +19,8 @@ pub struct Args {
     order: Order,
     #[command(flatten)]
     patience: Patience,
+    #[command(flatten)]
+    force: Force,
 }
 
 #[derive(clap::Subcommand)]
@@ -43,7 +45,7 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
         (1..=shape.rows).contains(&write_quorum),
         Unsound::WriteQuorum(write_quorum.into(), shape.rows.into())
     );
-    let mut operator = Operator::new(config, args.patience)?;
+    let mut operator = Operator::new(config, args.patience)?.with_force(args.force);
     block_on(async {
         let Plan { from, columns } = seat(&mut operator, shape).await?;
         let reshape = |next: &mut Membership| {

@@ -31,7 +31,8 @@ pub struct Args {
     /// The first port on each host. A node takes two: its own, then one for HTTP
     #[arg(long, value_name = "P", default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..))]
     base_port: u16,
-    /// The cluster will begin from this backup: a folder, or s3://BUCKET/PREFIX
+    /// The cluster will begin from this backup, with its layout and TLS unless flags say otherwise:
+    /// a folder, or s3://BUCKET/PREFIX
     #[arg(long, value_name = "PLACE")]
     restore: Option<String>,
     #[command(flatten)]
@@ -52,25 +53,30 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
         (None, None) => Vec::new(),
         (rate, files) => args.layout.size_for(rate.unwrap_or(0), files.unwrap_or(0)),
     };
-    let config = args.layout.config(|first| hosts::spread(first, &hosts, args.base_port))?;
     ensure!(
         !args.output.exists(),
         "{output} exists, and may be a cluster's only configuration; move it, or choose another --output"
     );
-    let save = async |config: &Config| Ok(config.save(&args.output)?);
+    let plan =
+        |layout: &Layout| layout.config(|first| hosts::spread(first, &hosts, args.base_port));
     match &args.restore {
+        None => plan(&args.layout)?.save(&args.output)?,
         Some(place) => block_on(async {
             let backup = Backup::open(place).await?;
-            backup.inherit((&args.layout, &args.overrides), config.clone(), save).await
+            // Only the hosts file says where sidecars run.
+            let sidecars = args.layout.sidecars;
+            let layout = Layout { sidecars, ..backup.layout(&args.layout, &args.overrides)? };
+            let save = async |config: &Config| Ok(config.save(&args.output)?);
+            backup.inherit((&layout, &args.overrides), plan(&layout)?, save).await
         })?,
-        None => config.save(&args.output)?,
     }
+    let config = Config::load(&args.output)?;
     sizing.iter().try_for_each(|reason| say!("{reason}"))?;
     if !sizing.is_empty() && hosts.len() < config.first.nodes.len() {
         say!("Those figures are for a machine a node. With {} hosts, expect less.", hosts.len())?;
     }
     explain(&config.first, &args.output, args.restore.as_deref())?;
-    secure(&Config::load(&args.output)?)
+    secure(&config)
 }
 
 fn secure(config: &Config) -> anyhow::Result<()> {

@@ -7,7 +7,7 @@ use gridlog_cluster::hosts;
 use gridlog_protocol::{Member, Membership, NodeId, Role, ShardId};
 
 use crate::common::{ConfigPath, block_on, say};
-use crate::operator::{Operator, Patience, id_of, report};
+use crate::operator::{Force, Operator, Patience, id_of, report};
 
 /// Add, remove, replace or move a node of a serving cluster
 ///
@@ -22,6 +22,8 @@ pub struct Args {
     order: Order,
     #[command(flatten)]
     patience: Patience,
+    #[command(flatten)]
+    force: Force,
 }
 
 #[derive(clap::Subcommand)]
@@ -97,7 +99,7 @@ fn address(text: &str) -> Result<String, String> {
 }
 
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
-    let mut operator = Operator::new(config, args.patience)?;
+    let mut operator = Operator::new(config, args.patience)?.with_force(args.force);
     block_on(async {
         match args.order {
             Order::Add(order) => add(&mut operator, order).await?,

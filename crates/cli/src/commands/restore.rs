@@ -15,9 +15,9 @@ use crate::escape;
 
 /// Make a new cluster from a backup
 ///
-/// With --dir, makes a folder for `gridlog up`, of any layout. For real machines, first run
-/// `gridlog init --restore PLACE`; then on each host run this with --data, and `gridlog host`
-/// without --format. The whole backup is checked before anything is written.
+/// With --dir, makes a folder for `gridlog up`. It has the original's layout and TLS, except where
+/// flags say otherwise. For real machines, first run `gridlog init --restore PLACE`; then on each
+/// host run this with --data, and `gridlog host` without --format. The whole backup is checked before anything is written.
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("into").required(true))]
 pub struct Args {
@@ -59,7 +59,10 @@ pub struct Overrides {
     /// recorded beside the backup]
     #[arg(long, value_name = "N")]
     generation: Option<u8>,
-    /// Allow a --generation that has been used
+    /// Do without TLS. If the original had it, this needs --force
+    #[arg(long, conflicts_with = "tls")]
+    no_tls: bool,
+    /// Allow --no-tls, or a --generation that has been used
     #[arg(long)]
     force: bool,
 }
@@ -95,6 +98,18 @@ impl Backup {
     pub async fn open(place: &str) -> anyhow::Result<Backup> {
         let place = Place::new(place)?;
         Ok(Backup { manifest: Manifest::read(&place).await?, place })
+    }
+
+    /// The layout of the new cluster, which is the original's wherever `flags` leave it open.
+    pub fn layout(&self, flags: &Layout, overrides: &Overrides) -> anyhow::Result<Layout> {
+        let had_tls = self.manifest.config().tls.is_some();
+        ensure!(
+            !(had_tls && overrides.no_tls) || overrides.force,
+            "the original cluster used TLS, and without it anybody who can connect may read and \
+             change every volume; leave out --no-tls, or add --force"
+        );
+        let tls = flags.tls || (had_tls && !overrides.no_tls);
+        Ok(Layout { tls, ..flags.or_as_in(&self.manifest.membership()) })
     }
 
     /// Makes `config` that of a cluster which begins where the backup ends, and has `create` write
@@ -139,13 +154,19 @@ impl Backup {
 
     async fn make_local(&self, dir: &Path, args: &Args) -> anyhow::Result<()> {
         check_vacant(dir)?;
-        let (config, _ports) = LocalCluster::plan(&args.layout, args.base_port)?;
+        let layout = self.layout(&args.layout, &args.overrides)?;
+        let (config, _ports) = LocalCluster::plan(&layout, args.base_port)?;
         let create = async |config: &Config| {
             self.make_nodes(config, &config.first.nodes.values().collect::<Vec<_>>(), dir).await?;
             // Last, for `gridlog up` refuses a folder that has files and no configuration.
             Ok(config.save(dir.join(CONFIG_FILE))?)
         };
-        self.inherit((&args.layout, &args.overrides), config, create).await?;
+        self.inherit((&layout, &args.overrides), config, create).await?;
+        if layout.tls {
+            anstream::eprintln!(
+                "It uses TLS, with a new authority. Give its clients new certificates."
+            );
+        }
         let (slot, dir) = (self.manifest.slot, dir.display());
         Ok(say!("restored slot {slot}; start the cluster with: gridlog up --dir {dir}")?)
     }

@@ -12,7 +12,7 @@ use indicatif::HumanBytes;
 
 use crate::common::{ConfigPath, block_on, say};
 use crate::mover::{self, at_rest, census_of, existing, replicas};
-use crate::operator::{Operator, Patience, report};
+use crate::operator::{Force, Operator, Patience, report};
 use crate::table;
 
 /// Both shards hold what is moving, and the log is not trimmed meanwhile, so steps are kept small.
@@ -28,6 +28,8 @@ pub struct Args {
     order: Order,
     #[command(flatten)]
     patience: Patience,
+    #[command(flatten)]
+    force: Force,
 }
 
 #[derive(clap::Subcommand)]
@@ -80,7 +82,7 @@ fn site(text: &str) -> Result<Site, String> {
 }
 
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
-    let mut operator = Operator::new(config, args.patience)?;
+    let mut operator = Operator::new(config, args.patience)?.with_force(args.force);
     block_on(async {
         match args.order {
             Order::List => list(&operator.survey().await?.0),

@@ -87,3 +87,22 @@ fn a_format_that_was_cut_short_starts_afresh() {
     shell.up("--plain");
     shell.run("mkdir /a");
 }
+
+#[test]
+fn a_key_is_overwritten_only_by_force() {
+    let shell = Shell::new();
+    for (name, order) in [
+        ("shop", "client shop --volume acme"),
+        ("n", "node n"),
+        ("root", "admin root"),
+        ("g", "gateway g"),
+    ] {
+        let (order, key) = (format!("certs --dir certs {order}"), format!("certs/{name}.pem"));
+        shell.run(&order);
+        let first = shell.read(&key);
+        shell.fail(&order, "overwrite it with --force");
+        assert_eq!(shell.read(&key), first);
+        shell.run(&format!("{order} --force"));
+        assert_ne!(shell.read(&key), first);
+    }
+}

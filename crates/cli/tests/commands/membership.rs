@@ -57,7 +57,7 @@ fn check_resumes_from_an_old_membership(change: &str) {
 
 #[test]
 fn a_cluster_resumes_although_its_launcher_missed_a_removal() {
-    check_resumes_from_an_old_membership("member remove batcher-0");
+    check_resumes_from_an_old_membership("member remove batcher-0 --force");
 }
 
 #[test]
@@ -105,7 +105,7 @@ fn nodes_can_be_added_moved_and_removed() {
     while_serving(&shell, || {
         assert_eq!(shell.run("member add batcher,unbatcher --name edge"), "edge");
         shell.run("member remove batcher-0");
-        shell.run("member remove batcher-1");
+        shell.run("member remove batcher-1 --force");
         for name in ["acceptor-0-2", "replica-0-0", "edge"] {
             let (address, http) = (ports.take().unwrap(), ports.take().unwrap());
             shell.run(&format!("member move {name} --address {address} --http {http}"));
@@ -129,6 +129,22 @@ fn an_unsafe_change_is_refused_with_the_reason_and_changes_nothing() {
     eventually("its death is known", || shell.read("up.log").contains("proxy-1 died"));
     shell.fail("member remove proxy-0", "no running proxy would be left");
     assert_eq!(shell.status()["epoch"], 0);
+}
+
+#[test]
+fn giving_up_redundancy_needs_force() {
+    let shell = Shell::with_cluster("--replicas 2 --unbatchers 0");
+    shell.fail("member remove replica-0-1", "shard 0 would be left with one copy");
+    shell.fail("member replace replica-0-1 --with replica-0-0", "one copy");
+    shell.fail("shard add --replicas 1", "shard 1 would be left with one copy");
+    shell.fail("member remove leader-1", "would stop serving without node leader-0");
+    shell.fail("grid reshape 3x1 --write-quorum 3", "would stop serving without node acceptor");
+    shell.fail("grid reshape 1x1", "could lose data with node acceptor");
+    assert_eq!(shell.status()["epoch"], 0);
+
+    shell.run("member remove replica-0-1 --force");
+    // This passes through two copies, and leaves as many as there were.
+    shell.run("member replace replica-0-0");
 }
 
 #[test]

@@ -7,7 +7,7 @@ use gridlog_protocol::Role;
 use serde_json::Value;
 
 use crate::bucket::Bucket;
-use crate::site::{Site, gridlog, refuses, small, succeed};
+use crate::site::{Site, gridlog, refuses, sharded, small, succeed};
 
 #[tokio::test]
 async fn a_faulty_backup_is_refused_by_name_before_anything_is_written() {
@@ -74,7 +74,7 @@ async fn a_bucket_without_full_credentials_is_refused_with_what_is_missing() {
 
 #[tokio::test]
 async fn a_backup_with_a_shard_down_fails_and_leaves_no_manifest() {
-    let mut site = Site::new(&Layout { replicas: Some(1), ..crate::site::sharded(2) }).await;
+    let mut site = Site::new(&Layout { replicas: Some(1), ..sharded(2) }).await;
     site.nodes.kill(&site.replicas(1)[0]);
     site.refuses("backup --to copy --timeout 3", "could not copy shard 1");
     site.refuses("restore --from copy --check", "never finished");
@@ -110,4 +110,36 @@ fn a_folder_that_cannot_be_listed_is_not_taken_for_empty() {
     let sample = concat!(env!("CARGO_MANIFEST_DIR"), "/../backup/samples/0.1.0/backup");
     let restore = format!("restore --from {sample} --dir new");
     refuses(&mut gridlog(dir.path(), &restore), "cannot tell whether new is empty");
+}
+
+#[tokio::test]
+async fn a_restore_keeps_the_latest_layout_and_gives_up_tls_only_by_force() {
+    let mut old = Site::new(&Layout { tls: true, replicas: Some(2), ..sharded(2) }).await;
+    old.files.mkdir("/acme").await.unwrap();
+    old.run("member add proxy --no-wait");
+    old.run("backup --to copy");
+    old.nodes.kill_all();
+    let outline = |config: &Config| {
+        let count = |role| config.first.with_role(role).count();
+        (
+            config.tls.is_some(),
+            config.first.shards().len(),
+            count(Role::Replica),
+            count(Role::Proxy),
+        )
+    };
+    let outline_of = |path| outline(&Config::load(old.dir.path().join(path)).unwrap());
+
+    let new = Site::restored(old.command("restore --from copy"), "--lanes 1").await;
+    assert_eq!(outline(new.nodes.config()), (true, 2, 4, 3));
+    new.files.stat("/acme").await.unwrap();
+
+    old.refuses("restore --from copy --dir open --no-tls", "used TLS");
+    old.run("restore --from copy --dir open --no-tls --force --shards 3");
+    assert_eq!(outline_of("open/cluster.toml"), (false, 3, 6, 3));
+
+    fs::write(old.dir.path().join("hosts"), "127.0.0.1\n127.0.0.2\n127.0.0.3").unwrap();
+    old.refuses("init --hosts hosts --restore copy --no-tls", "used TLS");
+    old.run("init --hosts hosts --restore copy");
+    assert_eq!(outline_of("cluster.toml"), (true, 2, 4, 3));
 }

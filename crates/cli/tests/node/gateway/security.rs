@@ -30,7 +30,7 @@ async fn a_caller_reaches_only_the_volumes_in_the_certificate_that_it_showed() {
     shop.create(request!(CreateRequest, "/acme/a")).await.unwrap();
 
     // A wider certificate of the same name does not widen the first one's connection.
-    site.run("certs client shop --all-volumes");
+    site.run("certs client shop --all-volumes --force");
     let mut wider = gateway.files_as(&site, Some("certs/shop"));
     wider.stat(request!(StatRequest, "/rival/secret")).await.unwrap();
 
