@@ -85,7 +85,7 @@ async fn a_generation_is_used_twice_only_by_force() {
 async fn a_restore_that_cannot_record_its_generation_must_be_given_one() {
     let site = with_a_file().await;
     site.run("backup --to copy");
-    let records = format!("generations-{}", site.nodes.config().cluster);
+    let records = format!("generations-{:016x}", site.nodes.config().cluster.0);
     fs::write(site.dir.path().join(records), "a file, in which not even root can make another")
         .unwrap();
     site.refuses("restore --from copy --dir new", "--generation");
