@@ -64,6 +64,13 @@ disks are trusted or vouched for, which is why few seeds catch the first three o
 
 A whole write quorum of reformatted disks stops the log by design, so that is left to the scripts.
 
+## A disk that had caught up was counted as lost
+
+Seed 5126735 stopped for good at commit `949bdb3`, with two lost disks in a column of three, although only one had been harmed.
+The other had been formatted a second time much earlier, and had then copied the votes of a new seat. Only an acceptor that
+knew it was lost dropped its format ID on taking a seat, and this one had not been in an election to be told. It voted
+until its next restart, and then found that the history contradicted its format. Every acceptor that copies a seat's votes now drops the ID.
+
 ## What remains
 
 If every acceptor is formatted again while all else is down, nobody remembers. Replicas would still

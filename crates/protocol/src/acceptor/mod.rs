@@ -345,7 +345,8 @@ impl Acceptor {
         let was_lost = self.standing == Standing::Lost;
         let is_seated_now = new_seat.is_some_and(|&(since, _)| since == cx.membership.epoch);
         let finished_the_copy = is_seated_now && known && copier == Some(self.copier(cx));
-        if copier == Some(cx.incarnation) || finished_the_copy {
+        let has_copied = copier == Some(cx.incarnation) || finished_the_copy;
+        if has_copied {
             self.standing = Standing::Voter;
             self.ledger.hold_log(cx);
         } else if was_lost && copier.is_some() && copier == self.heir {
@@ -353,7 +354,9 @@ impl Acceptor {
         } else if (moved || !known) && self.standing == Standing::Voter {
             self.standing = Standing::Restarted;
         }
-        if was_lost && self.standing != Standing::Lost {
+        // A formatted disk that has copied its seat's votes has caught up too. If it kept its format
+        // ID, its next restart could take it for a second format, and discount the votes on it.
+        if (was_lost && self.standing != Standing::Lost) || (has_copied && self.format.is_some()) {
             self.format = None;
             self.ledger.record(Record::Whole);
             self.made_whole = self.ledger.flush(cx);

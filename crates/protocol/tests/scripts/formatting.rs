@@ -4,7 +4,7 @@ use gridlog_protocol::FormatId;
 use gridlog_protocol::grid::Standing;
 use gridlog_protocol::wire::frontend::Admin;
 
-use crate::harness::{Cluster, Disk, MAJORITY};
+use crate::harness::{Cluster, Disk, MAJORITY, Shape};
 
 const ALL_BUT_ACCEPTORS: [&str; 9] = ["b1", "b2", "l1", "l2", "p1", "p2", "r1", "r2", "u1"];
 
@@ -101,4 +101,22 @@ fn a_power_cut_during_the_first_election_costs_no_acceptor_its_format() {
     start_all(&mut c);
     c.heal();
     c.run_until("all vote", |c| ["a1", "a2", "a3"].iter().all(|name| c.is_voter(name)));
+}
+
+#[test]
+fn a_reformatted_spare_that_has_copied_its_seats_votes_keeps_them_over_a_restart() {
+    let mut c = Cluster::new(Shape { spares: 1, ..MAJORITY });
+    let seat_last = |c: &mut Cluster, name| {
+        let acceptor = c.id(name);
+        c.reconfigure(|next| next.grid.columns[0][2] = acceptor).unwrap();
+        c.commit(name);
+    };
+    seat_last(&mut c, "a4");
+    reformat(&mut c, "a3");
+    c.run_ms(1000);
+    seat_last(&mut c, "a3");
+    assert!(c.is_voter("a3"));
+
+    c.start("a3");
+    assert_eq!(c.acceptor("a3").standing, Standing::Restarted);
 }
