@@ -149,3 +149,6 @@ which log it will join.
 Files of two logs on one disk count as damage. A restore writes snapshots that name no log, because the new log has no ID yet.
 If a restored replica has later snapshots and no journal, the snapshots' log is its own: discarding them would lose the
 restored data with them.
+
+The longer headers change the course of that seed, so it now passes even without the fix. A throwaway build that kept the
+headers' size failed it with the discarding turned off, and passed with it on. The replica's own tests now cover the case.

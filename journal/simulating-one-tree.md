@@ -84,6 +84,10 @@ At commit `dd1976f`, after that fix, `gridlog-sim --tree --from 1000000` ran 210
 left the only log after a power cut. That is no fault of the tree, and looks like the faults of log inquiries that
 [a review](bugs-found-by-review.md) then mended. At `de49fa7`, 100,000 seeds from 2000000 passed. The aim of a million has not been reached.
 
+Until commit `949bdb3` the simulator's wrapper left out several methods of the namespace, so those runs charged memory
+to partitions and not to volumes, and paced the planner's votes as a tenant's. With every method forwarded, 68,000 more seeds passed.
+Clippy now refuses a wrapper that leaves one out.
+
 It does not reach the limits that no command carries: transfers of 512 KiB, 480 holders, or a grant of 4,096 names
 used up. The namespace's own tests cover those. The partitions of a restored cluster are judged only by their answers.
 
