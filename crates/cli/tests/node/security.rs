@@ -119,7 +119,8 @@ async fn a_nodes_key_gives_no_orders_and_reads_no_files_unless_the_node_may_run_
     let layout = Layout { sidecars: Some(1), tls: true, lanes: Some(1), ..Layout::default() };
     let site = Site::serving(&layout).await;
     site.run("mkdir /secret");
-    let orders = ["settings set session-ttl 1s", "member remove proxy-1", "backup --to copy"];
+    let orders =
+        ["settings set session-ttl 1s", "member remove proxy-1 --force", "backup --to copy"];
     for node in ["sidecar-0", "leader-0"] {
         site.run(&format!("--as {node} status"));
         for order in orders {
@@ -133,7 +134,7 @@ async fn a_nodes_key_gives_no_orders_and_reads_no_files_unless_the_node_may_run_
     let leader = namespace(&cluster_as(&site, "leader-1"));
     leader.stat("/secret").await.unwrap();
     for node in ["sidecar-0", "leader-1"] {
-        site.run(&format!("member remove {node}"));
+        site.run(&format!("member remove {node} --force"));
         let status = || site.command(&format!("--as {node} status")).output().unwrap();
         eventually(|| String::from_utf8_lossy(&status().stderr).contains("denied"));
     }
