@@ -1,4 +1,5 @@
-//! What the planner tells operators: the hot directories, and the volumes that are split.
+//! What the planner tells operators: the hot directories, the volumes that are split, and the
+//! moves that keep failing.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -7,10 +8,11 @@ use std::time::{Duration, Instant};
 use gridlog_metadata::api::partition_of;
 use gridlog_protocol::PartitionId;
 use gridlog_protocol::wire::planner::{
-    HotDirectory, Place, PlannerCounts, PlannerStatus, SpreadVolume,
+    FailingVolume, HotDirectory, Place, PlannerCounts, PlannerStatus, SpreadVolume,
 };
 
 use crate::interval::split_last;
+use crate::requests::Error;
 use crate::view::{View, Volume};
 
 /// How often the busiest partitions are sampled only to find hot directories, and how many.
@@ -21,12 +23,17 @@ const SAMPLED_PARTITIONS: usize = 32;
 const LEAST_HOT_LOAD: f32 = 0.002;
 const MAX_HOT_DIRECTORIES: usize = 10;
 const MAX_LISTED_VOLUMES: usize = 16;
+/// A failed move is planned again within seconds if it is still needed. If none has been for this
+/// long, its failure no longer matters.
+const FAILURE_LIFETIME: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct Reporter {
     status: PlannerStatus,
     /// A volume is not read while it has a job, so its last summary is kept.
     volumes: BTreeMap<String, SpreadVolume>,
+    /// The volumes whose latest move failed, and when it did.
+    failing: BTreeMap<String, (Instant, FailingVolume)>,
     last_sampled: Option<Instant>,
     /// The partitions that are being sampled in this round, if any are.
     sampled: Option<BTreeSet<PartitionId>>,
@@ -45,12 +52,21 @@ impl Reporter {
         self.sampled.insert(wanted.collect()).clone()
     }
 
+    pub fn on_job_ended(&mut self, volume: &str, outcome: Result<(), Error>, now: Instant) {
+        let earlier = self.failing.remove(volume).map_or(0, |(_, it)| it.failures);
+        if let Err(error) = outcome {
+            let (path, failures, error) = (volume.to_owned(), earlier + 1, error.to_string());
+            self.failing.insert(path.clone(), (now, FailingVolume { path, failures, error }));
+        }
+    }
+
     pub fn status(
         &mut self,
         view: &View,
         moving: &BTreeSet<String>,
         is_paused: bool,
         counts: PlannerCounts,
+        now: Instant,
     ) -> &PlannerStatus {
         if self.sampled.take().is_some() {
             self.status.hot_directories = hot_directories(view);
@@ -76,8 +92,17 @@ impl Reporter {
             split_directories,
             volumes,
             hot_directories,
+            failing: self.still_failing(moving, now),
         };
         &self.status
+    }
+
+    fn still_failing(&mut self, moving: &BTreeSet<String>, now: Instant) -> Vec<FailingVolume> {
+        self.failing.retain(|path, (at, _)| moving.contains(path) || now - *at < FAILURE_LIFETIME);
+        let mut failing: Vec<_> = self.failing.values().map(|(_, it)| it.clone()).collect();
+        failing.sort_by_key(|it| Reverse(it.failures));
+        failing.truncate(MAX_LISTED_VOLUMES);
+        failing
     }
 }
 

@@ -111,7 +111,7 @@ impl Planner {
         let facts = Facts { view: &view, history: &self.history, limits: &limits, now };
         let jobs = if is_paused { Vec::new() } else { decide::jobs(facts, self.moving.is_empty()) };
         let orders = self.start(jobs, &view);
-        env.report(self.reporter.status(&view, &self.moving, is_paused, shared.counts.get()));
+        env.report(self.reporter.status(&view, &self.moving, is_paused, shared.counts.get(), now));
         self.history.keep_requests(&mut view);
         if is_paused { Round::Paused } else { Round::Planned(orders) }
     }
@@ -137,6 +137,7 @@ impl Planner {
         let (Ended { job, moved, outcome }, limits, now) = (ended, self.limits(), env.now());
         self.moving.remove(&job.volume);
         self.history.on_job_ended(&job, moved, &limits, now);
+        self.reporter.on_job_ended(&job.volume, outcome, now);
         if let Err(error) = outcome {
             tracing::debug!(volume = ?job.volume, "a move was left unfinished: {error}");
             shared

@@ -137,3 +137,33 @@ async fn the_table_levels_off_under_a_hundred_renames_a_second_that_split_their_
     assert_eq!(world.table()[0], (VOLUME.into(), vec!["".into(), "out".into()]));
     world.assert_holds_the_true_tree();
 }
+
+#[tokio::test(start_paused = true)]
+async fn moves_that_keep_failing_are_reported_until_one_succeeds_or_none_is_tried() {
+    let world = World::new(0);
+    (0..40).for_each(|file| create(&world, &format!("{VOLUME}/file-{file}")));
+    let failures = || world.status.borrow().failing.first().map_or(0, |it| it.failures);
+    let fail_for_a_while = async || {
+        // Half of the loss is before a write takes effect, so at this much none ever does.
+        world.loss.set(2.0);
+        sleep(10 * SECOND).await;
+        assert!(failures() > 3, "{:?}", world.status);
+        assert_eq!(world.status.borrow().failing[0].path, VOLUME);
+    };
+    let script = async {
+        world.set(AutoSplit::Stress);
+        fail_for_a_while().await;
+        world.loss.set(0.0);
+        sleep(5 * SECOND).await;
+        assert_eq!(failures(), 0);
+
+        fail_for_a_while().await;
+        world.set(AutoSplit::Paused);
+        sleep(60 * SECOND).await;
+        assert_eq!(failures(), 0);
+    };
+    tokio::select! {
+        () = run(&world) => unreachable!(),
+        () = script => {}
+    }
+}

@@ -15,6 +15,17 @@ pub struct PlannerStatus {
     pub volumes: Vec<SpreadVolume>,
     /// The hottest first.
     pub hot_directories: Vec<HotDirectory>,
+    /// The volumes whose latest move failed, those with the most failures first.
+    pub failing: Vec<FailingVolume>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FailingVolume {
+    pub path: String,
+    /// How many of its moves have failed in a row.
+    pub failures: u32,
+    /// Why the latest failed. It names no path.
+    pub error: String,
 }
 
 /// What this planner has done since its node began to lead.
@@ -57,6 +68,7 @@ impl PlannerStatus {
     /// Takes out the paths, which only operators may see.
     pub fn hide_paths(&mut self) {
         self.volumes.iter_mut().for_each(|volume| volume.path.clear());
+        self.failing.iter_mut().for_each(|volume| volume.path.clear());
         self.hot_directories.iter_mut().for_each(|directory| directory.path.clear());
     }
 }
