@@ -11,14 +11,17 @@ use gridlog_transport::Handler;
 use gridlog_transport::tls::Holder;
 
 use crate::gauges::Gauges;
+use crate::heartbeats::Heartbeats;
 
 pub struct Edge {
     pub host: Host,
     pub gauges: Gauges,
+    pub heartbeats: Heartbeats,
 }
 
 impl Handler for Edge {
     fn on_message(&mut self, from: NodeId, envelope: Envelope) {
+        self.heartbeats.on_received(from);
         self.host.on_message(from, envelope);
     }
 

@@ -8,6 +8,7 @@ use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant, SystemTime};
 
 use gridlog_protocol::disk::DiskEvent;
+use gridlog_protocol::wire::message::Message;
 use gridlog_protocol::{Effect, Member, Membership, Stage, Time};
 use gridlog_replica::Threaded;
 use gridlog_transport::Endpoint;
@@ -16,7 +17,9 @@ use gridlog_transport::tls::Tls;
 use crate::NodeError;
 use crate::cache::MembershipCache;
 use crate::edge::Edge;
+use crate::heartbeats::TICK;
 use crate::inbox::News;
+use crate::recent::RecentRequests;
 use crate::snapshot::Snapshot;
 use crate::stopwatch::Stopwatch;
 use crate::votes::VoteWriter;
@@ -49,6 +52,8 @@ pub struct EventLoop {
     /// The zero of the roles' clock.
     pub started: Instant,
     pub edge: Edge,
+    pub next_tick: Instant,
+    pub recent_requests: RecentRequests,
     pub endpoint: Endpoint,
     pub tls: Option<Tls>,
     pub inbox: Receiver<News>,
@@ -66,6 +71,7 @@ impl EventLoop {
             self.endpoint.wait(wake)?;
             let now = self.set_clocks();
             stopwatch.on_woken(wake, now, &mut self.edge.host.cx);
+            self.tick_if_due(now);
             let has_more_news = self.read_inbox(now)?;
             self.endpoint.receive(&mut self.edge);
             let next = self.edge.host.poll();
@@ -81,7 +87,10 @@ impl EventLoop {
             }
             let timer = (next != Time::NEVER).then(|| self.started + Duration::from_micros(next.0));
             let stopping = (self.phase != Phase::Serving).then(|| now + DRAIN_POLL);
-            wake = [timer, stopping, has_more_news.then_some(now)].into_iter().flatten().min();
+            wake = [timer, Some(self.next_tick), stopping, has_more_news.then_some(now)]
+                .into_iter()
+                .flatten()
+                .min();
         }
     }
 
@@ -90,6 +99,22 @@ impl EventLoop {
         cx.now = Time::default() + (now - self.started);
         cx.wall_ms = since_1970(SystemTime::now()).as_millis() as u64;
         now
+    }
+
+    /// Sends the heartbeats, and renews those parts of the status that only the driver knows.
+    fn tick_if_due(&mut self, now: Instant) {
+        if now < self.next_tick {
+            return;
+        }
+        self.next_tick = now + TICK;
+        let (cx, heartbeats) = (&mut self.edge.host.cx, &mut self.edge.heartbeats);
+        for peer in heartbeats.tick(|id| cx.membership.nodes.contains_key(&id)) {
+            cx.send(peer, Message::Hello);
+        }
+        cx.process.silent_peers = heartbeats.silent_peers();
+        cx.process.recent_requests = self.recent_requests.tick(cx.counts());
+        cx.process.certificate_expiry_s =
+            self.tls.as_ref().map(|tls| since_1970(tls.expiry()).as_secs());
     }
 
     /// Says whether there may be more.
@@ -124,7 +149,10 @@ impl EventLoop {
         let mut effects = std::mem::take(&mut self.edge.host.cx.effects);
         for effect in effects.drain(..) {
             match effect {
-                Effect::Send(to, envelope) => self.endpoint.send(to, &envelope),
+                Effect::Send(to, envelope) => {
+                    self.edge.heartbeats.on_sent(to);
+                    self.endpoint.send(to, &envelope);
+                }
                 Effect::Answer(conn, responses) => self.endpoint.answer(conn, &responses),
                 Effect::Disk(job) => self.votes.as_mut().expect("only acceptors vote").push(job),
                 Effect::Replica => {
@@ -170,15 +198,12 @@ impl EventLoop {
     }
 
     fn snapshot(&mut self) -> Snapshot {
-        let Edge { host, gauges } = &mut self.edge;
+        let Edge { host, gauges, .. } = &mut self.edge;
         gauges.read(&mut host.cx.process);
         let mut status = host.status();
         if self.tls.is_some() {
             // Anybody may read this over HTTP.
             status.planner.iter_mut().for_each(|planner| planner.hide_paths());
-        }
-        if host.is_cut_off() {
-            status.waiting.push("it cannot reach the rest of the cluster".into());
         }
         if self.phase != Phase::Serving {
             status.waiting.push("it is stopping".into());
@@ -188,7 +213,6 @@ impl EventLoop {
             status,
             traffic: self.endpoint.traffic(),
             state_limit_bytes: Some(host.cx.settings.state_limit_bytes).filter(|&it| it < u64::MAX),
-            certificate_expiry_s: self.tls.as_ref().map(|tls| since_1970(tls.expiry()).as_secs()),
         }
     }
 }

@@ -14,8 +14,6 @@ pub struct Snapshot {
     pub status: Status,
     pub traffic: Traffic,
     pub state_limit_bytes: Option<u64>,
-    /// Since 1970.
-    pub certificate_expiry_s: Option<u64>,
 }
 
 impl Snapshot {

@@ -59,6 +59,7 @@ pub struct Replica {
     pub(crate) state_bytes: u64,
     /// See [`ReplicaStatus::positions_left`].
     pub(crate) positions_left: Option<u64>,
+    pub(crate) is_shard_full: bool,
     pub(crate) memory: MemoryReporter,
     pub(crate) reads: Reads,
     pub(crate) budgets: Budgets,
@@ -115,6 +116,7 @@ impl ReplicaRole for Replica {
             saved: Saved::default(),
             state_bytes: 0,
             positions_left: None,
+            is_shard_full: false,
             memory: MemoryReporter::default(),
             reads: Reads::default(),
             budgets: Budgets::default(),
@@ -313,6 +315,7 @@ impl ReplicaRole for Replica {
             state_bytes: self.state_bytes,
             positions_left: self.positions_left,
             state_limit_bytes: cx.settings.state_limit_bytes,
+            is_shard_full: self.is_shard_full,
             state_hashes: self.state_hashes.own.iter().copied().collect(),
             weights: self.statistics.weights.clone(),
             loads: self.load.loads.clone(),

@@ -24,8 +24,12 @@ pub fn render(snapshot: Snapshot) -> String {
     let mut registry =
         Registry::with_labels([("node".into(), snapshot.member.name.clone().into())].into_iter());
     registry.register_collector(Box::new(snapshot));
+    encode(&registry)
+}
+
+pub fn encode(registry: &Registry) -> String {
     let mut page = String::new();
-    text::encode(&mut page, &registry).expect("a string takes any text");
+    text::encode(&mut page, registry).expect("a string takes any text");
     classic(&page)
 }
 
@@ -63,7 +67,7 @@ impl Collector for Snapshot {
                 left,
             )?;
         }
-        if let Some(expiry) = self.certificate_expiry_s {
+        if let Some(expiry) = status.process.certificate_expiry_s {
             page.gauge("certificate_expiry_seconds", "When it runs out, since 1970.", expiry)?;
         }
         page.network(self)?;

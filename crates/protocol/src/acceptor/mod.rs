@@ -418,6 +418,7 @@ impl Acceptor {
             watermark: self.ledger.watermark(),
             trimmed,
             votes: self.ledger.vote_count() as u64,
+            is_disk_full: self.disk_full,
             acceptors_seen: self.history.acceptors().collect(),
         });
         if self.disk_full {

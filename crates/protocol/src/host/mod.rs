@@ -271,6 +271,7 @@ impl<R: ReplicaRole> Host<R> {
         let mut status = Status {
             epoch: self.cx.membership.epoch,
             log: self.cx.log,
+            is_cut_off: self.is_cut_off(),
             counts: counts.collect(),
             latencies: latencies.collect(),
             stalls: self.cx.stalls.clone(),
@@ -284,6 +285,9 @@ impl<R: ReplicaRole> Host<R> {
         self.acceptor.iter().for_each(|acceptor| acceptor.status(&mut status, &self.cx));
         self.replica.iter().for_each(|replica| replica.role.status(&self.cx, &mut status));
         status.waiting.extend(self.describe_log());
+        if status.is_cut_off {
+            status.waiting.push("it cannot reach the rest of the cluster".into());
+        }
         status
     }
 

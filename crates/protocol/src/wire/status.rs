@@ -19,6 +19,8 @@ pub struct Status {
     pub log: Option<LogId>,
     /// Why the node is not doing its job, and what it is waiting for.
     pub waiting: Vec<String>,
+    /// See [`Host::is_cut_off`](crate::Host::is_cut_off).
+    pub is_cut_off: bool,
     pub leader: Option<LeaderStatus>,
     pub acceptor: Option<AcceptorStatus>,
     pub replica: Option<ReplicaStatus>,
@@ -45,6 +47,23 @@ pub struct ProcessStatus {
     pub busy: f32,
     pub resident_bytes: u64,
     pub clients: u32,
+    /// When its certificate expires, in seconds since 1970.
+    pub certificate_expiry_s: Option<u64>,
+    /// The requests of the last [`RECENT_SECONDS`].
+    pub recent_requests: RequestCounts,
+    /// The nodes that it has a link with, but has not heard from for [`SILENT_SECONDS`].
+    pub silent_peers: Vec<NodeId>,
+}
+
+pub const RECENT_SECONDS: u32 = 10;
+pub const SILENT_SECONDS: u32 = 5;
+
+/// A batcher counts a request as received, and the batcher or a replica may count it as refused. So
+/// only the sums over all nodes can be compared.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestCounts {
+    pub received: u64,
+    pub refused: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -63,6 +82,7 @@ pub struct AcceptorStatus {
     pub watermark: Slot,
     pub trimmed: Slot,
     pub votes: u64,
+    pub is_disk_full: bool,
     /// The acceptors that it knows to have taken part in an election. None of them may be formatted.
     pub acceptors_seen: Vec<NodeId>,
 }
@@ -89,6 +109,8 @@ pub struct ReplicaStatus {
     /// How many positions the cluster's [`Generation`](crate::Generation) has left, once the state
     /// has been measured.
     pub positions_left: Option<u64>,
+    /// The log has stopped some of its shard's state from growing. See [`crate::memory`].
+    pub is_shard_full: bool,
     /// The most recent state hashes, oldest first.
     #[serde(rename = "marks")]
     pub state_hashes: Vec<StateHash>,

@@ -32,6 +32,7 @@ use std::time::Duration;
 
 use gridlog_execution::Submission;
 use gridlog_execution::measurement::Measurement;
+use gridlog_protocol::memory::Restriction;
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::message::{Hedging, Message, Replies, ToBatcher};
 use gridlog_protocol::wire::value::Value;
@@ -200,6 +201,7 @@ impl Replica {
     fn on_measured(&mut self, measurement: &Measurement, cx: &mut Context) {
         self.state_bytes = measurement.usage.state_bytes;
         self.positions_left = Some(measurement.positions_left);
+        self.is_shard_full = *measurement.logged.in_force() != Restriction::None;
         self.load.loads.lanes = measurement.clients.lanes as u32;
         let is_whole = self.is_sound() && self.has_caught_up() && !self.pending_imports.is_lacking;
         self.tenants.on_measured(&measurement.clients, cx);

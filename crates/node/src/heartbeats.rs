@@ -1,0 +1,86 @@
+//! Finds cut links, for the node's status. No decision of the protocol depends on it.
+//!
+//! The roles ping only the peers that they choose between, and many links carry messages one way or
+//! only under load. So once two nodes have exchanged a message, each makes sure that it sends the
+//! other something every two seconds. Silence then means that the peer is down or the link is cut.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use gridlog_protocol::NodeId;
+use gridlog_protocol::wire::status::SILENT_SECONDS;
+
+/// How often [`Heartbeats::tick`] must be called.
+pub const TICK: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Heartbeats {
+    peers: BTreeMap<NodeId, Peer>,
+}
+
+#[derive(Default)]
+struct Peer {
+    /// Whether it has been sent anything since the last tick.
+    was_sent_to: bool,
+    /// Silence is counted in ticks, so a node that was paused does not blame its peers.
+    silent_ticks: u32,
+}
+
+impl Heartbeats {
+    pub fn on_sent(&mut self, to: NodeId) {
+        self.peers.entry(to).or_default().was_sent_to = true;
+    }
+
+    pub fn on_received(&mut self, from: NodeId) {
+        self.peers.entry(from).or_default().silent_ticks = 0;
+    }
+
+    /// Returns the peers that must be sent a heartbeat.
+    pub fn tick(&mut self, is_member: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
+        self.peers.retain(|&id, _| is_member(id));
+        let mut due = Vec::new();
+        for (&id, peer) in &mut self.peers {
+            peer.silent_ticks = peer.silent_ticks.saturating_add(1);
+            if !std::mem::take(&mut peer.was_sent_to) {
+                due.push(id);
+            }
+        }
+        due
+    }
+
+    pub fn silent_peers(&self) -> Vec<NodeId> {
+        let silent = self.peers.iter().filter(|(_, peer)| peer.silent_ticks > SILENT_SECONDS);
+        silent.map(|(&id, _)| id).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BUSY: NodeId = NodeId(1);
+    const QUIET: NodeId = NodeId(2);
+
+    #[test]
+    fn only_a_link_that_has_carried_nothing_to_the_peer_gets_a_heartbeat() {
+        let mut heartbeats = Heartbeats::default();
+        heartbeats.on_sent(BUSY);
+        heartbeats.on_received(QUIET);
+        assert_eq!(heartbeats.tick(|_| true), [QUIET]);
+        assert_eq!(heartbeats.tick(|id| id != QUIET), [BUSY]);
+    }
+
+    #[test]
+    fn a_peer_is_silent_until_it_is_heard_again() {
+        let mut heartbeats = Heartbeats::default();
+        heartbeats.on_sent(QUIET);
+        for _ in 0..=SILENT_SECONDS {
+            assert_eq!(heartbeats.silent_peers(), []);
+            heartbeats.on_received(BUSY);
+            heartbeats.tick(|_| true);
+        }
+        assert_eq!(heartbeats.silent_peers(), [QUIET]);
+        heartbeats.on_received(QUIET);
+        assert_eq!(heartbeats.silent_peers(), []);
+    }
+}
