@@ -1,5 +1,6 @@
 //! Questions and orders for single nodes, and what operators' tools make of them.
 
+pub mod health;
 mod line;
 mod slow_hosts;
 mod survey;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures_util::stream::{self, StreamExt};
+use gridlog_protocol::wire::planner::PlannerStatus;
 use gridlog_protocol::wire::status::Status;
 use gridlog_protocol::{Member, Membership, NodeId};
 
@@ -99,6 +100,11 @@ impl Survey {
         let leaders = servers.filter_map(|(id, _, status)| Some((id, status.leader.as_ref()?)));
         let active = leaders.filter(|(_, leader)| leader.leading);
         active.max_by_key(|(_, leader)| leader.ballot).map(|(id, _)| id)
+    }
+
+    /// The leader's planner. A node that has just been deposed may still have one too.
+    pub fn planner(&self) -> Option<&PlannerStatus> {
+        self.nodes[&self.leader()?].status.as_ref().ok()?.planner.as_ref()
     }
 
     pub fn leader_name(&self) -> Option<&str> {

@@ -1,0 +1,139 @@
+//! The kinds of trouble, how bad each is, and what to do about it. docs/health.md lists them.
+
+use serde::Serialize;
+
+/// The number of each is the exit status of `gridlog health`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Severity {
+    Ok = 0,
+    Warning = 1,
+    Critical = 2,
+}
+
+impl Severity {
+    pub fn summary(self) -> &'static str {
+        match self {
+            Severity::Ok => "All is well",
+            Severity::Warning => "Serving, but needs attention",
+            Severity::Critical => "Some requests cannot be served",
+        }
+    }
+}
+
+/// Within a severity, causes come before their effects.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    strum::Display,
+    strum::VariantArray,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Kind {
+    NoAnswer,
+    LogBeganAgain,
+    NoQuorum,
+    NoLeader,
+    RoleDown,
+    ShardDown,
+    ShardFull,
+    RequestsRefused,
+    ReplicaDiverged,
+    NodeDown,
+    LinkCut,
+    NodeWaiting,
+    ReplicaLagging,
+    RedundancyLost,
+    ShardNearlyFull,
+    PlannerFailing,
+    CertificateExpiring,
+}
+
+impl Kind {
+    pub fn severity(self) -> Severity {
+        use Kind::*;
+        match self {
+            NoAnswer | LogBeganAgain | NoQuorum | NoLeader | RoleDown | ShardDown | ShardFull
+            | RequestsRefused => Severity::Critical,
+            ReplicaDiverged | NodeDown | LinkCut | NodeWaiting | ReplicaLagging
+            | RedundancyLost | ShardNearlyFull | PlannerFailing | CertificateExpiring => {
+                Severity::Warning
+            }
+        }
+    }
+
+    pub fn remedy(self) -> &'static str {
+        match self {
+            Kind::NoAnswer => {
+                "Start the cluster. If it is running, check the network, the addresses in the \
+                 configuration and the certificates."
+            }
+            Kind::LogBeganAgain => {
+                "Stop the cluster and copy this replica's folder somewhere safe. Then follow 'If \
+                 the log has begun again' in docs/operating.md."
+            }
+            Kind::NoQuorum => {
+                "Start the acceptors that are down, and make room on any disk that is full. Never \
+                 format an acceptor or delete its files."
+            }
+            Kind::NoLeader => {
+                "If this lasts more than a moment, start a leader, or the acceptors that the \
+                 leaders are waiting for."
+            }
+            Kind::RoleDown => {
+                "Start a node of this role, or mend its links to the rest of the cluster."
+            }
+            Kind::ShardDown => {
+                "Start one of its replicas, or let one catch up. Keep their disks, which may hold \
+                 the only copies."
+            }
+            Kind::ShardFull | Kind::ShardNearlyFull => {
+                "Delete files, or spread the data with `gridlog shard add` and `gridlog shard \
+                 rebalance`, or raise memory_limit_mib and restart its replicas one at a time."
+            }
+            Kind::RequestsRefused => {
+                "Mend any other trouble first. Then lower the load, or add nodes of the busiest \
+                 role, which `gridlog status` names."
+            }
+            Kind::ReplicaDiverged => {
+                "Run `gridlog verify`. If a majority agrees, keep the other replica's folder for a \
+                 bug report and start it with an empty one. Otherwise delete nothing."
+            }
+            Kind::NodeDown => {
+                "Read its log and start it again. If its machine is lost, use `gridlog member \
+                 replace`."
+            }
+            Kind::LinkCut => {
+                "Check the network and the firewalls between these nodes, and their logs for a \
+                 refused certificate."
+            }
+            Kind::NodeWaiting => {
+                "Give it what it says it lacks. A node that has just started needs only time."
+            }
+            Kind::ReplicaLagging => {
+                "A replica that has just started needs only time. If all of a shard's replicas \
+                 lag, add shards. If one does, look at its machine's processors, disk and network."
+            }
+            Kind::RedundancyLost => {
+                "Bring back the missing nodes, or add one with `gridlog member add`. Until then, \
+                 restart none of the others."
+            }
+            Kind::PlannerFailing => {
+                "Mend any shard that is down or full, or add one. If the error is another, report \
+                 it as a bug. Until it is mended, that volume is neither spread nor merged."
+            }
+            Kind::CertificateExpiring => {
+                "Run `gridlog certs renew`, and copy the new files to the nodes and clients. None \
+                 needs a restart."
+            }
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! The troubles of single nodes, and of the links between them.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use gridlog_protocol::wire::status::{SILENT_SECONDS, Status};
+
+use super::{Finding, Kind, some_of};
+use crate::admin::{NodeReport, Survey};
+
+/// A replica's reads wait for as long as its backlog.
+const MAX_BACKLOG: Duration = Duration::from_millis(100);
+const CERTIFICATE_NOTICE_DAYS: u64 = 7;
+const SECONDS_PER_DAY: u64 = 24 * 3600;
+
+pub fn findings(survey: &Survey, now: SystemTime) -> impl Iterator<Item = Finding> {
+    let of_those_up = survey.up().flat_map(move |(_, member, status)| {
+        let all = [waiting(status), backlog(status), links(survey, status), expiry(status, now)];
+        all.into_iter().flatten().map(|(kind, detail)| Finding::new(kind, &member.name, detail))
+    });
+    survey.nodes.values().filter_map(down).chain(of_those_up)
+}
+
+pub fn down(NodeReport { member, status }: &NodeReport) -> Option<Finding> {
+    Some(Finding::new(Kind::NodeDown, &member.name, format!("down: {}", status.as_ref().err()?)))
+}
+
+/// The node's own words say what it waits for, and its replica's state says how bad that is.
+fn waiting(status: &Status) -> Option<(Kind, String)> {
+    let kind = match &status.replica {
+        Some(replica) if replica.of_another_log => Kind::LogBeganAgain,
+        Some(replica) if replica.diverged => Kind::ReplicaDiverged,
+        Some(replica) if !replica.serving => Kind::ReplicaLagging,
+        _ if status.waiting.is_empty() => return None,
+        _ => Kind::NodeWaiting,
+    };
+    Some((kind, status.waiting.join("; ")))
+}
+
+fn backlog(status: &Status) -> Option<(Kind, String)> {
+    let replica = status.replica.as_ref().filter(|it| it.serving && it.backlog > MAX_BACKLOG)?;
+    Some((Kind::ReplicaLagging, format!("{} ms behind its work", replica.backlog.as_millis())))
+}
+
+/// A peer's silence shows a cut link only if that peer has been running for all of the silence.
+fn links(survey: &Survey, status: &Status) -> Option<(Kind, String)> {
+    let peers = status.process.silent_peers.iter().filter_map(|id| survey.nodes.get(id));
+    let has_run = |it: &Status| it.process.uptime_ms / 1000 > SILENT_SECONDS.into();
+    let running = peers.filter(|peer| peer.status.as_ref().is_ok_and(has_run));
+    let names: Vec<_> = running.map(|peer| &peer.member.name).collect();
+    let detail = || format!("a link is cut: nothing arrives from {}", some_of(&names));
+    (!names.is_empty()).then(|| (Kind::LinkCut, detail()))
+}
+
+fn expiry(status: &Status, now: SystemTime) -> Option<(Kind, String)> {
+    let now_s = now.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+    let left_s = status.process.certificate_expiry_s?.saturating_sub(now_s);
+    let detail = match left_s.div_ceil(SECONDS_PER_DAY) {
+        0 => "its certificate has expired".into(),
+        1 => "its certificate expires within a day".into(),
+        days @ ..=CERTIFICATE_NOTICE_DAYS => format!("its certificate expires within {days} days"),
+        _ => return None,
+    };
+    Some((Kind::CertificateExpiring, detail))
+}

@@ -1,0 +1,89 @@
+//! Whether each part that requests need is at work, and would survive one more failure.
+
+use gridlog_protocol::grid::Standing;
+use gridlog_protocol::wire::status::Status;
+use gridlog_protocol::{Grid, NodeId, Role};
+
+use super::{Finding, Kind};
+use crate::admin::Survey;
+
+pub fn findings(survey: &Survey) -> impl Iterator<Item = Finding> {
+    let roles = [
+        (Role::Leader, "the leaders"),
+        (Role::Proxy, "the proxy leaders"),
+        (Role::Batcher, "the batchers"),
+        (Role::Unbatcher, "the unbatchers"),
+    ];
+    let roles = roles.into_iter().filter_map(|(role, subject)| stateless(survey, role, subject));
+    roles.chain(acceptors(survey)).chain(shards(survey))
+}
+
+/// Whether the node has answered, and passes `test`.
+fn is(survey: &Survey, node: NodeId, test: impl Fn(&Status) -> bool) -> bool {
+    survey.nodes.get(&node).is_some_and(|report| report.status.as_ref().is_ok_and(test))
+}
+
+/// A role of which any one node can do all the work. A layout that has only one has lost nothing.
+fn stateless(survey: &Survey, role: Role, subject: &str) -> Option<Finding> {
+    let serves_clients = matches!(role, Role::Batcher | Role::Unbatcher);
+    let works = |&node: &NodeId| is(survey, node, |it| !(serves_clients && it.is_cut_off));
+    let members = || survey.membership.servers_with_role(role);
+    let (kind, detail) = match (members().filter(works).count(), members().count()) {
+        _ if role == Role::Leader && survey.leader().is_none() => {
+            (Kind::NoLeader, "none leads, so no write succeeds".into())
+        }
+        (0, 1..) => (Kind::RoleDown, "none is up and in touch with the rest".into()),
+        (1, all @ 2..) => (Kind::RedundancyLost, format!("only 1 of {all} is at work")),
+        _ => return None,
+    };
+    Some(Finding::new(kind, subject, detail))
+}
+
+fn acceptors(survey: &Survey) -> Option<Finding> {
+    let grid = &survey.membership.grid;
+    let acceptor = |node| survey.nodes.get(&node)?.status.as_ref().ok()?.acceptor.as_ref();
+    let reads = |node| acceptor(node).is_some_and(|it| it.standing == Standing::Voter);
+    let writes = |node| reads(node) && acceptor(node).is_some_and(|it| !it.is_disk_full);
+    let as_laid_out = failures_to_stop(grid, |_| true, |_| true);
+    let (kind, consequence) = match failures_to_stop(grid, reads, writes) {
+        0 if grid.is_read_quorum(reads) => (Kind::NoQuorum, "which is no write quorum"),
+        0 if grid.is_write_quorum(writes) => (Kind::NoQuorum, "which is no read quorum"),
+        0 => (Kind::NoQuorum, "which is no quorum for reads or writes"),
+        1 if as_laid_out > 1 => (Kind::RedundancyLost, "so one more failure can stop requests"),
+        _ => return None,
+    };
+    let (voting, all) =
+        (grid.acceptors().filter(|&it| writes(it)).count(), grid.acceptors().count());
+    Some(Finding::new(kind, "the acceptors", format!("{voting} of {all} can vote, {consequence}")))
+}
+
+/// The fewest acceptors whose loss would leave no read quorum, or no write quorum. Reads stop when
+/// any column is short, and writes when all are.
+fn failures_to_stop(
+    grid: &Grid,
+    reads: impl Fn(NodeId) -> bool,
+    writes: impl Fn(NodeId) -> bool,
+) -> usize {
+    let to_break = |column: &[NodeId], works: &dyn Fn(NodeId) -> bool, quorum: usize| {
+        (column.iter().filter(|&&node| works(node)).count() + 1).saturating_sub(quorum)
+    };
+    let for_writes = grid.columns.iter().map(|it| to_break(it, &writes, grid.write_quorum)).sum();
+    let for_reads = grid.columns.iter().map(|it| to_break(it, &reads, grid.read_quorum()));
+    for_reads.fold(for_writes, usize::min)
+}
+
+/// One copy of data is a trouble even if the layout never had more. An empty shard needs no copy.
+fn shards(survey: &Survey) -> impl Iterator<Item = Finding> {
+    let in_use = survey.membership.placement.shards();
+    let serves = |status: &Status| status.replica.as_ref().is_some_and(|it| it.serving);
+    let all = survey.membership.replicas_by_shard().into_iter();
+    all.filter(move |(shard, _)| in_use.contains(shard)).filter_map(move |(shard, replicas)| {
+        let serving = replicas.iter().filter(|&&node| is(survey, node, serves)).count();
+        let (kind, detail) = match serving {
+            0 => (Kind::ShardDown, "no replica is serving"),
+            1 => (Kind::RedundancyLost, "only one replica is serving"),
+            _ => return None,
+        };
+        Some(Finding::new(kind, format!("shard {shard}"), detail))
+    })
+}

@@ -1,0 +1,62 @@
+//! The troubles that a cluster can have with every node at work: memory, refusals and the planner.
+
+use gridlog_protocol::wire::planner::FailingVolume;
+use gridlog_protocol::wire::status::{RECENT_SECONDS, ReplicaStatus};
+use gridlog_protocol::{NodeId, ShardId};
+
+use super::{Finding, Kind};
+use crate::admin::Survey;
+
+/// A volume that is alone on its shard stops growing at 94%.
+const NEARLY_FULL_PERCENT: f64 = 85.0;
+const MAX_REFUSED_PERCENT: f64 = 1.0;
+/// In an idle cluster a few refusals are a large share, and say little.
+const MIN_REFUSALS: u64 = 20;
+/// A move that meets a rename or a failover fails once, and succeeds the next time.
+const MIN_PLANNER_FAILURES: u32 = 3;
+
+pub fn findings(survey: &Survey) -> impl Iterator<Item = Finding> {
+    let shards = survey.membership.replicas_by_shard().into_iter();
+    let memory = shards.filter_map(|(shard, replicas)| memory(survey, shard, &replicas));
+    memory.chain(refusals(survey)).chain(planner(survey))
+}
+
+/// Only a serving replica knows its shard's present size.
+fn memory(survey: &Survey, shard: ShardId, replicas: &[NodeId]) -> Option<Finding> {
+    let status = |node| survey.nodes.get(node)?.status.as_ref().ok()?.replica.as_ref();
+    let serving = || replicas.iter().filter_map(status).filter(|it| it.serving);
+    let fill = |it: &ReplicaStatus| 100.0 * it.state_bytes as f64 / it.state_limit_bytes as f64;
+    let percent = serving().map(fill).max_by(f64::total_cmp)?;
+    let (kind, state) = match serving().any(|it| it.is_shard_full) {
+        true => (Kind::ShardFull, "full, so its largest volumes get no_space"),
+        false if percent > NEARLY_FULL_PERCENT => (Kind::ShardNearlyFull, "nearly full"),
+        false => return None,
+    };
+    let detail = format!("{state}: it holds {percent:.0}% of its memory limit");
+    Some(Finding::new(kind, format!("shard {shard}"), detail))
+}
+
+fn refusals(survey: &Survey) -> Option<Finding> {
+    let counts = || survey.up().map(|(.., status)| status.process.recent_requests);
+    let refused: u64 = counts().map(|it| it.refused).sum();
+    // The batcher that received them may have died since.
+    let received = counts().map(|it| it.received).sum::<u64>().max(refused);
+    let percent = 100.0 * refused as f64 / received as f64;
+    let detail = format!(
+        "{percent:.0}% of requests were refused in the last {RECENT_SECONDS} s \
+         ({refused} of {received})"
+    );
+    (refused >= MIN_REFUSALS && percent > MAX_REFUSED_PERCENT)
+        .then(|| Finding::new(Kind::RequestsRefused, "the cluster", detail))
+}
+
+fn planner(survey: &Survey) -> impl Iterator<Item = Finding> {
+    let failing = survey.planner().into_iter().flat_map(|planner| &planner.failing);
+    failing.filter(|it| it.failures >= MIN_PLANNER_FAILURES).map(|volume| {
+        let FailingVolume { path, failures, error } = volume;
+        // The path is empty where it must be hidden.
+        let name = if path.is_empty() { "a volume".into() } else { format!("{path:?}") };
+        let detail = format!("{failures} moves in a row have failed for {name}: {error}");
+        Finding::new(Kind::PlannerFailing, "the planner", detail)
+    })
+}

@@ -1,0 +1,291 @@
+//! What the judgement of health makes of the nodes' reports.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use gridlog_client::admin::health::{Health, Kind, Severity};
+use gridlog_client::admin::{Error, NodeReport, Survey};
+use gridlog_cluster::Layout;
+use gridlog_protocol::grid::Standing;
+use gridlog_protocol::wire::planner::{FailingVolume, PlannerStatus};
+use gridlog_protocol::wire::status::{
+    AcceptorStatus, LeaderStatus, ReplicaStatus, RequestCounts, Status,
+};
+use gridlog_protocol::{Grid, Member, Membership, Placement, Role};
+use strum::VariantArray;
+
+const DAY_S: u64 = 24 * 3600;
+const NOW_S: u64 = 1000 * DAY_S;
+
+/// Reports that say that all is well, until a test changes them.
+struct Reports(Survey);
+
+impl Reports {
+    /// Two shards of two replicas, three acceptors, and two of each other role.
+    fn new() -> Reports {
+        Reports::with(|_| {})
+    }
+
+    fn with(change: impl FnOnce(&mut Membership)) -> Reports {
+        let layout = Layout { shards: Some(2), replicas: Some(2), ..Layout::default() };
+        let mut membership = layout.membership().unwrap();
+        change(&mut membership);
+        Reports::of(membership)
+    }
+
+    fn of(membership: Membership) -> Reports {
+        let report = |it: &Member| NodeReport { member: it.clone(), status: Ok(at_work(it)) };
+        let nodes = membership.nodes.iter().map(|(&id, member)| (id, report(member))).collect();
+        Reports(Survey { nodes, membership: membership.into() })
+    }
+
+    fn report(&mut self, name: &str) -> &mut Result<Status, Error> {
+        let id = self.0.membership.id_of(name).unwrap_or_else(|| panic!("there is no {name}"));
+        &mut self.0.nodes.get_mut(&id).unwrap().status
+    }
+
+    fn status(&mut self, name: &str) -> &mut Status {
+        self.report(name).as_mut().unwrap()
+    }
+
+    fn replica(&mut self, name: &str) -> &mut ReplicaStatus {
+        self.status(name).replica.as_mut().unwrap()
+    }
+
+    fn acceptor(&mut self, name: &str) -> &mut AcceptorStatus {
+        self.status(name).acceptor.as_mut().unwrap()
+    }
+
+    fn stop(&mut self, name: &str) {
+        *self.report(name) = Err(Error::TimedOut);
+    }
+
+    fn health(&self) -> Health {
+        Health::of(&self.0, UNIX_EPOCH + Duration::from_secs(NOW_S))
+    }
+
+    /// Each of `troubles` is a kind and its subjects.
+    #[track_caller]
+    fn expect(&self, severity: Severity, troubles: &[&str]) {
+        let health = self.health();
+        let found =
+            health.troubles.iter().map(|it| format!("{} {}", it.kind, it.subjects.join(" ")));
+        assert_eq!(found.collect::<Vec<_>>(), troubles);
+        assert_eq!(health.severity, severity);
+    }
+
+    #[track_caller]
+    fn expect_all_well(&self) {
+        self.expect(Severity::Ok, &[]);
+    }
+
+    fn first_detail(&self) -> String {
+        self.health().troubles.remove(0).detail
+    }
+}
+
+fn at_work(member: &Member) -> Status {
+    let (has, mut status) = (|role| member.roles.contains(&role), Status::default());
+    status.process.uptime_ms = 60_000;
+    status.leader = has(Role::Leader).then(|| LeaderStatus {
+        leading: member.name == "leader-0",
+        ballot: Default::default(),
+        progress: Default::default(),
+    });
+    status.acceptor = has(Role::Acceptor).then(|| AcceptorStatus {
+        standing: Standing::Voter,
+        log: None,
+        promised: Default::default(),
+        watermark: Default::default(),
+        trimmed: Default::default(),
+        votes: 0,
+        is_disk_full: false,
+        acceptors_seen: Vec::new(),
+    });
+    let replica = ReplicaStatus { serving: true, state_limit_bytes: 1000, ..Default::default() };
+    status.replica = has(Role::Replica).then_some(replica);
+    status
+}
+
+#[test]
+fn a_cluster_in_which_no_node_answers_has_that_trouble_and_no_other() {
+    let mut reports = Reports::new();
+    reports.expect_all_well();
+    reports.0.nodes.values_mut().for_each(|node| node.status = Err(Error::TimedOut));
+    let Health { severity, troubles, .. } = reports.health();
+    assert_eq!(severity, Severity::Critical);
+    assert_eq!(
+        troubles.iter().map(|it| it.kind).collect::<Vec<_>>(),
+        [Kind::NoAnswer, Kind::NodeDown]
+    );
+    assert_eq!(troubles[1].subjects.len(), reports.0.nodes.len());
+}
+
+#[test]
+fn a_role_loses_its_redundancy_and_then_its_service() {
+    for (role, subject) in
+        [("proxy", "proxy leaders"), ("batcher", "batchers"), ("unbatcher", "unbatchers")]
+    {
+        let mut reports = Reports::new();
+        reports.stop(&format!("{role}-0"));
+        let troubles = [format!("node_down {role}-0"), format!("redundancy_lost the {subject}")];
+        reports.expect(Severity::Warning, &[&troubles[0], &troubles[1]]);
+        reports.stop(&format!("{role}-1"));
+        let troubles = [format!("role_down the {subject}"), format!("node_down {role}-0 {role}-1")];
+        reports.expect(Severity::Critical, &[&troubles[0], &troubles[1]]);
+    }
+}
+
+#[test]
+fn a_batcher_that_is_cut_off_does_not_count() {
+    let mut reports = Reports::new();
+    reports.status("batcher-0").is_cut_off = true;
+    reports.expect(Severity::Warning, &["redundancy_lost the batchers"]);
+}
+
+#[test]
+fn a_standby_is_no_leader_until_it_leads() {
+    let mut reports = Reports::new();
+    reports.stop("leader-0");
+    reports.expect(Severity::Critical, &["no_leader the leaders", "node_down leader-0"]);
+    reports.status("leader-1").leader.as_mut().unwrap().leading = true;
+    reports.expect(Severity::Warning, &["node_down leader-0", "redundancy_lost the leaders"]);
+}
+
+#[test]
+fn acceptors_count_only_while_they_can_vote() {
+    let mut reports = Reports::new();
+    reports.acceptor("acceptor-0-0").standing = Standing::Restarted;
+    reports.expect(Severity::Warning, &["redundancy_lost the acceptors"]);
+    reports.acceptor("acceptor-0-1").is_disk_full = true;
+    reports.expect(Severity::Critical, &["no_quorum the acceptors"]);
+    assert_eq!(reports.first_detail(), "1 of 3 can vote, which is no write quorum");
+}
+
+#[test]
+fn one_short_column_stops_reads_although_another_takes_the_writes() {
+    let layout = Layout { grid: Some("3x2".parse().unwrap()), ..Layout::default() };
+    let membership = layout.membership().unwrap();
+    let name = |row: usize| membership.name_of(membership.grid.columns[1][row]).to_owned();
+    let (names, mut reports) = ([name(0), name(1)], Reports::of(membership));
+    reports.acceptor(&names[0]).standing = Standing::Lost;
+    reports.expect(Severity::Warning, &["redundancy_lost the acceptors"]);
+    reports.acceptor(&names[1]).standing = Standing::Lost;
+    assert_eq!(reports.first_detail(), "4 of 6 can vote, which is no read quorum");
+}
+
+#[test]
+fn a_layout_without_redundancy_is_a_trouble_only_for_data() {
+    let reports = Reports::with(|membership| {
+        membership.grid = Grid::new(membership.grid.columns.clone(), 3);
+        let gone = ["leader-1", "proxy-1", "replica-1-1"];
+        membership.nodes.retain(|_, member| !gone.contains(&&*member.name));
+    });
+    reports.expect(Severity::Warning, &["redundancy_lost shard 1"]);
+}
+
+#[test]
+fn a_shard_without_a_serving_replica_stops_requests_unless_it_is_empty() {
+    let fail = |mut reports: Reports| {
+        reports.stop("replica-1-0");
+        reports.replica("replica-1-1").serving = false;
+        reports
+    };
+    let troubles = ["shard_down shard 1", "node_down replica-1-0", "replica_lagging replica-1-1"];
+    fail(Reports::new()).expect(Severity::Critical, &troubles);
+    let with_empty_shard = Reports::with(|it| it.placement = Placement::even(1));
+    fail(with_empty_shard).expect(Severity::Warning, &troubles[1..]);
+}
+
+#[test]
+fn a_shard_is_nearly_full_and_then_full() {
+    let mut reports = Reports::new();
+    reports.replica("replica-1-0").state_bytes = 850;
+    reports.expect_all_well();
+    reports.replica("replica-1-0").state_bytes = 860;
+    reports.expect(Severity::Warning, &["shard_nearly_full shard 1"]);
+    reports.replica("replica-1-1").is_shard_full = true;
+    reports.expect(Severity::Critical, &["shard_full shard 1"]);
+}
+
+#[test]
+fn refusals_are_a_trouble_when_they_are_both_many_and_over_one_in_a_hundred() {
+    let with = |received, refused| {
+        let mut reports = Reports::new();
+        reports.status("batcher-0").process.recent_requests =
+            RequestCounts { received, refused: 0 };
+        reports.status("replica-0-0").process.recent_requests.refused = refused;
+        reports
+    };
+    with(10, 5).expect_all_well();
+    with(10_000, 100).expect_all_well();
+    with(10_000, 101).expect(Severity::Critical, &["requests_refused the cluster"]);
+    assert!(with(10_000, 1600).first_detail().starts_with("16% of requests"));
+}
+
+#[test]
+fn a_replica_that_serves_far_behind_its_work_is_lagging() {
+    let mut reports = Reports::new();
+    reports.replica("replica-0-1").backlog = Duration::from_millis(100);
+    reports.expect_all_well();
+    reports.replica("replica-0-1").backlog = Duration::from_millis(300);
+    reports.expect(Severity::Warning, &["replica_lagging replica-0-1"]);
+}
+
+#[test]
+fn a_node_that_waits_is_quoted_and_its_replica_says_how_bad_that_is() {
+    let mut reports = Reports::new();
+    reports.status("replica-0-0").waiting.push("its disk is slow".into());
+    reports.expect(Severity::Warning, &["node_waiting replica-0-0"]);
+    assert_eq!(reports.first_detail(), "its disk is slow");
+    reports.replica("replica-0-0").diverged = true;
+    reports.expect(Severity::Warning, &["replica_diverged replica-0-0"]);
+    reports.replica("replica-0-0").of_another_log = true;
+    reports.expect(Severity::Critical, &["log_began_again replica-0-0"]);
+}
+
+#[test]
+fn silence_is_a_cut_link_unless_the_peer_is_down_or_has_just_started() {
+    let mut reports = Reports::new();
+    let peer = reports.0.membership.id_of("acceptor-0-2").unwrap();
+    reports.status("leader-0").process.silent_peers.push(peer);
+    reports.expect(Severity::Warning, &["link_cut leader-0"]);
+    assert!(reports.first_detail().ends_with("from acceptor-0-2"));
+    reports.status("acceptor-0-2").process.uptime_ms = 2000;
+    reports.expect_all_well();
+    reports.stop("acceptor-0-2");
+    reports.expect(Severity::Warning, &["node_down acceptor-0-2", "redundancy_lost the acceptors"]);
+}
+
+#[test]
+fn only_the_leaders_planner_counts_and_only_once_it_keeps_failing() {
+    let with = |node, failures| {
+        let mut reports = Reports::new();
+        let volume = FailingVolume { path: "/a\nb".into(), failures, error: "no room".into() };
+        reports.status(node).planner =
+            Some(PlannerStatus { failing: vec![volume], ..Default::default() });
+        reports
+    };
+    with("leader-0", 2).expect_all_well();
+    with("leader-1", 3).expect_all_well();
+    with("leader-0", 3).expect(Severity::Warning, &["planner_failing the planner"]);
+    assert!(with("leader-0", 3).first_detail().ends_with(r#""/a\nb": no room"#));
+}
+
+#[test]
+fn a_certificate_is_a_trouble_in_its_last_week() {
+    let mut reports = Reports::new();
+    reports.status("proxy-0").process.certificate_expiry_s = Some(NOW_S + 7 * DAY_S + 1);
+    reports.expect_all_well();
+    reports.status("proxy-0").process.certificate_expiry_s = Some(NOW_S + 7 * DAY_S);
+    reports.expect(Severity::Warning, &["certificate_expiring proxy-0"]);
+    reports.status("proxy-0").process.certificate_expiry_s = Some(NOW_S - 1);
+    assert_eq!(reports.first_detail(), "its certificate has expired");
+}
+
+#[test]
+fn the_guide_lists_every_kind_with_its_severity() {
+    let guide = include_str!("../../../docs/health.md");
+    for kind in Kind::VARIANTS {
+        assert!(guide.contains(&format!("| `{kind}` | {} |", kind.severity())), "{kind}");
+    }
+}
