@@ -2,6 +2,8 @@
 
 use std::io;
 
+pub use gridlog_client::admin::health::some_of;
+
 use crate::common::say;
 
 /// Prints rows with their columns lined up.
@@ -18,14 +20,4 @@ pub fn print<const N: usize>(
         say!("{}", cells.join("  ").trim_end())?;
     }
     Ok(())
-}
-
-/// The first few of `names`, and how many more there are.
-pub fn some_of<T: AsRef<str>>(names: &[T]) -> String {
-    const SHOWN: usize = 6;
-    let shown: Vec<_> = names.iter().take(SHOWN).map(AsRef::as_ref).collect();
-    match names.len().saturating_sub(SHOWN) {
-        0 => shown.join(", "),
-        more => format!("{} and {more} more", shown.join(", ")),
-    }
 }

@@ -7,6 +7,7 @@ mod demo;
 mod files;
 mod gateway;
 mod grid;
+mod health;
 mod host;
 mod import;
 mod init;
@@ -39,6 +40,7 @@ pub enum Command {
     Host(host::Args),
     Gateway(gateway::Args),
     Status(status::Args),
+    Health(health::Args),
     Verify(verify::Args),
     #[command(flatten)]
     Files(files::Command),
@@ -79,6 +81,7 @@ impl Command {
             Command::Host(args) => host::run(args, config),
             Command::Gateway(args) => gateway::run(args, config),
             Command::Status(args) => status::run(args, config),
+            Command::Health(args) => health::run(args, config),
             Command::Verify(args) => verify::run(args, config),
             Command::Files(command) => files::run(command, config),
             Command::Pipe(args) => pipe::run(args, config),

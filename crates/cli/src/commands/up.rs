@@ -2,9 +2,10 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::process::ExitStatus;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anstream::{eprintln, println};
+use gridlog_client::admin::health::Health;
 use gridlog_client::{Cluster, admin};
 use gridlog_cluster::{FIRST_EPHEMERAL_PORT, Layout, LocalCluster, LocalError};
 use tokio::time::{Instant, sleep, timeout};
@@ -109,7 +110,9 @@ async fn wait_ready(cluster: &Cluster) {
     while admin::wait_ready(cluster, READY_REPORT).await.is_err() {
         eprintln!("not serving yet");
         let Ok(survey) = admin::status(cluster).await else { continue };
-        super::status::problems(&survey).iter().for_each(|problem| eprintln!("  {problem}"));
+        for trouble in Health::of(&survey, SystemTime::now()).troubles {
+            eprintln!("  {}", super::health::headline(&trouble));
+        }
     }
 }
 

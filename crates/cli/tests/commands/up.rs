@@ -1,9 +1,16 @@
 //! Running a cluster, and looking at it.
 
 use rustix::process::{Signal, kill_process};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::harness::{Shell, eventually, is_running, pid_of};
+
+/// When no node answers, `status` fails, and still lists them.
+fn status_of_stopped(shell: &Shell, flags: &str) -> String {
+    let output = shell.command(&format!("status {flags}")).output().unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    String::from_utf8(output.stdout).unwrap()
+}
 
 #[test]
 fn a_cluster_stops_on_a_signal_and_resumes_with_its_data() {
@@ -17,7 +24,9 @@ fn a_cluster_stops_on_a_signal_and_resumes_with_its_data() {
 
     assert!(shell.end_up(Signal::INT));
     assert!(!nodes.iter().map(pid_of).any(is_running));
-    assert!(shell.nodes().iter().all(|node| node["up"] == false && node["pid"].is_null()));
+    let status: Value = serde_json::from_str(&status_of_stopped(&shell, "--json")).unwrap();
+    let nodes = status["nodes"].as_array().unwrap();
+    assert!(nodes.iter().all(|node| node["up"] == false && node["pid"].is_null()));
     shell.fail("verify", "could not be compared");
     shell.fail("mkdir /lost --timeout 0.2", "[unavailable]");
 
@@ -68,7 +77,7 @@ fn status_of_a_thousand_nodes_fits_on_a_screen() {
     let shell = Shell::new();
     shell.write("hosts", "127.0.0.1");
     shell.run("init --hosts hosts --base-port 2000 --batchers 400 --unbatchers 293 --shards 100");
-    let status = shell.run("status --config cluster.toml");
+    let status = status_of_stopped(&shell, "--config cluster.toml");
     assert!(status.contains("0 of 1000 nodes up") && status.lines().count() < 24, "{status}");
 }
 

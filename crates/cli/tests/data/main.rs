@@ -7,6 +7,7 @@ mod feed;
 mod formatting;
 mod full;
 mod generations;
+mod health;
 mod ledger;
 mod machines;
 mod moves;

@@ -8,6 +8,7 @@ mod clients;
 mod crashes;
 mod disks;
 mod freezes;
+mod health;
 mod splitting;
 mod trial;
 mod upgrades;

@@ -1,14 +1,15 @@
 //! The status for scripts.
 
+use gridlog_client::admin::health::Health;
 use gridlog_client::admin::{NodeReport, Survey};
 use gridlog_cluster::Config;
 use gridlog_protocol::NodeId;
 use gridlog_protocol::wire::status::Status;
 use serde_json::{Value, json};
 
-use super::{busiest, planner, roles_of};
+use super::{busiest, roles_of};
 
-pub fn of(survey: &Survey, config: &Config) -> Value {
+pub fn of(survey: &Survey, health: &Health, config: &Config) -> Value {
     let (membership, leader) = (&survey.membership, survey.leader());
     let names = |column: &Vec<NodeId>| column.iter().map(|&id| membership.name_of(id)).collect();
     let columns: Vec<Vec<_>> = membership.grid.columns.iter().map(names).collect();
@@ -17,6 +18,7 @@ pub fn of(survey: &Survey, config: &Config) -> Value {
         "cluster": format!("{:016x}", config.cluster.0),
         "machine": config.machine.name(),
         "machine_version": config.machine.version(),
+        "health": health,
         "epoch": membership.epoch,
         "plain": membership.plain,
         "settings": membership.settings,
@@ -27,7 +29,7 @@ pub fn of(survey: &Survey, config: &Config) -> Value {
             json!({ "role": roles_of(member), "node": member.name, "busy": status.process.busy })
         }),
         "slow_hosts": survey.slow_hosts(),
-        "planner": planner::status_of(survey),
+        "planner": survey.planner(),
         "nodes": nodes.collect::<Vec<_>>(),
     })
 }

@@ -2,16 +2,19 @@ mod json;
 mod planner;
 mod text;
 
+use std::time::SystemTime;
+
+use gridlog_client::admin::health::Health;
 use gridlog_client::admin::{self, Survey};
 use gridlog_protocol::Member;
 use gridlog_protocol::wire::status::Status;
 
-pub use self::text::problems;
 use crate::common::{ConfigPath, block_on, say};
 
-/// Show which nodes are up, who leads, who is busiest, and what anyone is waiting for
+/// Show which nodes are up, who leads, who is busiest, and what is wrong
 ///
-/// Asks every node at once, and answers within a second or two even when some are down.
+/// Asks every node at once, and answers within a second or two even when some are down. Fails only
+/// if no node answers. `gridlog health` has an exit status for lesser troubles.
 #[derive(clap::Args)]
 pub struct Args {
     /// Print one JSON object, with all that each node says
@@ -25,10 +28,12 @@ pub struct Args {
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     let (cluster, config) = (config.cluster()?, config.load()?);
     let survey = block_on(async { Ok(admin::status(&cluster).await?) })?;
+    let health = Health::of(&survey, SystemTime::now());
     match args.json {
-        true => say!("{}", json::of(&survey, &config))?,
-        false => text::print(&survey, &config, args.all)?,
+        true => say!("{}", json::of(&survey, &health, &config))?,
+        false => text::print(&survey, &health, &config, args.all)?,
     }
+    anyhow::ensure!(survey.up().next().is_some(), admin::Error::Unreachable);
     Ok(())
 }
 

@@ -3,17 +3,11 @@
 use std::collections::BTreeSet;
 use std::io;
 
-use gridlog_client::admin::Survey;
 use gridlog_protocol::wire::planner::{HotDirectory, Place, PlannerStatus, SpreadVolume};
 use indicatif::HumanBytes;
 
 use crate::common::say;
 use crate::{escape, table};
-
-/// The leader's. A node that has just been deposed may still have one too.
-pub fn status_of(survey: &Survey) -> Option<&PlannerStatus> {
-    survey.nodes[&survey.leader()?].status.as_ref().ok()?.planner.as_ref()
-}
 
 pub fn print(status: &PlannerStatus) -> io::Result<()> {
     if !status.hot_directories.is_empty() {
@@ -27,7 +21,7 @@ pub fn print(status: &PlannerStatus) -> io::Result<()> {
     if !status.volumes.is_empty() {
         say!()?;
         let header = ["SPLIT VOLUME", "SIZE", "SPLIT DIRECTORIES", "PARTITIONS", "SHARDS", "STATE"];
-        table::print(header, status.volumes.iter().map(volume_row))?;
+        table::print(header, status.volumes.iter().map(|volume| volume_row(volume, status)))?;
     }
     match status.split_volumes.saturating_sub(status.volumes.len() as u64) {
         0 => Ok(()),
@@ -35,14 +29,19 @@ pub fn print(status: &PlannerStatus) -> io::Result<()> {
     }
 }
 
-fn volume_row(volume: &SpreadVolume) -> [String; 6] {
+fn volume_row(volume: &SpreadVolume, planner: &PlannerStatus) -> [String; 6] {
+    let state = match planner.failing.iter().any(|it| it.path == volume.path) {
+        _ if volume.is_moving => "moving",
+        true => "last move failed",
+        false => "at rest",
+    };
     [
         escape::word(&volume.path),
         HumanBytes(volume.bytes).to_string(),
         volume.split_directories.to_string(),
         partitions(&volume.places),
         shards(&volume.places),
-        if volume.is_moving { "moving" } else { "at rest" }.into(),
+        state.into(),
     ]
 }
 

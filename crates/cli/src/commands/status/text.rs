@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
+use gridlog_client::admin::health::Health;
 use gridlog_client::admin::{NodeReport, SlowHost, Survey};
 use gridlog_cluster::Config;
 use gridlog_protocol::wire::status::Status;
@@ -10,28 +11,20 @@ use gridlog_protocol::{NodeId, Role};
 use indicatif::HumanBytes;
 
 use super::{busiest, planner, roles_of};
-use crate::commands::settings;
+use crate::commands::{health, settings};
 use crate::common::say;
-use crate::table::{self, some_of};
+use crate::table;
 
 const MAX_NODES_LISTED: usize = 40;
 const MAX_SLOW_HOSTS_LISTED: usize = 5;
-const MAX_PROBLEMS_LISTED: usize = 20;
+const MAX_TROUBLES_LISTED: usize = 20;
 
-pub fn print(survey: &Survey, config: &Config, all: bool) -> io::Result<()> {
+pub fn print(survey: &Survey, health: &Health, config: &Config, all: bool) -> io::Result<()> {
     headline(survey, config)?;
     say!()?;
     if all || survey.nodes.len() <= MAX_NODES_LISTED { by_node(survey) } else { by_role(survey) }?;
-    planner::status_of(survey).into_iter().try_for_each(planner::print)?;
-    let problems = problems(survey);
-    let shown = if all { problems.len() } else { problems.len().min(MAX_PROBLEMS_LISTED) };
-    if shown > 0 {
-        say!("\n{}", problems[..shown].join("\n"))?;
-    }
-    match problems.len() - shown {
-        0 => Ok(()),
-        more => say!("and {more} more; see them with --all"),
-    }
+    survey.planner().into_iter().try_for_each(planner::print)?;
+    say!("\n{}", health::describe(health, if all { usize::MAX } else { MAX_TROUBLES_LISTED }))
 }
 
 fn headline(survey: &Survey, config: &Config) -> io::Result<()> {
@@ -136,19 +129,6 @@ fn by_role(survey: &Survey) -> io::Result<()> {
         ["ROLE", "UP", "MEAN BUSY", "MOST BUSY", "MOST MEMORY", "CONNECTIONS"],
         groups.values().map(row),
     )
-}
-
-/// A line for each thing that is wrong, naming the nodes that have it.
-pub fn problems(survey: &Survey) -> Vec<String> {
-    let mut sufferers: BTreeMap<String, Vec<&str>> = BTreeMap::new();
-    for NodeReport { member, status } in survey.nodes.values() {
-        let complaints = match status {
-            Ok(status) => status.waiting.clone(),
-            Err(error) => vec![format!("down: {error}")],
-        };
-        complaints.into_iter().for_each(|it| sufferers.entry(it).or_default().push(&member.name));
-    }
-    sufferers.iter().map(|(complaint, names)| format!("{}: {complaint}", some_of(names))).collect()
 }
 
 fn percent(share: f32) -> String {
