@@ -70,12 +70,42 @@ class WithCluster(unittest.TestCase):
     def gridlog(self, *words):
         return run(GRIDLOG, "--config", self.config, *words)
 
+    def kill(self, role):
+        for node in self.nodes:
+            if role in node["roles"]:
+                os.kill(node["pid"], signal.SIGKILL)
+
 
 class Metrics(WithCluster):
     def test_promtool_finds_no_fault_with_any_node(self):
         for node in self.nodes:
             with urllib.request.urlopen(f"http://{node['http']}/metrics") as page:
                 run("promtool", "check", "metrics", input=page.read().decode())
+
+    def test_prometheus_raises_an_alert_with_the_remedy(self):
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        for file in DEPLOY.glob("prometheus/*"):
+            (folder / file.name).write_text(file.read_text().replace("15s", "1s"))
+        leaders = [node["http"] for node in self.nodes if "leader" in node["roles"]]
+        (folder / "health-targets.json").write_text(json.dumps([{"targets": leaders}]))
+        self.kill("replica")
+        with urllib.request.urlopen(f"http://{leaders[0]}/cluster/metrics") as page:
+            run("promtool", "check", "metrics", input=page.read().decode())
+
+        # The port of a dead replica is free, and stays claimed by this cluster.
+        address = next(node["http"] for node in self.nodes if "replica" in node["roles"])
+        command = ["prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=data", f"--web.listen-address={address}"]
+        server = self.enterContext(subprocess.Popen(command, cwd=folder, stderr=subprocess.DEVNULL))
+        self.addCleanup(server.terminate)
+
+        def shard_down(_):
+            with urllib.request.urlopen(f"http://{address}/api/v1/alerts") as page:
+                alerts = json.load(page)["data"]["alerts"]
+            return [alert for alert in alerts if alert["labels"].get("kind") == "shard_down"]
+
+        [alert] = WebDriverWait(None, 60, ignored_exceptions=[OSError]).until(shard_down)
+        self.assertEqual(alert["labels"]["alertname"], "GridlogCritical")
+        self.assertIn("Start one of its replicas", alert["annotations"]["description"])
 
 
 class Page(WithCluster):
@@ -88,7 +118,7 @@ class Page(WithCluster):
         self.browser = self.enterContext(webdriver.Chrome(service=service, options=options))
         self.host = next(node for node in self.nodes if "batcher" in node["roles"])
         self.browser.get(f"http://{self.host['http']}/")
-        self.eventually(lambda: self.texts("#verdict") == ["Serving"])
+        self.eventually(lambda: self.texts("#verdict") == ["All is well"])
 
     def texts(self, selector):
         script = "return [...document.querySelectorAll(arguments[0])].map((it) => it.textContent)"
@@ -108,14 +138,26 @@ class Page(WithCluster):
 
         [name] = self.texts(".leads b")
         os.kill(next(node["pid"] for node in self.nodes if node["name"] == name), signal.SIGKILL)
-        self.eventually(lambda: self.texts("#verdict") == ["Serving, with 1 down"])
-        self.assertEqual(self.texts("#troubles li b"), [name])
+        self.eventually(lambda: self.texts("#verdict") == ["Serving, but needs attention"])
+        self.eventually(lambda: self.texts("#troubles li b") == [name, "the leaders"])
         self.assertEqual(self.texts("#leader .down b"), [name])
         self.assertEqual(len(self.texts(".leads")), 1)
         self.assertEqual(self.browser.get_log("browser"), [])
 
         os.kill(self.host["pid"], signal.SIGKILL)
         self.eventually(lambda: "not answering" in self.texts("#verdict")[0])
+
+    def test_it_shows_the_troubles_and_remedies_that_the_command_does(self):
+        self.kill("replica")
+
+        def agrees():
+            command = [GRIDLOG, "--config", self.config, "health", "--json"]
+            health = json.loads(subprocess.run(command, capture_output=True).stdout)
+            remedies = dict.fromkeys(trouble["remedy"] for trouble in health["troubles"])
+            return self.texts("#troubles small") == list(remedies) and self.texts("#verdict") == [health["summary"]]
+
+        self.eventually(lambda: "shard 0: no replica is serving" in self.texts("#troubles .critical p"))
+        self.eventually(agrees)
 
     def test_hundreds_of_nodes_fit_on_one_screen(self):
         self.browser.execute_script(MULTIPLY_NODES)

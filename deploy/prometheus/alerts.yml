@@ -1,72 +1,37 @@
-# docs/operating.md says what each alert means and what to do. One Prometheus job is one cluster,
-# and its name begins with "gridlog".
+# docs/health.md says what each alert means and what to do. A cluster has two Prometheus jobs: one
+# whose name begins with "gridlog", and one that has that name and "-health".
 groups:
-  - name: gridlog
+  # The nodes judge the cluster as `gridlog health` does. These rules only pass on what they find.
+  - name: gridlog-health
     rules:
-      - alert: GridlogNoLeader
-        expr: count by (job) (gridlog_role) unless on (job) gridlog_leader_leading == 1
-        for: 30s
-        labels: {severity: critical}
-        annotations:
-          summary: "No node leads, so no write succeeds."
-
-      - alert: GridlogShardDown
+      # A node that is cut off takes the rest for dead, so only those with the most answers count.
+      - record: job:gridlog_trouble:max
         expr: >-
-          count by (job, shard) (last_over_time(gridlog_role{role="replica"}[1h]))
-          unless count by (job, shard) (gridlog_role{role="replica"} and on (job, node) gridlog_replica_serving == 1)
+          max by (job, kind, severity, subject, remedy) (gridlog_trouble and on (job, instance)
+          (gridlog_nodes_answering == on (job) group_left max by (job) (gridlog_nodes_answering)))
+
+      - alert: GridlogCritical
+        expr: job:gridlog_trouble:max{severity="critical"}
         for: 30s
-        labels: {severity: critical}
-        annotations:
-          summary: "No replica of shard {{ $labels.shard }} is serving."
+        annotations: &trouble
+          summary: "{{ $labels.subject }}: {{ $labels.kind }}"
+          description: "{{ $labels.remedy }} `gridlog health` has the details."
 
-      - alert: GridlogReplicaDiverged
-        expr: gridlog_replica_diverged == 1
-        labels: {severity: critical}
-        annotations:
-          summary: "{{ $labels.node }} disagrees with the other replicas, and has stopped answering."
-
-      - alert: GridlogLogBeganAgain
-        expr: gridlog_replica_of_another_log == 1
-        labels: {severity: critical}
-        annotations:
-          summary: "{{ $labels.node }} holds the state of another log than the cluster's. Keep its folder."
-
-      - alert: GridlogRequestsRefused
-        expr: >-
-          sum by (job) (rate(gridlog_requests_refused_total[5m]))
-          > 0.01 * sum by (job) (rate(gridlog_writes_admitted_total[5m]) + rate(gridlog_reads_admitted_total[5m]))
+      - alert: GridlogWarning
+        expr: job:gridlog_trouble:max{severity="warning"}
         for: 2m
+        annotations: *trouble
+
+      - alert: GridlogHealthUnknown
+        expr: max by (job) (up{job=~"gridlog.*-health"}) == 0
+        for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "More than 1% of requests are refused."
+          summary: "No node reports the cluster's health. Run `gridlog health`."
 
-      - alert: GridlogAcceptorDiskFull
-        expr: increase(gridlog_votes_refused_for_space_total[5m]) > 0
-        labels: {severity: critical}
-        annotations:
-          summary: "{{ $labels.node }} has no room for votes."
-
-      - alert: GridlogNodeDown
-        expr: up{job=~"gridlog.*"} == 0
-        for: 1m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.instance }} is not answering."
-
-      - alert: GridlogNodeNotReady
-        expr: gridlog_ready == 0
-        for: 5m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.node }} is waiting for something. Its /readyz says what."
-
-      - alert: GridlogShardOnOneReplica
-        expr: count by (job, shard) (gridlog_role{role="replica"} and on (job, node) gridlog_replica_serving == 1) == 1
-        for: 5m
-        labels: {severity: warning}
-        annotations:
-          summary: "Only one replica of shard {{ $labels.shard }} is serving."
-
+  # These need minutes of history, which the nodes do not keep.
+  - name: gridlog-trends
+    rules:
       - alert: GridlogFrequentElections
         expr: sum by (job) (increase(gridlog_elections_won_total[10m])) > 5
         labels: {severity: warning}
@@ -101,36 +66,9 @@ groups:
         annotations:
           summary: "A thread of {{ $labels.node }} is nearly saturated."
 
-      - alert: GridlogReplicaLagging
-        expr: gridlog_replica_backlog_seconds > 0.1
-        for: 2m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.node }} is not keeping up with the log."
-
-      - alert: GridlogCheckpointStuck
-        expr: changes(gridlog_replica_durable_slot[5m]) == 0 and delta(gridlog_replica_applied_slot[5m]) > 100
-        for: 2m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.node }} applies slots, but saves none."
-
       - alert: GridlogLogNotTrimmed
         expr: changes(gridlog_acceptor_trimmed_slot[10m]) == 0 and delta(gridlog_acceptor_votes[10m]) > 1000
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: "The votes on {{ $labels.node }} pile up, and will fill its disk."
-
-      - alert: GridlogShardNearlyFull
-        expr: gridlog_replica_state_bytes > 0.85 * gridlog_replica_state_limit_bytes
-        for: 5m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.node }} holds over 85% of its memory limit."
-
-      - alert: GridlogCertificateExpiring
-        expr: gridlog_certificate_expiry_seconds - time() < 7 * 86400
-        labels: {severity: warning}
-        annotations:
-          summary: "The certificate of {{ $labels.node }} runs out within a week."

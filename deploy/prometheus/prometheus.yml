@@ -1,4 +1,4 @@
-# Scrapes one cluster. docs/operating.md shows how to write targets.json.
+# Scrapes one cluster. docs/health.md shows how to write the two lists of targets.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s
@@ -7,3 +7,7 @@ scrape_configs:
   - job_name: gridlog
     file_sd_configs:
       - files: [targets.json]
+  - job_name: gridlog-health
+    metrics_path: /cluster/metrics
+    file_sd_configs:
+      - files: [health-targets.json]

@@ -1,7 +1,7 @@
 // Asks this node for its survey of the cluster, for as long as somebody is looking.
 
 import { drawFigure } from "./figure.js";
-import { drawDetails, drawDirectories, drawGauges, drawHeader, drawLoads, drawStages, drawStalls, drawTroubles, drawVerdict } from "./panels.js";
+import { drawDetails, drawDirectories, drawGauges, drawHeader, drawLoads, drawSlowHosts, drawStages, drawStalls, drawTroubles, drawVerdict } from "./panels.js";
 import { Reading } from "./reading.js";
 
 const PERIOD_MS = 1000;
@@ -12,7 +12,7 @@ let reading, selected;
 
 async function refresh() {
   const response = await fetch("cluster", { cache: "no-store", signal: AbortSignal.timeout(TIMEOUT_MS) });
-  if (!response.ok) return drawVerdict("uneasy", "Still asking the nodes…");
+  if (!response.ok) return drawVerdict("warning", "Still asking the nodes…");
   const survey = await response.json();
   main.hidden = main.inert = false;
   if (survey.serial !== reading?.survey.serial) {
@@ -20,6 +20,7 @@ async function refresh() {
     drawGauges(reading);
     drawFigure(reading, selected);
     drawTroubles(reading);
+    drawSlowHosts(reading);
     drawLoads(reading);
     drawStages(reading);
     drawStalls(reading);
@@ -42,7 +43,7 @@ function select({ target }) {
 function mourn(error) {
   console.warn(error);
   main.inert = true;
-  drawVerdict("bad", "This node is not answering: open the page of another");
+  drawVerdict("critical", "This node is not answering: open the page of another");
 }
 
 main.addEventListener("pointerover", select);

@@ -4,7 +4,8 @@ import { ROLES } from "./reading.js";
 import { bytes, compact, counted, duration, html, loaded, percent, put, svg, whole } from "./write.js";
 
 const HISTORY = 60;
-const MOST_TROUBLES = 6;
+const MOST_TROUBLES = 3;
+const MOST_SLOW_HOSTS = 6;
 const MOST_NAMES = 5;
 const MOST_STALLS = 8;
 
@@ -20,19 +21,15 @@ const STAGES = {
   not_running: "due, but not running",
 };
 
-export function drawVerdict(mood, text) {
-  document.getElementById("verdict").className = mood;
+export function drawVerdict(severity, text) {
+  document.getElementById("verdict").className = severity;
   document.title = `gridlog: ${text}`;
   put("verdict", text);
 }
 
 export function drawHeader(reading) {
-  const outages = reading.outages();
-  const byState = Map.groupBy(reading.troubled, (node) => node.state);
-  const tally = [...byState].map(([state, nodes]) => `${nodes.length} ${state}`).join(", ");
-  if (outages.length) drawVerdict("bad", `Not fully serving: ${outages.join(", ")}`);
-  else if (tally) drawVerdict(byState.has("diverged") ? "bad" : "uneasy", `Serving, with ${tally}`);
-  else drawVerdict("good", "Serving");
+  const { severity, summary } = reading.survey.health;
+  drawVerdict(severity, summary);
   const progress = reading.leader?.status.leader.progress;
   const facts = [counted(reading.nodes.length, "node"), `epoch ${reading.survey.epoch}`];
   if (progress) facts.push(`chosen to slot ${whole(progress.committed)}`, `trimmed to ${whole(progress.trimmed)}`);
@@ -94,30 +91,27 @@ function sparkline(values) {
   return svg("svg", { viewBox: "0 0 100 30", preserveAspectRatio: "none", "aria-hidden": true }, values.length > 1 && shapes);
 }
 
-/** Nodes with the same trouble share a line, so that a lost zone is one line and not three hundred. */
-export function drawTroubles({ troubled, survey }) {
-  const severity = (node) => ["diverged", "down", "waiting"].indexOf(node.state);
-  const sorted = troubled.toSorted((a, b) => severity(a) - severity(b));
-  const groups = [...Map.groupBy(sorted, (node) => node.reasons.join().replace(/\d+/g, "")).values()];
-  const line = (nodes) => {
-    const names = nodes.slice(0, MOST_NAMES).map((node) => node.name).join(", ");
-    const more = nodes.length > MOST_NAMES ? ` and ${nodes.length - MOST_NAMES} more` : "";
-    const [{ state, reasons }] = nodes;
-    return html("li", {}, html("i", { class: `node ${state}` }), html("b", {}, names + more), html("p", {}, `${state}: ${reasons.join("; ")}`));
+/** The node has judged the cluster, as `gridlog health` does. Troubles of one kind share a remedy. */
+export function drawTroubles({ survey: { health: { troubles } } }) {
+  const line = ({ subjects, detail }) => {
+    const more = subjects.length > MOST_NAMES ? ` and ${subjects.length - MOST_NAMES} more` : "";
+    return html("p", {}, html("b", {}, subjects.slice(0, MOST_NAMES).join(", ") + more), `: ${detail}`);
   };
-  put(
-    "troubles",
-    html("h2", {}, "Down or waiting"),
-    groups.length ? html("ul", {}, groups.slice(0, MOST_TROUBLES).map(line)) : html("p", {}, "Every node is doing its job."),
-    groups.length > MOST_TROUBLES && html("p", {}, "There are more: `gridlog status` lists them."),
-    survey.slow_hosts.length > 0 && html("h2", {}, "Slow machines"),
-    survey.slow_hosts.length > 0 && html("ul", {}, survey.slow_hosts.slice(0, MOST_TROUBLES).map(slowHost)),
-  );
+  const item = (alike) => {
+    const [{ severity, remedy }] = alike;
+    const more = alike.length > MOST_TROUBLES && html("p", {}, `and ${alike.length - MOST_TROUBLES} more, which \`gridlog health\` lists`);
+    return html("li", { class: severity }, alike.slice(0, MOST_TROUBLES).map(line), more, html("small", {}, remedy));
+  };
+  document.getElementById("troubles").hidden = !troubles.length;
+  put("troubles", html("ul", {}, [...Map.groupBy(troubles, (trouble) => trouble.kind).values()].map(item)));
 }
 
-function slowHost({ host, node, lateness_ms: lateness }) {
-  const why = `${node} runs ${lateness.toFixed(1)} ms late on average`;
-  return html("li", {}, html("i", { class: "node waiting" }), html("b", {}, host), html("p", {}, why));
+export function drawSlowHosts({ survey: { slow_hosts: hosts } }) {
+  const rows = hosts.slice(0, MOST_SLOW_HOSTS).flatMap(({ host, node, lateness_ms: lateness }) => [
+    html("dt", {}, host),
+    html("dd", {}, `${node} runs ${lateness.toFixed(1)} ms late on average`),
+  ]);
+  put("slow", html("h2", {}, "Slow machines"), rows.length ? html("dl", {}, rows) : html("p", {}, "No machine has been found slow."));
 }
 
 export function drawLoads(reading) {

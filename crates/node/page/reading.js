@@ -56,7 +56,6 @@ export class Reading {
     this.byId = new Map(this.nodes.map((node) => [node.id, node]));
     this.leader = this.byId.get(survey.leader);
     this.busiest = this.nodes.filter((node) => node.status).sort((a, b) => b.load - a.load)[0];
-    this.troubled = this.nodes.filter((node) => node.state !== "up");
     const replicas = this.withRole("replica").sort((a, b) => a.shard - b.shard);
     this.shards = Map.groupBy(replicas, (node) => node.shard);
   }
@@ -88,22 +87,5 @@ export class Reading {
       rank -= count;
     }
     return null;
-  }
-
-  /** What requests need and do not have. */
-  outages() {
-    const { columns, write_quorum: quorum } = this.survey;
-    const isVoter = (id) => this.byId.get(id).status?.acceptor?.standing === "voter";
-    const voters = columns.map((column) => column.filter(isVoter).length);
-    const isServing = (node) => node.status?.replica?.serving;
-    const dead = [...this.shards].filter(([, nodes]) => !nodes.some(isServing)).map(([shard]) => shard);
-    const absent = ["batcher", "proxy", "unbatcher"].filter((role) => !this.withRole(role).some((node) => node.status));
-    return [
-      !this.leader && "no leader",
-      voters.every((count) => count < quorum) && "no write quorum",
-      voters.some((count) => count <= columns[0].length - quorum) && "no read quorum",
-      dead.length && `no replica serves ${dead.length > 1 ? `${dead.length} shards` : `shard ${dead[0]}`}`,
-      ...absent.map((role) => `no ${role}`),
-    ].filter(Boolean);
   }
 }

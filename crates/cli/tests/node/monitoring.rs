@@ -94,8 +94,15 @@ async fn every_metric_that_the_alerts_and_the_dashboard_use_exists() {
     site.nodes.start_all().unwrap();
     admin::wait_ready(&site.cluster(), LONG).await.unwrap();
 
-    let pages: String = (0..3).map(|index| get(&site.member(index), "/metrics").1).collect();
-    let served: BTreeSet<_> = pages.lines().filter_map(|line| line.split('{').next()).collect();
+    let mut pages: String = (0..3).map(|index| get(&site.member(index), "/metrics").1).collect();
+    // A cluster without a trouble has no sample of that metric.
+    site.nodes.kill(&site.member(1).name);
+    eventually(|| {
+        pages += &get(&site.member(0), "/cluster/metrics").1;
+        pages.contains(r#"gridlog_trouble{kind="node_down",severity="warning",subject="node-1","#)
+    });
+    let served: BTreeSet<_> =
+        pages.lines().filter_map(|line| line.split(['{', ' ']).next()).collect();
     for text in [
         include_str!("../../../../deploy/prometheus/alerts.yml"),
         include_str!("../../../../deploy/grafana/gridlog.json"),
@@ -103,7 +110,7 @@ async fn every_metric_that_the_alerts_and_the_dashboard_use_exists() {
         let words = text.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
         let used: BTreeSet<_> =
             words.filter(|it| it.starts_with("gridlog_") || it.starts_with("process_")).collect();
-        assert!(used.len() > 10);
+        assert!(used.len() >= 9);
         assert_eq!(&used - &served, BTreeSet::new());
     }
 }

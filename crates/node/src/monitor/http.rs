@@ -17,6 +17,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{sleep, timeout};
 
+use super::overview::Pages;
 use super::{Overview, metrics, page};
 use crate::inbox::{News, Post};
 use crate::snapshot::Snapshot;
@@ -41,7 +42,8 @@ pub async fn serve(listener: TcpListener, overview: Overview, post: Post) {
         .route("/readyz", get(readiness))
         .route("/status", get(status))
         .with_state(post)
-        .route("/cluster", get(cluster).with_state(overview))
+        .route("/cluster", get(cluster).with_state(overview.clone()))
+        .route("/cluster/metrics", get(cluster_metrics).with_state(overview))
         .merge(page::router());
     accept_callers(listener, router, CONNECTION_LIMIT).await;
 }
@@ -108,8 +110,17 @@ async fn status(State(post): State<Post>) -> Result<Json<Snapshot>, Unavailable>
 }
 
 async fn cluster(State(overview): State<Overview>) -> Result<impl IntoResponse, Unavailable> {
-    let json = overview.get().await.ok_or_else(|| unavailable("still asking the nodes; retry"))?;
-    Ok(([(header::CONTENT_TYPE, "application/json")], json))
+    Ok(([(header::CONTENT_TYPE, "application/json")], survey(&overview).await?.json))
+}
+
+async fn cluster_metrics(
+    State(overview): State<Overview>,
+) -> Result<impl IntoResponse, Unavailable> {
+    Ok(([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], survey(&overview).await?.metrics))
+}
+
+async fn survey(overview: &Overview) -> Result<Pages, Unavailable> {
+    overview.get().await.ok_or_else(|| unavailable("still asking the nodes; retry"))
 }
 
 async fn observe(post: &Post) -> Result<Snapshot, Unavailable> {

@@ -1,5 +1,6 @@
 //! The thread that looks after a node from outside: HTTP, signals and renewed certificates.
 
+mod health_metrics;
 mod http;
 mod metrics;
 mod overview;

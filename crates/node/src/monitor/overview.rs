@@ -1,13 +1,14 @@
-//! The whole cluster as one node sees it, for the status page.
+//! The whole cluster as one node sees it, for the status page and the alerts.
 //!
 //! Nothing happens here until somebody asks. However many then do, one survey runs at a time, over
 //! a few connections, and a larger cluster is surveyed less often.
 
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use axum::body::Bytes;
 use gridlog_client::Cluster;
+use gridlog_client::admin::health::Health;
 use gridlog_client::admin::{self, NodeReport, SlowHost, Survey};
 use gridlog_protocol::latency::Histogram;
 use gridlog_protocol::wire::status::Status;
@@ -15,6 +16,8 @@ use gridlog_protocol::{Epoch, Member, NodeId};
 use serde::Serialize;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
+
+use super::health_metrics;
 
 /// These and the HTTP connections must fit in the file descriptors that a node reserves.
 const NODES_AT_ONCE: usize = 64;
@@ -26,9 +29,15 @@ const WAIT: Duration = Duration::from_secs(4);
 #[derive(Clone)]
 pub struct Overview {
     cluster: Cluster,
-    /// The latest survey, as JSON, which is empty while it runs. Its sender lives as long as it is
-    /// fresh.
-    latest: Arc<Mutex<watch::Receiver<Option<Bytes>>>>,
+    /// The latest survey, which is empty while it runs. Its sender lives as long as it is fresh.
+    latest: Arc<Mutex<watch::Receiver<Option<Pages>>>>,
+}
+
+/// One survey, in the two forms in which it is served.
+#[derive(Clone)]
+pub struct Pages {
+    pub json: Bytes,
+    pub metrics: Bytes,
 }
 
 impl Overview {
@@ -39,12 +48,12 @@ impl Overview {
 
     /// `None` if the survey is taking long, as it does when hundreds of nodes are silent. It carries
     /// on, and a later caller gets it.
-    pub async fn get(&self) -> Option<Bytes> {
+    pub async fn get(&self) -> Option<Pages> {
         let mut survey = self.fresh();
         timeout(WAIT, survey.wait_for(Option::is_some)).await.ok()?.ok()?.clone()
     }
 
-    fn fresh(&self) -> watch::Receiver<Option<Bytes>> {
+    fn fresh(&self) -> watch::Receiver<Option<Pages>> {
         let mut latest = self.latest.lock().expect("nothing panics under this lock");
         if latest.has_changed().is_err() {
             let (publish, survey) = watch::channel(None);
@@ -55,7 +64,7 @@ impl Overview {
     }
 }
 
-async fn survey_and_rest(cluster: Cluster, publish: watch::Sender<Option<Bytes>>) {
+async fn survey_and_rest(cluster: Cluster, publish: watch::Sender<Option<Pages>>) {
     let began = Instant::now();
     let Ok(mut survey) = admin::status_in_turns(&cluster, NODES_AT_ONCE).await else { return };
     if cluster.is_secured() {
@@ -64,8 +73,10 @@ async fn survey_and_rest(cluster: Cluster, publish: watch::Sender<Option<Bytes>>
         statuses.flat_map(|status| &mut status.planner).for_each(|planner| planner.hide_paths());
     }
     let rest = LEAST_REST.max(REST_PER_NODE * survey.nodes.len() as u32).max(began.elapsed());
-    let json = serde_json::to_vec(&View::of(survey)).expect("every key is a string");
-    publish.send_replace(Some(json.into()));
+    let health = Health::of(&survey, SystemTime::now());
+    let metrics = health_metrics::render(&health, survey.up().count());
+    let json = serde_json::to_vec(&View::of(survey, health)).expect("every key is a string");
+    publish.send_replace(Some(Pages { json: json.into(), metrics: metrics.into() }));
     sleep(rest).await;
 }
 
@@ -73,6 +84,7 @@ async fn survey_and_rest(cluster: Cluster, publish: watch::Sender<Option<Bytes>>
 struct View {
     /// Tells one survey from the next.
     serial: u32,
+    health: Health,
     epoch: Epoch,
     leader: Option<NodeId>,
     columns: Vec<Vec<NodeId>>,
@@ -99,11 +111,12 @@ enum Report {
 }
 
 impl View {
-    fn of(survey: Survey) -> View {
+    fn of(survey: Survey, health: Health) -> View {
         let (grid, empty) = (&survey.membership.grid, Histogram::default());
         let bounds = empty.buckets().filter_map(|(bound, _)| bound);
         View {
             serial: rand::random(),
+            health,
             epoch: survey.membership.epoch,
             leader: survey.leader(),
             columns: grid.columns.clone(),
@@ -128,6 +141,7 @@ impl NodeView {
 /// Most of a status is zeros, for the roles that the node does not have.
 fn abridged(mut status: Status) -> Status {
     status.lateness.clear();
+    status.process.silent_peers.clear();
     status.counts.retain(|_, count| *count > 0);
     status.latencies.retain(|_, histogram| histogram.count() > 0);
     status.replica.iter_mut().for_each(|replica| replica.state_hashes.clear());
