@@ -56,7 +56,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [The change feed](change-feed.md), [backups](backups.md) and [the gateway](gateway.md)
 - [Generations](generations.md): why a restore cannot repeat a fencing token
 - [Naming the state machine](naming-the-state-machine.md), and [claiming ports](claiming-ports.md)
-- [The status page](status-page.md)
+- [The status page](status-page.md), and [one judgement of health](one-judgement-of-health.md) for it, the commands and the alerts
 
 **Speed**
 

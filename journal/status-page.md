@@ -1,5 +1,8 @@
 # The status page and the metrics behind it
 
+The page no longer judges the cluster itself, and nodes now keep ten seconds of their counts of requests: see
+[one judgement of health](one-judgement-of-health.md).
+
 **Who gathers the statuses.** The browser could ask every node itself, but that needs a route from the
 operator's desk to each of a thousand HTTP ports, and every open tab would multiply the load. A
 background survey would cost something when nobody looks. So the node that serves the page surveys on
