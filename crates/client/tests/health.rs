@@ -208,6 +208,17 @@ fn a_shard_is_nearly_full_and_then_full() {
 }
 
 #[test]
+fn a_generation_is_a_trouble_long_before_its_positions_run_out() {
+    let mut reports = Reports::new();
+    reports.replica("replica-0-0").positions_left = Some(1 << 47);
+    reports.expect_all_well();
+    reports.replica("replica-0-1").positions_left = Some(1 << 42);
+    reports.expect(Severity::Warning, &["generation_ending the log"]);
+    reports.replica("replica-0-1").positions_left = Some(0);
+    reports.expect(Severity::Critical, &["generation_ended the log"]);
+}
+
+#[test]
 fn refusals_are_a_trouble_when_they_are_both_many_and_over_one_in_a_hundred() {
     let with = |received, refused| {
         let mut reports = Reports::new();

@@ -45,6 +45,7 @@ pub enum Kind {
     RoleDown,
     ShardDown,
     ShardFull,
+    GenerationEnded,
     RequestsRefused,
     ReplicaDiverged,
     NodeDown,
@@ -53,6 +54,7 @@ pub enum Kind {
     ReplicaLagging,
     RedundancyLost,
     ShardNearlyFull,
+    GenerationEnding,
     PlannerFailing,
     CertificateExpiring,
 }
@@ -62,11 +64,10 @@ impl Kind {
         use Kind::*;
         match self {
             NoAnswer | LogBeganAgain | NoQuorum | NoLeader | RoleDown | ShardDown | ShardFull
-            | RequestsRefused => Severity::Critical,
+            | GenerationEnded | RequestsRefused => Severity::Critical,
             ReplicaDiverged | NodeDown | LinkCut | NodeWaiting | ReplicaLagging
-            | RedundancyLost | ShardNearlyFull | PlannerFailing | CertificateExpiring => {
-                Severity::Warning
-            }
+            | RedundancyLost | ShardNearlyFull | GenerationEnding | PlannerFailing
+            | CertificateExpiring => Severity::Warning,
         }
     }
 
@@ -98,6 +99,10 @@ impl Kind {
             Kind::ShardFull | Kind::ShardNearlyFull => {
                 "Delete files, or spread the data with `gridlog shard add` and `gridlog shard \
                  rebalance`, or raise memory_limit_mib and restart its replicas one at a time."
+            }
+            Kind::GenerationEnded | Kind::GenerationEnding => {
+                "Take a backup and restore it, which begins the next generation. See \
+                 'Generations' in docs/backup.md."
             }
             Kind::RequestsRefused => {
                 "Mend any other trouble first. Then lower the load, or add nodes of the busiest \

@@ -1,4 +1,4 @@
-//! The troubles that a cluster can have with every node at work: memory, refusals and the planner.
+//! The troubles that a cluster can have with every node at work, such as full shards and refusals.
 
 use gridlog_protocol::wire::planner::FailingVolume;
 use gridlog_protocol::wire::status::{RECENT_SECONDS, ReplicaStatus};
@@ -14,11 +14,13 @@ const MAX_REFUSED_PERCENT: f64 = 1.0;
 const MIN_REFUSALS: u64 = 20;
 /// A move that meets a rename or a failover fails once, and succeeds the next time.
 const MIN_PLANNER_FAILURES: u32 = 3;
+/// About three months at a million writes a second.
+const FEW_POSITIONS: u64 = 1 << 43;
 
 pub fn findings(survey: &Survey) -> impl Iterator<Item = Finding> {
     let shards = survey.membership.replicas_by_shard().into_iter();
     let memory = shards.filter_map(|(shard, replicas)| memory(survey, shard, &replicas));
-    memory.chain(refusals(survey)).chain(planner(survey))
+    memory.chain(generation(survey)).chain(refusals(survey)).chain(planner(survey))
 }
 
 /// Only a serving replica knows its shard's present size.
@@ -34,6 +36,16 @@ fn memory(survey: &Survey, shard: ShardId, replicas: &[NodeId]) -> Option<Findin
     };
     let detail = format!("{state}: it holds {percent:.0}% of its memory limit");
     Some(Finding::new(kind, format!("shard {shard}"), detail))
+}
+
+fn generation(survey: &Survey) -> Option<Finding> {
+    let replicas = survey.up().filter_map(|(.., status)| status.replica.as_ref());
+    let (kind, detail) = match replicas.filter_map(|it| it.positions_left).min()? {
+        0 => (Kind::GenerationEnded, "no positions are left, so no write succeeds".into()),
+        left @ ..FEW_POSITIONS => (Kind::GenerationEnding, format!("{left} positions are left")),
+        _ => return None,
+    };
+    Some(Finding::new(kind, "the log", detail))
 }
 
 fn refusals(survey: &Survey) -> Option<Finding> {
