@@ -71,6 +71,21 @@ The other had been formatted a second time much earlier, and had then copied the
 knew it was lost dropped its format ID on taking a seat, and this one had not been in an election to be told. It voted
 until its next restart, and then found that the history contradicted its format. Every acceptor that copies a seat's votes now drops the ID.
 
+## A stopped acceptor was remembered
+
+The test of hosts that first start unformatted failed 2 times in 315 under stress: a format was refused, because a peer remembered
+the acceptor. A probe stays open for three timeouts and keeps every answer. So the answer of an unformatted acceptor that had since been
+stopped made a quorum with that of another which had since been formatted, and the election recorded both. We first blamed
+`trust_disks`, but a script shows the same without it. Nothing was lost, and the acceptor could still start empty and catch up.
+
+| Option | Why not |
+| --- | --- |
+| Let answers expire | It only shortens the race |
+| Record an empty disk only once it has promised | Its promise would count before any quorum remembered it, which needs a new argument for safety |
+| **Probe once more before an empty disk is first recorded** | Built. It costs one round trip in such an election, and changes no quorum |
+
+An acceptor that answers the second probe was running while there was a quorum, so the cluster has rightly begun with it.
+
 ## What remains
 
 If every acceptor is formatted again while all else is down, nobody remembers. Replicas would still

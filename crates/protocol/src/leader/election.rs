@@ -20,6 +20,8 @@ pub(super) struct Probe {
     settles: Option<Time>,
     /// Whether an answer to an earlier probe has come meanwhile.
     pub has_heard_late: bool,
+    /// Whether it began when another probe had just found a quorum.
+    is_repeat: bool,
 }
 
 impl Probe {
@@ -31,7 +33,18 @@ impl Probe {
             reports: BTreeMap::new(),
             settles: None,
             has_heard_late: false,
+            is_repeat: false,
         }
+    }
+
+    /// A fresh probe to take this one's place, if an election would now add an acceptor with an empty
+    /// disk to `history`. That acceptor could then never be formatted. Its answer may be old, and an
+    /// operator may have stopped it since in order to format it, so it must answer once more.
+    pub fn repeat_if_needed(&self, history: &DiskHistory, cx: &mut Context) -> Option<Probe> {
+        let adds_empty_disk = self.reports.iter().any(|(&acceptor, report)| {
+            report.standing == Standing::Lost && !history.acceptors().any(|seen| seen == acceptor)
+        });
+        (adds_empty_disk && !self.is_repeat).then(|| Probe { is_repeat: true, ..Probe::new(cx) })
     }
 
     pub fn on_report(&mut self, from: NodeId, ticket: Ticket, report: Report) {

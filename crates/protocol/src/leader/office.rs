@@ -255,6 +255,10 @@ impl Leader {
             }
             return;
         }
+        if let Some(repeat) = probe.repeat_if_needed(&self.disk_history, cx) {
+            self.election = Some(Election::Probing(motive, repeat));
+            return cx.wake_soon();
+        }
         self.obstacle = None;
         if cx.now.since(probe.began) < usual_wait / 2 {
             self.probe_doublings = 0;

@@ -120,3 +120,33 @@ fn a_reformatted_spare_that_has_copied_its_seats_votes_keeps_them_over_a_restart
     c.start("a3");
     assert_eq!(c.acceptor("a3").standing, Standing::Restarted);
 }
+
+#[test]
+fn an_unformatted_acceptor_that_stopped_before_there_was_a_quorum_may_still_be_formatted() {
+    for trust_disks in [false, true] {
+        let mut c = Cluster::formatted(MAJORITY);
+        c.settings.trust_disks = trust_disks;
+        ALL_BUT_ACCEPTORS.into_iter().chain(["a1"]).for_each(|name| c.start(name));
+        c.start_on("a3", Disk::default());
+        c.next("a3 > l Report");
+        c.crash("a3");
+
+        // The probe that a3 has answered is still open, and a2 completes its quorum.
+        c.start("a2");
+        c.run_ms(1500);
+        assert!(!c.acceptor("a1").acceptors_seen.contains(&c.id("a3")), "{trust_disks}");
+
+        c.start_on("a3", Disk::formatted());
+        assert_ne!(c.acceptor("a3").standing, Standing::Lost);
+        c.run_until("all vote", |c| ["a1", "a2", "a3"].iter().all(|name| c.is_voter(name)));
+    }
+}
+
+#[test]
+fn an_unformatted_acceptor_that_stays_up_is_remembered_and_catches_up() {
+    let mut c = Cluster::formatted(MAJORITY);
+    ALL_BUT_ACCEPTORS.into_iter().chain(["a1", "a2"]).for_each(|name| c.start(name));
+    c.start_on("a3", Disk::default());
+    c.run_until("a3 votes", |c| c.is_voter("a3"));
+    assert!(c.acceptor("a1").acceptors_seen.contains(&c.id("a3")));
+}
