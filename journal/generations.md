@@ -48,6 +48,13 @@ We chose 2^48. Running out of positions stops writes, while running out of gener
 - A restore writes beside the backup, and needs `--generation` where it may not.
 - A record that was deleted or left behind cannot be detected. Only the guarantee about other restores depends on it.
 
+## A configuration was restored twice
+
+An independent review ran `restore --data` a second time with the same `cluster.toml`, after stopping the first cluster. Both clusters gave
+their first new file the ID 281474976710658. Only `init --restore` chose a generation, and the check for a first start needs a node that is up.
+Each restored acceptor is now recorded beside the generations. Choosing the generation in `restore --data` would not do, since all hosts must
+agree on it. Requiring the record would oblige every host to hold credentials that can write to the backups, so it is made only where it can be.
+
 ## A wrong guess
 
 Refusing only clients' commands near the end looked gentler. But a token is the position of the vote that settles its

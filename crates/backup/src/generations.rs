@@ -8,9 +8,11 @@
 //! /backups/monday/
 //! /backups/tuesday/
 //! /backups/generations-CLUSTER/1    one empty object for each generation that was given out
+//! /backups/generations-CLUSTER/1-NEW_CLUSTER-NODE    and one for each acceptor that was restored
 //! ```
 
-use gridlog_protocol::Generation;
+use gridlog_cluster::Config;
+use gridlog_protocol::{Generation, Member, Role};
 
 use crate::{Error, Manifest, Place};
 
@@ -40,7 +42,7 @@ impl Reservation {
         manifest: &Manifest,
         choice: GenerationChoice,
     ) -> Result<Reservation, Error> {
-        let records = place.sibling(&format!("generations-{}", manifest.origin()));
+        let records = records_beside(place, manifest);
         let own = manifest.generation();
         let latest = latest_in(&records).await.map(|recorded| recorded.max(own));
         let generation = match choice {
@@ -75,6 +77,49 @@ impl Reservation {
             records.discard(&self.generation.to_string()).await;
         }
     }
+}
+
+/// The records that say which acceptors of a new cluster have been restored.
+///
+/// The generation is part of the configuration. So a second restore with the same configuration would
+/// repeat the first one's IDs and tokens, and once the first one's disks are lost no node can object.
+/// A host may be allowed only to read the backups, so it does without records that it cannot use.
+pub(crate) struct RestoredAcceptors<'a> {
+    records: Place,
+    config: &'a Config,
+}
+
+impl<'a> RestoredAcceptors<'a> {
+    pub fn new(place: &Place, manifest: &Manifest, config: &'a Config) -> Self {
+        RestoredAcceptors { records: records_beside(place, manifest), config }
+    }
+
+    /// Fails if an acceptor among `members` has been recorded.
+    pub async fn check(&self, members: &[&Member]) -> Result<(), Error> {
+        let recorded = self.records.names().await.unwrap_or_default();
+        match acceptors(members).find(|member| recorded.contains(&self.object_of(member))) {
+            Some(member) => Err(Error::RestoredBefore(member.name.clone())),
+            None => Ok(()),
+        }
+    }
+
+    pub async fn record(&self, members: &[&Member]) {
+        for member in acceptors(members) {
+            _ = self.records.create(&self.object_of(member)).await;
+        }
+    }
+
+    fn object_of(&self, member: &Member) -> String {
+        format!("{}-{:016x}-{}", self.config.generation(), self.config.cluster.0, member.name)
+    }
+}
+
+fn acceptors<'a>(members: &[&'a Member]) -> impl Iterator<Item = &'a Member> {
+    members.iter().copied().filter(|member| member.roles.contains(&Role::Acceptor))
+}
+
+fn records_beside(place: &Place, manifest: &Manifest) -> Place {
+    place.sibling(&format!("generations-{}", manifest.origin()))
 }
 
 async fn latest_in(records: &Place) -> Result<Generation, Error> {

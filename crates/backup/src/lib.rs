@@ -85,6 +85,12 @@ pub enum Error {
          (see \"Generations\" in docs/backup.md)"
     )]
     NoGenerationLeft,
+    #[error(
+        "{0} has been restored before with this configuration, and doing so again could repeat IDs \
+         and fencing tokens. If its peers have their disks, start it with an empty folder. \
+         Otherwise make a new configuration with `gridlog init --restore`, and restore every host"
+    )]
+    RestoredBefore(String),
     #[error("{0} is not empty, and a restore overwrites nothing; choose another")]
     NotVacant(PathBuf),
     #[error("cannot tell whether {folder} is empty: {cause}")]

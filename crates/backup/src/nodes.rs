@@ -8,6 +8,7 @@ use gridlog_node::Options;
 use gridlog_protocol::{MachineId, MachineMismatch, Member, Role, StateMachine};
 use indicatif::ProgressBar;
 
+use crate::generations::RestoredAcceptors;
 use crate::restore::{Disputed, Target, verify, write_checkpoints};
 use crate::{Error, Manifest, Place};
 
@@ -19,7 +20,7 @@ const WORK_FOLDER: &str = ".restoring";
 /// configuration of a new cluster that runs `S`, to which [`Manifest::bequeath`] has been applied.
 ///
 /// Nothing is written unless `S` can restore the backup, every part of it has been verified, and
-/// none of the acceptors is known to have run before.
+/// none of the acceptors is known to have run before, or to have been restored before.
 pub async fn restore<S: StateMachine>(
     place: &Place,
     manifest: &Manifest,
@@ -35,6 +36,8 @@ pub async fn restore<S: StateMachine>(
     for acceptor in members.iter().filter(|member| member.roles.contains(&Role::Acceptor)) {
         gridlog_node::check_first_start(config, &options_of(acceptor))?;
     }
+    let restored = RestoredAcceptors::new(place, manifest, config);
+    restored.check(members).await?;
 
     let work = dir.join(WORK_FOLDER);
     let checkpoint_of = |member: &Member| work.join("nodes").join(&member.name);
@@ -50,6 +53,7 @@ pub async fn restore<S: StateMachine>(
         let made = write_checkpoints::<S>(place, manifest, config, &targets, &work, progress).await;
         disputed = made.inspect_err(|_| _ = discard(&work))?;
     }
+    restored.record(members).await;
     for member in members {
         let checkpoint = member.shard.map(|_| checkpoint_of(member));
         gridlog_node::format_with(config, &options_of(member), checkpoint.as_deref())?;

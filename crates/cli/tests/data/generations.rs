@@ -92,6 +92,27 @@ async fn a_restore_that_cannot_record_its_generation_must_be_given_one() {
     assert_eq!(generation_of(&site, "new", "--generation 1"), 1);
 }
 
+#[tokio::test]
+async fn a_configuration_is_restored_only_once_even_while_none_of_its_nodes_is_up() {
+    let site = with_a_file().await;
+    site.run("backup --to copy");
+    fs::write(site.dir.path().join("hosts"), "127.0.0.1").unwrap();
+    let flags = "--hosts hosts --restore copy --plain --lanes 1 --base-port 2000";
+    let init = |name: &str| {
+        site.run(&format!("init {flags} --output {name}"));
+    };
+    let restore = |config: &str, data: &str| {
+        format!("restore --from copy --config {config} --host 127.0.0.1 --data {data}")
+    };
+    init("first.toml");
+    site.run(&restore("first.toml", "lost"));
+    site.refuses(&restore("first.toml", "new"), "has been restored before");
+    assert!(!site.dir.path().join("new").exists());
+
+    init("second.toml");
+    site.run(&restore("second.toml", "new"));
+}
+
 /// Moves a restored cluster that has never run on to `position`, which takes years of writes.
 fn skip_to(dir: &std::path::Path, position: Position) {
     let config = Config::load(dir.join("cluster.toml")).unwrap();
