@@ -6,11 +6,14 @@
 use std::collections::BTreeMap;
 
 use crate::grid::Standing;
+use crate::timeouts::{fetch_retry, listing_retry};
 use crate::wire::message::{Listing, Message, ToAcceptor};
 use crate::wire::vote::{Vote, VoteHeader};
 use crate::{Context, Incarnation, NodeId, Role, ShardId, Slot, Ticket, Time};
 
 const SLOTS_PER_FETCH: usize = 512;
+/// How many fetches a replica may have open to one acceptor, and so how many the acceptor queues.
+pub(crate) const MAX_OPEN_FETCHES: usize = 16;
 /// A holder that ignores this many fetches in a row is given up on.
 const FETCH_ATTEMPTS: u32 = 4;
 
@@ -77,7 +80,7 @@ impl Survey {
         let Survey { asker, ticket, through, .. } = *self;
         for (&acceptor, cursor) in &mut self.cursors {
             if let Some(from) = cursor.next
-                && cx.every(&mut cursor.resend, cx.patience() / 2)
+                && cx.every(&mut cursor.resend, listing_retry(cx))
             {
                 let list = ToAcceptor::List { asker, ticket, from, through };
                 cx.send(acceptor, Message::Acceptor(list));
@@ -109,7 +112,32 @@ impl Survey {
     }
 }
 
-/// Fetches sighted votes in slot order, with one request open to each holder.
+/// How far a [`Download`] may run ahead of whoever uses its votes.
+#[derive(Clone, Copy)]
+pub(crate) struct ReadAhead {
+    /// No fetch begins after this slot.
+    through: Slot,
+    fetches_per_holder: usize,
+    slots_per_fetch: usize,
+}
+
+impl ReadAhead {
+    /// One fetch at a time from each holder. The limit on an answer's size then bounds the memory.
+    pub const ONE_FETCH: ReadAhead =
+        ReadAhead { through: Slot::MAX, fetches_per_holder: 1, slots_per_fetch: SLOTS_PER_FETCH };
+
+    /// About `bytes` of the slots that follow `after`, if each takes `slot_bytes`.
+    pub fn of_bytes(bytes: usize, after: Slot, slot_bytes: usize) -> ReadAhead {
+        let slots = (bytes / slot_bytes).max(1);
+        ReadAhead {
+            through: after.plus(slots as u64),
+            fetches_per_holder: MAX_OPEN_FETCHES,
+            slots_per_fetch: (slots / MAX_OPEN_FETCHES).clamp(1, SLOTS_PER_FETCH),
+        }
+    }
+}
+
+/// Fetches sighted votes in slot order, with several requests open to each holder.
 pub(crate) struct Download {
     asker: Role,
     shard: Option<ShardId>,
@@ -117,25 +145,32 @@ pub(crate) struct Download {
     failed: bool,
 }
 
+type Wanted = BTreeMap<Slot, VoteHeader>;
+
+/// Invariant: each wanted vote is either in `unasked` or in one of the `open` fetches, and no open
+/// fetch is empty.
 #[derive(Default)]
 struct Holder {
-    wanted: BTreeMap<Slot, VoteHeader>,
-    ticket: Option<Ticket>,
-    resend: Time,
-    attempts: u32,
+    unasked: Wanted,
+    open: BTreeMap<Ticket, Wanted>,
+    /// When the holder last sent a wanted vote, or the current timeout began.
+    since: Time,
+    timeouts: u32,
 }
 
 impl Download {
-    pub fn new(
-        asker: Role,
-        shard: Option<ShardId>,
-        wanted: impl IntoIterator<Item = Sighting>,
-    ) -> Download {
-        let mut holders = BTreeMap::<NodeId, Holder>::new();
+    pub fn new(asker: Role, shard: Option<ShardId>) -> Download {
+        Download { asker, shard, holders: BTreeMap::new(), failed: false }
+    }
+
+    pub fn extend(&mut self, wanted: impl IntoIterator<Item = Sighting>) {
         for Sighting { vote, holder } in wanted {
-            holders.entry(holder).or_default().wanted.insert(vote.slot, vote);
+            self.holders.entry(holder).or_default().unasked.insert(vote.slot, vote);
         }
-        Download { asker, shard, holders, failed: false }
+    }
+
+    pub fn clear(&mut self) {
+        *self = Download::new(self.asker, self.shard);
     }
 
     pub fn is_complete(&self) -> bool {
@@ -147,46 +182,86 @@ impl Download {
         self.failed
     }
 
+    pub fn wants(&self, slot: Slot) -> bool {
+        let mut parts = self.holders.values().flat_map(|it| it.open.values().chain([&it.unasked]));
+        parts.any(|wanted| wanted.contains_key(&slot))
+    }
+
     pub fn skip_through(&mut self, slot: Slot) {
         self.holders.retain(|_, holder| {
-            while holder.wanted.first_key_value().is_some_and(|(&first, _)| first <= slot) {
-                holder.wanted.pop_first();
+            for wanted in holder.open.values_mut().chain([&mut holder.unasked]) {
+                while wanted.first_key_value().is_some_and(|(&first, _)| first <= slot) {
+                    wanted.pop_first();
+                }
             }
-            !holder.wanted.is_empty()
+            holder.open.retain(|_, wanted| !wanted.is_empty());
+            !holder.is_done()
         });
     }
 
-    pub fn poll(&mut self, cx: &mut Context) {
+    pub fn poll(&mut self, ahead: ReadAhead, cx: &mut Context) {
+        let Download { asker, shard, .. } = *self;
         for (&node, holder) in &mut self.holders {
-            if !cx.every(&mut holder.resend, cx.patience() / 2 * (holder.attempts + 1)) {
-                continue;
+            let send = |ticket, wanted: &Wanted, cx: &mut Context| {
+                let slots = wanted.keys().copied().collect();
+                cx.send(node, Message::Acceptor(ToAcceptor::Fetch { asker, ticket, slots, shard }));
+            };
+            if holder.open.is_empty() {
+                holder.since = cx.now;
             }
-            holder.attempts += 1;
-            self.failed |= holder.attempts > FETCH_ATTEMPTS;
-            let ticket = *holder.ticket.get_or_insert_with(|| cx.ticket());
-            let slots = holder.wanted.keys().copied().take(SLOTS_PER_FETCH).collect();
-            let fetch = ToAcceptor::Fetch { asker: self.asker, ticket, slots, shard: self.shard };
-            cx.send(node, Message::Acceptor(fetch));
+            while let Some(wanted) = holder.take_next_fetch(ahead) {
+                let ticket = cx.ticket();
+                send(ticket, &wanted, cx);
+                holder.open.insert(ticket, wanted);
+            }
+            // Only the oldest fetch is repeated, so that a slow holder does not get twice the work.
+            if let Some((&ticket, wanted)) = holder.open.first_key_value()
+                && cx.due(holder.since + fetch_retry(holder.timeouts, cx))
+            {
+                (holder.since, holder.timeouts) = (cx.now, holder.timeouts + 1);
+                self.failed |= holder.timeouts >= FETCH_ATTEMPTS;
+                cx.due(holder.since + fetch_retry(holder.timeouts, cx));
+                send(ticket, wanted, cx);
+            }
         }
     }
 
     /// Returns the votes that were wanted. Each is of the sighted ballot or a higher one.
-    pub fn on_votes(&mut self, from: NodeId, ticket: Ticket, mut votes: Vec<Vote>) -> Vec<Vote> {
-        let Some(holder) = self.holders.get_mut(&from).filter(|h| h.ticket == Some(ticket)) else {
-            return Vec::new();
-        };
+    pub fn on_votes(
+        &mut self,
+        from: NodeId,
+        ticket: Ticket,
+        mut votes: Vec<Vote>,
+        cx: &Context,
+    ) -> Vec<Vote> {
+        let Some(holder) = self.holders.get_mut(&from) else { return Vec::new() };
+        let Some(wanted) = holder.open.get_mut(&ticket) else { return Vec::new() };
         self.failed |= votes.is_empty();
         votes.retain(|vote| {
-            holder.wanted.get(&vote.slot).is_some_and(|seen| seen.ballot <= vote.ballot)
-                && holder.wanted.remove(&vote.slot).is_some()
+            wanted.get(&vote.slot).is_some_and(|seen| seen.ballot <= vote.ballot)
+                && wanted.remove(&vote.slot).is_some()
         });
-        holder.ticket = None;
         if !votes.is_empty() {
-            (holder.resend, holder.attempts) = (Time::default(), 0);
+            // An answer is limited in size. The votes that did not fit are asked for again.
+            holder.unasked.extend(holder.open.remove(&ticket).into_iter().flatten());
+            (holder.since, holder.timeouts) = (cx.now, 0);
         }
-        if holder.wanted.is_empty() {
+        if holder.is_done() {
             self.holders.remove(&from);
         }
         votes
+    }
+}
+
+impl Holder {
+    fn is_done(&self) -> bool {
+        self.unasked.is_empty() && self.open.is_empty()
+    }
+
+    fn take_next_fetch(&mut self, ahead: ReadAhead) -> Option<Wanted> {
+        let (&first, _) = self.unasked.first_key_value()?;
+        (first <= ahead.through && self.open.len() < ahead.fetches_per_holder).then(|| {
+            std::iter::from_fn(|| self.unasked.pop_first()).take(ahead.slots_per_fetch).collect()
+        })
     }
 }

@@ -123,6 +123,32 @@ pub(crate) fn rendezvous_lifetime(cx: &Context) -> Duration {
     cx.patience() * 10
 }
 
+/// How long a replica waits for a missing slot before it fetches it. Slots come from several proxies,
+/// so a short gap is no sign of trouble.
+pub(crate) fn gap_grace(cx: &Context) -> Duration {
+    cx.patience() / 5
+}
+
+/// How often a replica asks the leaders what is committed, until it has heard.
+pub(crate) fn commit_inquiry_period(cx: &Context) -> Duration {
+    cx.patience() / 2
+}
+
+/// How long a node waits for a page of an acceptor's vote headers before it asks again.
+pub(crate) fn listing_retry(cx: &Context) -> Duration {
+    cx.patience() / 2
+}
+
+/// How long an acceptor that is catching up waits for any such page before it gives up.
+pub(crate) fn listing_silence(cx: &Context) -> Duration {
+    cx.patience() * 5
+}
+
+/// How long a node waits for votes from an acceptor that has already missed this many timeouts.
+pub(crate) fn fetch_retry(timeouts: u32, cx: &Context) -> Duration {
+    cx.patience() / 2 * (timeouts + 1)
+}
+
 /// How often a proxy leader tries the short path on a column where it has failed.
 pub(crate) fn short_path_trial_period(cx: &Context) -> Duration {
     cx.patience()

@@ -5,7 +5,8 @@
 
 use super::ledger::Ledger;
 use crate::disk::Record;
-use crate::survey::{Download, Expect, Survey};
+use crate::survey::{Download, Expect, ReadAhead, Survey};
+use crate::timeouts::listing_silence;
 use crate::wire::message::{Found, Progress};
 use crate::{Context, Incarnation, NodeId, Note, Role, Slot, Ticket};
 
@@ -43,7 +44,7 @@ impl CatchUp {
         match (&mut self.stage, found) {
             (Stage::Surveying(survey), Found::Listing(page)) => survey.on_listing(from, page, cx),
             (Stage::Downloading(download), Found::Votes { ticket, votes }) => {
-                for vote in download.on_votes(from, ticket, votes) {
+                for vote in download.on_votes(from, ticket, votes, cx) {
                     cx.note(Note::VotesCopied);
                     ledger.vote(vote);
                 }
@@ -56,7 +57,7 @@ impl CatchUp {
         if let Stage::Surveying(survey) = &mut self.stage {
             survey.poll(cx);
             if !self.goal.has_heard_enough(survey, cx) {
-                return cx.due(survey.heard + cx.patience() * 5).then_some(Outcome::Failed);
+                return cx.due(survey.heard + listing_silence(cx)).then_some(Outcome::Failed);
             }
             // An acceptor that inherits no column has heard from nobody, and so proves nothing.
             if !matches!(&self.goal, Goal::Inherit { columns, .. } if columns.is_empty()) {
@@ -65,14 +66,16 @@ impl CatchUp {
             ledger.advance(Progress { committed: survey.trimmed, trimmed: survey.trimmed }, cx);
             let sighted = std::mem::take(&mut survey.highest).into_values();
             let wanted = sighted.filter(|seen| ledger.lacks(seen.vote.slot, seen.vote.ballot));
-            self.stage = Stage::Downloading(Download::new(Role::Acceptor, None, wanted));
+            let mut download = Download::new(Role::Acceptor, None);
+            download.extend(wanted);
+            self.stage = Stage::Downloading(download);
         }
         if let Stage::Downloading(download) = &mut self.stage {
             // What has been trimmed since the survey is safe on the replicas.
             download.skip_through(ledger.progress().trimmed);
             if !download.is_complete() {
                 if !full && !ledger.is_congested() {
-                    download.poll(cx);
+                    download.poll(ReadAhead::ONE_FETCH, cx);
                 }
                 return download.has_failed().then_some(Outcome::Failed);
             }

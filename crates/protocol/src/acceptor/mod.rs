@@ -5,17 +5,18 @@
 //! when an election has admitted it and it has caught up.
 
 mod catch_up;
+mod fetches;
 mod formatting;
 mod ledger;
 mod log_identity;
 mod short_path;
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use self::catch_up::{CatchUp, Goal, Outcome};
+use self::fetches::{Fetches, Requester};
 use self::ledger::Ledger;
-use crate::disk::{DiskEvent, DiskJob, RESERVE_BYTES, Record, Recovered};
+use crate::disk::{DiskEvent, RESERVE_BYTES, Record, Recovered};
 use crate::disk_history::DiskHistory;
 use crate::grid::Standing;
 use crate::peers::DOWN;
@@ -27,13 +28,9 @@ use crate::wire::message::{
 };
 use crate::wire::status::{AcceptorStatus, Status};
 use crate::wire::vote::Vote;
-use crate::{
-    Ballot, Context, Effect, Epoch, FormatId, Incarnation, NodeId, Note, Role, ShardId, Slot,
-    Ticket, Time,
-};
+use crate::{Ballot, Context, Epoch, FormatId, Incarnation, NodeId, Note, Slot, Ticket, Time};
 
 const HEADERS_PER_PAGE: usize = 4096;
-const MAX_LOADS: usize = 16;
 /// Long enough that any other column is preferred. But a full acceptor must not pass for dead: the
 /// leader would stop ticking, and it is the ticks that bring word of what can be trimmed.
 pub(crate) const FULL_DISK_DELAY: Duration = Duration::from_secs(DOWN.as_secs() / 4);
@@ -51,7 +48,7 @@ pub(crate) struct Acceptor {
     disk_full: bool,
     /// What it has voted for since the disk filled.
     finished_bytes: usize,
-    loads: BTreeMap<Ticket, Load>,
+    fetches: Fetches,
     catch_up: Option<CatchUp>,
     /// How far it has copied for the change of grid with this ticket.
     inherited: (Ticket, Slot),
@@ -63,15 +60,6 @@ pub(crate) struct Acceptor {
     /// Payloads and assignments of this log and epoch that wait for each other.
     early: Rendezvous,
     next_announcement: Time,
-}
-
-/// A fetch that is waiting for the disk.
-#[derive(PartialEq)]
-struct Load {
-    from: NodeId,
-    asker: Role,
-    ticket: Ticket,
-    shard: Option<ShardId>,
 }
 
 impl Acceptor {
@@ -86,7 +74,7 @@ impl Acceptor {
             last_heard: None,
             disk_full: false,
             finished_bytes: 0,
-            loads: BTreeMap::new(),
+            fetches: Fetches::default(),
             catch_up: None,
             inherited: Default::default(),
             next_plea: Time::default(),
@@ -132,7 +120,14 @@ impl Acceptor {
                 cx.send(from, Message::Found(asker, Found::Listing(listing)));
             }
             ToAcceptor::Fetch { asker, ticket, slots, shard } => {
-                self.on_fetch(Load { from, asker, ticket, shard }, slots, cx);
+                // The disk takes jobs in order, so the load sees every vote that has been listed.
+                self.ledger.flush(cx);
+                self.fetches.on_fetch(
+                    Requester { node: from, role: asker, ticket },
+                    slots,
+                    shard,
+                    cx,
+                );
             }
         }
     }
@@ -300,24 +295,6 @@ impl Acceptor {
         }
     }
 
-    fn on_fetch(&mut self, load: Load, slots: Vec<Slot>, cx: &mut Context) {
-        if self.loads.len() < MAX_LOADS && !self.loads.values().any(|other| *other == load) {
-            // The disk takes jobs in order, so the load sees every vote that has been listed.
-            self.ledger.flush(cx);
-            let ticket = cx.ticket();
-            self.loads.insert(ticket, load);
-            cx.effects.push(Effect::Disk(DiskJob::Load(ticket, slots)));
-        }
-    }
-
-    fn on_loaded(&mut self, job: Ticket, mut votes: Vec<Vote>, cx: &mut Context) {
-        let Some(Load { from, asker, ticket, shard }) = self.loads.remove(&job) else { return };
-        if let Some(shard) = shard {
-            votes.iter_mut().for_each(|vote| vote.value = vote.value.for_shard(shard));
-        }
-        cx.send(from, Message::Found(asker, Found::Votes { ticket, votes }));
-    }
-
     pub fn on_found(&mut self, from: NodeId, found: Found, cx: &mut Context) {
         if let Some(catch_up) = &mut self.catch_up {
             catch_up.on_found(from, found, &mut self.ledger, cx);
@@ -327,7 +304,7 @@ impl Acceptor {
     pub fn on_disk(&mut self, event: DiskEvent, cx: &mut Context) {
         match event {
             DiskEvent::Synced(ticket) => self.ledger.on_synced(ticket, cx),
-            DiskEvent::Loaded(ticket, votes) => self.on_loaded(ticket, votes, cx),
+            DiskEvent::Loaded(ticket, votes) => self.fetches.on_loaded(ticket, votes, cx),
             DiskEvent::Full(full) => (self.disk_full, self.finished_bytes) = (full, 0),
         }
     }

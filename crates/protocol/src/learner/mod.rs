@@ -3,25 +3,23 @@
 //! It learns a slot from a proxy leader that has counted the votes, or, on the short path, by
 //! counting them itself. The payload then comes ahead of the votes, and is held apart until they do.
 //!
-//! Acceptors hold votes, not decisions. So a missing slot is fetched only once the leader has said
-//! that it is chosen, and then the highest vote in a read quorum is the chosen value. A repair has
-//! two steps: a *survey* lists the vote headers of a read quorum, and a download fetches the
-//! values.
+//! A slot that never arrives is fetched from the acceptors: see [`repair`]. Slots that arrive while
+//! an earlier one is missing stay in the buffer. So a replica that is catching up already has the
+//! log's tail when it gets there.
 
+mod repair;
 mod tally;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use self::repair::{Repair, SLOTS_PER_SURVEY};
 use self::tally::Tally;
 use crate::rendezvous::Rendezvous;
-use crate::survey::{Download, Expect, Survey};
-use crate::timeouts::CONFIRMATION_REQUEST;
+use crate::timeouts::{CONFIRMATION_REQUEST, commit_inquiry_period, gap_grace};
 use crate::wire::assignment::{Assignment, PayloadId};
 use crate::wire::message::{Found, Message, ToLeader, ToProxy};
 use crate::wire::value::{Batch, Value};
-use crate::{Context, Epoch, NodeId, Note, Role, ShardId, Slot, Time};
-
-const SLOTS_PER_SURVEY: u64 = 4096;
+use crate::{Context, Epoch, NodeId, Note, ShardId, Slot, Time};
 
 /// The learner of one replica.
 ///
@@ -49,15 +47,7 @@ pub struct Learner {
     wanted: Slot,
     /// The next slot while it is missing, and when to try to repair the gap.
     stall: Option<(Slot, Time)>,
-    repair: Option<Repair>,
-    /// Where the last survey began.
-    surveyed: Slot,
-    trimmed: Slot,
-}
-
-enum Repair {
-    Surveying(Survey),
-    Downloading(Download),
+    repair: Repair,
 }
 
 impl Learner {
@@ -78,9 +68,29 @@ impl Learner {
             next_inquiry: Time::default(),
             wanted: Slot::default(),
             stall: None,
-            repair: None,
-            surveyed: Slot::default(),
-            trimmed: Slot::default(),
+            repair: Repair::new(shard),
+        }
+    }
+
+    /// Continues after `applied`, because the replica has got that far by other means. `epoch`
+    /// governs the next slot. The buffered slots after it are kept, unless they are void.
+    pub fn skip_to(&mut self, applied: Slot, epoch: Epoch) {
+        assert!(applied >= self.delivered, "a learner never goes back");
+        while let Some(first) = self.buffer.first_entry().filter(|first| *first.key() <= applied) {
+            self.buffered_bytes -= first.remove().1.size_bytes();
+        }
+        self.delivered = applied;
+        self.enter_epoch(epoch);
+        // The replica has caught up only once it reaches what was committed after this.
+        self.first_heard = None;
+        self.repair = Repair::new(self.shard);
+    }
+
+    /// Drops the values that earlier epochs chose after the reconfigurations that ended them.
+    fn enter_epoch(&mut self, next: Epoch) {
+        if std::mem::replace(&mut self.epoch, next) != next {
+            self.buffer.retain(|_, (epoch, _)| *epoch >= next);
+            self.buffered_bytes = self.buffer.values().map(|(_, value)| value.size_bytes()).sum();
         }
     }
 
@@ -107,7 +117,7 @@ impl Learner {
     /// Whether the acceptors have trimmed the next slot, so that only another replica can supply
     /// it.
     pub fn is_trimmed_past(&self) -> bool {
-        self.trimmed > self.delivered && !self.has_next()
+        self.repair.trimmed > self.delivered && !self.has_next()
     }
 
     /// Whether more slots are left to deliver than one survey covers.
@@ -195,22 +205,14 @@ impl Learner {
     }
 
     pub fn on_found(&mut self, from: NodeId, found: Found, cx: &mut Context) {
-        match (&mut self.repair, found) {
-            (Some(Repair::Surveying(survey)), Found::Listing(page)) => {
-                survey.on_listing(from, page, cx);
-            }
-            (Some(Repair::Downloading(download)), Found::Votes { ticket, votes }) => {
-                for vote in download.on_votes(from, ticket, votes) {
-                    cx.note(Note::SlotsFetched);
-                    self.insert(vote.ballot.epoch, vote.slot, vote.value, cx);
-                }
-            }
-            _ => {}
+        for vote in self.repair.on_found(from, found, cx) {
+            cx.note(Note::SlotsFetched);
+            self.insert(vote.ballot.epoch, vote.slot, vote.value, cx);
         }
     }
 
     pub fn on_membership(&mut self) {
-        self.repair = None;
+        self.repair.cancel();
     }
 
     pub fn pop(&mut self) -> Option<(Slot, Value)> {
@@ -218,9 +220,7 @@ impl Learner {
         self.delivered = self.delivered.next();
         self.buffered_bytes -= value.size_bytes();
         if let Some(membership) = value.membership() {
-            self.epoch = membership.epoch;
-            self.buffer.retain(|_, (epoch, _)| *epoch >= membership.epoch);
-            self.buffered_bytes = self.buffer.values().map(|(_, value)| value.size_bytes()).sum();
+            self.enter_epoch(membership.epoch);
         }
         Some((self.delivered, value))
     }
@@ -249,14 +249,19 @@ impl Learner {
         }
     }
 
-    pub fn poll(&mut self, cx: &mut Context) {
-        let awaited = self.unheard.filter(|&(_, since)| cx.now.since(since) < cx.patience());
-        self.tally.forget_through(
-            awaited.map_or(self.delivered, |(slot, _)| slot.previous().min(self.delivered)),
-        );
+    /// Forgets payloads and votes that will never be needed. A replica that is getting its slots
+    /// by other means calls this in place of [`poll`](Self::poll).
+    pub fn expire(&mut self, cx: &mut Context) {
+        self.tally.forget_through(self.delivered);
         self.early.poll(cx);
-        self.poll_repair(cx);
-        if self.first_heard.is_none() && cx.every(&mut self.next_inquiry, cx.patience() / 2) {
+    }
+
+    pub fn poll(&mut self, cx: &mut Context) {
+        self.expire(cx);
+        let is_buffered = |slot| self.buffer.contains_key(&slot);
+        self.repair.poll(self.delivered, self.committed, is_buffered, cx);
+        if self.first_heard.is_none() && cx.every(&mut self.next_inquiry, commit_inquiry_period(cx))
+        {
             cx.tell_leaders(ToLeader::Need { slot: self.delivered });
         }
         let next = self.delivered.next();
@@ -264,12 +269,10 @@ impl Learner {
             self.stall = None;
             return;
         }
-        // Slots come from several proxies, so a short gap is no sign of trouble.
-        let grace = cx.patience() / 5;
+        let grace = gap_grace(cx);
         let deadline = self.stall.filter(|&(slot, _)| slot == next).map(|(_, at)| at);
         let mut deadline = deadline.unwrap_or(cx.now + grace);
-        // When far behind, start the next survey at once, unless the last one made no progress.
-        let far_behind = self.committed.since(next) > SLOTS_PER_SURVEY / 4 && self.surveyed != next;
+        let far_behind = self.repair.is_urgent(next, self.committed);
         let overdue = cx.every(&mut deadline, grace);
         self.stall = Some((next, deadline));
         if overdue {
@@ -279,36 +282,8 @@ impl Learner {
         }
         if overdue && self.committed < next {
             cx.tell_leaders(ToLeader::Need { slot: self.wanted.max(next) });
-        } else if (overdue || far_behind) && self.repair.is_none() && !self.is_trimmed_past() {
-            let through = self.committed.min(next.plus(SLOTS_PER_SURVEY));
-            let mut survey = Survey::new(Role::Replica, next, through, cx);
-            cx.membership.grid.acceptors().for_each(|node| survey.include(node, Expect::AnyVoter));
-            survey.poll(cx);
-            (self.repair, self.surveyed) = (Some(Repair::Surveying(survey)), next);
-        }
-    }
-
-    fn poll_repair(&mut self, cx: &mut Context) {
-        if let Some(Repair::Surveying(survey)) = &mut self.repair {
-            survey.poll(cx);
-            if !cx.membership.grid.is_read_quorum(|node| survey.has_finished(node)) {
-                return;
-            }
-            self.trimmed = self.trimmed.max(survey.trimmed);
-            let sighted = survey.highest.split_off(&survey.trimmed.next()).into_values();
-            let missing = sighted.filter(|seen| !self.buffer.contains_key(&seen.vote.slot));
-            let download = Download::new(Role::Replica, Some(self.shard), missing);
-            self.repair = Some(Repair::Downloading(download));
-        }
-        let has_room = !self.has_next() || self.buffered_bytes < limit_bytes(cx) / 2;
-        if let Some(Repair::Downloading(download)) = &mut self.repair {
-            download.skip_through(self.delivered);
-            if has_room {
-                download.poll(cx);
-            }
-            if download.is_complete() || download.has_failed() {
-                self.repair = None;
-            }
+        } else if (overdue || far_behind) && !self.repair.covers(next) && !self.is_trimmed_past() {
+            self.repair.restart_at(next, self.committed, cx);
         }
     }
 }
