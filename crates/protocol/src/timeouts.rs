@@ -30,7 +30,7 @@ pub const DISK_FULL_REPORT: Renewal = Renewal::new(1.0, 5, Duration::from_secs(1
 pub const STANDBY_PING: Renewal = Renewal::new(1.0 / 8.0, 2, Duration::from_millis(400));
 /// The leader tells the proxies which of them are active, and they tell the batchers.
 pub const ACTIVE_PROXIES: Renewal = Renewal::new(2.5, 10, Duration::from_secs(1));
-/// A replica that loads a peer's checkpoint asks the peer to keep the journal that follows it.
+/// A replica that reads a peer's files, or is loading its own, asks the peer to keep its journal.
 pub const STATE_TRANSFER_HOLD: Renewal = Renewal::new(3.0, 30, Duration::from_secs(3));
 /// A replica that gains a partition asks again for a chunk, and the source keeps the chunk for it.
 pub const MIGRATION_REQUEST: Renewal = Renewal::new(2.0, 20, Duration::from_secs(6));
@@ -147,6 +147,33 @@ pub(crate) fn listing_silence(cx: &Context) -> Duration {
 /// How long a node waits for votes from an acceptor that has already missed this many timeouts.
 pub(crate) fn fetch_retry(timeouts: u32, cx: &Context) -> Duration {
     cx.patience() / 2 * (timeouts + 1)
+}
+
+/// How long a replica waits for a peer's answer when that peer has already missed this many timeouts.
+pub fn peer_answer_retry(timeouts: u32, cx: &Context) -> Duration {
+    cx.patience() * (2 << timeouts)
+}
+
+/// How long a replica waits to ask the next peer, after one has failed to help it.
+pub fn next_source_pause(cx: &Context) -> Duration {
+    cx.patience()
+}
+
+/// How long a replica waits to copy a checkpoint again, after one did not fit on its disk.
+pub fn full_disk_transfer_pause(cx: &Context) -> Duration {
+    cx.settings.patience * 10
+}
+
+/// A replica measures its pace of catching up over at least this long, and at most twice as long.
+pub fn catch_up_pace_period(cx: &Context) -> Duration {
+    cx.settings.patience * 10
+}
+
+/// A replica that will need longer than this to catch up asks a peer for a quicker way, and it waits
+/// this long to ask again. It doubles with each state transfer that did not close the gap, so that
+/// transfers cannot keep a replica from finishing by the log.
+pub fn slow_catch_up(transfers: u32, cx: &Context) -> Duration {
+    cx.settings.patience * (50 << transfers.min(16))
 }
 
 /// How often a proxy leader tries the short path on a column where it has failed.

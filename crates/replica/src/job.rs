@@ -36,7 +36,8 @@ pub enum Job {
     /// checkpoint.
     WipeSnapshots,
     /// Begins a state transfer: stops checkpointing until the next load, and works out which of a
-    /// peer's files are needed. Reports `Planned`.
+    /// peer's files are needed. It first empties the disk if the manifest there is from before
+    /// `placed_at`. Reports `Planned`.
     Plan {
         attempt: Ticket,
         files: Vec<FileInfo>,
@@ -54,6 +55,9 @@ pub enum Job {
         question: Question,
     },
     Hold(Hold),
+    /// Gives the slot that each peer last had on its disk. The journal after those is kept, within
+    /// a limit, so that a peer which has been away can read it.
+    KeepJournalAfter(Vec<Slot>),
     Migration(Task),
 }
 

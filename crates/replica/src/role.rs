@@ -19,6 +19,7 @@ use gridlog_protocol::{
 };
 
 use crate::catch_up::CatchUp;
+use crate::catch_up::pace::Pace;
 use crate::catch_up::source::CatchUpSource;
 use crate::job::{Event, Hold, Job, Loaded, Saved};
 use crate::migration::statistics::PartitionStatistics;
@@ -48,6 +49,9 @@ pub struct Replica {
     pub(crate) state: State,
     pub(crate) log: LogCheck,
     pub(crate) learner: Learner,
+    /// The log of the slots that `learner` has been given during a load. The disk may turn out to
+    /// be of another.
+    tail_log: Option<LogId>,
     /// Slots from a peer's journal. They come before any that `learner` delivers.
     pub(crate) from_peer: VecDeque<(Slot, Value)>,
     /// The epoch after the last slot that was taken from the learner or from a peer's journal.
@@ -74,21 +78,23 @@ pub struct Replica {
     pub(crate) statistics: PartitionStatistics,
     pub(crate) load: LoadMeter,
     pub(crate) catch_up: Option<CatchUp>,
+    /// How fast the replica gains on the log, while it is behind.
+    pub(crate) pace: Pace,
+    /// How many state transfers it has begun since it was last current.
+    pub(crate) transfers: u32,
     pub(crate) sources_tried: usize,
     pub(crate) next_catch_up: Time,
     /// The earliest time to ask a peer for slots that the acceptors could also supply.
     pub(crate) next_shortcut: Time,
-    pub(crate) next_reminder: Time,
+    pub(crate) next_peer_report: Time,
     pub(crate) next_report: Time,
     pub(crate) next_sweep: Time,
 }
 
 /// Whether the state in memory corresponds to the files on disk.
 pub(crate) enum State {
-    /// A load is running. `source` is set if the checkpoint was just copied from that peer.
-    Loading {
-        source: Option<NodeId>,
-    },
+    /// A load is running. The learner buffers the slots that arrive meanwhile.
+    Loading,
     Loaded,
     /// The disk cannot be loaded. It is left untouched until the log or a peer can replace it.
     Damaged(String),
@@ -106,9 +112,10 @@ impl ReplicaRole for Replica {
         cx.assign(Job::Load);
         Replica {
             shard,
-            state: State::Loading { source: None },
+            state: State::Loading,
             log: LogCheck::default(),
             learner: Learner::new(shard, Slot::default(), Epoch::default()),
+            tail_log: None,
             from_peer: VecDeque::new(),
             epoch: Epoch::default(),
             progress: Progress::default(),
@@ -131,10 +138,12 @@ impl ReplicaRole for Replica {
             statistics: PartitionStatistics::new(cx),
             load: LoadMeter::new(cx.now),
             catch_up: None,
+            pace: Pace::default(),
+            transfers: 0,
             sources_tried: 0,
             next_catch_up: cx.now,
             next_shortcut: cx.now,
-            next_reminder: cx.now,
+            next_peer_report: cx.now,
             next_report: cx.now,
             next_sweep: cx.now,
         }
@@ -147,19 +156,16 @@ impl ReplicaRole for Replica {
     fn on_message(&mut self, from: NodeId, message: ToReplica, cx: &mut JobContext) {
         if !self.is_loading() {
             self.log.adopt(cx.log);
+        } else if self.tail_log != cx.log {
+            self.forget_tail();
+            self.tail_log = cx.log;
         }
         let is_peer = cx.membership.nodes.get(&from).is_some_and(|n| n.shard == Some(self.shard));
         // A peer may overwrite its own files with ours, and those may be the only copy of slots
         // that we lack. So only a replica that has caught up may act as a source.
         let may_be_source = is_peer && self.is_sound() && self.has_caught_up();
         match message {
-            ToReplica::Chosen { .. }
-            | ToReplica::Committed { .. }
-            | ToReplica::Payload { .. }
-            | ToReplica::Voted { .. }
-            | ToReplica::Confirmed(_)
-                if self.is_loading() => {}
-
+            ToReplica::Confirmed(_) if self.is_loading() => {}
             ToReplica::Payload { ticket, batches } => {
                 self.learner.on_payload(PayloadId { proxy: from, ticket }, batches, cx);
             }
@@ -191,13 +197,16 @@ impl ReplicaRole for Replica {
                 let answer = Answer::Unable;
                 cx.send(from, Message::Replica(ToReplica::Answer { ticket, answer }));
             }
-            ToReplica::StillCopying if may_be_source => {
+            ToReplica::Durable(Some(slot)) if is_peer => {
+                self.catch_up_source.on_peer_durable(from, slot, cx)
+            }
+            ToReplica::Durable(None) if may_be_source => {
                 self.catch_up_source.hold(Hold::Journal, cx)
             }
             ToReplica::Answer { ticket, answer } => self.on_answer(ticket, answer, cx),
             ToReplica::Migration(migration) => self.on_migration(from, migration, cx),
             ToReplica::Receipt(receipt) => self.budgets.windows.on_receipt(from, receipt),
-            ToReplica::StateHashes(_) | ToReplica::StillCopying => {}
+            ToReplica::StateHashes(_) | ToReplica::Durable(_) => {}
         }
     }
 
@@ -248,6 +257,7 @@ impl ReplicaRole for Replica {
     fn on_membership(&mut self, cx: &mut JobContext) {
         self.learner.on_membership();
         self.submitter.on_membership();
+        self.catch_up_source.on_membership(cx);
         self.state_hashes.on_membership(self.shard, cx);
         for read in self.reads.take_if(|read| read.epoch < cx.membership.epoch) {
             read.send_back(cx);
@@ -273,6 +283,7 @@ impl ReplicaRole for Replica {
         self.budgets.windows.poll(cx);
         self.state_hashes.poll(self.shard, cx);
         self.exporter.poll(cx);
+        self.report_to_peers(self.durable(), cx);
         let period = DURABILITY_REPORT.period(cx.settings.patience);
         if cx.every(&mut self.next_report, period) {
             cx.tell_leaders(ToLeader::Checkpointed { durable: self.durable() });
@@ -309,6 +320,7 @@ impl ReplicaRole for Replica {
             of_another_log: self.log.is_mismatch(),
             known: self.learner.known(),
             applied: self.progress.applied,
+            time_left: self.time_left(),
             durable: self.durable(),
             on_disk: self.on_disk(),
             backlog: self.backlog(cx),
@@ -337,21 +349,22 @@ impl Replica {
 
     /// Advances everything that can change the state or the disk: rounds, catch-up and imports.
     fn follow_log(&mut self, cx: &mut JobContext) {
+        let is_helped =
+            |replica: &Self| replica.catch_up.as_ref().is_some_and(CatchUp::is_under_way);
         match self.state {
-            State::Loading { source: Some(source) } => self.keep_source(source, cx),
-            State::Loading { source: None } => {}
             State::Loaded if self.log.has_foreign_snapshots(cx) => {
                 return self.discard_foreign_snapshots(cx);
             }
             State::Loaded => self.dispatch(cx),
             // If the acceptors have the next slot after all, the log can rebuild the state.
-            State::Damaged(_) | State::Overtaken if self.learner.pop().is_some() => {
-                self.load(None, cx);
+            State::Damaged(_) | State::Overtaken if self.learner.has_next() && !is_helped(self) => {
+                self.load(cx);
             }
-            State::Damaged(_) | State::Overtaken => {}
+            State::Loading | State::Damaged(_) | State::Overtaken => {}
         }
-        if !self.is_loading() && !self.catch_up.as_ref().is_some_and(CatchUp::is_under_way) {
-            self.learner.poll(cx);
+        match self.is_loading() || is_helped(self) {
+            true => self.learner.expire(cx),
+            false => self.learner.poll(cx),
         }
         if !self.is_loading() {
             self.poll_catch_up(cx);
@@ -368,7 +381,7 @@ impl Replica {
         if self.progress.is_idle() {
             tracing::warn!("discarding snapshots that were copied in another log");
             self.wipe(cx);
-            self.load(None, cx);
+            self.load(cx);
         }
     }
 
@@ -376,23 +389,21 @@ impl Replica {
     fn hindrance(&self, cx: &Context) -> Option<String> {
         let applied = self.progress.applied;
         Some(match (&self.state, &self.catch_up) {
-            (State::Loading { .. }, _) => "loading the checkpoint".to_owned(),
-            (_, Some(catch_up)) => catch_up.describe(self.learner.is_trimmed_past(), cx),
+            (State::Loading, _) => "loading the checkpoint".to_owned(),
+            (_, Some(catch_up)) => self.describe_catch_up(catch_up, cx),
             _ if self.learner.is_trimmed_past() => format!(
                 "the log is trimmed past slot {applied}; waiting for a sound replica of shard {} \
                  to copy from",
                 self.shard
             ),
             (State::Loaded, _) if self.is_current(cx) => return None,
-            _ => match self.learner.known().max(self.whole_at) {
-                goal if goal > applied => {
-                    format!("catching up with the log: at slot {applied} of {goal}")
-                }
-                _ if self.pending_imports.is_lacking => {
-                    "waiting for what was moved to its shard".to_owned()
-                }
-                _ => format!("at slot {applied}, and waiting for news of the log"),
-            },
+            _ if self.goal() > applied => {
+                format!("catching up with the log: {}", self.describe_gap())
+            }
+            _ if self.pending_imports.is_lacking => {
+                "waiting for what was moved to its shard".to_owned()
+            }
+            _ => format!("at slot {applied}, and waiting for news of the log"),
         })
     }
 
@@ -418,15 +429,18 @@ impl Replica {
     }
 
     pub(crate) fn is_loading(&self) -> bool {
-        matches!(self.state, State::Loading { .. })
+        matches!(self.state, State::Loading)
     }
 
-    pub(crate) fn load(&mut self, source: Option<NodeId>, cx: &mut JobContext) {
+    pub(crate) fn load(&mut self, cx: &mut JobContext) {
         if matches!(self.state, State::Damaged(_)) {
             self.wipe(cx);
         }
-        self.state = State::Loading { source };
-        self.catch_up = None;
+        self.state = State::Loading;
+        (self.catch_up, self.pace) = (None, Pace::default());
+        self.forget_tail();
+        // The peers must keep their journals from now on, however long the load takes.
+        self.next_peer_report = cx.now;
         cx.assign(Job::Unload);
     }
 
@@ -450,11 +464,15 @@ impl Replica {
         self.pending_imports = loaded.pending_imports;
         self.next_report = cx.now;
         self.submitter.on_loaded();
-        self.restart_learner(loaded.slot);
+        if self.tail_log != self.log.own() {
+            self.forget_tail();
+        }
+        self.learner.skip_to(loaded.slot, loaded.epoch);
     }
 
-    pub(crate) fn restart_learner(&mut self, after: Slot) {
-        self.learner = Learner::new(self.shard, after, self.epoch);
+    /// Empties the learner. It then takes any slot, since a load may end at any.
+    fn forget_tail(&mut self) {
+        self.learner = Learner::new(self.shard, Slot::default(), Epoch::default());
     }
 
     fn on_saved(&mut self, saved: Saved, cx: &mut Context) {

@@ -25,6 +25,9 @@ pub enum Question {
         after: Slot,
         through: Slot,
     },
+    /// As `After`, but the answer is also `Files` if those are smaller than the part of the journal
+    /// that they would let the asker skip.
+    QuickestAfter(Slot),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -312,8 +312,9 @@ pub enum ToReplica {
     Question { ticket: Ticket, question: Question },
     /// From the peer that was asked.
     Answer { ticket: Ticket, answer: Answer },
-    /// From a peer that is loading the checkpoint that it copied, and will want the journal next.
-    StillCopying,
+    /// From a peer of the same shard, now and then: it would need the journal after this slot if it
+    /// restarted. `None` says that it is loading a checkpoint, and will need the journal next.
+    Durable(Option<Slot>),
     /// From a replica of any shard.
     Migration(Migration),
     /// From an unbatcher that was sent [`Message::AskReceipt`].

@@ -99,6 +99,8 @@ pub struct ReplicaStatus {
     /// The highest slot that it knows to be chosen.
     pub known: Slot,
     pub applied: Slot,
+    /// While it is catching up and gaining: how long the present stage will take at its recent pace.
+    pub time_left: Option<Duration>,
     pub durable: Slot,
     /// As `durable`, but also for a replica of another log, which counts as no copy of this one.
     pub on_disk: Slot,

@@ -3,10 +3,12 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use gridlog_protocol::timeouts::peer_answer_retry;
 use gridlog_protocol::wire::catch_up::{FileInfo, Question};
 use gridlog_protocol::wire::message::{Message, ToReplica};
 use gridlog_protocol::{Context, NodeId, Note, Ticket, Time};
 
+use super::pace::Pace;
 use crate::job::Job;
 use crate::role::JobContext;
 
@@ -68,7 +70,7 @@ impl Asker {
 
     /// Computed each time, so that the deadline shortens again when the adaptive timeout does.
     fn deadline(&self, cx: &Context) -> Time {
-        self.since + cx.patience() * (2 << self.silences)
+        self.since + peer_answer_retry(self.silences, cx)
     }
 }
 
@@ -81,12 +83,24 @@ pub(crate) struct Download {
     offset: u64,
     asked: VecDeque<(Ticket, Option<Bytes>)>,
     storing: usize,
+    received_bytes: u64,
+    total_bytes: u64,
+    pub pace: Pace,
 }
 
 impl Download {
     pub fn new(attempt: Ticket, files: Vec<FileInfo>, chunk_bytes: u32) -> Download {
-        let (files, chunk_bytes) = (files.into(), chunk_bytes.max(1).into());
-        Download { attempt, chunk_bytes, files, offset: 0, asked: VecDeque::new(), storing: 0 }
+        Download {
+            attempt,
+            chunk_bytes: chunk_bytes.max(1).into(),
+            total_bytes: files.iter().map(|file| file.bytes).sum(),
+            files: files.into(),
+            offset: 0,
+            asked: VecDeque::new(),
+            storing: 0,
+            received_bytes: 0,
+            pace: Pace::default(),
+        }
     }
 
     pub fn on_chunk(&mut self, ticket: Ticket, bytes: Bytes, cx: &mut JobContext) {
@@ -95,6 +109,7 @@ impl Download {
         }
         while let Some((_, Some(bytes))) = self.asked.pop_front_if(|(_, bytes)| bytes.is_some()) {
             self.storing += 1;
+            self.received_bytes += bytes.len() as u64;
             cx.note(Note::ChunksCopied);
             cx.assign(Job::Store { attempt: self.attempt, bytes });
         }
@@ -105,6 +120,7 @@ impl Download {
     }
 
     pub fn fill_window(&mut self, asker: &mut Asker, cx: &mut Context) {
+        self.pace.observe(self.received_bytes, self.total_bytes, cx);
         while self.asked.len() + self.storing < WINDOW
             && let Some(&file) = self.files.front()
         {
@@ -122,7 +138,8 @@ impl Download {
         self.files.is_empty() && self.asked.is_empty() && self.storing == 0
     }
 
-    pub fn bytes_left(&self) -> u64 {
-        self.files.iter().map(|file| file.bytes).sum::<u64>() - self.offset
+    pub fn describe(&self) -> String {
+        let (received, total) = (self.received_bytes >> 20, self.total_bytes.div_ceil(1 << 20));
+        format!("{received} of {total} MiB{}", self.pace.describe())
     }
 }

@@ -19,7 +19,7 @@ const STRETCH_BYTES: usize = 512 << 10;
 const MOST_SLOTS: usize = 1024;
 
 pub(crate) struct LogCatchUp {
-    /// The requested stretches, in slot order and with no gaps between them.
+    /// The requested stretches, in slot order. The replica has any slots between them.
     stretches: VecDeque<Stretch>,
     /// Where the next stretch begins, and how long it should be.
     after: Slot,
@@ -58,7 +58,10 @@ impl LogCatchUp {
         LogCatchUp { stretches: VecDeque::new(), after, slots }
     }
 
-    pub fn fill_window(&mut self, asker: &mut Asker, cx: &mut Context) {
+    /// The replica has the log up to `delivered`. That may be past the requested stretches, if it
+    /// had the log's tail in its buffer.
+    pub fn fill_window(&mut self, delivered: Slot, asker: &mut Asker, cx: &mut Context) {
+        self.after = self.after.max(delivered);
         while self.stretches.len() < WINDOW {
             let (after, through) = (self.after, self.after.plus(self.slots));
             asker.ask(Question::Between { after, through }, cx);

@@ -6,29 +6,32 @@
 //!
 //! If the peer's journal reaches back far enough, the replica reads the slots from it ([`log`]).
 //! Otherwise, if the log has been trimmed, it does a state transfer: it copies the peer's
-//! checkpoint ([`download`]), loads it, and continues from there. This file drives an attempt
-//! through those stages, and [`source`] is the peer's side.
+//! checkpoint ([`download`]), loads it, and continues from there. It also does one if it is gaining
+//! on the log too slowly ([`pace`]), and the checkpoint is the quicker way. This file drives an
+//! attempt through those stages, and [`source`] is the peer's side.
 //!
 //! An attempt may be abandoned at any point. The disk stays loadable, and the next attempt keeps
 //! the files that have already arrived.
 
 mod download;
 mod log;
+pub(crate) mod pace;
 pub(crate) mod source;
 
-use gridlog_protocol::timeouts::STATE_TRANSFER_HOLD;
-use gridlog_protocol::wire::catch_up::{Answer, FileInfo, Question};
+use std::time::Duration;
+
+use gridlog_protocol::timeouts::{
+    STATE_TRANSFER_HOLD, full_disk_transfer_pause, next_source_pause, slow_catch_up,
+};
+use gridlog_protocol::wire::catch_up::{Answer, FileId, FileInfo, Question};
 use gridlog_protocol::wire::message::{Message, ToReplica};
-use gridlog_protocol::{Context, NodeId, Note, Ticket};
+use gridlog_protocol::{Context, NodeId, Note, Slot, Ticket};
 
 use self::download::{Asker, Download};
 use self::log::{LogCatchUp, Page};
+use self::pace::Pace;
 use super::job::{Job, Unstored};
-use crate::role::{JobContext, Replica, State};
-
-/// After an attempt, the acceptors get this many timeouts to supply the few slots that the peer had
-/// not saved yet. Another log catch-up would only end with a new gap of the same kind.
-const SHORTCUT_PAUSE_IN_PATIENCES: u32 = 50;
+use crate::role::{JobContext, Replica, State, peers};
 
 /// One attempt to catch up from one peer. A replica has at most one at a time.
 pub(crate) struct CatchUp {
@@ -42,11 +45,21 @@ enum Stage {
     Asking,
     /// Reading the peer's journal.
     LogCatchUp(LogCatchUp),
+    /// The peer has offered its checkpoint. The disk may change only while the lanes are idle, so
+    /// they are finishing the slots that they have.
+    Draining(Offer),
     /// The executor is working out which of the peer's files are needed.
     Planning {
         chunk_bytes: u32,
     },
     StateTransfer(Download),
+}
+
+/// See [`Answer::Files`].
+struct Offer {
+    files: Vec<FileInfo>,
+    chunk_bytes: u32,
+    placed_at: Slot,
 }
 
 impl CatchUp {
@@ -59,25 +72,50 @@ impl CatchUp {
         !matches!(self.stage, Stage::Asking)
     }
 
-    pub fn describe(&self, is_stranded: bool, cx: &Context) -> String {
-        let peer = cx.membership.name_of(self.peer());
-        match &self.stage {
-            Stage::Asking if is_stranded => {
-                format!("the log is trimmed past this replica; asking {peer} for help")
-            }
-            Stage::Asking => format!("far behind the log; asking {peer} for help"),
-            Stage::LogCatchUp(_) => format!("catching up from the journal of {peer}"),
-            Stage::Planning { .. } => format!("copying the checkpoint of {peer}"),
-            Stage::StateTransfer(download) => {
-                let mebibytes = download.bytes_left().div_ceil(1 << 20);
-                format!("copying the checkpoint of {peer}: {mebibytes} MiB to go")
-            }
-        }
+    /// Whether the lanes must be given no more of the learner's slots.
+    pub fn is_draining(&self) -> bool {
+        matches!(self.stage, Stage::Draining(_))
     }
 }
 
 impl Replica {
+    /// Describes the attempt to an operator.
+    pub(crate) fn describe_catch_up(&self, catch_up: &CatchUp, cx: &Context) -> String {
+        let (peer, gap) = (cx.membership.name_of(catch_up.peer()), self.describe_gap());
+        match &catch_up.stage {
+            Stage::Asking if self.learner.is_trimmed_past() => {
+                format!("the log is trimmed past this replica; asking {peer} for help")
+            }
+            Stage::Asking => format!("far behind the log, {gap}; asking {peer} for help"),
+            Stage::LogCatchUp(_) => format!("catching up from the journal of {peer}: {gap}"),
+            Stage::Draining(_) | Stage::Planning { .. } => {
+                format!("copying the checkpoint of {peer}")
+            }
+            Stage::StateTransfer(download) => {
+                format!("copying the checkpoint of {peer}: {}", download.describe())
+            }
+        }
+    }
+
+    pub(crate) fn describe_gap(&self) -> String {
+        format!("at slot {} of {}{}", self.progress.applied, self.goal(), self.pace.describe())
+    }
+
+    /// How long the present stage of catching up will take, if that is known.
+    pub(crate) fn time_left(&self) -> Option<Duration> {
+        match self.catch_up.as_ref().map(|catch_up| &catch_up.stage) {
+            Some(Stage::StateTransfer(download)) => download.pace.time_left(),
+            _ => self.pace.time_left(),
+        }
+    }
+
+    /// The slot that the replica has to reach, as far as it knows.
+    pub(crate) fn goal(&self) -> Slot {
+        self.learner.known().max(self.whole_at)
+    }
+
     pub(crate) fn poll_catch_up(&mut self, cx: &mut JobContext) {
+        self.measure_pace(cx);
         if self.catch_up.is_none() && self.wants_help(cx) && cx.due(self.next_catch_up) {
             self.catch_up = self.next_source(cx).map(|peer| CatchUp {
                 id: cx.ticket(),
@@ -85,23 +123,34 @@ impl Replica {
                 stage: Stage::Asking,
             });
         }
+        let (delivered, is_slow) = (self.learner.delivered(), self.is_slow(cx));
         let Some(CatchUp { asker, stage, .. }) = &mut self.catch_up else { return };
-        self.next_shortcut = cx.now + cx.settings.patience * SHORTCUT_PAUSE_IN_PATIENCES;
+        let is_behind = self.learner.is_trimmed_past() || self.learner.is_far_behind() || is_slow;
+        let next_shortcut = cx.now + slow_catch_up(self.transfers, cx);
         match stage {
-            Stage::Asking if !self.learner.is_trimmed_past() && !self.learner.is_far_behind() => {
-                return self.catch_up = None;
-            }
-            Stage::LogCatchUp(log) => log.fill_window(asker, cx),
+            Stage::Asking if !is_behind => return self.catch_up = None,
+            Stage::Asking if asker.is_waiting() => {}
             Stage::Asking => {
-                if !asker.is_waiting() {
-                    asker.ask(Question::After(self.learner.delivered()), cx);
+                self.next_shortcut = next_shortcut;
+                let question = if is_slow { Question::QuickestAfter } else { Question::After };
+                asker.ask(question(delivered), cx);
+            }
+            Stage::LogCatchUp(log) => {
+                log.fill_window(delivered, asker, cx);
+                if is_slow && cx.now >= self.next_shortcut {
+                    self.next_shortcut = next_shortcut;
+                    asker.ask(Question::QuickestAfter(delivered), cx);
                 }
             }
-            Stage::Planning { .. } => {}
+            Stage::Draining(_) if self.progress.is_idle() && self.from_peer.is_empty() => {
+                return self.begin_transfer(cx);
+            }
+            Stage::Draining(_) | Stage::Planning { .. } => {}
             Stage::StateTransfer(download) if download.is_done() => {
                 cx.note(Note::Rebuilds);
-                let source = asker.peer;
-                return self.load(Some(source), cx);
+                // The peer's journal is the quickest way on from its checkpoint.
+                self.next_shortcut = cx.now;
+                return self.load(cx);
             }
             Stage::StateTransfer(download) => download.fill_window(asker, cx),
         }
@@ -110,19 +159,38 @@ impl Replica {
         }
     }
 
+    fn measure_pace(&mut self, cx: &mut Context) {
+        let is_loaded = matches!(self.state, State::Loaded);
+        if is_loaded && self.is_current(cx) {
+            (self.pace, self.transfers) = (Pace::default(), 0);
+        } else if is_loaded && self.goal() > self.progress.applied {
+            self.pace.observe(self.progress.applied.0, self.goal().0, cx);
+        } else {
+            self.pace = Pace::default();
+        }
+    }
+
+    fn is_slow(&self, cx: &Context) -> bool {
+        self.pace.is_slower_than(slow_catch_up(self.transfers, cx))
+    }
+
     fn wants_help(&self, cx: &Context) -> bool {
-        let wants_shortcut = self.learner.is_far_behind()
-            && !self.learner.has_next()
+        let is_stuck_far_behind = self.learner.is_far_behind() && !self.learner.has_next();
+        let wants_shortcut = (is_stuck_far_behind || self.is_slow(cx))
             && matches!(self.state, State::Loaded)
             && cx.now >= self.next_shortcut;
         (self.learner.is_trimmed_past() || wants_shortcut)
             && !cx.membership.placement.is_vacant(self.shard)
     }
 
-    /// Asks the peer whose checkpoint is being loaded to keep the journal that follows it.
-    pub(crate) fn keep_source(&mut self, source: NodeId, cx: &mut Context) {
-        if cx.every(&mut self.next_reminder, STATE_TRANSFER_HOLD.period(cx.settings.patience)) {
-            cx.send(source, Message::Replica(ToReplica::StillCopying));
+    /// Tells the peers which part of their journals this replica may come to need.
+    pub(crate) fn report_to_peers(&mut self, durable: Slot, cx: &mut Context) {
+        let period = STATE_TRANSFER_HOLD.period(cx.settings.patience);
+        if cx.every(&mut self.next_peer_report, period) {
+            let durable = Some(durable).filter(|_| !self.is_loading());
+            for peer in peers(self.shard, cx) {
+                cx.send(peer, Message::Replica(ToReplica::Durable(durable)));
+            }
         }
     }
 
@@ -130,7 +198,11 @@ impl Replica {
         let Some(catch_up) = &mut self.catch_up else { return };
         let Some(question) = catch_up.asker.settle(ticket, cx) else { return };
         match (question, answer, &mut catch_up.stage) {
-            (Question::After(after), Answer::Slots { values, more }, _) => {
+            (
+                Question::After(after) | Question::QuickestAfter(after),
+                Answer::Slots { values, more },
+                Stage::Asking,
+            ) => {
                 let page = Page { after, values, more };
                 catch_up.stage = Stage::LogCatchUp(LogCatchUp::following(&page));
                 self.on_log_page(page, cx);
@@ -143,18 +215,12 @@ impl Replica {
                     _ => Page { after, values: Vec::new(), more: false },
                 });
             }
-            (Question::After(slot), ..) if slot != self.learner.delivered() => self.catch_up = None,
-            // The acceptors still have the slots, so a shortcut is not worth discarding the state.
-            (_, Answer::Files { .. }, _) if !self.learner.is_trimmed_past() => self.catch_up = None,
-            (Question::After(_), Answer::Files { files, chunk_bytes, placed_at }, _) => {
-                // The disk may change only while the lanes are idle. Otherwise the question is
-                // asked again.
-                if self.progress.is_idle() && self.from_peer.is_empty() {
-                    catch_up.stage = Stage::Planning { chunk_bytes };
-                    let attempt = catch_up.id;
-                    self.on_offer(Job::Plan { attempt, files, placed_at }, cx);
-                }
+            (_, Answer::Files { files, chunk_bytes, placed_at }, _) => {
+                self.on_offer(Offer { files, chunk_bytes, placed_at }, cx);
             }
+            // The peer knows no quicker way than its journal.
+            (Question::QuickestAfter(_), _, Stage::LogCatchUp(_)) => {}
+            (Question::After(slot), ..) if slot != self.learner.delivered() => self.catch_up = None,
             (_, Answer::Chunk(bytes), Stage::StateTransfer(download)) => {
                 download.on_chunk(ticket, bytes, cx);
             }
@@ -180,7 +246,7 @@ impl Replica {
     /// Queues a page's slots for the lanes, except those that the learner has delivered meanwhile.
     fn on_log_page(&mut self, Page { after, values, more }: Page, cx: &mut JobContext) {
         if !matches!(self.state, State::Loaded) {
-            return self.load(None, cx);
+            return self.load(cx);
         }
         let delivered = self.learner.delivered();
         let slots = (1..).map(|step| after.plus(step)).zip(values);
@@ -190,19 +256,53 @@ impl Replica {
             self.from_peer.push_back((slot, value));
         }
         if let Some(&(last, _)) = self.from_peer.back() {
-            self.restart_learner(last);
+            self.learner.skip_to(last, self.epoch);
         }
         if !more {
             self.catch_up = None;
         }
     }
 
-    fn on_offer(&mut self, plan: Job, cx: &mut JobContext) {
+    fn on_offer(&mut self, offer: Offer, cx: &Context) {
+        // While the log can supply the slots soon enough, it is not worth discarding the state.
+        let is_wanted = self.learner.is_trimmed_past() || self.is_slow(cx);
+        let is_accepted = is_wanted && self.may_take(&offer);
+        self.catch_up.take_if(|catch_up| !is_accepted && !catch_up.is_under_way());
+        if let Some(catch_up) = self.catch_up.as_mut().filter(|_| is_accepted) {
+            (catch_up.asker, catch_up.stage) =
+                (Asker::new(catch_up.peer()), Stage::Draining(offer));
+        }
+    }
+
+    /// Whether the replica's files may be replaced by those of the offer.
+    ///
+    /// The leader trims the log on the strength of the slot that this replica has reported durable.
+    /// So the disk must never come to hold less: the checkpoint has to be later than that slot, and
+    /// the disk may be emptied for it only if the log has already been trimmed past this replica.
+    fn may_take(&self, offer: &Offer) -> bool {
+        let manifest = offer.files.iter().find(|file| file.id == FileId::Manifest);
+        let is_later = manifest.is_some_and(|manifest| manifest.slot > self.learner.delivered());
+        // Files of an earlier placement cannot be replaced one at a time. See [`Job::Plan`].
+        let keeps_disk = self.is_sound() && self.saved.manifest_slot >= offer.placed_at;
+        is_later && (self.learner.is_trimmed_past() || keeps_disk)
+    }
+
+    fn begin_transfer(&mut self, cx: &mut JobContext) {
+        let Some(CatchUp { id, asker, stage: Stage::Draining(offer) }) = self.catch_up.take()
+        else {
+            unreachable!("a transfer begins when the lanes have drained")
+        };
+        if !self.may_take(&offer) {
+            // The lanes are idle, and the learner may have slots for them.
+            return cx.wake_soon();
+        }
         if matches!(self.state, State::Damaged(_)) {
             cx.assign(Job::WipeSnapshots);
         }
-        self.state = State::Overtaken;
-        cx.assign(plan);
+        let Offer { files, chunk_bytes, placed_at } = offer;
+        self.catch_up = Some(CatchUp { id, asker, stage: Stage::Planning { chunk_bytes } });
+        (self.state, self.transfers) = (State::Overtaken, self.transfers + 1);
+        cx.assign(Job::Plan { attempt: id, files, placed_at });
     }
 
     pub(crate) fn on_planned(&mut self, attempt: Ticket, files: Vec<FileInfo>) {
@@ -232,12 +332,15 @@ impl Replica {
                 self.give_up_on_source(cx);
             }
             (Err(Unstored::DiskFull), _) => {
-                // Our own files are older than the trimmed log, so no durability promise depends on
-                // them.
-                tracing::warn!("no room for a peer's checkpoint; emptying the disk to try again");
-                self.wipe(cx);
+                // Only files that are older than the trimmed log are not counted on as a copy.
+                if self.learner.is_trimmed_past() {
+                    tracing::warn!(
+                        "no room for a peer's checkpoint; emptying the disk to try again"
+                    );
+                    self.wipe(cx);
+                }
                 self.catch_up = None;
-                self.next_catch_up = cx.now + cx.settings.patience * 10;
+                self.next_catch_up = cx.now + full_disk_transfer_pause(cx);
                 cx.due(self.next_catch_up);
             }
         }
@@ -246,12 +349,12 @@ impl Replica {
     pub(crate) fn give_up_on_source(&mut self, cx: &mut Context) {
         self.catch_up = None;
         self.sources_tried += 1;
-        self.next_catch_up = cx.now + cx.patience();
+        self.next_catch_up = cx.now + next_source_pause(cx);
         cx.due(self.next_catch_up);
     }
 
     fn next_source(&self, cx: &Context) -> Option<NodeId> {
-        let peers = crate::role::peers(self.shard, cx);
+        let peers = peers(self.shard, cx);
         let turn = (cx.me.0 as usize + self.sources_tried).checked_rem(peers.len())?;
         Some(peers[turn])
     }

@@ -1,7 +1,8 @@
 //! The source's side of catch-up: answers a lagging peer, or an operator who is taking a backup.
 //!
 //! Each question renews a *hold*, which keeps the files being read from being replaced or deleted
-//! for a limited time.
+//! for a limited time. Peers also report how far their disks reach, and the journal is kept from
+//! there in case one goes away.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +10,7 @@ use gridlog_protocol::timeouts::STATE_TRANSFER_HOLD;
 use gridlog_protocol::wire::catch_up::{Answer, Question};
 use gridlog_protocol::wire::frontend::Response;
 use gridlog_protocol::wire::message::{Message, ToReplica};
-use gridlog_protocol::{ConnId, NodeId, Tag, Ticket, Time};
+use gridlog_protocol::{ConnId, NodeId, Slot, Tag, Ticket, Time};
 
 use crate::job::{Hold, Job};
 use crate::role::JobContext;
@@ -25,6 +26,9 @@ pub(crate) struct CatchUpSource {
     /// When the hold on the journal expires, and when the hold on the snapshots does.
     journal_until: Option<Time>,
     snapshots_until: Option<Time>,
+    /// What each peer last said was durable. An absent peer's entry stays until it is removed from
+    /// the membership.
+    peers_durable: BTreeMap<NodeId, Slot>,
 }
 
 impl CatchUpSource {
@@ -72,6 +76,24 @@ impl CatchUpSource {
             return cx.answer(conn, &Response::ReplicaAnswer { tag, answer });
         }
         cx.send(to, Message::Replica(ToReplica::Answer { ticket, answer }));
+    }
+
+    pub fn on_peer_durable(&mut self, peer: NodeId, slot: Slot, cx: &mut JobContext) {
+        if self.peers_durable.insert(peer, slot) != Some(slot) {
+            self.tell_disk_of_peers(cx);
+        }
+    }
+
+    pub fn on_membership(&mut self, cx: &mut JobContext) {
+        let before = self.peers_durable.len();
+        self.peers_durable.retain(|peer, _| cx.membership.nodes.contains_key(peer));
+        if self.peers_durable.len() < before {
+            self.tell_disk_of_peers(cx);
+        }
+    }
+
+    fn tell_disk_of_peers(&self, cx: &mut JobContext) {
+        cx.assign(Job::KeepJournalAfter(self.peers_durable.values().copied().collect()));
     }
 
     pub fn hold(&mut self, what: Hold, cx: &mut JobContext) {

@@ -90,6 +90,10 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
                 Event::Answered { to, ticket, answer: self.journal_writer.answer(question)? }
             }
             Job::Migration(task) => return Ok(self.handle(task)?.map(Event::Migration)),
+            Job::KeepJournalAfter(slots) => {
+                *self.journal_writer.peers_durable.lock() = slots;
+                return Ok(None);
+            }
             Job::Hold(hold) => {
                 *self.journal_writer.hold.lock() = hold;
                 return Ok(None);

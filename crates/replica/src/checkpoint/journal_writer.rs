@@ -23,6 +23,9 @@ use crate::sync::atomic::{AtomicBool, AtomicU64};
 /// One thread replays a byte of commands in about the time that four threads take to load this many
 /// bytes of snapshots.
 const SNAPSHOT_BYTES_PER_REPLAY_BYTE: u64 = 6;
+/// The journal that is kept for an absent peer may be this many times the size of the snapshots, or
+/// of the journal's floor. Past that, a state transfer is much the quicker.
+const ABSENT_PEER_JOURNAL_FACTOR: u64 = 4;
 /// A segment is freed over this many saves, because freeing blocks stalls other syncs on the disk.
 const SAVES_TO_FREE_A_SEGMENT: u64 = 32;
 
@@ -34,6 +37,8 @@ pub(crate) struct JournalWriter<F: Fs> {
     pub tuning: Tuning,
     pub copy_guard: CopyGuard,
     pub hold: Mutex<Hold>,
+    /// See [`Job::KeepJournalAfter`](crate::Job::KeepJournalAfter).
+    pub peers_durable: Mutex<Vec<Slot>>,
     /// Damage has been found on the disk, so the next checkpoint must rewrite every file.
     pub spoiled: AtomicBool,
     /// A slot at or after the last change of placement that the files reflect.
@@ -81,6 +86,7 @@ impl<F: Fs> JournalWriter<F> {
             tuning,
             copy_guard: CopyGuard::new(&tuning),
             hold: Mutex::new(Hold::Nothing),
+            peers_durable: Mutex::default(),
             spoiled: AtomicBool::new(false),
             placed_at: AtomicU64::new(0),
             lapsed: AtomicBool::new(false),
@@ -154,11 +160,22 @@ impl<F: Fs> JournalWriter<F> {
         journal.free_spent(step.max(wanted.saturating_sub(room)))
     }
 
-    /// Keeps old segments readable while a peer holds them and the disk has room. If it has none,
-    /// the peer must fall back to copying the snapshots.
+    /// Keeps old segments readable for peers, in at most half of the disk space that would otherwise
+    /// be free. A peer for which that is not enough must copy the snapshots.
+    ///
+    /// While the journal is held, somebody is reading it, and all that fits is kept. Otherwise it is
+    /// kept from where the peers would restart, up to a lower limit. Nothing is kept for a peer
+    /// whose next slot has already gone.
     fn keep_for_peers(&self, journal: &mut Journal<F>) -> io::Result<()> {
-        let is_held = *self.hold.lock() != Hold::Nothing;
-        journal.set_keeping_past(is_held && journal.readable_bytes() <= self.room_bytes()?);
+        if *self.hold.lock() != Hold::Nothing {
+            journal.keep_past(Slot::default(), self.room_bytes()?);
+            return Ok(());
+        }
+        let peers = self.peers_durable.lock().clone();
+        let slowest = peers.into_iter().filter(|&slot| journal.reaches_back_to(slot)).min();
+        let unit = self.snapshot_bytes().max(self.tuning.journal_floor_bytes);
+        let useful_bytes = unit.saturating_mul(ABSENT_PEER_JOURNAL_FACTOR);
+        journal.keep_past(slowest.unwrap_or(Slot::MAX), useful_bytes.min(self.room_bytes()?));
         Ok(())
     }
 
@@ -253,15 +270,21 @@ impl<F: Fs> JournalWriter<F> {
             let files = self.files.list();
             Answer::Files { files, chunk_bytes, placed_at: Slot(self.placed_at.load(Relaxed)) }
         };
+        let skipped_bytes = |slot| journal.bytes_after(slot).saturating_sub(journal.bytes());
         Ok(match question {
             Question::Checkpoint => checkpoint(),
-            Question::After(slot) => match journal.read_after(slot, page_bytes) {
-                Ok(Some(Page { values, more })) => Answer::Slots { values, more },
-                Ok(None) if slot < journal.manifest_slot() => checkpoint(),
-                Ok(None) => Answer::Unable,
-                Err(error) if is_damage(&error) => self.on_spoiled(),
-                Err(error) => return Err(error),
-            },
+            Question::QuickestAfter(slot) if skipped_bytes(slot) > self.snapshot_bytes() => {
+                checkpoint()
+            }
+            Question::After(slot) | Question::QuickestAfter(slot) => {
+                match journal.read_after(slot, page_bytes) {
+                    Ok(Some(Page { values, more })) => Answer::Slots { values, more },
+                    Ok(None) if slot < journal.manifest_slot() => checkpoint(),
+                    Ok(None) => Answer::Unable,
+                    Err(error) if is_damage(&error) => self.on_spoiled(),
+                    Err(error) => return Err(error),
+                }
+            }
             Question::Between { after, through } => {
                 match journal.read_between(after, through, page_bytes) {
                     Ok(Some(Page { values, more })) => Answer::Slots { values, more },

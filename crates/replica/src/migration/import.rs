@@ -74,7 +74,7 @@ impl Replica {
                     importer.stage = Stage::Idle;
                     cx.note(Note::VacantStarts);
                     self.state = State::Overtaken;
-                    self.load(None, cx);
+                    self.load(cx);
                 }
             }
             Stage::Fetched { .. } if !has_pending || is_adrift => importer.give_up(cx),

@@ -40,6 +40,7 @@ use gridlog_protocol::{Context, NodeId, Note, Role, Slot, Stage, Ticket, Time};
 
 use self::reads::Read;
 use super::job::{Job, Outcome, Round};
+use crate::catch_up::CatchUp;
 use crate::role::{JobContext, Replica};
 
 /// A round takes slots and reads up to these sizes. The limits are separate, so that neither kind
@@ -241,7 +242,8 @@ impl Replica {
 
     fn next_slot(&mut self, cx: &mut JobContext) -> Option<(Slot, Value)> {
         self.turn_page(cx);
-        self.from_peer.pop_front().or_else(|| self.learner.pop())
+        let is_draining = self.catch_up.as_ref().is_some_and(CatchUp::is_draining);
+        self.from_peer.pop_front().or_else(|| if is_draining { None } else { self.learner.pop() })
     }
 
     /// Returns the batches that must be confirmed when the round has run.

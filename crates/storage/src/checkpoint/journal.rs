@@ -40,9 +40,9 @@ pub struct Journal<F: Fs> {
     /// Segments that the manifest covers, waiting to be reused or freed.
     spent: Vec<Segment>,
     recycles: bool,
-    /// Whether segments that the manifest covers stay in `segments`, where peers can still read
-    /// them.
-    keeps_past: bool,
+    /// The slots after this one stay in `segments`, where peers can read them, even once the
+    /// manifest covers them.
+    kept_after: Slot,
 }
 
 /// A file of consecutive slots.
@@ -74,7 +74,7 @@ impl<F: Fs> Journal<F> {
         let first_of = |name: &String| name.strip_prefix(PREFIX)?.parse().ok().map(Slot);
         let firsts: Vec<Slot> = fs.list()?.iter().filter_map(first_of).collect();
         let (segments, spent) = (VecDeque::new(), Vec::new());
-        let (recycles, keeps_past) = (false, false);
+        let (recycles, kept_after) = (false, Slot::MAX);
         let mut journal = Journal {
             fs,
             segment_bytes,
@@ -83,7 +83,7 @@ impl<F: Fs> Journal<F> {
             open: None,
             spent,
             recycles,
-            keeps_past,
+            kept_after,
         };
         let mut through = manifest_slot;
         for (index, &first) in firsts.iter().enumerate() {
@@ -144,18 +144,19 @@ impl<F: Fs> Journal<F> {
 
     /// About how many bytes hold slots after the manifest's.
     pub fn bytes(&self) -> u64 {
-        let after_manifest =
-            |segment: &Segment| segment.bytes - segment.landmark(self.manifest_slot.next()).1;
-        self.segments
-            .iter()
-            .filter(|segment| segment.last > self.manifest_slot)
-            .map(after_manifest)
-            .sum()
+        self.bytes_after(self.manifest_slot)
     }
 
-    /// How many bytes can be read, including slots that the manifest already covers.
-    pub fn readable_bytes(&self) -> u64 {
-        self.segments.iter().map(|segment| segment.bytes).sum()
+    /// About how many bytes hold slots after `slot`, including any that the manifest covers.
+    pub fn bytes_after(&self, slot: Slot) -> u64 {
+        let after = |segment: &Segment| segment.bytes - segment.landmark(slot.next()).1;
+        self.segments.iter().filter(|segment| segment.last > slot).map(after).sum()
+    }
+
+    /// Whether a reader that has the log up to `slot` could continue here, now or once more has
+    /// been written.
+    pub fn reaches_back_to(&self, slot: Slot) -> bool {
+        slot >= self.manifest_slot || self.segment_of(slot.next()).is_some()
     }
 
     /// Writes and syncs slots, which must be in increasing order but may have gaps. Slots for which
@@ -219,16 +220,23 @@ impl<F: Fs> Journal<F> {
         self.recycles = has_room;
     }
 
-    /// Sets whether slots stay readable after the manifest covers them. A restart drops them
-    /// anyway.
-    pub fn set_keeping_past(&mut self, is_wanted: bool) {
-        self.keeps_past = is_wanted;
+    /// Keeps the slots after `after` readable even once the manifest covers them. If the whole
+    /// journal would then take more than `most_bytes`, the oldest of those go. A restart drops them
+    /// all.
+    pub fn keep_past(&mut self, after: Slot, most_bytes: u64) {
+        let mut bytes = 0;
+        let mut newest_first = self.segments.iter().rev();
+        let first_left_out = newest_first.find(|segment| {
+            bytes += segment.bytes;
+            bytes > most_bytes
+        });
+        self.kept_after = first_left_out.map_or(after, |segment| segment.last.max(after));
         self.spend_past();
     }
 
     fn spend_past(&mut self) {
-        let is_spent =
-            |segment: &mut Segment| !self.keeps_past && segment.last <= self.manifest_slot;
+        let through = self.manifest_slot.min(self.kept_after);
+        let is_spent = |segment: &mut Segment| segment.last <= through;
         self.spent.extend(std::iter::from_fn(|| self.segments.pop_front_if(is_spent)));
         if self.segments.is_empty() {
             self.open = None;
@@ -284,21 +292,25 @@ impl<F: Fs> Journal<F> {
         through: Slot,
         max_bytes: u64,
     ) -> io::Result<Option<Page>> {
-        let Some(segment) = self.segment_of(after.next()) else { return Ok(None) };
-        let file = self.fs.open(&name(segment.first))?;
-        file.read_sparingly();
-        let (landmark, offset) = segment.landmark(after.next());
-        let mut records = Records::new(&file, landmark, offset);
-        let (mut values, mut bytes) = (Vec::new(), 0);
-        while records.slot <= segment.last.min(through) && (values.is_empty() || bytes < max_bytes)
-        {
-            let (slot, value) = records.next()?.ok_or(BadFrame::Truncated)?;
-            if slot > after {
-                bytes += value.size_bytes() as u64;
-                values.push(value);
+        let (mut values, mut bytes, mut next) = (Vec::new(), 0, after.next());
+        let wants_more = |next, bytes| next <= through && (bytes == 0 || bytes < max_bytes);
+        // A page that ended with its segment would cost the reader a round trip for the rest.
+        while let Some(segment) = self.segment_of(next).filter(|_| wants_more(next, bytes)) {
+            let file = self.fs.open(&name(segment.first))?;
+            file.read_sparingly();
+            let (landmark, offset) = segment.landmark(next);
+            let mut records = Records::new(&file, landmark, offset);
+            while next <= segment.last && wants_more(next, bytes) {
+                let (slot, value) = records.next()?.ok_or(BadFrame::Truncated)?;
+                if slot == next {
+                    bytes += value.size_bytes() as u64;
+                    values.push(value);
+                    next = slot.next();
+                }
             }
         }
-        Ok(Some(Page { values, more: self.segment_of(records.slot).is_some() }))
+        let more = self.segment_of(next).is_some();
+        Ok((more || !values.is_empty()).then_some(Page { values, more }))
     }
 
     fn segment_of(&self, slot: Slot) -> Option<&Segment> {

@@ -146,6 +146,7 @@ impl Threaded {
             Job::Run(round) => crew.start(round, &lanes, &next_balance),
             Job::Answer { to, ticket, question } => _ = journal_writer.send((to, ticket, question)),
             Job::Hold(hold) => *crew.journal_writer.hold.lock() = hold,
+            Job::KeepJournalAfter(slots) => *crew.journal_writer.peers_durable.lock() = slots,
             Job::Load => {
                 // Small rounds run on this thread, so it may have built much of the old state.
                 collect_own_pages();
