@@ -147,3 +147,6 @@ fn load(slots: Vec<Slot>, cx: &mut Context) -> Ticket {
     cx.effects.push(Effect::Disk(DiskJob::Load(job, slots)));
     job
 }
+
+#[cfg(test)]
+mod tests;

@@ -296,3 +296,27 @@ fn limit_bytes(cx: &Context) -> usize {
 fn early_limit_bytes(cx: &Context) -> usize {
     limit_bytes(cx) / 4
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::two_proxies;
+    use crate::wire::value::Stamp;
+
+    #[test]
+    fn skipping_a_reconfiguration_drops_what_its_epoch_chose_after_it() {
+        let (mut learner, cx) = (Learner::new(ShardId(0), Slot(0), Epoch(0)), two_proxies());
+        for (epoch, slot) in [(1, 5), (0, 6)] {
+            learner.on_chosen(
+                Epoch(epoch),
+                Slot(slot),
+                Value::no_op(Stamp::default()),
+                Slot(0),
+                &cx,
+            );
+        }
+        learner.skip_to(Slot(4), Epoch(1));
+        assert_eq!(learner.pop().map(|(slot, _)| slot), Some(Slot(5)));
+        assert_eq!(learner.pop(), None);
+    }
+}
