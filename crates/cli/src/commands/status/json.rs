@@ -83,6 +83,8 @@ fn details(status: &Status) -> Value {
             "diverged": replica.diverged,
             "of_another_log": replica.of_another_log,
             "applied": replica.applied,
+            "known": replica.known,
+            "seconds_left": replica.time_left.map(|left| left.as_secs_f64()),
             "durable": replica.durable,
             "state_bytes": replica.state_bytes,
             "load": replica.loads.total,
