@@ -142,6 +142,27 @@ fn the_journal_can_be_read_in_pages_from_any_slot() {
 }
 
 #[test]
+fn a_page_does_not_end_with_its_segment() {
+    let (mut journal, _) = open(&MemFs::new(), 0);
+    journal.append(&slots(1..=50)).unwrap();
+    let page = journal.read_between(Slot(2), Slot(48), u64::MAX).unwrap().unwrap();
+    assert_eq!((page.values.len(), page.more), (46, true));
+}
+
+#[test]
+fn slots_that_the_manifest_covers_are_kept_on_request_and_the_oldest_go_first() {
+    let (mut journal, _) = open(&MemFs::new(), 0);
+    journal.append(&slots(1..=100)).unwrap();
+    journal.keep_past(Slot(30), u64::MAX);
+    journal.advance_manifest_slot(Slot(90))(&mut |_| Ok(())).unwrap();
+    assert!(journal.reaches_back_to(Slot(30)) && !journal.reaches_back_to(Slot(5)));
+    journal.keep_past(Slot(30), journal.bytes_after(Slot(50)));
+    assert!(journal.reaches_back_to(Slot(75)) && !journal.reaches_back_to(Slot(30)));
+    journal.keep_past(Slot(30), 0);
+    assert_eq!(journal.read_after(Slot(90), u64::MAX).unwrap().unwrap().values.len(), 10);
+}
+
+#[test]
 fn files_of_any_number_of_blocks_read_back() {
     let fs = MemFs::new();
     for length in [0, 1, 256 << 10, (256 << 10) + 1, 3 << 20] {

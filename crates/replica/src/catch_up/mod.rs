@@ -267,10 +267,14 @@ impl Replica {
         // While the log can supply the slots soon enough, it is not worth discarding the state.
         let is_wanted = self.learner.is_trimmed_past() || self.is_slow(cx);
         let is_accepted = is_wanted && self.may_take(&offer);
-        self.catch_up.take_if(|catch_up| !is_accepted && !catch_up.is_under_way());
-        if let Some(catch_up) = self.catch_up.as_mut().filter(|_| is_accepted) {
-            (catch_up.asker, catch_up.stage) =
-                (Asker::new(catch_up.peer()), Stage::Draining(offer));
+        match &mut self.catch_up {
+            Some(catch_up) if is_accepted => {
+                // The pages of the journal that are still on their way will be ignored.
+                catch_up.asker = Asker::new(catch_up.peer());
+                catch_up.stage = Stage::Draining(offer);
+            }
+            Some(catch_up) if catch_up.is_under_way() => {}
+            _ => self.catch_up = None,
         }
     }
 

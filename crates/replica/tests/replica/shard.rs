@@ -28,6 +28,10 @@ pub struct Shard {
     pub settings: Settings,
     /// The share of the messages between replicas that are lost.
     pub loss: f64,
+    /// Changes each message between replicas on its way.
+    pub tamper: fn(&mut Message),
+    /// Whether the acceptor sends votes. It lists them in any case.
+    pub answers_fetches: bool,
     /// What the replicas have sent to the other roles, and to which node.
     pub outbox: Vec<(NodeId, Message)>,
     /// The replicas that have sent anything to an unbatcher.
@@ -75,6 +79,8 @@ impl Shard {
             nodes: (0..replicas).map(node).collect(),
             settings: Settings::default(),
             loss: 0.0,
+            tamper: |_| {},
+            answers_fetches: true,
             outbox: Vec::new(),
             repliers: BTreeSet::new(),
             announced: Slot(0),
@@ -95,6 +101,12 @@ impl Shard {
         Arc::make_mut(&mut self.first).log = Some(LogId::begun_by(ballot));
         self.log = Log::begun_by(ballot, &self.first);
         (self.trimmed, self.announced, self.network) = Default::default();
+    }
+
+    /// Makes a node that is up believe that the acceptors are in this log.
+    pub fn move_to_log(&mut self, index: usize, log: Option<LogId>) {
+        let cx = &mut self.nodes[index].process.as_mut().expect("the node is up").host.cx;
+        (cx.log, cx.acceptors_log) = (log, log);
     }
 
     pub fn reseed(&mut self, seed: u64) {
@@ -204,12 +216,14 @@ impl Shard {
     fn deliver(&mut self, from: NodeId, to: NodeId, message: Message) {
         match (self.nodes.get_mut(to.0 as usize), message) {
             (Some(_), _) if from != HUB && self.rng.random_bool(self.loss) => {}
-            (Some(node), message) => {
+            (Some(node), mut message) => {
+                (self.tamper)(&mut message);
                 if let Some(Process { host, .. }) = &mut node.process {
                     let (log, epoch) = (host.cx.log, host.cx.membership.epoch);
                     host.on_message(from, Envelope { log, epoch, message });
                 }
             }
+            (None, Message::Acceptor(ToAcceptor::Fetch { .. })) if !self.answers_fetches => {}
             (None, Message::Acceptor(question)) => {
                 let found = Message::Found(Role::Replica, self.find(question));
                 self.network.push_back((HUB, from, found));
@@ -244,7 +258,14 @@ impl Shard {
                 })
             }
             ToAcceptor::Fetch { ticket, slots, .. } => {
-                Found::Votes { ticket, votes: slots.into_iter().filter(kept).map(vote).collect() }
+                let mut bytes = 0;
+                let fits = |vote: &Vote| {
+                    let has_room = bytes <= disk::LOAD_LIMIT_BYTES;
+                    bytes += vote.value.size_bytes();
+                    has_room
+                };
+                let votes = slots.into_iter().filter(kept).map(vote).take_while(fits).collect();
+                Found::Votes { ticket, votes }
             }
             other => panic!("a replica does not ask {other:?}"),
         }
