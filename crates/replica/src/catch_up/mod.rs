@@ -38,6 +38,8 @@ pub(crate) struct CatchUp {
     id: Ticket,
     asker: Asker,
     stage: Stage,
+    /// Whether the attempt has already asked for a newer checkpoint once.
+    has_restarted: bool,
 }
 
 enum Stage {
@@ -53,6 +55,8 @@ enum Stage {
         chunk_bytes: u32,
     },
     StateTransfer(Download),
+    /// The peer replaced a file during the transfer, and has been asked for its checkpoint again.
+    Restarting,
 }
 
 /// See [`Answer::Files`].
@@ -72,6 +76,16 @@ impl CatchUp {
         !matches!(self.stage, Stage::Asking)
     }
 
+    /// Asks for the checkpoint again, unless that has been tried. A peer finishes the file that it
+    /// was writing when it made its first offer, but after that it holds its files still.
+    fn restart(self, cx: &mut Context) -> Option<CatchUp> {
+        (!self.has_restarted).then(|| {
+            let mut asker = Asker::new(self.peer());
+            asker.ask(Question::Checkpoint, cx);
+            CatchUp { id: cx.ticket(), asker, stage: Stage::Restarting, has_restarted: true }
+        })
+    }
+
     /// Whether the lanes must be given no more of the learner's slots.
     pub fn is_draining(&self) -> bool {
         matches!(self.stage, Stage::Draining(_))
@@ -88,7 +102,7 @@ impl Replica {
             }
             Stage::Asking => format!("far behind the log, {gap}; asking {peer} for help"),
             Stage::LogCatchUp(_) => format!("catching up from the journal of {peer}: {gap}"),
-            Stage::Draining(_) | Stage::Planning { .. } => {
+            Stage::Draining(_) | Stage::Planning { .. } | Stage::Restarting => {
                 format!("copying the checkpoint of {peer}")
             }
             Stage::StateTransfer(download) => {
@@ -121,6 +135,7 @@ impl Replica {
                 id: cx.ticket(),
                 asker: Asker::new(peer),
                 stage: Stage::Asking,
+                has_restarted: false,
             });
         }
         let (delivered, is_slow) = (self.learner.delivered(), self.is_slow(cx));
@@ -145,7 +160,7 @@ impl Replica {
             Stage::Draining(_) if self.progress.is_idle() && self.from_peer.is_empty() => {
                 return self.begin_transfer(cx);
             }
-            Stage::Draining(_) | Stage::Planning { .. } => {}
+            Stage::Draining(_) | Stage::Planning { .. } | Stage::Restarting => {}
             Stage::StateTransfer(download) if download.is_done() => {
                 cx.note(Note::Rebuilds);
                 // The peer's journal is the quickest way on from its checkpoint.
@@ -226,7 +241,7 @@ impl Replica {
             }
             (_, Answer::Replaced, _) => {
                 cx.note(Note::CopiesRestarted);
-                self.catch_up = None;
+                self.catch_up = self.catch_up.take().and_then(|old| old.restart(cx));
             }
             _ => self.give_up_on_source(cx),
         }
@@ -265,7 +280,8 @@ impl Replica {
 
     fn on_offer(&mut self, offer: Offer, cx: &Context) {
         // While the log can supply the slots soon enough, it is not worth discarding the state.
-        let is_wanted = self.learner.is_trimmed_past() || self.is_slow(cx);
+        let has_begun = matches!(self.state, State::Overtaken);
+        let is_wanted = self.learner.is_trimmed_past() || self.is_slow(cx) || has_begun;
         let is_accepted = is_wanted && self.may_take(&offer);
         match &mut self.catch_up {
             Some(catch_up) if is_accepted => {
@@ -273,7 +289,7 @@ impl Replica {
                 catch_up.asker = Asker::new(catch_up.peer());
                 catch_up.stage = Stage::Draining(offer);
             }
-            Some(catch_up) if catch_up.is_under_way() => {}
+            Some(CatchUp { stage: Stage::LogCatchUp(_), .. }) => {}
             _ => self.catch_up = None,
         }
     }
@@ -287,12 +303,15 @@ impl Replica {
         let manifest = offer.files.iter().find(|file| file.id == FileId::Manifest);
         let is_later = manifest.is_some_and(|manifest| manifest.slot > self.learner.delivered());
         // Files of an earlier placement cannot be replaced one at a time. See [`Job::Plan`].
-        let keeps_disk = self.is_sound() && self.saved.manifest_slot >= offer.placed_at;
+        let keeps_disk = self.is_trusted()
+            && !matches!(self.state, State::Damaged(_))
+            && self.saved.manifest_slot >= offer.placed_at;
         is_later && (self.learner.is_trimmed_past() || keeps_disk)
     }
 
     fn begin_transfer(&mut self, cx: &mut JobContext) {
-        let Some(CatchUp { id, asker, stage: Stage::Draining(offer) }) = self.catch_up.take()
+        let Some(CatchUp { id, asker, stage: Stage::Draining(offer), has_restarted }) =
+            self.catch_up.take()
         else {
             unreachable!("a transfer begins when the lanes have drained")
         };
@@ -304,8 +323,10 @@ impl Replica {
             cx.assign(Job::WipeSnapshots);
         }
         let Offer { files, chunk_bytes, placed_at } = offer;
-        self.catch_up = Some(CatchUp { id, asker, stage: Stage::Planning { chunk_bytes } });
-        (self.state, self.transfers) = (State::Overtaken, self.transfers + 1);
+        let stage = Stage::Planning { chunk_bytes };
+        self.catch_up = Some(CatchUp { id, asker, stage, has_restarted });
+        self.transfers += u32::from(matches!(self.state, State::Loaded));
+        self.state = State::Overtaken;
         cx.assign(Job::Plan { attempt: id, files, placed_at });
     }
 

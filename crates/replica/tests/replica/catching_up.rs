@@ -192,6 +192,22 @@ fn a_replica_that_does_not_gain_from_the_acceptors_takes_a_state_transfer() {
     shard.assert_catches_up(0);
 }
 
+#[test]
+fn such_a_transfer_goes_on_at_once_if_the_peer_replaces_a_file() {
+    let mut shard = not_gaining();
+    shard.tamper = |message| {
+        if let Message::Replica(ToReplica::Answer { answer: it @ Answer::Chunk(_), .. }) = message {
+            *it = Answer::Replaced;
+        }
+    };
+    shard.start(0);
+    churn_until(&mut shard, |shard| shard.count(0, Note::CopiesRestarted) > 0);
+    shard.tamper = |_| {};
+    shard.churn(100);
+    assert_eq!(shard.count(0, Note::Rebuilds), 1);
+    shard.assert_catches_up(0);
+}
+
 /// The first replica is reading a journal that comes a slot at a time, slower than `churn` writes.
 fn reading_slowly() -> Shard {
     let mut shard = first_is_down(2);
