@@ -35,6 +35,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Checkpoints](checkpoints.md)
 - [Large replicas: restarts, small disks and rebuilds](large-replicas.md)
 - [Restarts, and catching up under load](restarts-and-catching-up.md)
+- [A replica that always catches up](always-catching-up.md)
 - [Four hundred million files, and eight shards](four-hundred-million.md)
 - [Where a replica's memory goes](memory.md): the soak, churn and a full shard
 - [Memory during a load](memory-during-a-load.md): why a state transfer passed the bound, and what can add to the peak

@@ -1,5 +1,7 @@
 # Restarts, and catching up under load
 
+[A later design](always-catching-up.md) replaced the reading from the acceptors, and the rule for when to take a state transfer.
+
 A restart missed 5 million files a second in 6 of 9 runs. And on real machines, the replica of the busiest
 volume [hardly gained on the log](many-machines.md) once it had restarted.
 
