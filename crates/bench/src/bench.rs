@@ -1,7 +1,7 @@
 //! A benchmark from start to finish: load, connect, run trials, compare digests.
 
 use std::num::NonZero;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anstream::eprintln;
 use anyhow::{Context, Result, ensure};
@@ -9,12 +9,12 @@ use gridlog_client::{Cluster, admin};
 use gridlog_cluster::{Config, stock};
 
 use crate::generator::{Generator, Plan, Trial, share, shares_before};
-use crate::namespace::imports;
+use crate::namespace::{Model, imports, text};
 use crate::random::hash;
 use crate::report::{Digests, GeneratorInfo, Point, Report, Run};
 use crate::search::Search;
 use crate::workload::Workload;
-use crate::{Part, load, observe, progress_bar, unix_time};
+use crate::{Disturbance, Part, load, observe, progress_bar, unix_time};
 
 const READY_WITHIN: Duration = Duration::from_secs(30);
 /// Time for a trial's order to reach every thread.
@@ -117,7 +117,32 @@ impl Bench {
 
     /// As [`measure`](Self::measure), but without the digests, so that more can follow at once.
     pub async fn offer(&mut self, rate: f64, length: Duration) -> Result<Report> {
-        self.trial(unix_time() + HEAD_START, rate, length).await
+        self.trial(unix_time() + HEAD_START, rate, length, None).await
+    }
+
+    /// When the warm-up of a trial would end, if the trial were ordered now.
+    pub fn next_start(&self) -> Instant {
+        Instant::now() + HEAD_START + self.options.warmup
+    }
+
+    /// As [`measure`](Self::measure), but the load is disturbed, and the report's tally has a
+    /// [`History`](crate::History). The warm-up ends at `start`, which is from
+    /// [`next_start`](Self::next_start), so that the caller can time faults of its own.
+    pub async fn measure_disturbed(
+        &mut self,
+        start: Instant,
+        rate: f64,
+        length: Duration,
+        disturbance: Disturbance,
+    ) -> Result<Report> {
+        let begin = unix_time() + (start - Instant::now()) - self.options.warmup;
+        let trial = self.trial(begin, rate, length, Some(disturbance)).await?;
+        Ok(self.commit(trial.run).await)
+    }
+
+    /// The path of the volume that has the most files and traffic.
+    pub fn largest_volume(&self) -> String {
+        text(&Model::new(&self.workload.namespace).volume(0).path).into()
     }
 
     /// As [`measure`](Self::measure), but the warm-up begins at a time since 1970. `rate` is for
@@ -133,7 +158,7 @@ impl Bench {
             late.is_zero(),
             "the start was {late:.1?} ago; choose a later --start-at, and use --load-only first"
         );
-        let trial = self.trial(begin, rate, length).await?;
+        let trial = self.trial(begin, rate, length, None).await?;
         Ok(self.commit(trial.run).await)
     }
 
@@ -183,13 +208,20 @@ impl Bench {
         Report::of(run)
     }
 
-    async fn trial(&mut self, begin: Duration, rate: f64, length: Duration) -> Result<Report> {
+    async fn trial(
+        &mut self,
+        begin: Duration,
+        rate: f64,
+        length: Duration,
+        disturbance: Option<Disturbance>,
+    ) -> Result<Report> {
         let (start, parts) = (begin + self.options.warmup, self.options.part.of);
         let trial = Trial {
             rate: rate / f64::from(parts),
             start_unix_ms: start.as_millis() as u64,
             warmup_ms: self.options.warmup.as_millis() as u64,
             length_ms: length.as_millis() as u64,
+            disturbance,
         };
         let cluster = self.observes_cluster().then_some(&self.cluster);
         let status_at = async |time| {

@@ -13,6 +13,7 @@ mod namespace;
 mod observe;
 mod part;
 mod random;
+mod recovery;
 pub mod report;
 mod schedule;
 mod search;
@@ -27,6 +28,8 @@ use indicatif::{ProgressBar, ProgressStyle};
 pub use bench::{Bench, Options};
 pub use command::{Args, run};
 pub use part::Part;
+pub use recovery::{History, P99, Recovery};
+pub use schedule::Disturbance;
 pub use tally::{Side, TICK_MS, Tally, Tick};
 pub use traffic::Verb;
 

@@ -1,11 +1,25 @@
 //! When requests are due. Nothing that the cluster does can move these times.
 
+use std::ops::Range;
+
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::Exp1;
+use serde::{Deserialize, Serialize};
 
 use crate::traffic::{MILLISECOND, Nanos, SECOND};
 use crate::workload::Bursts;
+
+/// What happens to the load itself during a trial. Times count from the end of the warm-up.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Disturbance {
+    /// The load stays steady.
+    None,
+    /// The clients stall. Requests still fall due, and are all sent when the pause ends.
+    Pause { from_ms: u64, to_ms: u64 },
+    /// Requests fall due at `factor` times the trial's rate.
+    Surge { from_ms: u64, to_ms: u64, factor: f64 },
+}
 
 /// A Poisson process, whose rate may rise in bursts.
 pub struct Schedule {
@@ -13,6 +27,8 @@ pub struct Schedule {
     start: Nanos,
     mean_gap: f64,
     bursts: Option<Bursts>,
+    /// A stretch of time, and the mean gap within it.
+    surge: (Range<Nanos>, f64),
     /// How long a steady process would have taken to get this far.
     steady: f64,
     due: Nanos,
@@ -21,9 +37,21 @@ pub struct Schedule {
 impl Schedule {
     pub fn new(start: Nanos, rate: f64, bursts: Option<Bursts>, seed: u64) -> Schedule {
         let (rng, mean_gap) = (SmallRng::seed_from_u64(seed), SECOND as f64 / rate);
-        let mut schedule = Schedule { rng, start, mean_gap, bursts, steady: 0.0, due: start };
+        let surge = (0..0, mean_gap);
+        let mut schedule =
+            Schedule { rng, start, mean_gap, bursts, surge, steady: 0.0, due: start };
         schedule.advance();
         schedule
+    }
+
+    /// Multiplies the rate by `factor` during `span`.
+    pub fn surge(&mut self, span: Range<Nanos>, factor: f64) {
+        self.surge = (span, self.mean_gap / factor);
+    }
+
+    #[inline]
+    fn present_gap(&self) -> f64 {
+        if self.surge.0.contains(&self.due) { self.surge.1 } else { self.mean_gap }
     }
 
     #[inline]
@@ -33,12 +61,12 @@ impl Schedule {
 
     /// About how long it takes for this many more requests to come due.
     pub fn time_for(&self, requests: usize) -> Nanos {
-        (self.mean_gap * requests as f64) as Nanos
+        (self.present_gap() * requests as f64) as Nanos
     }
 
     #[inline]
     pub fn advance(&mut self) {
-        self.steady += self.mean_gap * self.rng.sample::<f64, _>(Exp1);
+        self.steady += self.present_gap() * self.rng.sample::<f64, _>(Exp1);
         let elapsed = self.bursts.map_or(self.steady, |bursts| squeeze(self.steady, bursts));
         self.due = self.start.saturating_add(elapsed as Nanos);
     }
@@ -56,6 +84,18 @@ fn squeeze(steady: f64, bursts: Bursts) -> f64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_surge_multiplies_the_rate_while_it_lasts() {
+        let mut schedule = Schedule::new(0, 60_000.0, None, 1);
+        schedule.surge(SECOND..3 * SECOND, 3.0);
+        let mut seconds = [0.0f64; 4];
+        while schedule.due() < 4 * SECOND {
+            seconds[(schedule.due() / SECOND) as usize] += 1.0;
+            schedule.advance();
+        }
+        assert_eq!(seconds.map(|count| (count / 6000.0).round()), [10.0, 30.0, 30.0, 10.0]);
+    }
 
     #[test]
     fn bursts_multiply_the_rate_and_keep_its_mean() {

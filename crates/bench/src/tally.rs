@@ -7,6 +7,7 @@ use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 use strum::EnumCount;
 
+use crate::recovery::History;
 use crate::traffic::{MILLISECOND, Nanos, Verb, Verdict, Wrong};
 
 /// The length of one step of the timeline.
@@ -37,6 +38,9 @@ pub struct Tally {
     pub timed: BTreeMap<String, Side>,
     #[serde(default)]
     pub routing: Routing,
+    /// Kept only in a trial that is to show a recovery, because it is large.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub history: Option<History>,
 }
 
 /// How many operations took more than one request to one partition.
@@ -80,7 +84,13 @@ impl Side {
         Side { latency_us, refused: 0, answered_in: vec![0; length_ms.div_ceil(8) as usize] }
     }
 
-    fn add(&mut self, other: &Side) {
+    /// A small one, which is exact to 1% and grows to fit what is recorded.
+    pub(crate) fn coarse() -> Side {
+        let latency_us = Histogram::new(2).expect("the precision is constant");
+        Side { latency_us, refused: 0, answered_in: Vec::new() }
+    }
+
+    pub(crate) fn add(&mut self, other: &Side) {
         self.latency_us.auto(true);
         self.latency_us.add(&other.latency_us).expect("it grows to fit");
         self.refused += other.refused;
@@ -142,6 +152,7 @@ impl Tally {
             timeline: vec![Tick::default(); length_ms.div_ceil(TICK_MS) as usize],
             timed: BTreeMap::new(),
             routing: Routing::default(),
+            history: None,
         }
     }
 
@@ -175,6 +186,9 @@ impl Tally {
         if let Some(tick) = self.tick(now) {
             tick.refused += 1;
         }
+        if let Some(history) = &mut self.history {
+            history.on_refused(is_read, due, now);
+        }
     }
 
     #[inline]
@@ -191,6 +205,9 @@ impl Tally {
             Err(wrong) => return self.on_wrong(wrong),
         };
         let latency_us = (now - due).max(0) as u64 / 1000;
+        if let Some(history) = &mut self.history {
+            history.on_answer(verb.is_read(), due, now);
+        }
         if self.millisecond(due).is_some() {
             self.side(verb.is_read()).latency_us.saturating_record(latency_us);
             self.verbs[verb as usize] += 1;
@@ -244,6 +261,11 @@ impl Tally {
         self.wrong_examples.truncate(EXAMPLES);
         self.generator_cpu_ns += other.generator_cpu_ns;
         self.routing.add(&other.routing);
+        match (&mut self.history, &other.history) {
+            (Some(ours), Some(its)) => ours.add(its),
+            (ours @ None, its) => ours.clone_from(its),
+            (Some(_), None) => {}
+        }
         for (name, its) in &other.timed {
             self.timed.entry(name.clone()).or_insert_with(|| Side::new(0)).add(its);
         }

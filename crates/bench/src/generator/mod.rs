@@ -17,6 +17,7 @@ use self::child::Child;
 pub use self::child::serve;
 use self::team::Team;
 use crate::random::hash;
+use crate::schedule::Disturbance;
 use crate::tally::Tally;
 use crate::workload::Workload;
 
@@ -42,6 +43,8 @@ pub struct Trial {
     pub start_unix_ms: u64,
     pub warmup_ms: u64,
     pub length_ms: u64,
+    /// Set if the trial is to show a recovery. Its tally then has a history.
+    pub disturbance: Option<Disturbance>,
 }
 
 /// What falls to one of `among`, when `total` is split as evenly as it can be.

@@ -24,7 +24,8 @@ use super::alarm::Alarm;
 use super::packets::Packets;
 use super::{Plan, Trial};
 use crate::random::hash;
-use crate::schedule::Schedule;
+use crate::recovery::History;
+use crate::schedule::{Disturbance, Schedule};
 use crate::tally::{Offset, Routing, Tally};
 use crate::traffic::{Fate, MILLISECOND, Nanos, Request, SECOND, Traffic, Verb};
 use crate::unix_time;
@@ -282,15 +283,27 @@ impl<T: Traffic + 'static> Worker<T> {
         let origin = self.state.borrow().origin;
         let [from, to] = [start, start + length].map(|at| (at - origin).as_nanos() as Nanos);
         self.state.borrow_mut().start = from;
-        self.state.borrow_mut().tally = Tally::new(trial.length_ms);
+        let timeout_ms = self.plan.workload.clients.timeout_ms;
+        let history = trial.disturbance.map(|_| History::new(trial.length_ms, timeout_ms));
+        self.state.borrow_mut().tally = Tally { history, ..Tally::new(trial.length_ms) };
 
         self.plan.seed = hash(self.plan.seed, 0);
         let first = from.saturating_sub(trial.warmup_ms * MILLISECOND);
         let arrivals = trial.rate * self.state.borrow().traffic.arrivals_per_request();
-        let schedule = Schedule::new(first, arrivals, self.plan.workload.bursts, self.plan.seed);
+        let mut schedule =
+            Schedule::new(first, arrivals, self.plan.workload.bursts, self.plan.seed);
+        let at = |ms| from + ms * MILLISECOND;
+        let mut pause = 0..0;
+        match trial.disturbance {
+            Some(Disturbance::Pause { from_ms, to_ms }) => pause = at(from_ms)..at(to_ms),
+            Some(Disturbance::Surge { from_ms, to_ms, factor }) => {
+                schedule.surge(at(from_ms)..at(to_ms), factor)
+            }
+            Some(Disturbance::None) | None => {}
+        }
         let routing = routing_during(self.routes.clone(), start, length);
         let work = async {
-            self.offer(schedule, to).await?;
+            self.offer(schedule, pause, to).await?;
             self.drain().await
         };
         let (offered, cpu_ns, routing) = tokio::join!(work, thread_cpu(start, length), routing);
@@ -317,10 +330,20 @@ impl<T: Traffic + 'static> Worker<T> {
 
     /// Sends the requests that fall due before `end`. While every connection is full, the schedule
     /// falls behind. That backlog takes no memory, and its requests keep their original due times.
-    async fn offer(&mut self, mut schedule: Schedule, end: Nanos) -> io::Result<()> {
+    async fn offer(
+        &mut self,
+        mut schedule: Schedule,
+        pause: Range<Nanos>,
+        end: Nanos,
+    ) -> io::Result<()> {
         let timeout = self.plan.workload.clients.timeout_ms * MILLISECOND;
         loop {
             let now = self.state.borrow().now();
+            if pause.contains(&now) {
+                // The whole thread stalls, so that it reads no answers either.
+                std::thread::sleep(Duration::from_nanos(pause.end - now));
+                continue;
+            }
             let too_old =
                 if now > end + SEND_GRACE { end } else { now.saturating_sub(timeout).min(end) };
             self.state.borrow_mut().give_up_before(too_old, now, &mut schedule);
