@@ -1,7 +1,7 @@
 //! One tenant sends every kind of request at its worst, while another measures what that costs it.
 //!
-//! Each attack follows a calm period of the same length. The quiet tenant's latency in the two is
-//! compared, so a machine whose speed drifts during the drill does not distort the result.
+//! Each attack follows a calm period of the same length. The quiet tenant's latency is reported for
+//! both, so that a machine whose speed drifts during the drill can be told from an attack's effect.
 
 mod attacker;
 mod attacks;
@@ -19,7 +19,8 @@ use std::time::{Duration, Instant};
 
 use anstream::{eprintln, println};
 use anyhow::{Context, Result, ensure};
-use gridlog_client::{Cluster, Error, Namespace, Options};
+use gridlog_bench::report::LATENCY_LIMIT_MS;
+use gridlog_client::{Cluster, Error, Failure, Namespace, Options};
 use gridlog_cluster::certificates;
 use gridlog_protocol::Position;
 use gridlog_transport::tls::{Authority, Grant, Holder, Kind as HolderKind, Tls};
@@ -37,6 +38,8 @@ use super::{TestCluster, ms};
 use crate::rig::{Plan, Rig};
 
 const QUIET_CLIENTS: usize = 16;
+/// Further clients of the quiet tenant, which count refusals. The others retry them unseen.
+const UNRETRIED_CLIENTS: usize = 4;
 /// The most connections to one node from the quiet tenant and the drill's own clients.
 const HONEST_CONNECTIONS: usize = 64;
 /// The attackers get few threads, so that they do not simply take the machine from the cluster.
@@ -45,13 +48,14 @@ const ATTACK_THREADS: usize = 2;
 const RECONNECT_PAUSE: Duration = Duration::from_millis(10);
 /// How long the cluster is given to finish an attack's requests before the next calm period.
 const DRAIN_TIME: Duration = Duration::from_secs(1);
-/// The quiet tenant's p99 should stay within this many times its usual value.
-const TOLERATED_SLOWDOWN: f64 = 3.0;
+/// From this long after an attack begins, the quiet tenant's p99 should be within the limit.
+const REACTION_TIME: Duration = Duration::from_millis(500);
 
 /// Have one tenant send every kind of request at its worst, beside a quiet tenant
 ///
 /// The cluster uses TLS. The hostile tenant has a certificate for five volumes, and sends raw frames.
-/// The drill reports the quiet tenant's latency. It fails if a request of the quiet tenant fails,
+/// The drill reports the quiet tenant's refusals, and its p99 from 500 ms into each attack. It fails
+/// if a request of the quiet tenant fails in spite of the library's retries,
 /// or if a node uses more memory than its documented bound.
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -82,13 +86,16 @@ impl Args {
         self.cluster.run(program, &plan, |rig| {
             let phases = self.phases();
             let drill = Drill::prepare(self, rig, phases.len())?;
-            let probes =
-                Probes::start_in(rig, &drill.quiet, &probe_volumes(), &Options::default())?;
+            let volumes = probe_volumes();
+            let (usual, unretried) = volumes.split_at(QUIET_CLIENTS);
+            let probes = Probes::start_in(rig, &drill.quiet, usual, &Options::default())?;
+            let options = Options { retry_refusals: false, ..Options::default() };
+            let unretried = Probes::start_in(rig, &drill.quiet, unretried, &options)?;
             let mut measured = Vec::new();
             for (number, attacks) in phases.iter().enumerate() {
                 measured.push(drill.run_phase(rig, number, attacks)?);
             }
-            report(&measured, &probes.stop(rig))
+            report(&measured, &probes.stop(rig), &unretried.stop(rig))
         })
     }
 
@@ -104,7 +111,7 @@ impl Args {
 }
 
 fn probe_volumes() -> Vec<String> {
-    (0..QUIET_CLIENTS).map(|client| format!("/quiet-{client}")).collect()
+    (0..QUIET_CLIENTS + UNRETRIED_CLIENTS).map(|client| format!("/quiet-{client}")).collect()
 }
 
 fn newcomer_volume(phase: usize) -> String {
@@ -250,16 +257,18 @@ async fn keep_attacking(attack: Attack, attacker: Attacker) {
     }
 }
 
-fn report(phases: &[Phase], quiet: &Timings) -> Result<()> {
+fn report(phases: &[Phase], quiet: &Timings, unretried: &Timings) -> Result<()> {
     println!(
         "| Attack | Sent | Answered | Refused | Quiet write p99, calm | attacked \
-         | Quiet read p99, calm | attacked | Slowdown | Nearest to its memory bound |"
+         | Quiet read p99, calm | attacked | Quiet: refused | Nearest to its memory bound |"
     );
     println!("| --- | --: | --: | --: | --: | --: | --: | --: | --: | --- |");
-    phases.iter().for_each(|phase| println!("{}", phase.row(quiet)));
-    let slow = phases.iter().filter(|phase| phase.slowdown(quiet) > TOLERATED_SLOWDOWN).count();
+    phases.iter().for_each(|phase| println!("{}", phase.row(quiet, unretried)));
+    let slow = phases.iter().filter(|phase| phase.attacked_p99(quiet) > LATENCY_LIMIT_MS).count();
+    let refusing = phases.iter().filter(|phase| phase.refusals(unretried) > 0).count();
     println!(
-        "\n{slow} of {} attacks made the quiet tenant's p99 more than {TOLERATED_SLOWDOWN} times longer.",
+        "\nOf {} attacks, {refusing} got the quiet tenant refused, and {slow} kept its p99 above \
+         {LATENCY_LIMIT_MS} ms after the first {REACTION_TIME:?}.",
         phases.len()
     );
     phases.iter().for_each(Phase::print_bystanders);
@@ -269,28 +278,35 @@ fn report(phases: &[Phase], quiet: &Timings) -> Result<()> {
 }
 
 impl Phase {
-    /// The quiet tenant's p99 in milliseconds, when calm and when attacked.
+    /// The quiet tenant's p99 in milliseconds, when calm and from `REACTION_TIME` into the attack.
     fn p99s(&self, kind: Kind, quiet: &Timings) -> [f64; 2] {
-        [&self.calm, &self.attack].map(|span| ms(quiet.latency(kind, 0.99, span)))
+        let attacked = self.attack.start + REACTION_TIME..self.attack.end;
+        [&self.calm, &attacked].map(|span| ms(quiet.latency(kind, 0.99, span)))
     }
 
-    /// How many times longer the attack made the p99 of writes or of reads, whichever is more.
-    fn slowdown(&self, quiet: &Timings) -> f64 {
-        let ratio = |[calm, attacked]: [f64; 2]| attacked / calm;
-        ratio(self.p99s(Kind::Write, quiet)).max(ratio(self.p99s(Kind::Read, quiet)))
+    /// The p99 of writes or of reads under attack, whichever is longer.
+    fn attacked_p99(&self, quiet: &Timings) -> f64 {
+        self.p99s(Kind::Write, quiet)[1].max(self.p99s(Kind::Read, quiet)[1])
     }
 
-    fn row(&self, quiet: &Timings) -> String {
+    /// How many requests of the quiet tenant were refused, from the attack's first moment.
+    fn refusals(&self, unretried: &Timings) -> usize {
+        let refusal = Some(Error::Failed(Failure::Overloaded).to_string());
+        let outcomes = [Kind::Write, Kind::Read].map(|kind| unretried.outcomes(kind, &self.attack));
+        outcomes.iter().filter_map(|counts| counts.get(&refusal)).sum()
+    }
+
+    fn row(&self, quiet: &Timings, unretried: &Timings) -> String {
         let ([write_calm, write], [read_calm, read]) =
             (self.p99s(Kind::Write, quiet), self.p99s(Kind::Read, quiet));
         format!(
             "| {} | {} MiB | {} | {} | {write_calm:.1} ms | {write:.1} ms | {read_calm:.1} ms \
-             | {read:.1} ms | {:.1} | {}: {} of {} MiB |",
+             | {read:.1} ms | {} | {}: {} of {} MiB |",
             self.name,
             self.tally.sent_bytes.load(Relaxed) >> 20,
             self.tally.answered.load(Relaxed),
             self.tally.refused.load(Relaxed),
-            self.slowdown(quiet),
+            self.refusals(unretried),
             self.peak.node,
             self.peak.bytes >> 20,
             self.peak.bound_bytes >> 20,
