@@ -62,6 +62,8 @@ pub fn run(args: Args, program: &Path) -> Result<()> {
         seed,
         relayed: true,
         memory_limit_mib: None,
+        hurried: true,
+        base_port: None,
     };
     torment(program, dir.path(), &plan, Duration::from_secs(args.seconds)).with_context(|| {
         format!("seed {seed} failed; its faults, history and logs are in {}", dir.keep().display())

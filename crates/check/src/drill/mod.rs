@@ -2,12 +2,14 @@
 //!
 //! Drills are benchmarks. They report times and rates, and never fail for being slow. They fail for
 //! a wrong answer, a lost write, a cluster that does not recover, or a broken bound on memory.
+//! Only the drill of triggers has a limit on the time that recovery may take.
 
 mod failover;
 mod full_disk;
 mod hostile_tenant;
 mod overload;
 mod probes;
+mod triggers;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -22,7 +24,7 @@ use gridlog_cluster::{Layout, stock};
 use crate::load;
 use crate::rig::{Plan, Rig};
 
-/// Measure what a failed node, an overload, a full disk or a hostile tenant costs other clients
+/// Measure what a failed node, a cut link, an overload, a full disk or a hostile tenant costs
 #[derive(Debug, clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -35,6 +37,7 @@ enum Drill {
     Overload(overload::Args),
     FullDisk(full_disk::Args),
     HostileTenant(hostile_tenant::Args),
+    Triggers(triggers::Args),
 }
 
 /// `program` is the `gridlog` executable.
@@ -44,6 +47,7 @@ pub fn run(args: Args, program: &Path) -> Result<()> {
         Drill::Overload(args) => args.run(program),
         Drill::FullDisk(args) => args.run(program),
         Drill::HostileTenant(args) => args.run(program),
+        Drill::Triggers(args) => args.run(program),
     }
 }
 
@@ -53,6 +57,9 @@ struct TestCluster {
     /// Where to make the cluster's folder, which is kept after a failure [default: temporary]
     #[arg(long, value_name = "D")]
     dir: Option<PathBuf>,
+    /// The first of the nodes' ports [default: any that are free]
+    #[arg(long, value_name = "P")]
+    base_port: Option<u16>,
     #[command(flatten)]
     layout: Layout,
 }
@@ -65,6 +72,8 @@ impl TestCluster {
             seed: rand::random(),
             relayed: false,
             memory_limit_mib: None,
+            hurried: true,
+            base_port: self.base_port,
         }
     }
 
@@ -79,12 +88,23 @@ impl TestCluster {
             self.layout.machine.is_none_or(|machine| machine == stock::METADATA),
             "drills use only --machine metadata"
         );
+        self.run_silently(program, plan, drill)?;
+        println!("\nThe history is linearizable, and the replicas' digests agree.");
+        Ok(())
+    }
+
+    /// As [`run`](Self::run), but for any state machine, and it leaves standard output alone.
+    fn run_silently(
+        &self,
+        program: &Path,
+        plan: &Plan,
+        drill: impl FnOnce(&mut Rig) -> Result<()>,
+    ) -> Result<()> {
         let parent = self.dir.clone().unwrap_or_else(std::env::temp_dir);
         let dir = tempfile::TempDir::with_prefix_in("gridlog-drill-", &parent)
             .with_context(|| format!("cannot make a folder in {}", parent.display()))?;
         let outcome = Rig::launch(program, dir.path(), plan)?.trial(drill);
         outcome.with_context(|| format!("the history and logs are in {}", dir.keep().display()))?;
-        println!("\nThe history is linearizable, and the replicas' digests agree.");
         Ok(())
     }
 }
@@ -141,9 +161,18 @@ impl Traffic {
         (rate, length): (f64, Duration),
         meanwhile: impl FnOnce(&mut Rig) -> Result<T>,
     ) -> Result<(Report, T)> {
+        Traffic::beside(rig, self.0.offer(rate, length), meanwhile)
+    }
+
+    /// Runs a `trial` of the generator while `meanwhile` runs. It fails if an answer was wrong.
+    fn beside<T>(
+        rig: &mut Rig,
+        trial: impl Future<Output = Result<Report>> + Send,
+        meanwhile: impl FnOnce(&mut Rig) -> Result<T>,
+    ) -> Result<(Report, T)> {
         let runtime = rig.runtime.handle().clone();
         let (report, found) = std::thread::scope(|scope| {
-            let offering = scope.spawn(|| runtime.block_on(self.0.offer(rate, length)));
+            let offering = scope.spawn(|| runtime.block_on(trial));
             let found = meanwhile(rig);
             (offering.join().expect("the generator does not panic"), found)
         });

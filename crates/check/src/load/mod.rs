@@ -89,6 +89,11 @@ impl Load {
         load
     }
 
+    /// Whether it has no clients at all, and so records no history.
+    pub fn is_idle(&self) -> bool {
+        self.pulses.is_empty()
+    }
+
     /// Waits until every client has had an answer to a write that it began after this call.
     pub async fn wait_for_progress(&mut self) -> anyhow::Result<()> {
         let goals: Vec<u64> = self.pulses.iter().map(|pulse| pulse.load(Relaxed) + 2).collect();

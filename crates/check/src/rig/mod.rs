@@ -37,6 +37,10 @@ pub struct Plan {
     pub relayed: bool,
     /// The replicas' memory limit. Unset, it follows from the machine's memory.
     pub memory_limit_mib: Option<u64>,
+    /// Whether trimming and compaction come round in seconds, and not as in production.
+    pub hurried: bool,
+    /// The first of the nodes' ports. Unset, free ones are found.
+    pub base_port: Option<u16>,
 }
 
 pub struct Rig {
@@ -57,13 +61,16 @@ impl Rig {
     pub fn launch(program: &Path, dir: &Path, plan: &Plan) -> Result<Rig> {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
-        let nodes = LocalCluster::open_with(program, dir, &plan.layout, None, |config| {
-            hurry_housekeeping(config);
-            config.tuning.memory_limit_mib = plan.memory_limit_mib;
-            if plan.load.splits {
-                Arc::make_mut(&mut config.first).settings.auto_split = AutoSplit::Stress as u64;
-            }
-        })?;
+        let nodes =
+            LocalCluster::open_with(program, dir, &plan.layout, plan.base_port, |config| {
+                if plan.hurried {
+                    hurry_housekeeping(config);
+                }
+                config.tuning.memory_limit_mib = plan.memory_limit_mib;
+                if plan.load.splits {
+                    Arc::make_mut(&mut config.first).settings.auto_split = AutoSplit::Stress as u64;
+                }
+            })?;
         let cluster = Cluster::new(nodes.config())?;
         let load = runtime.block_on(async { Load::start(&cluster, plan.load, plan.seed) });
         let (network, relays) = (Network::default(), plan.relayed.then(BTreeMap::new));
@@ -160,6 +167,9 @@ impl Rig {
             verdict.is_current() && verdict.shards.iter().all(|s| s.down.is_empty());
         ensure!(verdict.agrees() && all_took_part, "the replicas do not agree: {verdict:#?}");
         self.survey()?;
+        if self.load.is_idle() {
+            return Ok(Summary::default());
+        }
         Ok(judge(&self.load.records())?)
     }
 

@@ -11,4 +11,5 @@ mod freezes;
 mod health;
 mod splitting;
 mod trial;
+mod triggers;
 mod upgrades;

@@ -59,6 +59,8 @@ fn run(layout: Layout, relayed: bool, splits: bool, faults: impl FnOnce(&mut Rig
         seed: 1,
         relayed,
         memory_limit_mib: None,
+        hurried: true,
+        base_port: None,
     };
     let launched = Rig::launch(Path::new(GRIDLOG), dir.path(), &plan);
     if let Err(error) = launched.and_then(|mut rig| rig.trial(faults)) {
