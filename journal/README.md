@@ -72,7 +72,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 **Checks, and what they found**
 
 - [Thirteen faults that our own checks missed](missed-faults.md): how each was missed, and what checks it now
-- [A drill with a hostile tenant](hostile-tenant-drill.md)
+- [A drill with a hostile tenant](hostile-tenant-drill.md), and [one that times recovery](timing-recovery.md)
 - [The simulator](simulator.md), and [its bugs](bugs-found-by-simulation.md)
 - [Tenants, watchers and backups in the simulator](simulating-the-edges.md), and two tests that tested nothing
 - [Simulating one tree](simulating-one-tree.md), and [its nineteen traps](one-tree-traps.md), each with a test and a planted bug
