@@ -9,11 +9,14 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::report::LATENCY_LIMIT_MS;
 use crate::tally::{Offset, Side, TICK_MS};
 use crate::traffic::MILLISECOND;
 
 const TICKS_PER_SECOND: usize = (1000 / TICK_MS) as usize;
 const TOLERATED_SLOWDOWN: f64 = 2.0;
+/// A cluster with a longer p99 than this has collapsed already, so a return to it is no recovery.
+const LONGEST_STEADY_P99_MS: f64 = 10.0 * LATENCY_LIMIT_MS;
 
 /// The latencies and refusals of a trial, for each tick. Times count from the end of the warm-up.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,10 +45,12 @@ pub struct P99 {
 #[derive(Clone, Debug, Serialize)]
 pub struct Recovery {
     /// Seconds from the disturbance's end. `None` if the trial ended first, or if the cluster was
-    /// refusing so much beforehand that there is no p99 to return to.
+    /// not steady beforehand.
     pub recovered_after_s: Option<f64>,
     /// Seconds after the recovery that were not normal: a relapse, or a noisy machine.
     pub later_slow_seconds: usize,
+    /// Whether the p99 before the disturbance was short enough to be worth returning to.
+    pub steady_before: bool,
     pub p99_before: P99,
     /// The highest p99 of any second since the disturbance began.
     pub p99_worst: P99,
@@ -113,6 +118,7 @@ impl History {
         // Requests that fell due in the last tick may have been waiting when the disturbance began.
         let baseline = 0..began.saturating_sub(1);
         let before = self.p99(baseline.clone());
+        let steady_before = before.is_near(P99::ZERO, LONGEST_STEADY_P99_MS.max(tolerated_ms));
         let is_normal = |p99: &P99| p99.is_near(before, tolerated_ms);
 
         let last_refusal = self.ticks.iter().rposition(|it| it.refusals + it.refused() > 0);
@@ -122,7 +128,7 @@ impl History {
                 self.seconds_from(tick).take(History::CONFIRMING_SECONDS).filter(is_normal);
             normal.count() == History::CONFIRMING_SECONDS
         };
-        let recovered = (earliest..length).find(is_recovered).filter(|_| before.is_finite());
+        let recovered = (earliest..length).find(is_recovered).filter(|_| steady_before);
         let later = recovered.into_iter().flat_map(|tick| self.seconds_from(tick));
 
         let refused = |ticks: &[HistoryTick]| ticks.iter().map(HistoryTick::refused).sum();
@@ -131,6 +137,7 @@ impl History {
         Recovery {
             recovered_after_s: recovered.map(|tick| seconds(tick - ended)),
             later_slow_seconds: later.filter(|p99| !is_normal(p99)).count(),
+            steady_before,
             p99_before: before,
             p99_worst: self.seconds_from(began).fold(P99::ZERO, P99::max),
             refused_before: refused(&self.ticks[baseline.clone()]),
@@ -167,10 +174,6 @@ impl HistoryTick {
 
 impl P99 {
     const ZERO: P99 = P99 { writes_ms: 0.0, reads_ms: 0.0 };
-
-    pub fn is_finite(self) -> bool {
-        self.writes_ms.is_finite() && self.reads_ms.is_finite()
-    }
 
     fn max(self, other: P99) -> P99 {
         P99 {
@@ -243,9 +246,11 @@ mod tests {
     }
 
     #[test]
-    fn a_cluster_that_was_refusing_beforehand_has_nothing_to_recover_to() {
+    fn a_cluster_that_was_refusing_or_slow_beforehand_has_nothing_to_recover_to() {
         let recovery = history(|due| (due > 1000).then_some(2)).recovery(DISTURBANCE, 0.0);
         assert_eq!((recovery.recovered_after_s, recovery.refused_before), (None, 1001));
+        let recovery = history(|_| Some(900)).recovery(DISTURBANCE, 0.0);
+        assert_eq!((recovery.recovered_after_s, recovery.steady_before), (None, false));
     }
 
     #[test]

@@ -38,8 +38,8 @@ impl Row {
         let why = match self.recovery.recovered_after_s {
             _ if self.recovered => return None,
             Some(after) => format!("took {after:.1} s to recover"),
-            None if self.recovery.p99_before.is_finite() => "was not seen to recover".into(),
-            None => "was refusing requests even before the trigger".into(),
+            None if self.recovery.steady_before => "was not seen to recover".into(),
+            None => "was slow or refusing even before the trigger".into(),
         };
         Some(format!("{}, {}: the cluster {why}", self.workload, self.title()))
     }
@@ -55,7 +55,7 @@ impl fmt::Display for Row {
         let verdict = match recovered_after_s {
             _ if self.recovered => "yes",
             Some(_) => "LATE",
-            None if p99_before.is_finite() => "NO",
+            None if self.recovery.steady_before => "NO",
             None => "NOT STEADY BEFORE",
         };
         write!(
