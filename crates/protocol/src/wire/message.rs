@@ -88,9 +88,12 @@ impl Message {
 
     /// Whether a batcher or an unbatcher needs to send it. Nothing else is taken from a sidecar.
     pub fn may_come_from_sidecar(&self) -> bool {
+        if let Message::Proxy(ToProxy::Submit { batch, .. }) = self {
+            return batch.has_plausible_width();
+        }
         matches!(
             self,
-            Message::Proxy(ToProxy::Submit { .. } | ToProxy::Ping { asker: Role::Batcher, .. })
+            Message::Proxy(ToProxy::Ping { asker: Role::Batcher, .. })
                 | Message::Acceptor(ToAcceptor::Watermark { .. })
                 | Message::Replica(
                     ToReplica::Read { .. } | ToReplica::Ping { .. } | ToReplica::Receipt(_)

@@ -2,8 +2,12 @@
 
 use std::sync::Arc;
 
-use gridlog_protocol::wire::message::{Envelope, Message, ToAcceptor};
-use gridlog_protocol::{Epoch, Membership, NodeId, Role, Slot, Ticket};
+use gridlog_protocol::wire::frontend::{NO_FLOOR, Request};
+use gridlog_protocol::wire::message::{Envelope, Message, ToAcceptor, ToProxy};
+use gridlog_protocol::wire::value::{Batch, ShardRecords};
+use gridlog_protocol::{
+    ClientId, Epoch, Membership, NodeId, PartitionId, Role, Route, Seq, ShardId, Slot, Ticket,
+};
 
 use crate::harness::{Cluster, MAJORITY, Shape};
 
@@ -45,6 +49,40 @@ fn a_sidecar_serves_reads_and_writes_across_a_change_of_membership() {
     let write = c.write_as(client, "x");
     assert_eq!(c.result(write), "x");
     assert_eq!(c.contents(), "x");
+}
+
+#[test]
+fn a_sidecars_batch_is_logged_only_if_it_has_a_byte_for_each_position() {
+    let mut c = with_sidecar();
+    let commands = vec![0xff; 600].into();
+    let records = ShardRecords { shard: ShardId(0), responder: c.id("r1"), commands };
+    let (broadcast, by_shard) = (vec![0xff; 400].into(), vec![records]);
+    let filled = Batch { broadcast, by_shard, ..Batch::default() };
+    for (ticket, width) in (0..).map(Ticket).zip([u32::MAX, 1001, 1000]) {
+        let batch = Batch { width, ..filled.clone() };
+        c.inject("b2", "p1", Message::Proxy(ToProxy::Submit { ticket, batch }));
+    }
+    let widths = |c: &Cluster| -> Vec<u32> {
+        let batches = c.log("r1").iter().flat_map(|value| value.batches());
+        batches.map(|batch| batch.width).filter(|&width| width >= 1000).collect()
+    };
+    c.run_until("the last is logged", |c| widths(c).contains(&1000));
+    assert_eq!(widths(&c), [1000]);
+}
+
+#[test]
+fn a_sidecar_can_log_the_widest_commands_that_it_admits() {
+    let mut c = with_sidecar();
+    let sender = c.connect("b2", 0);
+    let client = ClientId(sender.conn.0);
+    for (seq, command) in (1..).map(Seq).zip([&[][..], &[b'x'; 1000]]) {
+        let (route, floor) = (Route::One(PartitionId(0)), NO_FLOOR);
+        let width = command.len().max(1) as u32;
+        let write =
+            |tag| Request::Write { tag, client, seq, floor, route: route.clone(), width, command };
+        let tag = c.request(sender, write);
+        assert_eq!(c.result(tag).len(), command.len());
+    }
 }
 
 #[test]
