@@ -127,8 +127,8 @@ pub enum Failure {
     #[error("the request is too large or malformed, and nothing was done")]
     Invalid,
     #[error(
-        "nothing was done, since these credentials do not cover that volume or session; \
-         deleting a volume or changing its own limits takes an administrator's"
+        "these credentials do not permit that request, and nothing was done: \
+         see 'Who may do what' in docs/security.md"
     )]
     Denied,
     #[error("no answer came in time, so the write may have happened, once: read to find out")]
