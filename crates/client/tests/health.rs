@@ -157,8 +157,21 @@ fn acceptors_count_only_while_they_can_vote() {
     reports.acceptor("acceptor-0-0").standing = Standing::Restarted;
     reports.expect(Severity::Warning, &["redundancy_lost the acceptors"]);
     reports.acceptor("acceptor-0-1").is_disk_full = true;
-    reports.expect(Severity::Critical, &["no_quorum the acceptors"]);
-    assert_eq!(reports.first_detail(), "1 of 3 can vote, which is no write quorum");
+    reports.expect(
+        Severity::Critical,
+        &["acceptor_disk_full acceptor-0-1", "no_quorum the acceptors"],
+    );
+    assert_eq!(reports.health().troubles[1].detail, "1 of 3 can vote, which is no write quorum");
+}
+
+#[test]
+fn one_acceptors_full_disk_is_critical_although_the_others_take_the_writes() {
+    let mut reports = Reports::new();
+    reports.acceptor("acceptor-0-0").is_disk_full = true;
+    reports.status("acceptor-0-0").waiting.push("its disk is full".into());
+    let troubles = ["acceptor_disk_full acceptor-0-0", "redundancy_lost the acceptors"];
+    reports.expect(Severity::Critical, &troubles);
+    assert_eq!(reports.first_detail(), "its disk is full");
 }
 
 #[test]
@@ -249,7 +262,7 @@ fn a_node_that_waits_is_quoted_and_its_replica_says_how_bad_that_is() {
     reports.expect(Severity::Warning, &["node_waiting replica-0-0"]);
     assert_eq!(reports.first_detail(), "its disk is slow");
     reports.replica("replica-0-0").diverged = true;
-    reports.expect(Severity::Warning, &["replica_diverged replica-0-0"]);
+    reports.expect(Severity::Critical, &["replica_diverged replica-0-0"]);
     reports.replica("replica-0-0").of_another_log = true;
     reports.expect(Severity::Critical, &["log_began_again replica-0-0"]);
 }

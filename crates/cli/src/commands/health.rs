@@ -11,7 +11,8 @@ use crate::common::{ConfigPath, block_on, say};
 /// Say whether the cluster is well, and name each trouble with its remedy
 ///
 /// Exits 0 if all is well, 1 if the cluster serves but needs attention, and 2 if some requests
-/// cannot be served or the nodes cannot be asked. docs/health.md lists the troubles.
+/// cannot be served, data is at risk or the nodes cannot be asked. docs/health.md lists the
+/// troubles.
 #[derive(clap::Args)]
 pub struct Args {
     /// Print one JSON object

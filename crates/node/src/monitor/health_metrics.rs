@@ -26,7 +26,7 @@ pub fn render(health: &Health, nodes_answering: usize) -> String {
     };
     let mut registry = Registry::with_prefix("gridlog");
     registry.register("trouble", "One for each trouble and subject", troubles);
-    let help = "0 if all is well, 1 if it needs attention, 2 if requests fail";
+    let help = "0 if all is well, 1 if it needs attention, 2 if it needs it at once";
     registry.register("health", help, gauge(health.severity as usize));
     registry.register("nodes_answering", "Nodes that answered this one", gauge(nodes_answering));
     super::metrics::encode(&registry)

@@ -17,7 +17,7 @@ impl Severity {
         match self {
             Severity::Ok => "All is well",
             Severity::Warning => "Serving, but needs attention",
-            Severity::Critical => "Some requests cannot be served",
+            Severity::Critical => "Needs attention at once",
         }
     }
 }
@@ -40,6 +40,8 @@ impl Severity {
 pub enum Kind {
     NoAnswer,
     LogBeganAgain,
+    ReplicaDiverged,
+    AcceptorDiskFull,
     NoQuorum,
     NoLeader,
     RoleDown,
@@ -47,7 +49,6 @@ pub enum Kind {
     ShardFull,
     GenerationEnded,
     RequestsRefused,
-    ReplicaDiverged,
     NodeDown,
     LinkCut,
     NodeWaiting,
@@ -63,11 +64,14 @@ impl Kind {
     pub fn severity(self) -> Severity {
         use Kind::*;
         match self {
-            NoAnswer | LogBeganAgain | NoQuorum | NoLeader | RoleDown | ShardDown | ShardFull
-            | GenerationEnded | RequestsRefused => Severity::Critical,
-            ReplicaDiverged | NodeDown | LinkCut | NodeWaiting | ReplicaLagging
-            | RedundancyLost | ShardNearlyFull | GenerationEnding | PlannerFailing
-            | CertificateExpiring => Severity::Warning,
+            NoAnswer | LogBeganAgain | ReplicaDiverged | AcceptorDiskFull | NoQuorum | NoLeader
+            | RoleDown | ShardDown | ShardFull | GenerationEnded | RequestsRefused => {
+                Severity::Critical
+            }
+            NodeDown | LinkCut | NodeWaiting | ReplicaLagging | RedundancyLost
+            | ShardNearlyFull | GenerationEnding | PlannerFailing | CertificateExpiring => {
+                Severity::Warning
+            }
         }
     }
 
@@ -80,6 +84,10 @@ impl Kind {
             Kind::LogBeganAgain => {
                 "Stop the cluster and copy this replica's folder somewhere safe. Then follow 'If \
                  the log has begun again' in docs/operating.md."
+            }
+            Kind::AcceptorDiskFull => {
+                "Make room on its disk, but never delete its files. Mend any shard that is down, \
+                 since acceptors keep the votes that it has not saved."
             }
             Kind::NoQuorum => {
                 "Start the acceptors that are down, and make room on any disk that is full. Never \

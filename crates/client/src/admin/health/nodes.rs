@@ -24,11 +24,12 @@ pub fn down(NodeReport { member, status }: &NodeReport) -> Option<Finding> {
     Some(Finding::new(Kind::NodeDown, &member.name, format!("down: {}", status.as_ref().err()?)))
 }
 
-/// The node's own words say what it waits for, and its replica's state says how bad that is.
+/// The node's own words say what it waits for, and the state of its roles says how bad that is.
 fn waiting(status: &Status) -> Option<(Kind, String)> {
     let kind = match &status.replica {
         Some(replica) if replica.of_another_log => Kind::LogBeganAgain,
         Some(replica) if replica.diverged => Kind::ReplicaDiverged,
+        _ if status.acceptor.as_ref().is_some_and(|it| it.is_disk_full) => Kind::AcceptorDiskFull,
         Some(replica) if !replica.serving => Kind::ReplicaLagging,
         _ if status.waiting.is_empty() => return None,
         _ => Kind::NodeWaiting,
