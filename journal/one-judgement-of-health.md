@@ -33,8 +33,11 @@ Of the options below, only the chosen ones were built, so there are no figures t
 were asked for that, each would survey all the others, so only the leaders are. A leader that is cut off would then report a dead
 cluster. Alerting only on what all leaders agree on would hide the cut itself, since each blames the other side. So the rules take the reports with the most answers.
 
-**Severity follows the exit status.** Critical means that some requests cannot be served. A full shard is therefore critical. A
-diverged replica with a serving majority is now a warning, where its alert used to be critical.
+**Severity follows the exit status.** At first critical meant only that some requests cannot be served. That made a diverged replica and
+one acceptor's full disk warnings after two minutes, where their alerts had been critical at once. An independent review objected, and
+both are critical at once again. A divergence may be a bug that has given wrong answers, and the acceptors of a column hold the same
+votes, so their disks tend to fill together. The same review found that a missing `-health` scrape job silenced every such alert, so that
+now has an alert of its own.
 
 **Seen on real processes,** each once, on a busy machine. All but the last had TLS and a split volume.
 

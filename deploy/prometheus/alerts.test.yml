@@ -20,6 +20,32 @@ tests:
           - exp_labels: {job: gridlog-health, kind: shard_full, severity: critical, subject: shard 1, remedy: Mend it.}
             exp_annotations: {summary: "shard 1: shard_full", description: "Mend it. `gridlog health` has the details."}
 
+  - name: Some troubles alert as soon as they are seen, and only once
+    interval: 1m
+    input_series:
+      - {series: 'gridlog_nodes_answering{job="gridlog-health",instance="a"}', values: 14x30}
+      - {series: 'gridlog_trouble{job="gridlog-health",instance="a",kind="replica_diverged",severity="critical",subject="replica-0-0",remedy="Mend it."}', values: _x5 1x25}
+      - {series: 'gridlog_trouble{job="gridlog-health",instance="a",kind="log_began_again",severity="critical",subject="replica-0-1",remedy="Mend it."}', values: _x5 1x25}
+      - {series: 'gridlog_trouble{job="gridlog-health",instance="a",kind="acceptor_disk_full",severity="critical",subject="acceptor-0-0",remedy="Mend it."}', values: _x5 1x25}
+      - {series: 'gridlog_trouble{job="gridlog-health",instance="a",kind="no_leader",severity="critical",subject="the leaders",remedy="Mend it."}', values: _x5 1x25}
+    alert_rule_test:
+      - {alertname: GridlogCriticalAtOnce, eval_time: 4m}
+      - {alertname: GridlogCritical, eval_time: 5m}
+      - alertname: GridlogCriticalAtOnce
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: gridlog-health, kind: replica_diverged, severity: critical, subject: replica-0-0, remedy: Mend it.}
+            exp_annotations: {summary: "replica-0-0: replica_diverged", description: "Mend it. `gridlog health` has the details."}
+          - exp_labels: {job: gridlog-health, kind: log_began_again, severity: critical, subject: replica-0-1, remedy: Mend it.}
+            exp_annotations: {summary: "replica-0-1: log_began_again", description: "Mend it. `gridlog health` has the details."}
+          - exp_labels: {job: gridlog-health, kind: acceptor_disk_full, severity: critical, subject: acceptor-0-0, remedy: Mend it.}
+            exp_annotations: {summary: "acceptor-0-0: acceptor_disk_full", description: "Mend it. `gridlog health` has the details."}
+      - alertname: GridlogCritical
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: gridlog-health, kind: no_leader, severity: critical, subject: the leaders, remedy: Mend it.}
+            exp_annotations: {summary: "the leaders: no_leader", description: "Mend it. `gridlog health` has the details."}
+
   - name: A node that is cut off is not believed
     interval: 1m
     input_series:
@@ -48,6 +74,33 @@ tests:
         exp_alerts:
           - exp_labels: {job: gridlog-health, severity: critical}
             exp_annotations: {summary: "No node reports the cluster's health. Run `gridlog health`."}
+
+  - name: No job scrapes any cluster's health
+    interval: 1m
+    input_series:
+      - {series: 'up{job="gridlog-health",instance="a"}', values: 1x4 stale}
+    alert_rule_test:
+      - {alertname: GridlogHealthNotScraped, eval_time: 4m}
+      - alertname: GridlogHealthNotScraped
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Prometheus has no targets for a cluster's health, so no trouble raises an alert. See docs/health.md."}
+
+  - name: One of two clusters has no job for its health
+    interval: 1m
+    input_series:
+      - {series: 'gridlog_role{job="gridlog",node="leader-0",role="leader"}', values: 1x30}
+      - {series: 'gridlog_role{job="gridlog-b",node="leader-0",role="leader"}', values: 1x30}
+      - {series: 'up{job="gridlog-health",instance="a"}', values: 1x30}
+      - {series: 'up{job="gridlog-b-health",instance="b"}', values: 1x4 stale}
+    alert_rule_test:
+      - {alertname: GridlogHealthNotScraped, eval_time: 4m}
+      - alertname: GridlogHealthNotScraped
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: gridlog-b-health, severity: critical}
+            exp_annotations: {summary: "Prometheus has no targets for a cluster's health, so no trouble raises an alert. See docs/health.md."}
 
   - name: FrequentElections
     interval: 1m

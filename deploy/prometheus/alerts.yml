@@ -11,11 +11,16 @@ groups:
           (gridlog_nodes_answering == on (job) group_left max by (job) (gridlog_nodes_answering)))
 
       - alert: GridlogCritical
-        expr: job:gridlog_trouble:max{severity="critical"}
+        expr: job:gridlog_trouble:max{severity="critical", kind!~"log_began_again|replica_diverged|acceptor_disk_full"}
         for: 30s
         annotations: &trouble
           summary: "{{ $labels.subject }}: {{ $labels.kind }}"
           description: "{{ $labels.remedy }} `gridlog health` has the details."
+
+      # No election or restart causes these, so there is nothing to wait out.
+      - alert: GridlogCriticalAtOnce
+        expr: job:gridlog_trouble:max{kind=~"log_began_again|replica_diverged|acceptor_disk_full"}
+        annotations: *trouble
 
       - alert: GridlogWarning
         expr: job:gridlog_trouble:max{severity="warning"}
@@ -28,6 +33,16 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No node reports the cluster's health. Run `gridlog health`."
+
+      # The first part names each cluster that lacks the job. The second needs no node to be up.
+      - alert: GridlogHealthNotScraped
+        expr: >-
+          (label_replace(count by (job) (gridlog_role), "job", "$1-health", "job", "(.*)") unless on (job) up)
+          or on () absent(up{job=~"gridlog.*-health"})
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Prometheus has no targets for a cluster's health, so no trouble raises an alert. See docs/health.md."
 
   # These need minutes of history, which the nodes do not keep.
   - name: gridlog-trends
