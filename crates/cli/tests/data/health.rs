@@ -67,9 +67,10 @@ async fn a_shard_loses_its_redundancy_then_refuses_requests_and_recovers() {
 async fn health_and_status_follow_a_cluster_down_to_its_last_node() {
     let mut site = site_with_split_volume(256).await;
     site.nodes.names_with(Role::Acceptor).iter().skip(1).for_each(|name| site.nodes.kill(name));
-    // Without a quorum, a replica that restarts cannot learn how far the log has come.
+    // With no quorum and no peer, a replica that has lost its disk has nowhere to catch up from.
+    site.replicas(0).iter().for_each(|name| site.nodes.kill(name));
     let replica = site.replicas(0).remove(0);
-    site.nodes.kill(&replica);
+    std::fs::remove_dir_all(site.nodes.data_dir(&replica)).unwrap();
     site.nodes.start(&replica).unwrap();
     expect(&site, 2, &[("no_quorum", "the acceptors"), ("replica_lagging", &replica)]).await;
     site.run("status");
