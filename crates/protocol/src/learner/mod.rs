@@ -252,7 +252,7 @@ impl Learner {
     /// Forgets payloads and votes that will never be needed. A replica that is getting its slots
     /// by other means calls this in place of [`poll`](Self::poll).
     pub fn expire(&mut self, cx: &mut Context) {
-        self.tally.forget_through(self.delivered);
+        self.tally.forget_through(self.delivered, self.unheard.map(|(slot, _)| slot));
         self.early.poll(cx);
     }
 

@@ -36,9 +36,12 @@ impl Tally {
         is_chosen
     }
 
-    pub fn forget_through(&mut self, slot: Slot) {
-        while let Some(first) = self.voters.first_entry().filter(|first| first.key().0 <= slot) {
-            first.remove();
+    /// Forgets the counts of the slots up to `last`, except one whose votes are still `awaited`.
+    pub fn forget_through(&mut self, last: Slot, awaited: Option<Slot>) {
+        let is_needless = |key: &&(Slot, Ballot, PayloadId)| Some(key.0) != awaited;
+        while let Some(&key) = self.voters.keys().take_while(|key| key.0 <= last).find(is_needless)
+        {
+            self.voters.remove(&key);
         }
     }
 }
