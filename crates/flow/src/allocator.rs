@@ -58,7 +58,7 @@ pub struct Grant<K> {
 }
 
 /// The state of a resource's queue.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct Queue {
     /// How long ago its oldest unfinished work arrived.
     pub age: Duration,

@@ -11,7 +11,7 @@ use gridlog_flow::{Cost, Flow, Shares};
 use smallvec::SmallVec;
 
 use crate::wire::frontend::Refusal;
-use crate::wire::grant::{Allocator, Grant, Usage};
+use crate::wire::grant::{Grant, Usage};
 use crate::{ConnId, NodeId, PartitionId, Principal, ShardId, Time};
 
 /// For the requests that all tenants have waiting. One tenant may take half.
@@ -61,10 +61,6 @@ pub(super) struct Admission {
     /// For each resource whose grant is in force, the rate of a tenant that the grant does not name.
     default_rates: BTreeMap<Resource, f64>,
     reported: BTreeMap<Resource, Time>,
-    /// What each tenant last asked of each resource.
-    usage: BTreeMap<Resource, Vec<Usage>>,
-    /// This batcher's own control loop for each node's queue.
-    loops: BTreeMap<NodeId, Allocator>,
 }
 
 #[derive(Default)]
@@ -178,25 +174,12 @@ impl Admission {
             }
             flows.iter().any(|it| it.last_used.is_some() || !it.flow.is_idle())
         });
-        self.usage.insert(resource, all);
-        Vec::new()
+        all
     }
 
-    /// Takes a node's queue. The batcher takes what it has sent for what the node can do for it, and sets
-    /// its own rates. It knows neither true costs nor what other batchers send.
-    pub fn on_queue(
-        &mut self,
-        from: NodeId,
-        resource: Resource,
-        queue: gridlog_flow::Queue,
-        now: Time,
-    ) {
-        let usage = self.usage.get(&resource).map_or(&[][..], Vec::as_slice);
-        let own = self.loops.entry(from).or_default();
-        // All that arrives counts as done, so the loop's capacity is the mean rate of sending.
-        own.on_arrived(1);
-        own.on_done(1);
-        match own.on_report(from, usage, queue, now) {
+    /// Takes a node's answer to a report.
+    pub fn on_grant(&mut self, from: NodeId, grant: Option<Grant>) {
+        match grant {
             Some(grant) => self.grants.insert(from, grant),
             None => self.grants.remove(&from),
         };

@@ -175,16 +175,16 @@ impl Batcher {
                 cx.note(Note::ReadsReturned);
                 self.reads.start_over(&queries, &mut self.shards, cx);
             }
-            ToBatcher::Pong { role: Role::Proxy, sent, backlog, queue, .. } => {
+            ToBatcher::Pong { role: Role::Proxy, sent, backlog, grant, .. } => {
                 self.writes.proxies.on_pong(from, sent, backlog, cx);
-                self.admission.on_queue(from, Resource::Log, queue, cx.now);
+                self.admission.on_grant(from, grant);
                 self.admission.obey(Resource::Log, self.writes.proxies_in_use(cx), cx.now);
             }
-            ToBatcher::Pong { sent, backlog, over_budget, unreachable, queue, .. } => {
+            ToBatcher::Pong { sent, backlog, over_budget, unreachable, grant, .. } => {
                 let is_cut_off = unreachable.iter().any(|it| self.unbatchers.contains(*it));
                 let backlog = if is_cut_off { DOWN / 2 } else { backlog };
+                self.admission.on_grant(from, grant);
                 if let Some((shard, replicas)) = self.shards.on_pong(from, sent, backlog, cx) {
-                    self.admission.on_queue(from, Resource::Shard(shard), queue, cx.now);
                     self.admission.obey(Resource::Shard(shard), replicas.fit(cx), cx.now);
                 }
                 self.over_budget.on_report(from, over_budget, cx);

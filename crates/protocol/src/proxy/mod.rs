@@ -348,7 +348,7 @@ impl Proxy {
         cx.send(leader, Message::Leader(ToLeader::ProxyPong { sent, backlog, working_on }));
     }
 
-    fn on_batchers_ping(&mut self, from: NodeId, sent: Time, _: &[Usage], cx: &mut Context) {
+    fn on_batchers_ping(&mut self, from: NodeId, sent: Time, usage: &[Usage], cx: &mut Context) {
         let voting = self.columns.quickest(cx);
         // The proxy stands for the whole log, since whatever limits the log makes batches queue here.
         let in_voting = self.rounds.values().flat_map(|round| &round.submissions);
@@ -364,7 +364,7 @@ impl Proxy {
             backlog,
             over_budget: Vec::new(),
             unreachable: Vec::new(),
-            queue,
+            grant: self.allocator.on_report(from, usage, queue, cx.now),
         };
         cx.send(from, Message::Batcher(pong));
         self.activity.tell(from, cx);

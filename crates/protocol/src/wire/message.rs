@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::assignment::Assignment;
 use super::catch_up::{Answer, Question};
-use super::grant::Usage;
+use super::grant::{Grant, Usage};
 use super::migration::Migration;
 use super::receipt::Receipt;
 use super::status::StateHash;
@@ -160,7 +160,7 @@ pub enum ToBatcher {
         over_budget: Vec<Principal>,
         /// The unbatchers that a replica's answers do not reach.
         unreachable: Vec<NodeId>,
-        queue: gridlog_flow::Queue,
+        grant: Option<Grant>,
     },
 }
 

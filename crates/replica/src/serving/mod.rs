@@ -84,10 +84,17 @@ impl Replica {
             && self.progress.lag(cx.now) <= timeouts::longest_serving_lag(cx)
     }
 
-    pub(crate) fn on_ping(&mut self, batcher: NodeId, sent: Time, _: &[Usage], cx: &mut Context) {
+    pub(crate) fn on_ping(
+        &mut self,
+        batcher: NodeId,
+        sent: Time,
+        usage: &[Usage],
+        cx: &mut Context,
+    ) {
         if self.is_serving(cx) {
             let (backlog, over_budget) = (self.backlog(cx), self.tenants.usage.over_budget.clone());
             let queue = grant::queue(backlog, self.unfinished_bytes(cx), Duration::ZERO, cx);
+            let grant = self.budgets.allocator.on_report(batcher, usage, queue, cx.now);
             let unreachable = self.budgets.windows.unreachable(cx);
             let pong = ToBatcher::Pong {
                 role: Role::Replica,
@@ -95,7 +102,7 @@ impl Replica {
                 backlog,
                 over_budget,
                 unreachable,
-                queue,
+                grant,
             };
             cx.send(batcher, Message::Batcher(pong));
         }
