@@ -6,8 +6,8 @@ use std::time::Duration;
 use std::{fs, io};
 
 use gridlog_protocol::{
-    ClusterId, ClusterSettings, Cost, Generation, GenesisHash, MachineId, Membership, Role,
-    Settings, Slot,
+    ClusterId, ClusterSettings, Generation, GenesisHash, MachineId, Membership, Role, Settings,
+    Slot,
 };
 use serde::{Deserialize, Serialize};
 
@@ -55,9 +55,7 @@ pub struct Tuning {
     pub patience_ms: u64,
     pub messages_per_second: u32,
     pub short_path: bool,
-    pub quantum_us: u64,
-    /// Ignored. Earlier builds wrote it to every file.
-    pub shared_queue_delay_us: Option<u64>,
+    pub shared_queue_delay_us: u64,
     /// Ignored: the session TTL is in the log. Earlier releases wrote it here, so it is accepted,
     /// and [`Config::ignored_setting`] warns of it.
     pub session_ttl_s: Option<u64>,
@@ -183,7 +181,7 @@ impl Config {
             patience: Duration::from_millis(self.tuning.patience_ms),
             messages_per_second: self.tuning.messages_per_second,
             short_path: self.tuning.short_path,
-            quantum: Cost::from_micros(self.tuning.quantum_us.max(1)),
+            shared_queue_delay: Duration::from_micros(self.tuning.shared_queue_delay_us),
             trim_slack: Duration::from_secs(self.tuning.trim_slack_s),
             trust_disks: self.tuning.trust_disks,
             ..Settings::default()
@@ -218,8 +216,7 @@ impl Default for Tuning {
             patience_ms: settings.patience.as_millis() as u64,
             messages_per_second: settings.messages_per_second,
             short_path: settings.short_path,
-            quantum_us: settings.quantum.as_nanos() / 1000,
-            shared_queue_delay_us: None,
+            shared_queue_delay_us: settings.shared_queue_delay.as_micros() as u64,
             session_ttl_s: None,
             trim_slack_s: settings.trim_slack.as_secs(),
             trust_disks: settings.trust_disks,

@@ -9,7 +9,7 @@ use gridlog_client::Cluster;
 use gridlog_cluster::memory::ClientLimits;
 use gridlog_cluster::{Config, raise_file_limit};
 use gridlog_protocol::{
-    Context, LogId, MachineId, Member, Membership, NodeId, Role, Settings, StateMachine, price,
+    Context, LogId, MachineId, Member, Membership, NodeId, Role, Settings, StateMachine,
 };
 use gridlog_replica::{Host, ReadLimits, Setup, Threaded, Tuning};
 use gridlog_storage::{DataDir, Fs, VoteLog, VoteLogOptions, checkpoint};
@@ -133,17 +133,15 @@ fn listen(
         return Err(NodeError::Insecure(address));
     }
     let clients = ClientLimits::of(member);
-    let is_edge = member.roles.contains(&Role::Batcher) || member.roles.contains(&Role::Unbatcher);
-    let io_threads = config.tuning.io_threads.filter(|_| is_edge);
-    let usual = Limits::new(socket_budget(member), config.settings().patience);
+    let io_threads = (config.tuning.io_threads).filter(|_| {
+        member.roles.contains(&Role::Batcher) || member.roles.contains(&Role::Unbatcher)
+    });
     let limits = Limits {
         io_threads: io_threads.unwrap_or_else(|| Share::of(me, membership).io_threads),
         clients: clients.connections.filter(|_| tls.is_some()).unwrap_or(usize::MAX),
         tenant_bytes: clients.tenant_bytes,
         all_clients_bytes: clients.all_bytes,
-        // Elsewhere a client has only the membership to ask for.
-        client_round: if is_edge { usual.client_round } else { price::HANDSHAKE_STEP },
-        ..usual
+        ..Limits::new(socket_budget(member), config.settings().patience)
     };
     let identity = Identity {
         cluster: config.cluster,

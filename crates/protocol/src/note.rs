@@ -10,10 +10,11 @@ pub enum Note {
     MembershipsLearned,
     RequestsDenied,
     MessagesDenied,
+    TenantsHeldBack,
+    TenantsLimited,
     // Batcher
     WritesAdmitted,
     ReadsAdmitted,
-    RequestsHeld,
     RequestsRefused,
     WritesRefusedForResults,
     OldestWritesReserved,

@@ -2,7 +2,6 @@
 
 mod closing;
 mod failover;
-mod overload;
 mod retries;
 mod sidecars;
 mod world;

@@ -10,14 +10,15 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use gridlog_flow::RetryBudget;
 
 use super::shards::Shards;
 use crate::wire::message::{Hedging, Message, ToReplica};
-use crate::{Context, NodeId, Note, ShardId, Slot, Ticket, Time, timeouts};
+use crate::{Context, NodeId, Note, ShardId, Slot, Ticket, Time};
 
+/// Each batch earns one credit, and a copy costs this many.
+const CREDITS_PER_HEDGE: u32 = 4;
 /// Enough to copy all that a stalled replica is sent before its missing pongs are noticed.
-const COPIES_AT_ONCE: usize = 32;
+const MAX_CREDITS: u32 = 32 * CREDITS_PER_HEDGE;
 /// The estimate of a median moves towards each sample by this fraction of itself.
 const MEDIAN_STEP: u32 = 32;
 const SHORTEST_DELAY: Duration = Duration::from_millis(1);
@@ -34,8 +35,7 @@ struct Unconfirmed {
     batches: VecDeque<Sent>,
     /// Of the time from sending a batch to its confirmation.
     median: Duration,
-    /// In batches.
-    budget: RetryBudget,
+    credits: u32,
 }
 
 struct Sent {
@@ -63,7 +63,7 @@ impl Hedges {
         let ticket = cx.ticket();
         send(replica, watermark, queries.clone(), Hedging::Original(ticket), cx);
         let waiting = self.shards.entry(shard).or_insert_with(|| Unconfirmed::new(cx));
-        waiting.budget.on_first_attempt(1);
+        waiting.credits = MAX_CREDITS.min(waiting.credits + 1);
         waiting.batches.push_back(Sent { ticket, replica, at: cx.now, watermark, queries });
         self.next_check = self.next_check.min(cx.now + waiting.delay());
     }
@@ -84,10 +84,11 @@ impl Hedges {
         self.next_check = Time::NEVER;
         for (&shard, waiting) in &mut self.shards {
             while let Some(late) = waiting.pop_late(cx) {
-                if shards.may_hedge(shard)
+                if waiting.credits >= CREDITS_PER_HEDGE
+                    && shards.may_hedge(shard)
                     && let Some(other) = shards.pick_but(shard, &[late.replica], cx)
-                    && waiting.budget.try_spend(1, cx.now)
                 {
+                    waiting.credits -= CREDITS_PER_HEDGE;
                     cx.note(Note::ReadsHedged);
                     send(other, late.watermark, late.queries, Hedging::Copy, cx);
                 }
@@ -100,8 +101,7 @@ impl Hedges {
 
 impl Unconfirmed {
     fn new(cx: &Context) -> Unconfirmed {
-        let budget = RetryBudget::new(COPIES_AT_ONCE);
-        Unconfirmed { batches: VecDeque::new(), median: timeouts::early_hedge(cx), budget }
+        Unconfirmed { batches: VecDeque::new(), median: cx.patience() / 25, credits: MAX_CREDITS }
     }
 
     fn delay(&self) -> Duration {
@@ -122,7 +122,7 @@ impl Unconfirmed {
     fn observe(&mut self, took: Duration, cx: &Context) {
         let step = self.median / MEDIAN_STEP;
         let moved = if took > self.median { self.median + step } else { self.median - step };
-        self.median = moved.min(timeouts::late_hedge(cx)).max(SHORTEST_DELAY);
+        self.median = moved.min(cx.patience() / 2).max(SHORTEST_DELAY);
     }
 }
 

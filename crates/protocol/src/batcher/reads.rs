@@ -10,11 +10,11 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::hedges::{self, Hedges};
-
+use super::pressure::Pressure;
+use super::queueing::QueueDetector;
 use super::shards::Shards;
 use super::waiting::{Addressee, Waiting};
 use crate::pace::Pace;
-use crate::timeouts::{self, read_quorum_outage};
 use crate::wire::message::{Hedging, Message, ToAcceptor};
 use crate::wire::value::Query;
 use crate::{Context, NodeId, Note, ShardId, Slot, Stage, Ticket, Time, codec};
@@ -33,11 +33,11 @@ pub(super) struct Reads {
     /// The read quorum that finished the last round.
     quickest: Vec<NodeId>,
     last_round_took: Duration,
-
+    /// Watches how long rounds take.
+    pub queueing: QueueDetector,
     rounds_begun: u32,
     hedge_at: Time,
-    /// No read quorum has answered for so long that new reads are refused.
-    pub is_stuck: bool,
+    stuck: bool,
 }
 
 struct Round {
@@ -50,17 +50,11 @@ struct Round {
 
 impl Reads {
     #[inline]
-    pub fn has_room(&self) -> bool {
-        self.waiting.size_bytes() < MAX_WAITING_BYTES
-    }
-
-    /// Whether it has waited so long for the acceptors that its clients should try another batcher.
-    pub fn is_cut_off(&self, cx: &Context) -> bool {
-        self.waited(cx) > read_quorum_outage(cx) / 2
-    }
-
-    fn waited(&self, cx: &Context) -> Duration {
-        self.rounds.front().map_or(Duration::ZERO, |round| cx.now.since(round.began))
+    pub fn pressure(&self) -> Pressure {
+        match self.stuck {
+            true => Pressure::Stuck,
+            false => Pressure::of_buffer(self.waiting.size_bytes(), MAX_WAITING_BYTES),
+        }
     }
 
     #[inline]
@@ -112,7 +106,7 @@ impl Reads {
         self.quickest = std::mem::take(&mut round.answered);
         self.last_round_took = cx.now.since(round.began);
         cx.time(Stage::ReadRound, self.last_round_took);
-
+        self.queueing.observe(self.last_round_took, cx.now);
         let watermark = round.watermark;
         // This round began after the earlier rounds' reads had arrived, so it serves them too.
         for (addressee, queries) in self.rounds.drain(..=index).flat_map(|round| round.queries) {
@@ -131,9 +125,9 @@ impl Reads {
         if self.waiting.size_bytes() > 0 && has_room && is_current && self.pace.is_ready(cx) {
             self.begin_round(shards, cx);
         }
-        let waited = self.waited(cx);
-        self.is_stuck = waited > read_quorum_outage(cx);
-        let delay = self.hedge_delay(cx).max(waited.min(timeouts::late_hedge(cx)));
+        let waited = self.rounds.front().map_or(Duration::ZERO, |r| cx.now.since(r.began));
+        self.stuck = waited > cx.patience() * 5;
+        let delay = self.hedge_delay(cx).max(waited.min(cx.patience() / 2));
         if let Some(newest) = self.rounds.back()
             && cx.every(&mut self.hedge_at, delay)
         {
@@ -167,7 +161,7 @@ impl Reads {
     }
 
     fn hedge_delay(&self, cx: &Context) -> Duration {
-        (self.last_round_took * 2).clamp(timeouts::early_hedge(cx), timeouts::late_hedge(cx))
+        (self.last_round_took * 2).clamp(cx.patience() / 25, cx.patience() / 2)
     }
 }
 

@@ -1,16 +1,16 @@
-//! A batcher's view of the replicas: which shards are up, and which replica of each to use.
+//! A batcher's view of the replicas: which of each shard to use, and how backed up the shard is.
 
 use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use super::admission::{Admission, Resource};
+use super::pressure::Pressure;
 use crate::peers::Pool;
-
+use crate::tenants::Paths;
 use crate::wire::builder::MAX_COPIES_BYTES;
 use crate::wire::frontend::Refusal;
 use crate::wire::message::{Message, ToReplica};
-use crate::{Context, NodeId, PartitionId, Role, ShardId, Time, timeouts};
+use crate::{Context, NodeId, PartitionId, Role, ShardId, Time};
 
 /// How many partitions' shards are remembered. The placement keeps its pinned partitions in a tree,
 /// and searching that for each request took a twentieth of a batcher's time.
@@ -31,9 +31,16 @@ pub(super) struct Shards {
 
 struct Shard {
     replicas: Pool,
-    /// As of the last ping or pong.
-    is_up: bool,
+    pressure: Pressure,
     asked_for: bool,
+}
+
+/// Where a record for several partitions would go.
+pub(super) struct Addressees {
+    /// The shards that hold or follow any of the partitions.
+    pub shards: SmallVec<[ShardId; 8]>,
+    /// The highest of the shards that hold them. Nothing waits for a shard that only follows.
+    pub pressure: Pressure,
 }
 
 impl Shards {
@@ -46,7 +53,7 @@ impl Shards {
         for (id, replicas) in in_use {
             let replicas = Pool::new(replicas, links, cx);
             shards.resize_with(usize::from(id.0), || None);
-            shards.push(Some(Shard { replicas, is_up: true, asked_for: false }));
+            shards.push(Some(Shard { replicas, pressure: Pressure::None, asked_for: false }));
         }
         let homes = Box::new([None; CACHED_PARTITIONS]);
         let with_replicas = cx.membership.with_role(Role::Replica).chain([cx.me]);
@@ -67,31 +74,30 @@ impl Shards {
     }
 
     #[inline]
-    pub fn is_up(&mut self, id: ShardId) -> bool {
-        self.get(id).is_some_and(|shard| {
+    pub fn pressure(&mut self, id: ShardId) -> Pressure {
+        self.get(id).map_or(Pressure::Stuck, |shard| {
             shard.asked_for = true;
-            shard.is_up
+            shard.pressure
         })
     }
 
-    /// The shards that hold anything.
-    pub fn ids(&self) -> impl Iterator<Item = ShardId> + '_ {
-        (0..).map(ShardId).zip(&self.shards).filter(|(_, it)| it.is_some()).map(|(id, _)| id)
-    }
-
-    /// How many shards hold or follow any of the partitions, and so get a copy of a record for them.
-    /// Refuses a command or query that is too large to be copied so often.
-    pub fn copies_for(
-        &self,
+    /// Refuses a command or query that is too large to be copied to so many shards.
+    pub fn addressees(
+        &mut self,
         partitions: &[PartitionId],
         bytes: usize,
         cx: &Context,
-    ) -> Result<usize, Refusal> {
-        let seeing = partitions.iter().flat_map(|&it| cx.membership.placement.shards_seeing(it));
-        let mut shards: SmallVec<[ShardId; 8]> = seeing.collect();
+    ) -> Result<Addressees, Refusal> {
+        let (mut shards, mut pressure) = (SmallVec::new(), Pressure::None);
+        for &partition in partitions {
+            let shard = self.home_of(partition, cx);
+            pressure = pressure.max(self.pressure(shard));
+            shards.extend(cx.membership.placement.shards_seeing(partition));
+        }
         shards.sort_unstable();
         shards.dedup();
-        (bytes * shards.len() <= MAX_COPIES_BYTES).then_some(shards.len()).ok_or(Refusal::Invalid)
+        let fits = bytes * shards.len() <= MAX_COPIES_BYTES;
+        fits.then_some(Addressees { shards, pressure }).ok_or(Refusal::Invalid)
     }
 
     /// `None` if the shard no longer holds anything.
@@ -101,7 +107,7 @@ impl Shards {
 
     /// Whether a second replica of the shard may be given the same reads.
     pub fn may_hedge(&mut self, id: ShardId) -> bool {
-        self.get(id).is_some_and(|it| it.replicas.spans_hosts())
+        self.get(id).is_some_and(|it| it.replicas.spans_hosts() && it.pressure == Pressure::None)
     }
 
     /// A live replica of the shard that is not among `these`.
@@ -117,6 +123,14 @@ impl Shards {
         (!quickest.is_down(cx)).then_some(replica)
     }
 
+    /// The shards at which even the least busy replica keeps work waiting longer than `limit`.
+    pub fn queued(&self, limit: Duration, cx: &Context) -> Paths {
+        let shards = (0..).map(ShardId).zip(&self.shards);
+        let is_queued = |shard: &Shard| shard.replicas.backlog(cx) > limit;
+        let queued = shards.filter(|(_, shard)| shard.as_ref().is_some_and(is_queued));
+        queued.fold(Paths::NONE, |paths, (id, _)| paths | Paths::shard(id))
+    }
+
     pub fn lateness(&self, cx: &Context) -> impl Iterator<Item = (NodeId, Duration)> {
         self.shards.iter().flatten().flat_map(|shard| shard.replicas.lateness(cx))
     }
@@ -125,39 +139,28 @@ impl Shards {
         self.shards.iter().flatten().all(|shard| shard.replicas.is_down(cx))
     }
 
-    /// Returns the replica's shard, and all the replicas of that.
-    pub fn on_pong(
-        &mut self,
-        from: NodeId,
-        sent: Time,
-        backlog: Duration,
-        cx: &mut Context,
-    ) -> Option<(ShardId, &Pool)> {
-        let id = cx.membership.nodes.get(&from)?.shard?;
-        let shard = self.get(id)?;
-        shard.replicas.on_pong(from, sent, backlog, cx);
-        shard.is_up = !shard.replicas.is_down(cx);
-        Some((id, &shard.replicas))
+    pub fn on_pong(&mut self, from: NodeId, sent: Time, backlog: Duration, cx: &mut Context) {
+        let id = cx.membership.nodes.get(&from).and_then(|member| member.shard);
+        if let Some(shard) = id.and_then(|id| self.get(id)) {
+            shard.replicas.on_pong(from, sent, backlog, cx);
+            shard.review(cx);
+        }
     }
 
     pub fn on_link_down(&mut self, peer: NodeId) {
         self.shards.iter_mut().flatten().for_each(|shard| shard.replicas.on_link_down(peer));
     }
 
-    pub fn poll(&mut self, admission: &mut Admission, cx: &mut Context) {
-        if !cx.every(&mut self.next_review, timeouts::shard_review_period(cx)) {
+    pub fn poll(&mut self, cx: &mut Context) {
+        if !cx.every(&mut self.next_review, cx.patience() / 4) {
             return;
         }
-        for (id, shard) in (0..).map(ShardId).zip(&mut self.shards) {
-            let Some(shard) = shard else { continue };
+        for shard in self.shards.iter_mut().flatten() {
             if std::mem::take(&mut shard.asked_for) {
                 shard.replicas.touch(cx);
             }
-            shard.replicas.poll(cx, |sent| {
-                let usage = admission.report(Resource::Shard(id), sent);
-                Message::Replica(ToReplica::Ping { sent, usage })
-            });
-            shard.is_up = !shard.replicas.is_down(cx);
+            shard.replicas.poll(cx, |sent| Message::Replica(ToReplica::Ping { sent }));
+            shard.review(cx);
         }
     }
 
@@ -174,4 +177,13 @@ fn fan_in(cx: &Context) -> usize {
     let copies = membership.replicas_by_shard().values().map(Vec::len).min().unwrap_or(1);
     let at_proxy_or_replica = batchers / copies.min(membership.with_role(Role::Proxy).count());
     at_proxy_or_replica.max(batchers * grid.read_quorum() / grid.rows())
+}
+
+impl Shard {
+    fn review(&mut self, cx: &Context) {
+        self.pressure = match self.replicas.is_down(cx) {
+            true => Pressure::Stuck,
+            false => Pressure::of_backlog(self.replicas.backlog(cx), cx),
+        };
+    }
 }

@@ -32,7 +32,6 @@ pub struct Learner {
     epoch: Epoch,
     buffer: BTreeMap<Slot, (Epoch, Value)>,
     buffered_bytes: usize,
-    arrived_bytes: usize,
     tally: Tally,
     /// Payloads that are not known to be chosen, and chosen assignments that lack their payloads.
     early: Rendezvous,
@@ -59,7 +58,6 @@ impl Learner {
             epoch,
             buffer: BTreeMap::new(),
             buffered_bytes: 0,
-            arrived_bytes: 0,
             tally: Tally::default(),
             early: Rendezvous::default(),
             unheard: None,
@@ -227,15 +225,6 @@ impl Learner {
         Some((self.delivered, value))
     }
 
-    /// The size of the chosen values that it has learned since the last call.
-    pub fn take_arrived_bytes(&mut self) -> usize {
-        std::mem::take(&mut self.arrived_bytes)
-    }
-
-    pub fn buffered_bytes(&self) -> usize {
-        self.buffered_bytes
-    }
-
     pub fn has_next(&self) -> bool {
         self.buffer.contains_key(&self.delivered.next())
     }
@@ -248,7 +237,6 @@ impl Learner {
             return;
         }
         self.buffered_bytes += value.size_bytes();
-        self.arrived_bytes += value.size_bytes();
         if let Some((_, void)) = self.buffer.insert(slot, (epoch, value)) {
             self.buffered_bytes -= void.size_bytes();
         }

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use self::average::Average;
 use crate::wire::message::Message;
-use crate::{Context, NodeId, Time, timeouts};
+use crate::{Context, NodeId, Time};
 
 /// The delay of a peer that has stopped answering.
 pub(crate) const DOWN: Duration = Duration::from_secs(3600);
@@ -29,7 +29,7 @@ const LATENESS_FOR_HALF_SHARE: Duration = Duration::from_micros(500);
 
 pub(crate) struct Pool {
     peers: Vec<Peer>,
-    /// Between pings while the pool is in use, in multiples of [`timeouts::ping_period`].
+    /// Between pings while the pool is in use, in quarters of the patience.
     period: u32,
     last_used: Option<Time>,
     next_ping: Time,
@@ -45,6 +45,7 @@ struct Peer {
     id: NodeId,
     /// The last two round trips, each with the backlog that the peer reported.
     samples: [Duration; 2],
+    backlog: Duration,
     round_trip: Option<Duration>,
     silent_since: Option<Time>,
     link_down: bool,
@@ -79,18 +80,16 @@ impl Pool {
     }
 
     /// Pings everyone when it is time: often while the pool is in use, and seldom otherwise.
-    pub fn poll(&mut self, cx: &mut Context, ping: impl FnOnce(Time) -> Message) {
-        let in_use =
-            self.last_used.is_some_and(|at| cx.now.since(at) < timeouts::pool_use_memory(cx));
-        let often = timeouts::ping_period(cx) * self.period;
+    pub fn poll(&mut self, cx: &mut Context, ping: impl Fn(Time) -> Message) {
+        let in_use = self.last_used.is_some_and(|at| cx.now.since(at) < cx.patience() * 5);
+        let often = cx.patience() / 4 * self.period;
         // One lost ping must not be enough to give a peer up.
         let awaited =
             self.peers.iter().any(|peer| peer.silent_since.is_some() && peer.delay(cx) < DOWN);
-        let doubtful = awaited && cx.due(self.last_ping + often.min(timeouts::ping_repeat(cx)));
+        let doubtful = awaited && cx.due(self.last_ping + often.min(cx.patience()));
         let period = if in_use { often } else { often * 10 };
         if cx.now >= self.next_ping {
-            self.own_lateness
-                .add(cx.now.since(self.next_ping).min(timeouts::longest_counted_delay(cx)));
+            self.own_lateness.add(cx.now.since(self.next_ping).min(longest_counted(cx)));
         }
         if doubtful {
             self.next_ping = cx.now;
@@ -98,11 +97,10 @@ impl Pool {
         self.next_ping = self.next_ping.min(self.last_ping + period);
         if cx.every(&mut self.next_ping, period) {
             self.last_ping = cx.now;
-            let ping = ping(cx.now);
             for peer in &mut self.peers {
                 peer.silent_since.get_or_insert(cx.now);
                 peer.has_answered = false;
-                cx.send(peer.id, ping.clone());
+                cx.send(peer.id, ping(cx.now));
             }
         }
     }
@@ -112,8 +110,8 @@ impl Pool {
         let sample = cx.now.since(sent).saturating_add(backlog).min(DOWN);
         // One that comes back may be far behind, however quick it was before it went.
         peer.samples = [sample, if peer.delay(cx) < DOWN { peer.samples[0] } else { sample }];
-        peer.usual.add(sample.min(timeouts::longest_counted_delay(cx)));
-
+        peer.usual.add(sample.min(longest_counted(cx)));
+        peer.backlog = backlog;
         peer.round_trip = (from != cx.me).then(|| cx.now.since(sent));
         peer.silent_since = (sent < self.last_ping).then_some(self.last_ping);
         peer.link_down = false;
@@ -167,6 +165,12 @@ impl Pool {
             .unwrap_or_default()
     }
 
+    /// The shortest backlog that a live peer has reported.
+    pub fn backlog(&self, cx: &Context) -> Duration {
+        let live = self.peers.iter().filter(|peer| peer.delay(cx) < DOWN);
+        live.map(|peer| peer.backlog).min().unwrap_or_default()
+    }
+
     /// Whether `node` is about as quick as the best.
     pub fn keeps_up(&self, node: NodeId, cx: &Context) -> bool {
         keeps_up(self.delay(node, cx), self.best(cx).1, cx)
@@ -174,12 +178,7 @@ impl Pool {
 
     /// Whether `node` is not far behind the best. For work that cannot simply go to another.
     pub fn is_fit(&self, node: NodeId, cx: &Context) -> bool {
-        self.delay(node, cx) <= self.best(cx).1 * 3 + timeouts::fitness_margin(cx)
-    }
-
-    /// Those that are [fit](Self::is_fit).
-    pub fn fit(&self, cx: &Context) -> impl Iterator<Item = NodeId> {
-        self.peers.iter().map(|peer| peer.id).filter(|&node| self.is_fit(node, cx))
+        self.delay(node, cx) <= self.best(cx).1 * 3 + cx.patience() / 4
     }
 
     /// Whether the peers are on more than one host.
@@ -259,7 +258,7 @@ impl Peer {
         Peer {
             id,
             samples: [Duration::ZERO; 2],
-
+            backlog: Duration::ZERO,
             round_trip: None,
             silent_since: None,
             link_down: false,
@@ -271,7 +270,7 @@ impl Peer {
 
     fn delay(&self, cx: &Context) -> Duration {
         let silence = self.silent_since.map_or(Duration::ZERO, |since| cx.now.since(since));
-        if self.link_down || silence > timeouts::peer_silence(cx) {
+        if self.link_down || silence > cx.patience() * 3 {
             return DOWN;
         }
         // The better of two samples, so that one hiccup moves no traffic.
@@ -281,7 +280,7 @@ impl Peer {
 
 /// Whether `delay` is close enough to the `best` on offer.
 pub(crate) fn keeps_up(delay: Duration, best: Duration, cx: &Context) -> bool {
-    delay <= best * 2 + timeouts::keeping_up_margin(cx)
+    delay <= best * 2 + cx.patience() / 20
 }
 
 /// Says whether a peer with this `usual` delay takes its turn, and keeps its `credit` up to date.
@@ -294,4 +293,9 @@ pub(crate) fn take_turn(credit: &mut f32, usual: Option<Duration>, best: Option<
     let takes_it = *credit >= 1.0;
     *credit -= f32::from(takes_it);
     takes_it
+}
+
+/// A longer delay counts as this much in an average, so that one outage is soon forgiven.
+fn longest_counted(cx: &Context) -> Duration {
+    cx.patience() / 2
 }

@@ -10,7 +10,6 @@ pub mod builder;
 pub mod catch_up;
 pub mod feed;
 pub mod frontend;
-pub mod grant;
 pub mod load;
 pub mod message;
 pub mod migration;

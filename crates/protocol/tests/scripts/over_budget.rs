@@ -15,14 +15,7 @@ const REFUSED: Reply = Reply::Refused(Refusal::TooManyResults);
 
 fn report(c: &mut Cluster, replica: &str, over_budget: &[Principal]) {
     let (sent, backlog, over_budget) = (c.host("b1").cx.now, Duration::ZERO, over_budget.to_vec());
-    let pong = ToBatcher::Pong {
-        role: Role::Replica,
-        sent,
-        backlog,
-        over_budget,
-        unreachable: Vec::new(),
-        grant: None,
-    };
+    let pong = ToBatcher::Pong { role: Role::Replica, sent, backlog, over_budget, deferred: None };
     c.inject(replica, "b1", Message::Batcher(pong));
 }
 

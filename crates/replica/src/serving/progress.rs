@@ -28,8 +28,8 @@ pub(crate) struct Progress {
 pub(crate) struct Running {
     through: Slot,
     pub since: Time,
-
-    pub bytes: usize,
+    /// When this became the oldest unfinished round.
+    pub first_since: Time,
     pub repeats_votes: bool,
     /// The batches of reads whose batchers wait to hear that they were answered.
     pub to_confirm: Vec<(NodeId, Ticket)>,
@@ -44,11 +44,6 @@ impl Progress {
         self.rounds.len() < MAX_ROUNDS
     }
 
-    /// The size of the rounds in flight.
-    pub fn bytes(&self) -> usize {
-        self.rounds.iter().map(|round| round.bytes).sum()
-    }
-
     pub fn is_idle(&self) -> bool {
         self.rounds.is_empty()
     }
@@ -56,7 +51,6 @@ impl Progress {
     pub fn start_round(
         &mut self,
         now: Time,
-        bytes: usize,
         repeats_votes: bool,
         to_confirm: Vec<(NodeId, Ticket)>,
     ) {
@@ -64,12 +58,20 @@ impl Progress {
             self.busy_since = now;
         }
         let through = self.dispatched;
-        self.rounds.push_back(Running { through, since: now, bytes, repeats_votes, to_confirm });
+        self.rounds.push_back(Running {
+            through,
+            since: now,
+            first_since: now,
+            repeats_votes,
+            to_confirm,
+        });
     }
 
-    pub fn finish_round(&mut self) -> Running {
+    pub fn finish_round(&mut self, now: Time) -> Running {
         let round = self.rounds.pop_front().expect("every outcome is that of a round");
-
+        if let Some(next) = self.rounds.front_mut() {
+            next.first_since = now;
+        }
         self.applied = round.through;
         while self.samples.pop_front_if(|&mut (slot, _)| slot <= self.applied).is_some() {}
         round

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use gridlog_flow::Shares;
 use gridlog_protocol::wire::frontend::{Refusal, Response};
 use gridlog_protocol::wire::message::{Hedging, Message, Replies, ToBatcher};
 use gridlog_protocol::wire::record::Record;
@@ -34,14 +33,14 @@ pub(crate) struct Reads {
     arrivals: u64,
     bytes: usize,
     /// What each tenant has added since the queue was last less than half full.
-    added: Shares<Principal>,
+    added_bytes: BTreeMap<Principal, usize>,
 }
 
 impl Reads {
     pub fn admit(&mut self, mut read: Read, cx: &mut Context) {
         let limit = cx.settings.buffer_limit_bytes() / QUEUES_PER_BUFFER;
         if self.bytes + read.size_bytes() <= limit / 2 {
-            self.added = Shares::default();
+            self.added_bytes.clear();
         } else if read.hedging == Hedging::Copy {
             return;
         } else {
@@ -61,13 +60,12 @@ impl Reads {
     #[cold]
     fn split_fairly(&mut self, queries: &[u8], limit: usize) -> (Vec<u8>, Vec<u8>) {
         let (mut kept, mut refused) = (Vec::new(), Vec::new());
-        let free_bytes = (limit + self.added.total_bytes()).saturating_sub(self.bytes);
         for query in Record::each(queries).filter_map(Record::query) {
-            let before = kept.len();
-            if self.added.has_room(query.principal, free_bytes) {
+            let (added, before) =
+                (self.added_bytes.entry(query.principal).or_default(), kept.len());
+            if *added + self.bytes + before < limit {
                 codec::append(&query, &mut kept);
-                let overhead = if before == 0 { OVERHEAD_BYTES } else { 0 };
-                self.added.add(query.principal, kept.len() - before + overhead);
+                *added += kept.len() - before + if before == 0 { OVERHEAD_BYTES } else { 0 };
             } else {
                 codec::append(&query, &mut refused);
             }
@@ -86,10 +84,6 @@ impl Reads {
     pub fn delay(&self, dispatched: Slot, now: Time) -> Duration {
         let ready = self.waiting.values().next().filter(|read| read.watermark <= dispatched);
         ready.map_or(Duration::ZERO, |read| now.since(read.arrived))
-    }
-
-    pub fn size_bytes(&self) -> usize {
-        self.bytes
     }
 
     pub fn is_empty(&self) -> bool {

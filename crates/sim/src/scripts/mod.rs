@@ -47,8 +47,6 @@ pub enum ScriptKind {
     Shuffler,
     /// Runs the production planner.
     Planner,
-    /// Creates the files of a world that judges service, and then runs the planner.
-    Operator,
 }
 
 impl ScriptKind {
@@ -65,7 +63,6 @@ impl ScriptKind {
             ScriptKind::TreeCaller => Script::new(index, user, tree::call, env),
             ScriptKind::TreePipeline => return Box::new(Pipeline::new(index, user, env)),
             ScriptKind::Shuffler => Script::new(index, with(Admin), tree::shuffle, env),
-            ScriptKind::Operator => Script::new(index, with(Admin), crate::service::operate, env),
             ScriptKind::Planner => Script::new(index, with(Admin), tree::plan, env),
         })
     }

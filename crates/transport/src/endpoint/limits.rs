@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use gridlog_protocol::Cost;
-
 use crate::handshake::Class;
 
 #[derive(Clone, Debug)]
@@ -34,8 +32,6 @@ pub struct Limits {
     pub tenant_bytes: usize,
     /// When the buffers of all clients come to this, the tenant with the most loses its largest.
     pub all_clients_bytes: usize,
-    /// What clients may cost in one round, all together. The node's other work waits for that long.
-    pub client_round: Cost,
     /// Threads that read and write clients' sockets for the endpoint's own.
     pub io_threads: usize,
 }
@@ -59,7 +55,6 @@ impl Limits {
             client_queue_bytes: 64 << 20,
             tenant_bytes: 64 << 20,
             all_clients_bytes: 512 << 20,
-            client_round: Cost::from_micros(3000),
             io_threads: 0,
         }
     }

@@ -2,7 +2,8 @@
 
 use std::collections::VecDeque;
 
-use gridlog_protocol::{Cost, codec, price};
+use gridlog_protocol::codec;
+use gridlog_protocol::tenants::{Cost, price};
 
 use super::connection::{Key, Party};
 use super::hangup::Hangup;
