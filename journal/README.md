@@ -53,6 +53,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Charging for long answers and large votes](charging-for-votes.md): attacks with split volumes, and what the defences cost
 - [Wide transactions, and the first whole drill](wide-transactions.md): sharing votes, and the figures for every attack
 - [The read budget](read-budget.md): charging for work and answers inside a replica
+- [One design for flow control](one-flow-control.md): two were built, and why neither has replaced the limiters yet
 - [Addressed records and logged reads](addressed-records.md), and [the change feed of a spread volume](feed-of-a-spread-volume.md)
 - [The change feed](change-feed.md), [backups](backups.md) and [the gateway](gateway.md)
 - [Generations](generations.md): why a restore cannot repeat a fencing token
@@ -76,6 +77,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [The simulator](simulator.md), and [its bugs](bugs-found-by-simulation.md)
 - [Tenants, watchers and backups in the simulator](simulating-the-edges.md), and two tests that tested nothing
 - [Simulating one tree](simulating-one-tree.md), and [its nineteen traps](one-tree-traps.md), each with a test and a planted bug
+- [A simulator that judges service](simulating-service.md)
 - [Reviving a past grid](reviving-a-grid.md): a fault budget that hid a bug
 - [Model checking](model-checking.md)
 - [Judging histories](judging-histories.md), and [bugs found with real processes](bugs-found-with-real-processes.md)

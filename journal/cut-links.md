@@ -35,7 +35,8 @@ A replica that has waited 20 ms for a slot asks the proxies whose payloads it ho
 its last second of assignments for this. The replica renews the request for as long as the votes for a confirmed slot never
 arrive, so the extra messages stop by themselves when the link is back. Our first version renewed it whenever a confirmation
 came before the votes. In a cluster of 200 nodes that is usual, since acceptors pace their announcements, and one hiccup
-raised a proxy's messages by half for good. The simulator's count of messages caught it.
+raised a proxy's messages by half for good. The simulator's count of messages caught it. It then caught the same rise again:
+the replica forgot each late vote for a slot that it had delivered, so it never counted a quorum, and kept asking.
 
 We considered letting a replica learn a slot from one vote and the leader's commit index, as Raft does. That is safe only
 if the index belongs to the vote's own ballot. Ours is merged across ballots, so it would have been a change to the
