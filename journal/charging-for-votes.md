@@ -1,5 +1,7 @@
 # Charging for long answers and large votes
 
+The pacing of large votes and long answers, and the test for a flood, were replaced by [One design for flow control](one-flow-control.md).
+
 ## The problem
 
 Seven attacks [still made](what-a-quiet-tenant-waits-for.md) a quiet tenant's p99 over three times longer. The drill also had no attack

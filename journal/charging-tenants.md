@@ -1,7 +1,8 @@
 # Charging tenants at the edge
 
-Batchers now limit only the tenants that flood them. [That entry](heavy-or-flooding.md) replaces what this one says about rates,
-and has latencies from a quiet machine.
+Tenants' accounts and rates were replaced by [One design for flow control](one-flow-control.md).
+
+[A later entry](heavy-or-flooding.md) has latencies from a quiet machine.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Failover, overload and full disks
 
+The pressure signal and the throttle under "Overload" were replaced by [One design for flow control](one-flow-control.md).
+
 The fault tests allow a minute to recover, so they cannot tell 0.3 s from 30 s. `gridlog drill`
 measures it. All figures are from one 32-core machine that was busy with other work (load average 100
 to 190), with the drills at a raised priority. Each is from one run, so they are rough.

@@ -1,6 +1,6 @@
 # Telling a heavy tenant from a flood
 
-[The user's page](../docs/security.md#sharing-between-tenants) has the rules. This is why they are so.
+Replaced by [One design for flow control](one-flow-control.md).
 
 ## The problem
 

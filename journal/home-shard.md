@@ -1,5 +1,7 @@
 # The shard of the home partition as a bottleneck
 
+The budgets that paced transfers were replaced by [One design for flow control](one-flow-control.md).
+
 ## The problem
 
 On 71 virtual machines, one volume of 2 billion files on 12 shards carried 3.9 million operations a second with

@@ -1,6 +1,8 @@
 # The read budget
 
-[The user's page](../docs/read-budget.md) has the rules. This is why they are so.
+The budget that followed the length of a round, and the lowering of a tenant's rate at the batchers, were replaced by [One design for flow control](one-flow-control.md).
+
+[The user's page](../docs/flow-control.md#reads) has the present rules.
 
 ## The problem
 

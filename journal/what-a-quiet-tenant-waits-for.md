@@ -1,5 +1,7 @@
 # What a quiet tenant waits for
 
+The delayed receipts, a flood's short bursts and a newcomer's allowance were replaced by [One design for flow control](one-flow-control.md).
+
 ## The problem
 
 Ten attacks of `gridlog drill hostile-tenant` [still made](heavy-or-flooding.md#what-is-left) a quiet tenant's p99 more than three

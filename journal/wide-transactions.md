@@ -1,5 +1,7 @@
 # Wide transactions, and the first whole drill
 
+The rate for large votes and the charge for handshakes were replaced by [One design for flow control](one-flow-control.md).
+
 ## The problem
 
 A rename with 448 participants [made](charging-for-votes.md) a quiet tenant's p99 29 to 96 times longer, and five other attacks missed

@@ -23,7 +23,7 @@ OWN_HOSTS_PORT = 7600
 # What a node may be given at each start. `session_ttl_s` must be ignored.
 MIXED_SETTINGS = {
     "patience_ms": [20, 50, 100, 200, 400], "messages_per_second": [2000, 20_000, 100_000],
-    "shared_queue_delay_us": [100, 1000, 20_000], "trim_slack_s": [1, 2, 5], "lanes": [1, 2, 3, 5],
+    "quantum_us": [100, 1000, 20_000], "trim_slack_s": [1, 2, 5], "lanes": [1, 2, 3, 5],
     "memory_limit_mib": [512, 900, 4096], "journal_floor_kib": [64, 512, 8192], "feed_mib": [64, 256],
     "session_ttl_s": [1, 5, 90, 10_000], "short_path": ["true", "false"],
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use std::{fs, io};
 
 use gridlog_protocol::{
-    ClusterId, ClusterSettings, Generation, GenesisHash, MachineId, Membership, Role, Settings,
-    Slot,
+    ClusterId, ClusterSettings, Cost, Generation, GenesisHash, MachineId, Membership, Role,
+    Settings, Slot,
 };
 use serde::{Deserialize, Serialize};
 
@@ -55,7 +55,9 @@ pub struct Tuning {
     pub patience_ms: u64,
     pub messages_per_second: u32,
     pub short_path: bool,
-    pub shared_queue_delay_us: u64,
+    pub quantum_us: u64,
+    /// Ignored. Earlier builds wrote it to every file.
+    pub shared_queue_delay_us: Option<u64>,
     /// Ignored: the session TTL is in the log. Earlier releases wrote it here, so it is accepted,
     /// and [`Config::ignored_setting`] warns of it.
     pub session_ttl_s: Option<u64>,
@@ -181,7 +183,7 @@ impl Config {
             patience: Duration::from_millis(self.tuning.patience_ms),
             messages_per_second: self.tuning.messages_per_second,
             short_path: self.tuning.short_path,
-            shared_queue_delay: Duration::from_micros(self.tuning.shared_queue_delay_us),
+            quantum: Cost::from_micros(self.tuning.quantum_us.max(1)),
             trim_slack: Duration::from_secs(self.tuning.trim_slack_s),
             trust_disks: self.tuning.trust_disks,
             ..Settings::default()
@@ -216,7 +218,8 @@ impl Default for Tuning {
             patience_ms: settings.patience.as_millis() as u64,
             messages_per_second: settings.messages_per_second,
             short_path: settings.short_path,
-            shared_queue_delay_us: settings.shared_queue_delay.as_micros() as u64,
+            quantum_us: settings.quantum.as_nanos() / 1000,
+            shared_queue_delay_us: None,
             session_ttl_s: None,
             trim_slack_s: settings.trim_slack.as_secs(),
             trust_disks: settings.trust_disks,

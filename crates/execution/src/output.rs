@@ -140,7 +140,7 @@ impl Output {
         answer: &[u8],
     ) {
         self.sampler.on_query(query.partition, query.bytes, work + answer.len() as Cost);
-        self.accounts.charge_read(account, work, RESPONSE_OVERHEAD_BYTES + answer.len());
+        self.accounts.charge(account, work, RESPONSE_OVERHEAD_BYTES + answer.len());
         self.answer(query.reply_to, Ok(answer));
     }
 
@@ -153,7 +153,7 @@ impl Output {
         (log, position, index): (Option<LogId>, Position, u16),
         part: &[u8],
     ) {
-        self.accounts.charge_read(account, work, RESPONSE_OVERHEAD_BYTES + part.len());
+        self.accounts.charge(account, work, RESPONSE_OVERHEAD_BYTES + part.len());
         self.respond(to, &Response::Part { tag: to.tag, log, position, index, part });
     }
 

@@ -231,12 +231,6 @@ pub trait StateMachine: Clone + Send + Sync + 'static {
         0
     }
 
-    /// Whether a transaction is the service's own upkeep, which no tenant can send. The large votes
-    /// of any other are paced while several tenants are active.
-    fn is_maintenance(_command: &[u8]) -> bool {
-        false
-    }
-
     /// Answers a group of queries in order. It calls `answer` with each query's index and exactly
     /// what [`read`](Self::read) would give, and stops when `answer` breaks. Override it if
     /// [`prefetch`](Self::prefetch) already does most of the work of a read.

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use gridlog_protocol::access::Credentials;
-use gridlog_protocol::tenants::{Charge, Cost, Served, Turn};
+
 use gridlog_protocol::wire::message::Envelope;
-use gridlog_protocol::{ConnId, NodeId, Principal};
+use gridlog_protocol::{ConnId, Cost, NodeId, Served, Stage};
 use gridlog_replica::Host;
 use gridlog_transport::Handler;
 use gridlog_transport::tls::Holder;
@@ -35,24 +35,12 @@ impl Handler for Edge {
         self.host.on_client_open(conn, credentials);
     }
 
-    fn next_turn(&mut self, tenant: Principal) -> Turn {
-        self.host.next_turn(tenant)
-    }
-
     fn on_client_backlog(&mut self, wait: Duration) {
-        self.host.on_client_backlog(wait);
+        self.host.cx.time(Stage::SocketWait, wait);
     }
 
     fn on_client_requests(&mut self, conn: ConnId, requests: &mut &[u8], budget: Cost) -> Served {
         self.host.on_client_requests(conn, requests, budget, |process| self.gauges.read(process))
-    }
-
-    fn charge(&mut self, tenant: Principal, charge: Charge) {
-        self.host.charge(tenant, charge);
-    }
-
-    fn on_answers_unread(&mut self, tenant: Principal) {
-        self.host.on_answers_unread(tenant);
     }
 
     fn on_client_close(&mut self, conn: ConnId) {

@@ -133,15 +133,17 @@ fn listen(
         return Err(NodeError::Insecure(address));
     }
     let clients = ClientLimits::of(member);
-    let io_threads = (config.tuning.io_threads).filter(|_| {
-        member.roles.contains(&Role::Batcher) || member.roles.contains(&Role::Unbatcher)
-    });
+    let is_edge = member.roles.contains(&Role::Batcher) || member.roles.contains(&Role::Unbatcher);
+    let io_threads = config.tuning.io_threads.filter(|_| is_edge);
+    let usual = Limits::new(socket_budget(member), config.settings().patience);
     let limits = Limits {
         io_threads: io_threads.unwrap_or_else(|| Share::of(me, membership).io_threads),
         clients: clients.connections.filter(|_| tls.is_some()).unwrap_or(usize::MAX),
         tenant_bytes: clients.tenant_bytes,
         all_clients_bytes: clients.all_bytes,
-        ..Limits::new(socket_budget(member), config.settings().patience)
+        // Elsewhere clients have only the membership and the status to ask for.
+        client_rest_factor: if is_edge { 0 } else { 19 },
+        ..usual
     };
     let identity = Identity {
         cluster: config.cluster,

@@ -46,8 +46,6 @@ pub struct Limits {
 
     /// The size that a transfer aims for.
     pub transfer_bytes: u32,
-    /// How fast transfers may bring entries to, from or through a shard that keeps up.
-    pub bytes_per_second: u64,
 }
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -69,7 +67,6 @@ impl Limits {
         keep_other_boundary: MINUTE.saturating_mul(60),
         move_allowance_period: MINUTE.saturating_mul(10),
         transfer_bytes: 384 << 10,
-        bytes_per_second: 24 << 20,
     };
 
     /// For tests. A few files are too many for a partition, and anything is small enough to merge,

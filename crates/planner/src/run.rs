@@ -92,7 +92,7 @@ impl Planner {
     async fn round(&mut self, env: &impl Observer, shared: &Shared) -> Round {
         env.sleep(self.limits().round).await;
         let Some(statistics) = env.statistics().await else { return Round::Planned(Vec::new()) };
-        shared.pace.borrow_mut().observe(&statistics);
+
         self.mode = Some(statistics.membership.settings.auto_split());
         let (limits, mut view) = (self.limits(), View::of(&statistics));
         let is_paused = self.mode == Some(AutoSplit::Paused);

@@ -18,13 +18,11 @@ use crate::wire::status::ProcessStatus;
 use crate::wire::value::Stamp;
 use crate::{
     ConnId, Epoch, Incarnation, LogId, Member, Membership, NodeId, Note, Role, Settings, Ticket,
-    Time, codec,
+    Time, codec, timeouts,
 };
 
 const PATIENCE_IN_ROUND_TRIPS: u32 = 3;
 const MOST_STRETCH: u32 = 20;
-/// How long a message from a later epoch keeps a node out of the elections of its own.
-const ABSTENTION_PATIENCES: u32 = 10;
 
 /// Something for the driver to do.
 #[derive(Debug)]
@@ -176,8 +174,7 @@ impl Context {
     /// new membership may have died, and then only an election can find it.
     pub(crate) fn has_heard_of_later_epoch(&self) -> bool {
         let (epoch, heard) = self.later_epoch;
-        epoch > self.membership.epoch
-            && self.now.since(heard) < self.settings.patience * ABSTENTION_PATIENCES
+        epoch > self.membership.epoch && self.now.since(heard) < timeouts::abstention(self)
     }
 
     /// Asks for another poll straight away.
@@ -211,12 +208,6 @@ impl Context {
     pub fn patience(&self) -> Duration {
         let configured = self.settings.patience;
         (self.round_trip * PATIENCE_IN_ROUND_TRIPS).clamp(configured, configured * MOST_STRETCH)
-    }
-
-    /// The longest queue that a flooding tenant may keep up beside others. Where round trips are
-    /// long, every request takes long, and a short queue harms nobody.
-    pub(crate) fn shared_queue_delay(&self) -> Duration {
-        self.settings.shared_queue_delay.max(self.round_trip)
     }
 
     /// Takes the round trip to the quickest of some peers. One long one, as after a pause of this
@@ -254,6 +245,10 @@ impl Context {
 
     pub fn note_many(&mut self, note: Note, times: u64) {
         self.counts[note as usize] += times;
+    }
+
+    pub fn count(&self, note: Note) -> u64 {
+        self.counts[note as usize]
     }
 
     pub fn counts(&self) -> impl Iterator<Item = (Note, u64)> + '_ {

@@ -20,7 +20,7 @@ pub enum Stage {
     ReadRound,
     /// At an acceptor, one append to the vote log with its sync.
     VoteSync,
-    /// Where clients connect, an estimate of how long requests had waited in their socket.
+    /// Where clients connect, how long a socket that had requests waited for its turn to be read.
     SocketWait,
     /// At a replica, from the arrival of a batch of reads until the lanes are given it. Mostly it
     /// waits for the slot that is its watermark.

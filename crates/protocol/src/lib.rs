@@ -16,7 +16,7 @@
 
 mod acceptor;
 mod batcher;
-mod flow;
+
 mod host;
 mod leader;
 mod learner;
@@ -25,6 +25,7 @@ mod peers;
 mod proxy;
 mod rendezvous;
 mod survey;
+mod throughput;
 mod unbatcher;
 
 pub mod access;
@@ -44,11 +45,12 @@ pub mod membership;
 pub mod memory;
 pub mod note;
 pub mod placement;
+pub mod price;
 pub mod settings;
-pub mod tenants;
+
 #[doc(hidden)]
 pub mod testing;
-pub mod time;
+
 pub mod timeouts;
 pub mod wire;
 
@@ -57,12 +59,13 @@ pub use context::{Context, Effect};
 pub use generation::Generation;
 pub use genesis::GenesisHash;
 pub use grid::Grid;
+pub use gridlog_flow::{Cost, Time};
 pub use gridlog_machine::{
     Growth, MAX_PARTICIPANTS, MachineId, MachineMismatch, Moment, NodeId, Participant,
     Participants, PartitionId, Position, Reading, Route, Rules, StateMachine, codec,
     transact_without_log, uneven,
 };
-pub use host::{Host, ReplicaContext, ReplicaRole};
+pub use host::{Host, ReplicaContext, ReplicaRole, Served};
 pub use ids::*;
 pub use latency::Stage;
 pub use learner::Learner;
@@ -71,4 +74,3 @@ pub use membership::{Member, Membership, Role};
 pub use note::Note;
 pub use placement::{PartitionSet, Placement, ShardMap};
 pub use settings::Settings;
-pub use time::Time;

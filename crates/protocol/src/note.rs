@@ -10,11 +10,10 @@ pub enum Note {
     MembershipsLearned,
     RequestsDenied,
     MessagesDenied,
-    TenantsHeldBack,
-    TenantsLimited,
     // Batcher
     WritesAdmitted,
     ReadsAdmitted,
+    RequestsHeld,
     RequestsRefused,
     WritesRefusedForResults,
     OldestWritesReserved,

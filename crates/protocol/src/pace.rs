@@ -17,7 +17,7 @@
 
 use std::time::Duration;
 
-use crate::{Context, Time};
+use crate::{Context, Time, timeouts};
 
 /// A pause is at least this many times the usual lateness.
 const PAUSE_IN_LATENESSES: u32 = 16;
@@ -53,7 +53,7 @@ impl Pace {
     }
 
     pub fn spend(&mut self, messages: usize, round_trip: Duration, cx: &Context) {
-        let longest = cx.settings.patience / 32;
+        let longest = timeouts::longest_pause_for_cpu(cx);
         // An urgent send that goes early tells nothing of lateness.
         if !self.is_awaited || cx.now >= self.next {
             let late =
@@ -61,7 +61,7 @@ impl Pace {
             self.lateness = (self.lateness * (MEMORY - 1) + late.min(longest)) / MEMORY;
         }
         let for_cpu = (self.lateness * PAUSE_IN_LATENESSES).min(longest);
-        let for_network = round_trip.min(cx.patience() / 50);
+        let for_network = round_trip.min(timeouts::longest_pause_for_round_trip(cx));
         let cost = Duration::from_secs(messages as u64) / cx.settings.messages_per_second.max(1);
         self.paid = cx.now + cost;
         self.next = cx.now + cost.max(for_network).max(for_cpu);
@@ -69,11 +69,11 @@ impl Pace {
     }
 
     /// Lengthens the pause that [`Self::spend`] has begun, for `messages` that cross the network.
-    /// This only trades the median for the tail, so it stops at a twentieth of the patience.
+    /// This only trades the median for the tail, so it has a limit.
     pub fn spend_on_network(&mut self, messages: usize, cx: &Context) {
         let cost = Duration::from_secs(messages as u64 * NETWORK_COST)
             / cx.settings.messages_per_second.max(1);
-        self.next = self.next.max(cx.now + cost.min(cx.settings.patience / 20));
+        self.next = self.next.max(cx.now + cost.min(timeouts::longest_pause_for_network(cx)));
     }
 }
 

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use crate::memory::Budget;
+use crate::{Cost, price};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Settings {
@@ -17,21 +18,31 @@ pub struct Settings {
     /// Whether a proxy leader sends a payload out while it asks for the slot. That saves a write two
     /// crossings of the network, and costs the acceptors a message to every replica.
     pub short_path: bool,
-    /// While several tenants are active, those whose requests meet a longer queue than this are
-    /// slowed down. A longer one gives heavy tenants more throughput, and light ones more latency.
-    pub shared_queue_delay: Duration,
+    /// How much of one tenant's reads a lane answers before the others have their turns. A larger
+    /// one is more efficient, and a smaller one makes a flood delay other tenants less.
+    pub quantum: Cost,
     /// How long trimming waits for a replica that is down or behind, while there is room.
     pub trim_slack: Duration,
     /// Take it that no acceptor's disk is ever rolled back, as classic Paxos does.
     pub trust_disks: bool,
     /// A shard refuses to grow once a replica's state takes this much memory.
     pub state_limit_bytes: u64,
-    /// How much of one tenant's answers may be on the way from a replica to an unbatcher, while
-    /// there are other tenants. Their answers wait for that much to cross the link.
+    /// How much of one tenant's answers may be on the way from a replica to an unbatcher.
+    /// Other tenants' answers may wait for that much to cross the link.
     pub answer_window_bytes: u64,
 }
 
 impl Settings {
+    /// How many bytes of the log are one quantum of work. Windows and budgets are multiples of this.
+    pub fn quantum_bytes(&self) -> usize {
+        (self.quantum / price::RECORD_BYTE).max(2)
+    }
+
+    /// How many bytes of resends a batcher or a replica may save up for.
+    pub fn resend_burst_bytes(&self) -> usize {
+        self.quantum_bytes() * 8
+    }
+
     /// The sizes that follow from the limit on a replica's state.
     pub fn memory_budget(&self) -> Budget {
         Budget { state_bytes: self.state_limit_bytes }
@@ -55,11 +66,11 @@ impl Default for Settings {
             patience: Duration::from_millis(100),
             messages_per_second: 20_000,
             short_path: true,
-            shared_queue_delay: Duration::from_micros(500),
+            quantum: Cost::from_micros(1000),
             trim_slack: Duration::from_secs(20),
             trust_disks: false,
             state_limit_bytes: u64::MAX,
-            answer_window_bytes: 512 << 10,
+            answer_window_bytes: 2 << 20,
         }
     }
 }

@@ -1,11 +1,24 @@
-//! The timeouts that must fit another node's timers.
+//! Every timeout has a name, and is defined here.
 //!
-//! Most timeouts are multiples of [`Context::patience`], and wait for the answer to a request that
-//! the same node sent. Those here wait for something that another node does at its own pace. Each
-//! node has its own `patience_ms`, so they must work for any two values of it.
+//! Most are multiples of [`Context::patience`], and wait for the answer to a request that the same
+//! node sent. The submodules list those by role. Others wait for something that another node does at
+//! its own pace. Each node has its own `patience_ms`, so those must work for any two values of it.
+
+mod batcher;
+mod leader;
+mod peers;
+mod proxy;
+mod replica;
 
 use std::time::Duration;
 
+use gridlog_flow::Backoff;
+
+pub(crate) use self::batcher::*;
+pub(crate) use self::leader::*;
+pub(crate) use self::peers::*;
+pub(crate) use self::proxy::*;
+pub use self::replica::*;
 use crate::{Context, NodeId};
 
 /// Something that one node keeps repeating, and that another forgets unless it is repeated.
@@ -183,5 +196,61 @@ pub(crate) fn short_path_trial_period(cx: &Context) -> Duration {
 
 /// How often a leader checks that it could still win an election.
 pub(crate) fn quorum_check_period(cx: &Context) -> Duration {
+    cx.patience() * 10
+}
+
+/// The queue that a resource aims for while it is overloaded and tenants share it.
+pub(crate) fn queue_target(cx: &Context) -> Duration {
+    cx.patience() / 20
+}
+
+/// How often a batcher looks for held requests that have waited too long.
+pub(crate) fn shedding_period(cx: &Context) -> Duration {
+    cx.settings.patience / 10
+}
+
+/// Once a batch has waited this long while nothing is logged, there is an outage and not a failover.
+pub(crate) fn log_outage(cx: &Context) -> Duration {
+    cx.patience() * 10
+}
+
+/// The same for reads that wait for their watermark.
+pub(crate) fn read_quorum_outage(cx: &Context) -> Duration {
+    cx.patience() * 10
+}
+
+/// A proxy leader that has logged nothing for this long has stalled, if a batch takes `latency`.
+pub(crate) fn proxy_stall(latency: Duration, cx: &Context) -> Duration {
+    cx.patience() / 2 + latency.min(cx.patience() * 5)
+}
+
+/// When a batcher sends a batch again to a proxy leader that seems well, and so can tell a repeat.
+pub(crate) fn batch_resend(cx: &Context) -> Backoff {
+    Backoff { first: cx.patience() * 4, longest: cx.patience() * 20 }
+}
+
+/// How often a replica looks for transactions' votes that have not reached the log. The longest
+/// period still allows two repeats before a transaction times out.
+pub fn vote_repeat(cx: &Context) -> Backoff {
+    Backoff { first: cx.patience() / 2, longest: cx.patience() * 2 }
+}
+
+/// How often lanes look at the reads that wait for a full window, to refuse those that are overdue.
+pub fn deferred_read_check(cx: &Context) -> Duration {
+    cx.patience() / 4
+}
+
+/// How often a replica asks again for the receipt of a full window.
+pub fn receipt_repeat(cx: &Context) -> Duration {
+    cx.patience() / 2
+}
+
+/// How long it remembers a window that carries nothing.
+pub fn idle_channel_lifetime(cx: &Context) -> Duration {
+    cx.settings.patience * 50
+}
+
+/// For how long after a late vote a replica keeps its longer period, and the proxy that it turned to.
+pub fn vote_lateness_memory(cx: &Context) -> Duration {
     cx.patience() * 10
 }

@@ -15,7 +15,7 @@ use gridlog_protocol::wire::status::{ReplicaStatus, Status};
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{
     ConnId, Context, Epoch, Learner, LogId, NodeId, Note, PartitionId, ReplicaRole, ShardId, Slot,
-    Tag, Time,
+    Tag, Ticket, Time,
 };
 
 use crate::catch_up::CatchUp;
@@ -128,7 +128,7 @@ impl ReplicaRole for Replica {
             reads: Reads::default(),
             budgets: Budgets::default(),
             state_hashes: StateHashes::default(),
-            submitter: Submitter::default(),
+            submitter: Submitter::new(cx),
             second_answers: SecondAnswers::default(),
             tenants: TenantMemory::default(),
             catch_up_source: CatchUpSource::default(),
@@ -186,7 +186,7 @@ impl ReplicaRole for Replica {
                 self.on_read(read, cx);
             }
             ToReplica::ActiveProxies(active) => self.submitter.on_active_proxies(&active, cx),
-            ToReplica::Ping { sent } => self.on_ping(from, sent, cx),
+            ToReplica::Ping { sent, usage } => self.on_ping(from, sent, &usage, cx),
             ToReplica::StateHashes(state_hashes) if is_peer => {
                 self.state_hashes.on_theirs(from, state_hashes, self.shard, cx)
             }
@@ -220,6 +220,10 @@ impl ReplicaRole for Replica {
         let is_fit = matches!(self.state, State::Loaded) && self.state_hashes.is_sound();
         let question = is_fit.then_some(question);
         self.catch_up_source.on_order(operator, question, cx);
+    }
+
+    fn on_logged(&mut self, ticket: Ticket, cx: &Context) {
+        self.submitter.on_logged(ticket, cx);
     }
 
     fn samples_of(&self, partition: PartitionId) -> Vec<Sample> {

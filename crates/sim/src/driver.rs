@@ -87,9 +87,22 @@ impl Caller {
 
 impl Driver {
     pub fn new(index: usize, caller: Caller, options: Options, env: &mut Env) -> Driver {
+        Driver::placed(index, caller, options, false, env)
+    }
+
+    /// With `has_sidecar`, it is on the same host as every sidecar.
+    pub fn placed(
+        index: usize,
+        caller: Caller,
+        options: Options,
+        has_sidecar: bool,
+        env: &mut Env,
+    ) -> Driver {
         let first = env.scenario.first.nodes.values().map(|node| node.address.clone());
         let seeds = first.chain([SERVICE_NAME.into()]).collect();
-        let directory = Arc::new(Directory::new(Some(CLUSTER), seeds, draw_settings(env)));
+        let directory = Directory::new(Some(CLUSTER), seeds, draw_settings(env));
+        let directory =
+            Arc::new(if has_sidecar { directory.with_sidecars(|_| true) } else { directory });
         let session = Session::new(directory.clone(), options, env.rng.random());
         let session = session.acting_for(caller.acting_for());
         let (conns, done) = Default::default();

@@ -19,6 +19,7 @@ use crate::network::{Network, Topic};
 use crate::oracle::{Oracle, Tree};
 use crate::scenario::Scenario;
 use crate::scripts::Backup;
+use crate::service::{Resource, Service};
 use crate::stranding::{self, Stranded};
 
 /// The production default. Simulated time is free, so there is no need to scale it.
@@ -55,7 +56,8 @@ pub struct Env {
     pub fingerprint: u64,
     /// Kept only for a census.
     pub traffic: Option<Traffic>,
-    is_tracing: bool,
+    pub service: Option<Service>,
+    pub is_tracing: bool,
 }
 
 impl Env {
@@ -79,6 +81,7 @@ impl Env {
             counts: BTreeMap::new(),
             fingerprint: 0,
             traffic: None,
+            service: scenario.judges_service.then(Service::default),
             is_tracing,
             scenario,
         }
@@ -146,8 +149,9 @@ impl Env {
         if stranding::intercept(from, to, &envelope.message, self) {
             return self.trace(format_args!("{from} -x {to} {envelope:?}"));
         }
+        let Some(leaves) = self.transmit(from, to, &envelope.message, bytes.len()) else { return };
         let [first, second] =
-            self.network.arrivals(from, to, Topic::of(&envelope.message), self.now, &mut self.rng);
+            self.network.arrivals(from, to, Topic::of(&envelope.message), leaves, &mut self.rng);
         if first.is_none() {
             self.trace(format_args!("{from} -x {to} {envelope:?}"));
         }
@@ -157,6 +161,30 @@ impl Env {
         if let Some(at) = first {
             self.agenda.add(at, Event::Arrival(to, Packet::Message(from, bytes)));
         }
+    }
+
+    /// When a message has left its sender, or `None` if it was dropped because the link is full.
+    fn transmit(
+        &mut self,
+        from: NodeId,
+        to: NodeId,
+        message: &Message,
+        bytes: usize,
+    ) -> Option<Time> {
+        let Some(Service { costs, links, meter, .. }) = &mut self.service else {
+            return Some(self.now);
+        };
+        meter.on_sent(bytes);
+        if !message.is_bulky() {
+            return Some(self.now);
+        }
+        let takes = costs.of_transmission(bytes, matches!(message, Message::Acceptor(_)));
+        meter.on_busy(Resource::Link(from, to), takes);
+        links.transmit((from, to), takes, self.now).inspect(|&end| meter.on_working(self.now, end))
+    }
+
+    pub fn service(&mut self) -> &mut Service {
+        self.service.as_mut().expect("this world judges service")
     }
 
     pub fn consider_ambush(&mut self, node: NodeId, zeal: f64) {

@@ -25,6 +25,7 @@ mod node;
 mod oracle;
 mod scenario;
 mod scripts;
+mod service;
 mod settings;
 mod stranding;
 mod stutter;
@@ -41,6 +42,7 @@ pub use episodes::{
     simulate_revival, simulate_runaway_changes, simulate_transaction_overload,
 };
 pub use oracle::{Promise, Violation};
+pub use service::{simulate_collapse, simulate_service};
 pub use stutter::{Stutter, simulate_stutter};
 pub use tree::simulate_tree;
 pub use world::{Run, simulate, simulate_slow, simulate_upkeep};

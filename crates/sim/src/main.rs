@@ -5,7 +5,10 @@ use std::time::Instant;
 use std::{panic, thread};
 
 use clap::Parser;
-use gridlog_sim::{Campaign, Simulation, census, current_seed, run_seeds, simulate, simulate_tree};
+use gridlog_sim::{
+    Campaign, Simulation, census, current_seed, run_seeds, simulate, simulate_collapse,
+    simulate_service, simulate_tree,
+};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -25,6 +28,12 @@ struct Args {
     /// Run the namespace, with its tree splitting and merging all the time
     #[arg(long)]
     tree: bool,
+    /// Give the machines finite capacity, and judge recovery, liveness, overload and fairness
+    #[arg(long, conflicts_with = "tree")]
+    service: bool,
+    /// With --service, fail only where more than half of the load is lost
+    #[arg(long, requires = "service")]
+    collapse: bool,
     /// Replay this seed alone
     #[arg(long, conflicts_with_all = ["seeds", "from", "threads"])]
     seed: Option<u64>,
@@ -36,9 +45,21 @@ struct Args {
     census: Option<usize>,
 }
 
+impl Args {
+    /// The kind of world to run, and the flag that chooses it.
+    fn world(&self) -> (Simulation, &'static str) {
+        match (self.tree, self.service) {
+            (true, _) => (simulate_tree, "--tree "),
+            (_, true) if self.collapse => (simulate_collapse, "--service --collapse "),
+            (_, true) => (simulate_service, "--service "),
+            _ => (simulate, ""),
+        }
+    }
+}
+
 fn main() -> ExitCode {
     let args = Args::parse();
-    let simulate = if args.tree { simulate_tree } else { simulate };
+    let (simulate, _) = args.world();
     let passed = match (args.seed, args.census) {
         (Some(seed), _) => replay(simulate, seed, args.trace),
         (None, Some(nodes)) => count(nodes),
@@ -72,8 +93,7 @@ fn explore(simulate: Simulation, args: &Args) -> bool {
         run_seeds(simulate, args.from..args.from.saturating_add(args.seeds), threads, report);
     println!("{campaign}, in {:.1?} on {threads} threads", began.elapsed());
     if let Some(first) = campaign.failed.first() {
-        let tree = if args.tree { "--tree " } else { "" };
-        println!("replay one with: {tree}--seed {} --trace", first.seed);
+        println!("replay one with: {}--seed {} --trace", args.world().1, first.seed);
     }
     campaign.failed.is_empty()
 }

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use gridlog_metadata::Namespace;
 use gridlog_protocol::{
     Epoch, Grid, MachineId, Member, Membership, NodeId, Placement, Role, Settings, ShardId, Slot,
     Time,
@@ -78,6 +79,8 @@ pub struct Scenario {
     pub uses_namespace: bool,
     /// Set if the cluster runs the namespace itself, and splits its tree. See [`crate::tree`].
     pub tree: Option<TreeScenario>,
+    /// Whether its machines have finite capacity. See [`crate::service`].
+    pub judges_service: bool,
     /// The actors besides the ordinary clients.
     pub scripts: Vec<ScriptKind>,
     /// The most memory that a replica gives to the change feed. `None` is enough for every change.
@@ -138,6 +141,7 @@ impl Scenario {
             partitions: rng.random_range(2..=6),
             uses_namespace: rng.random_bool(0.15),
             tree: None,
+            judges_service: false,
             scripts: draw_scripts(rng),
             feed_bytes: pick(rng, [None, None, Some(600), Some(12_000)]),
             slow_upload_chance: 0.05,
@@ -182,6 +186,7 @@ impl Scenario {
             partitions: 4 * shards,
             uses_namespace: false,
             tree: None,
+            judges_service: false,
             scripts: Vec::new(),
             feed_bytes: None,
             slow_upload_chance: 0.0,
@@ -198,7 +203,11 @@ impl Scenario {
     }
 
     pub fn machine(&self) -> MachineId {
-        if self.tree.is_some() { MachineId::of::<Spy>() } else { MachineId::of::<Chain>() }
+        match self.tree {
+            Some(_) => MachineId::of::<Spy>(),
+            None if self.judges_service => MachineId::of::<Namespace>(),
+            None => MachineId::of::<Chain>(),
+        }
     }
 
     /// How many clients and scripts there are.
@@ -234,7 +243,7 @@ pub fn enrol(membership: &mut Membership, roles: &[Role], shard: Option<ShardId>
     id
 }
 
-fn unstaffed(shards: u16, write_quorum: usize, plain: bool) -> Membership {
+pub fn unstaffed(shards: u16, write_quorum: usize, plain: bool) -> Membership {
     Membership {
         log: None,
         epoch: Epoch::default(),

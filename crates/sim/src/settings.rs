@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use gridlog_protocol::{ClusterSettings, Setting, Settings};
+use gridlog_protocol::{ClusterSettings, Cost, Setting, Settings};
 use gridlog_replica::{ReadLimits, Tuning};
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -32,7 +32,8 @@ pub fn draw_settings(env: &mut Env) -> Settings {
         patience: draw_patience(rng),
         messages_per_second: pick(rng, [500, 2_000, 20_000]),
         short_path: rng.random_bool(0.8) && usual.short_path,
-        shared_queue_delay: Duration::from_micros(pick(rng, [100, 1_000, 10_000])),
+        // With the smallest, grants are so low that a simulated client's few requests are held.
+        quantum: Cost::from_nanos(pick(rng, [1_000, 100_000, 1_000_000])),
         trim_slack: pick(rng, [usual.trim_slack, usual.trim_slack, Duration::ZERO, PATIENCE * 200]),
         // No disk is rolled back in a scenario in which some node may trust its own.
         trust_disks: usual.trust_disks && rng.random_bool(0.8),

@@ -5,7 +5,7 @@ use std::fmt::Write;
 use std::time::Duration;
 
 use gridlog_protocol::grid::Standing;
-use gridlog_protocol::{NodeId, Slot, Time};
+use gridlog_protocol::{NodeId, Note, Slot, Time};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -175,6 +175,11 @@ impl World {
         env.count("settings_changed", changed as u64);
         env.count("moves_finished", moves);
         Ok(Run { counts: env.counts, fingerprint: env.fingerprint })
+    }
+
+    /// How often the nodes that are up have noted something.
+    pub fn total(&self, note: Note) -> u64 {
+        self.nodes.values().map(|node| node.count(note)).sum()
     }
 
     /// Adds the nodes' notes to the counts.

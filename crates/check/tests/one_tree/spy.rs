@@ -217,10 +217,6 @@ impl StateMachine for Spy {
         Namespace::extra_work(vote)
     }
 
-    fn is_maintenance(command: &[u8]) -> bool {
-        Namespace::is_maintenance(split(command).1)
-    }
-
     /// Goes through [`read`](Self::read), which runs both of the namespace's paths.
     fn read_all(
         readings: &[Reading<'_, Spy>],

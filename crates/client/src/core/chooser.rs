@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
+use gridlog_flow::Backoff;
 use gridlog_protocol::{NodeId, Role, Time};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::backoff::doubled;
 use super::directory::View;
 use super::link::Link;
 use super::pair::{Choice, Pair};
@@ -87,14 +87,14 @@ impl Chooser {
         if !view.sidecars.is_empty() {
             // Only a sidecar that keeps failing after it has come back is tried less often.
             self.exiles = self.exiles.saturating_add(came_home.is_some().into());
-            let stay = doubled(patience * FIRST_SIDECAR_HOMING, self.exiles.saturating_sub(1));
-            return Some(stay.min(patience * SIDECAR_HOMING));
+            let (first, longest) = (patience * FIRST_SIDECAR_HOMING, patience * SIDECAR_HOMING);
+            return Some(Backoff { first, longest }.after(self.exiles.saturating_sub(1)));
         }
         // A home is chosen because it is cheaper, and those that a stall drove out of theirs
         // can keep a full cluster overloaded. So they soon try to go back, and then less often.
-        let soonest = doubled(patience * FIRST_HOMING, self.exiles);
+        let soonest = Backoff { first: patience * FIRST_HOMING, longest }.after(self.exiles);
         self.exiles = self.exiles.saturating_add(1);
-        Some(if self.home.is_some() || may_find_sidecar { soonest.min(longest) } else { longest })
+        Some(if self.home.is_some() || may_find_sidecar { soonest } else { longest })
     }
 
     fn choose_despite(

@@ -40,6 +40,8 @@ pub struct Link {
     /// When the last ping was sent, and whether its answer is still to come.
     pub(super) pinged: Time,
     pub(super) awaits_pong: bool,
+    /// When a ping was last answered.
+    pub(super) answered: Time,
     /// How long the last ping took, and how many in a row have been slow.
     pub(super) round_trip: Duration,
     pub(super) slow_pongs: u32,
@@ -71,6 +73,7 @@ impl Dialler {
             heard: now,
             pinged: now,
             awaits_pong: false,
+            answered: now,
             round_trip: Duration::ZERO,
             slow_pongs: 0,
         };
@@ -140,7 +143,7 @@ impl Link {
     pub(super) fn on_welcome(&mut self, tag: Tag, welcome: Welcome, slow: Duration, now: Time) {
         self.welcome = Some(welcome);
         if tag == NO_TAG && std::mem::take(&mut self.awaits_pong) {
-            self.round_trip = now.since(self.pinged);
+            (self.answered, self.round_trip) = (now, now.since(self.pinged));
             // A sidecar is slow when its host is short of CPU, and TCP would only take more of that.
             let is_slow = self.round_trip > slow && !self.is_local;
             self.slow_pongs = if is_slow { self.slow_pongs + 1 } else { 0 };

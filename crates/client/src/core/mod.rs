@@ -17,6 +17,7 @@ mod pair;
 mod parts;
 mod requests;
 mod scout;
+mod send_window;
 mod shelf;
 mod spacing;
 mod steering;
@@ -27,7 +28,7 @@ use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gridlog_protocol::wire::frontend::Response;
+use gridlog_protocol::wire::frontend::{Refusal, Response};
 use gridlog_protocol::{ClientId, NodeId, Principal, Time, codec};
 
 use self::alarm::Alarm;
@@ -198,7 +199,7 @@ impl Session {
         mut on_done: impl FnMut(Token, Result<&[u8], Failure>),
     ) -> Time {
         let mut alarm = Alarm::at(now);
-        self.requests.admit(now, &mut on_done);
+        self.requests.admit(self.steering.placement(), now, &mut on_done);
         if now >= self.requests.next_sweep() {
             let oldest_attempt = self.requests.sweep(now, &mut on_done);
             self.steering.release_retired(oldest_attempt);
@@ -216,6 +217,7 @@ impl Session {
         let has_lost_sidecar = self.steering.has_lost_sidecar();
         if let Some(batcher) = self.steering.batcher() {
             self.requests.send(batcher, has_lost_sidecar, &mut alarm);
+            self.requests.shed(now, &mut on_done);
         }
         alarm.wake.min(self.requests.next_sweep())
     }
@@ -233,7 +235,12 @@ impl Session {
             Response::Part { tag, log, position, index, part: bytes } => {
                 self.requests.on_part(tag, Part { log, position, index, bytes }, now, on_done);
             }
-            Response::Refused { tag, why } => self.requests.on_refusal(tag, why, now, on_done),
+            Response::Refused { tag, why } => {
+                if let (Refusal::Overloaded, Some(placement)) = (why, self.steering.placement()) {
+                    self.requests.slow_down(tag, placement, now);
+                }
+                self.requests.on_refusal(tag, why, now, on_done)
+            }
             Response::SessionOpened { tag, client, ttl_ms } => {
                 let opened = OpenedSession { client, ttl: Duration::from_millis(ttl_ms) };
                 self.requests.on_session_opened(tag, opened, now);

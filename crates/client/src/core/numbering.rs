@@ -7,7 +7,7 @@ use gridlog_protocol::wire::frontend::{PROVISIONAL_TTL_MS, Request};
 use gridlog_protocol::{ClientId, Seq, Time};
 
 use super::Identity;
-use super::window::Number;
+use super::window::{Kind, Number};
 
 /// Replicas keep every result from the floor up, so one stuck write must not let them pile up.
 const MAX_SPAN: usize = 1 << 16;
@@ -66,6 +66,12 @@ impl Numbering {
             Some(it) if it.is_own && it.identity.client == self.client => it.floor = self.floor,
             Some(_) => {}
         }
+    }
+
+    /// Whether it is the write that keeps the floor from rising.
+    pub fn is_oldest(&self, kind: Kind) -> bool {
+        let oldest = Identity { client: self.client, seq: self.floor };
+        matches!(kind, Kind::Write { number: Some(number), .. } if number.identity == oldest)
     }
 
     fn next(&mut self) -> Number {

@@ -3,20 +3,25 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use gridlog_flow::RetryBudget;
 use gridlog_protocol::wire::frontend::{Refusal, Response};
-use gridlog_protocol::{ClientId, Participants, Route, Settings, Tag, Time, codec};
+use gridlog_protocol::{ClientId, Participants, Placement, Route, Settings, Tag, Time, codec};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use super::alarm::Alarm;
-use super::backoff::Backoff;
+use super::backoff::{Destination, Pauses, Resends};
 use super::link::Link;
 use super::numbering::Numbering;
 use super::parts::{Part, Parts};
+use super::send_window::SendWindow;
 use super::spacing::Spacing;
 use super::steering::Demand;
 use super::window::{Kind, Number, Pending, Stage, StoredRoute, Window};
 use super::{Call, Diverted, Failure, Full, OnDone, OpenedSession, Options, ShouldDivert, Token};
+
+/// How many resends a session may save up for.
+const RESENDS_AT_ONCE: usize = 32;
 
 pub struct Requests {
     pub options: Options,
@@ -29,12 +34,19 @@ pub struct Requests {
     fresh: Vec<(Tag, Duration, Start)>,
     /// To be sent, in order.
     queue: VecDeque<Tag>,
+    /// Those that are due to go again, and wait for the `budget`.
+    retries: VecDeque<Tag>,
+    budget: RetryBudget,
+    pauses: Pauses,
     /// Writes that wait for a session.
     parked: Vec<Tag>,
     numbering: Option<Numbering>,
     is_opening: bool,
-    backoff: Backoff,
+    backoff: Resends,
     spacing: Spacing,
+    send_window: SendWindow,
+    /// The `send_window` has no room.
+    is_held: bool,
     rng: SmallRng,
     /// Requests have no timers of their own. All are looked at together, now and then.
     next_sweep: Time,
@@ -61,11 +73,16 @@ impl Requests {
             diverted: VecDeque::new(),
             fresh: Vec::new(),
             queue: VecDeque::new(),
+            retries: VecDeque::new(),
+            budget: RetryBudget::new(RESENDS_AT_ONCE),
+            pauses: Pauses::default(),
             parked: Vec::new(),
             numbering: None,
             is_opening: false,
-            backoff: Backoff::new(settings.patience),
+            backoff: Resends::new(settings.patience),
             spacing: Spacing::default(),
+            send_window: SendWindow::default(),
+            is_held: false,
             rng: SmallRng::seed_from_u64(seed),
             next_sweep: Time::NEVER,
             overdue_since: None,
@@ -87,7 +104,7 @@ impl Requests {
 
     /// Whether requests wait only for room on the link.
     pub fn has_queued(&self) -> bool {
-        !self.queue.is_empty() && !self.spacing.is_holding()
+        !self.queue.is_empty() && !self.spacing.is_holding() && !self.is_held
     }
 
     pub fn client(&self) -> Option<ClientId> {
@@ -162,11 +179,13 @@ impl Requests {
         let tags: Vec<_> = self.window.iter_mut().map(|pending| pending.first).collect();
         tags.into_iter().for_each(|tag| self.window.remove(tag));
         (self.parts, self.fresh, self.queue, self.parked, self.is_opening) = Default::default();
+        self.retries.clear();
         self.diverted.clear();
     }
 
     /// Starts the clocks of the requests that are new.
-    pub fn admit(&mut self, now: Time, on_done: &mut impl OnDone) {
+    pub fn admit(&mut self, placement: Option<&Placement>, now: Time, on_done: &mut impl OnDone) {
+        let placement = placement.filter(|_| self.pauses.update(now));
         let mut fresh = std::mem::take(&mut self.fresh);
         if fresh.len() == self.window.len() {
             self.busy_since = now;
@@ -177,23 +196,43 @@ impl Requests {
             } else if let Some(pending) = self.window.get(tag) {
                 pending.deadline = now + timeout;
                 self.next_sweep = self.next_sweep.min(pending.deadline);
-                self.queue.push_back(tag);
+                let destination = placement.and_then(|it| destination_of(pending.kind, it));
+                match destination.and_then(|it| self.pauses.end_of(it)) {
+                    None => self.queue.push_back(tag),
+                    Some(due) => self.refuse_unsent(tag, due, now, on_done),
+                }
             }
         }
         self.fresh = fresh;
+    }
+
+    /// Queues the retries that the budget allows.
+    fn release_retries(&mut self, alarm: &mut Alarm) {
+        while let Some(&tag) = self.retries.front() {
+            if self.window.get(tag).is_some() {
+                if !self.budget.try_spend(1, alarm.now) {
+                    alarm.due(self.budget.ready_at(alarm.now));
+                    return;
+                }
+                self.queue.push_back(tag);
+            }
+            self.retries.pop_front();
+        }
     }
 
     /// Sends what is queued, as far as the link has room.
     pub fn send(&mut self, batcher: &mut Link, has_lost_sidecar: bool, alarm: &mut Alarm) {
         let now = alarm.now;
         self.keep_session_alive(batcher, alarm);
+        self.release_retries(alarm);
         let latency = has_lost_sidecar.then(|| self.backoff.usual_latency());
         if self.queue.is_empty() || !self.spacing.admits(latency, self.settings.patience, alarm) {
             return;
         }
         let patience = self.settings.patience;
         let (first_due, watch) = (now + self.backoff.after_silence(0), now + patience);
-        while batcher.has_room() {
+        let (room, mut sent) = (self.send_window.room(batcher, self.window.len(), now), 0);
+        while batcher.has_room() && sent < room {
             let Some(tag) = self.queue.pop_front() else { break };
             let Some(pending) = self.window.get(tag) else { continue };
             if let Kind::Write { number, .. } = &mut pending.kind {
@@ -206,6 +245,9 @@ impl Requests {
                     continue;
                 }
             }
+            if !pending.was_sent() {
+                self.budget.on_first_attempt(1);
+            }
             let due = match pending.silences {
                 0 => first_due,
                 silences => now + self.backoff.after_silence(silences.into()),
@@ -213,7 +255,33 @@ impl Requests {
             pending.stage = Stage::Sent { at: now, due: due + pending.extra_wait(patience) };
             pending.waiting_since = pending.waiting_since.min(now);
             batcher.send(&self.window.attempt(tag));
+            sent += 1;
             self.next_sweep = self.next_sweep.min(watch);
+        }
+        self.send_window.on_sent(sent, batcher, now);
+        self.is_held = sent == room;
+    }
+
+    /// Refuses the oldest of the requests that wait for the batcher, if it stays overloaded.
+    pub fn shed(&mut self, now: Time, on_done: &mut impl OnDone) {
+        let waiting = if self.is_held { self.queue.len() } else { 0 };
+        for _ in 0..self.send_window.excess(waiting, now) {
+            let tag = self.queue.pop_front().expect("they were counted");
+            let before = self.window.get(tag).map(|it| it.refusals.count(Refusal::Overloaded));
+            let rest =
+                self.backoff.after_refusal(Refusal::Overloaded, before.unwrap_or(0), &mut self.rng);
+            self.refuse_unsent(tag, now + rest, now, on_done);
+        }
+    }
+
+    /// Treats a request as the cluster's refusal would have: it fails, or rests until `due`.
+    fn refuse_unsent(&mut self, tag: Tag, due: Time, now: Time, on_done: &mut impl OnDone) {
+        let Some(pending) = self.window.get(tag) else { return };
+        if self.options.retry_refusals || pending.must_persist() {
+            (pending.stage, pending.excuse) = (Stage::Resting { due }, Failure::Overloaded);
+            self.next_sweep = self.next_sweep.min(due);
+        } else {
+            self.finish(tag, Err(Failure::Overloaded), now, on_done);
         }
     }
 
@@ -228,8 +296,10 @@ impl Requests {
         }
     }
 
-    /// What was sent to the last batcher may be lost, and what it refused the new one may take.
+    /// What was sent to the last batcher may be lost, and what it refused the new one may take. This
+    /// one resend is outside the budget.
     pub fn resend_all(&mut self) {
+        self.queue.append(&mut self.retries);
         for pending in self.window.iter_mut().filter(|pending| pending.stage != Stage::Queued) {
             (pending.stage, pending.silences) = (Stage::Queued, 0);
             self.queue.push_back(pending.first);
@@ -259,7 +329,13 @@ impl Requests {
                     let was_sent = matches!(pending.stage, Stage::Sent { .. });
                     pending.silences = pending.silences.saturating_add(was_sent.into());
                     pending.stage = Stage::Queued;
-                    self.queue.push_back(pending.first);
+                    let is_oldest = |it: &Numbering| it.is_oldest(pending.kind);
+                    // All other writes wait for these two, so the budget must not hold them up.
+                    let is_exempt = pending.kind == Kind::OpenOwnSession
+                        || self.numbering.as_ref().is_some_and(is_oldest);
+                    let is_free = is_exempt || !pending.was_sent();
+                    if is_free { &mut self.queue } else { &mut self.retries }
+                        .push_back(pending.first);
                 }
                 Stage::Sent { at, .. } => oldest_attempt = oldest_attempt.min(at),
                 _ => {}
@@ -280,6 +356,7 @@ impl Requests {
         }
         if !expired.is_empty() {
             self.queue.retain(|&tag| self.window.get(tag).is_some());
+            self.retries.retain(|&tag| self.window.get(tag).is_some());
             self.parked.retain(|&tag| self.window.get(tag).is_some());
         }
     }
@@ -320,7 +397,10 @@ impl Requests {
         self.fruitless_since = None;
         let Some(pending) = self.window.get(tag) else { return };
         if tag == pending.first && pending.waiting_since != Time::NEVER {
-            self.backoff.observe(now.0.saturating_sub(pending.waiting_since.0));
+            let is_read = matches!(pending.kind, Kind::Read(_));
+            self.backoff.observe(is_read, now.0.saturating_sub(pending.waiting_since.0));
+        } else if tag != pending.first {
+            self.budget.on_needed(1);
         }
         match pending.kind {
             Kind::Read(_) | Kind::Write { .. } | Kind::CloseSession(_) => {
@@ -337,7 +417,18 @@ impl Requests {
             && let Some(result) = self.parts.add(pending.first, count, part)
         {
             self.fruitless_since = None;
+            self.budget.on_needed(usize::from(tag != pending.first));
             self.finish(tag, Ok(&result), now, on_done);
+        }
+    }
+
+    /// Holds back new requests like the one that has been refused for load.
+    pub fn slow_down(&mut self, refused: Tag, placement: &Placement, now: Time) {
+        if let Some(to) = self.window.get(refused).and_then(|it| destination_of(it.kind, placement))
+        {
+            self.pauses.update(now);
+            self.pauses
+                .begin(to, now + self.backoff.after_refusal(Refusal::Overloaded, 0, &mut self.rng));
         }
     }
 
@@ -449,4 +540,14 @@ fn stored_write<'a>(
         Route::Many(participants) => (StoredRoute::Many, Some(participants)),
     };
     (Kind::Write { route, width, number }, participants, command)
+}
+
+/// `None` for a request that is not for one partition. Its refusal may have any cause.
+fn destination_of(kind: Kind, placement: &Placement) -> Option<Destination> {
+    let (partition, is_write) = match kind {
+        Kind::Read(partition) => (partition, false),
+        Kind::Write { route: StoredRoute::One(partition), .. } => (partition, true),
+        _ => return None,
+    };
+    Some(Destination { shard: placement.shard_of(partition), is_write })
 }

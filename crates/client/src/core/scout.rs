@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
+use gridlog_flow::{Backoff, jittered};
 use gridlog_protocol::wire::frontend::Request;
 use gridlog_protocol::{Epoch, Membership, Time};
 use rand::rngs::SmallRng;
 
 use super::alarm::Alarm;
-use super::backoff::{doubled, jittered};
+
 use super::directory::{Directory, View};
 use super::link::{Dialler, Link, LinkId, NO_TAG};
 
@@ -91,7 +92,8 @@ impl Scout {
 
     fn ask(&mut self, dialler: &mut Dialler, rng: &mut SmallRng, now: Time) {
         let patience = self.directory.settings.patience;
-        self.next_try = now + jittered(doubled(patience, self.tries / 8).min(patience * 10), rng);
+        let backoff = Backoff { first: patience, longest: patience * 10 };
+        self.next_try = now + jittered(backoff.after(self.tries / 8), rng);
         self.tries += 1;
         if !self.directory.claim_fetch(now) {
             return;

@@ -7,13 +7,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use gridlog_flow::{Backoff, jittered};
 use gridlog_protocol::wire::frontend::Welcome;
-use gridlog_protocol::{NodeId, Tag, Time};
+use gridlog_protocol::{NodeId, Placement, Tag, Time};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::alarm::Alarm;
-use super::backoff::{doubled, jittered};
+
 use super::chooser::Chooser;
 use super::directory::{Directory, Permit, View};
 use super::link::{Dialler, Link, LinkId};
@@ -135,6 +136,10 @@ impl Steering {
         self.active.as_ref()
     }
 
+    pub fn placement(&self) -> Option<&Placement> {
+        self.scout.view.as_ref().map(|view| &view.membership.placement)
+    }
+
     /// Where requests go.
     pub fn batcher(&mut self) -> Option<&mut Link> {
         self.active.as_mut().map(|pair| &mut pair.batcher)
@@ -199,7 +204,7 @@ impl Steering {
     }
 
     fn silence(&self) -> Duration {
-        doubled(self.patience * SILENCE / self.haste(), self.silences)
+        Backoff::unbounded(self.patience * SILENCE / self.haste()).after(self.silences)
     }
 
     fn is_at_sidecar(&self) -> bool {
@@ -251,8 +256,8 @@ impl Steering {
         }
         if let Some(since) = demand.overdue_since {
             // Longer than a failover takes.
-            let limit =
-                doubled(demand.resend_after, self.starvations).mul_f64(1.0 + 3.0 * self.jitter);
+            let first = demand.resend_after.mul_f64(1.0 + 3.0 * self.jitter);
+            let limit = Backoff::unbounded(first).after(self.starvations);
             let loyalty = if self.is_at_sidecar() { SIDECAR_LOYALTY } else { 1 };
             if alarm.due(since.max(self.adopted) + limit * loyalty) {
                 return Some(Motive::Starved);
@@ -323,12 +328,13 @@ impl Steering {
     fn pause(&self, demand: Demand) -> Duration {
         let Some(beyond) = self.failures.checked_sub(QUICK_FAILURES) else { return Duration::ZERO };
         let most = if demand.is_busy && self.active.is_none() { 5 } else { 20 };
-        doubled(self.patience / 4, beyond).min(self.patience * most).mul_f64(self.jitter)
+        let backoff = Backoff { first: self.patience / 4, longest: self.patience * most };
+        backoff.after(beyond).mul_f64(self.jitter)
     }
 
     /// It grows, so that a cluster that is far away or swamped with connections is still reached.
     fn dial_timeout(&self) -> Duration {
-        doubled(self.patience * SILENCE, (self.failures / 2).min(4))
+        Backoff::unbounded(self.patience * SILENCE).after((self.failures / 2).min(4))
     }
 
     fn judge_candidate(&mut self, demand: Demand, alarm: &mut Alarm) -> Option<Motive> {
@@ -383,11 +389,14 @@ impl Steering {
     fn give_up(&mut self, motive: Motive, now: Time) {
         match motive {
             Motive::Homing => self.settle(now),
-            Motive::Slow => {
-                self.resigned_until = now + jittered(self.patience * IDLE_PING, &mut self.rng)
-            }
+            Motive::Slow => self.resign(now),
             _ => (self.failures, self.failed) = (self.failures.saturating_add(1), now),
         }
+    }
+
+    /// Puts up with slowness for a while.
+    fn resign(&mut self, now: Time) {
+        self.resigned_until = now + jittered(self.patience * IDLE_PING, &mut self.rng);
     }
 
     fn adopt(&mut self, mut pair: Pair, motive: Motive, now: Time) {
@@ -404,6 +413,10 @@ impl Steering {
             _ if was_brief => (0, self.silences),
             _ => (0, 0),
         };
+        if motive == Motive::Slow {
+            // If this pair is slow too, the cause is load, and sessions that kept moving would do so in herds.
+            self.resign(now);
+        }
         self.adopted = now;
         self.settle(now);
         (self.starvations, self.silences) = counts;

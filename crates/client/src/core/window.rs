@@ -290,6 +290,10 @@ impl Pending {
         age.filter(|&age| age < LONG_AGO.ilog2().into()).map_or(0, |age| 1 << age)
     }
 
+    pub fn was_sent(&self) -> bool {
+        self.attempts > 0
+    }
+
     /// Whether this is the latest attempt, and has not been ruled out.
     pub fn is_latest(&self, tag: Tag) -> bool {
         self.doubts & self.doubt_of(tag) == 1
@@ -303,6 +307,12 @@ impl Pending {
     /// Whether it is a write that may have taken effect, or may yet.
     pub fn is_in_doubt(&self) -> bool {
         matches!(self.kind, Kind::Write { .. }) && self.doubts != 0
+    }
+
+    /// Whether a refusal for load may not end it. A retry could still fetch the answer to an attempt
+    /// that got through, and nobody else would open the session.
+    pub fn must_persist(&self) -> bool {
+        self.kind == Kind::OpenOwnSession || self.is_in_doubt()
     }
 
     /// What the caller is told if the request is given up because of `failure`.

@@ -2,6 +2,7 @@
 
 mod closing;
 mod failover;
+mod overload;
 mod retries;
 mod sidecars;
 mod world;

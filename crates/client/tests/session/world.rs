@@ -53,6 +53,8 @@ pub struct Attempt {
 struct Conn {
     node: NodeId,
     results_to: Option<LinkId>,
+    /// When the node will have read all that has been sent on it.
+    read_at_us: u64,
 }
 
 pub struct World {
@@ -63,6 +65,8 @@ pub struct World {
     /// The fates of the next attempts, and of those after them.
     pub script: VecDeque<Fate>,
     pub otherwise: Fate,
+    /// How long a batcher takes to read each request from a connection.
+    pub reading_us: u64,
     pub now_ms: u64,
     pub attempts: Vec<Attempt>,
     pub outcomes: BTreeMap<Token, Result<Vec<u8>, Failure>>,
@@ -116,6 +120,7 @@ impl World {
             redirect: None,
             script: VecDeque::new(),
             otherwise: Fate::Answered(1),
+            reading_us: 0,
             now_ms: 0,
             attempts: Vec::new(),
             outcomes: BTreeMap::new(),
@@ -237,7 +242,7 @@ impl World {
             let found = self.membership.nodes.iter().find(|(_, node)| node.address == address);
             let node = found.map_or(NodeId(0), |(&id, _)| id);
             let is_new = !self.conns.contains_key(&link);
-            self.conns.entry(link).or_insert(Conn { node, results_to: None });
+            self.conns.entry(link).or_insert(Conn { node, results_to: None, read_at_us: 0 });
             self.dials += usize::from(is_new);
             self.session.links().find(|it| it.id() == link).unwrap().advance(output.len());
             let mut bytes = &output[..];
@@ -261,6 +266,8 @@ impl World {
         if matches!(self.health_of(batcher), Health::Dead | Health::Frozen) {
             return;
         }
+        let conn = self.conns.get_mut(&link).unwrap();
+        conn.read_at_us = conn.read_at_us.max(at_ms * 1000) + self.reading_us;
         match request {
             Request::Hello { tag } => {
                 self.pings += 1;
@@ -325,8 +332,11 @@ impl World {
 
     /// A result echoes its request.
     fn execute(&mut self, link: LinkId, tag: Tag, result: &[u8]) {
+        let unread_ms = self.unread_ms(link);
         match self.script.pop_front().unwrap_or(self.otherwise) {
-            Fate::Answered(ms) => self.result(link, &Response::Result { tag, result }, ms),
+            Fate::Answered(ms) => {
+                self.result(link, &Response::Result { tag, result }, ms + unread_ms)
+            }
             Fate::Refused(why, ms) => self.respond(link, &Response::Refused { tag, why }, ms),
             Fate::Lost => {}
         }
@@ -341,7 +351,16 @@ impl World {
             redirect: self.redirect.filter(|&target| target != node),
             leave: self.health_of(node) == Health::Leaving,
         };
-        self.respond(link, &Response::Welcome { tag, welcome }, 1);
+        self.respond(link, &Response::Welcome { tag, welcome }, 1 + self.unread_ms(link));
+    }
+
+    /// How long the last request on a connection waits to be read.
+    fn unread_ms(&self, link: LinkId) -> u64 {
+        (self.conns[&link].read_at_us / 1000).saturating_sub(self.now_ms)
+    }
+
+    pub fn longest_unread_ms(&self) -> u64 {
+        self.conns.keys().map(|&link| self.unread_ms(link)).max().unwrap_or(0)
     }
 
     fn result(&mut self, batcher: LinkId, response: &Response<'_>, ms: u64) {

@@ -7,7 +7,7 @@ use gridlog_protocol::{StateMachine, codec};
 
 use super::Lane;
 use crate::budget::accounts::Phase;
-use crate::budget::deferred::{Chunk, DeferredReads, FlowId};
+use crate::budget::deferred::{Chunk, DeferredReads, Line};
 use crate::budget::{Budget, Charges, Cost, MAX_ROUNDS};
 use crate::{Output, RecordIndex};
 
@@ -49,8 +49,7 @@ impl<S: StateMachine> Lane<S> {
 
     /// What has been charged to `out` in this round, and what the deferred reads now wait for.
     pub fn charges(&self, out: &Output) -> Charges {
-        let deferred = self.deferred.state(&out.accounts.budget);
-        Charges { deferred, oldest_deferred: self.deferred.oldest(), ..out.accounts.charges() }
+        Charges { deferred: self.deferred.oldest(), ..out.accounts.charges() }
     }
 
     /// Answers deferred reads, as far as the budget allows. Call it before the round's new reads.
@@ -58,42 +57,31 @@ impl<S: StateMachine> Lane<S> {
         if self.deferred.is_empty() {
             return;
         }
+        for chunk in self.deferred.shed(out.accounts.budget.now) {
+            for query in Record::each(&chunk.queries).filter_map(Record::query) {
+                out.refuse_query(&query, Refusal::Overloaded);
+            }
+        }
         out.accounts.phase = Phase::Deferred;
-        let (served, mut passed_over): (Vec<_>, Vec<_>) =
-            self.deferred.take_turns().into_iter().partition(|&flow| self.take_turn(flow, out));
-        passed_over.extend(served);
-        self.deferred.set_turns(passed_over);
+        self.deferred.lines().into_iter().for_each(|line| self.take_turn(line, out));
         out.accounts.phase = Phase::New;
     }
 
-    /// Serves a flow until it is empty or its tenant is over budget. Says whether it got anything.
-    fn take_turn(&mut self, flow: FlowId, out: &mut Output) -> bool {
-        self.refuse_overdue(flow, out);
-        let account = out.accounts.open(flow.channel);
-        let has_turn = out.accounts.can_read(account);
-        while out.accounts.can_read(account)
-            && let Some(chunk) = self.deferred.pop_if(flow, |_| true)
+    /// Serves a line until it is empty or its tenant is over budget.
+    fn take_turn(&mut self, line: Line, out: &mut Output) {
+        let account = out.accounts.open(line.channel);
+        while out.accounts.has_budget(account)
+            && let Some(chunk) = self.deferred.pop(line)
         {
+            let before = out.accounts.total();
             let index = RecordIndex::new(vec![(chunk.watermark, chunk.queries.into())]);
             let leftovers = self.read_shared(&index, &self.select(&index), out);
             let mut queries = Vec::new();
             self.answer_leftovers(leftovers, out, |_, query, _, _| {
-                codec::append(query, &mut queries);
+                codec::append(query, &mut queries)
             });
-            if !queries.is_empty() {
-                self.deferred.put_back(flow, Chunk { queries, ..chunk });
-            }
-        }
-        has_turn
-    }
-
-    fn refuse_overdue(&mut self, flow: FlowId, out: &mut Output) {
-        let Budget { now, longest_wait, .. } = out.accounts.budget;
-        let is_overdue = |chunk: &Chunk| now.since(chunk.deferred_at) > longest_wait;
-        while let Some(chunk) = self.deferred.pop_if(flow, is_overdue) {
-            for query in Record::each(&chunk.queries).filter_map(Record::query) {
-                out.refuse_query(&query, Refusal::Overloaded);
-            }
+            let cost = gridlog_protocol::Cost::from_nanos(out.accounts.total() - before);
+            self.deferred.finish(line, cost, Chunk { queries, ..chunk });
         }
     }
 }

@@ -74,7 +74,7 @@ impl<S: StateMachine> Lane<S> {
                 assert!(watermark <= self.global.slot(), "a read waits for its watermark");
                 let Some(query) = record.query() else { continue };
                 let account = out.accounts.open(query.channel());
-                if out.accounts.can_read(account)
+                if out.accounts.has_budget(account)
                     && let Some((partition, reading)) = self.plain_reading(&query)
                 {
                     group.members.push(Member { query, watermark, account, partition });
@@ -92,13 +92,7 @@ impl<S: StateMachine> Lane<S> {
     /// any slots or reads in between.
     pub fn settle(&mut self, leftovers: Leftovers, out: &mut Output) {
         self.answer_leftovers(leftovers, out, |lane, query, watermark, out| {
-            let account = out.accounts.open(query.channel());
-            if out.accounts.has_reserve(account) && lane.deferred.is_only_behind_other_flows(query)
-            {
-                let before = out.accounts.total();
-                lane.answer(query, account, out);
-                out.accounts.charge_reserve(account, out.accounts.total() - before);
-            } else if !lane.deferred.push(query, watermark, out.accounts.budget.now) {
+            if !lane.deferred.push(query, watermark, out.accounts.budget.now) {
                 out.refuse_query(query, Refusal::Overloaded);
             }
         });
@@ -113,7 +107,7 @@ impl<S: StateMachine> Lane<S> {
         answered.into_iter().for_each(|index| self.partitions[index].count_read());
         for (query, watermark) in Record::each(&queries).filter_map(Record::query).zip(watermarks) {
             let account = out.accounts.open(query.channel());
-            match out.accounts.can_read(account) {
+            match out.accounts.has_budget(account) {
                 true => self.answer(&query, account, out),
                 false => on_over_budget(self, &query, watermark, out),
             }
@@ -188,7 +182,7 @@ impl<S: StateMachine> Group<'_, S> {
                 out.answer_query(query, *account, cost_of::<S>(query.bytes), answer);
                 left.answered.push(*partition);
                 answered = index + 1;
-                match out.accounts.can_read(*account) {
+                match out.accounts.has_budget(*account) {
                     true => ControlFlow::Continue(()),
                     false => ControlFlow::Break(()),
                 }
@@ -201,7 +195,7 @@ impl<S: StateMachine> Group<'_, S> {
     }
 
     fn remove_over_budget(&mut self, left: &mut Leftovers, out: &Output) {
-        let is_over = |member: &Member<'_>| !out.accounts.can_read(member.account);
+        let is_over = |member: &Member<'_>| !out.accounts.has_budget(member.account);
         let mut are_over = self.members.iter().map(is_over);
         self.readings.retain(|_| are_over.next() == Some(false));
         for member in self.members.extract_if(.., |member| is_over(member)) {

@@ -8,7 +8,6 @@ use gridlog_protocol::{NodeId, PartitionId, Position, ShardId, StateMachine, cod
 use super::Lane;
 use super::sessions::{FirstTerm, Requester};
 use super::upcoming::{Step, Upcoming};
-use crate::budget::Tenants;
 use crate::migration::pending::Record;
 use crate::output::Sink;
 use crate::partition::{Arrival, Partition};
@@ -152,7 +151,6 @@ impl<S: StateMachine> Lane<S> {
         sink: &mut Sink<'_>,
     ) {
         let Placed { partition, command, .. } = placed;
-        sink.out.accounts.tenants.add(Tenants::One(command.principal));
         sink.out.sampler.on_command(*partition, command.bytes);
         // Commands for a moving partition must be broadcast. The destination shard is not sent this
         // shard's records, so it would miss this one.
@@ -187,7 +185,6 @@ impl<S: StateMachine> Lane<S> {
         sink: &mut Sink<'_>,
     ) -> Option<Arrival> {
         let (placement, reply_to) = (self.global.placement(), command.reply_to);
-        sink.out.accounts.tenants.add(Tenants::One(command.principal));
         sink.out.sampler.on_command(partition, command.bytes);
         let judged = match placement.sees(self.config.shard, partition) {
             true => self.judge(

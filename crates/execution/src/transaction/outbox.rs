@@ -111,6 +111,20 @@ impl Submission {
         }
     }
 
+    /// The transaction that it votes in. `None` for an abort or a message.
+    pub fn transaction(&self) -> Option<Position> {
+        match self.body {
+            Body::Vote { transaction, .. } | Body::FirstVotes { transaction, .. } => {
+                Some(transaction)
+            }
+            Body::Abort { .. } | Body::Message { .. } => None,
+        }
+    }
+
+    pub fn is_abort(&self) -> bool {
+        matches!(self.body, Body::Abort { .. })
+    }
+
     pub fn record(&self) -> Addressed<'_> {
         match self.body {
             Body::Vote { transaction, client, voter, turn, ref vote, .. } => {

@@ -164,8 +164,7 @@ impl Queued {
 
     pub fn charge_for<S: StateMachine>(&self, vote: &[u8]) -> Option<VoteCharge> {
         let (tenant, bytes) = (self.arrival.tenant, vote.len() + S::extra_work(vote));
-        let is_charged = bytes > PREPAID_VOTE_BYTES && !S::is_maintenance(&self.command);
-        is_charged.then_some(VoteCharge { tenant, bytes })
+        (bytes > PREPAID_VOTE_BYTES).then_some(VoteCharge { tenant, bytes })
     }
 
     pub fn abort_record(&self) -> Submission {

@@ -6,7 +6,7 @@ use std::io;
 use std::ops::Range;
 use std::time::Duration;
 
-use gridlog_execution::budget::{Budget, Congestion, Deferred};
+use gridlog_execution::budget::Budget;
 use gridlog_execution::{Output, ReadLimits};
 use gridlog_metadata::Namespace;
 use gridlog_metadata::api::{Op, partition_of};
@@ -147,8 +147,10 @@ impl<S: StateMachine> Rounds<S> {
         WORK.get()
     }
 
-    fn deferred(&self) -> Deferred {
-        self.cluster.lanes[0].charges(&self.out).deferred
+    /// The channels that have deferred reads.
+    fn deferred(&self) -> Vec<Channel> {
+        let charges = self.cluster.lanes[0].charges(&self.out);
+        charges.deferred.into_iter().map(|(channel, _)| channel).collect()
     }
 
     fn answered(&self, tags: &Range<u64>) -> usize {
@@ -170,7 +172,7 @@ fn a_round_does_one_budget_of_a_flood_and_still_answers_a_quiet_tenant_behind_it
         assert!(rounds.run() <= BUDGET + answer_bytes);
         assert_eq!(rounds.answered(&quiet), 1);
 
-        while rounds.deferred() == Deferred::ForRound {
+        while !rounds.deferred().is_empty() {
             assert!((1..=BUDGET + answer_bytes).contains(&rounds.run()));
         }
         assert_eq!(rounds.answered(&flood), count as usize, "what fits in the queue only waits");
@@ -196,18 +198,19 @@ fn spreading_a_flood_over_partitions_and_unbatchers_earns_no_more_budget() {
 }
 
 #[test]
-fn a_quiet_volume_is_answered_in_the_same_round_as_its_own_tenants_flood() {
+fn a_quiet_volume_waits_only_one_round_for_its_own_tenants_standing_flood() {
     let mut rounds = Rounds::new();
+    rounds.ask_for(NOISY, 1, 64 * KIB, 2000);
+    (0..2).for_each(|_| _ = rounds.run());
     for _ in 0..10 {
         rounds.ask_for(NOISY, 1, 64 * KIB, 2000);
         let short = rounds.ask_for(NOISY, 3, 100, 20);
         let long = rounds.ask_for(NOISY, 2, 64 * KIB, 1);
-        assert!(rounds.run() <= BUDGET + BUDGET / 8 + 2 * 64 * KIB);
+        (0..2).for_each(|_| assert!(rounds.run() <= BUDGET + 64 * KIB));
         assert_eq!((rounds.answered(&short), rounds.answered(&long)), (20, 1));
     }
 }
 
-/// These reads are more than the reserve allows.
 #[test]
 fn a_busy_volume_takes_turns_with_a_noisy_one_of_the_same_tenant() {
     let mut rounds = Rounds::new();
@@ -244,41 +247,58 @@ fn a_flood_fills_only_its_share_of_the_queue_and_the_rest_is_refused() {
 }
 
 #[test]
-fn a_read_that_has_been_deferred_for_too_long_is_refused() {
+fn deferred_reads_are_refused_only_once_their_tenant_has_had_a_long_wait_for_a_second() {
     let mut rounds = Rounds::new();
-    rounds.budget.longest_wait = Duration::from_millis(100);
     let flood = rounds.ask_for(NOISY, 1, 300 * KIB, 100);
-    rounds.run();
-    rounds.budget.now = rounds.budget.now + Duration::from_millis(101);
+    for _ in 0..10 {
+        rounds.run();
+        rounds.budget.now = rounds.budget.now + Duration::from_millis(100);
+    }
+    assert_eq!(rounds.refused(&flood), 0);
     assert_eq!(rounds.run(), 0);
-    assert_eq!((rounds.refused(&flood), rounds.deferred()), (99, Deferred::None));
+    assert_eq!((rounds.answered(&flood), rounds.refused(&flood)), (10, 90));
+    assert_eq!(rounds.deferred(), []);
+}
+
+#[test]
+fn one_tenants_overload_does_not_get_anothers_deferred_reads_refused() {
+    let mut rounds = Rounds::new();
+    let (flood, mut burst) = (rounds.ask_for(NOISY, 1, 300 * KIB, 100), 0..0);
+    for round in 0..15 {
+        if round == 9 {
+            burst = rounds.ask_for(QUIET, 1, 300 * KIB, 5);
+        }
+        rounds.run();
+        rounds.budget.now = rounds.budget.now + Duration::from_millis(100);
+    }
+    assert!(rounds.refused(&flood) > 0);
+    assert_eq!(rounds.answered(&burst), 5);
 }
 
 #[test]
 fn a_full_channel_holds_back_only_its_own_tenant_and_unbatcher() {
     let mut rounds = Rounds::new();
     let channel = Channel { principal: NOISY, unbatcher: UNBATCHER };
-    rounds.budget.congestion = vec![(channel, Congestion::Full)];
+    rounds.budget.full = vec![channel];
     let held_back = rounds.ask_for(NOISY, 1, 10, 1);
     rounds.ask_for(QUIET, 1, 10, 1);
     rounds.ask_through(NodeId(2), NOISY, 1, &[10]);
-    assert_eq!((rounds.run(), rounds.run(), rounds.deferred()), (20, 0, Deferred::ForChannel));
+    assert_eq!((rounds.run(), rounds.run(), rounds.deferred()), (20, 0, vec![channel]));
 
-    rounds.budget.congestion = vec![(channel, Congestion::Recent)];
+    rounds.budget.full.clear();
     rounds.run();
     assert_eq!(rounds.answered(&held_back), 1);
 }
 
 #[test]
-fn short_answers_take_less_of_a_window_than_one_long_answer_of_the_same_size() {
-    let window_bytes = |answer_bytes, count| {
+fn answers_take_their_whole_size_of_a_window_whether_they_are_short_or_long() {
+    for (answer_bytes, count) in [(1000, 100), (100_000, 1)] {
         let mut rounds = Rounds::new();
         rounds.ask_for(NOISY, 1, answer_bytes, count);
         rounds.run();
-        rounds.cluster.lanes[0].charges(&rounds.out).sent[0].window_bytes
-    };
-    assert!((25_000..26_000).contains(&window_bytes(1000, 100)));
-    assert!(window_bytes(100_000, 1) > 98_000);
+        let (_, sent_bytes) = rounds.cluster.lanes[0].charges(&rounds.out).sent[0];
+        assert!((100_000..104_000).contains(&sent_bytes), "{sent_bytes}");
+    }
 }
 
 #[test]
@@ -335,7 +355,7 @@ fn repeating_a_write_fetches_its_long_result_only_within_the_budget() {
     let tags: Vec<_> = (0..1000).map(|_| cluster.add(&write)).collect();
     cluster.tick(0);
     let is_withheld = |tag: &&Tag| cluster.refusal(**tag) == Some(Refusal::Again);
-    assert_eq!(tags.iter().filter(is_withheld).count(), 990);
+    assert_eq!(tags.iter().filter(is_withheld).count(), 995);
 
     let again = cluster.write(&write);
     assert_eq!(cluster.replies[&again], Reply::Result(vec![7; 200 * KIB]));

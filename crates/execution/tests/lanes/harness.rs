@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use gridlog_execution::budget::{Budget, Deferred};
+use gridlog_execution::budget::Budget;
 use gridlog_execution::{GlobalState, Lane, LaneConfig, Output, Submission};
 use gridlog_protocol::wire::addressed::Addressed;
 use gridlog_protocol::wire::builder::BatchBuilder;
@@ -250,7 +250,7 @@ impl<S: StateMachine> Cluster<S> {
         self.lanes.iter_mut().for_each(|lane| lane.apply(&[(slot, value.clone())], &mut out));
         self.log.push(value);
         for lane in &mut self.lanes {
-            while lane.charges(&out).deferred == Deferred::ForRound {
+            while !lane.charges(&out).deferred.is_empty() {
                 lane.begin_round(&Budget::default(), &mut out);
                 lane.read_deferred(&mut out);
             }

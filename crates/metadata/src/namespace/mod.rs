@@ -183,11 +183,6 @@ impl StateMachine for Namespace {
         transaction::extra_work(vote)
     }
 
-    /// Only operators and the planner may send a transfer, and they pace themselves.
-    fn is_maintenance(command: &[u8]) -> bool {
-        matches!(Command::parse(command), Ok(Command { op: Op::Transfer { .. }, .. }))
-    }
-
     fn read_all(
         readings: &[Reading<'_, Self>],
         answer: impl FnMut(usize, &[u8]) -> ControlFlow<()>,

@@ -6,10 +6,10 @@
 //! remembered between passes, so stopping at any point is as good as finishing part of the move.
 
 mod destinations;
-mod pace;
+
 mod transfers;
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 
 use futures_util::{StreamExt, stream};
 use gridlog_metadata::api::{self, Op};
@@ -17,7 +17,7 @@ use gridlog_protocol::PartitionId;
 use gridlog_protocol::wire::planner::PlannerCounts;
 
 pub use self::destinations::unused_partitions;
-use self::pace::Pace;
+
 use crate::interval::{Interval, ancestors};
 use crate::requests::{self, Error};
 use crate::table::{Span, Table};
@@ -40,7 +40,6 @@ pub struct Move {
 #[derive(Default)]
 pub struct Shared {
     pub counts: Cell<PlannerCounts>,
-    pub pace: RefCell<Pace>,
 }
 
 /// Changes the layout of one volume.

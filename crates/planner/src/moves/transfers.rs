@@ -5,36 +5,29 @@
 //! too large for any transfer is *opened*: it is split, its entry and
 //! its contents move separately, and it is merged again at the destination. The work waits on a
 //! stack, so nothing recurses on the tree's depth and few directories are open at a time.
-
-use std::collections::BTreeSet;
-use std::time::{Duration, Instant};
+//!
+//! A move has no rate. It keeps a small window of steps under way, so it goes as fast as the cluster
+//! answers. Where that would delay clients, flow control gives it a tenth of a tenant's share.
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use gridlog_metadata::api::{self, Answer, Op, Sizes, Survey, partition_of};
+use gridlog_metadata::api::{self, Answer, Op, Sizes, Survey};
 use gridlog_protocol::PartitionId;
-use gridlog_protocol::log_format::MAX_LOCK_QUEUE_BYTES;
 
 use super::Mover;
-use super::pace::{Pace, Parties};
+
 use crate::Writer;
 use crate::interval::{Names, ancestors, join};
 use crate::limits::MAX_CUT_DEPTH;
 use crate::requests::{self, Error};
 use crate::table::Span;
 
-/// Enough to keep up the pace while an overloaded cluster takes 100 ms over each trip.
-const MAX_STEPS_AT_ONCE: usize = 256;
-/// The entries that are on their way wait in the home partition's lock queue, among others. They
-/// must leave room there for the clients' transactions.
-const MAX_BYTES_AT_ONCE: u64 = MAX_LOCK_QUEUE_BYTES as u64 * 3 / 8;
-/// Unless it must hurry, a move has only a few transfers on their way. So it slows down as soon as
-/// the log does.
-const USUAL_BYTES_AT_ONCE: u64 = 3 << 19;
-/// A move that can wait goes this many times more slowly.
-const LEISURE: u64 = 4;
-/// A clock may be coarser than the pace, and a shorter wait could end with no time having passed.
-const SHORTEST_WAIT: Duration = Duration::from_millis(1);
+/// The steps that are under way may be worth this many full transfers, or one if the move can wait.
+/// Their entries wait in the home partition's lock queue, and must leave room there for clients.
+const WINDOW_TRANSFERS: u64 = 3;
+/// Any other step counts as this fraction of a full transfer. A survey reads as much as a transfer
+/// does, so a burst of them would stall the thread too.
+const STEPS_PER_TRANSFER: u64 = 8;
 /// A range is divided into parts that should fill this share of a transfer, so that most do fit.
 const PART_SHARE: f64 = 0.9;
 
@@ -51,9 +44,10 @@ enum Step {
 }
 
 impl Step {
-    /// How much it moves.
-    fn bytes(&self) -> u64 {
-        if let Step::Transfer(_, survey) = self { survey.bytes } else { 0 }
+    /// How much of the window it takes, if a full transfer takes `full_bytes`.
+    fn bytes(&self, full_bytes: u64) -> u64 {
+        let moved = if let Step::Transfer(_, survey) = self { survey.bytes } else { 0 };
+        moved.max(full_bytes / STEPS_PER_TRANSFER)
     }
 }
 
@@ -102,19 +96,17 @@ impl<W: Writer> Mover<'_, W> {
     pub(super) async fn transfer_all(&self, spans: Vec<(Span, PartitionId)>) -> Result<(), Error> {
         let (mut agenda, mut running, mut outcome) =
             (Agenda::default(), FuturesUnordered::new(), Ok(()));
-        let sources = BTreeSet::from_iter(spans.iter().map(|(span, _)| span.owner));
+
         for (span, to) in spans {
             agenda.add(Task { step: Step::Survey(span), to, within: None });
         }
-        let mut running_bytes = 0;
+        let (mut running_bytes, full_bytes) = (0, u64::from(self.limits.transfer_bytes));
+        let most_bytes = full_bytes * if self.can_wait { 1 } else { WINDOW_TRANSFERS };
         loop {
-            let is_urgent = sources.iter().any(|&it| self.shared.pace.borrow().is_urgent(it));
-            let most_bytes = if is_urgent { MAX_BYTES_AT_ONCE } else { USUAL_BYTES_AT_ONCE };
-            while running.len() < MAX_STEPS_AT_ONCE
-                && running_bytes < most_bytes
+            while running_bytes < most_bytes
                 && let Some(Task { step, to, within }) = agenda.waiting.pop()
             {
-                let bytes = step.bytes();
+                let bytes = step.bytes(full_bytes);
                 running_bytes += bytes;
                 running.push(async move { (self.take(step, to).await, to, within, bytes) });
             }
@@ -151,7 +143,7 @@ impl<W: Writer> Mover<'_, W> {
     async fn survey(&self, span: Span) -> Result<Vec<Step>, Error> {
         let (path, Names { start, end }) = (&span.directory, &span.names);
         let most_bytes = self.limits.transfer_bytes;
-        self.wait_until(|pace, now| pace.start_survey(span.owner, &self.limits, now)).await;
+
         let op = Op::Survey { path, start, end: end.as_deref(), most_bytes };
         let Answer::Survey(survey) = requests::read(self.env, span.owner, op).await? else {
             return Err(Error::Unreadable);
@@ -168,7 +160,6 @@ impl<W: Writer> Mover<'_, W> {
     }
 
     async fn divide(&self, span: Span, stride: u64) -> Result<Vec<Step>, Error> {
-        self.wait_until(|pace, now| pace.start_survey(span.owner, &self.limits, now)).await;
         let Sizes { groups, next } = requests::sizes(self.env, &span, stride).await?;
         let (mut head, rest) = next.map_or((Some(span.clone()), None), |next| cut(&span, &next));
         let mut steps = Vec::from_iter(rest.map(|rest| Step::Divide(rest, stride)));
@@ -207,14 +198,7 @@ impl<W: Writer> Mover<'_, W> {
     async fn transfer(&self, span: &Span, survey: &Survey, to: PartitionId) -> Result<(), Error> {
         let (path, Names { start, end }) = (&span.directory, &span.names);
         let op = Op::Transfer { path, start, end: end.as_deref(), to };
-        let parties = Parties { source: span.owner, destination: to, home: partition_of(path) };
-        let cost = survey.bytes * if self.can_wait { LEISURE } else { 1 };
-        self.wait_until(|pace, now| pace.start_transfer(parties, cost, &self.limits, now)).await;
-        let began = self.env.now();
-        let outcome = requests::write(self.env, &[span.owner, to], op).await;
-        let took = self.env.now().saturating_duration_since(began);
-        self.shared.pace.borrow_mut().on_transfer_ended(span.owner, took);
-        outcome?;
+        requests::write(self.env, &[span.owner, to], op).await?;
         self.transfers.update(|count| count + 1);
         self.moved_entries.update(|count| count + survey.entries);
         self.count(|counts| {
@@ -222,16 +206,6 @@ impl<W: Writer> Mover<'_, W> {
             counts.moved_bytes += survey.bytes;
         });
         Ok(())
-    }
-
-    /// Asks the pace until it lets a step start.
-    async fn wait_until(&self, start: impl Fn(&mut Pace, Instant) -> Result<(), Instant>) {
-        loop {
-            let Err(next) = start(&mut self.shared.pace.borrow_mut(), self.env.now()) else {
-                return;
-            };
-            self.env.sleep_until(next.max(self.env.now() + SHORTEST_WAIT)).await;
-        }
     }
 }
 

@@ -21,7 +21,7 @@ use crate::disk_history::DiskHistory;
 use crate::grid::Standing;
 use crate::peers::DOWN;
 use crate::rendezvous::Rendezvous;
-use crate::timeouts::DISK_FULL_REPORT;
+use crate::timeouts::{self, DISK_FULL_REPORT};
 use crate::wire::assignment::PayloadId;
 use crate::wire::message::{
     Found, Listing, Message, Progress, Report, ToAcceptor, ToBatcher, ToLeader, ToProxy,
@@ -354,7 +354,11 @@ impl Acceptor {
     pub fn poll(&mut self, cx: &mut Context) {
         self.poll_catch_up(cx);
         let asking = self.must_rejoin(cx) && self.catch_up.is_none();
-        let period = if asking { cx.patience() } else { DISK_FULL_REPORT.period(cx.patience()) };
+        let period = if asking {
+            timeouts::rejoin_request_period(cx)
+        } else {
+            DISK_FULL_REPORT.period(cx.patience())
+        };
         if (asking || self.disk_full) && cx.every(&mut self.next_plea, period) {
             cx.tell_leaders(if asking { ToLeader::Rejoin } else { ToLeader::DiskFull });
         }

@@ -1,117 +1,372 @@
-//! Admission control: which requests are refused when there is too much load.
+//! Admission: whether a request goes on at once, waits for room in a window, or is refused.
 //!
-//! The connections that have had the most are refused first. Those of a [tenant](crate::tenants)
-//! that sends little are refused last, since that tenant is not the cause.
+//! The batcher keeps a [`Flow`] for each tenant and resource, and obeys the resources' grants. It
+//! sets no limit of its own. A request waits in one flow only, and counts against all of its resources
+//! from when it is sent until each has finished it.
+//!
+//! The log has finished a request when its batch is logged. A replica answers clients through an
+//! unbatcher, so the batcher learns what a shard has finished from the backlog in its replicas' pongs.
 
-use super::pressure::Pressure;
-use super::throttle::Throttle;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use gridlog_flow::{Cost, Flow, Shares, Window};
+use smallvec::SmallVec;
+
 use crate::wire::frontend::Refusal;
-use crate::{Context, PartitionId, Time};
+use crate::wire::grant::{Grant, Usage};
+use crate::{ConnId, NodeId, PartitionId, Principal, ShardId, Time};
 
-/// Reads bypass the log, so either may be overloaded while the other is not.
-#[derive(Clone, Copy, Default)]
-pub(super) struct ByKind<T> {
-    pub reads: T,
-    pub writes: T,
+/// For the requests that all tenants have waiting. One tenant may take half.
+const MAX_HELD_BYTES: usize = 64 << 20;
+/// About what a waiting request takes, apart from its own bytes.
+const HELD_OVERHEAD_BYTES: usize = 96;
+/// A flow that has been idle for this long is no longer reported.
+const IDLE_FLOW: Duration = Duration::from_secs(1);
+
+/// Something that serves requests in order, and grants windows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Resource {
+    Log,
+    Shard(ShardId),
 }
 
-/// What one client has been allowed in the current window.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Usage {
-    window: u32,
-    requests: u32,
+/// The requests of one flow take turns by their first partition, so a busy partition does not delay a
+/// quiet one. Reads and writes share a line, so that an overload does not change their proportion.
+/// Requests about sessions have no partition.
+type Line = Option<PartitionId>;
+
+/// The way that a request takes to its shards.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Way {
+    Read,
+    /// Through the log, and then to this shard among others. Logged reads go this way too.
+    Logged(ShardId),
 }
 
-/// A request counts once more for each of this many bytes.
-const BYTES_PER_REQUEST: usize = 1024;
-const PARTITION_BUCKETS: usize = 256;
-/// A partition is busy once it has had this fraction of the last window's requests.
-const BUSY_PARTITION_DIVISOR: u32 = 32;
+/// What a request will cost. Invariant: the first charge is to the resource that it reaches first.
+pub(super) struct Bill {
+    pub line: Line,
+    pub way: Way,
+    pub charges: SmallVec<[(Resource, Cost); 4]>,
+}
 
+/// A request that waits for room, as its client encoded it.
+pub(super) struct Held {
+    pub conn: ConnId,
+    pub request: Box<[u8]>,
+    way: Way,
+}
+
+/// Invariant: `holding` names exactly the flows that have requests waiting.
+#[derive(Default)]
 pub(super) struct Admission {
-    window: u32,
-    window_ends: Time,
-    clients: u32,
-    requests: u32,
-    by_partition: [u32; PARTITION_BUCKETS],
-    client_share: u32,
-    partition_share: u32,
-    throttle: Throttle,
+    /// Each tenant's flows, by [`Resource::index`].
+    tenants: BTreeMap<Principal, Vec<Tracked>>,
+    /// By [`Resource::index`].
+    resources: Vec<Outlet>,
+    holding: BTreeSet<(Principal, Resource)>,
+    held_bytes: Shares<Principal>,
+    /// The latest grant of each proxy leader and replica. One node may be both.
+    grants: BTreeMap<(Resource, NodeId), Grant>,
 }
 
-impl Default for Admission {
-    fn default() -> Admission {
-        Admission {
-            window: 1,
-            window_ends: Time::default(),
-            clients: 0,
-            requests: 0,
-            by_partition: [0; PARTITION_BUCKETS],
-            client_share: 1,
-            partition_share: 1,
-            throttle: Throttle::default(),
+#[derive(Default)]
+struct Tracked {
+    flow: Flow<Line, Held>,
+    last_used: Option<Time>,
+}
+
+/// What the batcher knows of one resource, for all tenants together.
+#[derive(Default)]
+struct Outlet {
+    /// Invariant: a tenant's costs in these three add up to what its flow has in flight.
+    ///
+    /// The log's writes are marked with the number of their batch. All else is marked with the time at
+    /// which it got here.
+    writes: InFlight,
+    reads_awaiting_watermark: InFlight,
+    reads_by_replica: BTreeMap<NodeId, InFlight>,
+    /// The window of a tenant that the grant in force does not name.
+    default_window: Option<Window>,
+    reported: Time,
+    /// Whether a flow has been [pressed](Flow::is_pressed) since the last report.
+    is_pressed: bool,
+}
+
+/// Work that has been sent and not finished, in the order of its marks.
+#[derive(Default)]
+struct InFlight(VecDeque<(u64, Principal, Cost)>);
+
+impl InFlight {
+    #[inline]
+    fn push(&mut self, mark: u64, tenant: Principal, cost: Cost) {
+        match self.0.back_mut() {
+            Some(last) if (last.0, last.1) == (mark, tenant) => last.2 += cost,
+            _ => self.0.push_back((mark, tenant, cost)),
         }
+    }
+
+    fn take(&mut self, marks: Range<u64>) -> impl Iterator<Item = (Principal, Cost)> {
+        let [start, end] =
+            [marks.start, marks.end].map(|mark| self.0.partition_point(|it| it.0 < mark));
+        self.0.drain(start..end).map(|(_, tenant, cost)| (tenant, cost))
+    }
+}
+
+impl Resource {
+    #[inline]
+    fn index(self) -> usize {
+        match self {
+            Resource::Log => 0,
+            Resource::Shard(shard) => 1 + usize::from(shard.0),
+        }
+    }
+}
+
+impl Held {
+    fn size_bytes(&self) -> usize {
+        HELD_OVERHEAD_BYTES + self.request.len()
     }
 }
 
 impl Admission {
+    /// Whether every resource on the bill has room for the tenant, and nothing is ahead in line.
     #[inline]
-    pub fn admit(
-        &mut self,
-        usage: &mut Usage,
-        partition: PartitionId,
-        bytes: usize,
-        pressure: Pressure,
-        is_light_tenant: bool,
-    ) -> Result<(), Refusal> {
-        if usage.window != self.window {
-            *usage = Usage { window: self.window, requests: 0 };
-            self.clients += 1;
+    pub fn is_open(&self, tenant: Principal, bill: &Bill) -> bool {
+        let flows = self.tenants.get(&tenant).map_or(&[][..], Vec::as_slice);
+        bill.charges.iter().all(|(to, _)| flows.get(to.index()).is_none_or(|it| it.flow.is_open()))
+    }
+
+    /// Counts a request that has been sent on. A write has gone into the batch with this number.
+    #[inline]
+    pub fn charge(&mut self, tenant: Principal, bill: &Bill, batch: u64, now: Time) {
+        for &(resource, cost) in &bill.charges {
+            let (flow, outlet) = self.flow(tenant, resource);
+            flow.on_sent(cost);
+            outlet.is_pressed |= flow.is_pressed();
+            match (resource, bill.way) {
+                (Resource::Log, _) => outlet.writes.push(batch, tenant, cost),
+                (_, Way::Read) => outlet.reads_awaiting_watermark.push(now.0, tenant, cost),
+                _ => outlet.writes.push(now.0, tenant, cost),
+            }
         }
-        let of_partition = &mut self.by_partition[usize::from(partition.0) % PARTITION_BUCKETS];
-        // Another tenant may have so many connections that each looks quieter than this one.
-        let is_busy = usage.requests >= self.client_share && !is_light_tenant;
-        let busy = (is_busy, *of_partition >= self.partition_share);
-        let limit = match busy {
-            (true, _) if !self.throttle.has_room(pressure) => Pressure::None,
-            (true, true) => Pressure::Rising,
-            (true, false) => Pressure::High,
-            (false, _) => Pressure::Overwhelming,
+    }
+
+    pub fn on_logged(&mut self, batch: u64) {
+        self.finish(Resource::Log, |it| Some(&mut it.writes), batch..batch + 1);
+    }
+
+    /// The shard's reads that came no later than `through` have gone to this replica.
+    pub fn on_reads_sent(&mut self, shard: ShardId, replica: NodeId, through: Time, now: Time) {
+        let Some(outlet) = self.resources.get_mut(Resource::Shard(shard).index()) else { return };
+        let sent = outlet.reads_by_replica.entry(replica).or_default();
+        for (tenant, cost) in outlet.reads_awaiting_watermark.take(0..through.0 + 1) {
+            sent.push(now.0, tenant, cost);
+        }
+    }
+
+    /// The replica has finished the reads that it was sent before this time, or never will.
+    pub fn on_reads_done(&mut self, shard: ShardId, replica: NodeId, before: Time) {
+        self.finish(
+            Resource::Shard(shard),
+            |it| it.reads_by_replica.get_mut(&replica),
+            0..before.0,
+        );
+    }
+
+    /// The shard has finished the writes that were sent before this time, or never will.
+    pub fn on_writes_done(&mut self, shard: ShardId, before: Time) {
+        self.finish(Resource::Shard(shard), |it| Some(&mut it.writes), 0..before.0);
+    }
+
+    fn finish(
+        &mut self,
+        resource: Resource,
+        part: impl FnOnce(&mut Outlet) -> Option<&mut InFlight>,
+        marks: Range<u64>,
+    ) {
+        let Some(in_flight) = self.resources.get_mut(resource.index()).and_then(part) else {
+            return;
         };
-        pressure.must_be_below(limit).inspect_err(|_| self.throttle.on_refused(pressure))?;
-        let weight = 1 + (bytes / BYTES_PER_REQUEST) as u32;
-        self.throttle.on_admitted(weight);
-        usage.requests += weight;
-        *of_partition += weight;
-        self.requests += weight;
+        for (tenant, cost) in in_flight.take(marks) {
+            let flows =
+                self.tenants.get_mut(&tenant).expect("a tenant with work in flight is kept");
+            flows[resource.index()].flow.on_done(cost);
+        }
+    }
+
+    /// Keeps a request in the flow where it would wait longest, unless it must be refused.
+    pub fn hold(
+        &mut self,
+        tenant: Principal,
+        bill: &Bill,
+        (conn, request): (ConnId, &[u8]),
+        now: Time,
+    ) -> Result<(), Refusal> {
+        let wait = |&(to, _): &(Resource, Cost)| self.flow(tenant, to).0.wait();
+        let slowest = bill.charges.iter().copied().rev().max_by_key(wait);
+        let (resource, cost) = slowest.expect("every request needs a resource");
+        let has_room = self.held_bytes.has_room(tenant, MAX_HELD_BYTES);
+        let (flow, outlet) = self.flow(tenant, resource);
+        outlet.is_pressed = true;
+        if !has_room || flow.must_refuse(bill.line, now) {
+            flow.on_refused(cost);
+            return Err(Refusal::Overloaded);
+        }
+        let held = Held { conn, request: request.into(), way: bill.way };
+        let bytes = held.size_bytes();
+        flow.hold(bill.line, cost, held, now);
+        self.held_bytes.add(tenant, bytes);
+        self.holding.insert((tenant, resource));
         Ok(())
     }
 
-    /// For opening or renewing a session, which is for no partition in particular.
-    pub fn admit_upkeep(
-        &mut self,
-        usage: &mut Usage,
-        pressure: Pressure,
-        is_light_tenant: bool,
-    ) -> Result<(), Refusal> {
-        self.admit(usage, PartitionId(0), 0, pressure, is_light_tenant)
+    pub fn holding(&self) -> Vec<(Principal, Resource)> {
+        self.holding.iter().copied().collect()
     }
 
-    /// A client's share is half the last window's mean, so lasting pressure halves it each time.
-    pub fn poll(&mut self, cx: &Context) {
-        let length = cx.patience() / 2;
-        if cx.now >= self.window_ends {
-            self.throttle.end_window();
-            *self = Admission {
-                window: self.window.wrapping_add(1),
-                window_ends: cx.now + length,
-                client_share: (self.requests / self.clients.max(1) / 2).max(1),
-                partition_share: (self.requests / BUSY_PARTITION_DIVISOR).max(1),
-                throttle: std::mem::take(&mut self.throttle),
-                ..Admission::default()
-            };
+    /// The flow's next request that has room and whose way `is_clear`. A write needs room both in the
+    /// log and on a shard. Waiting for room on all of its shards at once could take for ever.
+    pub fn release(
+        &mut self,
+        (tenant, resource): (Principal, Resource),
+        is_clear: impl Fn(Way) -> bool,
+    ) -> Option<Held> {
+        let flows = self.tenants.get_mut(&tenant)?;
+        let has_room = |it: Resource| flows.get(it.index()).is_none_or(|it| it.flow.has_room());
+        let can_go = |way: Way| match (way, resource) {
+            (Way::Read, _) => true,
+            (Way::Logged(_), Resource::Shard(_)) => has_room(Resource::Log),
+            (Way::Logged(shard), Resource::Log) => has_room(Resource::Shard(shard)),
+        };
+        let flow = Some(&flows[resource.index()].flow).filter(|it| it.has_room())?;
+        let (line, _) = flow.fronts().find(|(_, it)| is_clear(it.way) && can_go(it.way))?;
+        let held = flows[resource.index()].flow.release(line)?;
+        self.on_taken(tenant, resource, &held);
+        Some(held)
+    }
+
+    /// The requests that have waited too long in an overload, up to `most` from each flow.
+    pub fn shed(&mut self, most: usize, now: Time) -> Vec<Held> {
+        let mut all = Vec::new();
+        for (tenant, resource) in self.holding() {
+            for held in self.flow(tenant, resource).0.shed(most, now) {
+                self.on_taken(tenant, resource, &held);
+                all.push(held);
+            }
         }
-        let elapsed = 1.0 - self.window_ends.since(cx.now).div_duration_f32(length);
-        self.throttle.advance(elapsed);
+        all
+    }
+
+    /// Whether some window is filling up, so that the resource should be asked sooner than usual.
+    pub fn is_pressed(&self, resource: Resource) -> bool {
+        self.resources.get(resource.index()).is_some_and(|it| it.is_pressed)
+    }
+
+    /// Each tenant's use of the resource since the last report.
+    pub fn report(&mut self, resource: Resource, now: Time) -> Vec<Usage> {
+        let Some(outlet) = self.resources.get_mut(resource.index()) else { return Vec::new() };
+        let interval = now.since(std::mem::replace(&mut outlet.reported, now));
+        outlet.is_pressed = false;
+        let mut all = Vec::new();
+        self.tenants.retain(|&tenant, flows| {
+            if let Some(Tracked { flow, last_used }) = flows.get_mut(resource.index()) {
+                let before = last_used.filter(|&at| now.since(at) < IDLE_FLOW);
+                *last_used = if flow.is_idle() { before } else { Some(now) };
+                outlet.is_pressed |= flow.is_pressed();
+                let usage = flow.report(tenant, interval);
+                all.extend(last_used.map(|_| usage));
+            }
+            flows.iter().any(|it| it.last_used.is_some() || !it.flow.is_idle())
+        });
+        all
+    }
+
+    /// Takes a node's answer to a report.
+    pub fn on_grant(&mut self, resource: Resource, from: NodeId, grant: Grant) {
+        self.grants.insert((resource, from), grant);
+    }
+
+    /// Sets the windows at a resource, for which these `nodes` are doing the work. The one with the
+    /// shortest horizon is the busiest, and its grant holds. With no nodes there is no limit.
+    ///
+    /// Work also counts as being in flight for `transit`, which the resource does not see.
+    pub fn obey(
+        &mut self,
+        resource: Resource,
+        nodes: impl Iterator<Item = NodeId>,
+        transit: Duration,
+    ) {
+        self.make_outlet(resource);
+        let grants = nodes.filter_map(|node| self.grants.get(&(resource, node)));
+        let grant = grants.min_by_key(|it| it.horizon);
+        let window = |size: Cost| {
+            let (horizon, round_trip) =
+                grant.map(|it| (it.horizon, it.horizon.saturating_add(transit)))?;
+            let size = Cost::from_secs(size.as_secs() * round_trip.div_duration_f64(horizon));
+            Some(Window { size, round_trip })
+        };
+        let default = grant.and_then(|it| window(it.others));
+        self.resources[resource.index()].default_window = default;
+        let named: BTreeMap<_, _> = grant.iter().flat_map(|it| &it.windows).copied().collect();
+        for (tenant, flows) in &mut self.tenants {
+            if let Some(Tracked { flow, .. }) = flows.get_mut(resource.index()) {
+                flow.window = named.get(tenant).map_or(default, |&size| window(size));
+            }
+        }
+    }
+
+    /// Lifts every limit until the next grants, since the resources that set them may be gone.
+    pub fn on_membership(&mut self) {
+        self.grants.clear();
+        // Only batches keep their marks. Reads start over, and may go to other shards.
+        self.resources.iter_mut().skip(1).for_each(|it| *it = Outlet::default());
+        self.resources.iter_mut().for_each(|it| it.default_window = None);
+        for (index, Tracked { flow, .. }) in
+            self.tenants.values_mut().flat_map(|it| it.iter_mut().enumerate())
+        {
+            flow.window = None;
+            if index != Resource::Log.index() {
+                flow.forget_in_flight();
+            }
+        }
+    }
+
+    fn on_taken(&mut self, tenant: Principal, resource: Resource, held: &Held) {
+        self.held_bytes.remove(tenant, held.size_bytes());
+        if !self.flow(tenant, resource).0.is_holding() {
+            self.holding.remove(&(tenant, resource));
+        }
+    }
+
+    #[inline]
+    fn make_outlet(&mut self, resource: Resource) {
+        if self.resources.len() <= resource.index() {
+            self.resources.resize_with(resource.index() + 1, Outlet::default);
+        }
+    }
+
+    #[inline]
+    fn flow(
+        &mut self,
+        tenant: Principal,
+        resource: Resource,
+    ) -> (&mut Flow<Line, Held>, &mut Outlet) {
+        self.make_outlet(resource);
+        let flows = self.tenants.entry(tenant).or_default();
+        if flows.len() <= resource.index() {
+            add_flows(flows, &self.resources[..=resource.index()]);
+        }
+        (&mut flows[resource.index()].flow, &mut self.resources[resource.index()])
+    }
+}
+
+/// Gives a tenant a flow to each of these resources that it lacks one for.
+#[cold]
+fn add_flows(flows: &mut Vec<Tracked>, resources: &[Outlet]) {
+    for outlet in &resources[flows.len()..] {
+        flows.push_mut(Tracked::default()).flow.window = outlet.default_window;
     }
 }

@@ -10,15 +10,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use gridlog_flow::RetryBudget;
 
 use super::shards::Shards;
 use crate::wire::message::{Hedging, Message, ToReplica};
-use crate::{Context, NodeId, Note, ShardId, Slot, Ticket, Time};
+use crate::{Context, NodeId, Note, ShardId, Slot, Ticket, Time, timeouts};
 
-/// Each batch earns one credit, and a copy costs this many.
-const CREDITS_PER_HEDGE: u32 = 4;
 /// Enough to copy all that a stalled replica is sent before its missing pongs are noticed.
-const MAX_CREDITS: u32 = 32 * CREDITS_PER_HEDGE;
+const COPIES_AT_ONCE: usize = 32;
 /// The estimate of a median moves towards each sample by this fraction of itself.
 const MEDIAN_STEP: u32 = 32;
 const SHORTEST_DELAY: Duration = Duration::from_millis(1);
@@ -35,7 +34,8 @@ struct Unconfirmed {
     batches: VecDeque<Sent>,
     /// Of the time from sending a batch to its confirmation.
     median: Duration,
-    credits: u32,
+    /// In batches.
+    budget: RetryBudget,
 }
 
 struct Sent {
@@ -48,6 +48,7 @@ struct Sent {
 
 impl Hedges {
     /// Sends reads to one replica of the shard, and keeps them if another could stand in for it.
+    /// Returns that replica.
     pub fn send(
         &mut self,
         shard: ShardId,
@@ -55,17 +56,19 @@ impl Hedges {
         queries: Bytes,
         shards: &mut Shards,
         cx: &mut Context,
-    ) {
-        let Some(replica) = shards.pick(shard, cx) else { return };
+    ) -> Option<NodeId> {
+        let replica = shards.pick(shard, cx)?;
         if !shards.may_hedge(shard) {
-            return send(replica, watermark, queries, Hedging::None, cx);
+            send(replica, watermark, queries, Hedging::None, cx);
+            return Some(replica);
         }
         let ticket = cx.ticket();
         send(replica, watermark, queries.clone(), Hedging::Original(ticket), cx);
         let waiting = self.shards.entry(shard).or_insert_with(|| Unconfirmed::new(cx));
-        waiting.credits = MAX_CREDITS.min(waiting.credits + 1);
+        waiting.budget.on_first_attempt(1);
         waiting.batches.push_back(Sent { ticket, replica, at: cx.now, watermark, queries });
         self.next_check = self.next_check.min(cx.now + waiting.delay());
+        Some(replica)
     }
 
     pub fn on_answered(&mut self, replica: NodeId, ticket: Ticket, cx: &Context) {
@@ -84,11 +87,10 @@ impl Hedges {
         self.next_check = Time::NEVER;
         for (&shard, waiting) in &mut self.shards {
             while let Some(late) = waiting.pop_late(cx) {
-                if waiting.credits >= CREDITS_PER_HEDGE
-                    && shards.may_hedge(shard)
+                if shards.may_hedge(shard)
                     && let Some(other) = shards.pick_but(shard, &[late.replica], cx)
+                    && waiting.budget.try_spend(1, cx.now)
                 {
-                    waiting.credits -= CREDITS_PER_HEDGE;
                     cx.note(Note::ReadsHedged);
                     send(other, late.watermark, late.queries, Hedging::Copy, cx);
                 }
@@ -101,7 +103,8 @@ impl Hedges {
 
 impl Unconfirmed {
     fn new(cx: &Context) -> Unconfirmed {
-        Unconfirmed { batches: VecDeque::new(), median: cx.patience() / 25, credits: MAX_CREDITS }
+        let budget = RetryBudget::new(COPIES_AT_ONCE);
+        Unconfirmed { batches: VecDeque::new(), median: timeouts::early_hedge(cx), budget }
     }
 
     fn delay(&self) -> Duration {
@@ -122,7 +125,7 @@ impl Unconfirmed {
     fn observe(&mut self, took: Duration, cx: &Context) {
         let step = self.median / MEDIAN_STEP;
         let moved = if took > self.median { self.median + step } else { self.median - step };
-        self.median = moved.min(cx.patience() / 2).max(SHORTEST_DELAY);
+        self.median = moved.min(timeouts::late_hedge(cx)).max(SHORTEST_DELAY);
     }
 }
 

@@ -1,37 +1,34 @@
 //! The batcher turns many clients' requests into few batches, and is where load is refused.
 
 mod admission;
-mod deferrals;
+
 mod hedges;
 mod outbox;
 mod over_budget;
-mod pressure;
-mod queueing;
+
 mod reads;
 mod requests;
-mod session_limits;
+
 mod shards;
-mod throttle;
+
 mod waiting;
 mod watches;
 mod wide_transactions;
 mod writes;
 
-use std::time::Duration;
-
 use foldhash::HashMap;
+use gridlog_flow::{Bucket, Shares};
 
-use self::admission::{Admission, ByKind, Usage};
-use self::deferrals::Deferrals;
+use self::admission::{Admission, Resource};
 use self::over_budget::OverBudget;
-use self::pressure::Pressure;
+
 use self::reads::Reads;
-use self::session_limits::SessionLimits;
-use self::shards::Shards;
+pub(crate) use self::requests::Sender;
+use self::shards::{Pong, Shards};
 use self::watches::Watches;
 use self::wide_transactions::WideTransactions;
 use self::writes::Writes;
-use crate::tenants::{Admitted, Paths, Queued, Queues};
+
 use crate::wire::frontend::{Refusal, Request};
 use crate::wire::message::ToBatcher;
 use crate::wire::status::Status;
@@ -40,22 +37,23 @@ use crate::{ClientId, ConnId, Context, LogId, NodeId, Note, Principal, Role, Seq
 
 /// A busy session is renewed in the log this many times within the session TTL.
 const RENEWALS_PER_TTL: u32 = 100;
-/// A batch may wait this many times on its way into the log: at a proxy leader, at the leader, and
-/// before and during a write to the acceptors' disks.
-const LOG_QUEUES: u32 = 4;
+/// A connection may leave this many sessions open at once, and as many more in each session TTL. So
+/// one that never closes any holds less than half of its tenant's share of a full-sized table.
+const UNCLOSED_SESSIONS: f64 = 65_536.0;
 
 pub(crate) struct Batcher {
     clients: HashMap<ConnId, Client>,
+    /// How many of them use each unbatcher.
+    unbatchers: Shares<NodeId>,
     writes: Writes,
     reads: Reads,
     shards: Shards,
-    admission: ByKind<Admission>,
+    admission: Admission,
+    next_shedding: Time,
     over_budget: OverBudget,
     wide_transactions: WideTransactions,
-    deferrals: Deferrals,
+
     watches: Watches,
-    /// That of the connection which is being read. It shows when the batcher itself is too busy.
-    intake: Pressure,
 }
 
 struct Client {
@@ -67,8 +65,9 @@ struct Client {
     conn: ConnId,
     /// The session last renewed for it, and when that is next due.
     renewed: (ClientId, Time),
-    usage: ByKind<Usage>,
-    sessions: SessionLimits,
+    /// An open costs one, and a close earns one. The batcher cannot tell whether a close is of a real
+    /// session.
+    unclosed_sessions: Bucket,
 }
 
 impl Client {
@@ -86,14 +85,16 @@ impl Client {
         let (principal, reply_to) =
             (self.principal, self.reply_to(request.tag().ok_or(Refusal::Invalid)?));
         if let Request::CloseSession { client, .. } = *request {
-            self.sessions.admit_close(cx)?;
+            self.unclosed_sessions.earn(1.0);
             return Ok(Broadcast::CloseSession { reply_to, responder, principal, client });
         }
         if let Request::ConfirmSession { client, .. } = *request {
-            self.sessions.admit_confirmation(cx)?;
             return Ok(Broadcast::ConfirmSession { reply_to, responder, principal, client });
         }
-        self.sessions.admit_open(cx)?;
+        if !self.unclosed_sessions.has_credit(cx.now) {
+            return Err(Refusal::Overloaded);
+        }
+        self.unclosed_sessions.spend(1.0, cx.now);
         Ok(match request {
             Request::OpenSession { .. } => {
                 Broadcast::OpenSession { reply_to, responder, principal }
@@ -103,19 +104,11 @@ impl Client {
     }
 
     /// Logs that the session is alive, unless that was done a moment ago.
-    fn renew(
-        &mut self,
-        client: ClientId,
-        floor: Seq,
-        writes: &mut Writes,
-        admitted: &mut Admitted,
-        cx: &Context,
-    ) {
+    fn renew(&mut self, client: ClientId, floor: Seq, writes: &mut Writes, cx: &Context) {
         if self.renewed.0 != client || self.renewed.1 <= cx.now {
             let period = cx.membership.settings.session_ttl() / RENEWALS_PER_TTL;
             self.renewed = (client, cx.now + period);
             writes.push_broadcast(&Broadcast::Renew { principal: self.principal, client, floor });
-            admitted.add_broadcast();
         }
     }
 }
@@ -124,15 +117,16 @@ impl Batcher {
     pub fn new(cx: &Context) -> Batcher {
         Batcher {
             clients: HashMap::default(),
+            unbatchers: Shares::default(),
             writes: Writes::new(cx),
             reads: Reads::default(),
             shards: Shards::new(cx),
-            admission: ByKind::default(),
+            admission: Admission::default(),
+            next_shedding: cx.now,
             over_budget: OverBudget::default(),
             wide_transactions: WideTransactions::default(),
-            deferrals: Deferrals::default(),
+
             watches: Watches::default(),
-            intake: Pressure::None,
         }
     }
 
@@ -144,39 +138,62 @@ impl Batcher {
         conn: ConnId,
         cx: &Context,
     ) {
-        let before = self.clients.get(&from).map(|client| (client.usage, client.sessions));
-        let (usage, sessions) = before.unwrap_or_default();
-        let (renewed, is_routable) = (Default::default(), serves_clients(unbatcher, cx));
-        let client = Client { principal, unbatcher, is_routable, conn, renewed, usage, sessions };
+        let before = self.clients.get(&from).map(|client| client.unclosed_sessions);
+        let client = Client {
+            principal,
+            unbatcher,
+            is_routable: serves_clients(unbatcher, cx),
+            conn,
+            renewed: Default::default(),
+            unclosed_sessions: before.unwrap_or(Bucket::full(
+                sessions_expiring_per_second(cx),
+                UNCLOSED_SESSIONS,
+                cx.now,
+            )),
+        };
+        self.detach(from);
+        self.unbatchers.add(unbatcher, 1);
         self.clients.insert(from, client);
     }
 
     pub fn detach(&mut self, conn: ConnId) {
-        self.clients.remove(&conn);
-    }
-
-    pub fn on_backlog(&mut self, wait: Duration, cx: &Context) {
-        self.intake = Pressure::of_backlog(wait, cx);
+        if let Some(client) = self.clients.remove(&conn) {
+            self.unbatchers.remove(client.unbatcher, 1);
+        }
     }
 
     pub fn on_message(&mut self, from: NodeId, message: ToBatcher, cx: &mut Context) {
         match message {
-            ToBatcher::Logged { ticket } => self.writes.on_logged(ticket, cx),
+            ToBatcher::Logged { ticket } => {
+                self.writes.on_logged(from, ticket, &mut self.admission, cx)
+            }
             ToBatcher::ActiveProxies(active) => self.writes.on_active_proxies(active, cx),
             ToBatcher::Watermark { ticket, slot } => {
-                self.reads.on_watermark(from, ticket, slot, &mut self.shards, cx);
+                self.reads.on_watermark(
+                    from,
+                    ticket,
+                    slot,
+                    &mut self.shards,
+                    &mut self.admission,
+                    cx,
+                );
             }
             ToBatcher::Answered { ticket } => self.reads.hedges.on_answered(from, ticket, cx),
             ToBatcher::Returned { queries } => {
                 cx.note(Note::ReadsReturned);
                 self.reads.start_over(&queries, &mut self.shards, cx);
             }
-            ToBatcher::Pong { role: Role::Proxy, sent, backlog, .. } => {
+            ToBatcher::Pong { role: Role::Proxy, sent, backlog, grant, .. } => {
                 self.writes.proxies.on_pong(from, sent, backlog, cx);
+                self.admission.on_grant(Resource::Log, from, grant);
+                let transit = self.writes.proxies.round_trip();
+                self.admission.obey(Resource::Log, self.writes.proxies_in_use(cx), transit);
             }
-            ToBatcher::Pong { sent, backlog, over_budget, deferred, .. } => {
-                self.deferrals.on_report(from, deferred, cx);
-                self.shards.on_pong(from, sent, backlog, cx);
+            ToBatcher::Pong { sent, backlog, over_budget, unreachable, grant, .. } => {
+                let is_cut_off = unreachable.iter().any(|it| self.unbatchers.contains(*it));
+                let pong = Pong { sent, backlog, is_cut_off, grant };
+                let log_latency = self.writes.latency;
+                self.shards.on_pong(from, pong, log_latency, &mut self.admission, cx);
                 self.over_budget.on_report(from, over_budget, cx);
             }
         }
@@ -192,8 +209,14 @@ impl Batcher {
             // The session TTL may have been lowered, and with it the time between renewals.
             client.renewed = Default::default();
             client.is_routable = serves_clients(client.unbatcher, cx);
+            client.unclosed_sessions.resize(
+                sessions_expiring_per_second(cx),
+                UNCLOSED_SESSIONS,
+                cx.now,
+            );
         }
         self.shards = Shards::new(cx);
+        self.admission.on_membership();
         self.over_budget.on_membership(&cx.membership);
         self.writes.on_membership(cx);
         self.reads.on_membership(&mut self.shards, cx);
@@ -203,8 +226,9 @@ impl Batcher {
     pub fn on_log_changed(&mut self, before: Option<LogId>, cx: &mut Context) {
         if before.is_some() {
             // Its batches were meant for that log. Their clients will send them again if they wish.
-            let clients = std::mem::take(&mut self.clients);
-            *self = Batcher { clients, ..Batcher::new(cx) };
+            let (clients, unbatchers) =
+                (std::mem::take(&mut self.clients), std::mem::take(&mut self.unbatchers));
+            *self = Batcher { clients, unbatchers, ..Batcher::new(cx) };
         } else {
             // Its watermarks are void, and no node of this log has seen what it has sent.
             self.on_membership(cx);
@@ -213,28 +237,11 @@ impl Batcher {
     }
 
     pub fn poll(&mut self, cx: &mut Context) {
-        self.admission.reads.poll(cx);
-        self.admission.writes.poll(cx);
-        self.shards.poll(cx);
-        self.writes.poll(&mut self.shards, cx);
+        self.release_held(cx);
+        self.shards.poll(&mut self.admission, cx);
+        self.writes.poll(&mut self.shards, &mut self.admission, cx);
         self.reads.poll(&self.shards, cx);
         self.reads.hedges.poll(&mut self.shards, cx);
-    }
-
-    /// Where requests have had to wait since the last call.
-    pub fn take_queues(&mut self, cx: &Context) -> Queues {
-        let (log, reads) = (self.writes.queueing.end_window(), self.reads.queueing.end_window());
-        let longer_than = |limit, in_log: Duration, in_read_quorum: Duration, deferred_limit| {
-            let mut paths = self.shards.queued(limit, cx);
-            paths |= if in_log / LOG_QUEUES > limit { Paths::LOG } else { Paths::NONE };
-            paths |= if in_read_quorum > limit { Paths::READ_QUORUM } else { Paths::NONE };
-            Queued { paths, deferred: self.deferrals.for_at_least(deferred_limit, cx) }
-        };
-        let overload = Pressure::rising_backlog(cx);
-        Queues {
-            short: longer_than(cx.shared_queue_delay(), log.peak, reads.peak, Duration::ZERO),
-            long: longer_than(overload, log.standing, reads.standing, overload),
-        }
     }
 
     pub fn status(&self, status: &mut Status, cx: &Context) {
@@ -244,9 +251,7 @@ impl Batcher {
 
     /// Whether its clients would be better off at another batcher.
     pub fn is_cut_off(&self, cx: &Context) -> bool {
-        self.writes.proxies.is_down(cx)
-            || self.shards.are_all_down(cx)
-            || self.reads.pressure() == Pressure::Stuck
+        self.writes.proxies.is_down(cx) || self.shards.are_all_down(cx) || self.reads.is_cut_off(cx)
     }
 }
 
@@ -254,4 +259,9 @@ impl Batcher {
 /// acceptor or the leader with its answers, or keep a queue for each node ID that it invents.
 fn serves_clients(node: NodeId, cx: &Context) -> bool {
     cx.membership.has_role(node, Role::Unbatcher) || cx.membership.has_role(node, Role::Batcher)
+}
+
+/// The rate at which a connection earns back its credit for unclosed sessions.
+fn sessions_expiring_per_second(cx: &Context) -> f64 {
+    UNCLOSED_SESSIONS / cx.membership.settings.session_ttl().as_secs_f64()
 }

@@ -11,8 +11,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use gridlog_flow::Bucket;
+
 use super::writes::Writes;
-use crate::tenants::Admitted;
+
 use crate::wire::frontend::{REMEMBERED_WRITES, Refusal};
 use crate::wire::value::{Broadcast, Command};
 use crate::{Context, Membership, NodeId, Note, Principal, Route, Seq, ShardId, Time};
@@ -23,16 +25,15 @@ const REPORT_LIFETIME: Duration = Duration::from_secs(1);
 
 /// Every shard sees each reservation, and each leaves garbage until the next sweep. So oldest writes
 /// are paced: for each tenant and shard, 2,500 small ones a second, and fewer if they are large.
-const OLDEST_WRITE_INTERVAL: Duration = Duration::from_micros(400);
+const OLDEST_WRITES_PER_SECOND: f64 = 2500.0;
 const SMALL_WRITE_BYTES: usize = 256;
-const OLDEST_WRITE_BURST: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct OverBudget {
     /// Only those that name somebody.
     reports: BTreeMap<NodeId, Report>,
-    /// Whoever some report names, with the time at which its oldest writes will have been paid for.
-    tenants: BTreeMap<(ShardId, Principal), Time>,
+    /// Whoever some report names, with its credit for oldest writes.
+    tenants: BTreeMap<(ShardId, Principal), Bucket>,
 }
 
 struct Report {
@@ -57,7 +58,7 @@ impl OverBudget {
         route: &Route,
         command: &Command<'_>,
         writes: &mut Writes,
-        admitted: &mut Admitted,
+
         cx: &mut Context,
     ) -> Result<(), Refusal> {
         if self.tenants.is_empty() {
@@ -67,18 +68,17 @@ impl OverBudget {
         let (partition, placement) = (route.first(), &cx.membership.placement);
         let mut keys = route.partitions().iter().map(|&it| (placement.shard_of(it), principal));
         let key = keys.find(|key| self.tenants.contains_key(key));
-        let Some(paid_until) = key.and_then(|key| self.tenants.get_mut(&key)) else {
+        let Some(credit) = key.and_then(|key| self.tenants.get_mut(&key)) else {
             return Ok(());
         };
-        if floor != seq || paid_until.since(cx.now) >= OLDEST_WRITE_BURST {
+        if floor != seq || !credit.has_credit(cx.now) {
             cx.note(Note::WritesRefusedForResults);
             return Err(Refusal::TooManyResults);
         }
-        let units = 1 + bytes.len() / SMALL_WRITE_BYTES;
-        *paid_until = cx.now.max(*paid_until) + OLDEST_WRITE_INTERVAL * units as u32;
+        credit.spend((1 + bytes.len() / SMALL_WRITE_BYTES) as f64, cx.now);
         cx.note(Note::OldestWritesReserved);
         writes.push_broadcast(&Broadcast::Reserve { principal, client, seq, partition });
-        admitted.add_broadcast();
+
         Ok(())
     }
 
@@ -106,7 +106,9 @@ impl OverBudget {
             .reports
             .values()
             .flat_map(|report| report.tenants.iter().map(|&tenant| (report.shard, tenant)));
-        let paid_until = |key| self.tenants.get(&key).copied().unwrap_or_default();
-        self.tenants = named.map(|key| (key, paid_until(key))).collect();
+        let fresh =
+            Bucket::full(OLDEST_WRITES_PER_SECOND, OLDEST_WRITES_PER_SECOND / 10.0, Time(0));
+        let credit = |key| self.tenants.get(&key).copied().unwrap_or(fresh);
+        self.tenants = named.map(|key| (key, credit(key))).collect();
     }
 }

@@ -9,12 +9,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::admission::Admission;
 use super::hedges::{self, Hedges};
-use super::pressure::Pressure;
-use super::queueing::QueueDetector;
+
 use super::shards::Shards;
 use super::waiting::{Addressee, Waiting};
 use crate::pace::Pace;
+use crate::timeouts::{self, read_quorum_outage};
 use crate::wire::message::{Hedging, Message, ToAcceptor};
 use crate::wire::value::Query;
 use crate::{Context, NodeId, Note, ShardId, Slot, Stage, Ticket, Time, codec};
@@ -28,16 +29,18 @@ const ROUNDS_PER_RACE: u32 = 256;
 pub(super) struct Reads {
     waiting: Waiting,
     rounds: VecDeque<Round>,
+    /// The size of the rounds' queries.
+    in_rounds_bytes: usize,
     pub hedges: Hedges,
     pace: Pace,
     /// The read quorum that finished the last round.
     quickest: Vec<NodeId>,
     last_round_took: Duration,
-    /// Watches how long rounds take.
-    pub queueing: QueueDetector,
+
     rounds_begun: u32,
     hedge_at: Time,
-    stuck: bool,
+    /// No read quorum has answered for so long that new reads are refused.
+    pub is_stuck: bool,
 }
 
 struct Round {
@@ -50,11 +53,17 @@ struct Round {
 
 impl Reads {
     #[inline]
-    pub fn pressure(&self) -> Pressure {
-        match self.stuck {
-            true => Pressure::Stuck,
-            false => Pressure::of_buffer(self.waiting.size_bytes(), MAX_WAITING_BYTES),
-        }
+    pub fn has_room(&self) -> bool {
+        self.waiting.size_bytes() + self.in_rounds_bytes < MAX_WAITING_BYTES
+    }
+
+    /// Whether it has waited so long for the acceptors that its clients should try another batcher.
+    pub fn is_cut_off(&self, cx: &Context) -> bool {
+        self.waited(cx) > read_quorum_outage(cx) / 2
+    }
+
+    fn waited(&self, cx: &Context) -> Duration {
+        self.rounds.front().map_or(Duration::ZERO, |round| cx.now.since(round.began))
     }
 
     #[inline]
@@ -74,7 +83,7 @@ impl Reads {
     pub fn on_membership(&mut self, shards: &mut Shards, cx: &Context) {
         self.quickest.clear();
         // Their watermarks are of the last epoch, and a copy would claim them for this one.
-        self.hedges = Hedges::default();
+        (self.hedges, self.in_rounds_bytes) = (Hedges::default(), 0);
         let begun = std::mem::take(&mut self.rounds).into_iter().flat_map(|round| round.queries);
         for (_, queries) in begun.chain(self.waiting.take()) {
             self.start_over(&queries, shards, cx);
@@ -87,6 +96,7 @@ impl Reads {
         ticket: Ticket,
         slot: Slot,
         shards: &mut Shards,
+        admission: &mut Admission,
         cx: &mut Context,
     ) {
         let Some(index) = self.rounds.iter().position(|r| r.ticket == ticket) else { return };
@@ -106,13 +116,21 @@ impl Reads {
         self.quickest = std::mem::take(&mut round.answered);
         self.last_round_took = cx.now.since(round.began);
         cx.time(Stage::ReadRound, self.last_round_took);
-        self.queueing.observe(self.last_round_took, cx.now);
-        let watermark = round.watermark;
+
+        let (watermark, began) = (round.watermark, round.began);
         // This round began after the earlier rounds' reads had arrived, so it serves them too.
         for (addressee, queries) in self.rounds.drain(..=index).flat_map(|round| round.queries) {
-            match addressee {
+            self.in_rounds_bytes -= queries.len();
+            let replica = match addressee {
                 Addressee::AnyOf(shard) => self.hedges.send(shard, watermark, queries, shards, cx),
-                Addressee::Only(to) => hedges::send(to, watermark, queries, Hedging::None, cx),
+                Addressee::Only(to) => {
+                    hedges::send(to, watermark, queries, Hedging::None, cx);
+                    Some(to)
+                }
+            };
+            let shard = replica.and_then(|it| cx.membership.nodes.get(&it)?.shard);
+            if let Some((shard, replica)) = shard.zip(replica) {
+                admission.on_reads_sent(shard, replica, began, cx.now);
             }
         }
         self.hedge_at = cx.now + self.hedge_delay(cx);
@@ -125,9 +143,9 @@ impl Reads {
         if self.waiting.size_bytes() > 0 && has_room && is_current && self.pace.is_ready(cx) {
             self.begin_round(shards, cx);
         }
-        let waited = self.rounds.front().map_or(Duration::ZERO, |r| cx.now.since(r.began));
-        self.stuck = waited > cx.patience() * 5;
-        let delay = self.hedge_delay(cx).max(waited.min(cx.patience() / 2));
+        let waited = self.waited(cx);
+        self.is_stuck = waited > read_quorum_outage(cx);
+        let delay = self.hedge_delay(cx).max(waited.min(timeouts::late_hedge(cx)));
         if let Some(newest) = self.rounds.back()
             && cx.every(&mut self.hedge_at, delay)
         {
@@ -140,6 +158,7 @@ impl Reads {
 
     fn begin_round(&mut self, shards: &Shards, cx: &mut Context) {
         let (ticket, queries) = (cx.ticket(), self.waiting.take());
+        self.in_rounds_bytes += queries.iter().map(|it| it.1.len()).sum::<usize>();
         self.rounds_begun = self.rounds_begun.wrapping_add(1);
         if self.quickest.is_empty() || self.rounds_begun.is_multiple_of(ROUNDS_PER_RACE) {
             ask(cx.membership.clone().grid.acceptors(), ticket, cx);
@@ -161,7 +180,7 @@ impl Reads {
     }
 
     fn hedge_delay(&self, cx: &Context) -> Duration {
-        (self.last_round_took * 2).clamp(cx.patience() / 25, cx.patience() / 2)
+        (self.last_round_took * 2).clamp(timeouts::early_hedge(cx), timeouts::late_hedge(cx))
     }
 }
 

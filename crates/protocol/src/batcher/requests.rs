@@ -1,37 +1,45 @@
-//! A client's request at the batcher: it is checked, then queued and priced, or else refused.
+//! A client's request at the batcher: it is checked and priced, and then sent on, held or refused.
 
-use foldhash::HashMap;
+use std::collections::BTreeMap;
 
+use gridlog_flow::Cost;
+use smallvec::{SmallVec, smallvec};
+
+use super::Batcher;
+use super::admission::{Bill, Held, Resource, Way};
 use super::over_budget::gives_up_results;
-use super::pressure::Pressure;
-use super::{Batcher, Client};
-use crate::tenants::{Credit, Sender};
+use crate::timeouts::shedding_period;
 use crate::wire::addressed::Addressed;
 use crate::wire::feed;
 use crate::wire::frontend::{MAX_COMMAND_BYTES, Refusal, Request, Response};
 use crate::wire::value::{Command, Query};
-use crate::{ConnId, Context, Note, Participants, PartitionId, Route, Tag};
+use crate::{
+    ConnId, Context, Effect, Note, PartitionId, Principal, Route, ShardId, Time, codec, price,
+};
+
+/// A flow gives up at most this many requests in one round of the event loop. Sending or refusing a
+/// long queue at once would hold up every other tenant.
+const HELD_PER_ROUND: usize = 4096;
+
+/// The connection whose requests are being served.
+pub(crate) struct Sender {
+    pub conn: ConnId,
+    pub principal: Principal,
+    /// Encoded refusals. They are sent together, because refusing must cost much less than serving.
+    pub refusals: Vec<u8>,
+}
 
 impl Batcher {
+    /// `encoded` is the request as it arrived.
     #[inline]
-    pub fn on_request(&mut self, from: &mut Sender, request: Request, cx: &mut Context) {
-        let verdict = match request {
-            _ if !from.can_pay_for(&request) => Err(Refusal::Overloaded),
-            Request::Read { tag, partition, query } => {
-                self.admit_read(from, tag, partition, query, cx)
-            }
-            Request::ReadMany { tag, ref partitions, query } => {
-                self.admit_logged_read(from, tag, partitions, query, cx)
-            }
-            Request::Write { .. } => self.admit_write(from, &request, cx),
-            Request::OpenSession { .. }
-            | Request::OpenProvisionalSession { .. }
-            | Request::ConfirmSession { .. }
-            | Request::CloseSession { .. }
-            | Request::Renew { .. } => self.admit_upkeep(from, &request, cx),
-            _ => Err(Refusal::Invalid),
-        };
-        if let Err(why) = verdict
+    pub fn on_request(
+        &mut self,
+        from: &mut Sender,
+        request: &Request,
+        encoded: &[u8],
+        cx: &mut Context,
+    ) {
+        if let Err(why) = self.admit(from, request, encoded, cx)
             && let Some(tag) = request.tag()
         {
             cx.note(Note::RequestsRefused);
@@ -39,140 +47,261 @@ impl Batcher {
         }
     }
 
-    /// The pressure from the sender's own socket. A tenant that has a rate is refused by that
-    /// instead: its wait is of its own making, and it must still get what the rate allows.
     #[inline]
-    fn socket_pressure(&self, from: &Sender) -> Pressure {
-        match from.credit {
-            Credit::Unlimited { .. } => self.intake,
-            Credit::Limited { .. } => Pressure::None,
+    fn admit(
+        &mut self,
+        from: &Sender,
+        request: &Request,
+        encoded: &[u8],
+        cx: &mut Context,
+    ) -> Result<(), Refusal> {
+        let bill = self.bill(request, cx)?;
+        if self.has_room_for(bill.way) && self.admission.is_open(from.principal, &bill) {
+            return self.send_on(from.conn, from.principal, request, &bill, cx);
+        }
+        self.admission.hold(from.principal, &bill, (from.conn, encoded), cx.now)?;
+        cx.note(Note::RequestsHeld);
+        Ok(())
+    }
+
+    /// Sends on the held requests that now have room, and refuses those that have waited too long.
+    pub(super) fn release_held(&mut self, cx: &mut Context) {
+        let mut flows = self.admission.holding();
+        if !flows.is_empty() && cx.every(&mut self.next_shedding, shedding_period(cx)) {
+            let late = self.admission.shed(HELD_PER_ROUND, cx.now);
+            refuse(&late, Refusal::Overloaded, cx);
+            if late.len() >= HELD_PER_ROUND {
+                self.next_shedding = cx.now;
+            }
+        }
+        // One request from each flow in turn, since they compete for room in the buffers.
+        for _ in 0..HELD_PER_ROUND {
+            if flows.is_empty() {
+                break;
+            }
+            flows.retain(|&flow| {
+                let is_clear = |way| self.has_room_for(way) || self.is_stuck(way);
+                let (reads, writes) = (is_clear(Way::Read), is_clear(Way::Logged(ShardId(0))));
+                let is_clear = |way| if way == Way::Read { reads } else { writes };
+                let next = (reads || writes).then(|| self.admission.release(flow, is_clear));
+                next.flatten().map(|held| self.resume(flow.0, &held, cx)).is_some()
+            });
+        }
+        if !flows.is_empty() || self.next_shedding == cx.now {
+            cx.due(Time(cx.now.0 + 1));
+        }
+    }
+
+    /// A held request is checked again, since its shard may have moved or failed meanwhile.
+    fn resume(&mut self, tenant: Principal, held: &Held, cx: &mut Context) {
+        let request = decode(held);
+        let bill = self.bill(&request, cx);
+        if let Err(why) = bill.and_then(|it| self.send_on(held.conn, tenant, &request, &it, cx)) {
+            refuse(std::slice::from_ref(held), why, cx);
         }
     }
 
     #[inline]
-    fn admit_read(
-        &mut self,
-        from: &mut Sender,
-        tag: Tag,
-        partition: PartitionId,
-        bytes: &[u8],
-        cx: &mut Context,
-    ) -> Result<(), Refusal> {
-        let pressure = self.socket_pressure(from);
-        let Batcher { clients, writes, reads, shards, admission, watches, .. } = self;
-        let client = attached(clients, from.conn)?;
-        check(bytes.len() <= MAX_COMMAND_BYTES)?;
-        let shard = shards.home_of(partition, cx);
-        let pressure = pressure.max(reads.pressure()).max(shards.pressure(shard));
-        let usage = &mut client.usage.reads;
-        admission.reads.admit(usage, partition, bytes.len(), pressure, from.is_light())?;
-        from.admitted.add_read(shard, bytes.len());
-        cx.note(Note::ReadsAdmitted);
-        watches.on_query(bytes, writes, cx);
-        let (principal, reply_to) = (client.principal, client.reply_to(tag));
-        reads.push(shard, &Query { partition, principal, reply_to, bytes }, shards, cx);
-        Ok(())
-    }
-
-    /// A logged read goes through the log, so it is admitted as a write would be.
-    fn admit_logged_read(
-        &mut self,
-        from: &mut Sender,
-        tag: Tag,
-        partitions: &Participants,
-        query: &[u8],
-        cx: &mut Context,
-    ) -> Result<(), Refusal> {
-        let pressure = self.socket_pressure(from);
-        let Batcher { clients, writes, shards, admission, .. } = self;
-        let client = attached(clients, from.conn)?;
-        check(query.len() <= MAX_COMMAND_BYTES && partitions.is_valid())?;
-        check(!query.starts_with(feed::PREFIX))?;
-        let to = shards.addressees(partitions, query.len(), cx)?;
-        let pressure = pressure.max(writes.pressure()).max(to.pressure);
-        let (usage, bytes) = (&mut client.usage.writes, query.len() * partitions.len());
-        admission.writes.admit(usage, partitions[0], bytes, pressure, from.is_light())?;
-        from.admitted.add_logged_read(partitions.len(), &to.shards, query.len());
-        cx.note(Note::ReadsAdmitted);
-        let (principal, reply_to) = (client.principal, client.reply_to(tag));
-        let read = Addressed::Read { partitions: partitions.clone(), principal, reply_to, query };
-        writes.push_addressed(partitions, &read, shards, cx);
-        Ok(())
+    fn has_room_for(&self, way: Way) -> bool {
+        if way == Way::Read { self.reads.has_room() } else { self.writes.has_room() }
     }
 
     #[inline]
-    fn admit_write(
+    fn is_stuck(&self, way: Way) -> bool {
+        if way == Way::Read { self.reads.is_stuck } else { self.writes.is_stuck }
+    }
+
+    /// Checks that a request is valid and can be served, and prices it.
+    #[inline]
+    fn bill(&mut self, request: &Request, cx: &Context) -> Result<Bill, Refusal> {
+        let bill = match *request {
+            Request::Read { partition, query, .. } => {
+                check(query.len() <= MAX_COMMAND_BYTES)?;
+                let cost = price::READ + price::WIRE_BYTE * query.len();
+                let charges =
+                    smallvec![(Resource::Shard(self.live_shard_of(partition, cx)?), cost)];
+                Bill { line: Some(partition), way: Way::Read, charges }
+            }
+            Request::ReadMany { ref partitions, query, .. } => {
+                check(query.len() <= MAX_COMMAND_BYTES && partitions.is_valid())?;
+                check(!query.starts_with(feed::PREFIX))?;
+                self.bill_for_many(partitions, query.len(), price::POSITION, cx)?
+            }
+            Request::Write { seq, floor, ref route, width, command, .. } => {
+                check(command.len() <= MAX_COMMAND_BYTES && route.is_valid() && floor <= seq)?;
+                check((1..=command.len().max(1)).contains(&(width as usize)))?;
+                self.bill_for_write(route, price::POSITION * width as usize, command.len(), cx)?
+            }
+            Request::OpenSession { .. }
+            | Request::OpenProvisionalSession { .. }
+            | Request::ConfirmSession { .. }
+            | Request::CloseSession { .. }
+            | Request::Renew { .. } => self.bill_for_broadcasts(1),
+            _ => return Err(Refusal::Invalid),
+        };
+        if self.is_stuck(bill.way) { Err(Refusal::Unavailable) } else { Ok(bill) }
+    }
+
+    #[inline]
+    fn bill_for_write(
         &mut self,
-        from: &mut Sender,
+        route: &Route,
+        work: Cost,
+        bytes: usize,
+        cx: &Context,
+    ) -> Result<Bill, Refusal> {
+        match *route {
+            Route::One(partition) => {
+                let shard = self.live_shard_of(partition, cx)?;
+                let executed = (Resource::Shard(shard), work + price::RECORD_BYTE * bytes);
+                let charges = smallvec![(Resource::Log, price::logged(bytes)), executed];
+                Ok(Bill { line: Some(partition), way: Way::Logged(shard), charges })
+            }
+            Route::Many(ref participants) => {
+                let each = work + price::PARTICIPANT + price::VOTE_DELIVERY * participants.len();
+                let mut bill = self.bill_for_many(participants, bytes, each, cx)?;
+                // Every shard gets a copy of every participant's vote.
+                let copies = participants.len() * (bill.charges.len() - 1);
+                bill.charges[0].1 += price::logged(0) * copies;
+                Ok(bill)
+            }
+        }
+    }
+
+    /// For a record that is copied to the shards of several partitions, and costs `each` of those.
+    /// A transaction that needed a dead shard would hold its other locks until it timed out.
+    fn bill_for_many(
+        &mut self,
+        partitions: &[PartitionId],
+        bytes: usize,
+        each: Cost,
+        cx: &Context,
+    ) -> Result<Bill, Refusal> {
+        let copies = self.shards.copies_for(partitions, bytes, cx)?;
+        let mut charges: SmallVec<_> = smallvec![(Resource::Log, price::logged(bytes) * copies)];
+        for &partition in partitions {
+            let (shard, cost) = (
+                Resource::Shard(self.live_shard_of(partition, cx)?),
+                each + price::RECORD_BYTE * bytes,
+            );
+            match charges.iter_mut().find(|(resource, _)| *resource == shard) {
+                Some((_, total)) => *total += cost,
+                None => charges.push((shard, cost)),
+            }
+        }
+        Ok(Bill {
+            line: Some(partitions[0]),
+            way: Way::Logged(self.shards.home_of(partitions[0], cx)),
+            charges,
+        })
+    }
+
+    /// For so many records that every shard executes.
+    fn bill_for_broadcasts(&self, records: usize) -> Bill {
+        let shards = self.shards.ids().map(|it| (Resource::Shard(it), price::BROADCAST * records));
+        let charges =
+            [(Resource::Log, price::logged(0) * records)].into_iter().chain(shards).collect();
+        Bill { line: None, way: Way::Logged(self.shards.ids().next().unwrap_or_default()), charges }
+    }
+
+    #[inline]
+    fn live_shard_of(&mut self, partition: PartitionId, cx: &Context) -> Result<ShardId, Refusal> {
+        let shard = self.shards.home_of(partition, cx);
+        self.shards.is_up(shard).then_some(shard).ok_or(Refusal::Unavailable)
+    }
+
+    /// Puts an admitted request in a batch, and charges for it and for the renewals that it caused.
+    #[inline]
+    fn send_on(
+        &mut self,
+        conn: ConnId,
+        tenant: Principal,
+        request: &Request,
+        bill: &Bill,
+        cx: &mut Context,
+    ) -> Result<(), Refusal> {
+        let (before, batch) = (self.writes.broadcasts, self.writes.open_number);
+        let outcome = self.add_to_batch(conn, tenant, request, cx);
+        // A request about a session pays for the records that it added. A renewal may add none, and
+        // its cost would then stay in flight until some other request filled the batch.
+        if outcome.is_ok() && bill.line.is_some() {
+            self.admission.charge(tenant, bill, batch, cx.now);
+        }
+        if self.writes.broadcasts > before {
+            self.admission.charge(
+                tenant,
+                &self.bill_for_broadcasts(self.writes.broadcasts - before),
+                batch,
+                cx.now,
+            );
+        }
+        outcome
+    }
+
+    #[inline]
+    fn add_to_batch(
+        &mut self,
+        conn: ConnId,
+        principal: Principal,
         request: &Request,
         cx: &mut Context,
     ) -> Result<(), Refusal> {
-        let Request::Write { tag, client, seq, floor, ref route, width, command: bytes } = *request
-        else {
-            unreachable!("only writes come here")
-        };
-        let mut pressure = self.socket_pressure(from);
-        let Batcher { clients, writes, shards, admission, over_budget, wide_transactions, .. } =
-            self;
-        let sender = attached(clients, from.conn)?;
-        check(bytes.len() <= MAX_COMMAND_BYTES && route.is_valid())?;
-        let first = route.first();
-        check((1..=bytes.len().max(1)).contains(&(width as usize)) && floor <= seq)?;
-        let shard = shards.home_of(first, cx);
-        pressure = pressure.max(writes.pressure()).max(shards.pressure(shard));
-        let addressees = match route {
-            Route::One(_) => None,
-            Route::Many(participants) => Some(shards.addressees(participants, bytes.len(), cx)?),
-        };
-        // A transaction that needs a dead shard would hold its other locks until it timed out.
-        pressure = addressees.as_ref().map_or(pressure, |to| pressure.max(to.pressure));
-        let (usage, participants) = (&mut sender.usage.writes, route.partitions().len());
-        let all_bytes = bytes.len() * participants;
-        admission.writes.admit(usage, first, all_bytes, pressure, from.is_light())?;
-        let (principal, reply_to) = (sender.principal, sender.reply_to(tag));
-        wide_transactions.admit(principal, route.partitions(), bytes.len(), cx)?;
-        let command = Command { reply_to, principal, client, seq, floor, width, bytes };
-        let verdict = over_budget.admit(route, &command, writes, &mut from.admitted, cx);
-        if verdict.is_ok() || gives_up_results(seq, floor) {
-            sender.renew(client, floor, writes, &mut from.admitted, cx);
+        let Batcher { clients, writes, reads, shards, watches, .. } = self;
+        // It must have said where its answers go, and they must be able to go there.
+        let sender =
+            clients.get_mut(&conn).filter(|it| it.is_routable && it.principal == principal);
+        let sender = sender.ok_or(Refusal::Unavailable)?;
+        match *request {
+            Request::Read { tag, partition, query: bytes } => {
+                cx.note(Note::ReadsAdmitted);
+                watches.on_query(bytes, writes, cx);
+                let query = Query { partition, principal, reply_to: sender.reply_to(tag), bytes };
+                reads.push(shards.home_of(partition, cx), &query, shards, cx);
+            }
+            Request::ReadMany { tag, ref partitions, query } => {
+                cx.note(Note::ReadsAdmitted);
+                let (reply_to, recipients) = (sender.reply_to(tag), partitions.clone());
+                let read = Addressed::Read { partitions: recipients, principal, reply_to, query };
+                writes.push_addressed(partitions, &read, shards, cx);
+            }
+            Request::Write { tag, client, seq, floor, ref route, width, command: bytes } => {
+                self.wide_transactions.admit(principal, route.partitions(), bytes.len(), cx)?;
+                let reply_to = sender.reply_to(tag);
+                let command = Command { reply_to, principal, client, seq, floor, width, bytes };
+                let verdict = self.over_budget.admit(route, &command, writes, cx);
+                if verdict.is_ok() || gives_up_results(seq, floor) {
+                    sender.renew(client, floor, writes, cx);
+                }
+                verdict.inspect_err(|_| writes.seal_if_full(shards, cx))?;
+                cx.note(Note::WritesAdmitted);
+                writes.push(route, shards.home_of(route.first(), cx), command, shards, cx);
+            }
+            Request::Renew { client, floor } => {
+                sender.renew(client, floor, writes, cx);
+                writes.seal_if_full(shards, cx);
+            }
+            _ => {
+                let responder = shards.any_replica(cx).ok_or(Refusal::Unavailable)?;
+                writes.push_broadcast(&sender.session_record(request, responder, cx)?);
+                writes.seal_if_full(shards, cx);
+            }
         }
-        verdict.inspect_err(|_| writes.seal_if_full(shards, cx))?;
-        match addressees {
-            None => from.admitted.add_write(shard, width, bytes.len()),
-            Some(to) => from.admitted.add_transaction(participants, &to.shards, width, bytes.len()),
-        }
-        cx.note(Note::WritesAdmitted);
-        writes.push(route, shard, command, shards, cx);
-        Ok(())
-    }
-
-    /// For a request that opens, renews or closes a session.
-    fn admit_upkeep(
-        &mut self,
-        from: &mut Sender,
-        request: &Request,
-        cx: &mut Context,
-    ) -> Result<(), Refusal> {
-        let Batcher { clients, writes, shards, admission, .. } = self;
-        let sender = attached(clients, from.conn)?;
-        let usage = &mut sender.usage.writes;
-        admission.writes.admit_upkeep(usage, writes.pressure(), from.is_light())?;
-        if let Request::Renew { client, floor } = *request {
-            sender.renew(client, floor, writes, &mut from.admitted, cx);
-        } else {
-            let responder = shards.any_replica(cx).ok_or(Refusal::Unavailable)?;
-            writes.push_broadcast(&sender.session_record(request, responder, cx)?);
-            from.admitted.add_broadcast();
-        }
-        writes.seal_if_full(shards, cx);
         Ok(())
     }
 }
 
-/// The client, if it has said where its answers go and they can go there.
-#[inline]
-fn attached(clients: &mut HashMap<ConnId, Client>, conn: ConnId) -> Result<&mut Client, Refusal> {
-    clients.get_mut(&conn).filter(|client| client.is_routable).ok_or(Refusal::Unavailable)
+fn decode(held: &Held) -> Request<'_> {
+    codec::decode(&held.request).expect("it was decoded when it arrived")
+}
+
+/// Sends each connection its refusals in one piece.
+fn refuse(requests: &[Held], why: Refusal, cx: &mut Context) {
+    let mut answers = BTreeMap::<_, Vec<u8>>::new();
+    for (conn, tag) in requests.iter().filter_map(|it| Some((it.conn, decode(it).tag()?))) {
+        cx.note(Note::RequestsRefused);
+        cx.append_answer(&Response::Refused { tag, why }, answers.entry(conn).or_default());
+    }
+    answers.into_iter().for_each(|(conn, all)| cx.effects.push(Effect::Answer(conn, all.into())));
 }
 
 fn check(valid: bool) -> Result<(), Refusal> {

@@ -1,16 +1,17 @@
-//! A batcher's view of the replicas: which of each shard to use, and how backed up the shard is.
+//! A batcher's view of the replicas: which shards are up, and which replica of each to use.
 
 use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use super::pressure::Pressure;
+use super::admission::{Admission, Resource};
 use crate::peers::Pool;
-use crate::tenants::Paths;
+
 use crate::wire::builder::MAX_COPIES_BYTES;
 use crate::wire::frontend::Refusal;
+use crate::wire::grant::Grant;
 use crate::wire::message::{Message, ToReplica};
-use crate::{Context, NodeId, PartitionId, Role, ShardId, Time};
+use crate::{Context, NodeId, PartitionId, Role, ShardId, Time, timeouts};
 
 /// How many partitions' shards are remembered. The placement keeps its pinned partitions in a tree,
 /// and searching that for each request took a twentieth of a batcher's time.
@@ -31,16 +32,20 @@ pub(super) struct Shards {
 
 struct Shard {
     replicas: Pool,
-    pressure: Pressure,
+    /// As of the last ping or pong.
+    is_up: bool,
     asked_for: bool,
+    /// Whether some tenant's window is filling up.
+    is_pressed: bool,
 }
 
-/// Where a record for several partitions would go.
-pub(super) struct Addressees {
-    /// The shards that hold or follow any of the partitions.
-    pub shards: SmallVec<[ShardId; 8]>,
-    /// The highest of the shards that hold them. Nothing waits for a shard that only follows.
-    pub pressure: Pressure,
+/// A replica's answer to a ping.
+pub(super) struct Pong {
+    pub sent: Time,
+    pub backlog: Duration,
+    /// Whether the replica cannot reach an unbatcher that this batcher's clients use.
+    pub is_cut_off: bool,
+    pub grant: Grant,
 }
 
 impl Shards {
@@ -53,7 +58,7 @@ impl Shards {
         for (id, replicas) in in_use {
             let replicas = Pool::new(replicas, links, cx);
             shards.resize_with(usize::from(id.0), || None);
-            shards.push(Some(Shard { replicas, pressure: Pressure::None, asked_for: false }));
+            shards.push(Some(Shard { replicas, is_up: true, asked_for: false, is_pressed: false }));
         }
         let homes = Box::new([None; CACHED_PARTITIONS]);
         let with_replicas = cx.membership.with_role(Role::Replica).chain([cx.me]);
@@ -74,30 +79,31 @@ impl Shards {
     }
 
     #[inline]
-    pub fn pressure(&mut self, id: ShardId) -> Pressure {
-        self.get(id).map_or(Pressure::Stuck, |shard| {
+    pub fn is_up(&mut self, id: ShardId) -> bool {
+        self.get(id).is_some_and(|shard| {
             shard.asked_for = true;
-            shard.pressure
+            shard.is_up
         })
     }
 
-    /// Refuses a command or query that is too large to be copied to so many shards.
-    pub fn addressees(
-        &mut self,
+    /// The shards that hold anything.
+    pub fn ids(&self) -> impl Iterator<Item = ShardId> + '_ {
+        (0..).map(ShardId).zip(&self.shards).filter(|(_, it)| it.is_some()).map(|(id, _)| id)
+    }
+
+    /// How many shards hold or follow any of the partitions, and so get a copy of a record for them.
+    /// Refuses a command or query that is too large to be copied so often.
+    pub fn copies_for(
+        &self,
         partitions: &[PartitionId],
         bytes: usize,
         cx: &Context,
-    ) -> Result<Addressees, Refusal> {
-        let (mut shards, mut pressure) = (SmallVec::new(), Pressure::None);
-        for &partition in partitions {
-            let shard = self.home_of(partition, cx);
-            pressure = pressure.max(self.pressure(shard));
-            shards.extend(cx.membership.placement.shards_seeing(partition));
-        }
+    ) -> Result<usize, Refusal> {
+        let seeing = partitions.iter().flat_map(|&it| cx.membership.placement.shards_seeing(it));
+        let mut shards: SmallVec<[ShardId; 8]> = seeing.collect();
         shards.sort_unstable();
         shards.dedup();
-        let fits = bytes * shards.len() <= MAX_COPIES_BYTES;
-        fits.then_some(Addressees { shards, pressure }).ok_or(Refusal::Invalid)
+        (bytes * shards.len() <= MAX_COPIES_BYTES).then_some(shards.len()).ok_or(Refusal::Invalid)
     }
 
     /// `None` if the shard no longer holds anything.
@@ -105,9 +111,9 @@ impl Shards {
         self.get(id).map(|shard| shard.replicas.pick(cx))
     }
 
-    /// Whether a second replica of the shard may be given the same reads.
+    /// Whether a second replica of the shard may be given the same reads. A busy shard has no time to spare for that.
     pub fn may_hedge(&mut self, id: ShardId) -> bool {
-        self.get(id).is_some_and(|it| it.replicas.spans_hosts() && it.pressure == Pressure::None)
+        self.get(id).is_some_and(|it| it.replicas.spans_hosts() && !it.is_pressed)
     }
 
     /// A live replica of the shard that is not among `these`.
@@ -123,14 +129,6 @@ impl Shards {
         (!quickest.is_down(cx)).then_some(replica)
     }
 
-    /// The shards at which even the least busy replica keeps work waiting longer than `limit`.
-    pub fn queued(&self, limit: Duration, cx: &Context) -> Paths {
-        let shards = (0..).map(ShardId).zip(&self.shards);
-        let is_queued = |shard: &Shard| shard.replicas.backlog(cx) > limit;
-        let queued = shards.filter(|(_, shard)| shard.as_ref().is_some_and(is_queued));
-        queued.fold(Paths::NONE, |paths, (id, _)| paths | Paths::shard(id))
-    }
-
     pub fn lateness(&self, cx: &Context) -> impl Iterator<Item = (NodeId, Duration)> {
         self.shards.iter().flatten().flat_map(|shard| shard.replicas.lateness(cx))
     }
@@ -139,28 +137,59 @@ impl Shards {
         self.shards.iter().flatten().all(|shard| shard.replicas.is_down(cx))
     }
 
-    pub fn on_pong(&mut self, from: NodeId, sent: Time, backlog: Duration, cx: &mut Context) {
-        let id = cx.membership.nodes.get(&from).and_then(|member| member.shard);
-        if let Some(shard) = id.and_then(|id| self.get(id)) {
-            shard.replicas.on_pong(from, sent, backlog, cx);
-            shard.review(cx);
+    /// Takes a replica's pong, and tells `admission` what its shard has finished and what it grants.
+    ///
+    /// Writes reach a replica only after `log_latency`, so its backlog says nothing of the latest ones.
+    pub fn on_pong(
+        &mut self,
+        from: NodeId,
+        Pong { sent, backlog, is_cut_off, grant }: Pong,
+        log_latency: Duration,
+        admission: &mut Admission,
+        cx: &mut Context,
+    ) {
+        let Some(id) = cx.membership.nodes.get(&from).and_then(|it| it.shard) else { return };
+        let Some(Shard { replicas, is_up, .. }) = self.get(id) else { return };
+        replicas.on_pong(from, sent, backlog, cx);
+        if is_cut_off {
+            replicas.avoid(from);
         }
+        *is_up = !replicas.is_down(cx);
+        admission.on_grant(Resource::Shard(id), from, grant);
+        admission.on_reads_done(id, from, sent.before(backlog));
+        admission.on_writes_done(id, replicas.finished_before(cx).before(log_latency));
+        let transit = log_latency + replicas.round_trip() + replicas.hurried_period(cx);
+        admission.obey(Resource::Shard(id), replicas.keeping_up(cx), transit);
     }
 
     pub fn on_link_down(&mut self, peer: NodeId) {
         self.shards.iter_mut().flatten().for_each(|shard| shard.replicas.on_link_down(peer));
     }
 
-    pub fn poll(&mut self, cx: &mut Context) {
-        if !cx.every(&mut self.next_review, cx.patience() / 4) {
-            return;
-        }
-        for shard in self.shards.iter_mut().flatten() {
+    pub fn poll(&mut self, admission: &mut Admission, cx: &mut Context) {
+        let is_review = cx.every(&mut self.next_review, timeouts::shard_review_period(cx));
+        for (id, shard) in (0..).map(ShardId).zip(&mut self.shards) {
+            let (resource, is_pressed) =
+                (Resource::Shard(id), admission.is_pressed(Resource::Shard(id)));
+            let Some(shard) = shard.as_mut().filter(|_| is_review || is_pressed) else { continue };
             if std::mem::take(&mut shard.asked_for) {
                 shard.replicas.touch(cx);
             }
-            shard.replicas.poll(cx, |sent| Message::Replica(ToReplica::Ping { sent }));
-            shard.review(cx);
+            shard.is_pressed = is_pressed;
+            if is_pressed {
+                shard.replicas.hurry(cx);
+            }
+            shard.replicas.poll(cx, |sent| {
+                Message::Replica(ToReplica::Ping { sent, usage: admission.report(resource, sent) })
+            });
+            shard.is_up = !shard.replicas.is_down(cx);
+            // Reads that are stuck at one replica must not keep their tenants from using the others.
+            shard.replicas.unfit(cx).for_each(|it| admission.on_reads_done(id, it, Time::NEVER));
+            if !shard.is_up {
+                // What waits for the shard is released, and is then told that the shard is unavailable.
+                admission.on_writes_done(id, Time::NEVER);
+                admission.obey(resource, [].into_iter(), Duration::ZERO);
+            }
         }
     }
 
@@ -177,13 +206,4 @@ fn fan_in(cx: &Context) -> usize {
     let copies = membership.replicas_by_shard().values().map(Vec::len).min().unwrap_or(1);
     let at_proxy_or_replica = batchers / copies.min(membership.with_role(Role::Proxy).count());
     at_proxy_or_replica.max(batchers * grid.read_quorum() / grid.rows())
-}
-
-impl Shard {
-    fn review(&mut self, cx: &Context) {
-        self.pressure = match self.replicas.is_down(cx) {
-            true => Pressure::Stuck,
-            false => Pressure::of_backlog(self.replicas.backlog(cx), cx),
-        };
-    }
 }

@@ -4,14 +4,16 @@
 //! after a restart or a migration. So a transaction's worst *footprint* on a shard, in memory and in
 //! work, grows with the square of their number, and a request of a few kilobytes can take tens of
 //! megabytes. A client may name any partitions, and replicas report the memory that a tenant holds
-//! only once it has been taken. So the batcher bounds each footprint, and paces each tenant's.
+//! only once it has been taken. Grants come too late as well: they follow a queue, and in the time that
+//! one takes to show, a tenant could fill the replica. So the batcher bounds each footprint, and paces each tenant's.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+
+use gridlog_flow::Bucket;
 
 use crate::log_format::{QUEUED_COMMAND_BYTES, QUEUED_PARTICIPANT_BYTES};
 use crate::wire::frontend::Refusal;
-use crate::{Context, PartitionId, Principal, Time};
+use crate::{Context, PartitionId, Principal};
 
 /// A transaction between two partitions is not limited here. Nor is one with up to this many
 /// participants, if all the copies of its command are small.
@@ -21,13 +23,11 @@ const SMALL_COPIES_BYTES: usize = 64 << 10;
 const MAX_FOOTPRINT_BYTES: usize = 32 << 20;
 /// A replica gets through several times as much.
 const FOOTPRINT_BYTES_PER_SECOND: f64 = (16 << 20) as f64;
-/// A tenant is refused while it has this much left to pay for.
-const BURST: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct WideTransactions {
-    /// When each tenant's transactions will have been paid for.
-    paid_until: BTreeMap<Principal, Time>,
+    /// In bytes of footprint. A tenant whose bucket is full has no entry.
+    credits: BTreeMap<Principal, Bucket>,
 }
 
 impl WideTransactions {
@@ -47,13 +47,13 @@ impl WideTransactions {
         if footprint > MAX_FOOTPRINT_BYTES {
             return Err(Refusal::Invalid);
         }
-        self.paid_until.retain(|_, until| *until > cx.now);
-        let paid_until = self.paid_until.entry(tenant).or_insert(cx.now);
-        if paid_until.since(cx.now) >= BURST {
+        self.credits.retain(|_, credit| !credit.is_full(cx.now));
+        let rate = FOOTPRINT_BYTES_PER_SECOND;
+        let credit = self.credits.entry(tenant).or_insert(Bucket::full(rate, rate / 4.0, cx.now));
+        if !credit.has_credit(cx.now) {
             return Err(Refusal::Overloaded);
         }
-        let price = Duration::from_secs_f64(footprint as f64 / FOOTPRINT_BYTES_PER_SECOND);
-        *paid_until = *paid_until + price;
+        credit.spend(footprint as f64, cx.now);
         Ok(())
     }
 }

@@ -1,13 +1,16 @@
 //! Builds batches of writes, and keeps each until a proxy leader says that it is in the log.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use super::pressure::Pressure;
-use super::queueing::QueueDetector;
+use gridlog_flow::RetryBudget;
+
+use super::admission::{Admission, Resource};
 use super::shards::Shards;
-use crate::flow::Flow;
+
 use crate::pace::Pace;
-use crate::peers::Pool;
+use crate::peers::{DOWN, Pool};
+use crate::timeouts::{self, batch_resend, log_outage, proxy_stall};
 use crate::wire::addressed::Addressed;
 use crate::wire::builder::BatchBuilder;
 use crate::wire::message::{Message, ToProxy};
@@ -15,7 +18,9 @@ use crate::wire::value::{Batch, Broadcast, Command};
 use crate::{Context, NodeId, Note, PartitionId, Role, Route, ShardId, Stage, Ticket, Time};
 
 const MAX_BATCH_BYTES: usize = 512 << 10;
-const MAX_UNLOGGED_BYTES: usize = 32 << 20;
+/// A slot must be chosen within its timeouts, so slow machines need smaller batches too.
+const MAX_BATCH_QUANTA: usize = 8;
+const MAX_UNLOGGED_BYTES: usize = 16 << 20;
 /// A batcher deals with only a few proxies, so that links do not multiply as the cluster grows.
 const PROXIES_PER_BATCHER: usize = 3;
 
@@ -23,30 +28,38 @@ pub(super) struct Writes {
     pub proxies: Pool,
     /// The proxies that the leader would like used. The others are spares.
     active: Vec<NodeId>,
-    /// Watches the time from sealing a batch to hearing that it is logged.
-    pub queueing: QueueDetector,
     /// How often it has given up on its few proxies and taken the next few.
     moves: usize,
     last_move: Time,
     open: BatchBuilder,
+    /// Batches are numbered in the order in which they are sealed.
+    pub open_number: u64,
     pace: Pace,
     unlogged: BTreeMap<Ticket, Unlogged>,
     unlogged_bytes: usize,
-    logged: Flow,
+    /// In bytes.
+    resends: RetryBudget,
     last_logged: Time,
+    /// How long the last batch took, and about the longest that any of the last few did.
+    pub latency: Duration,
+    longest_latency: Duration,
     /// When each proxy last logged a batch.
     last_logged_by: BTreeMap<NodeId, Time>,
-    /// Since when every batch has been slow to be logged.
-    slow_since: Option<Time>,
     next_review: Time,
-    pressure: Pressure,
+    /// Nothing has been logged for so long that new writes are refused.
+    pub is_stuck: bool,
+    /// How many broadcast records it has been given.
+    pub broadcasts: usize,
 }
 
 struct Unlogged {
     batch: Batch,
+    number: u64,
     sealed: Time,
+    first_proxy: NodeId,
     proxy: NodeId,
     sent: Time,
+    resends: u32,
 }
 
 impl Writes {
@@ -54,26 +67,29 @@ impl Writes {
         Writes {
             proxies: few_proxies(&[], 0, cx),
             active: Vec::new(),
-            queueing: QueueDetector::default(),
+
             moves: 0,
             last_move: cx.now,
             open: BatchBuilder::default(),
+            open_number: 0,
             pace: Pace::default(),
             unlogged: BTreeMap::new(),
             unlogged_bytes: 0,
-            logged: Flow::default(),
+            resends: RetryBudget::new(cx.settings.resend_burst_bytes()),
             last_logged: cx.now,
+            latency: Duration::ZERO,
+            longest_latency: Duration::ZERO,
             last_logged_by: BTreeMap::new(),
-            slow_since: None,
+
             next_review: cx.now,
-            pressure: Pressure::None,
+            is_stuck: false,
+            broadcasts: 0,
         }
     }
 
     #[inline]
-    pub fn pressure(&self) -> Pressure {
-        let bytes = self.unlogged_bytes + self.open.size_bytes();
-        self.pressure.max(Pressure::of_buffer(bytes, MAX_UNLOGGED_BYTES))
+    pub fn has_room(&self) -> bool {
+        self.unlogged_bytes + self.open.size_bytes() < MAX_UNLOGGED_BYTES
     }
 
     /// `shard` holds the first partition of `route`.
@@ -115,12 +131,15 @@ impl Writes {
     /// A batch too large for a link would be sent again for ever.
     #[inline]
     pub fn seal_if_full(&mut self, shards: &mut Shards, cx: &mut Context) {
-        if self.open.size_bytes() >= MAX_BATCH_BYTES {
+        if self.open.size_bytes()
+            >= MAX_BATCH_BYTES.min(cx.settings.quantum_bytes() * MAX_BATCH_QUANTA)
+        {
             self.seal(shards, cx);
         }
     }
 
     pub fn push_broadcast(&mut self, record: &Broadcast) {
+        self.broadcasts += 1;
         self.open.push_broadcast(record);
     }
 
@@ -136,20 +155,43 @@ impl Writes {
             self.pace.spend_on_network(2 + 2 * batch.by_shard.len(), cx);
         }
         self.unlogged_bytes += batch.size_bytes();
-        self.unlogged.insert(ticket, Unlogged { batch, sealed: cx.now, proxy, sent: cx.now });
+        self.resends.on_first_attempt(batch.size_bytes());
+        let (number, sealed, sent) = (self.open_number, cx.now, cx.now);
+        self.open_number += 1;
+        self.unlogged.insert(
+            ticket,
+            Unlogged { batch, number, sealed, first_proxy: proxy, proxy, sent, resends: 0 },
+        );
     }
 
-    pub fn on_logged(&mut self, ticket: Ticket, cx: &mut Context) {
+    pub fn on_logged(
+        &mut self,
+        proxy: NodeId,
+        ticket: Ticket,
+        admission: &mut Admission,
+        cx: &mut Context,
+    ) {
         if let Some(logged) = self.unlogged.remove(&ticket) {
+            admission.on_logged(logged.number);
             self.unlogged_bytes -= logged.batch.size_bytes();
-            self.logged.add(logged.batch.size_bytes(), cx.patience() * 2, cx.now);
+            // Any other proxy answers a copy, whose time says nothing of how long an attempt takes.
+            if proxy == logged.first_proxy && logged.resends == 0 {
+                self.latency = cx.now.since(logged.sealed);
+                self.longest_latency = self.latency.max(self.longest_latency * 7 / 8);
+            }
             self.last_logged = cx.now;
-            self.last_logged_by.insert(logged.proxy, cx.now);
+            self.last_logged_by.insert(proxy, cx.now);
             cx.time(Stage::LogBatch, cx.now.since(logged.sealed));
-            self.queueing.observe(cx.now.since(logged.sealed), cx.now);
-            let slow = cx.now.since(logged.sealed) > cx.patience() / 4;
-            self.slow_since = slow.then(|| self.slow_since.unwrap_or(cx.now));
         }
+    }
+
+    /// The fit proxies that have lately logged a batch, or else all the fit ones. A spare has no queue,
+    /// but that says nothing about the log.
+    pub fn proxies_in_use(&self, cx: &Context) -> impl Iterator<Item = NodeId> {
+        let is_recent = |&at: &Time| self.last_logged.since(at) < timeouts::proxy_use_memory(cx);
+        let is_used = move |node: &NodeId| self.last_logged_by.get(node).is_some_and(is_recent);
+        let has_used = self.proxies.fit(cx).any(|node| is_used(&node));
+        self.proxies.fit(cx).filter(move |node| !has_used || is_used(node))
     }
 
     pub fn on_active_proxies(&mut self, active: Vec<NodeId>, cx: &Context) {
@@ -175,19 +217,28 @@ impl Writes {
         }
     }
 
-    pub fn poll(&mut self, shards: &mut Shards, cx: &mut Context) {
-        self.proxies.poll(cx, |sent| Message::Proxy(ToProxy::Ping { asker: Role::Batcher, sent }));
+    pub fn poll(&mut self, shards: &mut Shards, admission: &mut Admission, cx: &mut Context) {
+        if admission.is_pressed(Resource::Log) {
+            self.proxies.hurry(cx);
+        }
+        self.proxies.poll(cx, |sent| {
+            let usage = admission.report(Resource::Log, sent);
+            Message::Proxy(ToProxy::Ping { asker: Role::Batcher, sent, usage })
+        });
         if !self.open.is_empty() && self.pace.is_ready(cx) {
             self.seal(shards, cx);
         }
-        if self.unlogged.is_empty() {
-            self.pressure = Pressure::None;
-        } else if cx.every(&mut self.next_review, cx.patience() / 10) {
+        if !self.unlogged.is_empty()
+            && cx.every(&mut self.next_review, timeouts::batch_review_period(cx))
+        {
             self.resend(cx);
-            self.pressure = self.judge_pressure(cx);
         }
+        let waited = |oldest: &Unlogged| cx.now.since(self.last_logged.max(oldest.sealed));
+        self.is_stuck = self.unlogged.values().next().is_some_and(|it| waited(it) > log_outage(cx));
         let has_others = || cx.membership.with_role(Role::Proxy).count() > PROXIES_PER_BATCHER;
-        if cx.now.since(self.last_move) > cx.patience() && self.proxies.is_down(cx) && has_others()
+        if cx.now.since(self.last_move) > timeouts::proxy_move_gap(cx)
+            && self.proxies.is_down(cx)
+            && has_others()
         {
             (self.moves, self.last_move) = (self.moves + 1, cx.now);
             self.proxies = few_proxies(&self.active, self.moves, cx);
@@ -197,41 +248,29 @@ impl Writes {
     /// While the leader changes every proxy is equally late, and copies would only add load. So a
     /// batch moves only when its proxy has fallen behind the others and is not working off its
     /// queue. Otherwise, after long enough to have been lost, it goes again to the same proxy,
-    /// which can tell a repeat.
+    /// which can tell a repeat. Both have a budget, unless the batch is the oldest or its proxy is down.
     fn resend(&mut self, cx: &mut Context) {
-        for (&ticket, unlogged) in &mut self.unlogged {
+        for (index, (&ticket, unlogged)) in self.unlogged.iter_mut().enumerate() {
             let waited = cx.now.since(unlogged.sent);
-            let earlier = unlogged.sent.since(unlogged.sealed);
             let moved = self.last_logged_by.get(&unlogged.proxy).copied().unwrap_or_default();
-            let is_stalled = waited.min(cx.now.since(moved)) > cx.patience() / 2;
-            if is_stalled && !self.proxies.is_fit(unlogged.proxy, cx) {
-                unlogged.proxy = self.proxies.pick_preferring(&self.active, cx);
-            } else if waited < earlier.clamp(cx.patience() * 4, cx.patience() * 20) {
+            let is_stalled =
+                waited.min(cx.now.since(moved)) > proxy_stall(self.longest_latency, cx);
+            let must_move = is_stalled && !self.proxies.is_fit(unlogged.proxy, cx);
+            if !must_move && waited < batch_resend(cx).after(unlogged.resends) {
                 continue;
+            }
+            let is_exempt = index == 0 || self.proxies.delay(unlogged.proxy, cx) >= DOWN;
+            if !is_exempt && !self.resends.try_spend(unlogged.batch.size_bytes(), cx.now) {
+                continue;
+            }
+            match must_move {
+                true => unlogged.proxy = self.proxies.pick_preferring(&self.active, cx),
+                false => unlogged.resends += 1,
             }
             cx.note(Note::BatchesResent);
             unlogged.sent = cx.now;
             let batch = unlogged.batch.clone();
             cx.send(unlogged.proxy, Message::Proxy(ToProxy::Submit { ticket, batch }));
-        }
-    }
-
-    /// A queue that keeps moving too slowly is overload. One that has stopped is a failover, which
-    /// is worth waiting out.
-    fn judge_pressure(&self, cx: &Context) -> Pressure {
-        let oldest = self.unlogged.values().next().expect("not empty");
-        if cx.now.since(self.last_logged.max(oldest.sealed)) > cx.patience() * 10 {
-            return Pressure::Stuck;
-        }
-        match self.slow_since {
-            Some(since) if self.last_logged.since(since) > cx.patience() / 2 => {
-                // Half the wait that a new write can expect. The ages of those in the queue would
-                // tell the same, but only once they had waited. And a queue is no older than its head.
-                let spans = self.unlogged_bytes as f32 / self.logged.bytes().max(1) as f32;
-                let backlog = cx.patience().mul_f32(spans).min(cx.now.since(oldest.sealed));
-                Pressure::of_backlog(backlog, cx)
-            }
-            _ => Pressure::None,
         }
     }
 }

@@ -1,52 +1,33 @@
 //! A node's client connections: each request is authorized, handed to the role that serves it, and
-//! priced, so that its [tenant](crate::tenants) can be charged.
-
-use std::time::Duration;
+//! priced, so that the driver can share this node's time between tenants.
 
 use super::{Host, ReplicaRole};
 use crate::access::{Credentials, Rights};
+use crate::batcher::Sender;
 use crate::codec::{self, Malformed};
-use crate::tenants::{Admitted, Charge, Cost, Sender, Served, Turn, price};
 use crate::wire::frontend::{Admin, Refusal, Request, Response, Welcome};
 use crate::wire::status::ProcessStatus;
-use crate::{ConnId, Effect, Note, Principal, Route, Stage, Tag};
+use crate::{ConnId, Cost, Effect, Note, Principal, Route, Tag, price};
+
+/// What came of handing over some of a connection's requests.
+#[derive(Debug)]
+pub struct Served {
+    /// What they have cost this node.
+    pub cost: Cost,
+    /// Whom the connection acts for from now on.
+    pub tenant: Principal,
+    /// After an error the connection must be closed.
+    pub outcome: Result<(), Malformed>,
+}
 
 impl<R: ReplicaRole> Host<R> {
-    /// A handshake is usually free, so that clients can move quickly after a failure. But a tenant that
-    /// is not reading the connections that it has pays for a new client's two, here and at a batcher.
     pub fn on_client_open(&mut self, conn: ConnId, credentials: Credentials) {
-        if self.receipts.is_slow_reader(credentials.principal, self.cx.now) {
-            let charge = Charge { cost: price::CONNECTION * 2, ..Charge::default() };
-            self.charge(credentials.principal, charge);
-        }
         self.clients.insert(conn, credentials);
     }
 
     pub fn on_client_close(&mut self, conn: ConnId) {
         self.clients.remove(&conn);
         self.batcher.iter_mut().for_each(|batcher| batcher.detach(conn));
-    }
-
-    /// The requests that come next are from a connection on which they wait this long to be read.
-    pub fn on_client_backlog(&mut self, wait: Duration) {
-        self.tenants.waited = wait;
-        self.cx.time(Stage::SocketWait, wait);
-        self.batcher.iter_mut().for_each(|batcher| batcher.on_backlog(wait, &self.cx));
-    }
-
-    /// The tenant has many answers waiting for its clients to read them, and has just got more.
-    pub fn on_answers_unread(&mut self, tenant: Principal) {
-        self.receipts.on_answers_unread(tenant, self.cx.now);
-    }
-
-    /// How much the tenant may spend now. The driver then hands over that much of the requests of
-    /// its connections, and [charges](Self::charge) it.
-    pub fn next_turn(&mut self, tenant: Principal) -> Turn {
-        self.tenants.next_turn(tenant, &mut self.cx)
-    }
-
-    pub fn charge(&mut self, tenant: Principal, charge: Charge) {
-        self.tenants.charge(tenant, charge, self.cx.now);
     }
 
     /// Serves requests from the front of `requests`, which are a frame from an open connection or
@@ -61,12 +42,10 @@ impl<R: ReplicaRole> Host<R> {
     ) -> Served {
         let Credentials { principal, rights } = self.credentials(conn).clone();
         let rights = rights.under(&self.cx.membership);
-        let credit = self.tenants.credit(principal, self.cx.now);
-        let (admitted, refusals) = (Admitted::default(), Vec::new());
-        let mut sender = Sender { conn, principal, credit, admitted, refusals };
+        let mut sender = Sender { conn, principal, refusals: Vec::new() };
         let (mut cost, mut outcome) = (Cost::ZERO, Ok(()));
-        while !requests.is_empty() && cost + sender.admitted.cost < budget && outcome.is_ok() {
-            let answered_before = self.cx.answered_bytes;
+        while !requests.is_empty() && cost < budget && outcome.is_ok() {
+            let (answered_before, unread) = (self.cx.answered_bytes, *requests);
             cost += price::REQUEST;
             outcome = self.take_request(conn, &rights, requests).map(|request| {
                 let Some(request) = request else { return };
@@ -78,15 +57,15 @@ impl<R: ReplicaRole> Host<R> {
                     cost += price::ORDER;
                     measure(&mut self.cx.process);
                 }
-                self.serve(&mut sender, request);
+                self.serve(&mut sender, request, &unread[..unread.len() - requests.len()]);
             });
-            cost += price::ANSWER_BYTE * (self.cx.answered_bytes - answered_before);
+            cost += price::RECORD_BYTE * (self.cx.answered_bytes - answered_before);
         }
         if !sender.refusals.is_empty() {
             self.cx.effects.push(Effect::Answer(conn, sender.refusals.into()));
         }
-        self.tenants.record(principal, &rights, &sender.admitted, self.cx.now);
-        Served { cost: cost + sender.admitted.cost, tenant: sender.principal, outcome }
+
+        Served { cost, tenant: sender.principal, outcome }
     }
 
     /// Serves one request from an open connection, as a frame of its own, and charges nobody.
@@ -138,7 +117,7 @@ impl<R: ReplicaRole> Host<R> {
     }
 
     #[inline]
-    fn serve(&mut self, sender: &mut Sender, request: Request<'_>) {
+    fn serve(&mut self, sender: &mut Sender, request: Request<'_>, encoded: &[u8]) {
         let conn = sender.conn;
         match (request, &mut self.batcher) {
             (Request::Hello { tag }, _) => self.welcome(conn, tag),
@@ -154,7 +133,7 @@ impl<R: ReplicaRole> Host<R> {
             (Request::Attach { unbatcher, conn: there }, Some(batcher)) => {
                 batcher.attach(conn, sender.principal, unbatcher, there, &self.cx);
             }
-            (request, Some(batcher)) => batcher.on_request(sender, request, &mut self.cx),
+            (request, Some(batcher)) => batcher.on_request(sender, &request, encoded, &mut self.cx),
             (request, None) => self.refuse(conn, &request, Refusal::Unavailable),
         }
     }

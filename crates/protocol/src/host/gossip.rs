@@ -15,10 +15,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::wire::message::Message;
-use crate::{Context, Effect, Epoch, NodeId, Role, Time};
+use crate::{Context, Effect, Epoch, NodeId, Role, Time, timeouts};
 
-/// How long a peer may stay unheard before it is sent the membership, and between repeats.
-const PUSH_INTERVAL_PATIENCES: u32 = 5;
 /// For how long, in each epoch, a node heeds claims of a later one that no server has confirmed.
 /// The cluster stalls for this long if only new members know of a change, so it does not grow with
 /// the configured timeout.
@@ -53,7 +51,7 @@ impl Gossip {
     /// Shows its epoch to two servers now and then. A spare, or a node that has been removed, may
     /// have no other way to hear of a change.
     pub fn say_hello(&mut self, cx: &mut Context) {
-        if cx.every(&mut self.next_hello, cx.settings.patience * 10) {
+        if cx.every(&mut self.next_hello, timeouts::hello_period(cx)) {
             let (me, nodes) = (cx.me, &cx.membership.nodes);
             let ring = nodes.range(me..).chain(nodes.range(..me)).map(|(&node, _)| node);
             let is_server = |&node: &NodeId| !cx.membership.has_role(node, Role::Sidecar);
@@ -74,7 +72,7 @@ impl Gossip {
         if cx.now.since(since) < UNCONFIRMED_EPOCH_TIME {
             cx.hear_of(epoch);
         }
-        let soon = cx.now + cx.patience() / 2;
+        let soon = cx.now + timeouts::gossip_gap(cx);
         if self.next_hello > soon {
             self.next_hello = soon;
             self.servers_skipped += 2;
@@ -89,7 +87,7 @@ impl Gossip {
         }
         let next = self.next_answer.entry(peer).or_default();
         if *next <= cx.now {
-            *next = cx.now + cx.patience() / 2;
+            *next = cx.now + timeouts::gossip_gap(cx);
             let is_behind = epoch < cx.membership.epoch;
             if is_behind { cx.send_membership(peer) } else { cx.send(peer, Message::Hello) }
         }
@@ -111,7 +109,7 @@ impl Gossip {
         if cx.membership.epoch == Epoch::default() || !cx.is_trusted() {
             return;
         }
-        let next_push = cx.now + cx.patience() * PUSH_INTERVAL_PATIENCES;
+        let next_push = cx.now + timeouts::membership_push_period(cx);
         for index in 0..cx.effects.len() {
             let Effect::Send(to, _) = cx.effects[index] else { continue };
             let peer =

@@ -8,6 +8,7 @@ mod replica;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+pub use self::clients::Served;
 use self::gossip::Gossip;
 use self::log_identity::LogDiscovery;
 use self::replica::Hosted;
@@ -18,11 +19,13 @@ use crate::batcher::Batcher;
 use crate::disk::{DiskEvent, Recovered};
 use crate::leader::Leader;
 use crate::proxy::Proxy;
-use crate::tenants::Tenants;
-use crate::unbatcher::{self, Duplicates, Receipts, Unbatcher};
-use crate::wire::message::{Envelope, Found, Message};
+
+use crate::unbatcher::{self, Duplicates, Unbatcher};
+use crate::wire::message::{Envelope, Found, Message, ToBatcher, ToReplica};
 use crate::wire::status::Status;
-use crate::{ConnId, Context, Effect, Epoch, Member, Membership, NodeId, Note, Role, Tag, Time};
+use crate::{
+    ConnId, Context, Effect, Epoch, Member, Membership, NodeId, Note, Role, Tag, Time, timeouts,
+};
 
 /// A driver sets the clocks in [`cx`](Self::cx), reports a round of events, calls
 /// [`poll`](Self::poll), and carries out the effects. The longer the round, the larger the batches.
@@ -34,11 +37,11 @@ pub struct Host<R: ReplicaRole> {
     acceptor: Option<Acceptor>,
     replica: Option<Hosted<R>>,
     unbatcher: Option<Unbatcher>,
-    receipts: Receipts,
+
     duplicates: Option<Duplicates>,
     clients: BTreeMap<ConnId, Credentials>,
     gate: Gate,
-    tenants: Tenants,
+
     gossip: Gossip,
     discovery: LogDiscovery,
     draining_since: Option<Time>,
@@ -73,11 +76,10 @@ impl<R: ReplicaRole> Host<R> {
             acceptor,
             replica: has_shard.then(|| Hosted::new(&mut cx)),
             unbatcher: roles.contains(&Role::Unbatcher).then(Unbatcher::default),
-            receipts: Receipts::default(),
+
             duplicates: Duplicates::new(&cx),
             clients: BTreeMap::new(),
             gate: NO_VOLUMES,
-            tenants: Tenants::new(&cx),
             gossip: Gossip::default(),
             discovery: LogDiscovery::default(),
             draining_since: None,
@@ -156,6 +158,13 @@ impl<R: ReplicaRole> Host<R> {
     fn dispatch(&mut self, from: NodeId, message: Message) -> Option<()> {
         let cx = &mut self.cx;
         match message {
+            Message::Batcher(ToBatcher::Logged { ticket }) => {
+                // Both roles submit batches, and each knows its own tickets.
+                self.replica
+                    .iter_mut()
+                    .for_each(|it| it.deliver(cx, |it, cx| it.on_logged(ticket, cx)));
+                self.batcher.as_mut()?.on_message(from, ToBatcher::Logged { ticket }, cx)
+            }
             Message::Batcher(message) => self.batcher.as_mut()?.on_message(from, message, cx),
             Message::Leader(message) => self.leader.as_mut()?.on_message(from, message, cx),
             Message::Proxy(message) => self.proxy.as_mut()?.on_message(from, message, cx),
@@ -164,9 +173,11 @@ impl<R: ReplicaRole> Host<R> {
                 self.replica.as_mut()?.deliver(cx, |it, cx| it.on_message(from, message, cx))
             }
             Message::Unbatcher(replies) => unbatcher::on_replies(replies, &mut self.duplicates, cx),
-            Message::AskReceipt(receipt) => self.receipts.on_ask(from, receipt, cx),
+            Message::AskReceipt(receipt) => {
+                cx.send(from, Message::Replica(ToReplica::Receipt(receipt)))
+            }
             Message::Found(asker, found) => self.on_found(from, asker, found)?,
-            Message::Tenants(census) => self.tenants.on_message(from, census, cx),
+
             Message::Membership(_) | Message::Hello | Message::Log(_) => {}
         }
         Some(())
@@ -249,14 +260,12 @@ impl<R: ReplicaRole> Host<R> {
             self.gossip.say_hello(cx);
             self.discovery.poll(cx);
             self.batcher.iter_mut().for_each(|batcher| batcher.poll(cx));
-            let batcher = self.batcher.as_mut();
-            self.tenants.poll(|cx| batcher.map(|it| it.take_queues(cx)).unwrap_or_default(), cx);
             self.leader.iter_mut().for_each(|leader| leader.poll(cx));
             self.proxy.iter_mut().for_each(|proxy| proxy.poll(cx));
             self.acceptor.iter_mut().for_each(|acceptor| acceptor.poll(cx));
             self.replica.iter_mut().for_each(|replica| replica.call(cx, |it, cx| it.poll(cx)));
             self.unbatcher.iter_mut().for_each(|unbatcher| unbatcher.poll(cx));
-            self.receipts.poll(cx);
+
             if cx.to_self.is_empty() {
                 self.gossip.push(cx);
                 return cx.take_wake();
@@ -308,7 +317,8 @@ impl<R: ReplicaRole> Host<R> {
         let serves_clients = [Role::Batcher, Role::Unbatcher]
             .into_iter()
             .any(|role| self.cx.membership.has_role(self.cx.me, role));
-        self.draining_since.is_some_and(|since| self.cx.now.since(since) > self.cx.patience())
+        self.draining_since
+            .is_some_and(|since| self.cx.now.since(since) > timeouts::least_drain(&self.cx))
             && self.proxy.as_ref().is_none_or(Proxy::is_idle)
             && (!serves_clients || self.clients.is_empty())
     }

@@ -10,7 +10,7 @@ use crate::wire::catch_up::Question;
 use crate::wire::load::Sample;
 use crate::wire::message::{Found, ToReplica};
 use crate::wire::status::Status;
-use crate::{ConnId, Context, Effect, LogId, NodeId, PartitionId, Tag};
+use crate::{ConnId, Context, Effect, LogId, NodeId, PartitionId, Tag, Ticket};
 
 /// The role that is sent chosen slots and reads. Like every role, it does no I/O itself.
 pub trait ReplicaRole {
@@ -28,6 +28,9 @@ pub trait ReplicaRole {
 
     /// Takes an acceptor's answer to the replica's [`Learner`](crate::Learner).
     fn on_found(&mut self, from: NodeId, found: Found, cx: &mut ReplicaContext<Self::Job>);
+
+    /// A batch that this node has submitted is in the log.
+    fn on_logged(&mut self, ticket: Ticket, cx: &Context);
 
     /// Answers an operator who is taking a backup, as it would a peer that is catching up.
     fn on_operator_question(

@@ -128,7 +128,7 @@ impl Change {
         if self.paused_at.is_some_and(|at| cx.due(at + timeouts::change_pause(cx))) {
             (self.paused_at, self.target) = (None, committed);
         }
-        if cx.every(&mut self.resend, cx.patience() / 2) {
+        if cx.every(&mut self.resend, timeouts::request_resend(cx)) {
             for (&node, Heir { columns, .. }) in &self.heirs {
                 let (ticket, columns, through) = (self.ticket, columns.clone(), self.target);
                 cx.send(node, Message::Acceptor(ToAcceptor::Inherit { ticket, columns, through }));

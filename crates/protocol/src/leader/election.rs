@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use crate::disk_history::DiskHistory;
 use crate::grid::Standing;
 use crate::survey::{Expect, Survey};
-use crate::timeouts::leader_silence;
+use crate::timeouts::{self, leader_silence};
 use crate::wire::message::{Listing, Message, Progress, Report, ToAcceptor};
 use crate::{Ballot, Context, Incarnation, NodeId, Role, Slot, Ticket, Time};
 
@@ -77,14 +77,14 @@ impl Probe {
     pub fn poll(&mut self, cx: &mut Context) -> bool {
         let membership = cx.membership.clone();
         let grid = &membership.grid;
-        if cx.every(&mut self.resend, cx.patience() / 2) {
+        if cx.every(&mut self.resend, timeouts::request_resend(cx)) {
             let probe = Message::Acceptor(ToAcceptor::Probe { ticket: self.ticket });
             grid.acceptors().for_each(|node| cx.send(node, probe.clone()));
         }
         if !self.has_quorum(cx) || self.finds_log_gone(cx) {
             return false;
         }
-        let settles = *self.settles.get_or_insert(cx.now + cx.patience() / 20);
+        let settles = *self.settles.get_or_insert(cx.now + timeouts::probe_settling(cx));
         grid.acceptors().all(|node| self.has_heard(node)) || cx.due(settles)
     }
 
@@ -259,7 +259,7 @@ impl Campaign {
 
     /// Says whether Phase 1 is complete. Acceptors store `history` with their promises.
     pub fn poll(&mut self, history: &DiskHistory, cx: &mut Context) -> bool {
-        if cx.every(&mut self.resend, cx.patience() / 2) {
+        if cx.every(&mut self.resend, timeouts::request_resend(cx)) {
             let Roll { ballot, reports, promised } = &self.roll;
             for (&node, report) in reports.iter().filter(|(node, _)| !promised.contains_key(node)) {
                 let Report { incarnation, promised, .. } = *report;

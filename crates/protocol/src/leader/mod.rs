@@ -28,7 +28,7 @@ use crate::peers::{DOWN, Pool};
 use crate::wire::frontend::Response;
 use crate::wire::message::{Message, Progress, ToLeader, ToProxy, ToReplica};
 use crate::wire::status::{LeaderStatus, Status};
-use crate::{Ballot, ConnId, Context, Membership, NodeId, Note, Role, Slot, Tag, Time};
+use crate::{Ballot, ConnId, Context, Membership, NodeId, Note, Role, Slot, Tag, Time, timeouts};
 
 pub(crate) struct Leader {
     /// A term goes on while this node probes for its next ballot, so both of these may be set.
@@ -225,16 +225,17 @@ impl Leader {
         } else if was_in_office {
             self.stand(Motive::Invited, cx);
         } else {
-            self.watch.hold_off(cx.patience() * 2, cx);
+            self.watch.hold_off(timeouts::hold_off_after_change(cx), cx);
         }
     }
 
     pub fn poll(&mut self, cx: &mut Context) {
         self.proxies.touch(cx);
-        self.proxies.poll(cx, |sent| Message::Proxy(ToProxy::Ping { asker: Role::Leader, sent }));
+        let ping = |sent| ToProxy::Ping { asker: Role::Leader, sent, usage: Vec::new() };
+        self.proxies.poll(cx, |sent| Message::Proxy(ping(sent)));
         self.poll_office(cx);
 
-        if self.term.is_some() && cx.every(&mut self.next_trim, cx.patience() * 2) {
+        if self.term.is_some() && cx.every(&mut self.next_trim, timeouts::trim_period(cx)) {
             let point = self.checkpoints.trim_point(cx).min(self.progress.committed);
             self.progress.trimmed = self.progress.trimmed.max(point);
         }
@@ -278,7 +279,7 @@ impl Leader {
         // But the ticks of a leader that hears no proxy would only make the acceptors tell its
         // standbys that it is well.
         let is_deaf = self.proxies.is_down(cx);
-        if term.has_room() && !is_deaf && cx.due(term.last_given_at() + cx.patience() / 2) {
+        if term.has_room() && !is_deaf && cx.due(term.last_given_at() + timeouts::tick_period(cx)) {
             // If a second proxy gets its slot chosen, the fault is with the one that the log waits for.
             let awaited = term.oldest().map(|(_, given)| given.proxy);
             let other = awaited.and_then(|proxy| self.proxies.best_but(&[proxy], cx));
@@ -317,7 +318,7 @@ impl Leader {
     }
 
     fn timeout(&self, cx: &Context) -> Duration {
-        cx.patience() * (1 + self.strikes.min(10))
+        timeouts::leader_step(self.strikes, cx)
     }
 
     /// The node that leads, as far as this one knows.

@@ -7,7 +7,7 @@ use super::election::{Campaign, Probe};
 use super::term::Term;
 use super::watch::Delays;
 use crate::grid::Standing;
-use crate::timeouts::quorum_check_period;
+use crate::timeouts::{self, quorum_check_period};
 use crate::wire::message::{Found, Message, Report, ToLeader, ToProxy};
 use crate::{Ballot, Context, Incarnation, LogId, NodeId, Note, Role, Slot, Ticket};
 
@@ -49,7 +49,8 @@ impl Leader {
     }
 
     pub(super) fn on_rejoin(&mut self, acceptor: NodeId, cx: &mut Context) {
-        let settled = self.term.as_ref().is_some_and(|term| term.age(cx) > cx.patience() * 2);
+        let settled =
+            self.term.as_ref().is_some_and(|term| term.age(cx) > timeouts::term_settling(cx));
         if settled && !self.seeks_ballot() {
             self.stand(Motive::Rejoin(acceptor), cx);
         }
@@ -100,7 +101,7 @@ impl Leader {
         if self.is_in_office() && promised > self.ballot {
             cx.note(Note::LeadersDeposed);
             tracing::info!(by = %promised, "deposed");
-            self.step_down(cx.patience(), cx);
+            self.step_down(timeouts::hold_off_after_losing(cx), cx);
         }
     }
 
@@ -111,7 +112,7 @@ impl Leader {
             // An epoch never commits its own last slot, so a higher ballot chose another value.
             cx.note(Note::LeadersDeposed);
             tracing::info!(%slot, "deposed, as the change of membership has lost its slot");
-            return self.step_down(cx.patience(), cx);
+            return self.step_down(timeouts::hold_off_after_losing(cx), cx);
         }
 
         self.on_chosen(ballot, slot, cx);
@@ -168,7 +169,7 @@ impl Leader {
         let heir = standbys.find(|&node| cx.membership.has_role(node, Role::Leader));
         match heir.filter(|_| hand_over) {
             Some(heir) => self.hand_over(heir, cx),
-            None => self.step_down(cx.patience(), cx),
+            None => self.step_down(timeouts::hold_off_after_losing(cx), cx),
         }
         self.draining = true;
     }
@@ -196,7 +197,7 @@ impl Leader {
 
     fn hand_over(&mut self, heir: NodeId, cx: &mut Context) {
         self.invite(heir, cx);
-        self.step_down(cx.patience() * 5, cx);
+        self.step_down(timeouts::hold_off_after_handover(cx), cx);
     }
 
     fn step_down(&mut self, pause: Duration, cx: &mut Context) {
@@ -230,7 +231,7 @@ impl Leader {
             if campaign.poll(&self.disk_history, cx) {
                 self.take_office(cx);
             } else if cx.due(campaign.survey.heard + limit) {
-                self.step_down(cx.patience() / 4, cx);
+                self.step_down(timeouts::hold_off_after_silent_campaign(cx), cx);
             }
         }
     }
@@ -239,7 +240,7 @@ impl Leader {
         let ready = probe.poll(cx)
             && !cx.has_heard_of_later_epoch()
             && !matches!(motive, Motive::Rejoin(acceptor) if !probe.has_heard(acceptor));
-        let usual_wait = cx.patience() * 3;
+        let usual_wait = timeouts::probe_wait(cx);
         if !ready {
             if cx.due(probe.began + usual_wait * (1 << self.probe_doublings)) {
                 // Acceptors that are always slower than the wait would otherwise never be heard.
@@ -267,10 +268,10 @@ impl Leader {
             Motive::Check => {}
             Motive::Rejoin(acceptor) if probe.standing(acceptor) == Some(Standing::Voter) => {}
             Motive::Invited => self.campaign(probe, cx),
-            _ if probe.sees_a_rival(cx) => self.step_down(cx.patience() / 5, cx),
+            _ if probe.sees_a_rival(cx) => self.step_down(timeouts::hold_off_for_rival(cx), cx),
             Motive::Hole if self.strikes % STRIKES_PER_TURN == STRIKES_PER_TURN - 1 => {
                 self.strikes += 1;
-                self.step_down(cx.patience() * 3, cx);
+                self.step_down(timeouts::hold_off_after_holes(cx), cx);
             }
             _ => self.campaign(probe, cx),
         }
@@ -307,7 +308,7 @@ impl Leader {
         let Some(Election::Campaigning(won)) = self.election.take() else { return };
         // A vote above this ballot means that a rival has already overtaken it.
         if won.survey.highest.values().any(|seen| seen.vote.ballot > self.ballot) {
-            return self.step_down(cx.patience(), cx);
+            return self.step_down(timeouts::hold_off_after_losing(cx), cx);
         }
         cx.note(Note::ElectionsWon);
         cx.note_many(Note::ElectionsWonFromDisks, u64::from(won.roll.needed_disks(cx)));

@@ -6,17 +6,13 @@ use std::time::Duration;
 use rand::Rng;
 
 use crate::peers::DOWN;
-use crate::timeouts::{STANDBY_PING, standby_wait};
+use crate::timeouts::{self, STANDBY_PING, standby_wait};
 use crate::wire::message::{Message, ToLeader};
 use crate::{Context, NodeId, Role, Time};
 
 /// The leader gives way to a standby that is usually quicker by a quarter and by this much more, once
 /// that has lasted. An election stops the log for a few round trips, so it must be worth that.
 const CALMER_MARGIN: Duration = Duration::from_micros(500);
-const CALMER_FOR_PATIENCES: u32 = 30;
-/// For how long a node that gave way still counts as being as slow as it was while it led. Leading
-/// may itself be what slowed it, and two such nodes would otherwise take turns.
-const MEMORY_PATIENCES: u32 = 600;
 
 /// How long a leader node would take to get a value chosen.
 #[derive(Clone, Copy)]
@@ -49,7 +45,7 @@ struct Standby {
 
 impl Watch {
     pub fn new(cx: &Context) -> Watch {
-        let stand_at = cx.now + cx.patience() / 2 * rank(cx);
+        let stand_at = cx.now + timeouts::startup_stagger(cx) * rank(cx);
         Watch {
             leader: None,
             stand_at,
@@ -60,7 +56,9 @@ impl Watch {
     }
 
     pub fn leader(&self, cx: &Context) -> Option<NodeId> {
-        self.leader.filter(|&(_, at)| cx.now.since(at) < cx.patience() * 2).map(|(node, _)| node)
+        self.leader
+            .filter(|&(_, at)| cx.now.since(at) < timeouts::leader_memory(cx))
+            .map(|(node, _)| node)
     }
 
     pub fn on_pong(&mut self, from: NodeId, cx: &Context) {
@@ -97,7 +95,7 @@ impl Watch {
 
     pub fn on_ping(&mut self, from: NodeId, its: Delays, own: Delays, cx: &Context) {
         let earlier = self.standbys.get(&from);
-        let is_quicker = its.now < DOWN && own.now > its.now * 3 + cx.patience() / 10;
+        let is_quicker = its.now < DOWN && own.now > its.now * 3 + timeouts::quicker_margin(cx);
         let is_calmer = its.usual.zip(own.usual).is_some_and(|(its, own)| {
             own > its + its / 4 + CALMER_MARGIN && cx.membership.spans_hosts([from, cx.me])
         });
@@ -114,11 +112,11 @@ impl Watch {
     /// Whether `standby` has stalled less than this node for long enough that it should lead.
     pub fn is_calmer(&self, standby: NodeId, cx: &Context) -> bool {
         let since = self.standbys.get(&standby).and_then(|standby| standby.calmer_since);
-        since.is_some_and(|since| cx.now.since(since) > cx.patience() * CALMER_FOR_PATIENCES)
+        since.is_some_and(|since| cx.now.since(since) > timeouts::calmer_standby_wait(cx))
     }
 
     pub fn remember_as_leader(&mut self, own: Delays, cx: &Context) {
-        let until = cx.now + cx.settings.patience * MEMORY_PATIENCES;
+        let until = cx.now + timeouts::slow_leader_memory(cx);
         self.as_leader = (own.usual.unwrap_or_default(), until);
     }
 
@@ -141,8 +139,8 @@ impl Watch {
     /// Whether this node has been the slow one for long enough that `standby` should lead.
     pub fn is_outdone_by(&self, standby: NodeId, cx: &Context) -> bool {
         let since = self.standbys.get(&standby).and_then(|standby| standby.quicker_since);
-        // Its own patience stretches with the very slowness that is in question.
-        since.is_some_and(|since| cx.now.since(since) > cx.settings.patience * 2)
+
+        since.is_some_and(|since| cx.now.since(since) > timeouts::quicker_standby_wait(cx))
     }
 }
 

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use self::average::Average;
 use crate::wire::message::Message;
-use crate::{Context, NodeId, Time};
+use crate::{Context, NodeId, Time, timeouts};
 
 /// The delay of a peer that has stopped answering.
 pub(crate) const DOWN: Duration = Duration::from_secs(3600);
@@ -29,7 +29,7 @@ const LATENESS_FOR_HALF_SHARE: Duration = Duration::from_micros(500);
 
 pub(crate) struct Pool {
     peers: Vec<Peer>,
-    /// Between pings while the pool is in use, in quarters of the patience.
+    /// Between pings while the pool is in use, in multiples of [`timeouts::ping_period`].
     period: u32,
     last_used: Option<Time>,
     next_ping: Time,
@@ -45,8 +45,9 @@ struct Peer {
     id: NodeId,
     /// The last two round trips, each with the backlog that the peer reported.
     samples: [Duration; 2],
-    backlog: Duration,
     round_trip: Option<Duration>,
+    /// When its last ping was sent, less the backlog that it reported.
+    finished_before: Time,
     silent_since: Option<Time>,
     link_down: bool,
     /// Whether it has answered anything since the last ping.
@@ -80,16 +81,18 @@ impl Pool {
     }
 
     /// Pings everyone when it is time: often while the pool is in use, and seldom otherwise.
-    pub fn poll(&mut self, cx: &mut Context, ping: impl Fn(Time) -> Message) {
-        let in_use = self.last_used.is_some_and(|at| cx.now.since(at) < cx.patience() * 5);
-        let often = cx.patience() / 4 * self.period;
+    pub fn poll(&mut self, cx: &mut Context, ping: impl FnOnce(Time) -> Message) {
+        let in_use =
+            self.last_used.is_some_and(|at| cx.now.since(at) < timeouts::pool_use_memory(cx));
+        let often = timeouts::ping_period(cx) * self.period;
         // One lost ping must not be enough to give a peer up.
         let awaited =
             self.peers.iter().any(|peer| peer.silent_since.is_some() && peer.delay(cx) < DOWN);
-        let doubtful = awaited && cx.due(self.last_ping + often.min(cx.patience()));
+        let doubtful = awaited && cx.due(self.last_ping + often.min(timeouts::ping_repeat(cx)));
         let period = if in_use { often } else { often * 10 };
         if cx.now >= self.next_ping {
-            self.own_lateness.add(cx.now.since(self.next_ping).min(longest_counted(cx)));
+            self.own_lateness
+                .add(cx.now.since(self.next_ping).min(timeouts::longest_counted_delay(cx)));
         }
         if doubtful {
             self.next_ping = cx.now;
@@ -97,12 +100,43 @@ impl Pool {
         self.next_ping = self.next_ping.min(self.last_ping + period);
         if cx.every(&mut self.next_ping, period) {
             self.last_ping = cx.now;
+            let ping = ping(cx.now);
             for peer in &mut self.peers {
                 peer.silent_since.get_or_insert(cx.now);
                 peer.has_answered = false;
-                cx.send(peer.id, ping(cx.now));
+                cx.send(peer.id, ping.clone());
             }
         }
+    }
+
+    /// Brings the next ping forward, once the last one has been answered.
+    pub fn hurry(&mut self, cx: &Context) {
+        if self.peers.iter().any(|peer| peer.has_answered) {
+            self.next_ping =
+                self.next_ping.min(cx.now.max(self.last_ping + self.hurried_period(cx)));
+        }
+    }
+
+    /// The shortest time between two pings.
+    pub fn hurried_period(&self, cx: &Context) -> Duration {
+        timeouts::hurried_ping_period(cx) * self.period.pow(2).min(self.period * 4)
+    }
+
+    /// The peers that keep up have finished all that they were sent before this time.
+    pub fn finished_before(&self, cx: &Context) -> Time {
+        let prompt = self.peers.iter().filter(|peer| self.keeps_up(peer.id, cx));
+        prompt.map(|peer| peer.finished_before).min().unwrap_or_default()
+    }
+
+    /// Those that are down, or are not [fit](Self::is_fit).
+    pub fn unfit(&self, cx: &Context) -> impl Iterator<Item = NodeId> {
+        let is_unfit = |peer: &&Peer| peer.delay(cx) >= DOWN || !self.is_fit(peer.id, cx);
+        self.peers.iter().filter(is_unfit).map(|peer| peer.id)
+    }
+
+    /// Those that [keep up](Self::keeps_up), and so are given work.
+    pub fn keeping_up(&self, cx: &Context) -> impl Iterator<Item = NodeId> {
+        self.peers.iter().map(|peer| peer.id).filter(|&node| self.keeps_up(node, cx))
     }
 
     pub fn on_pong(&mut self, from: NodeId, sent: Time, backlog: Duration, cx: &mut Context) {
@@ -110,16 +144,24 @@ impl Pool {
         let sample = cx.now.since(sent).saturating_add(backlog).min(DOWN);
         // One that comes back may be far behind, however quick it was before it went.
         peer.samples = [sample, if peer.delay(cx) < DOWN { peer.samples[0] } else { sample }];
-        peer.usual.add(sample.min(longest_counted(cx)));
-        peer.backlog = backlog;
+        peer.usual.add(sample.min(timeouts::longest_counted_delay(cx)));
+
         peer.round_trip = (from != cx.me).then(|| cx.now.since(sent));
         peer.silent_since = (sent < self.last_ping).then_some(self.last_ping);
         peer.link_down = false;
+        peer.finished_before = sent.before(backlog);
         // The pongs that one pause held back come together, and are evidence of one slow moment.
         let is_news = !std::mem::replace(&mut peer.has_answered, true);
         // One slow shard must not make a batcher patient with everything.
         if self.sets_patience && is_news {
             cx.observe_round_trip(self.round_trip());
+        }
+    }
+
+    /// Counts the last pong of `node` as so late that any other peer which is up is preferred.
+    pub fn avoid(&mut self, node: NodeId) {
+        if let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == node) {
+            peer.samples[0] = DOWN / 2;
         }
     }
 
@@ -165,12 +207,6 @@ impl Pool {
             .unwrap_or_default()
     }
 
-    /// The shortest backlog that a live peer has reported.
-    pub fn backlog(&self, cx: &Context) -> Duration {
-        let live = self.peers.iter().filter(|peer| peer.delay(cx) < DOWN);
-        live.map(|peer| peer.backlog).min().unwrap_or_default()
-    }
-
     /// Whether `node` is about as quick as the best.
     pub fn keeps_up(&self, node: NodeId, cx: &Context) -> bool {
         keeps_up(self.delay(node, cx), self.best(cx).1, cx)
@@ -178,7 +214,12 @@ impl Pool {
 
     /// Whether `node` is not far behind the best. For work that cannot simply go to another.
     pub fn is_fit(&self, node: NodeId, cx: &Context) -> bool {
-        self.delay(node, cx) <= self.best(cx).1 * 3 + cx.patience() / 4
+        self.delay(node, cx) <= self.best(cx).1 * 3 + timeouts::fitness_margin(cx)
+    }
+
+    /// Those that are [fit](Self::is_fit).
+    pub fn fit(&self, cx: &Context) -> impl Iterator<Item = NodeId> {
+        self.peers.iter().map(|peer| peer.id).filter(|&node| self.is_fit(node, cx))
     }
 
     /// Whether the peers are on more than one host.
@@ -258,8 +299,9 @@ impl Peer {
         Peer {
             id,
             samples: [Duration::ZERO; 2],
-            backlog: Duration::ZERO,
+
             round_trip: None,
+            finished_before: Time::default(),
             silent_since: None,
             link_down: false,
             has_answered: false,
@@ -270,7 +312,7 @@ impl Peer {
 
     fn delay(&self, cx: &Context) -> Duration {
         let silence = self.silent_since.map_or(Duration::ZERO, |since| cx.now.since(since));
-        if self.link_down || silence > cx.patience() * 3 {
+        if self.link_down || silence > timeouts::peer_silence(cx) {
             return DOWN;
         }
         // The better of two samples, so that one hiccup moves no traffic.
@@ -280,7 +322,7 @@ impl Peer {
 
 /// Whether `delay` is close enough to the `best` on offer.
 pub(crate) fn keeps_up(delay: Duration, best: Duration, cx: &Context) -> bool {
-    delay <= best * 2 + cx.patience() / 20
+    delay <= best * 2 + timeouts::keeping_up_margin(cx)
 }
 
 /// Says whether a peer with this `usual` delay takes its turn, and keeps its `credit` up to date.
@@ -293,9 +335,4 @@ pub(crate) fn take_turn(credit: &mut f32, usual: Option<Duration>, best: Option<
     let takes_it = *credit >= 1.0;
     *credit -= f32::from(takes_it);
     takes_it
-}
-
-/// A longer delay counts as this much in an average, so that one outage is soon forgiven.
-fn longest_counted(cx: &Context) -> Duration {
-    cx.patience() / 2
 }

@@ -1,7 +1,7 @@
 //! A proxy's part in the leader's choice of active proxies: it reports its load to the leader, and
 //! passes the choice on to batchers and replicas, so that the leader need not talk to each of them.
 
-use crate::timeouts::ACTIVE_PROXIES;
+use crate::timeouts::{self, ACTIVE_PROXIES};
 use crate::wire::message::{Message, ToBatcher, ToLeader, ToReplica};
 use crate::{Context, NodeId, Role, Time};
 
@@ -28,7 +28,7 @@ impl Activity {
     ) {
         let sent_bytes = std::mem::take(&mut self.chosen_bytes) * copies as u64;
         if let Some((_, last)) = self.choice.replace((active, cx.now)) {
-            let elapsed = cx.now.since(last).max(cx.settings.patience);
+            let elapsed = cx.now.since(last).max(timeouts::least_load_interval(cx));
             let bytes_per_second = (sent_bytes as f64 / elapsed.as_secs_f64()) as u64;
             cx.send(leader, Message::Leader(ToLeader::ProxyLoad { bytes_per_second }));
         }

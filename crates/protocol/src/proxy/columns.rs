@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use crate::acceptor::FULL_DISK_DELAY;
 use crate::peers::{self, DOWN, Pool};
-use crate::timeouts::short_path_trial_period;
+use crate::timeouts::{self, short_path_trial_period};
 use crate::{Context, Time};
 
 pub(super) struct Columns {
@@ -79,7 +79,7 @@ impl Columns {
     /// a link is full.
     pub fn usual(&self, cx: &Context) -> Duration {
         let recent = self.rounds[0].min(self.rounds[1]) / 2;
-        self.quickest(cx).max(recent).min(cx.patience() * 2)
+        self.quickest(cx).max(recent).min(timeouts::longest_expected_round(cx))
     }
 
     /// About how long a vote takes in the best column.

@@ -17,26 +17,29 @@ use self::activity::Activity;
 use self::columns::Columns;
 use self::round::Round;
 use self::short_path::{Confirmations, SentAhead};
-use crate::flow::Flow;
+
 use crate::pace::Pace;
 use crate::peers::DOWN;
+use crate::throughput::Throughput;
 use crate::wire::assignment::Assignment;
+use crate::wire::grant::{self, Allocator, Usage};
 use crate::wire::message::{
     Found, Message, Progress, ToAcceptor, ToBatcher, ToLeader, ToProxy, ToReplica,
 };
 use crate::wire::status::Status;
 use crate::wire::value::{Batch, Body, Stamp, Value};
 use crate::wire::vote::Vote;
-use crate::{Ballot, Context, NodeId, Note, Role, ShardId, Slot, Ticket, Time};
+use crate::{Ballot, Context, NodeId, Note, Role, ShardId, Slot, Ticket, Time, timeouts};
 
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// No new slot is asked for while this many are being voted on.
 const MAX_ROUNDS: usize = 16;
-const MIN_WINDOW_BYTES: usize = 64 << 10;
-const MAX_WINDOW_BYTES: usize = 2 << 20;
+/// The window is between one quantum of work and this many.
+const MAX_WINDOW_QUANTA: usize = 24;
 const MAX_OPEN_ASKS: usize = 64;
 
 pub(crate) struct Proxy {
+    /// Replicas' votes come first: their transactions have been admitted, and hold locks.
     queue: VecDeque<Submission>,
     queued_bytes: usize,
     /// Each of these may be exchanged for one slot, once. That is what keeps a ballot from
@@ -49,7 +52,10 @@ pub(crate) struct Proxy {
     /// Whether a replica's batch has come since the last ask. Partitions are held until it is logged.
     has_transaction_votes: bool,
     rounds: BTreeMap<Slot, Round>,
-    chosen: Flow,
+    chosen: Throughput,
+    /// About the least that a [light](Round::is_light) round has lately taken.
+    light_round: Duration,
+    allocator: Allocator,
     recoveries: BTreeMap<Slot, Recovery>,
     columns: Columns,
     confirmations: Confirmations,
@@ -63,6 +69,7 @@ struct Submission {
     from: NodeId,
     ticket: Ticket,
     batch: Batch,
+    is_votes: bool,
     /// Drawn on arrival, to tell which asks came later.
     order: Ticket,
     arrived: Time,
@@ -94,7 +101,9 @@ impl Proxy {
             pace: Pace::default(),
             has_transaction_votes: false,
             rounds: BTreeMap::new(),
-            chosen: Flow::default(),
+            chosen: Throughput::default(),
+            light_round: timeouts::longest_light_round(cx),
+            allocator: Allocator::default(),
             recoveries: BTreeMap::new(),
             columns: Columns::new(cx),
             confirmations: Confirmations::default(),
@@ -129,7 +138,11 @@ impl Proxy {
             ToProxy::Voted(assignment) => self.on_voted(from, assignment, cx),
             ToProxy::Confirm { after } => self.confirmations.on_request(from, after, cx),
             ToProxy::Ballot(ballot) => self.on_ballot(from, ballot, cx),
-            ToProxy::Ping { asker, sent } => self.on_ping(from, asker, sent, cx),
+            ToProxy::Ping { asker: Role::Leader, sent, .. } => self.on_leaders_ping(from, sent, cx),
+            ToProxy::Ping { sent, usage, .. } => self.on_batchers_ping(from, sent, &usage, cx),
+            ToProxy::Surcharges(all) => {
+                all.into_iter().for_each(|(tenant, cost)| self.allocator.surcharge(tenant, cost))
+            }
             ToProxy::Pong { sent, backlog } => self.on_pong(from, sent, backlog, cx),
             ToProxy::ActiveProxies(active) => {
                 let replicas = self.shards.values().map(Vec::len).max().unwrap_or_default();
@@ -145,10 +158,12 @@ impl Proxy {
         let is_repeat = held.any(|other| (other.from, other.ticket) == (from, ticket));
         if !is_repeat && self.queued_bytes < MAX_QUEUED_BYTES {
             self.queued_bytes += batch.size_bytes();
-            self.has_transaction_votes |=
-                batch.width == 0 && cx.membership.has_role(from, Role::Replica);
+
+            let is_votes = batch.width == 0 && cx.membership.has_role(from, Role::Replica);
+            self.has_transaction_votes |= is_votes;
+            let place = self.queue.iter().take_while(|it| it.is_votes || !is_votes).count();
             let (order, arrived) = (cx.ticket(), cx.now);
-            self.queue.push_back(Submission { from, ticket, batch, order, arrived });
+            self.queue.insert(place, Submission { from, ticket, batch, is_votes, order, arrived });
         }
     }
 
@@ -181,19 +196,12 @@ impl Proxy {
         let Some(index) = self.asks.iter().position(|&(open, _)| open == ask) else { return };
         let (_, sent_ahead) = self.asks.remove(index).expect("just found");
         self.ask_again = None;
-        let (taken, batches, route) = match sent_ahead {
-            Some(SentAhead { batches, orders, route }) => {
-                let queue = std::mem::take(&mut self.queue).into_iter();
-                let (taken, others) = queue.partition(|it| orders.contains(&it.order));
-                self.queue = others;
-                (Vec::from(taken), batches, route)
-            }
-            None => {
-                let taken: Vec<_> = self.queue.drain(..self.count_for(ask)).collect();
-                let batches = taken.iter().map(|it| it.batch.clone()).collect();
-                (taken, batches, None)
-            }
-        };
+        let SentAhead { batches, orders, route } =
+            sent_ahead.unwrap_or_else(|| self.payload_for(ask, cx));
+        let queue = std::mem::take(&mut self.queue).into_iter();
+        let (taken, others): (VecDeque<_>, _) = queue.partition(|it| orders.contains(&it.order));
+        let taken = Vec::from(taken);
+        self.queue = others;
         self.queued_bytes -= taken.iter().map(Submission::size_bytes).sum::<usize>();
         let value = Value { stamp, body: Body::Batches(batches) };
         let vote = Vote { slot, ballot: stamp.ballot, value };
@@ -204,16 +212,18 @@ impl Proxy {
         self.begin(round, cx);
     }
 
-    /// How many of the queued submissions go in the slot for `ask`. They must have been here before
-    /// it: under an earlier stamp, a lease would start before it was asked for, and so end early.
-    fn count_for(&self, ask: Ticket) -> usize {
-        let (mut bytes, full) = (0, self.window_bytes() / 2);
+    /// The queued submissions that go in the slot for `ask`. They must have been here before it:
+    /// under an earlier stamp, a lease would start before it was asked for, and so end early.
+    fn payload_for(&self, ask: Ticket, cx: &Context) -> SentAhead {
+        let (mut bytes, full) = (0, self.window_bytes(cx) / 2);
         let fits = |next: &&Submission| {
-            let fits = next.order < ask && bytes < full;
+            let fits = bytes < full;
             bytes += next.size_bytes();
             fits
         };
-        self.queue.iter().take_while(fits).count()
+        let taken = self.queue.iter().filter(|it| it.order < ask).take_while(fits);
+        let (orders, batches) = taken.map(|it| (it.order, it.batch.clone())).unzip();
+        SentAhead { batches, orders, route: None }
     }
 
     pub fn on_found(&mut self, found: Found, cx: &mut Context) {
@@ -234,6 +244,8 @@ impl Proxy {
         if self.rounds.get(&slot).is_some_and(|other| other.vote.ballot >= ballot) {
             return self.requeue(round.submissions, cx);
         }
+        round.is_light =
+            self.voting_bytes() + round.vote.value.size_bytes() <= cx.settings.quantum_bytes();
         round.poll(&mut self.columns, self.progress, cx);
         if let Some(outranked) = self.rounds.insert(slot, round) {
             self.requeue(outranked.submissions, cx);
@@ -261,14 +273,20 @@ impl Proxy {
         if !chosen {
             return false;
         }
+        let took = self.rounds[&slot].age(cx.now);
         self.rounds[&slot].teach(&mut self.columns, cx);
         let column = cx.membership.grid.column_of(from);
         self.rounds.range_mut(slot..).for_each(|(_, later)| later.on_line_moved(column, cx.now));
-        let Round { vote, submissions, is_relayed, .. } =
+        let Round { vote, submissions, is_relayed, is_light, .. } =
             self.rounds.remove(&slot).expect("just counted");
         cx.note(Note::SlotsChosen);
-        let span = cx.patience() / 2 + self.columns.quickest(cx) * 4;
-        self.chosen.add(vote.value.size_bytes(), span, cx.now);
+        if is_light {
+            self.light_round = took.min(self.light_round * 17 / 16 + Duration::from_micros(10));
+        }
+        let span = timeouts::window_span(cx) + self.service(cx);
+        // One long sync chooses many values at once, but did not get through them within the span.
+        let bytes = vote.value.size_bytes() as f32 * span.div_duration_f32(took.max(span));
+        self.chosen.add(bytes as usize, span, cx.now);
         self.activity.on_chosen(vote.value.size_bytes());
         if cx.log.is_none() {
             cx.begin_log(vote.value.stamp);
@@ -324,21 +342,27 @@ impl Proxy {
         }
     }
 
-    fn on_ping(&mut self, from: NodeId, asker: Role, sent: Time, cx: &mut Context) {
+    fn on_leaders_ping(&mut self, leader: NodeId, sent: Time, cx: &mut Context) {
+        let (backlog, working_on) = (self.columns.quickest(cx), self.working_on(cx));
+        cx.send(leader, Message::Leader(ToLeader::ProxyPong { sent, backlog, working_on }));
+    }
+
+    fn on_batchers_ping(&mut self, from: NodeId, sent: Time, usage: &[Usage], cx: &mut Context) {
         let voting = self.columns.quickest(cx);
-        if asker == Role::Leader {
-            let pong =
-                ToLeader::ProxyPong { sent, backlog: voting, working_on: self.working_on(cx) };
-            return cx.send(from, Message::Leader(pong));
-        }
-        let queueing = self.queue.front().map_or(Duration::ZERO, |s| cx.now.since(s.arrived));
+        // The proxy stands for the whole log, since whatever limits the log makes batches queue here.
+        let in_voting = self.rounds.values().flat_map(|round| &round.submissions);
+
+        let queue = grant::queue(age(in_voting.chain(&self.queue), cx), self.service(cx), cx);
+        let usual = queue.service + queue.target * 2;
+        let queueing = age(self.queue.iter(), cx).max(queue.age.saturating_sub(usual));
         let backlog = if self.draining { DOWN / 2 } else { voting + queueing };
         let pong = ToBatcher::Pong {
             role: Role::Proxy,
             sent,
             backlog,
             over_budget: Vec::new(),
-            deferred: None,
+            unreachable: Vec::new(),
+            grant: self.allocator.on_report(from, usage, queue, cx.now),
         };
         cx.send(from, Message::Batcher(pong));
         self.activity.tell(from, cx);
@@ -377,7 +401,7 @@ impl Proxy {
             round.poll(&mut self.columns, self.progress, cx);
         }
         self.poll_recoveries(cx);
-        if self.queue.is_empty() || !self.has_room() {
+        if self.queue.is_empty() || !self.has_room(cx) {
             return;
         }
         // A slot that cannot be voted would be a hole, and every read would wait behind it.
@@ -395,7 +419,7 @@ impl Proxy {
             cx.send(ballot.leader, Message::Leader(answer));
         }
         for (&slot, recovery) in &mut self.recoveries {
-            if cx.every(&mut recovery.resend, cx.patience() / 2) {
+            if cx.every(&mut recovery.resend, timeouts::request_resend(cx)) {
                 let (asker, ticket) = (Role::Proxy, recovery.ticket);
                 let fetch = ToAcceptor::Fetch { asker, ticket, slots: vec![slot], shard: None };
                 cx.send(recovery.holder, Message::Acceptor(fetch));
@@ -406,13 +430,24 @@ impl Proxy {
     /// How much may be in voting: what the acceptors get through in a few round trips. A queue does
     /// no harm here, but once it has slots it holds up everyone, the leader may take it for a hole,
     /// and a change of ballot has to vote on it all again.
-    fn window_bytes(&self) -> usize {
-        self.chosen.bytes().clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
+    fn window_bytes(&self, cx: &Context) -> usize {
+        let least = cx.settings.quantum_bytes();
+        self.chosen.bytes().clamp(least, least * MAX_WINDOW_QUANTA)
     }
 
-    fn has_room(&self) -> bool {
-        let voting_bytes: usize = self.rounds.values().map(|r| r.vote.value.size_bytes()).sum();
-        self.rounds.len() < MAX_ROUNDS && voting_bytes < self.window_bytes()
+    fn has_room(&self, cx: &Context) -> bool {
+        self.rounds.len() < MAX_ROUNDS && self.voting_bytes() < self.window_bytes(cx)
+    }
+
+    fn voting_bytes(&self) -> usize {
+        self.rounds.values().map(|round| round.vote.value.size_bytes()).sum()
+    }
+
+    /// How long a batch is here when there is no queue. A disk takes longer when it is given more, so
+    /// only light rounds count. A window that followed the others would grow without end.
+    fn service(&self, cx: &Context) -> Duration {
+        let round = self.light_round.min(timeouts::longest_light_round(cx));
+        self.columns.pool.round_trip() * 2 + round * 2
     }
 
     /// The first slot that is only waiting for acceptors that are there.
@@ -444,7 +479,7 @@ impl Proxy {
         }
         self.asks.push_back((ticket, sent_ahead));
         self.has_transaction_votes = false;
-        cx.every(self.ask_again.insert(cx.now), cx.patience() / 2);
+        cx.every(self.ask_again.insert(cx.now), timeouts::request_resend(cx));
         let replicas: usize = self.shards.values().map(Vec::len).sum();
         self.pace.spend(
             2 + 2 * cx.membership.grid.rows() + replicas,
@@ -467,4 +502,9 @@ impl Proxy {
     pub fn is_idle(&self) -> bool {
         self.queue.is_empty() && self.rounds.is_empty()
     }
+}
+
+/// How long ago the oldest of them arrived.
+fn age<'a>(submissions: impl Iterator<Item = &'a Submission>, cx: &Context) -> Duration {
+    submissions.map(|it| cx.now.since(it.arrived)).max().unwrap_or_default()
 }

@@ -3,12 +3,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use gridlog_flow::Backoff;
+
 use super::Submission;
 use super::columns::{Columns, Path};
 
 use crate::wire::message::{Message, Progress, ToAcceptor};
 use crate::wire::vote::Vote;
-use crate::{Ballot, Context, NodeId, Note, Time};
+use crate::{Ballot, Context, NodeId, Note, Time, timeouts};
 
 /// A timeout is doubled at most this often.
 const MAX_DOUBLINGS: u32 = 4;
@@ -19,6 +21,8 @@ pub(super) struct Round {
     /// Whether the replicas must be told the outcome. They need not be while the payload has gone
     /// ahead and every vote has been announced to them.
     pub is_relayed: bool,
+    /// Whether little else was in voting when it began.
+    pub is_light: bool,
     /// The column that the payload went ahead to.
     pub ahead: Option<usize>,
     /// Whether an acceptor has voted because the value was relayed to it.
@@ -40,6 +44,7 @@ impl Round {
             vote,
             submissions,
             is_relayed: true,
+            is_light: false,
             ahead: None,
             has_needed_relay: false,
             voters: BTreeSet::new(),
@@ -71,13 +76,17 @@ impl Round {
         }
     }
 
+    pub fn age(&self, now: Time) -> Duration {
+        now.since(self.began)
+    }
+
     /// The value has been chosen. Later rounds learn from how that went.
     pub fn teach(&self, columns: &mut Columns, cx: &Context) {
         if let Some(column) = self.ahead {
             columns.on_short_path(column, !self.has_needed_relay, cx);
         }
         match self.attempts {
-            1 => columns.on_chosen_at_once(cx.now.since(self.began)),
+            1 => columns.on_chosen_at_once(self.age(cx.now)),
             // Waiting longer would not have helped a short path that did not work.
             _ if self.ahead.is_some() && self.has_needed_relay => {}
             _ => columns.on_chosen_late(self.doublings_now(cx)),
@@ -146,7 +155,8 @@ impl Round {
 
     /// How long to wait for the present attempt.
     fn timeout(&self, columns: &Columns, cx: &Context) -> Duration {
-        (cx.patience() / 4 + columns.usual(cx) * 4) * (1 << self.doublings_now(cx))
+        let first = timeouts::voting_margin(cx) + columns.usual(cx) * 4;
+        Backoff::unbounded(first).after(self.doublings_now(cx))
     }
 
     /// The timeout doubles only with each lap of the columns: another column can help at once, but

@@ -15,8 +15,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use super::Proxy;
 use super::columns::Path;
-use super::{Proxy, Submission};
 use crate::timeouts::{CONFIRMATION_REQUEST, rendezvous_lifetime};
 use crate::wire::assignment::Assignment;
 use crate::wire::message::{Message, ToAcceptor, ToReplica};
@@ -79,11 +79,10 @@ impl Proxy {
         if !cx.settings.short_path || cx.membership.plain || cx.log.is_none() {
             return None;
         }
-        let payload = self.queue.range(..self.count_for(ticket));
-        if payload.clone().map(Submission::size_bytes).sum::<usize>() > MAX_PAYLOAD_BYTES {
+        let SentAhead { batches, orders, .. } = self.payload_for(ticket, cx);
+        if batches.iter().map(Batch::size_bytes).sum::<usize>() > MAX_PAYLOAD_BYTES {
             return None;
         }
-        let (orders, batches): (_, Vec<_>) = payload.map(|it| (it.order, it.batch.clone())).unzip();
         let column = self.columns.next(None, cx);
         let path = self.columns.path_to(column, cx);
         if path != Path::Relayed {

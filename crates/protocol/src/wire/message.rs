@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::assignment::Assignment;
 use super::catch_up::{Answer, Question};
+use super::grant::{Grant, Usage};
 use super::migration::Migration;
 use super::receipt::Receipt;
 use super::status::StateHash;
@@ -16,7 +17,7 @@ use super::vote::{Vote, VoteHeader};
 use crate::disk_history::DiskHistory;
 use crate::grid::Standing;
 use crate::{
-    Ballot, ConnId, Epoch, FormatId, Incarnation, LogId, Membership, NodeId, Principal, Role,
+    Ballot, ConnId, Cost, Epoch, FormatId, Incarnation, LogId, Membership, NodeId, Principal, Role,
     ShardId, Slot, Ticket, Time,
 };
 
@@ -48,8 +49,7 @@ pub enum Message {
     Hello,
     /// From a replica to an unbatcher, behind the replies that it covers: send this back.
     AskReceipt(Receipt),
-    /// Between batchers and leader nodes: which tenants are active.
-    Tenants(Census),
+
     Log(LogInquiry),
 }
 
@@ -98,7 +98,6 @@ impl Message {
                 | Message::Replica(
                     ToReplica::Read { .. } | ToReplica::Ping { .. } | ToReplica::Receipt(_)
                 )
-                | Message::Tenants(Census::Report(_))
                 | Message::Log(LogInquiry::Ask { .. })
                 | Message::Hello
         )
@@ -116,9 +115,10 @@ impl Message {
                 // A confirmation shares a packet with the answers that it confirms.
                 matches!(message, ToBatcher::Returned { .. } | ToBatcher::Answered { .. })
             }
-            Message::Replica(_) | Message::Unbatcher(_) | Message::AskReceipt(_) => true,
+            Message::Replica(message) => !matches!(message, ToReplica::Ping { .. }),
+            Message::Unbatcher(_) | Message::AskReceipt(_) => true,
             Message::Leader(_) | Message::Membership(_) | Message::Hello => false,
-            Message::Tenants(_) | Message::Log(_) => false,
+            Message::Log(_) => false,
         }
     }
 }
@@ -152,15 +152,15 @@ pub enum ToBatcher {
     /// From a replica: it has dealt with the reads that were sent as [`Hedging::Original`].
     Answered { ticket: Ticket },
     /// From a proxy or a replica that is able to serve. `backlog` is how long work waits there.
-    /// A replica also names the tenants that hold more than their share of its memory, and the
-    /// partitions that cannot keep up with their cross-partition transactions.
-    /// It says whose read it has `deferred` the longest, and for how long.
+    /// A replica also names the tenants that hold more than their share of its memory.
     Pong {
         role: Role,
         sent: Time,
         backlog: Duration,
         over_budget: Vec<Principal>,
-        deferred: Option<(Principal, Duration)>,
+        /// The unbatchers that a replica's answers do not reach.
+        unreachable: Vec<NodeId>,
+        grant: Grant,
     },
 }
 
@@ -236,8 +236,8 @@ pub enum ToProxy {
     Accepted { ballot: Ballot, slot: Slot },
     /// From the leader, now and then: the proxies that batchers should use.
     ActiveProxies(Vec<NodeId>),
-    /// From a batcher or a leader.
-    Ping { asker: Role, sent: Time },
+    /// From a leader, or from a batcher with what its tenants have asked of the log.
+    Ping { asker: Role, sent: Time, usage: Vec<Usage> },
     /// From an acceptor that can vote. `backlog` is how long its disk takes: very long if full.
     Pong { sent: Time, backlog: Duration },
     /// From an acceptor, once the vote is on disk. It tells the replicas too.
@@ -245,6 +245,8 @@ pub enum ToProxy {
     /// From a replica that cannot count enough votes: say which of your payloads are chosen in slots
     /// after this one, now and for a while.
     Confirm { after: Slot },
+    /// From a replica that has submitted large votes: what they cost each tenant.
+    Surcharges(Vec<(Principal, Cost)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -305,8 +307,8 @@ pub enum ToReplica {
     /// From a batcher: [`Query`](crate::wire::value::Query) records, to answer once `watermark` is
     /// applied. The acceptors of `epoch` gave the watermark.
     Read { epoch: Epoch, watermark: Slot, queries: Bytes, hedging: Hedging },
-    /// From a batcher.
-    Ping { sent: Time },
+    /// From an unbatcher, or from a batcher with what its tenants have asked of the shard.
+    Ping { sent: Time, usage: Vec<Usage> },
     /// From a spare proxy that was sent a batch: the leader would like batches to go to these.
     ActiveProxies(Vec<NodeId>),
     /// From a peer of the same shard: its recent state hashes.
@@ -347,13 +349,4 @@ pub struct Replies {
     /// Whose each stretch of `bytes` is, and its length.
     pub runs: Vec<(ConnId, u32)>,
     pub bytes: Bytes,
-}
-
-/// Up to two of the tenants that are active.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Census {
-    /// From a batcher to a leader node: at this batcher.
-    Report([Option<Principal>; 2]),
-    /// The reply: at any batcher.
-    Reply([Option<Principal>; 2]),
 }

@@ -10,6 +10,7 @@ pub mod builder;
 pub mod catch_up;
 pub mod feed;
 pub mod frontend;
+pub mod grant;
 pub mod load;
 pub mod message;
 pub mod migration;

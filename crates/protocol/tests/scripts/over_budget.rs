@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use gridlog_protocol::wire::frontend::{NO_FLOOR, Refusal, Request};
+use gridlog_protocol::wire::grant::Grant;
 use gridlog_protocol::wire::message::{Message, ToBatcher};
 use gridlog_protocol::wire::value::Broadcast;
-use gridlog_protocol::{ClientId, Principal, Role, Route, Seq, Tag, codec};
+use gridlog_protocol::{ClientId, Cost, Principal, Role, Route, Seq, Tag, codec};
 
 use crate::harness::{Client, Cluster, MAJORITY, Reply};
 
@@ -15,7 +16,14 @@ const REFUSED: Reply = Reply::Refused(Refusal::TooManyResults);
 
 fn report(c: &mut Cluster, replica: &str, over_budget: &[Principal]) {
     let (sent, backlog, over_budget) = (c.host("b1").cx.now, Duration::ZERO, over_budget.to_vec());
-    let pong = ToBatcher::Pong { role: Role::Replica, sent, backlog, over_budget, deferred: None };
+    let pong = ToBatcher::Pong {
+        role: Role::Replica,
+        sent,
+        backlog,
+        over_budget,
+        unreachable: Vec::new(),
+        grant: Grant { windows: Vec::new(), others: Cost::MAX, horizon: Duration::from_millis(1) },
+    };
     c.inject(replica, "b1", Message::Batcher(pong));
 }
 

@@ -1,8 +1,8 @@
 //! What a batcher admits of requests for several partitions, and what it charges for them.
 
-use gridlog_protocol::tenants::Cost;
 use gridlog_protocol::wire::frontend::{MAX_COMMAND_BYTES, NO_FLOOR, Refusal, Request};
-use gridlog_protocol::{ClientId, Participants, PartitionId, Route, Seq, Tag, codec};
+use gridlog_protocol::wire::message::{Message, ToProxy, ToReplica};
+use gridlog_protocol::{ClientId, Participants, PartitionId, Route, Seq, Tag};
 
 use crate::harness::{Cluster, MAJORITY, Reply, Shape};
 
@@ -32,10 +32,22 @@ fn refusal(c: &mut Cluster, make: Make, ids: &[u16]) -> Option<Refusal> {
     c.reply(tag).and_then(|reply| if let Reply::Refused(why) = reply { Some(why) } else { None })
 }
 
-fn cost(make: Make, ids: &[u16]) -> Cost {
+/// What the batcher tells the log and the shards that the request has cost them, in nanoseconds.
+fn cost(make: Make, ids: &[u16]) -> u64 {
     let mut c = Cluster::new(TWO_SHARDS);
-    let (conn, request) = (c.connect("b1", 0).conn, codec::encode(&make(Tag(1), ids)));
-    c.host("b1").on_client_requests(conn, &mut &request[..], Cost::MAX, |_| {}).cost
+    c.run_ms(2000);
+    assert_eq!(refusal(&mut c, make, ids), None);
+    c.run_ms(2000);
+    let mut total = 0;
+    for ping in c.sent("b1 > p1,r1,r2 Ping") {
+        let (Message::Proxy(ToProxy::Ping { usage, .. })
+        | Message::Replica(ToReplica::Ping { usage, .. })) = ping.envelope.message
+        else {
+            unreachable!()
+        };
+        total += usage.iter().map(|it| it.done.as_nanos()).sum::<u64>();
+    }
+    total
 }
 
 #[test]
@@ -62,7 +74,7 @@ fn a_request_that_needs_a_dead_shard_is_refused_and_others_are_not() {
 #[test]
 fn a_tenant_pays_for_each_shard_and_each_partition() {
     for make in KINDS {
-        assert!(cost(make, &[2, 5]) > cost(make, &[2, 4]));
+        assert!(cost(make, &[2, 5]) > cost(make, &[2, 4]) + 1000);
     }
     let many: Vec<_> = (0..200).map(|id| id * 2).collect();
     assert!(cost(logged_read, &many) > cost(logged_read, &[2, 4]) * 20);

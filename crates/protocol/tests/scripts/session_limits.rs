@@ -1,4 +1,4 @@
-//! One connection, such as a gateway's, may serve many short-lived clients but not flood the log.
+//! One connection, such as a gateway's, may serve many short-lived clients but not fill the table.
 
 use gridlog_protocol::wire::frontend::Request;
 use gridlog_protocol::{ClientId, Tag};
@@ -49,19 +49,12 @@ fn a_connection_opens_8000_sessions_a_second_if_it_closes_them_whatever_the_ttl(
 }
 
 #[test]
-fn a_connection_that_floods_opens_or_closes_does_not_flood_the_log() {
-    for kinds in [&[open, close][..], &[close]] {
-        let (mut c, flooder) = cluster_with_ttl(90_000);
-        let admitted = offer(&mut c, flooder, kinds, 1000, 500) / kinds.len();
-        assert!((8000..8192 + 512).contains(&admitted), "{admitted} of 50,000");
-    }
-}
-
-#[test]
 fn a_connection_that_never_closes_its_sessions_cannot_fill_the_table() {
     let (mut c, runaway) = cluster_with_ttl(DAY_MS);
     let admitted = offer(&mut c, runaway, &[open], 160, 5000);
     assert!((65_536..65_550).contains(&admitted), "{admitted} of 80,000");
+    let other = c.connect("b1", 0);
+    assert_eq!(offer(&mut c, other, &[open], 1, 10), 1);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 //! The other scripts use the relayed path, which retries, recovery and large payloads always take.
 
 use gridlog_protocol::wire::assignment::Assignment;
+use gridlog_protocol::wire::frontend::MAX_COMMAND_BYTES;
 use gridlog_protocol::wire::message::{Message, ToAcceptor, ToLeader, ToProxy, ToReplica};
 use gridlog_protocol::wire::value::Stamp;
 use gridlog_protocol::{Ballot, Epoch, Note, Slot};
@@ -275,8 +276,7 @@ fn a_payload_goes_ahead_only_once_however_long_no_leader_answers() {
 #[test]
 fn a_large_payload_is_relayed() {
     let mut c = start(SHORT);
-    let writes = [(); 3].map(|()| c.write(&"x".repeat(100_000)));
-    writes.into_iter().for_each(|write| _ = c.result(write));
+    c.commit(&"x".repeat(MAX_COMMAND_BYTES));
     assert!(c.sent("p > * Payload").is_empty());
 }
 

@@ -85,7 +85,8 @@ fn hedges_stay_within_their_budget_when_every_read_is_late() {
         c.run_ms(2);
     }
     c.run_ms(200);
-    assert!((READS / 4..=READS / 4 + 32).contains(&c.count("b2", Note::ReadsHedged)));
+    // A tenth of the reads, what was saved up, and what a second earns.
+    assert!((READS / 10..=READS / 10 + 32 + 8).contains(&c.count("b2", Note::ReadsHedged)));
 }
 
 #[test]

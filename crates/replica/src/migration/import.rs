@@ -1,16 +1,13 @@
 //! The destination's side of a migration: fetches missing state, one chunk at a time.
 
 use bytes::Bytes;
-use gridlog_protocol::timeouts::MIGRATION_REQUEST;
+use gridlog_protocol::timeouts::{self, MIGRATION_REQUEST};
 use gridlog_protocol::wire::migration::{Label, Migration, Wanted};
 use gridlog_protocol::{Context, NodeId, Note, ShardId, Slot, Ticket, Time};
 
 use super::{Task, send};
 use crate::job::Job;
 use crate::role::{JobContext, Replica, State};
-
-/// A source is presumed dead after this many timeouts without an answer.
-const MAX_SILENCE: u32 = 15;
 
 #[derive(Default)]
 pub(crate) struct Importer {
@@ -170,7 +167,7 @@ impl Importer {
     fn give_up(&mut self, cx: &mut Context) {
         self.stage = Stage::Idle;
         self.sources_tried += 1;
-        self.next_order = cx.now + cx.patience() / 2;
+        self.next_order = cx.now + timeouts::migration_retry_pause(cx);
         cx.due(self.next_order);
     }
 }
@@ -181,7 +178,7 @@ impl Fetch {
         if cx.due(self.next_request) {
             self.request(cx);
         }
-        cx.now.since(self.last_heard) < cx.patience() * MAX_SILENCE
+        cx.now.since(self.last_heard) < timeouts::migration_source_silence(cx)
     }
 
     fn request(&mut self, cx: &mut Context) {

@@ -1,7 +1,7 @@
 //! Periodically measures the size and load of the partitions, for planning their placement.
 
 use gridlog_protocol::wire::status::Weights;
-use gridlog_protocol::{Context, Time};
+use gridlog_protocol::{Context, Time, timeouts};
 
 use super::Task;
 use crate::job::Job;
@@ -35,6 +35,6 @@ impl PartitionStatistics {
             weight.ops = (weight.ops * 1000).checked_div(elapsed_ms).unwrap_or(0);
         }
         self.weights = Weights { serial: self.weights.serial + 1, ..weights };
-        self.next = Some(cx.now + cx.settings.patience * 20);
+        self.next = Some(cx.now + timeouts::weighing_period(cx));
     }
 }

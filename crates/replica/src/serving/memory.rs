@@ -4,7 +4,7 @@ use gridlog_execution::measurement::Measurement;
 use gridlog_protocol::memory::{
     Budget, MemoryReport, REPORT_LIFETIME_MS, Restriction, ShardMemory,
 };
-use gridlog_protocol::{Context, ShardId, Time};
+use gridlog_protocol::{Context, ShardId, Time, timeouts};
 
 /// While writes are restricted, each replica repeats its report this often, in log time. That keeps
 /// the report from expiring, while those of dead peers do expire.
@@ -51,7 +51,7 @@ impl MemoryReporter {
             State::Settled | State::Sent(_) => {}
         }
         self.await_in_log(&current);
-        self.next_retry = cx.now + cx.patience();
+        self.next_retry = cx.now + timeouts::memory_report_resend(cx);
         Some(current)
     }
 

@@ -10,7 +10,7 @@
 //!   flight to each unbatcher.
 //! - [`second_answers`] decides whether to answer a peer's writes too.
 //! - [`submit`] sends the replica's own records to the log: votes and messages, and the reports that
-//!   [`memory`] and [`client_memory`] decide on. [`vote_pacing`] holds back a tenant's large votes.
+//!   [`memory`] and [`client_memory`] decide on.
 //! - [`state_hashes`] and [`log_check`] stop a replica whose state differs from its peers' or comes
 //!   from another log.
 
@@ -24,37 +24,32 @@ pub(crate) mod reads;
 pub(crate) mod second_answers;
 pub(crate) mod state_hashes;
 pub(crate) mod submit;
-mod vote_pacing;
+
 mod windows;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use gridlog_execution::Submission;
 use gridlog_execution::measurement::Measurement;
 use gridlog_protocol::memory::Restriction;
 use gridlog_protocol::wire::frontend::Refusal;
+use gridlog_protocol::wire::grant::{self, Usage};
 use gridlog_protocol::wire::message::{Hedging, Message, Replies, ToBatcher};
 use gridlog_protocol::wire::value::Value;
-use gridlog_protocol::{Context, NodeId, Note, Role, Slot, Stage, Ticket, Time};
+use gridlog_protocol::{Context, NodeId, Note, Role, Slot, Stage, Ticket, Time, price, timeouts};
 
 use self::reads::Read;
 use super::job::{Job, Outcome, Round};
 use crate::catch_up::CatchUp;
 use crate::role::{JobContext, Replica};
 
-/// A round takes slots and reads up to these sizes. The limits are separate, so that neither kind
-/// of work starves the other.
-const ROUND_SLOT_BYTES: usize = 512 << 10;
-const ROUND_READ_BYTES: usize = 256 << 10;
 /// A replica that is further behind than this stops serving, and leaves reads to its peers.
 const MAX_SLOTS_BEHIND: u64 = 20_000;
-const MAX_LAG_IN_PATIENCES: u32 = 20;
 
 impl Replica {
-    /// The queueing delay that batchers use for admission control.
+    /// How long ago the oldest work arrived that the lanes could be doing.
     pub(crate) fn backlog(&self, cx: &Context) -> Duration {
-        self.delay(cx.now).max(self.progress.lag(cx.now))
+        self.delay(cx.now).max(self.progress.lag(cx.now)).max(self.budgets.delay(cx))
     }
 
     pub(crate) fn is_serving(&self, cx: &Context) -> bool {
@@ -78,15 +73,29 @@ impl Replica {
             && !self.pending_imports.is_lacking
             && self.catch_up.is_none()
             && self.learner.known().since(applied) <= MAX_SLOTS_BEHIND
-            && self.progress.lag(cx.now) <= cx.patience() * MAX_LAG_IN_PATIENCES
+            && self.progress.lag(cx.now) <= timeouts::longest_serving_lag(cx)
     }
 
-    pub(crate) fn on_ping(&mut self, batcher: NodeId, sent: Time, cx: &mut Context) {
+    pub(crate) fn on_ping(
+        &mut self,
+        batcher: NodeId,
+        sent: Time,
+        usage: &[Usage],
+        cx: &mut Context,
+    ) {
         if self.is_serving(cx) {
             let (backlog, over_budget) = (self.backlog(cx), self.tenants.usage.over_budget.clone());
-            let deferred = self.budgets.longest_deferred(cx);
-            let pong =
-                ToBatcher::Pong { role: Role::Replica, sent, backlog, over_budget, deferred };
+            let queue = grant::queue(backlog, Duration::ZERO, cx);
+            let grant = self.budgets.grant(batcher, usage, queue, cx);
+            let unreachable = self.budgets.windows.unreachable(cx);
+            let pong = ToBatcher::Pong {
+                role: Role::Replica,
+                sent,
+                backlog,
+                over_budget,
+                unreachable,
+                grant,
+            };
             cx.send(batcher, Message::Batcher(pong));
         }
     }
@@ -96,19 +105,19 @@ impl Replica {
             read.send_back(cx);
         } else if !self.is_serving(cx) {
             read.refuse(Refusal::Again, cx);
-        } else if self.delay(cx.now) > cx.patience() {
-            read.refuse(Refusal::Overloaded, cx);
         } else {
             self.learner.want(read.watermark);
+
             self.reads.admit(read, cx);
         }
     }
 
     /// Tells the clients of reads that cannot be answered soon to try elsewhere.
     pub(crate) fn sweep_reads(&mut self, cx: &mut Context) {
-        if !self.reads.is_empty() && cx.every(&mut self.next_sweep, cx.patience()) {
+        if !self.reads.is_empty() && cx.every(&mut self.next_sweep, timeouts::read_sweep_period(cx))
+        {
             let serving = self.is_serving(cx);
-            let stale = |read: &Read| cx.now.since(read.arrived) > cx.patience() * 10;
+            let stale = |read: &Read| cx.now.since(read.arrived) > timeouts::longest_read_wait(cx);
             for read in self.reads.take_if(|read| !serving || stale(read)) {
                 read.refuse(Refusal::Again, cx);
             }
@@ -118,9 +127,10 @@ impl Replica {
     /// Starts rounds for as long as there is work and the pipeline has room.
     pub(crate) fn dispatch(&mut self, cx: &mut JobContext) {
         self.progress.observe(self.learner.committed(), cx.now);
+
         while self.progress.has_room() {
             let mut round = Round::default();
-            self.take_slots(&mut round, cx);
+            let slot_bytes = self.take_slots(&mut round, cx);
             let to_confirm = self.take_reads(&mut round, cx);
             let (dispatched, committed) = (self.progress.dispatched, self.learner.committed());
             round.repeat_through = self.submitter.take_due_repeat(dispatched, committed, cx);
@@ -129,7 +139,7 @@ impl Replica {
             if is_empty && !self.should_resume_reads(cx) {
                 return;
             }
-            round.budget = self.budgets.for_round(cx);
+            round.budget = self.budgets.for_round(slot_bytes, cx);
             round.has_deferred_reads = self.budgets.has_deferred_reads();
             round.also_answers_for = self.second_answers.peer(self.shard, self.backlog(cx), cx);
             self.progress.start_round(cx.now, is_repeat, to_confirm);
@@ -143,9 +153,9 @@ impl Replica {
         self.progress.is_idle() && self.budgets.needs_round(cx) && self.is_serving(cx)
     }
 
-    pub(crate) fn on_ran(&mut self, mut outcome: Outcome, cx: &mut Context) {
+    pub(crate) fn on_ran(&mut self, outcome: Outcome, cx: &mut Context) {
         let before = self.progress.applied;
-        let round = self.progress.finish_round(cx.now);
+        let round = self.progress.finish_round();
         cx.time(Stage::LaneRound, cx.now.since(round.since));
         cx.note_many(Note::SlotsApplied, self.progress.applied.since(before));
         self.pending_imports = outcome.pending_imports;
@@ -159,41 +169,26 @@ impl Replica {
         for &(batcher, ticket) in &round.to_confirm {
             cx.send(batcher, Message::Batcher(ToBatcher::Answered { ticket }));
         }
-        self.budgets.on_charges(outcome.charges, cx.now.since(round.first_since), cx);
+        self.budgets.on_charges(outcome.charges, cx);
         self.submitter.on_round(
             self.progress.applied,
             outcome.has_unsettled,
             round.repeats_votes,
             cx,
         );
-        if !outcome.vote_charges.is_empty() && self.budgets.is_contended(cx) && self.is_serving(cx)
-        {
-            self.submitter.pacer.on_logged(&outcome.vote_charges, cx.now);
+        for charge in outcome.vote_charges {
+            self.budgets.allocator.surcharge(charge.tenant, price::VOTE_BYTE * charge.bytes);
         }
         // A replica that is far behind makes votes that were mostly logged long ago, so it sends
         // only those that a repeat shows to be still missing.
         if !outcome.submissions.is_empty() && self.is_serving(cx) {
-            self.pace_votes(&mut outcome.submissions, cx);
-            self.submitter.submit_fresh(submit::address(outcome.submissions, cx), cx);
+            self.submitter.submit_fresh(outcome.submissions, cx);
         }
         if !outcome.late_submissions.is_empty() && self.state_hashes.is_sound() {
-            // A paced vote is missing from the log on purpose, which says nothing about congestion.
-            let is_contended = self.budgets.is_contended(cx);
-            let is_paced = |it: &Submission| is_contended && it.large_vote().is_some();
-            if !outcome.late_submissions.iter().all(is_paced) {
-                self.submitter.back_off(cx);
-            }
-            self.pace_votes(&mut outcome.late_submissions, cx);
-            self.submitter.submit_late(submit::address(outcome.late_submissions, cx), cx);
+            self.submitter.submit_late(outcome.late_submissions, cx);
         }
         if let Some(measurement) = outcome.measurement {
             self.on_measured(&measurement, cx);
-        }
-    }
-
-    fn pace_votes(&mut self, records: &mut Vec<Submission>, cx: &mut Context) {
-        if self.budgets.is_contended(cx) && records.iter().any(|it| it.large_vote().is_some()) {
-            self.submitter.pacer.hold_back(records, cx);
         }
     }
 
@@ -223,9 +218,10 @@ impl Replica {
         }
     }
 
-    fn take_slots(&mut self, round: &mut Round, cx: &mut JobContext) {
+    /// Returns their size.
+    fn take_slots(&mut self, round: &mut Round, cx: &mut JobContext) -> usize {
         let mut bytes = 0;
-        while bytes < ROUND_SLOT_BYTES
+        while bytes <= 2 * round_read_bytes(cx)
             && let Some((slot, value)) = self.next_slot(cx)
         {
             assert_eq!(slot, self.progress.dispatched.next(), "slots are applied in order");
@@ -238,6 +234,8 @@ impl Replica {
             bytes += value.size_bytes();
             round.slots.push((slot, value));
         }
+        self.submitter.on_delivered(bytes);
+        bytes
     }
 
     fn next_slot(&mut self, cx: &mut JobContext) -> Option<(Slot, Value)> {
@@ -249,7 +247,7 @@ impl Replica {
     /// Returns the batches that must be confirmed when the round has run.
     fn take_reads(&mut self, round: &mut Round, cx: &mut Context) -> Vec<(NodeId, Ticket)> {
         let (mut bytes, mut to_confirm) = (0, Vec::new());
-        while bytes < ROUND_READ_BYTES
+        while bytes <= round_read_bytes(cx)
             && self.progress.dispatched >= self.whole_at
             && let Some(read) = self.reads.pop_through(self.progress.dispatched)
         {
@@ -279,4 +277,10 @@ impl Replica {
         let reads = self.reads.delay(self.progress.dispatched, now);
         self.progress.delay(now).max(reads.min(self.progress.busy_for(now)))
     }
+}
+
+/// A round takes about this many bytes of reads, and twice as many of slots. The limits are separate,
+/// so that neither kind of work starves the other.
+fn round_read_bytes(cx: &Context) -> usize {
+    cx.settings.quantum / price::WIRE_BYTE
 }

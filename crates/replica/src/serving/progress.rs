@@ -28,8 +28,7 @@ pub(crate) struct Progress {
 pub(crate) struct Running {
     through: Slot,
     pub since: Time,
-    /// When this became the oldest unfinished round.
-    pub first_since: Time,
+
     pub repeats_votes: bool,
     /// The batches of reads whose batchers wait to hear that they were answered.
     pub to_confirm: Vec<(NodeId, Ticket)>,
@@ -58,20 +57,12 @@ impl Progress {
             self.busy_since = now;
         }
         let through = self.dispatched;
-        self.rounds.push_back(Running {
-            through,
-            since: now,
-            first_since: now,
-            repeats_votes,
-            to_confirm,
-        });
+        self.rounds.push_back(Running { through, since: now, repeats_votes, to_confirm });
     }
 
-    pub fn finish_round(&mut self, now: Time) -> Running {
+    pub fn finish_round(&mut self) -> Running {
         let round = self.rounds.pop_front().expect("every outcome is that of a round");
-        if let Some(next) = self.rounds.front_mut() {
-            next.first_since = now;
-        }
+
         self.applied = round.through;
         while self.samples.pop_front_if(|&mut (slot, _)| slot <= self.applied).is_some() {}
         round

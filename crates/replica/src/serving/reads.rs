@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use gridlog_flow::Shares;
 use gridlog_protocol::wire::frontend::{Refusal, Response};
 use gridlog_protocol::wire::message::{Hedging, Message, Replies, ToBatcher};
 use gridlog_protocol::wire::record::Record;
@@ -33,14 +34,14 @@ pub(crate) struct Reads {
     arrivals: u64,
     bytes: usize,
     /// What each tenant has added since the queue was last less than half full.
-    added_bytes: BTreeMap<Principal, usize>,
+    added: Shares<Principal>,
 }
 
 impl Reads {
     pub fn admit(&mut self, mut read: Read, cx: &mut Context) {
         let limit = cx.settings.buffer_limit_bytes() / QUEUES_PER_BUFFER;
         if self.bytes + read.size_bytes() <= limit / 2 {
-            self.added_bytes.clear();
+            self.added = Shares::default();
         } else if read.hedging == Hedging::Copy {
             return;
         } else {
@@ -60,12 +61,13 @@ impl Reads {
     #[cold]
     fn split_fairly(&mut self, queries: &[u8], limit: usize) -> (Vec<u8>, Vec<u8>) {
         let (mut kept, mut refused) = (Vec::new(), Vec::new());
+        let free_bytes = (limit + self.added.total_bytes()).saturating_sub(self.bytes);
         for query in Record::each(queries).filter_map(Record::query) {
-            let (added, before) =
-                (self.added_bytes.entry(query.principal).or_default(), kept.len());
-            if *added + self.bytes + before < limit {
+            let before = kept.len();
+            if self.added.has_room(query.principal, free_bytes) {
                 codec::append(&query, &mut kept);
-                *added += kept.len() - before + if before == 0 { OVERHEAD_BYTES } else { 0 };
+                let overhead = if before == 0 { OVERHEAD_BYTES } else { 0 };
+                self.added.add(query.principal, kept.len() - before + overhead);
             } else {
                 codec::append(&query, &mut refused);
             }

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use gridlog_protocol::{Context, Epoch, NodeId, ShardId, Time};
+use gridlog_protocol::{Context, Epoch, NodeId, ShardId, Time, timeouts};
 
 /// Second answers stop once all of a replica's replies take a tenth of `messages_per_second`. Under
 /// more load than that, their packets delay more requests than they rescue.
@@ -35,7 +35,9 @@ impl SecondAnswers {
         self.peer.take_if(|(epoch, _)| *epoch != cx.membership.epoch);
         let (_, peer) =
             self.peer.get_or_insert_with(|| (cx.membership.epoch, next_peer(shard, cx)));
-        peer.filter(|_| self.paid <= cx.now + BURST && backlog <= cx.patience() / 10)
+        peer.filter(|_| {
+            self.paid <= cx.now + BURST && backlog <= timeouts::second_answer_backlog(cx)
+        })
     }
 }
 

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use gridlog_protocol::wire::message::{Message, ToReplica};
 use gridlog_protocol::wire::status::StateHash;
-use gridlog_protocol::{Context, NodeId, Note, ShardId, Slot, Time};
+use gridlog_protocol::{Context, NodeId, Note, ShardId, Slot, Time, timeouts};
 
 const KEPT: usize = 32;
 
@@ -68,7 +68,7 @@ impl StateHashes {
     }
 
     pub fn poll(&mut self, shard: ShardId, cx: &mut Context) {
-        if !cx.every(&mut self.next_send, cx.settings.patience * 10) {
+        if !cx.every(&mut self.next_send, timeouts::state_hash_period(cx)) {
             return;
         }
         // A replica that is known to be wrong withdraws its hashes, so that they stop no other

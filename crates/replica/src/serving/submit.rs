@@ -6,30 +6,22 @@
 //! replica looks periodically for what has been missing from the log for a whole period, and repeats it.
 //!
 //! A record may also be late because the log is congested, and repeats then make that worse. So the
-//! period doubles with each repeat that finds something, and shrinks again once none does.
+//! period follows how long the log takes over this replica's batches. It also doubles with each repeat that finds something, and shrinks again once none does. Repeats
+//! also have a budget, which is a share of what the log delivers.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use gridlog_execution::Submission;
 use gridlog_execution::budget::MAX_ROUNDS;
+use gridlog_flow::RetryBudget;
 use gridlog_protocol::memory::MemoryReport;
+use gridlog_protocol::timeouts::{vote_lateness_memory, vote_repeat};
 use gridlog_protocol::wire::message::{Message, ToProxy};
 use gridlog_protocol::wire::value::{Batch, Broadcast};
-use gridlog_protocol::{Context, NodeId, Note, Role, Slot, Time, codec};
+use gridlog_protocol::{Context, NodeId, Note, Role, Slot, Ticket, Time, codec, price};
 
-use super::vote_pacing::VotePacer;
-
-/// A record is repeated between one and two periods after it was made.
-const REPEAT_PERIODS_PER_TIMEOUT: u32 = 2;
-const STAY_IN_PATIENCES: u32 = 10;
-/// The longest period still allows two repeats before a transaction times out.
-const MOST_DOUBLINGS: u32 = 2;
-/// The period is halved after this long without a late record.
-const CALM_IN_PATIENCES: u32 = 10;
-
-#[derive(Default)]
 pub(crate) struct Submitter {
-    pub pacer: VotePacer,
     /// The proxy for new votes: an active one, or else the one that took the last repeat, or the next
     /// if its link failed.
     fresh: Turn,
@@ -44,30 +36,40 @@ pub(crate) struct Submitter {
     /// How many more repeats must find nothing unsettled before they can stop. Rounds that were in
     /// flight during a load or an import may not have seen the new partitions.
     stale_repeats: usize,
-    backoff: Backoff,
+    lateness: Lateness,
+    budget: RetryBudget,
 }
 
 /// Lengthens the period of repeats while records keep being late.
 #[derive(Default)]
-struct Backoff {
+struct Lateness {
     /// How often the period had been doubled when a record was last late.
     doublings: u32,
     last_late: Time,
+    /// How long the log took over the last batch that was logged, and when that was.
+    latency: Duration,
+    measured: Time,
+    /// When each later batch was submitted. One that is lost is forgotten when a later one is logged.
+    submitted: VecDeque<(Ticket, Time)>,
 }
 
-impl Backoff {
+impl Lateness {
     fn doublings_now(&self, cx: &Context) -> u32 {
-        let calm = cx.now.since(self.last_late).div_duration_f32(cx.patience() * CALM_IN_PATIENCES);
+        let calm = cx.now.since(self.last_late).div_duration_f32(vote_lateness_memory(cx));
         self.doublings.saturating_sub(calm as u32)
     }
 
     fn on_late(&mut self, cx: &Context) {
-        let doublings = (self.doublings_now(cx) + 1).min(MOST_DOUBLINGS);
-        *self = Backoff { doublings, last_late: cx.now };
+        let (backoff, doublings) = (vote_repeat(cx), self.doublings_now(cx));
+        self.doublings = doublings + u32::from(backoff.after(doublings) < backoff.longest);
+        self.last_late = cx.now;
     }
 
+    /// A record is repeated between one and two periods after it was made.
     fn period(&self, cx: &Context) -> Duration {
-        cx.patience() / REPEAT_PERIODS_PER_TIMEOUT * (1 << self.doublings_now(cx))
+        let is_fresh = cx.now.since(self.measured) < vote_lateness_memory(cx) + self.latency;
+        let latency = if is_fresh { self.latency } else { Duration::ZERO };
+        vote_repeat(cx).after(self.doublings_now(cx)).max(latency * 2)
     }
 }
 
@@ -89,6 +91,29 @@ impl Repeat {
 pub(crate) struct Turn(usize);
 
 impl Submitter {
+    pub fn new(cx: &Context) -> Submitter {
+        let (fresh, stays_until, repeats, reports, lateness) = Default::default();
+        let budget = RetryBudget::new(cx.settings.resend_burst_bytes());
+        Submitter {
+            fresh,
+            stays_until,
+            repeats,
+            reports,
+            next_repeat: None,
+            stale_repeats: 0,
+            lateness,
+            budget,
+        }
+    }
+
+    pub fn on_logged(&mut self, ticket: Ticket, cx: &Context) {
+        let Lateness { submitted, latency, measured, .. } = &mut self.lateness;
+        if let Some(index) = submitted.iter().position(|&(it, _)| it == ticket) {
+            (*latency, *measured) = (cx.now.since(submitted[index].1), cx.now);
+            submitted.drain(..=index);
+        }
+    }
+
     /// Schedules a repeat, since a loaded or imported partition may wait for a record that was never
     /// sent.
     pub fn on_loaded(&mut self) {
@@ -115,7 +140,7 @@ impl Submitter {
             *after = Some(committed);
         }
         after.take_if(|after| dispatched >= *after)?;
-        cx.every(due, self.backoff.period(cx)).then(|| std::mem::replace(through, dispatched))
+        cx.every(due, self.lateness.period(cx)).then(|| std::mem::replace(through, dispatched))
     }
 
     /// Starts or stops the repeats after a round that ended at the slot `applied`. Only a round that
@@ -123,7 +148,7 @@ impl Submitter {
     pub fn on_round(&mut self, applied: Slot, has_unsettled: bool, was_repeat: bool, cx: &Context) {
         if has_unsettled {
             self.next_repeat.get_or_insert(Repeat {
-                due: cx.now + self.backoff.period(cx),
+                due: cx.now + self.lateness.period(cx),
                 through: applied,
                 after: None,
             });
@@ -133,22 +158,48 @@ impl Submitter {
         self.stale_repeats = self.stale_repeats.saturating_sub(was_repeat.into());
     }
 
-    pub fn submit_fresh(&mut self, batches: Vec<Batch>, cx: &mut Context) {
-        batches.into_iter().for_each(|batch| self.fresh.submit(batch, cx));
+    /// The log has delivered this many bytes of records.
+    pub fn on_delivered(&mut self, bytes: usize) {
+        self.budget.on_first_attempt(bytes);
     }
 
-    /// Lengthens the period of repeats, since a record has been slow to reach the log.
-    pub fn back_off(&mut self, cx: &Context) {
-        self.backoff.on_late(cx);
+    /// Also tells the proxy what the large votes cost, since no batcher could price those.
+    pub fn submit_fresh(&mut self, records: Vec<Submission>, cx: &mut Context) {
+        let large = records.iter().filter_map(Submission::large_vote);
+        let surcharges: Vec<_> = large.map(|it| (it.tenant, price::logged(it.bytes))).collect();
+        if !surcharges.is_empty() {
+            cx.send(self.fresh.proxy(cx), Message::Proxy(ToProxy::Surcharges(surcharges)));
+        }
+        self.send(address(records, cx), cx);
     }
 
-    pub fn submit_late(&mut self, batches: Vec<Batch>, cx: &mut Context) {
+    /// Aborts and the oldest transaction's votes are outside the budget, so some lock is always freed.
+    pub fn submit_late(&mut self, mut records: Vec<Submission>, cx: &mut Context) {
+        let oldest = records.iter().filter_map(Submission::transaction).min();
+        records.retain(|it| {
+            let is_exempt = it.is_abort() || oldest.is_some() && it.transaction() == oldest;
+            is_exempt || self.budget.try_spend(it.size_bytes() as usize, cx.now)
+        });
+        self.repeat(address(records, cx), cx);
+    }
+
+    fn repeat(&mut self, batches: Vec<Batch>, cx: &mut Context) {
+        self.lateness.on_late(cx);
         if !batches.is_empty() {
             cx.note(Note::TransactionVotesRepeated);
             self.fresh = self.repeats.advance();
-            self.stays_until = cx.now + cx.patience() * STAY_IN_PATIENCES;
-            self.submit_fresh(batches, cx);
+            self.stays_until = cx.now + vote_lateness_memory(cx);
+            self.send(batches, cx);
         }
+    }
+
+    fn send(&mut self, batches: Vec<Batch>, cx: &mut Context) {
+        let submitted = &mut self.lateness.submitted;
+        while submitted
+            .pop_front_if(|(_, at)| cx.now.since(*at) > vote_lateness_memory(cx))
+            .is_some()
+        {}
+        submitted.extend(batches.into_iter().map(|batch| (self.fresh.submit(batch, cx), cx.now)));
     }
 
     /// Each report goes through the next proxy, so that retries get past any that are dead.
@@ -174,7 +225,7 @@ impl Submitter {
 }
 
 /// Addresses records to shards under the newest epoch that this node knows.
-pub(crate) fn address(submissions: Vec<Submission>, cx: &Context) -> Vec<Batch> {
+fn address(submissions: Vec<Submission>, cx: &Context) -> Vec<Batch> {
     Submission::into_batches(submissions, &cx.membership.placement, cx.membership.epoch, cx.me)
 }
 
@@ -190,9 +241,10 @@ impl Turn {
         proxies().nth(index).expect("it is below their count")
     }
 
-    pub fn submit(self, batch: Batch, cx: &mut Context) {
+    pub fn submit(self, batch: Batch, cx: &mut Context) -> Ticket {
         let ticket = cx.ticket();
         cx.send(self.proxy(cx), Message::Proxy(ToProxy::Submit { ticket, batch }));
+        ticket
     }
 }
 

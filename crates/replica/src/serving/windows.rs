@@ -9,31 +9,28 @@
 //! sends it straight back. So a window also covers the kernel's buffers and a busy unbatcher.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use gridlog_execution::budget::{Congestion, Sent};
+use gridlog_flow::Sharing;
+use gridlog_protocol::timeouts::{idle_channel_lifetime, receipt_repeat, unbatcher_silence};
 use gridlog_protocol::wire::message::Message;
 use gridlog_protocol::wire::receipt::{Channel, Receipt};
-use gridlog_protocol::{Context, NodeId, Note, Time};
+use gridlog_protocol::{Context, NodeId, Note, Principal, Role, Time};
 
-/// A tenant that is alone gets one configured window for each this many bytes of the replica's
-/// buffer limit. By default that makes its window an eighth of the limit.
-const BUFFER_BYTES_PER_WINDOW: u64 = 4 << 20;
 /// A receipt is asked for this many times a window.
 const RECEIPTS_PER_WINDOW: u64 = 4;
-/// A request for a receipt may be lost, so it is repeated this often while the window is full.
-const REPEATS_PER_PATIENCE: u32 = 2;
-/// A channel is forgotten when it has carried nothing for this long.
-const IDLE_LIMIT: Duration = Duration::from_secs(5);
+/// A window is this many times the configured one for a tenant that is alone, and this many times
+/// smaller beside a flood.
+const SHARING_FACTOR: u64 = 4;
 
 #[derive(Default)]
 pub(crate) struct Windows {
+    pub sharing: Sharing,
     all: BTreeMap<Channel, Window>,
-    /// When each channel that is or has lately been congested was last seen to be full.
-    last_full: BTreeMap<Channel, Time>,
-    /// A receipt has arrived for a channel in `last_full` since the lanes were last told of
-    /// congestion.
-    has_cleared: bool,
+    /// The channels that are full or have lately been, and when each was last seen to be.
+    congested: BTreeMap<Channel, Time>,
+    /// For each unbatcher that owes a receipt, since when it has sent none. Only those that are not
+    /// batchers too are here, since a batcher finds out by its own pings whether answers reach it.
+    awaited: BTreeMap<NodeId, (Channel, Time)>,
     next_sweep: Time,
 }
 
@@ -47,87 +44,101 @@ struct Window {
 }
 
 impl Windows {
+    /// The size of every window.
+    pub fn size_bytes(&self, cx: &Context) -> u64 {
+        let usual = cx.settings.answer_window_bytes;
+        match self.sharing {
+            Sharing::Alone => usual * SHARING_FACTOR,
+            Sharing::Shared => usual,
+            Sharing::Flooded => usual / SHARING_FACTOR,
+        }
+    }
+
     /// Charges answers to a channel's window. Call it after sending them, so that a request for a
     /// receipt follows the answers that it covers.
-    pub fn on_sent(&mut self, sent: Sent, is_contended: bool, cx: &mut Context) {
-        let Sent { channel, window_bytes } = sent;
+    pub fn on_sent(&mut self, channel: Channel, bytes: u64, cx: &mut Context) {
         // Clients name their own unbatchers, and answers to an unknown node use no link.
-        if !cx.membership.nodes.contains_key(&channel.unbatcher) {
+        if bytes == 0 || !cx.membership.nodes.contains_key(&channel.unbatcher) {
             return;
         }
-        let (window, limit) = (self.all.entry(channel).or_default(), limit(is_contended, cx));
-        (window.sent, window.last_used) = (window.sent + window_bytes, cx.now);
-        if window.sent - window.asked >= limit / RECEIPTS_PER_WINDOW {
+        let (size_bytes, window) = (self.size_bytes(cx), self.all.entry(channel).or_default());
+        (window.sent, window.last_used) = (window.sent + bytes, cx.now);
+        if window.sent - window.asked
+            >= size_bytes.min(cx.settings.answer_window_bytes) / RECEIPTS_PER_WINDOW
+        {
             window.ask(channel, cx);
         }
-        if window.unconfirmed() >= limit {
+        if window.is_full(size_bytes) {
             cx.note(Note::AnswerWindowsFilled);
-            self.last_full.insert(channel, cx.now);
+            self.congested.insert(channel, cx.now);
+        }
+        if !cx.membership.has_role(channel.unbatcher, Role::Batcher) {
+            self.awaited.entry(channel.unbatcher).or_insert((channel, cx.now));
         }
     }
 
     pub fn on_receipt(&mut self, unbatcher: NodeId, Receipt { principal, through_bytes }: Receipt) {
-        let channel = Channel { principal, unbatcher };
-        if let Some(window) = self.all.get_mut(&channel) {
+        self.awaited.remove(&unbatcher);
+        if let Some(window) = self.all.get_mut(&Channel { principal, unbatcher }) {
             // It may be for an earlier window of the same channel, which has been forgotten.
             window.confirmed = through_bytes.clamp(window.confirmed, window.sent);
-            self.has_cleared |= self.last_full.contains_key(&channel);
         }
     }
 
-    /// Whether a congested channel may have room again.
-    pub fn has_cleared(&self) -> bool {
-        self.has_cleared
+    pub fn is_full(&self, channel: Channel, cx: &Context) -> bool {
+        self.all.get(&channel).is_some_and(|window| window.is_full(self.size_bytes(cx)))
     }
 
-    /// The channels that are full or were recently full, for the budget of the next round.
-    pub fn take_congestion(
-        &mut self,
-        is_contended: bool,
-        cx: &Context,
-    ) -> Vec<(Channel, Congestion)> {
-        self.has_cleared = false;
-        let (limit, mut congestion) = (limit(is_contended, cx), Vec::new());
-        self.last_full.retain(|&channel, last_full| {
-            if self.all.get(&channel).is_some_and(|window| window.unconfirmed() >= limit) {
-                *last_full = cx.now;
-                congestion.push((channel, Congestion::Full));
-                return true;
-            }
-            let is_recent = is_contended && cx.now.since(*last_full) < cx.patience();
-            congestion.extend(is_recent.then_some((channel, Congestion::Recent)));
-            is_recent
-        });
-        congestion
+    pub fn is_congested(&self, channel: Channel) -> bool {
+        self.congested.contains_key(&channel)
     }
 
+    pub fn are_all_congested(&self, principal: Principal) -> bool {
+        let from = self.all.range(Channel { principal, unbatcher: NodeId(0) }..).map(|(&it, _)| it);
+        from.take_while(|it| it.principal == principal).all(|it| self.is_congested(it))
+    }
+
+    /// The channels whose windows are full, in order.
+    pub fn full(&self, cx: &Context) -> impl Iterator<Item = Channel> {
+        self.congested.keys().copied().filter(|&channel| self.is_full(channel, cx))
+    }
+
+    /// The unbatchers that answers do not seem to reach.
+    pub fn unreachable(&self, cx: &Context) -> Vec<NodeId> {
+        let is_silent = |since| cx.now.since(since) > unbatcher_silence(cx);
+        self.awaited.iter().filter(|(_, it)| is_silent(it.1)).map(|(&node, _)| node).collect()
+    }
+
+    /// Asks for the receipts that are awaited, and again for those of full windows, since a request may
+    /// have been lost.
     pub fn poll(&mut self, cx: &mut Context) {
-        let period = cx.patience() / REPEATS_PER_PATIENCE;
-        if self.all.is_empty() || !cx.every(&mut self.next_sweep, period) {
+        let (period, size_bytes) = (receipt_repeat(cx), self.size_bytes(cx));
+        if self.all.is_empty() && self.awaited.is_empty() || !cx.every(&mut self.next_sweep, period)
+        {
             return;
         }
-        self.all.retain(|_, window| cx.now.since(window.last_used) < IDLE_LIMIT);
-        for channel in self.last_full.keys() {
-            if let Some(window) = self.all.get_mut(channel).filter(|it| it.unconfirmed() > 0) {
-                window.ask(*channel, cx);
-            }
+        self.awaited.retain(|node, _| cx.membership.nodes.contains_key(node));
+        for &(channel, _) in self.awaited.values() {
+            self.all.entry(channel).or_default().ask(channel, cx);
         }
+        self.all.retain(|_, window| cx.now.since(window.last_used) < idle_channel_lifetime(cx));
+        self.congested.retain(|&channel, last_full| {
+            if let Some(window) = self.all.get_mut(&channel).filter(|it| it.is_full(size_bytes)) {
+                window.ask(channel, cx);
+                *last_full = cx.now;
+            }
+            cx.now.since(*last_full) < period * 2
+        });
     }
 }
 
 impl Window {
-    fn unconfirmed(&self) -> u64 {
-        self.sent - self.confirmed
+    fn is_full(&self, size_bytes: u64) -> bool {
+        self.sent - self.confirmed >= size_bytes
     }
 
     fn ask(&mut self, Channel { principal, unbatcher }: Channel, cx: &mut Context) {
         self.asked = self.sent;
         cx.send(unbatcher, Message::AskReceipt(Receipt { principal, through_bytes: self.sent }));
     }
-}
-
-/// The size of every window.
-pub(crate) fn limit(is_contended: bool, cx: &Context) -> u64 {
-    let windows = cx.settings.buffer_limit_bytes() as u64 / BUFFER_BYTES_PER_WINDOW;
-    cx.settings.answer_window_bytes * if is_contended { 1 } else { windows.max(1) }
 }

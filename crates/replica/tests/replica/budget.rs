@@ -2,14 +2,17 @@
 
 use std::time::Duration;
 
+use gridlog_flow::Overload;
 use gridlog_kv::{MAX_ENTRY_BYTES, Op, partition_of};
 use gridlog_protocol::wire::frontend::{Refusal, Response};
-use gridlog_protocol::wire::message::{Hedging, Message, ToReplica};
-use gridlog_protocol::wire::value::Query;
+use gridlog_protocol::wire::grant::Usage;
+use gridlog_protocol::wire::message::{Hedging, Message, ToBatcher, ToProxy, ToReplica};
+use gridlog_protocol::wire::receipt::Receipt;
+use gridlog_protocol::wire::value::{Query, ReplyTo};
 use gridlog_protocol::*;
 
-use crate::log::reply_to;
-use crate::shard::Shard;
+use crate::log::{PROXIES, reply_to};
+use crate::shard::{Shard, TICK};
 
 /// The tenant that also does the writing.
 const NOISY: Principal = Principal(0);
@@ -29,10 +32,6 @@ impl Shard {
 
     /// Sends one batch of reads, whose tags are their tenant's number.
     fn get(&mut self, watermark: Slot, reads: &[(Principal, &[u8], usize)]) {
-        self.get_from(0, watermark, reads);
-    }
-
-    fn get_from(&mut self, replica: usize, watermark: Slot, reads: &[(Principal, &[u8], usize)]) {
         let mut queries = Vec::new();
         for &(principal, key, times) in reads {
             let (partition, bytes) = (partition_of(key), &Op::Get { key }.encode());
@@ -40,7 +39,7 @@ impl Shard {
             queries.extend(codec::encode(&query).repeat(times));
         }
         self.tell(
-            replica,
+            0,
             ToReplica::Read {
                 epoch: Epoch(0),
                 watermark,
@@ -77,10 +76,21 @@ impl Shard {
         }
     }
 
-    fn make_contended(&mut self) {
-        self.get(Slot(0), &[(NOISY, b"short", 1), (QUIET, b"short", 1)]);
-        self.run_for(PATIENCE);
-        self.outbox.clear();
+    /// Sends `reads`, reports them as a batcher would, and lets a tick pass. Returns the windows that
+    /// the replica grants their tenants.
+    fn get_and_report(&mut self, reads: &[(Principal, &[u8], usize)]) -> Vec<Cost> {
+        let usage = |&(tenant, _, times): &(Principal, &[u8], usize)| {
+            let cost = price::READ * times;
+            Usage { tenant, done: cost, offered: Cost::ZERO, wanted: cost }
+        };
+        self.get(Slot(0), reads);
+        self.tell(0, ToReplica::Ping { sent: Time(0), usage: reads.iter().map(usage).collect() });
+        self.tick();
+        let windows = self.outbox.iter().rev().find_map(|(_, message)| match message {
+            Message::Batcher(ToBatcher::Pong { grant, .. }) => Some(&grant.windows),
+            _ => None,
+        });
+        windows.into_iter().flatten().map(|&(_, size)| size).collect()
     }
 }
 
@@ -90,44 +100,43 @@ fn deferred_reads_are_answered_though_nothing_else_arrives() {
     shard.get(Slot(0), &[(NOISY, b"long", 100)]);
     shard.run_until(|shard| shard.outcomes(NOISY) != (0, 0));
     assert!((1..40).contains(&shard.outcomes(NOISY).0));
-    shard.run_for(PATIENCE);
+    shard.run_with_receipts(30);
     assert_eq!(shard.outcomes(NOISY), (100, 0));
 }
 
 #[test]
-fn a_tenant_s_rounds_are_shorter_once_there_is_another_tenant() {
+fn a_round_answers_one_quantum_of_a_tenant_s_reads_and_another_tenant_s_beside_them() {
     let mut shard = Shard::with_long_value();
-    shard.make_contended();
-    shard.get(Slot(0), &[(NOISY, b"short", 3000)]);
+    shard.get(Slot(0), &[(NOISY, b"short", 20_000), (QUIET, b"short", 1)]);
     shard.run_until(|shard| shard.outcomes(NOISY) != (0, 0));
-    assert!(shard.outcomes(NOISY).0 < 1000);
+    assert!(shard.outcomes(NOISY).0 <= 5000, "{:?}", shard.outcomes(NOISY));
+    assert_eq!(shard.outcomes(QUIET), (1, 0));
 }
 
 #[test]
-fn the_budget_for_work_grows_when_something_else_makes_rounds_long() {
-    let mut shard = Shard::with_long_value();
-    shard.make_contended();
-    shard.nodes[0].stalled = true;
-    shard.get(Slot(0), &[(QUIET, b"short", 1)]);
-    shard.run_for(PATIENCE / 4);
-    shard.nodes[0].stalled = false;
-    shard.run_until(|shard| shard.outcomes(QUIET) != (0, 0));
-
-    shard.get(Slot(0), &[(QUIET, b"short", 3000), (NOISY, b"long", 100)]);
-    shard.run_until(|shard| shard.outcomes(NOISY) != (0, 0));
-    assert_eq!(shard.outcomes(QUIET), (3001, 0));
-    assert_eq!(shard.outcomes(NOISY), (3, 0), "a round takes only its part of a window");
+fn the_budget_for_reads_grows_when_writes_make_a_round_long() {
+    let [alone, beside_writes] = [0, 6].map(|writes| {
+        let mut shard = Shard::with_long_value();
+        (0..writes).for_each(|_| shard.log.write(Op::Put { key: b"key", value: &[7; LONG_BYTES] }));
+        shard.get(Slot(0), &[(QUIET, b"short", 20_000)]);
+        shard.run_until(|shard| shard.outcomes(QUIET) != (0, 0));
+        shard.outcomes(QUIET).0
+    });
+    assert!(beside_writes > 2 * alone, "{beside_writes} against {alone}");
 }
 
 #[test]
 fn a_tenant_s_answers_stop_at_its_window_until_the_unbatcher_confirms_them() {
     let mut shard = Shard::with_long_value();
-    shard.make_contended();
+    shard.settings.answer_window_bytes = 512 << 10;
+    shard.restart(0);
+    shard.run_until(|shard| shard.replica(0).serving);
+    shard.run_for(PATIENCE);
+    shard.outbox.clear();
     for _ in 0..50 {
-        shard.get(Slot(0), &[(NOISY, b"long", 10), (QUIET, b"short", 1)]);
-        shard.tick();
+        shard.get_and_report(&[(NOISY, b"long", 10), (QUIET, b"short", 1)]);
     }
-    shard.run_for(PATIENCE * 2);
+    shard.run_for(Overload::ONSET + PATIENCE * 2);
     let (answered, refused) = shard.outcomes(NOISY);
     assert!(answered * LONG_BYTES < 1 << 20, "{answered} answers are on the link");
     assert_eq!((answered + refused, shard.outcomes(QUIET)), (500, (50, 0)));
@@ -143,10 +152,12 @@ fn a_tenant_s_answers_stop_at_its_window_until_the_unbatcher_confirms_them() {
 }
 
 #[test]
-fn a_tenant_s_deferred_reads_are_no_backlog_for_which_batchers_would_refuse_others() {
+fn reads_that_wait_for_a_full_window_are_no_backlog_for_which_batchers_would_hold_others() {
     let mut shard = Shard::with_long_value();
-    shard.make_contended();
-    for _ in 0..30 {
+    shard.settings.answer_window_bytes = 512 << 10;
+    shard.restart(0);
+    shard.run_until(|shard| shard.replica(0).serving);
+    for _ in 0..150 {
         shard.get(Slot(0), &[(NOISY, b"long", 1000)]);
         shard.tick();
         assert!(shard.replica(0).backlog < PATIENCE / 2);
@@ -186,68 +197,93 @@ fn keep_asking(shard: &mut Shard, reads: &[(Principal, &[u8], usize)]) -> (usize
 #[test]
 fn a_backlog_of_long_answers_is_worked_off_beside_other_tenants_too() {
     let flood: &[(Principal, &[u8], usize)] = &[(NOISY, b"long", 20)];
-    assert_eq!(keep_asking(&mut Shard::with_long_value(), flood), (1000, 0));
+    let mut shard = Shard::with_long_value();
+    keep_asking(&mut shard, flood);
+    shard.run_with_receipts(45);
+    assert_eq!(shard.outcomes(NOISY), (1000, 0));
 
     let mut shard = Shard::with_long_value();
-    shard.make_contended();
+    shard.get(Slot(0), &[(QUIET, b"short", 1)]);
     shard.get(Slot(0), flood);
     assert_eq!(keep_asking(&mut shard, &[(NOISY, b"long", 2)]), (120, 0));
 }
 
 #[test]
-fn the_planner_is_not_a_second_tenant() {
+fn a_tenant_whose_answers_are_long_is_granted_fewer_reads_than_one_whose_answers_are_short() {
     let mut shard = Shard::with_long_value();
-    shard.get(Slot(0), &[(NOISY, b"short", 1), (Principal::of_node(7), b"short", 1)]);
-    let large = &[7; MAX_ENTRY_BYTES];
-    assert_eq!(time_to_swap_on(shard, large), time_to_swap(large, false));
-}
-
-/// Swaps `value` between two partitions 30 times, each time once the last swap has been answered.
-/// Returns how long that took.
-fn time_to_swap(value: &[u8], is_contended: bool) -> Duration {
-    let mut shard = Shard::with_long_value();
-    if is_contended {
-        shard.make_contended();
+    let mut windows = Vec::new();
+    for _ in 0..50 {
+        windows = shard.get_and_report(&[(NOISY, b"long", 5), (QUIET, b"short", 1000)]);
+        shard.send_receipts();
     }
-    time_to_swap_on(shard, value)
+    assert!(windows[0] * 20 < windows[1] && windows[1] > price::READ * 1000, "{windows:?}");
 }
 
-fn time_to_swap_on(mut shard: Shard, value: &[u8]) -> Duration {
+#[test]
+fn a_tenant_whose_answers_cannot_leave_is_granted_nothing_until_they_can() {
+    let mut shard = Shard::with_long_value();
+    let load: &[(Principal, &[u8], usize)] = &[(NOISY, b"long", 10), (QUIET, b"short", 10)];
+    let windows = (0..50).map(|_| shard.get_and_report(load)).last().unwrap();
+    assert!(windows[0] == Cost::ZERO && windows[1] > price::READ * 10, "{windows:?}");
+
+    shard.run_with_receipts(100);
+    shard.get_and_report(load);
+    assert!(shard.get_and_report(load)[0] > Cost::ZERO);
+}
+
+/// Swaps `value` between two partitions. Returns what the proxy leaders are told that it cost.
+fn surcharge_for_swapping(value: &[u8]) -> Cost {
+    let mut shard = Shard::new(1);
     shard.log.write(Op::Put { key: b"key", value });
     shard.run_for(PATIENCE);
+    shard.outbox.clear();
     shard.log.hold_time(true);
-    let mut elapsed = Duration::ZERO;
-    for _ in 0..30 {
-        shard.outbox.clear();
-        shard.log.write(Op::Swap { first: b"key", second: b"other" });
-        while shard.replies().is_empty() {
-            shard.log_submitted();
-            shard.run_for(PATIENCE / 10);
-            elapsed += PATIENCE / 10;
+    shard.log.write(Op::Swap { first: b"key", second: b"other" });
+    let mut total = Cost::ZERO;
+    for _ in 0..3 {
+        shard.log_submitted();
+        shard.run_for(TICK * 3);
+        for (_, message) in &shard.outbox {
+            if let Message::Proxy(ToProxy::Surcharges(all)) = message {
+                all.iter().filter(|it| it.0 == NOISY).for_each(|it| total += it.1);
+            }
         }
-        // A peer of the responder may answer too.
-        let replies = shard.replies();
-        let are_results = replies.iter().all(|it| matches!(it, Response::Result { .. }));
-        assert!(are_results && replies.len() <= shard.nodes.len(), "{replies:?}");
+        if !shard.replies().is_empty() {
+            break;
+        }
     }
-    elapsed
+    assert!(matches!(shard.replies()[..], [Response::Result { .. }]), "{:?}", shard.replies());
+    assert_eq!(shard.count(0, Note::TransactionVotesRepeated), 0);
+    total
 }
 
 #[test]
-fn large_votes_are_paced_only_beside_other_tenants_and_still_commit() {
-    let (small, large) = (&[7; 100], &[7; MAX_ENTRY_BYTES]);
-    let prompt = time_to_swap(small, false);
-    assert_eq!([time_to_swap(large, false), time_to_swap(small, true)], [prompt; 2]);
-    let paced = time_to_swap(large, true);
-    assert!((3.0..4.0).contains(&paced.as_secs_f64()) && paced > prompt, "{paced:?} {prompt:?}");
+fn a_large_vote_is_submitted_at_once_and_charged_to_its_tenant() {
+    assert_eq!(surcharge_for_swapping(&[7; 100]), Cost::ZERO);
+    assert!(surcharge_for_swapping(&[7; MAX_ENTRY_BYTES]) >= price::logged(MAX_ENTRY_BYTES));
 }
 
 #[test]
-fn the_replicas_of_a_shard_share_one_rate_for_large_votes() {
-    let mut shard = Shard::new(3);
-    for replica in 0..3 {
-        shard.get_from(replica, Slot(0), &[(NOISY, b"short", 1), (QUIET, b"short", 1)]);
-    }
-    let paced = time_to_swap_on(shard, &[7; MAX_ENTRY_BYTES]);
-    assert!((3.0..4.0).contains(&paced.as_secs_f64()), "{paced:?}");
+fn a_replica_names_an_unbatcher_that_confirms_none_of_its_answers() {
+    let mut shard = Shard::with_long_value();
+    let unreachable = |shard: &mut Shard| {
+        shard.tell(0, ToReplica::Ping { sent: Time(0), usage: Vec::new() });
+        shard.run_for(TICK * 2);
+        shard.outbox.iter().rev().find_map(|(_, message)| match message {
+            Message::Batcher(ToBatcher::Pong { unreachable, .. }) => Some(unreachable.len()),
+            _ => None,
+        })
+    };
+    // Any member that is not a batcher can stand for an unbatcher.
+    let (unbatcher, bytes) = (PROXIES[0], &Op::Get { key: b"short" }.encode());
+    let reply_to = ReplyTo { unbatcher, ..reply_to(0) };
+    let query = Query { partition: partition_of(b"short"), principal: QUIET, reply_to, bytes };
+    let (queries, hedging) = (codec::encode(&query).into(), Hedging::None);
+    shard.tell(0, ToReplica::Read { epoch: Epoch(0), watermark: Slot(0), queries, hedging });
+    shard.run_for(PATIENCE * 100);
+    assert_eq!(unreachable(&mut shard), Some(1));
+
+    let receipt = ToReplica::Receipt(Receipt { principal: QUIET, through_bytes: 0 });
+    shard.network.push_back((unbatcher, NodeId(0), Message::Replica(receipt)));
+    assert_eq!(unreachable(&mut shard), Some(0));
 }

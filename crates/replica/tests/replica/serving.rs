@@ -47,7 +47,7 @@ impl Shard {
 
     fn ping(&mut self) -> Option<Duration> {
         self.outbox.clear();
-        self.tell(0, ToReplica::Ping { sent: Time(0) });
+        self.tell(0, ToReplica::Ping { sent: Time(0), usage: Vec::new() });
         self.run_for(PATIENCE / 4);
         self.outbox.iter().find_map(|(_, message)| match message {
             Message::Batcher(ToBatcher::Pong { backlog, .. }) => Some(*backlog),
@@ -107,7 +107,7 @@ fn a_read_from_an_epoch_that_ends_while_it_waits_is_sent_back() {
 }
 
 #[test]
-fn a_replica_that_cannot_keep_up_shows_its_backlog_then_refuses_reads_then_falls_silent() {
+fn a_replica_that_cannot_keep_up_shows_its_backlog_and_then_falls_silent_and_refuses_reads() {
     let mut shard = Shard::new(1);
     assert_eq!(shard.ping(), Some(Duration::ZERO));
     shard.nodes[0].stalled = true;
@@ -115,9 +115,12 @@ fn a_replica_that_cannot_keep_up_shows_its_backlog_then_refuses_reads_then_falls
     assert!(shard.ping() > Some(PATIENCE));
     shard.read(Slot(1));
     shard.run_for(PATIENCE);
-    assert_eq!(shard.outcome_of_read(), Some(Err(Refusal::Overloaded)));
+    assert_eq!(shard.outcome_of_read(), None, "a read waits out a short stall");
     shard.churn(200);
     assert_eq!(shard.ping(), None);
+    shard.read(Slot(1));
+    shard.run_for(PATIENCE);
+    assert_eq!(shard.outcome_of_read(), Some(Err(Refusal::Again)));
 
     shard.nodes[0].stalled = false;
     shard.assert_catches_up(0);

@@ -18,7 +18,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::log::{HUB, Log, membership, setup};
 
-const TICK: Duration = Duration::from_millis(10);
+pub const TICK: Duration = Duration::from_millis(10);
 
 pub struct Shard {
     pub first: Arc<Membership>,
@@ -37,7 +37,7 @@ pub struct Shard {
     /// The replicas that have sent anything to an unbatcher.
     pub repliers: BTreeSet<NodeId>,
     announced: Slot,
-    network: VecDeque<(NodeId, NodeId, Message)>,
+    pub network: VecDeque<(NodeId, NodeId, Message)>,
     now: Time,
     rng: SmallRng,
 }

@@ -7,6 +7,7 @@ use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
 
 use bytes::Bytes;
+use gridlog_execution::budget::Budget;
 use gridlog_kv::{Answer, Op, Store};
 use gridlog_protocol::wire::frontend::Response;
 use gridlog_protocol::wire::message::Replies;
@@ -142,7 +143,10 @@ fn idle_lanes_answer_a_busy_one_s_reads_once_each_and_from_the_state_of_their_ro
             log.write(Op::Increment { key: b"hot", by: 1 });
             let slots = vec![(log.end(), log.value(log.end()))];
             let reads = vec![(log.end(), queries)];
-            driver.executor.submit(Job::Run(Arc::new(Round { slots, reads, ..Round::default() })));
+            // Enough that no read is deferred to a later round.
+            let budget = Budget { per_tenant: 2_000_000, ..Budget::default() };
+            let round = Round { slots, reads, budget, ..Round::default() };
+            driver.executor.submit(Job::Run(Arc::new(round)));
         }
         for _ in 0..IN_FLIGHT {
             answered.extend(driver.tags_answered(|tag| tag / READS + 1));

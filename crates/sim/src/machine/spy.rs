@@ -146,10 +146,6 @@ impl StateMachine for Spy {
         Namespace::extra_work(vote)
     }
 
-    fn is_maintenance(command: &[u8]) -> bool {
-        Namespace::is_maintenance(command)
-    }
-
     fn summarize(transaction: &Transaction<'_>) -> Vec<u8> {
         Namespace::summarize(transaction)
     }

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 
+use gridlog_metadata::Namespace;
 use gridlog_protocol::disk::{DiskEvent, DiskJob, Recovered};
 use gridlog_protocol::{LogId, NodeId, ShardId, Slot, StateMachine};
 use gridlog_replica::{Event, Inline, Job, Setup};
@@ -77,12 +78,15 @@ impl Executor {
             me,
             shard,
             first: env.scenario.first.clone(),
-            lanes: env.rng.random_range(1..=3),
+            lanes: if env.scenario.judges_service { 1 } else { env.rng.random_range(1..=3) },
             tuning: draw_tuning(env),
         };
         let folder = fs.folder("replica")?;
         let inline: Box<dyn AnyInline> = match env.scenario.tree {
             Some(_) => Box::new(Inline::<Spy, _>::new(folder, setup)),
+            None if env.scenario.judges_service => {
+                Box::new(Inline::<Namespace, _>::new(folder, setup))
+            }
             None => Box::new(Inline::<Chain, _>::new(folder, setup)),
         };
         Ok(Executor { shard, inline, jobs: VecDeque::new(), whole_at: Slot::default() })

@@ -1,5 +1,6 @@
 //! A machine: a disk, and at times a process.
 
+mod busy;
 mod disks;
 mod hearing;
 mod process;
@@ -8,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use gridlog_protocol::wire::status::Status;
-use gridlog_protocol::{FormatId, Membership, NodeId, Role, Slot, Time};
+use gridlog_protocol::{FormatId, Membership, NodeId, Note, Role, Slot, Time};
 use gridlog_storage::{MemFs, VoteLog};
 use rand::Rng;
 
@@ -163,6 +164,10 @@ impl Node {
 
     pub fn drain(&mut self, env: &mut Env) {
         self.process.iter_mut().for_each(|process| process.drain(env));
+    }
+
+    pub fn count(&self, note: Note) -> u64 {
+        self.process.as_ref().map_or(0, |process| process.host.cx.count(note))
     }
 
     pub fn count_notes(&self, env: &mut Env) {

@@ -7,16 +7,17 @@ use std::time::Duration;
 use gridlog_metadata::stays_within;
 use gridlog_protocol::access::{Credentials, Gate};
 use gridlog_protocol::disk::{DiskEvent, DiskJob};
-use gridlog_protocol::tenants::{Charge, Cost, price};
+
 use gridlog_protocol::wire::frontend::{Admin, MAX_REQUEST_FRAME_BYTES, Request, Response};
 use gridlog_protocol::wire::message::{Envelope, Message, ToLeader};
-use gridlog_protocol::{ConnId, Context, Effect, NodeId, Role, Tag, Time, codec};
+use gridlog_protocol::{ConnId, Context, Effect, NodeId, Role, Tag, Time, codec, price};
 use gridlog_replica::Host;
 use gridlog_storage::VoteLogError;
 use gridlog_transport::frame;
 use gridlog_transport::handshake::{Greeting, Identity, Reply};
 use rand::Rng;
 
+use super::busy::Busy;
 use super::disks::{Executor, Votes};
 use super::hearing::Hearing;
 use super::{Disk, Ending, Task};
@@ -31,8 +32,6 @@ use crate::settings::draw_settings;
 const OPERATOR: ConnId = ConnId(0);
 /// The tag of an order that is not a change of membership.
 const OTHER_ORDER: Tag = Tag(u64::MAX);
-/// Simulated clients send few requests, so each is charged as this many, and tenants get into debt.
-const COST_SCALE: usize = 100;
 
 /// Why a process cannot go on.
 #[derive(Debug, thiserror::Error)]
@@ -51,7 +50,7 @@ impl From<io::Error> for Exit {
     }
 }
 
-enum Input {
+pub enum Input {
     Packet(Packet),
     Disk(DiskEvent),
     Replica(Box<gridlog_replica::Event>),
@@ -64,12 +63,13 @@ pub struct Process {
     run: RunNumber,
     /// Its monotonic clock starts anywhere.
     clock_offset: Duration,
-    inbox: VecDeque<Input>,
+    pub(super) inbox: VecDeque<Input>,
     next_poll: Time,
-    clients: BTreeSet<ConnId>,
+    pub(super) clients: BTreeSet<ConnId>,
     hearing: Hearing,
-    votes: Option<Votes>,
-    executor: Option<Executor>,
+    pub(super) votes: Option<Votes>,
+    pub(super) executor: Option<Executor>,
+    pub(super) busy: Busy,
 }
 
 impl Process {
@@ -109,6 +109,7 @@ impl Process {
             hearing: Hearing::default(),
             votes,
             executor,
+            busy: Busy::default(),
         };
         process.poll_at(env.now, env);
         if process.votes.is_some() || process.executor.is_some() {
@@ -144,6 +145,10 @@ impl Process {
         disk: &mut Disk,
         env: &mut Env,
     ) -> Result<(), Exit> {
+        if env.service.is_some() {
+            self.receive_busily(packet, env);
+            return Ok(());
+        }
         self.inbox.push_back(Input::Packet(packet));
         self.react(disk, env)
     }
@@ -157,8 +162,14 @@ impl Process {
             }
             Task::Poll => {
                 self.next_poll = Time::NEVER;
-                return self.round(disk, env);
+                return if env.service.is_some() {
+                    self.busy_round(disk, env)
+                } else {
+                    self.round(disk, env)
+                };
             }
+            Task::SyncVotes if env.service.is_some() => self.sync_busily(env)?,
+            Task::Execute if env.service.is_some() => self.execute_busily(env)?,
             Task::SyncVotes => {
                 self.use_votes(Votes::run)?;
                 self.use_votes(Votes::tend)?;
@@ -207,6 +218,10 @@ impl Process {
         if self.inbox.is_empty() {
             return Ok(());
         }
+        if env.service.is_some() {
+            self.poll_at(env.now, env);
+            return Ok(());
+        }
         if env.now >= self.paused_until && env.rng.random_ratio(7, 8) {
             return self.round(disk, env);
         }
@@ -218,12 +233,7 @@ impl Process {
     fn round(&mut self, disk: &mut Disk, env: &mut Env) -> Result<(), Exit> {
         self.set_clocks(env);
         while let Some(input) = self.inbox.pop_front() {
-            if let Input::Disk(DiskEvent::Synced(ticket)) = input {
-                // What the host has said so far is judged by what it knew to be synced then.
-                self.flush(disk, env)?;
-                disk.audit.on_synced(ticket, &mut env.oracle.log)?;
-            }
-            self.take_in(input, env)?;
+            self.audit_and_take_in(input, disk, env)?;
         }
         let wake = self.host.poll();
         self.poll_at(Time(env.now.0 + 1) + wake.since(self.host.cx.now), env);
@@ -232,13 +242,27 @@ impl Process {
         if disk.membership.nodes.contains_key(&self.me()) { Ok(()) } else { Err(Exit::Removed) }
     }
 
-    fn flush(&mut self, disk: &mut Disk, env: &mut Env) -> Result<(), Exit> {
+    pub(super) fn flush(&mut self, disk: &mut Disk, env: &mut Env) -> Result<(), Exit> {
         let mut effects = std::mem::take(&mut self.host.cx.effects);
         for effect in effects.drain(..) {
             self.carry_out(effect, disk, env)?;
         }
         self.host.cx.effects = effects;
         Ok(())
+    }
+
+    pub(super) fn audit_and_take_in(
+        &mut self,
+        input: Input,
+        disk: &mut Disk,
+        env: &mut Env,
+    ) -> Result<(), Exit> {
+        if let Input::Disk(DiskEvent::Synced(ticket)) = input {
+            // What the host has said so far is judged by what it knew to be synced then.
+            self.flush(disk, env)?;
+            disk.audit.on_synced(ticket, &mut env.oracle.log)?;
+        }
+        Ok(self.take_in(input, env)?)
     }
 
     fn take_in(&mut self, input: Input, env: &mut Env) -> Result<(), Violation> {
@@ -294,7 +318,7 @@ impl Process {
         Ok(())
     }
 
-    fn serve(&mut self, conn: ConnId, mut bytes: &[u8], env: &mut Env) {
+    pub(super) fn serve(&mut self, conn: ConnId, mut bytes: &[u8], env: &mut Env) {
         if !self.clients.contains(&conn) {
             // Without a greeting, it is a connection to an earlier run.
             if Greeting::take(&mut bytes).is_err() {
@@ -315,24 +339,18 @@ impl Process {
             self.host.on_client_open(conn, credentials);
         }
         while let Some(payload) = frame::take(&mut bytes, MAX_REQUEST_FRAME_BYTES).expect("sound") {
-            for request in codec::decode_each::<Request>(payload) {
+            for request in codec::decode_each::<Request>(payload).take_while(|_| env.is_tracing) {
                 env.trace(format_args!("{} from client {conn}: {request:?}", self.me()));
             }
             self.serve_frame(conn, payload);
         }
     }
 
-    /// Serves a frame in the shortest turns that a node could give. A tenant in debt is served too:
-    /// holding it back would only delay its frames, which the simulated network does already.
+    /// Serves a frame in the shortest turns that a node could give.
     fn serve_frame(&mut self, conn: ConnId, mut requests: &[u8]) {
         while !requests.is_empty() {
-            let tenant = self.host.tenant_of(conn);
-            self.host.next_turn(tenant);
             let served = self.host.on_client_requests(conn, &mut requests, price::REQUEST, |_| {});
             served.outcome.expect("what was encoded can be decoded");
-            let cost = served.cost * COST_SCALE;
-            let backlogged = if requests.is_empty() { Cost::ZERO } else { cost };
-            self.host.charge(tenant, Charge { cost, backlogged });
         }
     }
 
@@ -387,20 +405,21 @@ impl Process {
         } else if self.clients.contains(&conn) {
             let mut bytes = Vec::new();
             frame::append(payload, &mut bytes);
+            env.service.iter_mut().for_each(|service| service.meter.on_sent(bytes.len()));
             env.send_to_client(conn, Some(bytes));
         }
     }
 
-    fn me(&self) -> NodeId {
+    pub(super) fn me(&self) -> NodeId {
         self.host.cx.me
     }
 
-    fn set_clocks(&mut self, env: &Env) {
+    pub(super) fn set_clocks(&mut self, env: &Env) {
         self.host.cx.now = env.now + self.clock_offset;
         self.host.cx.wall_ms = env.now.0 / 1000 + self.wall_offset_ms;
     }
 
-    fn poll_at(&mut self, at: Time, env: &mut Env) {
+    pub(super) fn poll_at(&mut self, at: Time, env: &mut Env) {
         if at < self.next_poll {
             self.next_poll = at;
             self.schedule(at, Task::Poll, env);
@@ -408,11 +427,15 @@ impl Process {
     }
 
     fn schedule_work(&self, task: Task, env: &mut Env) {
-        let at = env.soon(if env.is_calm() { PATIENCE / 50 } else { env.scenario.disk_delay });
-        self.schedule(at, task, env);
+        if env.service.is_none() {
+            let at = env.soon(if env.is_calm() { PATIENCE / 50 } else { env.scenario.disk_delay });
+            self.schedule(at, task, env);
+        } else if !self.is_working_on(task) {
+            self.schedule(env.now, task, env);
+        }
     }
 
-    fn schedule(&self, at: Time, task: Task, env: &mut Env) {
+    pub(super) fn schedule(&self, at: Time, task: Task, env: &mut Env) {
         env.agenda.add(at, Event::Task(self.me(), self.run, task));
     }
 }

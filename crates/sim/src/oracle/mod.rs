@@ -59,6 +59,18 @@ pub enum Promise {
     Survival,
     /// The cluster serves and mends itself once the faults end.
     Progress,
+    /// Faults that last, but leave a working path, cost little.
+    Liveness,
+    /// Service is normal soon after a trigger has ended,
+    Recovery,
+    /// and so is the traffic that each answer takes.
+    Amplification,
+    /// An overloaded cluster does nearly as much as a full one, with bounded queues.
+    Overload,
+    /// A tenant that is under its share hardly notices a flood.
+    Fairness,
+    /// A lone tenant can use the whole cluster.
+    WorkConservation,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

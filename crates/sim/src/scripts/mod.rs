@@ -15,6 +15,7 @@ use std::task::{Context, Poll, Wake, Waker};
 
 use gridlog_client::Options;
 use gridlog_client::core::LinkId;
+use gridlog_protocol::Principal;
 use gridlog_protocol::access::Credentials;
 use gridlog_protocol::access::Rights::{Admin, AllVolumes};
 
@@ -47,6 +48,8 @@ pub enum ScriptKind {
     Shuffler,
     /// Runs the production planner.
     Planner,
+    /// Creates the files of a world that judges service, and then runs the planner.
+    Operator,
 }
 
 impl ScriptKind {
@@ -63,6 +66,10 @@ impl ScriptKind {
             ScriptKind::TreeCaller => Script::new(index, user, tree::call, env),
             ScriptKind::TreePipeline => return Box::new(Pipeline::new(index, user, env)),
             ScriptKind::Shuffler => Script::new(index, with(Admin), tree::shuffle, env),
+            ScriptKind::Operator => {
+                let node = Credentials { principal: Principal::of_node(0), rights: Admin };
+                Script::new(index, Caller::Direct(node), crate::service::operate, env)
+            }
             ScriptKind::Planner => Script::new(index, with(Admin), tree::plan, env),
         })
     }

@@ -54,7 +54,7 @@ pub async fn shuffle(io: Io) -> Verdict {
 /// Runs one planner after another. Each is dropped wherever it happens to be.
 pub async fn plan(io: Io) -> Verdict {
     while !io.is_calm().await {
-        let planner = Simulated { io: io.clone(), counts: Cell::default() };
+        let planner = Simulated::new(io.clone());
         select(pin!(io.idle(LONGEST_LIFE)), pin!(gridlog_planner::run(&planner))).await;
         let PlannerCounts { splits, transfers, merges, .. } = planner.counts.get();
         io.count("planner_splits", splits);
@@ -64,12 +64,17 @@ pub async fn plan(io: Io) -> Verdict {
     Ok(())
 }
 
-struct Simulated {
+/// The simulated cluster, as a planner sees it.
+pub struct Simulated {
     io: Io,
     counts: Cell<PlannerCounts>,
 }
 
 impl Simulated {
+    pub fn new(io: Io) -> Simulated {
+        Simulated { io, counts: Cell::default() }
+    }
+
     async fn order(&self, node: NodeId, order: Admin) -> Option<Vec<u8>> {
         Line::open(&self.io, node).await.order(order).await.ok()
     }

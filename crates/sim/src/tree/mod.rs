@@ -20,7 +20,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 pub use self::caller::call;
-pub use self::layout::{plan, shuffle};
+pub use self::layout::{Simulated, plan, shuffle};
 pub use self::pipeline::Pipeline;
 use crate::env::{Env, PATIENCE};
 use crate::machine;

@@ -1,11 +1,10 @@
 //! One socket, and who is at the other end of it.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use gridlog_protocol::wire::frontend::MAX_REQUEST_FRAME_BYTES;
 use gridlog_protocol::{ConnId, NodeId, Principal};
 
-use super::backlog::Backlog;
 use super::outbox::Outbox;
 use super::stream::Stream;
 use super::unserved::Unserved;
@@ -61,11 +60,7 @@ pub struct Client {
     pub tenant: Principal,
     pub state: ClientState,
     pub unserved: Unserved,
-    pub backlog: Backlog,
-    /// How long the requests of the last read had waited in the socket.
-    pub wait: Duration,
-    /// Whether the last read left more in the socket.
-    pub has_unread: bool,
+
     /// Its part of what its tenant holds, as last counted.
     pub counted_bytes: usize,
     /// How many bytes of answers the last write left behind.

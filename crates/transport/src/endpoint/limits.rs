@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use gridlog_protocol::Cost;
+
 use crate::handshake::Class;
 
 #[derive(Clone, Debug)]
@@ -32,6 +34,11 @@ pub struct Limits {
     pub tenant_bytes: usize,
     /// When the buffers of all clients come to this, the tenant with the most loses its largest.
     pub all_clients_bytes: usize,
+    /// What clients may cost in one round, all together. The node's other work waits for that long.
+    pub client_round: Cost,
+    /// After a round, clients wait for this many times what they have cost. That keeps them from using up
+    /// a node whose work is for other nodes.
+    pub client_rest_factor: usize,
     /// Threads that read and write clients' sockets for the endpoint's own.
     pub io_threads: usize,
 }
@@ -55,6 +62,8 @@ impl Limits {
             client_queue_bytes: 64 << 20,
             tenant_bytes: 64 << 20,
             all_clients_bytes: 512 << 20,
+            client_round: Cost::from_micros(400),
+            client_rest_factor: 0,
             io_threads: 0,
         }
     }

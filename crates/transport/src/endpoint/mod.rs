@@ -1,6 +1,5 @@
 //! All of one node's sockets, driven in rounds by one thread.
 
-mod backlog;
 mod book;
 mod clients;
 mod coalescing;
@@ -28,9 +27,9 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use foldhash::{HashMap, HashSet};
-use gridlog_protocol::tenants::{Charge, Cost, Served, Turn, price};
+
 use gridlog_protocol::wire::message::Envelope;
-use gridlog_protocol::{ConnId, Membership, NodeId, Principal};
+use gridlog_protocol::{ConnId, Cost, Membership, NodeId, Served};
 use mio::Token;
 use mio::net::{TcpListener, UnixListener};
 use slab::Slab;
@@ -54,9 +53,6 @@ use crate::tls::{Holder, Tls};
 
 /// Callers cannot flood the log: one of their faults is reported in this time.
 const COMPLAINT_GAP: Duration = Duration::from_secs(1);
-/// A tenant pays for the handshake of a connection that closes within this time. Those that last
-/// are usually free, so that thousands of clients can move to another node at once.
-const SHORT_CONNECTION: Duration = Duration::from_secs(1);
 
 /// Takes what an [`Endpoint`] has received.
 pub trait Handler {
@@ -65,18 +61,11 @@ pub trait Handler {
     fn on_link_down(&mut self, peer: NodeId);
     /// There is a `holder` exactly when the endpoint uses TLS.
     fn on_client_open(&mut self, conn: ConnId, holder: Option<Holder>);
-    /// How much the tenant may spend now on the requests that its connections have waiting.
-    fn next_turn(&mut self, tenant: Principal) -> Turn;
-    /// The requests that come next are from a socket whose requests wait about this long to be read.
+    /// The socket that is read next has waited this long for its turn.
     fn on_client_backlog(&mut self, _wait: Duration) {}
     /// Serves requests from the front of `requests`, which are a frame or the rest of one, until
     /// they have cost `budget`. Those that it leaves there come again in a later turn.
     fn on_client_requests(&mut self, conn: ConnId, requests: &mut &[u8], budget: Cost) -> Served;
-    /// The tenant's turn is over. It cost this much, for its requests and for reading them.
-    fn charge(&mut self, tenant: Principal, charge: Charge);
-    /// The tenant has many answers waiting for its clients to read them, and has just got more.
-    /// This is said only of a tenant that may use only some volumes.
-    fn on_answers_unread(&mut self, tenant: Principal);
     fn on_client_close(&mut self, conn: ConnId);
 }
 
@@ -101,9 +90,6 @@ enum Notice {
     LinkDown(NodeId),
     ClientOpened(ConnId, Option<Holder>),
     ClientClosed(ConnId),
-    /// A connection of this tenant closed soon after its TLS handshake.
-    Churned(Principal),
-    AnswersUnread(Principal),
 }
 
 /// One listening port for nodes and clients alike, and every connection to or from it.
@@ -129,6 +115,7 @@ pub struct Endpoint {
     strangers: BTreeSet<(Instant, Key)>,
     clients: HashMap<ConnId, Key>,
     tenants: Tenants,
+    serve_clients_at: Instant,
     links: HashMap<LinkId, Link>,
     /// Links that wait to be dialled, or for a reply.
     unsettled: HashSet<LinkId>,
@@ -175,6 +162,7 @@ impl Endpoint {
             strangers: BTreeSet::new(),
             clients: HashMap::default(),
             tenants: Tenants::default(),
+            serve_clients_at: now,
             links: HashMap::default(),
             unsettled: HashSet::default(),
             readable: Readable::default(),
@@ -223,11 +211,12 @@ impl Endpoint {
     /// Sleeps until there may be something to receive, a [`Waker`] is used, or `until` comes.
     pub fn wait(&mut self, until: Option<Instant>) -> io::Result<()> {
         let is_idle = self.readable.is_empty() && self.notices.is_empty() && self.dirty.is_empty();
-        let has_work = !is_idle || self.tenants.ready_count() > 0;
+        let serve_at = (!self.tenants.waiting.is_empty()).then_some(self.serve_clients_at);
+        let has_work = !is_idle || serve_at.is_some_and(|at| at <= self.now);
         if !has_work {
             thread::sleep(self.coalescing.pause(self.clients.len(), self.now, Instant::now()));
         }
-        let own = [self.accept_at, self.sweep_at, self.tenants.next_release()];
+        let own = [self.accept_at, self.sweep_at, serve_at];
         let deadline = own.into_iter().chain([until, has_work.then_some(self.now)]).flatten().min();
         let mut events = std::mem::take(&mut self.events);
         events.extend(self.poller.wait(deadline)?);
@@ -289,10 +278,6 @@ impl Endpoint {
                 Notice::LinkDown(peer) => handler.on_link_down(peer),
                 Notice::ClientOpened(conn, holder) => handler.on_client_open(conn, holder),
                 Notice::ClientClosed(conn) => handler.on_client_close(conn),
-                Notice::AnswersUnread(tenant) => handler.on_answers_unread(tenant),
-                Notice::Churned(tenant) => {
-                    handler.charge(tenant, Charge { cost: price::CONNECTION, ..Charge::default() });
-                }
             }
         }
     }
@@ -314,9 +299,6 @@ impl Endpoint {
                 self.clients.remove(&conn);
                 self.tenants.remove(connection.client.tenant, key, connection.client.counted_bytes);
                 self.notices.push(Notice::ClientClosed(conn));
-                if self.tls.is_some() && self.now < connection.since + SHORT_CONNECTION {
-                    self.notices.push(Notice::Churned(connection.client.tenant));
-                }
             }
             Party::Stranger => {
                 self.strangers.remove(&(connection.since, key));

@@ -2,8 +2,7 @@
 
 use std::collections::VecDeque;
 
-use gridlog_protocol::codec;
-use gridlog_protocol::tenants::{Cost, price};
+use gridlog_protocol::{Cost, codec, price};
 
 use super::connection::{Key, Party};
 use super::hangup::Hangup;

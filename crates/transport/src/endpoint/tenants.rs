@@ -4,26 +4,21 @@
 //! read, buffers and file descriptors) it shares between tenants first, and only then between one
 //! tenant's connections. So opening more connections gains a tenant nothing.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::time::Instant;
 
 use foldhash::{HashMap, HashSet};
+use gridlog_flow::FairQueue;
 use gridlog_protocol::{ConnId, Principal};
 
 use super::connection::Key;
 
-/// A tenant holds much memory once it has this fraction of its limit.
-const MUCH_DIVISOR: usize = 32;
-
-/// Invariant: a tenant is in `ready` or `held_back` exactly once if it has a `queue`, and in
-/// neither otherwise. It is forgotten once it has neither a queue nor a connection.
+/// A tenant is forgotten once it has no connection.
 #[derive(Default)]
 pub struct Tenants {
     tenants: HashMap<Principal, Tenant>,
-    /// Those that have requests to be served, in the order of their turns.
-    ready: VecDeque<Principal>,
-    /// Those that have requests but are in debt, by when they will have paid it off.
-    held_back: BTreeSet<(Instant, Principal)>,
+    /// The connections that have requests to be served. Some may have closed since.
+    pub waiting: FairQueue<Principal, Waiting>,
     held_bytes: usize,
     /// Those that have gone over their own limits since they were last looked at.
     over_limit: BTreeSet<Principal>,
@@ -35,20 +30,12 @@ struct Tenant {
     limit_bytes: Option<usize>,
     connections: HashSet<Key>,
     held_bytes: usize,
-    queue: Option<Queue>,
 }
 
 impl Tenant {
     fn is_over_limit(&self) -> bool {
         self.limit_bytes.is_some_and(|limit| self.held_bytes > limit)
     }
-}
-
-/// A tenant's connections that have requests to be served. Some may have closed since.
-pub struct Queue {
-    pub waiting: VecDeque<Waiting>,
-    /// When the tenant last had nothing waiting.
-    pub since: Instant,
 }
 
 #[derive(Clone, Copy)]
@@ -97,12 +84,6 @@ impl Tenants {
         }
     }
 
-    /// Whether the tenant has a limit on its buffers, and holds more than usual of it.
-    pub fn holds_much(&self, tenant: Principal) -> bool {
-        let Tenant { limit_bytes, held_bytes, .. } = self.tenants[&tenant];
-        limit_bytes.is_some_and(|limit| held_bytes > limit / MUCH_DIVISOR)
-    }
-
     /// The buffers of all clients together.
     pub fn held_bytes(&self) -> usize {
         self.held_bytes
@@ -117,62 +98,13 @@ impl Tenants {
         self.tenants.get(&tenant).map_or(0, |tenant| tenant.connections.len())
     }
 
-    /// Puts a connection at the end of its tenant's queue.
-    pub fn enqueue(&mut self, tenant: Principal, waiting: Waiting) {
-        let entry = self.tenants.get_mut(&tenant).expect("a connection's tenant is known");
-        let queue = entry.queue.get_or_insert_with(|| {
-            self.ready.push_back(tenant);
-            Queue { waiting: VecDeque::new(), since: waiting.since }
-        });
-        queue.waiting.push_back(waiting);
-    }
-
-    /// How many tenants could be served now.
-    pub fn ready_count(&self) -> usize {
-        self.ready.len()
-    }
-
-    /// When the next tenant that is held back may be served again.
-    pub fn next_release(&self) -> Option<Instant> {
-        self.held_back.first().map(|&(until, _)| until)
-    }
-
-    pub fn release_due(&mut self, now: Instant) {
-        while self.next_release().is_some_and(|until| until <= now) {
-            self.ready.extend(self.held_back.pop_first().map(|(_, tenant)| tenant));
-        }
-    }
-
-    /// Whose turn it is. The turn must be ended by [`end_turn`](Self::end_turn) or
-    /// [`hold_back`](Self::hold_back).
-    pub fn begin_turn(&mut self) -> Option<Principal> {
-        self.ready.pop_front()
-    }
-
-    pub fn queue(&mut self, tenant: Principal) -> &mut Queue {
-        self.get(tenant).queue.as_mut().expect("only a tenant with a queue has a turn")
-    }
-
-    pub fn end_turn(&mut self, tenant: Principal) {
-        if self.queue(tenant).waiting.is_empty() {
-            self.get(tenant).queue = None;
-            self.forget_if_gone(tenant);
-        } else {
-            self.ready.push_back(tenant);
-        }
-    }
-
-    pub fn hold_back(&mut self, tenant: Principal, until: Instant) {
-        self.held_back.insert((until, tenant));
-    }
-
     fn get(&mut self, tenant: Principal) -> &mut Tenant {
-        self.tenants.get_mut(&tenant).expect("a tenant with a connection or a queue is known")
+        self.tenants.get_mut(&tenant).expect("a tenant with a connection is known")
     }
 
     fn forget_if_gone(&mut self, principal: Principal) {
         let tenant = self.get(principal);
-        if tenant.connections.is_empty() && tenant.queue.is_none() {
+        if tenant.connections.is_empty() {
             assert_eq!(tenant.held_bytes, 0, "only connections hold buffers");
             self.tenants.remove(&principal);
         }

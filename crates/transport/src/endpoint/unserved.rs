@@ -29,10 +29,6 @@ impl Unserved {
         self.assembled_left == 0 && self.frame_ends.is_empty()
     }
 
-    pub fn len(&self) -> usize {
-        self.assembled_left + self.copied.len() - self.next
-    }
-
     pub fn held_bytes(&self) -> usize {
         let frame_ends = self.frame_ends.capacity() * size_of::<usize>();
         self.assembled.capacity() + self.copied.capacity() + frame_ends

@@ -4,9 +4,9 @@ use std::io;
 
 use mio::Token;
 
+use super::Endpoint;
 use super::connection::{Key, Party};
 use super::stream::Stream;
-use super::{Endpoint, Notice};
 
 /// A busy link keeps a buffer of this size between rounds. A client keeps none.
 const LINK_BUFFER_BYTES: usize = 256 << 10;
@@ -54,12 +54,8 @@ impl Endpoint {
         }
         let has_more = !connection.blocked && connection.has_output();
         if let Party::Client(_) = connection.party {
-            let (tenant, unread_bytes) = (connection.client.tenant, connection.outbox.len());
-            let before = std::mem::replace(&mut connection.client.overdue_bytes, unread_bytes);
+            connection.client.overdue_bytes = connection.outbox.len();
             self.count_bytes(key);
-            if unread_bytes > before && self.tenants.holds_much(tenant) {
-                self.notices.push(Notice::AnswersUnread(tenant));
-            }
             self.schedule(key);
         }
         Ok(has_more)

@@ -137,24 +137,3 @@ fn a_full_node_refuses_clients_but_still_takes_links() {
     both_until(&mut peer, &mut full, |_, full| full.heard.messages.len() == 1);
     assert_eq!(full.endpoint.client_count(), 2);
 }
-
-#[test]
-fn clients_that_send_more_than_is_read_show_a_backlog_and_a_quiet_one_does_not() {
-    let mut node = Node::new(1);
-    let (mut quiet, quiet_conn) = node.admit();
-    let mut noisy: Vec<_> = (0..32).map(|_| node.admit().0).collect();
-    let (words, turn) = (&"x".repeat(10_000), Duration::from_millis(2));
-    std::thread::scope(|scope| {
-        for caller in &mut noisy {
-            scope.spawn(move || (0..100).for_each(|_| caller.say(words)));
-        }
-        node.until(|node| {
-            std::thread::sleep(turn);
-            quiet.say("");
-            node.heard.said.iter().filter(|said| said.0 != quiet_conn).count() == 3200
-        });
-    });
-    let waits = || node.heard.said.iter().map(|said| said.0).zip(&node.heard.waits);
-    assert!(waits().any(|(_, &wait)| wait >= turn * 4));
-    assert!(waits().all(|(conn, wait)| conn != quiet_conn || wait.is_zero()));
-}

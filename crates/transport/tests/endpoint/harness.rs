@@ -3,11 +3,10 @@ use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
-use gridlog_protocol::tenants::{Charge, Cost, Served, Turn};
 use gridlog_protocol::wire::message::{Envelope, Message, Replies};
 use gridlog_protocol::{
-    ClusterId, ConnId, Epoch, Grid, MachineId, Member, Membership, NodeId, Placement, Principal,
-    ShardId, Slot, codec,
+    ClusterId, ConnId, Cost, Epoch, Grid, MachineId, Member, Membership, NodeId, Placement,
+    Principal, Served, ShardId, Slot, codec,
 };
 use gridlog_transport::handshake::{CallerReader, Greeting, Identity, WireError};
 use gridlog_transport::tls::{Holder, Tls};
@@ -27,15 +26,11 @@ pub struct Heard {
     /// Clients in these tests send strings.
     pub said: Vec<(ConnId, String)>,
     pub closed: Vec<ConnId>,
-    /// For each thing said, the backlog of its socket.
+    /// For each thing said, how long its socket last waited to be read.
     pub waits: Vec<Duration>,
     backlog: Duration,
-    /// What each tenant may spend in a turn. The others are not limited.
-    pub turns: BTreeMap<Principal, Turn>,
-    pub charged: BTreeMap<Principal, Cost>,
-    /// The part of that which was for connections with a backlog.
-    pub backlogged: BTreeMap<Principal, Cost>,
-    pub slow_readers: Vec<Principal>,
+    /// What a saying costs these tenants, in place of [`SAYING`].
+    pub prices: BTreeMap<Principal, Cost>,
     /// Whom each connection acts for.
     pub tenants: BTreeMap<ConnId, Principal>,
 }
@@ -58,29 +53,16 @@ impl Handler for Heard {
         self.backlog = wait;
     }
 
-    fn next_turn(&mut self, tenant: Principal) -> Turn {
-        self.turns.get(&tenant).copied().unwrap_or(Turn::Unlimited)
-    }
-
     fn on_client_requests(&mut self, conn: ConnId, requests: &mut &[u8], budget: Cost) -> Served {
         let mut served = Served { cost: Cost::ZERO, tenant: self.tenants[&conn], outcome: Ok(()) };
         while !requests.is_empty() && served.cost < budget && served.outcome.is_ok() {
-            served.cost += SAYING;
+            served.cost += self.prices.get(&served.tenant).copied().unwrap_or(SAYING);
             served.outcome = codec::take(requests).map(|words| {
                 self.said.push((conn, words));
                 self.waits.push(self.backlog);
             });
         }
         served
-    }
-
-    fn charge(&mut self, tenant: Principal, charge: Charge) {
-        *self.charged.entry(tenant).or_default() += charge.cost;
-        *self.backlogged.entry(tenant).or_default() += charge.backlogged;
-    }
-
-    fn on_answers_unread(&mut self, tenant: Principal) {
-        self.slow_readers.push(tenant);
     }
 
     fn on_client_close(&mut self, conn: ConnId) {

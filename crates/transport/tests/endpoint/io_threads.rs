@@ -2,10 +2,8 @@
 
 use std::io::Write;
 use std::net::Shutdown;
-use std::time::Duration;
 
-use gridlog_protocol::tenants::Turn;
-use gridlog_protocol::{Principal, codec};
+use gridlog_protocol::{Cost, codec};
 use gridlog_transport::Limits;
 
 use crate::harness::*;
@@ -59,10 +57,9 @@ fn a_client_that_never_reads_is_cut_off_and_its_socket_is_closed() {
 }
 
 #[test]
-fn a_tenant_in_debt_is_not_read_ahead_without_bound() {
-    let (mut node, _others) = busy_node(limits());
+fn a_client_that_gets_no_turn_is_not_read_ahead_without_bound() {
+    let (mut node, _others) = busy_node(Limits { client_round: Cost::ZERO, ..limits() });
     let (caller, _) = node.admit();
-    node.heard.turns.insert(Principal::default(), Turn::After(Duration::from_millis(1)));
     let flood = framed(&codec::encode(&"x".repeat(1000))).repeat(64);
     caller.socket.set_nonblocking(true).unwrap();
     let mut refusals = 0;

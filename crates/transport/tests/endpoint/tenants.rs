@@ -5,7 +5,6 @@ use std::net::TcpStream;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use gridlog_protocol::tenants::{Cost, Turn, price};
 use gridlog_protocol::wire::frontend::MAX_REQUEST_FRAME_BYTES;
 use gridlog_protocol::{ConnId, Principal, codec};
 use gridlog_transport::Limits;
@@ -19,9 +18,17 @@ use crate::tls::certified;
 
 const HOSTILE: Principal = Principal(1);
 const QUIET: Principal = Principal(2);
-const IN_DEBT: Turn = Turn::After(Duration::from_millis(1));
 
 type Secured = StreamOwned<ClientConnection, TcpStream>;
+
+/// Limits under which a round serves at most this many sayings.
+fn rounds_of(sayings: usize) -> Limits {
+    Limits { client_round: SAYING * sayings, ..limits() }
+}
+
+fn said_by(node: &Node, conn: ConnId) -> usize {
+    node.heard.said.iter().filter(|it| it.0 == conn).count()
+}
 
 /// Connects as a gateway does, which says whom it acts for in its first request.
 fn admit_for(node: &mut Node, tenant: Principal) -> (Caller, ConnId) {
@@ -70,9 +77,8 @@ fn leave_unfinished(node: &mut Node, stream: &mut Secured, bytes: usize) {
 #[test]
 fn the_largest_frame_is_served_in_order_over_many_rounds() {
     const COUNT: usize = 150_000;
-    let mut node = Node::new(1);
+    let mut node = Node::with(1, rounds_of(1000), None);
     let (mut caller, _) = admit_for(&mut node, HOSTILE);
-    node.heard.turns.insert(HOSTILE, Turn::Limited(SAYING * 1000));
     let frame: Vec<u8> = (0..COUNT).flat_map(|number| codec::encode(&number.to_string())).collect();
     let sender = thread::spawn(move || {
         caller.write(&framed(&frame));
@@ -90,39 +96,34 @@ fn the_largest_frame_is_served_in_order_over_many_rounds() {
 }
 
 #[test]
-fn a_tenant_in_debt_is_not_read_until_it_has_paid_and_its_wait_counts_as_backlog() {
-    let mut node = Node::new(1);
+fn a_tenant_whose_request_was_costly_is_not_read_until_another_has_had_as_much() {
+    let mut node = Node::with(1, rounds_of(100), None);
     let (mut hostile, hostile_conn) = admit_for(&mut node, HOSTILE);
     let (mut quiet, quiet_conn) = admit_for(&mut node, QUIET);
-    node.heard.turns.insert(HOSTILE, IN_DEBT);
+    node.heard.prices.insert(HOSTILE, SAYING * 10_000);
+    quiet.write(&framed(&codec::encode("").repeat(50_000)));
+    node.until(|node| said_by(node, quiet_conn) > 0);
     hostile.say("first");
-    quiet.say("second");
-    node.until(|node| !node.heard.said.is_empty());
-    let read_bytes = node.endpoint.traffic().bytes_in;
-    hostile.say("third");
-    let held = Duration::from_millis(20);
-    node.turn();
-    thread::sleep(held);
-    node.turn();
-    assert_eq!(node.endpoint.traffic().bytes_in, read_bytes);
+    node.until(|node| said_by(node, hostile_conn) == 1);
+    let (before, pause) = (said_by(&node, quiet_conn), Duration::from_millis(20));
 
-    node.heard.turns.insert(HOSTILE, Turn::Limited(SAYING * 100));
-    node.until(|node| node.heard.said.len() == 3);
-    let speakers: Vec<_> = node.heard.said.iter().map(|said| said.0).collect();
-    assert_eq!(speakers, [quiet_conn, hostile_conn, hostile_conn]);
-    assert!(node.heard.waits[0].is_zero() && node.heard.waits[1] >= held);
+    hostile.say("second");
+    (0..10).for_each(|_| node.turn());
+    thread::sleep(pause);
+    node.until(|node| said_by(node, hostile_conn) == 2);
+    assert!(said_by(&node, quiet_conn) - before > 9000);
+    let second = node.heard.said.iter().position(|it| it.1 == "second").unwrap();
+    assert!(node.heard.waits[second] >= pause, "its wait is reported");
 }
 
 #[test]
-fn a_tenant_with_many_connections_gets_one_turn_a_round() {
-    let mut node = Node::new(1);
+fn a_tenant_with_many_connections_gets_no_more_than_a_tenant_with_one() {
+    let mut node = Node::with(1, rounds_of(100), None);
     let mut hostile: Vec<_> = (0..100).map(|_| admit_for(&mut node, HOSTILE)).collect();
     let (mut quiet, quiet_conn) = admit_for(&mut node, QUIET);
     let flood = framed(&codec::encode("").repeat(1000));
-    node.heard.turns = [HOSTILE, QUIET].map(|tenant| (tenant, Turn::Limited(SAYING * 100))).into();
     hostile.iter_mut().for_each(|(caller, _)| caller.write(&flood));
     quiet.write(&flood);
-    let said_by = |node: &Node, conn| node.heard.said.iter().filter(|it| it.0 == conn).count();
     node.until(|node| said_by(node, quiet_conn) == 1000);
     assert!(node.heard.said.len() < 4000, "it waited for {} others", node.heard.said.len());
 
@@ -132,23 +133,41 @@ fn a_tenant_with_many_connections_gets_one_turn_a_round() {
 }
 
 #[test]
+fn clients_rest_after_each_round_and_the_endpoint_wakes_for_them_by_itself() {
+    const COUNT: usize = 10_000;
+    let mut node = Node::with(1, Limits { client_rest_factor: 19, ..rounds_of(1000) }, None);
+    let (mut caller, _) = admit_for(&mut node, HOSTILE);
+    let began = Instant::now();
+    caller.write(&framed(&codec::encode("").repeat(COUNT)));
+    let deadline = began + Duration::from_secs(60);
+    while node.heard.said.len() < COUNT {
+        node.endpoint.wait(Some(deadline)).unwrap();
+        assert!(Instant::now() < deadline, "it slept while requests were waiting");
+        node.endpoint.receive(&mut node.heard);
+    }
+    let rests = SAYING * (COUNT - 1000) * 19;
+    assert!(began.elapsed() >= Duration::from_nanos(rests.as_nanos()));
+}
+
+/// What a tenant is charged shows in how much another tenant is served meanwhile.
+#[test]
 fn empty_frames_and_tiny_tls_records_are_charged_for() {
-    const FRAMES: usize = 1000;
-    let (mut node, [tls, _]) = secured_node(limits());
-    let (mut stream, _) = call(&mut node, &tls);
-    let bytes = [framed(&[]).repeat(FRAMES), framed(&codec::encode("end"))].concat();
+    let bytes = [framed(&[]).repeat(1000), framed(&codec::encode("end"))].concat();
     let [whole, in_pieces] = [bytes.len(), 1].map(|record_bytes| {
-        (node.heard.said, node.heard.charged) = Default::default();
+        let (mut node, [hostile, quiet]) = secured_node(rounds_of(20));
+        let (mut stream, conn) = call(&mut node, &hostile);
+        let (mut other, _) = call(&mut node, &quiet);
+        other.write_all(&framed(&codec::encode("").repeat(30_000))).unwrap();
+        node.until(|node| !node.heard.said.is_empty());
         stream.conn.set_buffer_limit(None);
         bytes.chunks(record_bytes).for_each(|it| stream.conn.writer().write_all(it).unwrap());
         thread::scope(|scope| {
             scope.spawn(|| stream.flush().unwrap());
-            node.until(|node| !node.heard.said.is_empty());
+            node.until(|node| said_by(node, conn.unwrap()) == 1);
         });
-        node.heard.charged[&tls.holder().principal()]
+        node.heard.said.len()
     });
-    assert!(whole >= Cost::from_nanos(50) * FRAMES, "{whole:?}");
-    assert!(in_pieces >= Cost::from_nanos(500) * bytes.len(), "{in_pieces:?}");
+    assert!(whole > 100 && in_pieces > 1000, "{whole} and {in_pieces}");
 }
 
 #[test]
@@ -204,17 +223,16 @@ fn a_tenant_with_some_volumes_has_one_limit_for_all_its_connections() {
 }
 
 #[test]
-fn a_tenant_whose_answers_pile_up_is_reported_before_it_is_cut_off() {
+fn a_tenant_whose_answers_pile_up_is_cut_off_at_its_limit_and_no_other_is() {
     let (mut node, [hostile, quiet]) = secured_node(Limits { tenant_bytes: 4 << 20, ..limits() });
     let callers = [&hostile, &quiet].map(|tls| call(&mut node, tls));
     let [(_, Some(flooded)), (_, Some(other))] = callers else { panic!("both are admitted") };
-    while node.heard.slow_readers.is_empty() {
+    for _ in 0..100 {
         node.endpoint.answer(flooded, &[0; 64 << 10]);
         node.endpoint.answer(other, &[0]);
         node.turn();
-        assert_eq!(node.heard.closed, []);
     }
-    assert_eq!(node.heard.slow_readers, [hostile.holder().principal()]);
+    assert_eq!(node.heard.closed, [flooded]);
     assert!(node.endpoint.traffic().bytes_out < 1 << 20, "the kernel took too much to be seen");
 }
 
@@ -225,36 +243,6 @@ fn a_tenant_may_have_every_connection_until_another_needs_its_share() {
     let mut admitted =
         |tls| (0..10).filter(|_| held.push_mut(call(&mut node, tls)).1.is_some()).count();
     assert_eq!([admitted(&hostile), admitted(&quiet), admitted(&hostile)], [6, 3, 0]);
-}
-
-#[test]
-fn only_requests_that_wait_behind_many_others_are_charged_as_a_backlog() {
-    let mut node = Node::new(1);
-    let (mut caller, _) = admit_for(&mut node, HOSTILE);
-    node.heard.turns.insert(HOSTILE, Turn::Shared(SAYING * 100));
-    let [few, many] = [1000, 200_000].map(|count| {
-        node.heard.said.clear();
-        thread::scope(|scope| {
-            scope.spawn(|| caller.write(&framed(&codec::encode("").repeat(count))));
-            node.until(|node| node.heard.said.len() == count);
-        });
-        node.heard.backlogged[&HOSTILE]
-    });
-    assert!(few == Cost::ZERO && many > SAYING * 100_000, "{few:?} and {many:?}");
-}
-
-#[test]
-fn a_tenant_pays_for_the_handshakes_of_connections_that_it_soon_drops() {
-    let (mut node, [tls, _]) = secured_node(limits());
-    // On a busy machine, one of them may last too long to count.
-    while node.heard.charged.get(&tls.holder().principal()) < Some(&price::CONNECTION) {
-        (node.heard.charged, node.heard.closed) = Default::default();
-        let began = Instant::now();
-        drop(call(&mut node, &tls));
-        node.until(|node| !node.heard.closed.is_empty());
-        let charged = node.heard.charged.get(&tls.holder().principal());
-        assert!(charged >= Some(&price::CONNECTION) || began.elapsed() >= Duration::from_secs(1));
-    }
 }
 
 #[test]

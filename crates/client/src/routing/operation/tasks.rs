@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use gridlog_flow::Backoff;
 use gridlog_metadata::Path;
 use gridlog_metadata::api::{
     Answer, Op, Redirect, Reply, decode_reply, expand_paths, partition_of,
@@ -57,7 +58,7 @@ pub enum Task {
 
 impl Task {
     pub fn pause_after(earlier_pauses: u32) -> Task {
-        Task::Pause(SHORTEST_PAUSE.saturating_mul(1 << earlier_pauses.min(16)).min(LONGEST_PAUSE))
+        Task::Pause(Backoff { first: SHORTEST_PAUSE, longest: LONGEST_PAUSE }.after(earlier_pauses))
     }
 
     pub fn is_finish(&self) -> bool {

@@ -18,6 +18,11 @@ impl Time {
     pub fn since(self, earlier: Time) -> Duration {
         Duration::from_micros(self.0.saturating_sub(earlier.0))
     }
+
+    /// The time that is `span` earlier, or zero.
+    pub fn before(self, span: Duration) -> Time {
+        Time(self.0.saturating_sub(u64::try_from(span.as_micros()).unwrap_or(u64::MAX)))
+    }
 }
 
 impl Add<Duration> for Time {
@@ -26,4 +31,9 @@ impl Add<Duration> for Time {
     fn add(self, span: Duration) -> Time {
         Time(self.0.saturating_add(u64::try_from(span.as_micros()).unwrap_or(u64::MAX)))
     }
+}
+
+/// The share of a fading sum that is left after `elapsed`.
+pub fn kept_after(elapsed: Duration, memory: Duration) -> f64 {
+    memory.div_duration_f64(memory + elapsed)
 }

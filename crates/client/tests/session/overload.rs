@@ -1,0 +1,132 @@
+//! A session slows down when the cluster is overloaded, and only then.
+
+use gridlog_client::{Call, Failure, Options};
+use gridlog_cluster::Layout;
+use gridlog_protocol::PartitionId;
+use gridlog_protocol::wire::frontend::Refusal;
+
+use crate::world::Fate::{Answered, Lost, Refused};
+use crate::world::{Health, READ, WRITE, World, directory};
+
+fn world(retry_refusals: bool) -> World {
+    let options = Options { retry_refusals, window: 10_000, ..Options::default() };
+    World::with(Layout { shards: Some(2), ..Layout::default() }, options, 0)
+}
+
+/// Submits so many reads in each of so many milliseconds, as far as the session has room.
+fn offer(world: &mut World, reads: usize, ms: u64) {
+    for _ in 0..ms {
+        (0..reads.min(10_000 - world.session.in_flight())).for_each(|_| _ = world.submit(READ));
+        world.run_for(1);
+    }
+}
+
+fn count(world: &World, outcome: Result<(), Failure>) -> usize {
+    world.outcomes.values().filter(|&it| it.clone().map(drop) == outcome).count()
+}
+
+#[test]
+fn a_refusal_for_load_pauses_that_kind_of_request_to_that_shard_for_a_moment() {
+    let mut world = world(false);
+    world.call(WRITE).0.unwrap();
+    let shard_of = |id| world.membership.placement.shard_of(PartitionId(id));
+    let partition = PartitionId((2..).find(|&id| shard_of(id) != shard_of(1)).unwrap());
+    world.script = [Refused(Refusal::Overloaded, 1)].into();
+    assert_eq!(world.call(READ).0, Err(Failure::Overloaded));
+
+    let before = world.attempts.len();
+    assert_eq!(world.call(READ).0, Err(Failure::Overloaded));
+    assert_eq!(world.attempts.len(), before, "the session refused it by itself");
+    world.call(WRITE).0.unwrap();
+    world.call(Call::Read { partition, query: b"query" }).0.unwrap();
+    world.run_for(20);
+    world.call(READ).0.unwrap();
+}
+
+#[test]
+fn a_caller_that_wants_retries_has_its_request_sent_when_the_pause_ends() {
+    let mut world = world(true);
+    world.script = [Refused(Refusal::Overloaded, 1)].into();
+    world.submit(READ);
+    world.run_for(2);
+    let (outcome, took_ms) = world.call(READ);
+    assert!(outcome.is_ok() && (4..40).contains(&took_ms), "{outcome:?} after {took_ms} ms");
+}
+
+#[test]
+fn retries_that_are_in_vain_add_about_a_tenth_to_the_load() {
+    let mut world = world(true);
+    world.otherwise = Lost;
+    offer(&mut world, 10, 300);
+    assert!((3050..3400).contains(&world.attempts.len()), "{}", world.attempts.len());
+}
+
+#[test]
+fn thousands_of_requests_that_were_really_lost_are_all_sent_again_in_time() {
+    for latency_ms in [1, 80] {
+        let mut world = world(true);
+        (world.script, world.otherwise) = (vec![Lost; 5000].into(), Answered(latency_ms));
+        offer(&mut world, 5000, 1);
+        world.run_until(|world| world.session.in_flight() == 0);
+        assert_eq!(count(&world, Ok(())), 5000, "with a latency of {latency_ms} ms");
+    }
+}
+
+#[test]
+fn a_batcher_that_reads_half_of_what_is_offered_stays_busy_and_the_session_refuses_the_rest() {
+    let mut world = world(false);
+    world.reading_us = 100;
+    offer(&mut world, 20, 5000);
+    let before = (count(&world, Ok(())), count(&world, Err(Failure::Overloaded)));
+    for _ in 0..2000 {
+        offer(&mut world, 20, 1);
+        assert!(world.longest_unread_ms() < 150, "{} ms", world.longest_unread_ms());
+    }
+    let answered = count(&world, Ok(())) - before.0;
+    let refused = count(&world, Err(Failure::Overloaded)) - before.1;
+    assert!(answered > 18_000 && refused > 18_000, "{answered} and {refused}");
+
+    world.reading_us = 0;
+    offer(&mut world, 20, 1000);
+    let before = count(&world, Ok(()));
+    offer(&mut world, 20, 1000);
+    assert!(count(&world, Ok(())) - before >= 19_900);
+}
+
+#[test]
+fn a_batcher_that_is_far_away_is_not_taken_for_an_overloaded_one() {
+    let membership = Layout::default().membership().unwrap();
+    let options = Options { retry_refusals: false, window: 10_000, ..Options::default() };
+    let mut world = World::sharing(directory(&membership), membership.into(), options, 0);
+    world.set_all(Health::Slow(80));
+    world.run_until(|world| world.session.attachment().is_some());
+    offer(&mut world, 20, 5000);
+    world.run_for(200);
+    assert_eq!(count(&world, Ok(())), 100_000);
+}
+
+#[test]
+fn a_session_that_fails_over_to_a_batcher_that_is_far_away_keeps_its_throughput() {
+    let mut world = world(false);
+    offer(&mut world, 20, 1000);
+    let near = world.batcher();
+    world.set_all(Health::Slow(80));
+    world.health.insert(near, Health::Dead);
+    offer(&mut world, 20, 5000);
+    let before = count(&world, Ok(()));
+    offer(&mut world, 20, 1000);
+    let answered = count(&world, Ok(())) - before;
+    assert!(answered >= 19_000, "{answered}");
+}
+
+#[test]
+fn lost_requests_are_sent_again_in_time_though_others_keep_being_answered() {
+    let mut world = world(true);
+    (world.script, world.otherwise) = (vec![Lost; 5000].into(), Answered(80));
+    offer(&mut world, 5000, 1);
+    for _ in 0..120 {
+        offer(&mut world, 1, 1);
+        world.run_for(99);
+    }
+    assert_eq!(count(&world, Ok(())), 5120);
+}

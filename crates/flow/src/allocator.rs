@@ -1,0 +1,335 @@
+//! The resource's half of flow control: it decides how much work each tenant may have in flight.
+//!
+//! Nobody configures a capacity. By Little's law, the work in flight is the rate at which work gets
+//! done, times the time that each piece takes. So a resource measures the rate, chooses the time (its
+//! *horizon*), and divides their product between the tenants as *windows*. While the resource has
+//! room to spare, work takes less than the horizon, and the windows grow faster than they fill.
+//!
+//! A window bounds the queue whatever happens: when the resource stalls, or a tenant's work turns out
+//! to be dearer than its price, the batchers stop sending without being told.
+
+mod horizon;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use self::horizon::Horizon;
+use crate::time::kept_after;
+use crate::{Cost, Time};
+
+/// A tenant is flooding if what it cannot send is this many times the resource's whole capacity.
+const FLOOD: f64 = 3.0;
+/// Rates and costs are averaged over about this time.
+const MEMORY: Duration = Duration::from_millis(200);
+/// A tenant's window is at most this many times what its own work needs, so a flood starts slowly.
+const SLOW_START: f64 = 2.0;
+/// A tenant may exceed its share by this many times what it has been leaving unused.
+const BURST: f64 = 2.0;
+/// A batcher that has had no work of a tenant counts as wanting this share of the mean.
+const LEAST_PART: f64 = 0.125;
+/// A tenant or a batcher is forgotten when it has not been reported for this long.
+const TENANT_MEMORY: Duration = Duration::from_secs(10);
+const BATCHER_MEMORY: Duration = Duration::from_secs(1);
+/// Bounds on what reports can make a resource believe or remember.
+const MAX_REPORTED_COST: Cost = Cost::from_micros(10_000_000);
+const MAX_REPORTED_TENANTS: usize = 4096;
+const MAX_TENANTS: usize = 65_536;
+/// The cluster's own work has this weight, where a tenant has one.
+const BACKGROUND_WEIGHT: f64 = 0.1;
+
+/// Whom work is charged to.
+pub trait Tenant: Ord + Copy {
+    /// Whether it is the cluster's own work, such as moving data between shards.
+    fn is_background(self) -> bool;
+}
+
+/// One tenant's use of a resource through one batcher, at list prices.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage<K> {
+    pub tenant: K,
+    /// What the resource has finished since the batcher's last report.
+    pub done: Cost,
+    /// What has arrived in that time and found no room.
+    pub offered: Cost,
+    /// What is in flight, what is held back, and what has lately been refused.
+    pub wanted: Cost,
+}
+
+/// How much one batcher may have in flight at a resource, at list prices.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant<K> {
+    /// For each tenant that the batcher reported, in the same order.
+    pub windows: Vec<(K, Cost)>,
+    /// For each other tenant.
+    pub others: Cost,
+    /// How long the resource expects to take over a full window.
+    pub horizon: Duration,
+}
+
+/// The state of a resource's queue.
+#[derive(Clone, Copy, Debug)]
+pub struct Queue {
+    /// How long ago its oldest unfinished work arrived.
+    pub age: Duration,
+    /// How long work takes when there is no queue.
+    pub service: Duration,
+    /// The wait to aim for beside a flood. Otherwise the aim is a multiple of it.
+    pub target: Duration,
+    /// A window of this size is granted however little gets done.
+    pub least_window: Cost,
+}
+
+/// Who is using a resource. That decides how it trades a short queue against being kept busy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Sharing {
+    /// At most one tenant, which delays nobody else. The resource is never left idle.
+    #[default]
+    Alone,
+    /// Several tenants. The queue is short for some of the time.
+    Shared,
+    /// Several, of which one asks for far more than it can get. The queue is nearly always short.
+    Flooded,
+}
+
+impl Queue {
+    fn aim(self, sharing: Sharing) -> Duration {
+        match sharing {
+            Sharing::Alone => self.target * 8,
+            Sharing::Shared => self.target * 2,
+            Sharing::Flooded => self.target,
+        }
+    }
+
+    /// How many times longer the wait is than it should be.
+    fn excess(self, sharing: Sharing) -> f64 {
+        self.age.saturating_sub(self.service).div_duration_f64(self.aim(sharing))
+    }
+}
+
+/// Computes one resource's grants. `B` names a batcher, and `K` a tenant.
+///
+/// Batchers count work at list prices. Work that they cannot price, such as a long answer, is a
+/// *surcharge*, which the resource adds itself. Shares are fair in *true costs*, which include it.
+#[derive(Debug)]
+pub struct Allocator<B, K> {
+    /// Each batcher's latest report, and when it came.
+    reports: BTreeMap<B, (Time, Vec<Usage<K>>)>,
+    tenants: BTreeMap<K, Account>,
+    horizon: Horizon,
+    sharing: Sharing,
+    /// The most work that has lately been done within [`MEMORY`], at true costs. It does not fade during a
+    /// flood. Otherwise a tenant that was held back for flooding might seem to flood at any rate.
+    capacity_secs: f64,
+    /// The fair share of a tenant of weight one.
+    level_secs: f64,
+    /// When all of this was last brought up to date, and whether any work has been done since.
+    reviewed: Time,
+    has_progressed: bool,
+}
+
+/// One tenant's recent work, in seconds. The sums fade over [`MEMORY`].
+#[derive(Debug, Default)]
+struct Account {
+    priced_secs: f64,
+    surcharge_secs: f64,
+    offered_secs: f64,
+    /// The sum of what the batchers' latest reports want, and how many of them name the tenant.
+    wanted: Cost,
+    batchers: usize,
+    reported: Time,
+}
+
+impl<B, K> Default for Allocator<B, K> {
+    fn default() -> Self {
+        let (reports, tenants, horizon, sharing, reviewed, has_progressed) = Default::default();
+        let (capacity_secs, level_secs) = (0.0, 0.0);
+        Allocator {
+            reports,
+            tenants,
+            horizon,
+            sharing,
+            capacity_secs,
+            level_secs,
+            reviewed,
+            has_progressed,
+        }
+    }
+}
+
+impl<B: Ord + Copy, K: Tenant> Allocator<B, K> {
+    pub fn sharing(&self) -> Sharing {
+        self.sharing
+    }
+
+    /// Charges for work that has been done, and that a batcher could not price.
+    pub fn surcharge(&mut self, tenant: K, cost: Cost) {
+        if let Some(account) = self.tenants.get_mut(&tenant) {
+            account.surcharge_secs += cost.as_secs();
+        }
+    }
+
+    /// Takes a batcher's report, and returns its grant.
+    pub fn on_report(&mut self, from: B, usage: &[Usage<K>], queue: Queue, now: Time) -> Grant<K> {
+        self.forget(from);
+        let mut usage: Vec<_> =
+            usage.iter().take(MAX_REPORTED_TENANTS).map(Usage::bounded).collect();
+        usage.retain(|it| self.record(it, now));
+        // A review visits every tenant, so it is not done for every report.
+        if self.level_secs == 0.0 || now.since(self.reviewed) >= queue.target / 4 {
+            self.review(queue, now);
+        }
+        let grant = self.divide(&usage, queue.least_window.as_secs());
+        self.reports.insert(from, (now, usage));
+        grant
+    }
+
+    /// Returns false if there is no room for another tenant.
+    fn record(&mut self, usage: &Usage<K>, now: Time) -> bool {
+        if self.tenants.len() >= MAX_TENANTS && !self.tenants.contains_key(&usage.tenant) {
+            return false;
+        }
+        let account = self.tenants.entry(usage.tenant).or_default();
+        account.priced_secs += usage.done.as_secs();
+        account.offered_secs += usage.offered.as_secs();
+
+        account.wanted += usage.wanted;
+        (account.batchers, account.reported) = (account.batchers + 1, now);
+        self.has_progressed |= usage.done > Cost::ZERO;
+        true
+    }
+
+    fn forget(&mut self, batcher: B) {
+        for usage in self.reports.remove(&batcher).into_iter().flat_map(|(_, usage)| usage) {
+            let account = self.tenants.get_mut(&usage.tenant).expect("a reported tenant is known");
+            account.wanted -= usage.wanted;
+            account.batchers -= 1;
+        }
+    }
+
+    /// Adjusts the horizon, and works out the fair share of the work that may then be in flight.
+    ///
+    /// A resource that has stalled shows nothing of its capacity, and load is not the reason for its
+    /// queue. So time passes only once something gets done, and a long stall counts as a short one.
+    fn review(&mut self, queue: Queue, now: Time) {
+        let is_stalled =
+            !std::mem::take(&mut self.has_progressed) && queue.excess(self.sharing) > 1.0;
+        let before = if is_stalled { now } else { std::mem::replace(&mut self.reviewed, now) };
+        let elapsed = now.since(before).min(MEMORY);
+        self.fade(elapsed, now);
+        let done_secs = self.tenants.values().map(Account::true_secs).sum::<f64>();
+        self.capacity_secs = self.capacity_secs.max(done_secs);
+        let mut tenants = self.tenants.iter().filter(|(it, _)| !it.is_background());
+        self.sharing = match tenants.clone().nth(1) {
+            None => Sharing::Alone,
+            Some(_) if tenants.any(|(_, it)| self.is_flooding(it)) => Sharing::Flooded,
+            Some(_) => Sharing::Shared,
+        };
+        self.horizon.adjust(queue, self.sharing, elapsed);
+        let total_secs = queue.least_window.as_secs() + self.in_flight_for(done_secs);
+        let demands = self.tenants.iter().map(|(&tenant, it)| (it.demand_secs(), weight(tenant)));
+        self.level_secs = fair_level(total_secs, demands);
+    }
+
+    fn fade(&mut self, elapsed: Duration, now: Time) {
+        let is_silent = |(_, (at, _)): &(&B, &(Time, _))| now.since(*at) > BATCHER_MEMORY;
+        let silent: Vec<B> = self.reports.iter().filter(is_silent).map(|(&it, _)| it).collect();
+        silent.into_iter().for_each(|batcher| self.forget(batcher));
+        if self.sharing != Sharing::Flooded {
+            self.capacity_secs *= kept_after(elapsed, TENANT_MEMORY);
+        }
+        let kept = kept_after(elapsed, MEMORY);
+        self.tenants.retain(|_, account| {
+            account.priced_secs *= kept;
+            account.surcharge_secs *= kept;
+            account.offered_secs *= kept;
+            account.batchers > 0 || now.since(account.reported) < TENANT_MEMORY
+        });
+    }
+
+    fn is_flooding(&self, account: &Account) -> bool {
+        account.offered_secs * account.markup() > self.capacity_secs * FLOOD
+    }
+
+    /// How much must be in flight for this much to get done in each [`MEMORY`].
+    fn in_flight_for(&self, done_secs: f64) -> f64 {
+        done_secs * self.horizon.usual().div_duration_f64(MEMORY)
+    }
+
+    /// A tenant that wants more than its share has that share divided between its batchers, in proportion
+    /// to what each wants. Any other may use a whole share at each.
+    fn divide(&self, usage: &[Usage<K>], least_secs: f64) -> Grant<K> {
+        let window = |&Usage { tenant, wanted, .. }: &Usage<K>| {
+            let account = &self.tenants[&tenant];
+            let share = self.share_of(account, weight(tenant), least_secs);
+            let part = if account.demand_secs() > share { account.part_for(wanted) } else { 1.0 };
+            (tenant, Cost::from_secs(share * part / account.markup()))
+        };
+        let others = Cost::from_secs(self.level_secs.min(least_secs));
+        Grant { windows: usage.iter().map(window).collect(), others, horizon: self.horizon.usual() }
+    }
+
+    /// What a tenant may have in flight through all batchers, at true costs.
+    fn share_of(&self, account: &Account, weight: f64, least_secs: f64) -> f64 {
+        let (fair, used) = (self.level_secs * weight, self.in_flight_for(account.true_secs()));
+        let share = match self.is_flooding(account) {
+            true => (fair * self.horizon.part_for_a_flood()).max(fair.min(least_secs)),
+            // Shares are fair over time, so a tenant that has been using less may have a burst.
+            false => fair + (fair - used).max(0.0) * BURST,
+        };
+        share.min(least_secs + used * SLOW_START)
+    }
+}
+
+impl<K: Copy> Usage<K> {
+    /// A report may come from a sidecar, which is not trusted.
+    fn bounded(&self) -> Usage<K> {
+        let [done, offered, wanted] =
+            [self.done, self.offered, self.wanted].map(|it| it.min(MAX_REPORTED_COST));
+        Usage { tenant: self.tenant, done, offered, wanted }
+    }
+}
+
+impl Account {
+    /// How many times its list price the tenant's work really costs.
+    fn markup(&self) -> f64 {
+        1.0 + self.surcharge_secs / self.priced_secs.max(Cost::from_micros(1).as_secs())
+    }
+
+    fn true_secs(&self) -> f64 {
+        self.priced_secs + self.surcharge_secs
+    }
+
+    fn demand_secs(&self) -> f64 {
+        self.wanted.as_secs() * self.markup()
+    }
+
+    /// The part of the tenant's share that goes to a batcher which wants this much.
+    fn part_for(&self, wanted: Cost) -> f64 {
+        (wanted.as_secs() / self.wanted.as_secs() + LEAST_PART / self.batchers as f64)
+            / (1.0 + LEAST_PART)
+    }
+}
+
+fn weight(tenant: impl Tenant) -> f64 {
+    if tenant.is_background() { BACKGROUND_WEIGHT } else { 1.0 }
+}
+
+/// The most that a tenant of weight one may have, if `budget` is divided fairly between these
+/// demands, each with its weight. Whatever nobody wants is added to the largest.
+fn fair_level(mut budget: f64, demands: impl Iterator<Item = (f64, f64)>) -> f64 {
+    let mut demands: Vec<_> = demands.filter(|it| it.0 > 0.0).collect();
+    demands.sort_by(|a, b| (a.0 / a.1).total_cmp(&(b.0 / b.1)));
+    let (mut weights, mut level) = (demands.iter().map(|it| it.1).sum::<f64>(), budget);
+    for (wanted, weight) in demands {
+        level = budget / weights;
+        if wanted >= level * weight {
+            break;
+        }
+        (budget, weights) = (budget - wanted, weights - weight);
+    }
+    level
+}

@@ -1,0 +1,288 @@
+//! An allocator and its flows together, in front of a model of a resource that serves in order.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use super::*;
+use crate::{Flow, Window};
+
+const STEP: Duration = Duration::from_millis(1);
+const REQUEST: Cost = Cost::from_micros(10);
+/// The resource finishes this many requests in a step, at list prices.
+const CAPACITY: usize = 100;
+/// Each batcher reports once in this many steps, at a moment of its own.
+const REPORT_STEPS: u32 = 2;
+const QUEUE: Queue = Queue {
+    age: Duration::ZERO,
+    service: Duration::ZERO,
+    target: Duration::from_millis(5),
+    least_window: Cost::from_micros(100),
+};
+const PLANNER: char = 'p';
+
+impl Tenant for char {
+    fn is_background(self) -> bool {
+        self == PLANNER
+    }
+}
+
+/// A tenant that offers `load` times the capacity through some batchers. Each of its requests
+/// costs `markup` times the list price.
+#[derive(Clone)]
+struct Source {
+    tenant: char,
+    batchers: Range<usize>,
+    load: f64,
+    markup: usize,
+}
+
+fn source(tenant: char, batchers: Range<usize>, load: f64) -> Source {
+    Source { tenant, batchers, load, markup: 1 }
+}
+
+/// One tenant at one batcher.
+#[derive(Default)]
+struct Sender {
+    /// Each request is represented by its markup.
+    flow: Flow<(), usize>,
+    /// The part of the next request that has arrived.
+    arrived: f64,
+    /// What the resource has finished. The batcher learns of it with its next grant.
+    finished: Cost,
+}
+
+#[derive(Default)]
+struct Model {
+    now: Time,
+    allocator: Allocator<usize, char>,
+    senders: BTreeMap<usize, BTreeMap<char, Sender>>,
+    /// When each request was sent, by which batcher and tenant, and its markup.
+    queue: VecDeque<(Time, usize, char, usize)>,
+    is_stalled: bool,
+    /// No request is finished sooner than this after it was sent.
+    latency: Duration,
+    /// The work that has been done on the first request in the queue.
+    begun: usize,
+    /// In the last run: each tenant's share of the capacity, its refusals, and the longest queue.
+    served: BTreeMap<char, f64>,
+    refused: BTreeMap<char, usize>,
+    longest: Duration,
+}
+
+impl Model {
+    fn run(&mut self, ms: u32, sources: &[Source]) -> &Model {
+        (self.served, self.refused, self.longest) = Default::default();
+        for _ in 0..ms {
+            self.now = self.now + STEP;
+            sources.iter().for_each(|source| self.offer(source));
+            self.serve(1.0 / f64::from(ms));
+            self.report();
+        }
+        self
+    }
+
+    fn offer(&mut self, &Source { tenant, ref batchers, load, markup }: &Source) {
+        for batcher in batchers.clone() {
+            let sender = self.senders.entry(batcher).or_default().entry(tenant).or_default();
+            let Sender { flow, arrived, .. } = sender;
+            flow.window.get_or_insert(Window { size: QUEUE.least_window, round_trip: STEP * 10 });
+            *arrived += load * CAPACITY as f64 / (batchers.len() * markup) as f64;
+            let mut refused = flow.shed(usize::MAX, self.now).len();
+            let mut send = |flow: &mut Flow<_, _>, markup| {
+                flow.on_sent(REQUEST);
+                self.queue.push_back((self.now, batcher, tenant, markup));
+            };
+            while let Some(markup) = flow.has_room().then(|| flow.release(())).flatten() {
+                send(flow, markup);
+            }
+            while *arrived >= 1.0 {
+                *arrived -= 1.0;
+                if flow.is_open() {
+                    send(flow, markup);
+                } else if flow.must_refuse((), self.now) {
+                    flow.on_refused(REQUEST);
+                    refused += 1;
+                } else {
+                    flow.hold((), REQUEST, markup, self.now);
+                }
+            }
+            *self.refused.entry(tenant).or_default() += refused;
+        }
+    }
+
+    fn serve(&mut self, weight: f64) {
+        let mut left = self.begun + if self.is_stalled { 0 } else { CAPACITY };
+        let is_due = |sent| self.now.since(sent) >= self.latency;
+        while let Some((_, batcher, tenant, markup)) =
+            self.queue.pop_front_if(|it| it.3 <= left && is_due(it.0))
+        {
+            left -= markup;
+            self.senders.entry(batcher).or_default().entry(tenant).or_default().finished += REQUEST;
+            self.allocator.surcharge(tenant, REQUEST * (markup - 1));
+            *self.served.entry(tenant).or_default() += markup as f64 / CAPACITY as f64 * weight;
+        }
+        self.begun = self.queue.front().map_or(0, |next| left.min(next.3 - 1));
+    }
+
+    fn report(&mut self) {
+        let (now, interval) = (self.now, STEP * REPORT_STEPS);
+        let age = self.queue.front().map_or(Duration::ZERO, |it| now.since(it.0));
+        self.longest = self.longest.max(age);
+        let is_due =
+            |batcher: usize| (batcher as u64 + now.0 / 1000).is_multiple_of(REPORT_STEPS.into());
+        for (&batcher, senders) in self.senders.iter_mut().filter(|it| is_due(*it.0)) {
+            let usage: Vec<_> =
+                senders.iter_mut().map(|(&tenant, it)| it.flow.report(tenant, interval)).collect();
+            let queue = Queue { age, service: self.latency, ..QUEUE };
+            let grant = self.allocator.on_report(batcher, &usage, queue, now);
+            for (sender, &(_, size)) in senders.values_mut().zip(&grant.windows) {
+                sender.flow.on_done(std::mem::take(&mut sender.finished));
+                sender.flow.window = Some(Window { size, round_trip: grant.horizon });
+            }
+        }
+    }
+
+    /// How long the resource would take over the tenant's work in its queue.
+    fn queued(&self, tenant: char) -> Duration {
+        let work: usize = self.queue.iter().filter(|it| it.2 == tenant).map(|it| it.3).sum();
+        STEP * work as u32 / CAPACITY as u32
+    }
+}
+
+#[track_caller]
+fn assert_near(actual: f64, expected: f64) {
+    assert!((actual / expected - 1.0).abs() < 0.15, "{actual} is not near {expected}");
+}
+
+#[test]
+fn a_lone_tenant_keeps_the_resource_busy_through_any_number_of_batchers() {
+    for batchers in [1, 3, 300] {
+        let (mut model, flood) = (Model::default(), [source('a', 0..batchers, 2.0)]);
+        model.run(2000, &flood);
+        let model = model.run(2000, &flood);
+        assert!(model.served[&'a'] > 0.99, "{batchers}: {:?}", model.served);
+        assert!(model.longest < STEP * 100, "{batchers}: {:?}", model.longest);
+    }
+}
+
+#[test]
+fn a_tenant_under_its_share_is_served_promptly_beside_a_flood_on_other_batchers() {
+    for markup in [1, 10] {
+        let (quiet, mut model) = (source('q', 0..1, 0.2), Model::default());
+        model.run(500, std::slice::from_ref(&quiet));
+        let both = [quiet, Source { markup, ..source('f', 1..30, 5.0) }];
+        assert_eq!(model.run(500, &both).refused[&'q'], 0);
+        let model = model.run(3000, &both);
+        assert_eq!(model.refused[&'q'], 0);
+        assert!(model.longest <= STEP * 20, "{markup}: {:?}", model.longest);
+        assert_near(model.served[&'q'], 0.2);
+        assert_near(model.served[&'f'], 0.8);
+    }
+}
+
+#[test]
+fn heavy_tenants_get_equal_shares_at_true_cost_through_any_number_of_batchers() {
+    for (batchers, markup) in [(3, 1), (300, 1), (3, 10)] {
+        let wide = Source { markup, ..source('b', 1..1 + batchers, 2.0) };
+        let (mut model, both) = (Model::default(), [source('a', 0..1, 1.0), wide]);
+        model.run(3000, &both);
+        let served = &model.run(2000, &both).served;
+        assert_near(served[&'a'], 0.5);
+        assert_near(served[&'b'], 0.5);
+    }
+}
+
+#[test]
+fn a_flood_gets_no_more_than_its_share_and_is_not_starved() {
+    for batchers in [3, 300] {
+        let both = [source('a', 0..1, 1.0), source('f', 1..1 + batchers, 4.0)];
+        let mut model = Model::default();
+        model.run(3000, &both);
+        let served = &model.run(2000, &both).served;
+        assert!(served[&'a'] > 0.45 && served[&'f'] > 0.15, "{served:?}");
+    }
+}
+
+#[test]
+fn background_work_gets_a_tenth_of_a_tenants_share_and_whatever_tenants_leave() {
+    for (load, share) in [(2.0, 0.1 / 1.1), (0.3, 0.7)] {
+        let both = [source('a', 0..3, load), source(PLANNER, 0..1, 1.0)];
+        let mut model = Model::default();
+        model.run(3000, &both);
+        assert_near(model.run(2000, &both).served[&PLANNER], share);
+        assert_eq!(model.allocator.sharing(), Sharing::Alone, "it is not a second tenant");
+    }
+}
+
+#[test]
+fn a_flood_starts_slowly() {
+    let (quiet, mut model) = (source('q', 0..1, 0.2), Model::default());
+    model.run(1000, std::slice::from_ref(&quiet));
+    let both = [quiet, source('f', 1..4, 50.0)];
+    let first = model.run(10, &both);
+    assert!(first.longest <= QUEUE.target, "{:?}", first.longest);
+    assert!(model.run(490, &both).served[&'f'] > 0.1, "it does start");
+}
+
+#[test]
+fn a_stall_bounds_what_is_sent_and_its_backlog_is_then_served_and_not_refused() {
+    let (load, mut model) = ([source('a', 0..3, 0.4), source('b', 0..1, 0.01)], Model::default());
+    model.run(1000, &load);
+    model.is_stalled = true;
+    assert_eq!(model.run(400, &load).refused[&'a'], 0);
+    assert!(model.queued('a') < STEP * 80, "160 ms were offered: {:?}", model.queued('a'));
+    model.is_stalled = false;
+    assert_eq!(model.run(1000, &load).refused[&'a'], 0);
+    assert!(model.run(500, &load).longest <= STEP);
+}
+
+#[test]
+fn a_long_stall_does_not_shrink_the_windows_for_good() {
+    let (load, mut model) = ([source('a', 0..3, 0.8), source('b', 0..1, 0.01)], Model::default());
+    model.run(1000, &load);
+    model.is_stalled = true;
+    model.run(10_000, &load);
+    model.is_stalled = false;
+    model.run(2000, &load);
+    let model = model.run(1000, &load);
+    assert_eq!(model.refused[&'a'], 0);
+    assert_near(model.served[&'a'], 0.8);
+}
+
+#[test]
+fn a_tenant_that_has_stopped_flooding_gets_all_that_it_asks_for_again() {
+    let (quiet, mut model) = (source('q', 0..1, 0.01), Model::default());
+    model.run(5000, &[source('a', 0..3, 10.0), quiet.clone()]);
+    assert_eq!(model.allocator.sharing(), Sharing::Flooded);
+    let load = [source('a', 0..3, 0.8), quiet];
+    model.run(2000, &load);
+    let model = model.run(1000, &load);
+    assert_eq!((model.refused[&'a'], model.allocator.sharing()), (0, Sharing::Shared));
+    assert!(model.served[&'a'] > 0.79, "{:?}", model.served);
+}
+
+#[test]
+fn a_delay_that_load_does_not_cause_gets_nobody_refused() {
+    let load = [source('a', 0..3, 0.04), source('b', 0..1, 0.001)];
+    let mut model = Model { latency: STEP * 40, ..Model::default() };
+    let model = model.run(30_000, &load);
+    assert_eq!(model.refused[&'a'], 0);
+    assert_near(model.served[&'a'], 0.04);
+}
+
+#[test]
+fn impossible_reports_do_no_lasting_harm() {
+    let extremes = [Cost::ZERO, Cost::MAX];
+    for bits in 0..8 {
+        let [done, offered, wanted] = [0, 1, 2].map(|bit| extremes[bits >> bit & 1]);
+        let (mut model, flood) = (Model::default(), [source('a', 0..3, 2.0)]);
+        for _ in 0..3 {
+            model.run(100, &flood);
+            let usage = ['a', 'a', 'z'].map(|tenant| Usage { tenant, done, offered, wanted });
+            model.allocator.on_report(1000, &usage, QUEUE, model.now);
+        }
+        model.run(5000, &flood);
+        let model = model.run(1000, &flood);
+        assert!(model.served[&'a'] > 0.95 && model.longest < STEP * 100, "{bits:03b}");
+    }
+}

@@ -1,0 +1,51 @@
+//! The timeouts of batchers and unbatchers.
+
+use std::time::Duration;
+
+use crate::Context;
+
+/// How long after a client's hello an unbatcher that hears no replica begins to ping them.
+pub(crate) fn unbatcher_first_ping(cx: &Context) -> Duration {
+    cx.patience() / 4
+}
+
+/// How often an unbatcher pings replicas while it hears none.
+pub(crate) fn unbatcher_ping_period(cx: &Context) -> Duration {
+    cx.patience() / 2
+}
+
+/// An unbatcher that has heard no replica for this long sends its clients away.
+pub(crate) fn unbatcher_cut_off(cx: &Context) -> Duration {
+    cx.patience() * 3 / 2
+}
+
+/// How soon a batcher asks a second node while it has no measurement. It never asks more acceptors
+/// sooner than this.
+pub(crate) fn early_hedge(cx: &Context) -> Duration {
+    cx.patience() / 25
+}
+
+/// The limit on how long a batcher expects a read to take, when it decides to ask a second node.
+pub(crate) fn late_hedge(cx: &Context) -> Duration {
+    cx.patience() / 2
+}
+
+/// How often a batcher looks at which shards are up, and whether their replicas are due a ping.
+pub(crate) fn shard_review_period(cx: &Context) -> Duration {
+    cx.patience() / 4
+}
+
+/// A proxy leader counts as being in use if it logged a batch this shortly before the batcher's last.
+pub(crate) fn proxy_use_memory(cx: &Context) -> Duration {
+    cx.patience()
+}
+
+/// How often a batcher looks for batches that must be sent again.
+pub(crate) fn batch_review_period(cx: &Context) -> Duration {
+    cx.patience() / 10
+}
+
+/// The shortest time between two moves of a batcher to other proxy leaders.
+pub(crate) fn proxy_move_gap(cx: &Context) -> Duration {
+    cx.patience()
+}

@@ -1,0 +1,107 @@
+//! The timeouts of leadership and elections.
+
+use std::time::Duration;
+
+use crate::Context;
+
+/// How long a probe that has a quorum still waits for the other acceptors.
+pub(crate) fn probe_settling(cx: &Context) -> Duration {
+    cx.patience() / 20
+}
+
+/// How long a standby keeps out of elections after a change of membership.
+pub(crate) fn hold_off_after_change(cx: &Context) -> Duration {
+    cx.patience() * 2
+}
+
+/// How often the leader moves the point to which the log is trimmed.
+pub(crate) fn trim_period(cx: &Context) -> Duration {
+    cx.patience() * 2
+}
+
+/// An idle leader fills a slot this often, which keeps log time moving.
+pub(crate) fn tick_period(cx: &Context) -> Duration {
+    cx.patience() / 2
+}
+
+/// The leader's unit for waiting on a slot or a campaign. It grows with the `strikes` that it has had.
+pub(crate) fn leader_step(strikes: u32, cx: &Context) -> Duration {
+    cx.patience() * (1 + strikes.min(10))
+}
+
+/// A leader takes no new ballot for a recovering acceptor until it has led for this long.
+pub(crate) fn term_settling(cx: &Context) -> Duration {
+    cx.patience() * 2
+}
+
+/// How long a node keeps out of elections after it has been deposed or has given up the lead.
+pub(crate) fn hold_off_after_losing(cx: &Context) -> Duration {
+    cx.patience()
+}
+
+/// The same after it has invited a standby to take over.
+pub(crate) fn hold_off_after_handover(cx: &Context) -> Duration {
+    cx.patience() * 5
+}
+
+/// The same after a campaign that the acceptors stopped answering.
+pub(crate) fn hold_off_after_silent_campaign(cx: &Context) -> Duration {
+    cx.patience() / 4
+}
+
+/// The same after a probe has shown that another node leads or is campaigning.
+pub(crate) fn hold_off_for_rival(cx: &Context) -> Duration {
+    cx.patience() / 5
+}
+
+/// The same after several of its terms have left holes, so that another node has a turn.
+pub(crate) fn hold_off_after_holes(cx: &Context) -> Duration {
+    cx.patience() * 3
+}
+
+/// How long a probe waits for a quorum, before any doubling.
+pub(crate) fn probe_wait(cx: &Context) -> Duration {
+    cx.patience() * 3
+}
+
+/// Leader nodes that start together campaign in order of rank, this far apart.
+pub(crate) fn startup_stagger(cx: &Context) -> Duration {
+    cx.patience() / 2
+}
+
+/// For how long after it last heard from the leader a standby still names it.
+pub(crate) fn leader_memory(cx: &Context) -> Duration {
+    cx.patience() * 2
+}
+
+/// A standby is quicker if the leader's delay is over three times its own, plus this.
+pub(crate) fn quicker_margin(cx: &Context) -> Duration {
+    cx.patience() / 10
+}
+
+/// How long a standby must be quicker before it leads. This is not stretched, since the leader's
+/// timeouts stretch with the very slowness that is in question.
+pub(crate) fn quicker_standby_wait(cx: &Context) -> Duration {
+    cx.settings.patience * 2
+}
+
+/// How long a standby must stall less than the leader before it leads.
+pub(crate) fn calmer_standby_wait(cx: &Context) -> Duration {
+    cx.patience() * 30
+}
+
+/// For how long a node that gave way still counts as being as slow as it was while it led. Leading may
+/// itself be what slowed it, and two such nodes would otherwise take turns.
+pub(crate) fn slow_leader_memory(cx: &Context) -> Duration {
+    cx.settings.patience * 600
+}
+
+/// How long a message from a later epoch keeps a node out of the elections of its own.
+pub(crate) fn abstention(cx: &Context) -> Duration {
+    cx.settings.patience * 10
+}
+
+/// How often a recovering acceptor asks the leaders for a new ballot.
+pub(crate) fn rejoin_request_period(cx: &Context) -> Duration {
+    cx.patience()
+}

@@ -1,0 +1,109 @@
+//! Worlds that judge service, and not only safety.
+//!
+//! The other worlds have infinitely fast machines, and ask for progress only once every fault has
+//! ended. Here each event loop, lane, link and disk has a [capacity](costs), and open-loop
+//! [frontends] keep up their load through the production client. Each seed first measures what its
+//! cluster can carry, and then holds it to one of the [`oracles`].
+//!
+//! The machines are 100 to 200 times slower than real ones, so that a seed takes a second or two.
+
+mod costs;
+mod faults;
+mod frontends;
+mod meter;
+mod oracles;
+mod traffic;
+mod trial;
+
+use std::sync::Arc;
+
+use gridlog_protocol::{Membership, Role, Settings, ShardId};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+pub use self::costs::{Costs, Links};
+use self::frontends::Offer;
+use self::meter::Meter;
+pub use self::meter::Resource;
+use self::oracles::Standard;
+pub use self::traffic::operate;
+use crate::oracle::Violation;
+use crate::scenario::{Scenario, enrol, pick, unstaffed};
+use crate::scripts::ScriptKind;
+use crate::world::Run;
+
+/// The tenant that usually has the cluster to itself, and one other.
+const TENANTS: usize = 2;
+
+/// What the parts of such a world share.
+#[derive(Default)]
+pub struct Service {
+    /// Work is free until the files have been created.
+    pub costs: Costs,
+    pub links: Links,
+    pub meter: Meter,
+    offers: [Offer; TENANTS],
+    /// The operator has created the files.
+    is_ready: bool,
+    /// The operator should move a range.
+    wants_move: bool,
+}
+
+/// Runs the world of finite capacity that `seed` stands for. With `trace`, it prints each phase.
+pub fn simulate_service(seed: u64, trace: bool) -> Result<Run, Violation> {
+    judge(seed, Standard::Promise, trace)
+}
+
+/// Runs the same world, and fails only if it collapses.
+pub fn simulate_collapse(seed: u64, trace: bool) -> Result<Run, Violation> {
+    judge(seed, Standard::NoCollapse, trace)
+}
+
+fn judge(seed: u64, standard: Standard, trace: bool) -> Result<Run, Violation> {
+    let oracles = [
+        oracles::recovery,
+        oracles::liveness,
+        oracles::fairness,
+        oracles::recovery,
+        oracles::overload,
+    ];
+    oracles[seed as usize % oracles.len()](seed, standard, trace)
+}
+
+/// Every role has a node to spare, so that any one node may fail.
+fn draw(slowdown: f64, rng: &mut SmallRng) -> Scenario {
+    let (shards, columns) = (pick(rng, [1, 1, 2]), pick(rng, [1, 1, 2]));
+    let mut first: Membership = unstaffed(shards, 2, false);
+    let mut hire = |count, roles: &[Role], shard| -> Vec<_> {
+        (0..count).map(|_| enrol(&mut first, roles, shard)).collect()
+    };
+    let columns = (0..columns).map(|_| hire(3, &[Role::Acceptor], None)).collect();
+    hire(2, &[Role::Leader], None);
+    hire(2, &[Role::Proxy], None);
+    let copies = pick(rng, [2, 3]);
+    (0..shards).for_each(|shard| _ = hire(copies, &[Role::Replica], Some(ShardId(shard))));
+    if rng.random() {
+        hire(2, &[Role::Batcher, Role::Unbatcher], None);
+    } else {
+        hire(2, &[Role::Batcher], None);
+        hire(2, &[Role::Unbatcher], None);
+    }
+    hire(rng.random_range(0..=1), &Role::OF_SIDECAR, None);
+    first.grid.columns = columns;
+    let settings = Settings { short_path: rng.random_bool(0.8), ..costs::settings(slowdown) };
+    let usual = Scenario::large(1, false);
+    let scripts = vec![ScriptKind::Operator];
+    Scenario {
+        first: Arc::new(first),
+        settings,
+        tiny_share: 0.0,
+        scripts,
+        judges_service: true,
+        ..usual
+    }
+}
+
+/// The streams of random numbers that one seed gives.
+fn rng_for(seed: u64, purpose: u64) -> SmallRng {
+    SmallRng::seed_from_u64(seed ^ purpose.wrapping_mul(0x9e37_79b9_7f4a_7c15))
+}

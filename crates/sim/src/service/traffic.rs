@@ -1,0 +1,122 @@
+//! The files of such a world, what frontends ask about them, and the operator who makes them.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures_util::future::{join_all, select};
+use gridlog_client::Reader;
+use gridlog_metadata::api::Op;
+use gridlog_planner::Writer;
+use gridlog_protocol::codec;
+use rand::Rng;
+use rand::rngs::SmallRng;
+
+use crate::oracle::{Verdict, require};
+use crate::scripts::Io;
+use crate::tree::Simulated;
+
+const VOLUMES: usize = 4;
+/// The files in a volume's directory `d`, which stay, and in `m`, which move between volumes.
+const FILES: usize = 40;
+/// One default page.
+const LONG_FILES: usize = 1000;
+/// The directories that large renames carry between two volumes, each with [`FILES`] files.
+const CARRIED: usize = 8;
+
+/// What a tenant sends.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Mix {
+    /// Like the main job, with a few default pages.
+    #[default]
+    Usual,
+    /// One request in twenty is for a default page.
+    LongPages,
+    /// Nearly half are renames between partitions.
+    Renames,
+    OnlyLongPages,
+    /// Each moves a directory to another volume, so its votes are far larger than its command.
+    OnlyLargeRenames,
+}
+
+impl Mix {
+    /// The next operation, encoded.
+    pub fn draw(self, rng: &mut SmallRng) -> Vec<u8> {
+        let (long_pages, renames) = match self {
+            Mix::Usual => (0.002, 0.01),
+            Mix::LongPages => (0.05, 0.01),
+            Mix::Renames => (0.002, 0.4),
+            Mix::OnlyLongPages => (1.0, 0.0),
+            Mix::OnlyLargeRenames => return rename("c", CARRIED, 4, rng),
+        };
+        let volume = rng.random_range(0..VOLUMES);
+        let (directory, file) = (&format!("/v{volume}/d"), rng.random_range(0..FILES));
+        let path = &format!("{directory}/{}", name(file));
+        let (size, [mode, owner], [if_version, token]) = (Some(file as u64), [None; 2], [None; 2]);
+        codec::encode(&match rng.random::<f64>() {
+            it if it < long_pages => Op::List { path: "/v0/long", after: None, limit: None },
+            it if it < long_pages + renames => return rename("m", 4 * FILES, volume, rng),
+            it if it < 0.75 => Op::Stat { path },
+            it if it < 0.78 => Op::List { path: directory, after: None, limit: None },
+            _ => Op::SetAttr { path, size, mode, owner, if_version, token },
+        })
+    }
+}
+
+/// Moves one of `count` entries between a volume and its neighbour, if it is on the right side.
+fn rename(directory: &str, count: usize, volume: usize, rng: &mut SmallRng) -> Vec<u8> {
+    let (entry, volume) = (name(rng.random_range(0..count)), volume ^ rng.random_range(0..2));
+    let [from, to] = &[volume, volume ^ 1].map(|it| format!("/v{it}/{directory}/{entry}"));
+    codec::encode(&Op::Rename { from, to, replace: false, token: None, to_token: None })
+}
+
+fn name(number: usize) -> String {
+    format!("{:016x}", (number as u64 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15))
+}
+
+/// Creates the files and splits a directory. It then runs the planner, and moves a range when asked.
+pub async fn operate(io: Io) -> Verdict {
+    let cluster = Simulated::new(io.clone());
+    let names =
+        |directory: String, count| (0..count).map(move |it| format!("{directory}/{}", name(it)));
+    let volumes = (0..VOLUMES + 2).map(|it| format!("/v{it}"));
+    let tops =
+        volumes.clone().flat_map(|it| ["c", "d", "m", "long"].map(|top| format!("{it}/{top}")));
+    let carried = names("/v4/c".into(), CARRIED);
+    let files = (0..VOLUMES).flat_map(|it| names(format!("/v{it}/d"), FILES));
+    let files =
+        files.chain((0..VOLUMES).step_by(2).flat_map(|it| names(format!("/v{it}/m"), 4 * FILES)));
+    let files = files.chain(carried.clone().flat_map(|it| names(it, FILES)));
+    let directories: [Vec<_>; 3] = [volumes.collect(), tops.collect(), carried.collect()];
+    for level in directories {
+        make(&cluster, &level, |path| Op::Mkdir { path, mode: None, owner: None }).await?;
+    }
+    let files: Vec<_> = files.chain(names("/v0/long".into(), LONG_FILES)).collect();
+    for some in files.chunks(500) {
+        make(&cluster, some, |path| Op::Create { path, size: None, mode: None, owner: None })
+            .await?;
+    }
+    let split = gridlog_planner::split_at(&cluster, "/v1/d", "8").await;
+    require!(Progress, split.is_ok(), "the first split failed: {split:?}");
+    io.env(|env| env.service().is_ready = true).await;
+    select(pin!(gridlog_planner::run(&cluster)), pin!(move_when_asked(&io, &cluster))).await;
+    Ok(())
+}
+
+async fn make(cluster: &Simulated, paths: &[String], op: fn(&str) -> Op<'_>) -> Verdict {
+    let write =
+        async |path: &String| cluster.write(op(path).route(), &codec::encode(&op(path))).await;
+    let outcomes = join_all(paths.iter().map(write)).await;
+    require!(Progress, outcomes.iter().all(Result::is_ok), "the files could not be created");
+    Ok(())
+}
+
+async fn move_when_asked(io: &Io, cluster: &Simulated) {
+    loop {
+        io.sleep(Duration::from_millis(100)).await;
+        if io.env(|env| env.service().wants_move).await
+            && gridlog_planner::split_at(cluster, "/v3/d", "8").await.is_ok()
+        {
+            io.env(|env| env.service().wants_move = false).await;
+        }
+    }
+}

@@ -1,0 +1,39 @@
+//! The simulator as a test, on machines of finite capacity.
+
+use std::thread;
+
+use gridlog_sim::{run_seeds, simulate_collapse};
+
+/// The oracles and the triggers that the seeds must reach between them.
+const REQUIRED: &[&str] = &[
+    "recovery_judged",
+    "liveness_judged",
+    "fairness_judged",
+    "overload_judged",
+    "trigger_pause",
+    "trigger_freeze_node",
+    "trigger_freeze_role",
+    "trigger_burst",
+    "trigger_flood",
+    "trigger_cut_link",
+    "trigger_restart",
+    "trigger_move",
+];
+
+#[test]
+fn no_trigger_flood_or_lasting_fault_makes_a_cluster_lose_most_of_its_load() {
+    let threads = thread::available_parallelism().map_or(1, usize::from);
+    let campaign = run_seeds(simulate_collapse, 0..200, threads, |_| {});
+    assert!(campaign.failed.is_empty(), "{campaign}");
+    let is_missed = |what: &&&str| campaign.reach.get(**what).is_none_or(|it| it.seeds == 0);
+    let missed: Vec<_> = REQUIRED.iter().filter(is_missed).collect();
+    assert!(missed.is_empty(), "no seed reached {missed:?}");
+}
+
+#[test]
+fn a_seed_with_finite_capacity_replays_exactly() {
+    for seed in 0..3 {
+        let elsewhere = thread::spawn(move || simulate_collapse(seed, false));
+        assert_eq!(simulate_collapse(seed, false), elsewhere.join().unwrap());
+    }
+}
