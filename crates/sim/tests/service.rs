@@ -10,6 +10,7 @@ const REQUIRED: &[&str] = &[
     "liveness_judged",
     "fairness_judged",
     "overload_judged",
+    "leaders_cut_off",
     "trigger_pause",
     "trigger_freeze_node",
     "trigger_freeze_role",

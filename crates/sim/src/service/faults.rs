@@ -11,7 +11,7 @@ use strum::VariantArray;
 use super::trial::{SECOND, Trial};
 use crate::agenda::Event;
 use crate::network::{Cut, CutEffect};
-use crate::node::Ending;
+use crate::node::{Ending, Node};
 use crate::oracle::{Verdict, require};
 use crate::scenario::pick;
 
@@ -118,6 +118,20 @@ impl Trial {
             2 => self.cut(&[node], &peers, false, CutEffect::Drop, never),
             3 => self.cut(&peers, &[node], false, CutEffect::Drop, never),
             _ => self.cut(&[node], &peers, true, CutEffect::Slow(Duration::from_millis(60)), never),
+        }
+    }
+
+    /// Cuts the node that leads off from every acceptor, for good, unless it is in the core. Chance
+    /// alone seldom draws this, since it needs one node, one role and one direction.
+    pub fn cut_off_leader(&mut self, core: &BTreeSet<NodeId>) {
+        let leads =
+            |node: &&Node| node.status().and_then(|it| it.leader).is_some_and(|it| it.leading);
+        let leader = self.world.nodes.values().find(leads).map(|node| node.id);
+        if let Some(leader) = leader.filter(|it| !core.contains(it)) {
+            let acceptors = self.all(Role::Acceptor);
+            self.trace(format!("lasting fault 1 at {leader}, towards {acceptors:?}"));
+            self.world.env.count("leaders_cut_off", 1);
+            self.cut(&[leader], &acceptors, true, CutEffect::Drop, Time::NEVER);
         }
     }
 

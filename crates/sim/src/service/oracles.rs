@@ -116,6 +116,9 @@ pub fn liveness(seed: u64, standard: Standard, trace: bool) -> Outcome {
     trial.offer(0, 0.5);
     trial.run(SECOND)?;
     (0..trial.rng.random_range(1..=3)).for_each(|_| trial.add_lasting_fault(&core));
+    if trial.rng.random() {
+        trial.cut_off_leader(&core);
+    }
     trial.run(GRACE)?;
     let elections = forced_elections(&trial);
     let seconds = [trial.replay_second()?, trial.replay_second()?];
