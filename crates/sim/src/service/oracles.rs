@@ -19,6 +19,9 @@ use crate::world::Run;
 const GRACE: Duration = Duration::from_secs(2);
 /// A second's requests are judged this long after it. Those unanswered by then count as failed.
 const STRAGGLERS: Duration = Duration::from_millis(500);
+/// A handover is counted when it is offered, and its election at most this much later. In between,
+/// [`forced_elections`] is one too low.
+const HANDOVER: Duration = Duration::from_millis(100);
 
 type Outcome = Result<Run, Violation>;
 
@@ -119,8 +122,10 @@ pub fn liveness(seed: u64, standard: Standard, trace: bool) -> Outcome {
     if trial.rng.random() {
         trial.cut_off_leader(&core);
     }
-    trial.run(GRACE)?;
-    let elections = forced_elections(&trial);
+    trial.run(GRACE - HANDOVER)?;
+    let earlier = forced_elections(&trial);
+    trial.run(HANDOVER)?;
+    let elections = forced_elections(&trial).max(earlier);
     let seconds = [trial.replay_second()?, trial.replay_second()?];
     trial.run(STRAGGLERS)?;
     for second in seconds {
