@@ -87,8 +87,10 @@ pub async fn operate(io: Io) -> Verdict {
         files.chain((0..VOLUMES).step_by(2).flat_map(|it| names(format!("/v{it}/m"), 4 * FILES)));
     let files = files.chain(carried.clone().flat_map(|it| names(it, FILES)));
     let directories: [Vec<_>; 3] = [volumes.collect(), tops.collect(), carried.collect()];
-    for level in directories {
-        make(&cluster, &level, |path| Op::Mkdir { path, mode: None, owner: None }).await?;
+    // The cluster may take longer to start than a request waits. Making a directory twice is harmless.
+    while make(&cluster, &directories[0], mkdir).await.is_err() {}
+    for level in &directories[1..] {
+        make(&cluster, level, mkdir).await?;
     }
     let files: Vec<_> = files.chain(names("/v0/long".into(), LONG_FILES)).collect();
     for some in files.chunks(500) {
@@ -102,11 +104,16 @@ pub async fn operate(io: Io) -> Verdict {
     Ok(())
 }
 
+fn mkdir(path: &str) -> Op<'_> {
+    Op::Mkdir { path, mode: None, owner: None }
+}
+
 async fn make(cluster: &Simulated, paths: &[String], op: fn(&str) -> Op<'_>) -> Verdict {
     let write =
         async |path: &String| cluster.write(op(path).route(), &codec::encode(&op(path))).await;
     let outcomes = join_all(paths.iter().map(write)).await;
-    require!(Progress, outcomes.iter().all(Result::is_ok), "the files could not be created");
+    let failure = outcomes.iter().find(|it| it.is_err());
+    require!(Progress, failure.is_none(), "the files could not be created: {failure:?}");
     Ok(())
 }
 
