@@ -21,7 +21,7 @@ mod host;
 mod leader;
 mod learner;
 mod pace;
-mod peers;
+pub mod peers;
 mod proxy;
 mod rendezvous;
 mod survey;

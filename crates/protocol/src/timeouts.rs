@@ -16,7 +16,7 @@ use gridlog_flow::Backoff;
 
 pub(crate) use self::batcher::*;
 pub(crate) use self::leader::*;
-pub(crate) use self::peers::*;
+pub use self::peers::*;
 pub(crate) use self::proxy::*;
 pub use self::replica::*;
 use crate::{Context, NodeId};
@@ -194,11 +194,6 @@ pub(crate) fn short_path_trial_period(cx: &Context) -> Duration {
     cx.patience()
 }
 
-/// How often a leader checks that it could still win an election.
-pub(crate) fn quorum_check_period(cx: &Context) -> Duration {
-    cx.patience() * 10
-}
-
 /// The queue that a resource aims for while it is overloaded and tenants share it.
 pub(crate) fn queue_target(cx: &Context) -> Duration {
     cx.patience() / 20
@@ -220,7 +215,7 @@ pub(crate) fn read_quorum_outage(cx: &Context) -> Duration {
 }
 
 /// A proxy leader that has logged nothing for this long has stalled, if a batch takes `latency`.
-pub(crate) fn proxy_stall(latency: Duration, cx: &Context) -> Duration {
+pub fn proxy_stall(latency: Duration, cx: &Context) -> Duration {
     cx.patience() / 2 + latency.min(cx.patience() * 5)
 }
 

@@ -26,6 +26,7 @@ use crate::migration::statistics::PartitionStatistics;
 use crate::migration::{Exporter, Importer, PendingImports};
 use crate::serving::budget::Budgets;
 use crate::serving::client_memory::TenantMemory;
+use crate::serving::links::Links;
 use crate::serving::load::LoadMeter;
 use crate::serving::log_check::LogCheck;
 use crate::serving::memory::MemoryReporter;
@@ -69,6 +70,7 @@ pub struct Replica {
     pub(crate) budgets: Budgets,
     pub(crate) state_hashes: StateHashes,
     pub(crate) submitter: Submitter,
+    pub(crate) links: Links,
     pub(crate) second_answers: SecondAnswers,
     pub(crate) tenants: TenantMemory,
     pub(crate) catch_up_source: CatchUpSource,
@@ -129,6 +131,7 @@ impl ReplicaRole for Replica {
             budgets: Budgets::default(),
             state_hashes: StateHashes::default(),
             submitter: Submitter::new(cx),
+            links: Links::new(cx),
             second_answers: SecondAnswers::default(),
             tenants: TenantMemory::default(),
             catch_up_source: CatchUpSource::default(),
@@ -185,7 +188,12 @@ impl ReplicaRole for Replica {
                 let read = Read { batcher: from, epoch, watermark, queries, hedging, arrived };
                 self.on_read(read, cx);
             }
-            ToReplica::ActiveProxies(active) => self.submitter.on_active_proxies(&active, cx),
+            ToReplica::Pong { sent, backlog, onward, active } => {
+                self.links.proxies.set_onward(from, onward);
+                self.links.proxies.on_pong(from, sent, backlog, cx);
+                active.into_iter().for_each(|active| self.links.active = active);
+            }
+            ToReplica::Echo { sent } => self.links.on_echo(from, sent, cx),
             ToReplica::Ping { sent, usage } => self.on_ping(from, sent, &usage, cx),
             ToReplica::StateHashes(state_hashes) if is_peer => {
                 self.state_hashes.on_theirs(from, state_hashes, self.shard, cx)
@@ -269,7 +277,7 @@ impl ReplicaRole for Replica {
     }
 
     fn on_link_down(&mut self, peer: NodeId, cx: &mut JobContext) {
-        self.submitter.on_link_down(peer, cx);
+        self.links.on_link_down(peer);
         self.importer.on_link_down(peer, cx);
         if self.catch_up.as_ref().is_some_and(|catch_up| catch_up.peer() == peer) {
             self.give_up_on_source(cx);
@@ -284,6 +292,8 @@ impl ReplicaRole for Replica {
         }
         self.follow_log(cx);
         self.sweep_reads(cx);
+        self.links.poll(cx);
+        self.submitter.poll(&mut self.links, cx);
         self.budgets.windows.poll(cx);
         self.state_hashes.poll(self.shard, cx);
         self.exporter.poll(cx);

@@ -42,7 +42,7 @@ fn framed(payload: &[u8]) -> Vec<u8> {
 }
 
 fn hello() -> Vec<u8> {
-    framed(&codec::encode(&Request::Hello { tag: Tag(1) }))
+    framed(&codec::encode(&Request::Hello { tag: Tag(1), unbatcher: None }))
 }
 
 fn welcomed(address: &str) -> Result<(TcpStream, Welcome)> {

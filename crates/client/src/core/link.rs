@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use gridlog_protocol::peers::OUT_OF_REACH;
 use gridlog_protocol::wire::frontend::{
     MAX_COMMAND_BYTES, MAX_REQUEST_FRAME_BYTES, Request, Welcome,
 };
@@ -45,6 +46,12 @@ pub struct Link {
     /// How long the last ping took, and how many in a row have been slow.
     pub(super) round_trip: Duration,
     pub(super) slow_pongs: u32,
+    /// The unbatcher that goes with this batcher.
+    pub(super) unbatcher: Option<NodeId>,
+    /// Since when the node has reported that the rest of the cluster is far from it.
+    pub(super) distant_since: Option<Time>,
+    /// When it last reported that some part is out of its reach.
+    pub(super) last_cut_off: Time,
 }
 
 /// Makes links.
@@ -76,6 +83,9 @@ impl Dialler {
             answered: now,
             round_trip: Duration::ZERO,
             slow_pongs: 0,
+            unbatcher: None,
+            distant_since: None,
+            last_cut_off: Time(0),
         };
         if let Some(principal) = self.acting_for {
             link.send(&Request::ActFor { principal });
@@ -135,7 +145,7 @@ impl Link {
     }
 
     pub(super) fn ping(&mut self, now: Time) {
-        self.send(&Request::Hello { tag: NO_TAG });
+        self.send(&Request::Hello { tag: NO_TAG, unbatcher: self.unbatcher });
         (self.pinged, self.awaits_pong) = (now, true);
     }
 
@@ -147,12 +157,21 @@ impl Link {
             // A sidecar is slow when its host is short of CPU, and TCP would only take more of that.
             let is_slow = self.round_trip > slow && !self.is_local;
             self.slow_pongs = if is_slow { self.slow_pongs + 1 } else { 0 };
+            self.distant_since =
+                (self.distance() > slow).then(|| self.distant_since.unwrap_or(now));
+            if self.distance() >= OUT_OF_REACH {
+                self.last_cut_off = now;
+            }
         }
     }
 
     /// Since when a ping has been out with nothing at all coming back.
     pub(super) fn silent_since(&self) -> Option<Time> {
         self.awaits_pong.then(|| self.pinged.max(self.heard))
+    }
+
+    pub(super) fn distance(&self) -> Duration {
+        self.welcome.map_or(Duration::ZERO, |welcome| welcome.distance_with_unbatcher)
     }
 
     pub(super) fn is_leaving(&self) -> bool {

@@ -207,7 +207,8 @@ impl Session {
         let demand = self.requests.demand();
         let moved = self.steering.poll(demand, &mut alarm);
         // A node that sends its clients away while their results are late is probably cut off.
-        let is_cut_off = moved == Some(Motive::Dismissed) && demand.overdue_since.is_some();
+        let is_cut_off = matches!(moved, Some(Motive::Dismissed | Motive::Distant))
+            && demand.overdue_since.is_some();
         if is_cut_off || moved.is_some_and(|motive| !motive.is_orderly()) {
             self.requests.resend_all();
         }

@@ -27,6 +27,7 @@ impl Pair {
             let address = view.membership.nodes[&node].address.clone();
             let mut link = dialler.dial(address, Some(node), now);
             link.is_local = view.sidecars.contains(&node);
+            link.unbatcher = Some(choice.unbatcher);
             link.ping(now);
             link
         };
@@ -49,6 +50,16 @@ impl Pair {
 
     pub fn round_trip(&self) -> Duration {
         self.links().map(|link| link.round_trip).max().unwrap_or_default()
+    }
+
+    /// Whether the node of `link` is the reason why the batcher reports a distance above `near`.
+    pub fn is_distant(&self, link: &Link, near: Duration) -> bool {
+        let own = self.batcher.welcome.map_or(Duration::ZERO, |welcome| welcome.distance);
+        if link.id() == self.batcher.id() {
+            own > near
+        } else {
+            self.batcher.distance() > near.max(own)
+        }
     }
 
     pub fn redirect(&self) -> Option<NodeId> {

@@ -23,6 +23,7 @@ use super::scout::{Doubt, Scout};
 
 // In multiples of the cluster's patience.
 const SILENCE: u32 = 2;
+const DISTANT: u32 = 3;
 const BUSY_PING: u32 = 10;
 const IDLE_PING: u32 = 100;
 const CALM_STAY: u32 = 200;
@@ -64,6 +65,8 @@ pub enum Motive {
     Starved,
     /// It has told us to go.
     Dismissed,
+    /// Its batcher reports a slow or cut link to some part of the cluster.
+    Distant,
     Slow,
     /// A pair that we rank higher may be back, or new.
     Homing,
@@ -94,6 +97,8 @@ pub struct Steering {
     silences: u32,
     /// Slowness is put up with until then, because other nodes were no better.
     resigned_until: Time,
+    /// How many candidates in a row have been no nearer to the cluster, and when to try the next.
+    no_nearer: (u32, Time),
     next_homing: Time,
 }
 
@@ -118,6 +123,7 @@ impl Steering {
             starvations: 0,
             silences: 0,
             resigned_until: Time(0),
+            no_nearer: (0, Time(0)),
             next_homing: Time::NEVER,
         }
     }
@@ -186,6 +192,9 @@ impl Steering {
         if self.scout.poll(doubt, &mut self.dialler, &mut self.rng, alarm) {
             self.failures = 0;
             self.reconsider_home(alarm.now);
+        }
+        if self.active.as_ref().is_none_or(|pair| pair.batcher.distant_since.is_none()) {
+            self.no_nearer = (0, Time(0));
         }
         self.ping(demand, alarm);
         if self.candidate.is_none() {
@@ -259,12 +268,19 @@ impl Steering {
             let first = demand.resend_after.mul_f64(1.0 + 3.0 * self.jitter);
             let limit = Backoff::unbounded(first).after(self.starvations);
             let loyalty = if self.is_at_sidecar() { SIDECAR_LOYALTY } else { 1 };
-            if alarm.due(since.max(self.adopted) + limit * loyalty) {
+            // While the batcher knows why results do not come, only a nearer one would do better.
+            if alarm.due(since.max(self.adopted).max(pair.batcher.last_cut_off) + limit * loyalty) {
                 return Some(Motive::Starved);
             }
         }
         if pair.is_unwilling() {
             return Some(Motive::Dismissed);
+        }
+        // When a shard fails, every batcher reports it, but those that are idle do so later.
+        if let Some(since) = pair.batcher.distant_since
+            && alarm.due(self.no_nearer.1.max(since + self.patience * DISTANT))
+        {
+            return Some(Motive::Distant);
         }
         if pair.any(|link| link.slow_pongs >= SLOW_PONGS) && alarm.now >= self.resigned_until {
             return Some(Motive::Slow);
@@ -294,14 +310,15 @@ impl Steering {
         // A fresh connection can cure silence, but nothing else.
         let is_same = self.active.as_ref().is_some_and(|pair| pair.choice == choice);
         let is_pointless = (is_same && motive != Motive::Silent)
-            || (view.membership.plain && motive >= Motive::Slow);
+            || (view.membership.plain && motive >= Motive::Distant);
         if is_pointless {
             self.give_up(motive, alarm.now);
             alarm.due(alarm.now + self.pause(demand).max(self.patience));
             return;
         }
-        if let Some(pair) = self.active.as_mut().filter(|_| motive == Motive::Slow) {
-            // The slow spell may have been this machine's own, so the two pairs race afresh.
+        let is_race = matches!(motive, Motive::Dismissed | Motive::Distant | Motive::Slow);
+        if let Some(pair) = self.active.as_mut().filter(|_| is_race) {
+            // The trouble may be over, or this machine's own, so the two pairs race afresh.
             pair.links_mut().filter(|link| !link.awaits_pong).for_each(|link| link.ping(alarm.now));
         }
         self.candidate = Some((Pair::dial(choice, &view, &mut self.dialler, alarm.now), motive));
@@ -310,13 +327,14 @@ impl Steering {
 
     fn blame_active(&mut self, motive: Motive, view: &View, alarm: &mut Alarm) {
         let Some(pair) = &self.active else { return };
-        let (now, silence) = (alarm.now, self.silence());
+        let (now, silence, slow) = (alarm.now, self.silence(), self.slow());
         match motive {
             Motive::Silent => self.chooser.blame(pair, now, |link| {
                 link.silent_since().is_some_and(|since| now.since(since) >= silence)
             }),
             // Either node may be the one that is cut off. If no other pair answers, try each half.
             Motive::Starved if self.failures == 0 => self.chooser.blame(pair, now, |_| true),
+            Motive::Distant => self.chooser.blame(pair, now, |link| pair.is_distant(link, slow)),
             Motive::Dismissed => self.chooser.blame(pair, now, Link::is_leaving),
             Motive::Slow => self.chooser.blame(pair, now, |link| link.slow_pongs >= SLOW_PONGS),
             Motive::Homing => self.chooser.forgive(pair.choice, view),
@@ -344,7 +362,10 @@ impl Steering {
             return None;
         }
         let is_broken = pair.any(|link| link.is_broken);
-        if is_broken || pair.any(|link| link.welcome.is_none()) {
+        // When the whole cluster comes back, the candidate's welcome is merely the more recent.
+        let is_unconfirmed = matches!(motive, Motive::Dismissed | Motive::Distant)
+            && self.active.as_ref().is_some_and(|active| active.batcher.awaits_pong);
+        if is_broken || is_unconfirmed || pair.any(|link| link.welcome.is_none()) {
             if !is_broken && !alarm.due(pair.batcher.opened + self.dial_timeout()) {
                 self.candidate = Some((pair, dialled_for));
                 return None;
@@ -360,7 +381,8 @@ impl Steering {
             return Some(motive);
         }
         self.redirect = pair.redirect();
-        self.chooser.blame(&pair, now, Link::is_leaving);
+        let slow = self.slow();
+        self.chooser.blame(&pair, now, |link| link.is_leaving() || pair.is_distant(link, slow));
         if pair.any(Link::is_leaving) {
             // When others say the same, the trouble is the whole cluster's, and hurry adds to it.
             self.failures = self.failures.max(QUICK_FAILURES);
@@ -371,11 +393,15 @@ impl Steering {
 
     fn is_improvement(&self, candidate: &Pair, motive: Motive) -> bool {
         let present = self.active.as_ref().map(Pair::round_trip).unwrap_or_default();
+        let distance = self.active.as_ref().map(|it| it.batcher.distance()).unwrap_or_default();
+        let is_much_further = |one: Duration, other: Duration| one > self.slow().max(other * 2);
         // A candidate's first round trip includes connecting, so it counts about double.
         match motive {
             Motive::Lost | Motive::Silent => true,
             _ if candidate.is_unwilling() => false,
             Motive::Starved | Motive::Dismissed => true,
+            Motive::Distant => is_much_further(distance, candidate.batcher.distance()),
+            _ if is_much_further(candidate.batcher.distance(), distance) => false,
             Motive::Slow => {
                 let has_lost =
                     |link: &Link| link.awaits_pong && link.pinged <= candidate.batcher.opened;
@@ -389,6 +415,12 @@ impl Steering {
     fn give_up(&mut self, motive: Motive, now: Time) {
         match motive {
             Motive::Homing => self.settle(now),
+            Motive::Distant => {
+                let backoff =
+                    Backoff { first: self.patience / 4, longest: self.patience * IDLE_PING };
+                let (tries, pause) = (self.no_nearer.0, backoff.after(self.no_nearer.0));
+                self.no_nearer = (tries.saturating_add(1), now + pause.mul_f64(self.jitter));
+            }
             Motive::Slow => self.resign(now),
             _ => (self.failures, self.failed) = (self.failures.saturating_add(1), now),
         }

@@ -135,6 +135,48 @@ fn it_leaves_a_slow_node() {
 }
 
 #[test]
+fn it_leaves_a_node_that_is_far_from_the_rest_of_the_cluster() {
+    assert!(worst_stall_ms(Health::Distant(40)) < 100);
+}
+
+#[test]
+fn it_finds_the_one_near_batcher_and_unbatcher_among_many() {
+    let layout = Layout { batchers: Some(4), unbatchers: Some(4), ..Layout::default() };
+    for (index, mut world) in worlds(layout).enumerate() {
+        let nth = |role, n: usize| world.membership.with_role(role).nth(n % 4).unwrap();
+        let near = (nth(Role::Batcher, index), nth(Role::Unbatcher, index / 4));
+        world.set_all(Health::Distant(40));
+        world.health.extend([(near.0, Health::Well), (near.1, Health::Well)]);
+        world.read_for(2000);
+        assert_eq!(world.session.attachment(), Some(near));
+    }
+}
+
+#[test]
+fn it_stays_and_seldom_calls_others_when_every_batcher_is_as_far_away() {
+    let mut world = World::new();
+    let before = world.session.attachment();
+    world.set_all(Health::Distant(40));
+    world.read_for(30_000);
+    let dials = world.dials;
+    world.read_for(60_000);
+    assert_eq!(world.session.attachment(), before);
+    assert!(world.dials - dials <= 24, "{} calls", world.dials - dials);
+}
+
+#[test]
+fn it_does_not_leave_on_the_strength_of_a_dismissal_that_is_out_of_date() {
+    for mut world in worlds(Layout::default()) {
+        let before = world.session.attachment();
+        world.set_all(Health::Leaving);
+        world.read_for(3000);
+        world.set_all(Health::Well);
+        world.read_for(3000);
+        assert_eq!(world.session.attachment(), before);
+    }
+}
+
+#[test]
 fn it_stays_with_a_silent_batcher_for_as_long_as_results_keep_coming() {
     for mut world in worlds(Layout::default()) {
         world.read_for(1_500);

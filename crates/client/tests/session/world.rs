@@ -29,6 +29,8 @@ pub enum Health {
     CutOff,
     Leaving,
     Slow(u64),
+    /// It answers pings at once, but its links to the rest of the cluster take this many milliseconds.
+    Distant(u64),
 }
 
 /// What becomes of a read or a write.
@@ -53,6 +55,8 @@ pub struct Attempt {
 struct Conn {
     node: NodeId,
     results_to: Option<LinkId>,
+    /// The one that its last hello named.
+    unbatcher: Option<NodeId>,
     /// When the node will have read all that has been sent on it.
     read_at_us: u64,
 }
@@ -242,7 +246,12 @@ impl World {
             let found = self.membership.nodes.iter().find(|(_, node)| node.address == address);
             let node = found.map_or(NodeId(0), |(&id, _)| id);
             let is_new = !self.conns.contains_key(&link);
-            self.conns.entry(link).or_insert(Conn { node, results_to: None, read_at_us: 0 });
+            self.conns.entry(link).or_insert(Conn {
+                node,
+                results_to: None,
+                unbatcher: None,
+                read_at_us: 0,
+            });
             self.dials += usize::from(is_new);
             self.session.links().find(|it| it.id() == link).unwrap().advance(output.len());
             let mut bytes = &output[..];
@@ -269,7 +278,8 @@ impl World {
         let conn = self.conns.get_mut(&link).unwrap();
         conn.read_at_us = conn.read_at_us.max(at_ms * 1000) + self.reading_us;
         match request {
-            Request::Hello { tag } => {
+            Request::Hello { tag, unbatcher } => {
+                conn.unbatcher = unbatcher;
                 self.pings += 1;
                 self.welcome(link, tag);
             }
@@ -343,13 +353,19 @@ impl World {
     }
 
     fn welcome(&mut self, link: LinkId, tag: Tag) {
-        let node = self.conns[&link].node;
+        let Conn { node, unbatcher, .. } = self.conns[&link];
+        let distance = |node| match self.health_of(node) {
+            Health::Distant(ms) => Duration::from_millis(ms),
+            _ => Duration::ZERO,
+        };
         let welcome = Welcome {
             node,
             conn: ConnId(link.0),
             epoch: self.membership.epoch,
             redirect: self.redirect.filter(|&target| target != node),
             leave: self.health_of(node) == Health::Leaving,
+            distance: distance(node),
+            distance_with_unbatcher: distance(node).max(distance(unbatcher.unwrap_or(node))),
         };
         self.respond(link, &Response::Welcome { tag, welcome }, 1 + self.unread_ms(link));
     }
@@ -369,7 +385,9 @@ impl World {
             |link| self.conns.get(&link).map_or(Health::Dead, |conn| self.health_of(conn.node));
         match (health(batcher), health(unbatcher)) {
             (Health::CutOff, _) | (_, Health::CutOff | Health::Dead) => {}
-            (Health::Slow(delay), _) => self.respond(unbatcher, response, ms + delay),
+            (Health::Slow(delay) | Health::Distant(delay), _) | (_, Health::Distant(delay)) => {
+                self.respond(unbatcher, response, ms + delay)
+            }
             _ => self.respond(unbatcher, response, ms),
         }
     }

@@ -16,6 +16,8 @@ mod watches;
 mod wide_transactions;
 mod writes;
 
+use std::time::Duration;
+
 use foldhash::HashMap;
 use gridlog_flow::{Bucket, Shares};
 
@@ -119,7 +121,7 @@ impl Batcher {
             clients: HashMap::default(),
             unbatchers: Shares::default(),
             writes: Writes::new(cx),
-            reads: Reads::default(),
+            reads: Reads::new(cx),
             shards: Shards::new(cx),
             admission: Admission::default(),
             next_shedding: cx.now,
@@ -178,20 +180,24 @@ impl Batcher {
                     cx,
                 );
             }
+            ToBatcher::Echo { sent } => {
+                self.reads.acceptors.on_pong(from, sent, Duration::ZERO, cx)
+            }
             ToBatcher::Answered { ticket } => self.reads.hedges.on_answered(from, ticket, cx),
             ToBatcher::Returned { queries } => {
                 cx.note(Note::ReadsReturned);
                 self.reads.start_over(&queries, &mut self.shards, cx);
             }
-            ToBatcher::Pong { role: Role::Proxy, sent, backlog, grant, .. } => {
+            ToBatcher::Pong { role: Role::Proxy, sent, backlog, onward, grant, .. } => {
+                self.writes.proxies.set_onward(from, onward);
                 self.writes.proxies.on_pong(from, sent, backlog, cx);
                 self.admission.on_grant(Resource::Log, from, grant);
                 let transit = self.writes.proxies.round_trip();
                 self.admission.obey(Resource::Log, self.writes.proxies_in_use(cx), transit);
             }
-            ToBatcher::Pong { sent, backlog, over_budget, unreachable, grant, .. } => {
-                let is_cut_off = unreachable.iter().any(|it| self.unbatchers.contains(*it));
-                let pong = Pong { sent, backlog, is_cut_off, grant };
+            ToBatcher::Pong { sent, backlog, over_budget, onward, distant, grant, .. } => {
+                self.shards.on_distances(from, onward, distant, &self.unbatchers, cx);
+                let pong = Pong { sent, backlog, grant };
                 let log_latency = self.writes.latency;
                 self.shards.on_pong(from, pong, log_latency, &mut self.admission, cx);
                 self.over_budget.on_report(from, over_budget, cx);
@@ -247,6 +253,12 @@ impl Batcher {
     pub fn status(&self, status: &mut Status, cx: &Context) {
         status.lateness.extend(self.writes.proxies.lateness(cx));
         status.lateness.extend(self.shards.lateness(cx).filter(|&(node, _)| node != cx.me));
+    }
+
+    /// Its distance from the furthest part of the cluster that a client of `unbatcher` needs.
+    pub fn distance(&self, unbatcher: Option<NodeId>, cx: &Context) -> Duration {
+        let log = self.writes.proxies.nearest(cx).max(self.reads.acceptors.to_read_quorum(cx));
+        log.max(self.shards.distance(unbatcher, cx))
     }
 
     /// Whether its clients would be better off at another batcher.

@@ -15,18 +15,20 @@ use super::hedges::{self, Hedges};
 use super::shards::Shards;
 use super::waiting::{Addressee, Waiting};
 use crate::pace::Pace;
+use crate::peers::Pool;
 use crate::timeouts::{self, read_quorum_outage};
 use crate::wire::message::{Hedging, Message, ToAcceptor};
 use crate::wire::value::Query;
-use crate::{Context, NodeId, Note, ShardId, Slot, Stage, Ticket, Time, codec};
+use crate::{Context, NodeId, Note, Role, ShardId, Slot, Stage, Ticket, Time, codec};
 
 const MAX_ROUNDS: usize = 8;
 const MAX_WAITING_BYTES: usize = 8 << 20;
 /// One round in this many asks every acceptor, to find out which are quickest now.
 const ROUNDS_PER_RACE: u32 = 256;
 
-#[derive(Default)]
 pub(super) struct Reads {
+    /// They are pinged only to know their distance, which must be known while there are no reads too.
+    pub acceptors: Pool,
     waiting: Waiting,
     rounds: VecDeque<Round>,
     /// The size of the rounds' queries.
@@ -52,6 +54,22 @@ struct Round {
 }
 
 impl Reads {
+    pub fn new(cx: &Context) -> Reads {
+        Reads {
+            acceptors: Pool::of_acceptors(Role::Batcher, cx),
+            waiting: Waiting::default(),
+            rounds: VecDeque::new(),
+            in_rounds_bytes: 0,
+            hedges: Hedges::default(),
+            pace: Pace::default(),
+            quickest: Vec::new(),
+            last_round_took: Duration::ZERO,
+            rounds_begun: 0,
+            hedge_at: Time::default(),
+            is_stuck: false,
+        }
+    }
+
     #[inline]
     pub fn has_room(&self) -> bool {
         self.waiting.size_bytes() + self.in_rounds_bytes < MAX_WAITING_BYTES
@@ -82,6 +100,7 @@ impl Reads {
 
     pub fn on_membership(&mut self, shards: &mut Shards, cx: &Context) {
         self.quickest.clear();
+        self.acceptors = Pool::of_acceptors(Role::Batcher, cx);
         // Their watermarks are of the last epoch, and a copy would claim them for this one.
         (self.hedges, self.in_rounds_bytes) = (Hedges::default(), 0);
         let begun = std::mem::take(&mut self.rounds).into_iter().flat_map(|round| round.queries);
@@ -137,6 +156,7 @@ impl Reads {
     }
 
     pub fn poll(&mut self, shards: &Shards, cx: &mut Context) {
+        self.acceptors.poll(cx, |sent| Message::AskEcho { asker: Role::Batcher, sent });
         let has_room = self.rounds.len() < MAX_ROUNDS;
         // Watermarks from an epoch that has ended would only be sent back.
         let is_current = !cx.has_heard_of_later_epoch();

@@ -1,7 +1,9 @@
 //! A batcher's view of the replicas: which shards are up, and which replica of each to use.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use gridlog_flow::Shares;
 use smallvec::SmallVec;
 
 use super::admission::{Admission, Resource};
@@ -32,6 +34,8 @@ pub(super) struct Shards {
 
 struct Shard {
     replicas: Pool,
+    /// What each replica has last reported.
+    distances: BTreeMap<NodeId, Distances>,
     /// As of the last ping or pong.
     is_up: bool,
     asked_for: bool,
@@ -43,9 +47,34 @@ struct Shard {
 pub(super) struct Pong {
     pub sent: Time,
     pub backlog: Duration,
-    /// Whether the replica cannot reach an unbatcher that this batcher's clients use.
-    pub is_cut_off: bool,
     pub grant: Grant,
+}
+
+/// A replica's distances from the nodes that it needs.
+struct Distances {
+    /// From the proxies that send it the log.
+    log: Duration,
+    /// From the unbatchers that are not near it.
+    unbatchers: Vec<(NodeId, Duration)>,
+}
+
+impl Distances {
+    /// For the clients of the unbatchers that are `is_used`.
+    fn onward(&self, is_used: impl Fn(NodeId) -> bool) -> Duration {
+        let used = self.unbatchers.iter().filter(|&&(node, _)| is_used(node));
+        used.map(|&(_, distance)| distance).fold(self.log, Duration::max)
+    }
+}
+
+impl Shard {
+    fn new(replicas: Pool) -> Shard {
+        let distances = BTreeMap::new();
+        Shard { replicas, distances, is_up: true, asked_for: false, is_pressed: false }
+    }
+
+    fn review(&mut self, cx: &Context) {
+        self.is_up = !self.replicas.is_down(cx);
+    }
 }
 
 impl Shards {
@@ -58,7 +87,7 @@ impl Shards {
         for (id, replicas) in in_use {
             let replicas = Pool::new(replicas, links, cx);
             shards.resize_with(usize::from(id.0), || None);
-            shards.push(Some(Shard { replicas, is_up: true, asked_for: false, is_pressed: false }));
+            shards.push(Some(Shard::new(replicas)));
         }
         let homes = Box::new([None; CACHED_PARTITIONS]);
         let with_replicas = cx.membership.with_role(Role::Replica).chain([cx.me]);
@@ -137,24 +166,50 @@ impl Shards {
         self.shards.iter().flatten().all(|shard| shard.replicas.is_down(cx))
     }
 
+    /// The distance to the furthest shard for a client of `unbatcher`, by way of its nearest replica.
+    pub fn distance(&self, unbatcher: Option<NodeId>, cx: &Context) -> Duration {
+        let to_shard = |Shard { replicas, distances, .. }: &Shard| {
+            let onward =
+                |node| distances.get(&node).map(|it| it.onward(|it| Some(it) == unbatcher));
+            let links = replicas.links(cx);
+            links.map(|(node, link)| link + onward(node).unwrap_or_default()).min()
+        };
+        self.shards.iter().flatten().filter_map(to_shard).max().unwrap_or_default()
+    }
+
+    /// Takes a replica's distances from the `log` and from its distant `unbatchers`. One batch holds
+    /// the requests of all clients, so a replica is avoided if it is far from any unbatcher `in_use`.
+    pub fn on_distances(
+        &mut self,
+        from: NodeId,
+        log: Duration,
+        unbatchers: Vec<(NodeId, Duration)>,
+        in_use: &Shares<NodeId>,
+        cx: &Context,
+    ) {
+        let id = cx.membership.nodes.get(&from).and_then(|it| it.shard);
+        let Some(shard) = id.and_then(|id| self.get(id)) else { return };
+        let distances = Distances { log, unbatchers };
+        shard.replicas.set_onward(from, distances.onward(|it| in_use.contains(it)));
+        shard.distances.insert(from, distances);
+    }
+
     /// Takes a replica's pong, and tells `admission` what its shard has finished and what it grants.
     ///
     /// Writes reach a replica only after `log_latency`, so its backlog says nothing of the latest ones.
     pub fn on_pong(
         &mut self,
         from: NodeId,
-        Pong { sent, backlog, is_cut_off, grant }: Pong,
+        Pong { sent, backlog, grant }: Pong,
         log_latency: Duration,
         admission: &mut Admission,
         cx: &mut Context,
     ) {
         let Some(id) = cx.membership.nodes.get(&from).and_then(|it| it.shard) else { return };
-        let Some(Shard { replicas, is_up, .. }) = self.get(id) else { return };
-        replicas.on_pong(from, sent, backlog, cx);
-        if is_cut_off {
-            replicas.avoid(from);
-        }
-        *is_up = !replicas.is_down(cx);
+        let Some(shard) = self.get(id) else { return };
+        shard.replicas.on_pong(from, sent, backlog, cx);
+        shard.review(cx);
+        let replicas = &shard.replicas;
         admission.on_grant(Resource::Shard(id), from, grant);
         admission.on_reads_done(id, from, sent.before(backlog));
         admission.on_writes_done(id, replicas.finished_before(cx).before(log_latency));
@@ -182,7 +237,7 @@ impl Shards {
             shard.replicas.poll(cx, |sent| {
                 Message::Replica(ToReplica::Ping { sent, usage: admission.report(resource, sent) })
             });
-            shard.is_up = !shard.replicas.is_down(cx);
+            shard.review(cx);
             // Reads that are stuck at one replica must not keep their tenants from using the others.
             shard.replicas.unfit(cx).for_each(|it| admission.on_reads_done(id, it, Time::NEVER));
             if !shard.is_up {

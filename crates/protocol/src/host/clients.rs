@@ -7,7 +7,7 @@ use crate::batcher::Sender;
 use crate::codec::{self, Malformed};
 use crate::wire::frontend::{Admin, Refusal, Request, Response, Welcome};
 use crate::wire::status::ProcessStatus;
-use crate::{ConnId, Cost, Effect, Note, Principal, Route, Tag, price};
+use crate::{ConnId, Cost, Effect, NodeId, Note, Principal, Route, Tag, price};
 
 /// What came of handing over some of a connection's requests.
 #[derive(Debug)]
@@ -120,7 +120,7 @@ impl<R: ReplicaRole> Host<R> {
     fn serve(&mut self, sender: &mut Sender, request: Request<'_>, encoded: &[u8]) {
         let conn = sender.conn;
         match (request, &mut self.batcher) {
-            (Request::Hello { tag }, _) => self.welcome(conn, tag),
+            (Request::Hello { tag, unbatcher }, _) => self.welcome(conn, tag, unbatcher),
             (Request::Admin { tag, order }, _) => self.on_admin(conn, tag, order),
             (Request::Membership { tag }, _) => {
                 let membership = self.cx.membership.clone();
@@ -144,16 +144,19 @@ impl<R: ReplicaRole> Host<R> {
         }
     }
 
-    pub(super) fn welcome(&mut self, conn: ConnId, tag: Tag) {
+    pub(super) fn welcome(&mut self, conn: ConnId, tag: Tag, unbatcher: Option<NodeId>) {
         let (cut_off, cx) = (self.is_cut_off(), &mut self.cx);
         self.unbatcher.iter_mut().for_each(|unbatcher| unbatcher.on_hello(cx));
         let leader = self.leader.as_ref().and_then(|leader| leader.leader(cx));
+        let distance = |by| self.batcher.as_ref().map(|it| it.distance(by, cx)).unwrap_or_default();
         let welcome = Welcome {
             node: cx.me,
             conn,
             epoch: cx.membership.epoch,
             redirect: leader.filter(|&leader| cx.membership.plain && leader != cx.me),
             leave: cut_off || self.draining_since.is_some(),
+            distance: distance(None),
+            distance_with_unbatcher: distance(unbatcher),
         };
         cx.answer(conn, &Response::Welcome { tag, welcome });
     }

@@ -21,7 +21,7 @@ use crate::leader::Leader;
 use crate::proxy::Proxy;
 
 use crate::unbatcher::{self, Duplicates, Unbatcher};
-use crate::wire::message::{Envelope, Found, Message, ToBatcher, ToReplica};
+use crate::wire::message::{Envelope, Found, Message, ToBatcher, ToLeader, ToProxy, ToReplica};
 use crate::wire::status::Status;
 use crate::{
     ConnId, Context, Effect, Epoch, Member, Membership, NodeId, Note, Role, Tag, Time, timeouts,
@@ -176,8 +176,8 @@ impl<R: ReplicaRole> Host<R> {
             Message::AskReceipt(receipt) => {
                 cx.send(from, Message::Replica(ToReplica::Receipt(receipt)))
             }
+            Message::AskEcho { asker, sent } => cx.send(from, echo(asker, sent)?),
             Message::Found(asker, found) => self.on_found(from, asker, found)?,
-
             Message::Membership(_) | Message::Hello | Message::Log(_) => {}
         }
         Some(())
@@ -308,7 +308,7 @@ impl<R: ReplicaRole> Host<R> {
         }
         self.proxy.iter_mut().for_each(Proxy::drain);
         for conn in self.clients.keys().copied().collect::<Vec<_>>() {
-            self.welcome(conn, Tag::UNASKED);
+            self.welcome(conn, Tag::UNASKED, None);
         }
     }
 
@@ -321,5 +321,15 @@ impl<R: ReplicaRole> Host<R> {
             .is_some_and(|since| self.cx.now.since(since) > timeouts::least_drain(&self.cx))
             && self.proxy.as_ref().is_none_or(Proxy::is_idle)
             && (!serves_clients || self.clients.is_empty())
+    }
+}
+
+fn echo(asker: Role, sent: Time) -> Option<Message> {
+    match asker {
+        Role::Batcher => Some(Message::Batcher(ToBatcher::Echo { sent })),
+        Role::Proxy => Some(Message::Proxy(ToProxy::Echo { sent })),
+        Role::Replica => Some(Message::Replica(ToReplica::Echo { sent })),
+        Role::Leader => Some(Message::Leader(ToLeader::Echo { sent })),
+        Role::Acceptor | Role::Unbatcher | Role::Sidecar => None,
     }
 }

@@ -8,8 +8,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::reach::Reaches;
 use crate::peers::Pool;
-use crate::timeouts::ACTIVE_PROXIES;
+use crate::timeouts::{self, ACTIVE_PROXIES};
 use crate::wire::message::{Message, ToProxy};
 use crate::{Context, NodeId, Note, Role, Time};
 
@@ -38,7 +39,7 @@ impl ActiveProxies {
         !self.active.is_empty() && !self.active.contains(&proxy)
     }
 
-    pub fn poll(&mut self, proxies: &Pool, cx: &mut Context) {
+    pub fn poll(&mut self, proxies: &Pool, reaches: &Reaches, cx: &mut Context) {
         if !proxies.spans_hosts()
             || !cx.every(&mut self.next_review, ACTIVE_PROXIES.period(cx.settings.patience))
         {
@@ -49,7 +50,9 @@ impl ActiveProxies {
         if cx.membership.with_role(Role::Batcher).all(|batcher| all.contains(&batcher)) {
             return;
         }
-        let judged = all.iter().filter_map(|&id| Some((proxies.usual_delay(id, cx)?, id)));
+        let repairs = |id| timeouts::repair_delay(cx) * reaches.falls_short(id, cx).into();
+        let judged =
+            all.iter().filter_map(|&id| Some((proxies.usual_delay(id, cx)? + repairs(id), id)));
         let active = self.choose(judged.collect(), cx);
         cx.note_many(Note::ActiveProxiesChanged, u64::from(active != self.active));
         self.active = active;

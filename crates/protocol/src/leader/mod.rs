@@ -7,6 +7,7 @@ mod active_proxies;
 mod change;
 mod election;
 mod office;
+mod reach;
 mod term;
 mod trim;
 mod vet;
@@ -19,6 +20,7 @@ use std::time::Duration;
 use self::active_proxies::ActiveProxies;
 use self::change::{Change, Copied, Step};
 use self::office::{Election, Motive};
+use self::reach::Reaches;
 use self::term::{Ask, Given, Term};
 use self::trim::Checkpoints;
 use self::watch::{Delays, Watch};
@@ -44,8 +46,6 @@ pub(crate) struct Leader {
     active_at: Time,
     /// Why the last probe found no quorum.
     obstacle: Option<String>,
-    /// When to check again that it can reach a quorum.
-    next_check: Time,
     /// The standby that was last asked to take over because this node could not.
     last_invited: NodeId,
     /// All that acceptors have reported to this process, and all that it has sent them.
@@ -58,6 +58,9 @@ pub(crate) struct Leader {
     /// A read is waiting for this slot.
     wanted: Slot,
     proxies: Pool,
+    reaches: Reaches,
+    /// They are pinged only to know their distance.
+    acceptors: Pool,
     active_proxies: ActiveProxies,
     watch: Watch,
     checkpoints: Checkpoints,
@@ -76,7 +79,6 @@ impl Leader {
             probe_doublings: 0,
             active_at: cx.now,
             obstacle: None,
-            next_check: cx.now,
             last_invited: cx.me,
             disk_history: DiskHistory::default(),
             progress: Progress::default(),
@@ -84,6 +86,8 @@ impl Leader {
             asks: BTreeMap::new(),
             wanted: Slot::default(),
             proxies: all_proxies(cx),
+            reaches: Reaches::default(),
+            acceptors: Pool::of_acceptors(Role::Leader, cx),
             active_proxies: ActiveProxies::default(),
             watch: Watch::new(cx),
             checkpoints: Checkpoints::default(),
@@ -105,12 +109,14 @@ impl Leader {
                 self.checkpoints.on_report(from, durable, self.progress.trimmed, cx);
             }
             ToLeader::DiskFull => self.checkpoints.on_disk_full(cx),
-            ToLeader::ProxyPong { sent, backlog, working_on } => {
+            ToLeader::ProxyPong { sent, backlog, working_on, reach } => {
                 self.proxies.on_pong(from, sent, backlog, cx);
+                self.reaches.on_pong(from, reach, &self.proxies, cx);
                 if let Some(term) = &mut self.term {
                     term.on_pong(from, sent, working_on, cx.now);
                 }
             }
+            ToLeader::Echo { sent } => self.acceptors.on_pong(from, sent, Duration::ZERO, cx),
             ToLeader::ProxyLoad { bytes_per_second } => {
                 self.active_proxies.on_load(from, bytes_per_second)
             }
@@ -133,7 +139,9 @@ impl Leader {
             }
             ToLeader::Fenced { promised } => self.on_fenced(promised, cx),
             ToLeader::Rejoin => self.on_rejoin(from, cx),
-            ToLeader::Ping { delay, usual } => self.on_ping(from, Delays { now: delay, usual }, cx),
+            ToLeader::Ping { delay, usual, reach } => {
+                self.on_ping(from, Delays { now: delay, usual, reach }, cx)
+            }
             ToLeader::Pong => self.on_pong(from, cx),
             ToLeader::TakeOver => self.stand(Motive::Invited, cx),
         }
@@ -220,6 +228,7 @@ impl Leader {
         (self.term, self.election, self.proxies) = (None, None, all_proxies(cx));
         self.chosen.clear();
         self.asks.clear();
+        (self.reaches, self.acceptors) = (Reaches::default(), Pool::of_acceptors(Role::Leader, cx));
         if !cx.membership.has_role(cx.me, Role::Leader) {
             self.drain(was_in_office, cx);
         } else if was_in_office {
@@ -231,8 +240,12 @@ impl Leader {
 
     pub fn poll(&mut self, cx: &mut Context) {
         self.proxies.touch(cx);
-        let ping = |sent| ToProxy::Ping { asker: Role::Leader, sent, usage: Vec::new() };
-        self.proxies.poll(cx, |sent| Message::Proxy(ping(sent)));
+        if let Some(sent) = self.proxies.take_ping(cx) {
+            let distances =
+                self.is_in_office().then(|| self.reaches.distances(self.ballot, &self.proxies, cx));
+            self.proxies.send(Message::Proxy(ToProxy::LeaderPing { sent, distances }), cx);
+        }
+        self.acceptors.poll(cx, |sent| Message::AskEcho { asker: Role::Leader, sent });
         self.poll_office(cx);
 
         if self.term.is_some() && cx.every(&mut self.next_trim, timeouts::trim_period(cx)) {
@@ -240,7 +253,7 @@ impl Leader {
             self.progress.trimmed = self.progress.trimmed.max(point);
         }
         if self.term.is_some() {
-            self.active_proxies.poll(&self.proxies, cx);
+            self.active_proxies.poll(&self.proxies, &self.reaches, cx);
         }
         self.poll_change(cx);
         self.give_out_slots(cx);
@@ -259,7 +272,7 @@ impl Leader {
 
     fn give_out_slots(&mut self, cx: &mut Context) {
         let Some(term) = &mut self.term else { return };
-        let (quickest, _) = self.proxies.best(cx);
+        let quickest = self.reaches.quickest(&self.proxies, cx);
         term.recover(quickest, self.progress, cx);
         if self.change.as_ref().is_some_and(Change::pauses_log) {
             return;
@@ -298,7 +311,7 @@ impl Leader {
             DOWN => given.at + timeout * 2,
             _ => (given.confirmed + timeout).min(self.stuck_at(given, cx)),
         };
-        if cx.due(deadline) && !self.seeks_ballot() {
+        if cx.due(deadline) && self.election.is_none() {
             cx.note(Note::SlotsOverdue);
             self.stand(Motive::Hole, cx);
         }

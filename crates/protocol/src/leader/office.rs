@@ -7,9 +7,8 @@ use super::election::{Campaign, Probe};
 use super::term::Term;
 use super::watch::Delays;
 use crate::grid::Standing;
-use crate::timeouts::{self, quorum_check_period};
 use crate::wire::message::{Found, Message, Report, ToLeader, ToProxy};
-use crate::{Ballot, Context, Incarnation, LogId, NodeId, Note, Role, Slot, Ticket};
+use crate::{Ballot, Context, Incarnation, LogId, NodeId, Note, Role, Slot, Ticket, timeouts};
 
 /// After this many fruitless ballots in a row, the fault may be this node's: let another try.
 const STRIKES_PER_TURN: u32 = 3;
@@ -29,9 +28,6 @@ pub(super) enum Motive {
     Hole,
     /// This acceptor wants to vote again.
     Rejoin(NodeId),
-    /// The leader only wants to know that it could win. It needs an election to fill a hole or to
-    /// admit an acceptor, so one that cannot reach a quorum should give way before that happens.
-    Check,
 }
 
 impl Leader {
@@ -51,7 +47,7 @@ impl Leader {
     pub(super) fn on_rejoin(&mut self, acceptor: NodeId, cx: &mut Context) {
         let settled =
             self.term.as_ref().is_some_and(|term| term.age(cx) > timeouts::term_settling(cx));
-        if settled && !self.seeks_ballot() {
+        if settled && self.election.is_none() {
             self.stand(Motive::Rejoin(acceptor), cx);
         }
     }
@@ -136,7 +132,14 @@ impl Leader {
     /// In plain MultiPaxos a new leader means moving every client, which a calmer host is not worth.
     fn delays(&self, cx: &Context) -> Delays {
         let usual = self.proxies.usual_best(cx).filter(|_| !cx.membership.plain);
-        Delays { now: self.proxies.best(cx).1, usual }
+        let reach = (self.reaches.best(&self.proxies, cx), self.proxies.near(cx).count());
+        Delays { now: self.proxies.best(cx).1.max(self.distance_to_quorum(cx)), usual, reach }
+    }
+
+    /// A leader needs an election quorum to fill a hole or to admit an acceptor, and its assignments
+    /// go to the acceptors. So one that is far from them gives way before that is needed.
+    fn distance_to_quorum(&self, cx: &Context) -> Duration {
+        self.acceptors.to_read_quorum(cx).max(self.acceptors.to_write_quorum(cx))
     }
 
     /// Whether the log is moving, or waits for something that another leader would wait for too.
@@ -190,11 +193,6 @@ impl Leader {
         }
     }
 
-    /// Whether it is trying for a new ballot. A mere check does not count, and may be replaced.
-    pub(super) fn seeks_ballot(&self) -> bool {
-        self.election.as_ref().is_some_and(|it| !matches!(it, Election::Probing(Motive::Check, _)))
-    }
-
     fn hand_over(&mut self, heir: NodeId, cx: &mut Context) {
         self.invite(heir, cx);
         self.step_down(timeouts::hold_off_after_handover(cx), cx);
@@ -214,12 +212,6 @@ impl Leader {
             if self.election.is_none() && self.watch.should_stand(cx) {
                 self.stand(Motive::Silence, cx);
             }
-        }
-        if self.term.is_none() || self.change.is_some() {
-            self.next_check = cx.now + quorum_check_period(cx);
-        } else if self.election.is_none() && cx.every(&mut self.next_check, quorum_check_period(cx))
-        {
-            self.stand(Motive::Check, cx);
         }
         if let Some(Election::Probing(motive, probe)) =
             self.election.take_if(|e| matches!(e, Election::Probing(..)))
@@ -265,7 +257,6 @@ impl Leader {
             self.probe_doublings = 0;
         }
         match motive {
-            Motive::Check => {}
             Motive::Rejoin(acceptor) if probe.standing(acceptor) == Some(Standing::Voter) => {}
             Motive::Invited => self.campaign(probe, cx),
             _ if probe.sees_a_rival(cx) => self.step_down(timeouts::hold_off_for_rival(cx), cx),

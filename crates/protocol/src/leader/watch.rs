@@ -7,7 +7,7 @@ use rand::Rng;
 
 use crate::peers::DOWN;
 use crate::timeouts::{self, STANDBY_PING, standby_wait};
-use crate::wire::message::{Message, ToLeader};
+use crate::wire::message::{Message, Reach, ToLeader};
 use crate::{Context, NodeId, Role, Time};
 
 /// The leader gives way to a standby that is usually quicker by a quarter and by this much more, once
@@ -20,6 +20,18 @@ pub(super) struct Delays {
     pub now: Duration,
     /// The mean of the last few seconds, with the node's own stalls.
     pub usual: Option<Duration>,
+    /// The best reach of its proxies, and how many are near it. A proxy that it cannot use may be the
+    /// only one that some batcher can.
+    pub reach: (Reach, usize),
+}
+
+impl Delays {
+    /// Whether this node would clearly lead better than the `other`. Two never outdo each other.
+    fn outdoes(self, other: Delays, cx: &Context) -> bool {
+        let is_quicker = |a: Delays, b: Delays| b.now > a.now * 3 + timeouts::quicker_margin(cx);
+        let reaches_more = self.reach > other.reach && !is_quicker(other, self);
+        self.now < DOWN && (is_quicker(self, other) || reaches_more)
+    }
 }
 
 pub(super) struct Watch {
@@ -88,17 +100,20 @@ impl Watch {
             let remembered = (cx.now < self.as_leader.1).then_some(self.as_leader.0);
             let usual = own.usual.map(|usual| usual.max(remembered.unwrap_or_default()));
             for other in membership.with_role(Role::Leader).filter(|&node| node != me) {
-                cx.send(other, Message::Leader(ToLeader::Ping { delay: own.now, usual }));
+                cx.send(
+                    other,
+                    Message::Leader(ToLeader::Ping { delay: own.now, usual, reach: own.reach }),
+                );
             }
         }
     }
 
     pub fn on_ping(&mut self, from: NodeId, its: Delays, own: Delays, cx: &Context) {
         let earlier = self.standbys.get(&from);
-        let is_quicker = its.now < DOWN && own.now > its.now * 3 + timeouts::quicker_margin(cx);
+        let is_quicker = its.outdoes(own, cx);
         let is_calmer = its.usual.zip(own.usual).is_some_and(|(its, own)| {
             own > its + its / 4 + CALMER_MARGIN && cx.membership.spans_hosts([from, cx.me])
-        });
+        }) && !own.outdoes(its, cx);
         let since = |holds: bool, before: Option<Time>| holds.then(|| before.unwrap_or(cx.now));
         let standby = Standby {
             heard: cx.now,

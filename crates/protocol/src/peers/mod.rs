@@ -6,6 +6,9 @@
 //! There are two time scales. The last two pings show a peer that has stalled, and it gets no work
 //! until it answers again. The mean of the last two seconds shows one whose machine keeps stalling,
 //! and it gets less work the later it is. That share changes smoothly, so nothing flaps.
+//!
+//! A peer's *distance* is the part of its delay that links cause: the round trip to it, and what it
+//! reports of its own links onwards. Load does not change it, so it tells a slow or cut link from a queue.
 
 mod average;
 #[cfg(test)]
@@ -13,12 +16,16 @@ mod tests;
 
 use std::time::Duration;
 
+use smallvec::SmallVec;
+
 use self::average::Average;
 use crate::wire::message::Message;
-use crate::{Context, NodeId, Time, timeouts};
+use crate::{Context, NodeId, Role, Time, timeouts};
 
 /// The delay of a peer that has stopped answering.
 pub(crate) const DOWN: Duration = Duration::from_secs(3600);
+/// The distance over a link that is cut. A peer that reports it still counts as up.
+pub const OUT_OF_REACH: Duration = Duration::from_secs(DOWN.as_secs() / 2);
 
 /// Pings slow down by one step for each of this many links, so that their rate at a node is bounded.
 const LINKS_PER_PING_STEP: usize = 64;
@@ -27,7 +34,7 @@ const LINKS_PER_PING_STEP: usize = 64;
 /// long, a quarter of the best delay takes its place.
 const LATENESS_FOR_HALF_SHARE: Duration = Duration::from_micros(500);
 
-pub(crate) struct Pool {
+pub struct Pool {
     peers: Vec<Peer>,
     /// Between pings while the pool is in use, in multiples of [`timeouts::ping_period`].
     period: u32,
@@ -45,11 +52,15 @@ struct Peer {
     id: NodeId,
     /// The last two round trips, each with the backlog that the peer reported.
     samples: [Duration; 2],
-    round_trip: Option<Duration>,
+    /// The last two round trips alone, the latest first.
+    round_trips: Option<[Duration; 2]>,
+    /// The distance that it last reported from itself to the nodes that it needs.
+    onward: Duration,
     /// When its last ping was sent, less the backlog that it reported.
     finished_before: Time,
     silent_since: Option<Time>,
     link_down: bool,
+    is_remote: bool,
     /// Whether it has answered anything since the last ping.
     has_answered: bool,
     /// Of all its samples.
@@ -75,6 +86,11 @@ impl Pool {
         }
     }
 
+    /// For a role that pings every acceptor.
+    pub fn of_acceptors(asker: Role, cx: &Context) -> Pool {
+        Pool::new(cx.membership.grid.acceptors(), cx.membership.with_role(asker).count(), cx)
+    }
+
     /// Makes these peers the node's measure of how slow the whole cluster is.
     pub fn setting_patience(self) -> Pool {
         Pool { sets_patience: true, ..self }
@@ -82,6 +98,17 @@ impl Pool {
 
     /// Pings everyone when it is time: often while the pool is in use, and seldom otherwise.
     pub fn poll(&mut self, cx: &mut Context, ping: impl FnOnce(Time) -> Message) {
+        if let Some(sent) = self.take_ping(cx) {
+            self.send(ping(sent), cx);
+        }
+    }
+
+    pub fn send(&self, ping: Message, cx: &mut Context) {
+        self.peers.iter().for_each(|peer| cx.send(peer.id, ping.clone()));
+    }
+
+    /// The time to put in a ping, if one is due. The caller must then [`send`](Self::send) it.
+    pub fn take_ping(&mut self, cx: &mut Context) -> Option<Time> {
         let in_use =
             self.last_used.is_some_and(|at| cx.now.since(at) < timeouts::pool_use_memory(cx));
         let often = timeouts::ping_period(cx) * self.period;
@@ -98,15 +125,14 @@ impl Pool {
             self.next_ping = cx.now;
         }
         self.next_ping = self.next_ping.min(self.last_ping + period);
-        if cx.every(&mut self.next_ping, period) {
+        cx.every(&mut self.next_ping, period).then(|| {
             self.last_ping = cx.now;
-            let ping = ping(cx.now);
             for peer in &mut self.peers {
                 peer.silent_since.get_or_insert(cx.now);
                 peer.has_answered = false;
-                cx.send(peer.id, ping.clone());
             }
-        }
+            cx.now
+        })
     }
 
     /// Brings the next ping forward, once the last one has been answered.
@@ -146,7 +172,9 @@ impl Pool {
         peer.samples = [sample, if peer.delay(cx) < DOWN { peer.samples[0] } else { sample }];
         peer.usual.add(sample.min(timeouts::longest_counted_delay(cx)));
 
-        peer.round_trip = (from != cx.me).then(|| cx.now.since(sent));
+        let round_trip = cx.now.since(sent);
+        peer.round_trips = Some([round_trip, peer.round_trips.map_or(round_trip, |it| it[0])]);
+        peer.is_remote = from != cx.me;
         peer.silent_since = (sent < self.last_ping).then_some(self.last_ping);
         peer.link_down = false;
         peer.finished_before = sent.before(backlog);
@@ -158,10 +186,10 @@ impl Pool {
         }
     }
 
-    /// Counts the last pong of `node` as so late that any other peer which is up is preferred.
-    pub fn avoid(&mut self, node: NodeId) {
+    /// Records the distance that a peer reports onwards. Its delay is never less than that.
+    pub fn set_onward(&mut self, node: NodeId, onward: Duration) {
         if let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == node) {
-            peer.samples[0] = DOWN / 2;
+            peer.onward = onward.min(OUT_OF_REACH);
         }
     }
 
@@ -178,6 +206,48 @@ impl Pool {
 
     pub fn delay(&self, node: NodeId, cx: &Context) -> Duration {
         self.peers.iter().find(|peer| peer.id == node).map_or(DOWN, |peer| peer.delay(cx))
+    }
+
+    /// Each peer's distance without what it reports onwards. It is zero until it has been measured.
+    pub fn links(&self, cx: &Context) -> impl Iterator<Item = (NodeId, Duration)> {
+        self.peers.iter().map(|peer| (peer.id, peer.link(cx)))
+    }
+
+    /// In a pool of the acceptors, the distance within which there is a read quorum.
+    pub fn to_read_quorum(&self, cx: &Context) -> Duration {
+        let quorum = cx.membership.grid.read_quorum();
+        self.to_columns(quorum, cx).max().unwrap_or_default()
+    }
+
+    /// The same for a write quorum.
+    pub fn to_write_quorum(&self, cx: &Context) -> Duration {
+        self.to_columns(cx.membership.grid.write_quorum, cx).min().unwrap_or_default()
+    }
+
+    /// For each column, the distance within which `count` of its acceptors are.
+    fn to_columns(&self, count: usize, cx: &Context) -> impl Iterator<Item = Duration> {
+        cx.membership.grid.columns.iter().map(move |column| {
+            let link = |id| self.peers.iter().find(|peer| peer.id == id).map(|peer| peer.link(cx));
+            let mut all: SmallVec<[_; 8]> =
+                column.iter().map(|&node| link(node).unwrap_or_default()).collect();
+            *all.select_nth_unstable(count - 1).1
+        })
+    }
+
+    /// The least distance to any peer.
+    pub fn nearest(&self, cx: &Context) -> Duration {
+        self.peers.iter().map(|peer| peer.distance(cx)).min().unwrap_or(OUT_OF_REACH)
+    }
+
+    /// The peers that have answered, and whose links are neither cut nor slow.
+    pub fn near(&self, cx: &Context) -> impl Iterator<Item = NodeId> {
+        let measured = self.peers.iter().filter(|peer| peer.round_trips.is_some());
+        measured.filter(|peer| peer.link(cx) <= timeouts::near(cx)).map(|peer| peer.id)
+    }
+
+    /// The peers whose links are cut or slow, with their distances.
+    pub fn distant(&self, cx: &Context) -> Vec<(NodeId, Duration)> {
+        self.links(cx).filter(|&(_, distance)| distance > timeouts::near(cx)).collect()
     }
 
     /// The quickest peer and its delay, which is [`DOWN`] if all are.
@@ -201,8 +271,8 @@ impl Pool {
     pub fn round_trip(&self) -> Duration {
         self.peers
             .iter()
-            .filter(|peer| !peer.link_down)
-            .filter_map(|peer| peer.round_trip)
+            .filter(|peer| peer.is_remote && !peer.link_down)
+            .filter_map(|peer| Some(peer.round_trips?[0]))
             .min()
             .unwrap_or_default()
     }
@@ -299,8 +369,9 @@ impl Peer {
         Peer {
             id,
             samples: [Duration::ZERO; 2],
-
-            round_trip: None,
+            round_trips: None,
+            onward: Duration::ZERO,
+            is_remote: false,
             finished_before: Time::default(),
             silent_since: None,
             link_down: false,
@@ -310,13 +381,29 @@ impl Peer {
         }
     }
 
+    fn silence(&self, cx: &Context) -> Duration {
+        self.silent_since.map_or(Duration::ZERO, |since| cx.now.since(since))
+    }
+
+    fn is_down(&self, cx: &Context) -> bool {
+        self.link_down || self.silence(cx) > timeouts::peer_silence(cx)
+    }
+
     fn delay(&self, cx: &Context) -> Duration {
-        let silence = self.silent_since.map_or(Duration::ZERO, |since| cx.now.since(since));
-        if self.link_down || silence > timeouts::peer_silence(cx) {
+        if self.is_down(cx) {
             return DOWN;
         }
         // The better of two samples, so that one hiccup moves no traffic.
-        silence.max(self.samples[0].min(self.samples[1]))
+        self.silence(cx).max(self.samples[0].min(self.samples[1])).max(self.onward)
+    }
+
+    fn distance(&self, cx: &Context) -> Duration {
+        OUT_OF_REACH.min(self.link(cx) + self.onward)
+    }
+
+    fn link(&self, cx: &Context) -> Duration {
+        let [last, before] = self.round_trips.unwrap_or_default();
+        if self.is_down(cx) { OUT_OF_REACH } else { last.min(before) }
     }
 }
 

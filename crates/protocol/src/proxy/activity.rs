@@ -2,8 +2,8 @@
 //! passes the choice on to batchers and replicas, so that the leader need not talk to each of them.
 
 use crate::timeouts::{self, ACTIVE_PROXIES};
-use crate::wire::message::{Message, ToBatcher, ToLeader, ToReplica};
-use crate::{Context, NodeId, Role, Time};
+use crate::wire::message::{Message, ToBatcher, ToLeader};
+use crate::{Context, NodeId, Time};
 
 #[derive(Default)]
 pub(super) struct Activity {
@@ -46,19 +46,8 @@ impl Activity {
         }
     }
 
-    /// Replicas ping no proxy, so a spare tells one when it submits a batch.
-    pub fn on_submit(&self, from: NodeId, cx: &mut Context) {
-        if let Some(active) = self.current(cx)
-            && !active.is_empty()
-            && !active.contains(&cx.me)
-            && cx.membership.has_role(from, Role::Replica)
-        {
-            cx.send(from, Message::Replica(ToReplica::ActiveProxies(active.to_vec())));
-        }
-    }
-
     /// A proxy that no longer hears the leader says nothing, or it would contradict the others.
-    fn current(&self, cx: &Context) -> Option<&[NodeId]> {
+    pub fn current(&self, cx: &Context) -> Option<&[NodeId]> {
         let (active, heard) = self.choice.as_ref()?;
         (cx.now.since(*heard) < ACTIVE_PROXIES.lifetime(cx.settings.patience)).then_some(active)
     }

@@ -7,6 +7,7 @@
 
 mod activity;
 mod columns;
+mod links;
 mod round;
 mod short_path;
 
@@ -15,6 +16,7 @@ use std::time::Duration;
 
 use self::activity::Activity;
 use self::columns::Columns;
+use self::links::Links;
 use self::round::Round;
 use self::short_path::{Confirmations, SentAhead};
 
@@ -58,6 +60,7 @@ pub(crate) struct Proxy {
     allocator: Allocator,
     recoveries: BTreeMap<Slot, Recovery>,
     columns: Columns,
+    links: Links,
     confirmations: Confirmations,
     activity: Activity,
     shards: BTreeMap<ShardId, Vec<NodeId>>,
@@ -106,6 +109,7 @@ impl Proxy {
             allocator: Allocator::default(),
             recoveries: BTreeMap::new(),
             columns: Columns::new(cx),
+            links: Links::new(cx),
             confirmations: Confirmations::default(),
             activity: Activity::default(),
             shards: cx.membership.replicas_by_shard(),
@@ -138,12 +142,20 @@ impl Proxy {
             ToProxy::Voted(assignment) => self.on_voted(from, assignment, cx),
             ToProxy::Confirm { after } => self.confirmations.on_request(from, after, cx),
             ToProxy::Ballot(ballot) => self.on_ballot(from, ballot, cx),
-            ToProxy::Ping { asker: Role::Leader, sent, .. } => self.on_leaders_ping(from, sent, cx),
+            ToProxy::LeaderPing { sent, distances } => {
+                distances.iter().for_each(|it| self.links.on_leaders_ping(it, cx));
+                self.on_leaders_ping(from, sent, cx)
+            }
+            ToProxy::Echo { sent } => self.links.replicas.on_pong(from, sent, Duration::ZERO, cx),
+            ToProxy::Ping { asker: Role::Replica, sent, .. } => {
+                self.on_replicas_ping(from, sent, cx)
+            }
             ToProxy::Ping { sent, usage, .. } => self.on_batchers_ping(from, sent, &usage, cx),
             ToProxy::Surcharges(all) => {
                 all.into_iter().for_each(|(tenant, cost)| self.allocator.surcharge(tenant, cost))
             }
             ToProxy::Pong { sent, backlog } => self.on_pong(from, sent, backlog, cx),
+            ToProxy::ActiveProxies(_) if self.links.is_replaced(from, cx) => {}
             ToProxy::ActiveProxies(active) => {
                 let replicas = self.shards.values().map(Vec::len).max().unwrap_or_default();
                 self.activity.on_choice(from, active, cx.membership.grid.rows() + replicas, cx);
@@ -152,7 +164,6 @@ impl Proxy {
     }
 
     fn on_submit(&mut self, from: NodeId, ticket: Ticket, batch: Batch, cx: &mut Context) {
-        self.activity.on_submit(from, cx);
         let voting = self.rounds.values().flat_map(|round| &round.submissions);
         let mut held = voting.chain(&self.queue);
         let is_repeat = held.any(|other| (other.from, other.ticket) == (from, ticket));
@@ -344,7 +355,21 @@ impl Proxy {
 
     fn on_leaders_ping(&mut self, leader: NodeId, sent: Time, cx: &mut Context) {
         let (backlog, working_on) = (self.columns.quickest(cx), self.working_on(cx));
-        cx.send(leader, Message::Leader(ToLeader::ProxyPong { sent, backlog, working_on }));
+        let reach = self.links.reach(cx);
+        cx.send(leader, Message::Leader(ToLeader::ProxyPong { sent, backlog, working_on, reach }));
+    }
+
+    /// Replicas' votes go ahead of the batchers' queue, so only they count.
+    fn on_replicas_ping(&mut self, replica: NodeId, sent: Time, cx: &mut Context) {
+        let queueing = age(self.queue.iter().filter(|it| it.is_votes), cx);
+        let backlog = if self.draining { DOWN / 2 } else { self.columns.quickest(cx) + queueing };
+        let (onward, active) = (self.onward(cx), self.activity.current(cx).map(Vec::from));
+        cx.send(replica, Message::Replica(ToReplica::Pong { sent, backlog, onward, active }));
+    }
+
+    /// Its distance from the leader, the replicas or a write quorum, whichever is greatest.
+    fn onward(&self, cx: &Context) -> Duration {
+        self.links.distance(cx).max(self.columns.pool.to_write_quorum(cx))
     }
 
     fn on_batchers_ping(&mut self, from: NodeId, sent: Time, usage: &[Usage], cx: &mut Context) {
@@ -361,7 +386,8 @@ impl Proxy {
             sent,
             backlog,
             over_budget: Vec::new(),
-            unreachable: Vec::new(),
+            onward: self.onward(cx),
+            distant: Vec::new(),
             grant: self.allocator.on_report(from, usage, queue, cx.now),
         };
         cx.send(from, Message::Batcher(pong));
@@ -384,11 +410,13 @@ impl Proxy {
 
     pub fn on_link_down(&mut self, peer: NodeId) {
         self.columns.pool.on_link_down(peer);
+        self.links.replicas.on_link_down(peer);
     }
 
     pub fn on_membership(&mut self, cx: &mut Context) {
         self.abandon_below(Ballot { epoch: cx.membership.epoch, ..Ballot::default() }, cx);
         self.columns = Columns::new(cx);
+        self.links.on_membership(cx);
         self.shards = cx.membership.replicas_by_shard();
         self.asks.iter_mut().flat_map(|(_, sent)| sent).for_each(|sent| sent.route = None);
         self.ask_again = None;
@@ -396,7 +424,7 @@ impl Proxy {
 
     pub fn poll(&mut self, cx: &mut Context) {
         self.columns.pool.poll(cx, |sent| Message::Acceptor(ToAcceptor::Ping { sent }));
-
+        self.links.poll(cx);
         for round in self.rounds.values_mut() {
             round.poll(&mut self.columns, self.progress, cx);
         }

@@ -105,3 +105,9 @@ pub(crate) fn abstention(cx: &Context) -> Duration {
 pub(crate) fn rejoin_request_period(cx: &Context) -> Duration {
     cx.patience()
 }
+
+/// For how long a proxy leader must reach fewer replicas than another before work is steered away from
+/// it. Each proxy pings at its own moments, so they notice a replica's failure one after another.
+pub(crate) fn reach_settling(cx: &Context) -> Duration {
+    cx.patience() * 3
+}

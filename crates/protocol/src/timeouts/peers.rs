@@ -39,6 +39,16 @@ pub(crate) fn peer_silence(cx: &Context) -> Duration {
     cx.patience() * 3
 }
 
+/// A peer at a greater distance than this is behind a link that is slow or cut.
+pub(crate) fn near(cx: &Context) -> Duration {
+    cx.patience() / 4
+}
+
+/// About how late a replica gets a slot that it must fetch, because its proxy leader cannot reach it.
+pub fn repair_delay(cx: &Context) -> Duration {
+    cx.patience() / 2
+}
+
 /// A peer keeps up while its delay is within twice the best, plus this.
 pub(crate) fn keeping_up_margin(cx: &Context) -> Duration {
     cx.patience() / 20

@@ -48,8 +48,3 @@ pub fn migration_retry_pause(cx: &Context) -> Duration {
 pub fn migration_source_silence(cx: &Context) -> Duration {
     cx.patience() * 15
 }
-
-/// An unbatcher that has sent no receipt for this long is not getting the replica's answers.
-pub fn unbatcher_silence(cx: &Context) -> Duration {
-    cx.patience() * 3
-}

@@ -1,6 +1,7 @@
 //! What clients and nodes say to each other. A frame holds one or more of these, end to end.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -56,6 +57,8 @@ pub enum Request<'a> {
     /// Asks any node for a [`Response::Welcome`]. It also serves as a ping.
     Hello {
         tag: Tag,
+        /// The unbatcher that the client uses with this batcher, or would use.
+        unbatcher: Option<NodeId>,
     },
     /// Tells a batcher where results should go: the `conn` that this unbatcher's welcome named.
     /// It must come before any write, read or session, and may be repeated. Knowing `conn` is the
@@ -125,7 +128,7 @@ impl Request<'_> {
             | Request::OpenProvisionalSession { tag }
             | Request::ConfirmSession { tag, .. }
             | Request::CloseSession { tag, .. }
-            | Request::Hello { tag }
+            | Request::Hello { tag, .. }
             | Request::Membership { tag }
             | Request::Admin { tag, .. } => Some(tag),
             Request::Renew { .. } | Request::Attach { .. } | Request::ActFor { .. } => None,
@@ -216,6 +219,11 @@ pub struct Welcome {
     pub redirect: Option<NodeId>,
     /// The node is stopping, or cannot reach the rest of the cluster: send new requests elsewhere.
     pub leave: bool,
+    /// A batcher's [distance](crate::peers) from the furthest part of the cluster that requests need.
+    /// A client moves to a batcher that is much nearer.
+    pub distance: Duration,
+    /// The same if the results go to the unbatcher that the client named.
+    pub distance_with_unbatcher: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -49,7 +49,11 @@ pub enum Message {
     Hello,
     /// From a replica to an unbatcher, behind the replies that it covers: send this back.
     AskReceipt(Receipt),
-
+    /// Measures a link, whatever the state of the roles behind it: send this role an `Echo`.
+    AskEcho {
+        asker: Role,
+        sent: Time,
+    },
     Log(LogInquiry),
 }
 
@@ -98,6 +102,7 @@ impl Message {
                 | Message::Replica(
                     ToReplica::Read { .. } | ToReplica::Ping { .. } | ToReplica::Receipt(_)
                 )
+                | Message::AskEcho { asker: Role::Batcher, .. }
                 | Message::Log(LogInquiry::Ask { .. })
                 | Message::Hello
         )
@@ -115,10 +120,13 @@ impl Message {
                 // A confirmation shares a packet with the answers that it confirms.
                 matches!(message, ToBatcher::Returned { .. } | ToBatcher::Answered { .. })
             }
-            Message::Replica(message) => !matches!(message, ToReplica::Ping { .. }),
+            Message::Replica(message) => !matches!(
+                message,
+                ToReplica::Ping { .. } | ToReplica::Pong { .. } | ToReplica::Echo { .. }
+            ),
             Message::Unbatcher(_) | Message::AskReceipt(_) => true,
             Message::Leader(_) | Message::Membership(_) | Message::Hello => false,
-            Message::Log(_) => false,
+            Message::AskEcho { .. } | Message::Log(_) => false,
         }
     }
 }
@@ -151,6 +159,8 @@ pub enum ToBatcher {
     Returned { queries: Bytes },
     /// From a replica: it has dealt with the reads that were sent as [`Hedging::Original`].
     Answered { ticket: Ticket },
+    /// From an acceptor that was sent [`Message::AskEcho`].
+    Echo { sent: Time },
     /// From a proxy or a replica that is able to serve. `backlog` is how long work waits there.
     /// A replica also names the tenants that hold more than their share of its memory.
     Pong {
@@ -158,8 +168,10 @@ pub enum ToBatcher {
         sent: Time,
         backlog: Duration,
         over_budget: Vec<Principal>,
-        /// The unbatchers that a replica's answers do not reach.
-        unreachable: Vec<NodeId>,
+        /// Its [distance](crate::peers) from the nodes that it needs.
+        onward: Duration,
+        /// The unbatchers that are not near a replica, with their distances from it.
+        distant: Vec<(NodeId, Duration)>,
         grant: Grant,
     },
 }
@@ -193,15 +205,36 @@ pub enum ToLeader {
     DiskFull,
     /// From a proxy. `backlog` is how long it takes to get a value chosen, and `working_on` is the
     /// first slot that it has in hand.
-    ProxyPong { sent: Time, backlog: Duration, working_on: Option<(Ballot, Slot)> },
+    ProxyPong { sent: Time, backlog: Duration, working_on: Option<(Ballot, Slot)>, reach: Reach },
     /// From a proxy, in answer to [`ToProxy::ActiveProxies`]: how much it has lately been sending.
     ProxyLoad { bytes_per_second: u64 },
-    /// From a standby, with how long it would take to get a value chosen: now, and usually.
-    Ping { delay: Duration, usual: Option<Duration> },
+    /// From a standby, with how long it would take to get a value chosen: now, and usually. `reach` is
+    /// the best of the proxies that are near it, and their number.
+    Ping { delay: Duration, usual: Option<Duration>, reach: (Reach, usize) },
+    /// From an acceptor that was sent [`Message::AskEcho`].
+    Echo { sent: Time },
     /// From a leader whose log is moving.
     Pong,
     /// From a leader that is about to stop: do not wait for a timeout.
     TakeOver,
+}
+
+/// How many shards have a replica that is near a proxy, and how many replicas are. More is better.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Reach {
+    pub shards: usize,
+    pub replicas: usize,
+}
+
+/// What the leader in office knows of the proxies' links.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ProxyDistances {
+    /// A leader that is cut off may not know that it has been replaced.
+    pub ballot: Ballot,
+    /// The proxies that are not near the leader, or that reach fewer replicas than others do.
+    pub distant: Vec<(NodeId, Duration)>,
+    /// A proxy that hears nothing more for this long is cut off from the leader.
+    pub lifetime: Duration,
 }
 
 /// What an acceptor says of itself before an election.
@@ -236,8 +269,12 @@ pub enum ToProxy {
     Accepted { ballot: Ballot, slot: Slot },
     /// From the leader, now and then: the proxies that batchers should use.
     ActiveProxies(Vec<NodeId>),
-    /// From a leader, or from a batcher with what its tenants have asked of the log.
+    /// From a replica, or from a batcher with what its tenants have asked of the log.
     Ping { asker: Role, sent: Time, usage: Vec<Usage> },
+    /// From a leader node. Only the one in office gives `distances`.
+    LeaderPing { sent: Time, distances: Option<ProxyDistances> },
+    /// From a replica that was sent [`Message::AskEcho`].
+    Echo { sent: Time },
     /// From an acceptor that can vote. `backlog` is how long its disk takes: very long if full.
     Pong { sent: Time, backlog: Duration },
     /// From an acceptor, once the vote is on disk. It tells the replicas too.
@@ -309,8 +346,10 @@ pub enum ToReplica {
     Read { epoch: Epoch, watermark: Slot, queries: Bytes, hedging: Hedging },
     /// From an unbatcher, or from a batcher with what its tenants have asked of the shard.
     Ping { sent: Time, usage: Vec<Usage> },
-    /// From a spare proxy that was sent a batch: the leader would like batches to go to these.
-    ActiveProxies(Vec<NodeId>),
+    /// From a proxy, as in [`ToBatcher::Pong`]. The leader would like batches to go to the `active`.
+    Pong { sent: Time, backlog: Duration, onward: Duration, active: Option<Vec<NodeId>> },
+    /// From an acceptor or an unbatcher that was sent [`Message::AskEcho`].
+    Echo { sent: Time },
     /// From a peer of the same shard: its recent state hashes.
     StateHashes(Vec<StateHash>),
     /// From a peer of the same shard that is catching up.

@@ -1,6 +1,10 @@
 //! Single links that stay cut, while a quorum and the relayed path still work.
 
-use gridlog_protocol::Note;
+use std::time::Duration;
+
+use gridlog_protocol::peers::OUT_OF_REACH;
+use gridlog_protocol::wire::message::{Message, ToBatcher, ToProxy};
+use gridlog_protocol::{Note, Role, Time};
 
 use crate::harness::{Cluster, MAJORITY, Reply, Shape};
 
@@ -90,4 +94,107 @@ fn a_leader_that_cannot_reach_a_quorum_gives_way_to_one_that_can() {
         assert_serves_promptly(&mut c);
         assert_eq!(c.count("l3", Note::ElectionsWon), 1);
     }
+}
+
+/// Runs a light load of writes through `b1` and reads through `b2`, and remembers what was sent.
+fn run_load(c: &mut Cluster, for_ms: u64) {
+    let (writer, reader) = (c.connect("b1", 0), c.connect("b2", 0));
+    c.forget_sent();
+    for _ in 0..for_ms / 10 {
+        c.write_as(writer, "");
+        c.read_as(reader);
+        c.run_ms(10);
+    }
+}
+
+#[test]
+fn a_proxy_that_is_cut_off_from_a_replica_or_the_leaders_gets_no_work_until_that_ends() {
+    for lost in ["p1 > r", "p1 > r2", "p1 > l", "l > p1"] {
+        for proxies_share_a_host in [false, true] {
+            let mut c = warm(Shape { proxies_share_a_host, ..SHORT });
+            c.lose(lost);
+            run_load(&mut c, 1500);
+            run_load(&mut c, 1000);
+            assert!(c.sent("b > p1 Submit").is_empty(), "with {lost} lost");
+
+            c.heal();
+            run_load(&mut c, 1000);
+            run_load(&mut c, 200);
+            assert_eq!(c.sent("b > p1 Submit").is_empty(), !proxies_share_a_host);
+        }
+    }
+}
+
+#[test]
+fn a_dead_replica_counts_against_no_proxy_and_no_batcher() {
+    let mut c = warm(SHORT);
+    let changes = c.count("l1", Note::ActiveProxiesChanged);
+    c.crash("r1");
+    run_load(&mut c, 2000);
+    assert_eq!(c.count("l1", Note::ActiveProxiesChanged), changes);
+    assert_eq!(c.welcome("b1").distance, Duration::ZERO);
+}
+
+#[test]
+fn a_leader_gives_way_to_one_that_reaches_more_proxies() {
+    let mut c = warm(SHORT);
+    cut(&mut c, "l1", "p2");
+    // Only `p2` can take the batchers' writes, though `p1` looks well to the leader.
+    cut(&mut c, "b", "p1");
+    run_load(&mut c, 1000);
+    assert_eq!(c.leader(), "l2");
+    assert_serves_promptly(&mut c);
+    assert_eq!(c.count("l2", Note::ElectionsWon), 1);
+}
+
+#[test]
+fn proxies_ignore_a_leader_that_does_not_know_that_it_was_replaced() {
+    let mut c = warm(SHORT);
+    c.lose("* > l1");
+    run_load(&mut c, 1500);
+    assert!(c.leads("l1") && c.leads("l2"));
+    c.next("l1 > p1 LeaderPing");
+    let stale = c.sent("l1 > p1 LeaderPing").pop().expect("just sent");
+    c.deliver(stale);
+    let ping = ToProxy::Ping { asker: Role::Batcher, sent: Time(0), usage: Vec::new() };
+    c.inject("b1", "p1", Message::Proxy(ping));
+    let pong = c.sent("p1 > b1 Pong").pop().expect("it answers at once");
+    assert!(matches!(
+        pong.message(),
+        Message::Batcher(ToBatcher::Pong { onward: Duration::ZERO, .. })
+    ));
+}
+
+#[test]
+fn a_replica_that_is_cut_off_from_the_log_or_from_the_unbatcher_gets_no_reads() {
+    for lost in ["p > r1", "a > r1", "r1 > u1"] {
+        let mut c = warm(SHORT);
+        c.lose(lost);
+        run_load(&mut c, 1000);
+        run_load(&mut c, 1000);
+        assert!(c.sent("b2 > r1 Read").is_empty(), "with {lost} lost");
+    }
+}
+
+#[test]
+fn even_an_idle_batcher_tells_its_clients_that_it_is_cut_off_from_a_part_that_they_need() {
+    for lost in ["b1 > a1,a2", "b1 > p", "r3,r4 > b1"] {
+        let mut c = warm(Shape { shards: 2, ..SHORT });
+        c.lose(lost);
+        c.run_ms(600);
+        assert_eq!(["b1", "b2"].map(|it| c.welcome(it).distance), [OUT_OF_REACH, Duration::ZERO]);
+        c.heal();
+        c.run_ms(600);
+        assert_eq!(c.welcome("b1").distance, Duration::ZERO, "after {lost} was lost");
+    }
+}
+
+#[test]
+fn a_batcher_tells_its_clients_when_it_is_their_unbatcher_that_a_shard_cannot_reach() {
+    let mut c = warm(Shape { shards: 2, ..SHORT });
+    c.lose("r3,r4 > u1");
+    c.run_ms(1000);
+    let welcome = c.welcome("b1");
+    assert_eq!(welcome.distance, Duration::ZERO);
+    assert!(welcome.distance_with_unbatcher >= OUT_OF_REACH);
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gridlog_protocol::access::{Credentials, Rights};
+use gridlog_protocol::peers::OUT_OF_REACH;
 use gridlog_protocol::wire::frontend::{Refusal, Request};
 use gridlog_protocol::wire::grant::{Grant, Usage};
 use gridlog_protocol::wire::message::{Message, ToBatcher, ToReplica};
@@ -52,10 +53,18 @@ fn grant(c: &mut Cluster, replica: &str, writes: usize) {
     pong(c, replica, Duration::ZERO, &[], grant_of(writes));
 }
 
-fn pong(c: &mut Cluster, replica: &str, backlog: Duration, unreachable: &[&str], grant: Grant) {
+fn pong(c: &mut Cluster, replica: &str, backlog: Duration, out_of_reach: &[&str], grant: Grant) {
     let (role, sent, over_budget) = (Role::Replica, c.host("b1").cx.now, Vec::new());
-    let unreachable = unreachable.iter().map(|name| c.id(name)).collect();
-    let pong = ToBatcher::Pong { role, sent, backlog, over_budget, unreachable, grant };
+    let distant = out_of_reach.iter().map(|name| (c.id(name), OUT_OF_REACH)).collect();
+    let pong = ToBatcher::Pong {
+        role,
+        sent,
+        backlog,
+        over_budget,
+        onward: Duration::ZERO,
+        distant,
+        grant,
+    };
     c.inject(replica, "b1", Message::Batcher(pong));
 }
 
@@ -266,7 +275,8 @@ fn what_a_node_grants_as_a_proxy_leader_does_not_replace_what_it_grants_as_a_rep
         sent: c.host("b1").cx.now,
         backlog: Duration::ZERO,
         over_budget: Vec::new(),
-        unreachable: Vec::new(),
+        onward: Duration::ZERO,
+        distant: Vec::new(),
         grant: grant_of(1000),
     };
     c.inject("r1", "b1", Message::Batcher(as_proxy));

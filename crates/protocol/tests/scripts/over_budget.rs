@@ -21,7 +21,8 @@ fn report(c: &mut Cluster, replica: &str, over_budget: &[Principal]) {
         sent,
         backlog,
         over_budget,
-        unreachable: Vec::new(),
+        onward: Duration::ZERO,
+        distant: Vec::new(),
         grant: Grant { windows: Vec::new(), others: Cost::MAX, horizon: Duration::from_millis(1) },
     };
     c.inject(replica, "b1", Message::Batcher(pong));

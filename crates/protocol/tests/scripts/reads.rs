@@ -158,7 +158,7 @@ fn an_acceptor_gives_no_watermark_until_it_has_caught_up() {
     c.lose("a3 > b2");
     c.read();
     c.run_ms(200);
-    assert!(c.sent("a1 > b2").is_empty() && c.sent("b2 > r Read").is_empty());
+    assert!(c.sent("a1 > b2 Watermark").is_empty() && c.sent("b2 > r Read").is_empty());
 
     c.heal();
     c.lose("a3 > b2");

@@ -130,13 +130,12 @@ fn a_light_load_goes_through_one_proxy_and_moves_when_that_is_usually_late() {
 #[test]
 fn a_spare_proxy_logs_a_replicas_batch_and_tells_it_where_to_send_the_next() {
     let mut c = Cluster::new(WITH_SPARES);
-    for proxy in ["p1", "p4"] {
-        let submit = ToProxy::Submit { ticket: Ticket(1), batch: Batch::default() };
-        c.inject("r1", proxy, Message::Proxy(submit));
-    }
+    let submit = ToProxy::Submit { ticket: Ticket(1), batch: Batch::default() };
+    c.inject("r1", "p4", Message::Proxy(submit));
     assert_eq!(c.count("p4", Note::SlotsChosen), 1);
-    let [advice] = &c.sent("p > r1 ActiveProxies")[..] else { panic!("only the spare objects") };
-    assert_eq!(advice.message(), &Message::Replica(ToReplica::ActiveProxies(vec![c.id("p1")])));
+    let pong = c.next("p4 > r1 Pong");
+    let Message::Replica(ToReplica::Pong { active, .. }) = pong.message() else { unreachable!() };
+    assert_eq!(*active, Some(vec![c.id("p1")]));
 }
 
 #[test]
@@ -200,12 +199,12 @@ fn a_leader_that_is_usually_late_gives_way_and_does_not_soon_take_over_again() {
     assert!(c.leads("l2"));
 }
 
-/// A standby's delays are those to the proxy leaders, which say nothing of its links to acceptors.
+/// A standby's delays are those of its links, which do not show that it could win an election.
 #[test]
 fn a_leader_does_not_give_way_to_a_calmer_standby_that_cannot_be_elected() {
     let mut c = Cluster::new(MAJORITY);
     let ballot = c.ballot("l1");
-    c.lose("l2 > a");
+    c.lose("l2 > a Probe");
     run_with_late(&mut c, "l1", 8000);
     assert!(c.count("l1", Note::HandoversForSpeed) > 0);
     assert!(c.leads("l1") && c.ballot("l1") == ballot);

@@ -10,7 +10,7 @@ use crate::harness::{Cluster, MAJORITY, Sent, Shape};
 const ACCEPTORS: [&str; 3] = ["a1", "a2", "a3"];
 
 fn say_hello(c: &mut Cluster) {
-    c.send_once("u1", Request::Hello { tag: Tag(0) });
+    c.send_once("u1", Request::Hello { tag: Tag(0), unbatcher: None });
     c.run_ms(200);
 }
 
@@ -75,7 +75,7 @@ fn a_burst_of_late_pongs_does_not_slow_the_next_failover() {
     c.hold("p > l2 ProxyPong");
     c.run_ms(1000);
     c.heal();
-    c.lose("l2 > p Ping");
+    c.lose("l2 > p LeaderPing");
     c.run_ms(2000);
     c.heal();
     c.release("p > l2 ProxyPong");
@@ -97,6 +97,14 @@ fn run_with_delay(c: &mut Cluster, pattern: &str, delay_ms: impl Fn(u64) -> u64,
         }
         on_the_way.extend(c.sent(pattern).into_iter().map(|sent| (now + delay_ms(now), sent)));
     }
+}
+
+#[test]
+fn a_leader_whose_links_to_the_acceptors_are_slow_gives_way_for_good() {
+    let mut c = Cluster::new(MAJORITY);
+    run_with_delay(&mut c, "a > l1", |_| 60, 4000);
+    assert!(c.leads("l2"));
+    assert_eq!(c.count("l2", Note::ElectionsWon), 1);
 }
 
 /// Writes until `p1` has a slot whose votes are held, and returns those.

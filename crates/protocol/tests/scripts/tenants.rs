@@ -46,7 +46,7 @@ fn a_turn_of_membership_requests_gets_few_bytes_of_answers_from_an_acceptor() {
 #[test]
 fn no_kind_of_request_is_free() {
     let requests = [
-        Request::Hello { tag: TAG },
+        Request::Hello { tag: TAG, unbatcher: None },
         Request::Membership { tag: TAG },
         Request::Attach { unbatcher: NodeId(0), conn: ConnId(0) },
         Request::ActFor { principal: Principal(2) },

@@ -11,11 +11,13 @@
 //! - [`second_answers`] decides whether to answer a peer's writes too.
 //! - [`submit`] sends the replica's own records to the log: votes and messages, and the reports that
 //!   [`memory`] and [`client_memory`] decide on.
+//! - [`links`] measures the links to the proxy leaders, the acceptors and the unbatchers.
 //! - [`state_hashes`] and [`log_check`] stop a replica whose state differs from its peers' or comes
 //!   from another log.
 
 pub(crate) mod budget;
 pub(crate) mod client_memory;
+pub(crate) mod links;
 pub(crate) mod load;
 pub(crate) mod log_check;
 pub(crate) mod memory;
@@ -87,13 +89,13 @@ impl Replica {
             let (backlog, over_budget) = (self.backlog(cx), self.tenants.usage.over_budget.clone());
             let queue = grant::queue(backlog, Duration::ZERO, cx);
             let grant = self.budgets.grant(batcher, usage, queue, cx);
-            let unreachable = self.budgets.windows.unreachable(cx);
             let pong = ToBatcher::Pong {
                 role: Role::Replica,
                 sent,
                 backlog,
                 over_budget,
-                unreachable,
+                onward: self.links.distance_from_log(cx),
+                distant: self.links.unbatchers.distant(cx),
                 grant,
             };
             cx.send(batcher, Message::Batcher(pong));
@@ -182,10 +184,10 @@ impl Replica {
         // A replica that is far behind makes votes that were mostly logged long ago, so it sends
         // only those that a repeat shows to be still missing.
         if !outcome.submissions.is_empty() && self.is_serving(cx) {
-            self.submitter.submit_fresh(outcome.submissions, cx);
+            self.submitter.submit_fresh(outcome.submissions, self.links.pick_proxy(cx), cx);
         }
         if !outcome.late_submissions.is_empty() && self.state_hashes.is_sound() {
-            self.submitter.submit_late(outcome.late_submissions, cx);
+            self.submitter.submit_late(outcome.late_submissions, &self.links.proxies, cx);
         }
         if let Some(measurement) = outcome.measurement {
             self.on_measured(&measurement, cx);

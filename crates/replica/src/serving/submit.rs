@@ -6,8 +6,9 @@
 //! replica looks periodically for what has been missing from the log for a whole period, and repeats it.
 //!
 //! A record may also be late because the log is congested, and repeats then make that worse. So the
-//! period follows how long the log takes over this replica's batches. It also doubles with each repeat that finds something, and shrinks again once none does. Repeats
-//! also have a budget, which is a share of what the log delivers.
+//! period follows how long the log takes over this replica's batches. It also doubles with each repeat
+//! that finds something, and shrinks again once none does. Repeats also have a budget, which is a share
+//! of what the log delivers.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -16,26 +17,26 @@ use gridlog_execution::Submission;
 use gridlog_execution::budget::MAX_ROUNDS;
 use gridlog_flow::RetryBudget;
 use gridlog_protocol::memory::MemoryReport;
-use gridlog_protocol::timeouts::{vote_lateness_memory, vote_repeat};
+use gridlog_protocol::peers::Pool;
+use gridlog_protocol::timeouts::{proxy_stall, vote_lateness_memory, vote_repeat};
 use gridlog_protocol::wire::message::{Message, ToProxy};
 use gridlog_protocol::wire::value::{Batch, Broadcast};
 use gridlog_protocol::{Context, NodeId, Note, Role, Slot, Ticket, Time, codec, price};
 
+use super::links::Links;
+
 pub(crate) struct Submitter {
-    /// The proxy for new votes: an active one, or else the one that took the last repeat, or the next
-    /// if its link failed.
-    fresh: Turn,
-    /// After a repeat it stays with that proxy for a while, as it may be unable to reach an active one.
-    stays_until: Time,
-    /// The proxy for repeated votes. Repeats and reports each have a cursor that nothing else
-    /// advances, so that their retries visit every proxy, whichever ones are dead.
-    repeats: Turn,
+    /// How many repeats it has sent. Repeats and reports each have a cursor that nothing else
+    /// advances, so that their retries visit every proxy that may work.
+    repeats: usize,
     reports: Turn,
     /// Is present while some partition may be waiting for a record to appear in the log.
     next_repeat: Option<Repeat>,
     /// How many more repeats must find nothing unsettled before they can stop. Rounds that were in
     /// flight during a load or an import may not have seen the new partitions.
     stale_repeats: usize,
+    /// Oldest first. One that is lost is forgotten after a while, and left to the repeats.
+    unlogged: VecDeque<Unlogged>,
     lateness: Lateness,
     budget: RetryBudget,
 }
@@ -49,8 +50,14 @@ struct Lateness {
     /// How long the log took over the last batch that was logged, and when that was.
     latency: Duration,
     measured: Time,
-    /// When each later batch was submitted. One that is lost is forgotten when a later one is logged.
-    submitted: VecDeque<(Ticket, Time)>,
+}
+
+/// A batch that is not known to be logged.
+struct Unlogged {
+    ticket: Ticket,
+    batch: Batch,
+    proxy: NodeId,
+    sent: Time,
 }
 
 impl Lateness {
@@ -92,25 +99,38 @@ pub(crate) struct Turn(usize);
 
 impl Submitter {
     pub fn new(cx: &Context) -> Submitter {
-        let (fresh, stays_until, repeats, reports, lateness) = Default::default();
+        let (repeats, reports, unlogged, lateness) = Default::default();
         let budget = RetryBudget::new(cx.settings.resend_burst_bytes());
         Submitter {
-            fresh,
-            stays_until,
             repeats,
             reports,
             next_repeat: None,
             stale_repeats: 0,
+            unlogged,
             lateness,
             budget,
         }
     }
 
     pub fn on_logged(&mut self, ticket: Ticket, cx: &Context) {
-        let Lateness { submitted, latency, measured, .. } = &mut self.lateness;
-        if let Some(index) = submitted.iter().position(|&(it, _)| it == ticket) {
-            (*latency, *measured) = (cx.now.since(submitted[index].1), cx.now);
-            submitted.drain(..=index);
+        let index = self.unlogged.iter().position(|it| it.ticket == ticket);
+        if let Some(logged) = index.and_then(|index| self.unlogged.remove(index)) {
+            (self.lateness.latency, self.lateness.measured) = (cx.now.since(logged.sent), cx.now);
+        }
+    }
+
+    /// Moves the batches whose proxy has fallen far behind another. Their transactions hold locks, and
+    /// repeats would take seconds to make up for all of them within their budget.
+    pub fn poll(&mut self, links: &mut Links, cx: &mut Context) {
+        let is_forgotten = |it: &mut Unlogged| cx.now.since(it.sent) > vote_lateness_memory(cx);
+        while self.unlogged.pop_front_if(is_forgotten).is_some() {}
+        while let Some(oldest) = self.unlogged.front()
+            && cx.due(oldest.sent + proxy_stall(self.lateness.latency, cx))
+            && !links.proxies.is_fit(oldest.proxy, cx)
+        {
+            let Unlogged { batch, .. } = self.unlogged.pop_front().expect("just seen");
+            cx.note(Note::BatchesResent);
+            self.send(vec![batch], links.pick_proxy(cx), cx);
         }
     }
 
@@ -164,42 +184,40 @@ impl Submitter {
     }
 
     /// Also tells the proxy what the large votes cost, since no batcher could price those.
-    pub fn submit_fresh(&mut self, records: Vec<Submission>, cx: &mut Context) {
+    pub fn submit_fresh(&mut self, records: Vec<Submission>, proxy: NodeId, cx: &mut Context) {
         let large = records.iter().filter_map(Submission::large_vote);
         let surcharges: Vec<_> = large.map(|it| (it.tenant, price::logged(it.bytes))).collect();
         if !surcharges.is_empty() {
-            cx.send(self.fresh.proxy(cx), Message::Proxy(ToProxy::Surcharges(surcharges)));
+            cx.send(proxy, Message::Proxy(ToProxy::Surcharges(surcharges)));
         }
-        self.send(address(records, cx), cx);
+        self.send(address(records, cx), proxy, cx);
     }
 
     /// Aborts and the oldest transaction's votes are outside the budget, so some lock is always freed.
-    pub fn submit_late(&mut self, mut records: Vec<Submission>, cx: &mut Context) {
+    pub fn submit_late(&mut self, mut records: Vec<Submission>, proxies: &Pool, cx: &mut Context) {
         let oldest = records.iter().filter_map(Submission::transaction).min();
         records.retain(|it| {
             let is_exempt = it.is_abort() || oldest.is_some() && it.transaction() == oldest;
             is_exempt || self.budget.try_spend(it.size_bytes() as usize, cx.now)
         });
-        self.repeat(address(records, cx), cx);
+        self.repeat(address(records, cx), proxies, cx);
     }
 
-    fn repeat(&mut self, batches: Vec<Batch>, cx: &mut Context) {
+    fn repeat(&mut self, batches: Vec<Batch>, proxies: &Pool, cx: &mut Context) {
         self.lateness.on_late(cx);
         if !batches.is_empty() {
             cx.note(Note::TransactionVotesRepeated);
-            self.fresh = self.repeats.advance();
-            self.stays_until = cx.now + vote_lateness_memory(cx);
-            self.send(batches, cx);
+            let fit: Vec<_> = proxies.fit(cx).collect();
+            self.repeats += 1;
+            self.send(batches, fit[(cx.me.0 as usize + self.repeats) % fit.len()], cx);
         }
     }
 
-    fn send(&mut self, batches: Vec<Batch>, cx: &mut Context) {
-        let submitted = &mut self.lateness.submitted;
-        while submitted
-            .pop_front_if(|(_, at)| cx.now.since(*at) > vote_lateness_memory(cx))
-            .is_some()
-        {}
-        submitted.extend(batches.into_iter().map(|batch| (self.fresh.submit(batch, cx), cx.now)));
+    fn send(&mut self, batches: Vec<Batch>, proxy: NodeId, cx: &mut Context) {
+        for batch in batches {
+            let ticket = submit(batch.clone(), proxy, cx);
+            self.unlogged.push_back(Unlogged { ticket, batch, proxy, sent: cx.now });
+        }
     }
 
     /// Each report goes through the next proxy, so that retries get past any that are dead.
@@ -207,20 +225,6 @@ impl Submitter {
         cx.note(Note::MemoryReported);
         let broadcast = codec::encode(&Broadcast::Memory(&codec::encode(report))).into();
         self.reports.advance().submit(Batch { broadcast, ..Batch::default() }, cx);
-    }
-
-    /// A slot at a spare proxy would make every request wait for that machine too.
-    pub fn on_active_proxies(&mut self, active: &[NodeId], cx: &Context) {
-        let count = cx.membership.with_role(Role::Proxy).count();
-        let wanted = active.get(cx.me.0 as usize % active.len().max(1));
-        let turn = (0..count).map(Turn).find(|turn| Some(&turn.proxy(cx)) == wanted);
-        self.fresh = turn.filter(|_| cx.now >= self.stays_until).unwrap_or(self.fresh);
-    }
-
-    pub fn on_link_down(&mut self, peer: NodeId, cx: &Context) {
-        if peer == self.fresh.proxy(cx) {
-            self.fresh.advance();
-        }
     }
 }
 
@@ -241,11 +245,15 @@ impl Turn {
         proxies().nth(index).expect("it is below their count")
     }
 
-    pub fn submit(self, batch: Batch, cx: &mut Context) -> Ticket {
-        let ticket = cx.ticket();
-        cx.send(self.proxy(cx), Message::Proxy(ToProxy::Submit { ticket, batch }));
-        ticket
+    pub fn submit(self, batch: Batch, cx: &mut Context) {
+        submit(batch, self.proxy(cx), cx);
     }
+}
+
+fn submit(batch: Batch, proxy: NodeId, cx: &mut Context) -> Ticket {
+    let ticket = cx.ticket();
+    cx.send(proxy, Message::Proxy(ToProxy::Submit { ticket, batch }));
+    ticket
 }
 
 #[cfg(test)]

@@ -11,10 +11,10 @@
 use std::collections::BTreeMap;
 
 use gridlog_flow::Sharing;
-use gridlog_protocol::timeouts::{idle_channel_lifetime, receipt_repeat, unbatcher_silence};
+use gridlog_protocol::timeouts::{idle_channel_lifetime, receipt_repeat};
 use gridlog_protocol::wire::message::Message;
 use gridlog_protocol::wire::receipt::{Channel, Receipt};
-use gridlog_protocol::{Context, NodeId, Note, Principal, Role, Time};
+use gridlog_protocol::{Context, NodeId, Note, Principal, Time};
 
 /// A receipt is asked for this many times a window.
 const RECEIPTS_PER_WINDOW: u64 = 4;
@@ -28,9 +28,6 @@ pub(crate) struct Windows {
     all: BTreeMap<Channel, Window>,
     /// The channels that are full or have lately been, and when each was last seen to be.
     congested: BTreeMap<Channel, Time>,
-    /// For each unbatcher that owes a receipt, since when it has sent none. Only those that are not
-    /// batchers too are here, since a batcher finds out by its own pings whether answers reach it.
-    awaited: BTreeMap<NodeId, (Channel, Time)>,
     next_sweep: Time,
 }
 
@@ -72,13 +69,9 @@ impl Windows {
             cx.note(Note::AnswerWindowsFilled);
             self.congested.insert(channel, cx.now);
         }
-        if !cx.membership.has_role(channel.unbatcher, Role::Batcher) {
-            self.awaited.entry(channel.unbatcher).or_insert((channel, cx.now));
-        }
     }
 
     pub fn on_receipt(&mut self, unbatcher: NodeId, Receipt { principal, through_bytes }: Receipt) {
-        self.awaited.remove(&unbatcher);
         if let Some(window) = self.all.get_mut(&Channel { principal, unbatcher }) {
             // It may be for an earlier window of the same channel, which has been forgotten.
             window.confirmed = through_bytes.clamp(window.confirmed, window.sent);
@@ -103,23 +96,11 @@ impl Windows {
         self.congested.keys().copied().filter(|&channel| self.is_full(channel, cx))
     }
 
-    /// The unbatchers that answers do not seem to reach.
-    pub fn unreachable(&self, cx: &Context) -> Vec<NodeId> {
-        let is_silent = |since| cx.now.since(since) > unbatcher_silence(cx);
-        self.awaited.iter().filter(|(_, it)| is_silent(it.1)).map(|(&node, _)| node).collect()
-    }
-
-    /// Asks for the receipts that are awaited, and again for those of full windows, since a request may
-    /// have been lost.
+    /// Asks again for the receipts of full windows, since a request may have been lost.
     pub fn poll(&mut self, cx: &mut Context) {
         let (period, size_bytes) = (receipt_repeat(cx), self.size_bytes(cx));
-        if self.all.is_empty() && self.awaited.is_empty() || !cx.every(&mut self.next_sweep, period)
-        {
+        if self.all.is_empty() || !cx.every(&mut self.next_sweep, period) {
             return;
-        }
-        self.awaited.retain(|node, _| cx.membership.nodes.contains_key(node));
-        for &(channel, _) in self.awaited.values() {
-            self.all.entry(channel).or_default().ask(channel, cx);
         }
         self.all.retain(|_, window| cx.now.since(window.last_used) < idle_channel_lifetime(cx));
         self.congested.retain(|&channel, last_full| {

@@ -7,11 +7,10 @@ use gridlog_kv::{MAX_ENTRY_BYTES, Op, partition_of};
 use gridlog_protocol::wire::frontend::{Refusal, Response};
 use gridlog_protocol::wire::grant::Usage;
 use gridlog_protocol::wire::message::{Hedging, Message, ToBatcher, ToProxy, ToReplica};
-use gridlog_protocol::wire::receipt::Receipt;
-use gridlog_protocol::wire::value::{Query, ReplyTo};
+use gridlog_protocol::wire::value::Query;
 use gridlog_protocol::*;
 
-use crate::log::{PROXIES, reply_to};
+use crate::log::reply_to;
 use crate::shard::{Shard, TICK};
 
 /// The tenant that also does the writing.
@@ -261,29 +260,4 @@ fn surcharge_for_swapping(value: &[u8]) -> Cost {
 fn a_large_vote_is_submitted_at_once_and_charged_to_its_tenant() {
     assert_eq!(surcharge_for_swapping(&[7; 100]), Cost::ZERO);
     assert!(surcharge_for_swapping(&[7; MAX_ENTRY_BYTES]) >= price::logged(MAX_ENTRY_BYTES));
-}
-
-#[test]
-fn a_replica_names_an_unbatcher_that_confirms_none_of_its_answers() {
-    let mut shard = Shard::with_long_value();
-    let unreachable = |shard: &mut Shard| {
-        shard.tell(0, ToReplica::Ping { sent: Time(0), usage: Vec::new() });
-        shard.run_for(TICK * 2);
-        shard.outbox.iter().rev().find_map(|(_, message)| match message {
-            Message::Batcher(ToBatcher::Pong { unreachable, .. }) => Some(unreachable.len()),
-            _ => None,
-        })
-    };
-    // Any member that is not a batcher can stand for an unbatcher.
-    let (unbatcher, bytes) = (PROXIES[0], &Op::Get { key: b"short" }.encode());
-    let reply_to = ReplyTo { unbatcher, ..reply_to(0) };
-    let query = Query { partition: partition_of(b"short"), principal: QUIET, reply_to, bytes };
-    let (queries, hedging) = (codec::encode(&query).into(), Hedging::None);
-    shard.tell(0, ToReplica::Read { epoch: Epoch(0), watermark: Slot(0), queries, hedging });
-    shard.run_for(PATIENCE * 100);
-    assert_eq!(unreachable(&mut shard), Some(1));
-
-    let receipt = ToReplica::Receipt(Receipt { principal: QUIET, through_bytes: 0 });
-    shard.network.push_back((unbatcher, NodeId(0), Message::Replica(receipt)));
-    assert_eq!(unreachable(&mut shard), Some(0));
 }

@@ -143,7 +143,9 @@ impl Attack {
             Attack::Membership => {
                 flood_any_node(attacker, &[Request::Membership { tag: TAG }]).await
             }
-            Attack::Hello => flood_any_node(attacker, &[Request::Hello { tag: TAG }]).await,
+            Attack::Hello => {
+                flood_any_node(attacker, &[Request::Hello { tag: TAG, unbatcher: None }]).await
+            }
             Attack::DeniedOrders => denied_orders(attacker).await,
             Attack::DeniedReads => denied_reads(attacker).await,
             Attack::Attach => attach(attacker).await,
@@ -213,7 +215,7 @@ async fn attach(attacker: &Attacker) -> Result<()> {
 
 async fn tiny_frames(attacker: &Attacker) -> Result<()> {
     let (mut connection, mut one) = (attacker.connect_to_any_node().await?, Vec::new());
-    frame::append(&codec::encode(&Request::Hello { tag: TAG }), &mut one);
+    frame::append(&codec::encode(&Request::Hello { tag: TAG, unbatcher: None }), &mut one);
     loop {
         connection.send_bytes(&one).await?;
     }
@@ -221,7 +223,10 @@ async fn tiny_frames(attacker: &Attacker) -> Result<()> {
 
 async fn unfinished_frames(attacker: &Attacker) -> Result<()> {
     let (mut held, mut unfinished) = (Vec::new(), Vec::new());
-    frame::append(&full_frame(&codec::encode(&Request::Hello { tag: TAG })), &mut unfinished);
+    frame::append(
+        &full_frame(&codec::encode(&Request::Hello { tag: TAG, unbatcher: None })),
+        &mut unfinished,
+    );
     unfinished.pop();
     for _ in 0..HELD_CONNECTIONS {
         held.push_mut(attacker.connect_to_any_node().await?).send_bytes(&unfinished).await?;

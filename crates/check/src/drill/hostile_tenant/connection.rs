@@ -58,7 +58,10 @@ impl Connection {
 
         let mut opening = Vec::new();
         Greeting::client(None, None).append(&mut opening);
-        frame::append(&codec::encode(&Request::Hello { tag: Tag(0) }), &mut opening);
+        frame::append(
+            &codec::encode(&Request::Hello { tag: Tag(0), unbatcher: None }),
+            &mut opening,
+        );
         writer.write_all(&opening).await?;
         writer.flush().await?;
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use gridlog_protocol::access::Credentials;
-use gridlog_protocol::wire::frontend::{Admin, Refusal, Request, Response};
+use gridlog_protocol::wire::frontend::{Admin, Refusal, Request, Response, Welcome};
 use gridlog_protocol::{ClientId, ConnId, Membership, PartitionId, Route, Seq, Tag, codec};
 
 use super::Cluster;
@@ -21,6 +21,7 @@ pub enum Reply {
     Result(String),
     Refused(Refusal),
     Done(Result<(), String>),
+    Welcome(Welcome),
 }
 
 impl Cluster {
@@ -103,6 +104,16 @@ impl Cluster {
         host.on_client_close(conn);
     }
 
+    /// What a batcher tells a client that would use `u1`.
+    pub fn welcome(&mut self, batcher: &str) -> Welcome {
+        let (tag, unbatcher) = (self.tag(), Some(self.id("u1")));
+        self.send_once(batcher, Request::Hello { tag, unbatcher });
+        match self.wait_for(tag) {
+            Reply::Welcome(welcome) => welcome,
+            other => panic!("a hello was answered with {other:?}"),
+        }
+    }
+
     pub fn order(&mut self, node: &str, order: Admin) -> Result<(), String> {
         let tag = self.tag();
         self.send_once(node, Request::Admin { tag, order });
@@ -147,6 +158,7 @@ impl Cluster {
                 }
                 Response::Refused { tag, why } => (tag, Reply::Refused(why)),
                 Response::Done { tag, outcome } => (tag, Reply::Done(outcome)),
+                Response::Welcome { tag, welcome } => (tag, Reply::Welcome(welcome)),
                 _ => continue,
             };
             self.replies.entry(tag).or_insert(reply);

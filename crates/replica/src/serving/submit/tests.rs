@@ -1,4 +1,5 @@
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use gridlog_protocol::memory::{MemoryReport, Restriction};
 use gridlog_protocol::testing::{proxies, two_proxies};
@@ -6,47 +7,73 @@ use gridlog_protocol::wire::message::{Message, ToProxy};
 use gridlog_protocol::wire::value::Batch;
 use gridlog_protocol::{Context, Effect, NodeId, ShardId, Slot};
 
-use super::Submitter;
+use super::{Links, Submitter};
+
+struct Fixture {
+    submitter: Submitter,
+    links: Links,
+    cx: Context,
+}
+
+impl Fixture {
+    fn new(proxy_count: u32) -> Fixture {
+        let cx = proxies(proxy_count);
+        Fixture { submitter: Submitter::new(&cx), links: Links::new(&cx), cx }
+    }
+
+    /// The proxy that the event sent a batch to.
+    fn target_of(&mut self, event: Event) -> Option<NodeId> {
+        self.cx.effects.clear();
+        event(self);
+        self.cx.effects.pop().map(|effect| match effect {
+            Effect::Send(to, _) => to,
+            other => panic!("{other:?}"),
+        })
+    }
+}
+
+type Event = fn(&mut Fixture);
+
+const FRESH: Event =
+    |it| it.submitter.send(vec![Batch::default()], it.links.pick_proxy(&it.cx), &mut it.cx);
+const REPEAT: Event =
+    |it| it.submitter.repeat(vec![Batch::default()], &it.links.proxies, &mut it.cx);
+const REPORT: Event = |it| {
+    let (shard, replica, restriction) = (ShardId(0), it.cx.me, Restriction::All);
+    let report = MemoryReport { shard, replica, measured_ms: 0, limit_bytes: 0, restriction };
+    it.submitter.report_memory(&report, &mut it.cx);
+};
+const WAIT: Event = |it| {
+    it.cx.now = it.cx.now + it.cx.patience();
+    it.submitter.poll(&mut it.links, &mut it.cx);
+};
 
 #[test]
-fn a_repeated_vote_reaches_the_live_one_of_two_proxies() {
-    for dead in [NodeId(1), NodeId(2)] {
-        let mut cx = two_proxies();
-        let mut submitter = Submitter::new(&cx);
-        submitter.on_link_down(dead, &cx);
-        for _ in 0..2 {
-            submitter.repeat(vec![Batch::default()], &mut cx);
-            submitter.on_link_down(dead, &cx);
+fn no_vote_goes_to_a_proxy_that_is_dead_or_cannot_get_it_chosen() {
+    for (bad, good) in [(NodeId(1), NodeId(2)), (NodeId(2), NodeId(1))] {
+        for is_dead in [true, false] {
+            let mut it = Fixture::new(2);
+            it.links.active = vec![bad];
+            match is_dead {
+                true => it.links.on_link_down(bad),
+                false => it.links.proxies.set_onward(bad, Duration::from_millis(60)),
+            }
+            for event in [FRESH, REPEAT, REPEAT, FRESH, FRESH, REPEAT] {
+                assert_eq!(it.target_of(event), Some(good));
+                REPORT(&mut it);
+            }
         }
-        assert!(cx.effects.iter().any(|it| matches!(it, Effect::Send(to, _) if *to != dead)));
     }
 }
 
 #[test]
-fn a_repeated_vote_reaches_the_live_proxy_though_fresh_ones_go_there_between_the_repeats() {
-    for dead in [NodeId(1), NodeId(2)] {
-        let mut cx = two_proxies();
-        let mut submitter = Submitter::new(&cx);
-        let mut repeat_reaches_it = || {
-            submitter.on_link_down(dead, &cx);
-            submitter.send(vec![Batch::default()], &mut cx);
-            submitter.repeat(vec![Batch::default()], &mut cx);
-            matches!(cx.effects.pop(), Some(Effect::Send(to, _)) if to != dead)
-        };
-        assert!(repeat_reaches_it() || repeat_reaches_it());
-    }
-}
-
-#[test]
-fn a_repeat_does_not_stay_with_a_dead_proxy_that_a_memory_report_has_turned_to() {
-    let mut cx = two_proxies();
-    let mut submitter = Submitter::new(&cx);
-    let dead = submitter.fresh.proxy(&cx);
-    submitter.on_link_down(dead, &cx);
-    submitter.send(vec![Batch::default()], &mut cx);
-    REPORT(&mut submitter, &mut cx);
-    submitter.repeat(vec![Batch::default()], &mut cx);
-    assert!(matches!(cx.effects.pop(), Some(Effect::Send(to, _)) if to != dead));
+fn an_unlogged_batch_moves_once_if_its_proxy_fails_and_not_if_the_log_is_only_slow() {
+    let mut it = Fixture::new(2);
+    let first = it.target_of(FRESH).expect("it was sent");
+    assert_eq!(it.target_of(WAIT), None);
+    it.links.on_link_down(first);
+    assert!(it.target_of(WAIT).is_some_and(|second| second != first));
+    assert_eq!(it.target_of(WAIT), None);
 }
 
 #[test]
@@ -86,7 +113,7 @@ fn a_vote_is_not_repeated_sooner_than_the_log_has_lately_been_taking() {
     let mut cx = two_proxies();
     let mut submitter = Submitter::new(&cx);
     let (usual, latency) = (submitter.lateness.period(&cx), cx.patience() * 3);
-    submitter.send(vec![Batch::default()], &mut cx);
+    submitter.send(vec![Batch::default()], NodeId(1), &mut cx);
     let Some(Effect::Send(_, sent)) = cx.effects.pop() else { panic!("nothing was sent") };
     let Message::Proxy(ToProxy::Submit { ticket, .. }) = sent.message else { panic!("{sent:?}") };
     cx.now = cx.now + latency;
@@ -96,31 +123,16 @@ fn a_vote_is_not_repeated_sooner_than_the_log_has_lately_been_taking() {
     assert_eq!(submitter.lateness.period(&cx), usual);
 }
 
-type Event = fn(&mut Submitter, &mut Context);
-
-const FRESH: Event = |it, cx| it.send(vec![Batch::default()], cx);
-const REPEAT: Event = |it, cx| it.repeat(vec![Batch::default()], cx);
-const REPORT: Event = |it, cx| {
-    let (shard, replica, restriction) = (ShardId(0), cx.me, Restriction::All);
-    let report = MemoryReport { shard, replica, measured_ms: 0, limit_bytes: 0, restriction };
-    it.report_memory(&report, cx);
-};
-const LINKS_FAIL: Event = |it, cx| (2..=5).for_each(|dead| it.on_link_down(NodeId(dead), cx));
-
 #[test]
 fn repeats_and_reports_each_come_to_every_proxy_whatever_happens_between_them() {
     for (sent, rival) in [(REPEAT, REPORT), (REPORT, REPEAT)] {
-        let others = [FRESH, LINKS_FAIL, rival, |_, _| {}];
+        let others = [FRESH, rival, |_| {}];
         let pairs = others.iter().flat_map(|first| others.map(|second| [*first, second]));
         for (between, count) in pairs.flat_map(|pair| (2..=5).map(move |count| (pair, count))) {
-            let mut cx = proxies(count);
-            let mut submitter = Submitter::new(&cx);
+            let mut it = Fixture::new(count);
             let reached = (0..count).map(|_| {
-                between.iter().chain([&sent]).for_each(|event| event(&mut submitter, &mut cx));
-                let Some(Effect::Send(to, _)) = cx.effects.pop() else {
-                    panic!("nothing was sent")
-                };
-                to
+                between.iter().for_each(|event| event(&mut it));
+                it.target_of(sent).expect("it was sent")
             });
             assert_eq!(reached.collect::<BTreeSet<_>>().len(), count as usize);
         }
@@ -128,20 +140,10 @@ fn repeats_and_reports_each_come_to_every_proxy_whatever_happens_between_them() 
 }
 
 #[test]
-fn fresh_votes_go_to_an_active_proxy_unless_some_have_just_had_to_be_repeated() {
+fn fresh_votes_go_to_an_active_proxy() {
     for active in [1, 2, 3].map(NodeId) {
-        let mut cx = proxies(3);
-        let mut submitter = Submitter::new(&cx);
-        submitter.on_active_proxies(&[active], &cx);
-        assert_eq!(submitter.fresh.proxy(&cx), active);
-
-        while submitter.fresh.proxy(&cx) == active {
-            submitter.repeat(vec![Batch::default()], &mut cx);
-        }
-        submitter.on_active_proxies(&[active], &cx);
-        assert_ne!(submitter.fresh.proxy(&cx), active);
-        cx.now = cx.now + cx.patience() * 10;
-        submitter.on_active_proxies(&[active], &cx);
-        assert_eq!(submitter.fresh.proxy(&cx), active);
+        let mut it = Fixture::new(3);
+        it.links.active = vec![active];
+        (0..3).for_each(|_| assert_eq!(it.target_of(FRESH), Some(active)));
     }
 }

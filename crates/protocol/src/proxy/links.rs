@@ -1,0 +1,70 @@
+//! What a proxy leader knows of its links to the leader and to the replicas.
+//!
+//! A proxy with a bad link to either would otherwise look quick to batchers, for as long as it has no
+//! work. So it tells the leader how many replicas it reaches, the leader compares the proxies, and each
+//! proxy adds the leader's answer to its pongs.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use crate::peers::{OUT_OF_REACH, Pool};
+use crate::wire::message::{Message, ProxyDistances, Reach};
+use crate::{Ballot, Context, NodeId, Role, Time, timeouts};
+
+pub(super) struct Links {
+    pub replicas: Pool,
+    /// The distance that the leader of `ballot` last gave this proxy, and until when that holds.
+    distance: Duration,
+    ballot: Ballot,
+    until: Time,
+}
+
+impl Links {
+    pub fn new(cx: &Context) -> Links {
+        let (distance, ballot) = Default::default();
+        Links {
+            replicas: replicas(cx),
+            distance,
+            ballot,
+            until: cx.now + timeouts::peer_silence(cx),
+        }
+    }
+
+    pub fn on_membership(&mut self, cx: &Context) {
+        let earlier = std::mem::replace(&mut self.replicas, replicas(cx));
+        self.replicas.inherit(earlier);
+    }
+
+    pub fn on_leaders_ping(&mut self, distances: &ProxyDistances, cx: &Context) {
+        if distances.ballot >= self.ballot || cx.now >= self.until {
+            let own = distances.distant.iter().find(|&&(node, _)| node == cx.me);
+            self.distance = own.map_or(Duration::ZERO, |&(_, distance)| distance);
+            (self.ballot, self.until) = (distances.ballot, cx.now + distances.lifetime);
+        }
+    }
+
+    /// Whether another leader than `node` is known to be in office.
+    pub fn is_replaced(&self, node: NodeId, cx: &Context) -> bool {
+        cx.now < self.until && self.ballot != Ballot::default() && self.ballot.leader != node
+    }
+
+    pub fn poll(&mut self, cx: &mut Context) {
+        self.replicas.poll(cx, |sent| Message::AskEcho { asker: Role::Proxy, sent });
+    }
+
+    pub fn reach(&self, cx: &Context) -> Reach {
+        let shard_of = |node| cx.membership.nodes.get(&node)?.shard;
+        let shards: BTreeSet<_> = self.replicas.near(cx).filter_map(shard_of).collect();
+        Reach { shards: shards.len(), replicas: self.replicas.near(cx).count() }
+    }
+
+    pub fn distance(&self, cx: &Context) -> Duration {
+        if cx.now < self.until { self.distance } else { OUT_OF_REACH }
+    }
+}
+
+fn replicas(cx: &Context) -> Pool {
+    let count = |role| cx.membership.with_role(role).count();
+    let links = count(Role::Replica).max(count(Role::Proxy));
+    Pool::new(cx.membership.with_role(Role::Replica), links, cx)
+}
