@@ -288,6 +288,11 @@ impl Proxy {
         self.rounds[&slot].teach(&mut self.columns, cx);
         let column = cx.membership.grid.column_of(from);
         self.rounds.range_mut(slot..).for_each(|(_, later)| later.on_line_moved(column, cx.now));
+        if let Some(column) = self.rounds[&slot].failed_short_path() {
+            for round in self.rounds.values_mut() {
+                round.leave_short_path(column, self.progress, cx);
+            }
+        }
         let Round { vote, submissions, is_relayed, is_light, .. } =
             self.rounds.remove(&slot).expect("just counted");
         cx.note(Note::SlotsChosen);

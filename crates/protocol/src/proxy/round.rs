@@ -93,6 +93,19 @@ impl Round {
         }
     }
 
+    /// The column that the payload went ahead to, if it had to be relayed there after all.
+    pub fn failed_short_path(&self) -> Option<usize> {
+        self.ahead.filter(|_| self.has_needed_relay)
+    }
+
+    /// The short path to `column` has failed for another round. Waiting for this round's own timeout
+    /// would stall the log once for each round that is in flight.
+    pub fn leave_short_path(&mut self, column: usize, progress: Progress, cx: &mut Context) {
+        if self.ahead == Some(column) && !std::mem::replace(&mut self.is_relayed, true) {
+            self.offer_to_column(column, progress, cx);
+        }
+    }
+
     /// The replicas do not hear of a vote for a relayed value, so they may not count a quorum.
     pub fn on_relayed_vote(&mut self, acceptor: NodeId) {
         self.is_relayed = true;

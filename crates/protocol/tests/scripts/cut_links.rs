@@ -96,6 +96,14 @@ fn a_leader_that_cannot_reach_a_quorum_gives_way_to_one_that_can() {
     }
 }
 
+#[test]
+fn the_slots_in_flight_are_relayed_together_once_the_short_path_has_failed() {
+    let mut c = warm(SHORT);
+    cut(&mut c, "l", "a");
+    let slowest = slowest_write_ms(&mut c, 200);
+    assert!(slowest <= 100, "a write took {slowest} ms");
+}
+
 /// Runs a light load of writes through `b1` and reads through `b2`, and remembers what was sent.
 fn run_load(c: &mut Cluster, for_ms: u64) {
     let (writer, reader) = (c.connect("b1", 0), c.connect("b2", 0));
