@@ -455,7 +455,14 @@ impl Proxy {
             if cx.every(&mut recovery.resend, timeouts::request_resend(cx)) {
                 let (asker, ticket) = (Role::Proxy, recovery.ticket);
                 let fetch = ToAcceptor::Fetch { asker, ticket, slots: vec![slot], shard: None };
-                cx.send(recovery.holder, Message::Acceptor(fetch));
+                // The leader chose a holder that it can hear. Others may have the same vote.
+                let is_prompt = self.columns.pool.is_fit(recovery.holder, cx);
+                let membership = cx.membership.clone();
+                for to in
+                    membership.grid.acceptors().filter(|&it| it == recovery.holder || !is_prompt)
+                {
+                    cx.send(to, Message::Acceptor(fetch.clone()));
+                }
             }
         }
     }

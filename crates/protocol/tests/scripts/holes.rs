@@ -40,6 +40,21 @@ fn a_value_whose_proxy_dies_after_the_vote_is_proposed_again_byte_for_byte() {
 }
 
 #[test]
+fn a_proxy_that_cannot_hear_the_holder_of_a_vote_recovers_it_from_another_acceptor() {
+    for unheard in ["a1", "a2", "a3"] {
+        let mut c = Cluster::new(MAJORITY);
+        c.lose(&format!("{unheard} > p"));
+        c.run_ms(1000);
+        c.lose("p > l1 Chosen");
+        let (_, vote) = c.propose("x");
+        c.crash("l1");
+        c.run_ms(1000);
+        assert!(c.node("a1").disk.votes[&vote.slot].ballot > vote.ballot);
+        assert_eq!(c.count("l2", Note::ElectionsWon), 1, "without {unheard}");
+    }
+}
+
+#[test]
 fn a_replica_that_the_proxy_never_told_finds_the_slot_though_no_write_follows() {
     let mut c = Cluster::new(MAJORITY);
     c.lose("p > r2 Chosen");
