@@ -214,6 +214,11 @@ pub(crate) fn read_quorum_outage(cx: &Context) -> Duration {
     cx.patience() * 10
 }
 
+/// The same for a shard whose replicas are all down.
+pub(crate) fn shard_outage(cx: &Context) -> Duration {
+    cx.patience() * 10
+}
+
 /// A proxy leader that has logged nothing for this long has stalled, if a batch takes `latency`.
 pub fn proxy_stall(latency: Duration, cx: &Context) -> Duration {
     cx.patience() / 2 + latency.min(cx.patience() * 5)

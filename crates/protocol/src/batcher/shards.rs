@@ -36,7 +36,9 @@ struct Shard {
     replicas: Pool,
     /// What each replica has last reported.
     distances: BTreeMap<NodeId, Distances>,
-    /// As of the last ping or pong.
+    /// Since when all its replicas have been down.
+    down_since: Option<Time>,
+    /// False once that has lasted for longer than a failover. Requests for it are then refused.
     is_up: bool,
     asked_for: bool,
     /// Whether some tenant's window is filling up.
@@ -68,12 +70,13 @@ impl Distances {
 
 impl Shard {
     fn new(replicas: Pool) -> Shard {
-        let distances = BTreeMap::new();
-        Shard { replicas, distances, is_up: true, asked_for: false, is_pressed: false }
+        let (distances, down_since) = Default::default();
+        Shard { replicas, distances, down_since, is_up: true, asked_for: false, is_pressed: false }
     }
 
     fn review(&mut self, cx: &Context) {
-        self.is_up = !self.replicas.is_down(cx);
+        self.down_since = self.replicas.is_down(cx).then(|| self.down_since.unwrap_or(cx.now));
+        self.is_up = self.down_since.is_none_or(|it| cx.now.since(it) < timeouts::shard_outage(cx));
     }
 }
 

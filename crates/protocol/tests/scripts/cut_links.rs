@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use gridlog_protocol::peers::OUT_OF_REACH;
+use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::message::{Message, ToBatcher, ToProxy};
 use gridlog_protocol::{Note, Role, Time};
 
@@ -205,4 +206,18 @@ fn a_batcher_tells_its_clients_when_it_is_their_unbatcher_that_a_shard_cannot_re
     let welcome = c.welcome("b1");
     assert_eq!(welcome.distance, Duration::ZERO);
     assert!(welcome.distance_with_unbatcher >= OUT_OF_REACH);
+}
+
+#[test]
+fn a_shard_that_is_silent_for_less_than_a_second_has_no_request_refused() {
+    let mut c = warm(SHORT);
+    c.hold("* > r");
+    run_load(&mut c, 900);
+    let (write, read) = (c.write("x"), c.read());
+    c.run_ms(50);
+    assert_eq!([write, read].map(|it| c.reply(it)), [None, None]);
+
+    c.run_ms(500);
+    let late = c.read();
+    assert_eq!(c.wait_for(late), Reply::Refused(Refusal::Unavailable));
 }

@@ -69,7 +69,7 @@ fn a_replica_that_has_not_heard_of_the_new_log_answers_none_of_its_reads() {
     c.crash("r1");
     assert!(replica(&mut c, "r2").serving);
     c.forget_sent();
-    c.run_ms(1000);
+    c.run_ms(2000);
     let read = c.read();
     c.run_ms(1000);
     assert!(matches!(c.reply(read), Some(Reply::Refused(_))), "{:?}", c.reply(read));
