@@ -14,11 +14,12 @@ use super::pair::{Choice, Pair};
 const GRUDGE: Duration = Duration::from_secs(30);
 
 // In multiples of the cluster's patience.
-const FIRST_HOMING: u32 = 20;
+const FIRST_HOMING: u32 = 4;
 const HOMING: u32 = 200;
 /// A sidecar is cheap to try, and its host's network may not carry the clients' packets without it.
-const FIRST_SIDECAR_HOMING: u32 = 10;
-const SIDECAR_HOMING: u32 = 50;
+const SIDECAR_HOMING: u32 = 10;
+/// The same for a sidecar that keeps failing after it has come back.
+const FLAPPING_SIDECAR_HOMING: u32 = 50;
 
 /// Ranks nodes in an order of the session's own (rendezvous hashing). So sessions spread evenly,
 /// those of a failed node scatter over the rest, and a new node draws only its share.
@@ -30,7 +31,9 @@ pub struct Chooser {
     blamed: Vec<(NodeId, Time)>,
     /// Since when it has had its first choice.
     came_home: Option<Time>,
-    /// How often it has been driven out or failed to get home, since its last long stay there.
+    /// When it last had to do without.
+    left_home: Option<Time>,
+    /// How often it has been driven out since its last long stay there.
     exiles: u32,
     /// How often it has tried to leave a server for a sidecar, since it was last at one. Any process
     /// may listen under a sidecar's name, so each try goes to the next of those on this host.
@@ -39,7 +42,20 @@ pub struct Chooser {
 
 impl Chooser {
     pub fn new(home: Option<u32>, taste: u64) -> Chooser {
-        Chooser { home, taste, blamed: Vec::new(), came_home: None, exiles: 0, sidecar_tries: 0 }
+        Chooser {
+            home,
+            taste,
+            blamed: Vec::new(),
+            came_home: None,
+            left_home: None,
+            exiles: 0,
+            sidecar_tries: 0,
+        }
+    }
+
+    /// Whether it was given a home, and is there.
+    pub fn is_at_home(&self) -> bool {
+        self.home.is_some() && self.came_home.is_some()
     }
 
     /// Blames those of the pair's nodes that `is_guilty`.
@@ -77,6 +93,7 @@ impl Chooser {
         let may_find_sidecar = view.sidecars.is_empty() && view.has_unseen_sidecars;
         if choice == self.choose_despite(&[], 0, view, None) && !may_find_sidecar {
             self.came_home.get_or_insert(now);
+            self.left_home = None;
             return None;
         }
         let longest = patience * HOMING;
@@ -84,17 +101,19 @@ impl Chooser {
         if came_home.is_some_and(|at| now.since(at) >= longest) {
             self.exiles = 0;
         }
-        if !view.sidecars.is_empty() {
-            // Only a sidecar that keeps failing after it has come back is tried less often.
-            self.exiles = self.exiles.saturating_add(came_home.is_some().into());
-            let (first, longest) = (patience * FIRST_SIDECAR_HOMING, patience * SIDECAR_HOMING);
-            return Some(Backoff { first, longest }.after(self.exiles.saturating_sub(1)));
+        if self.home.is_none() && view.sidecars.is_empty() && !may_find_sidecar {
+            return Some(longest);
         }
-        // A home is chosen because it is cheaper, and those that a stall drove out of theirs
-        // can keep a full cluster overloaded. So they soon try to go back, and then less often.
-        let soonest = Backoff { first: patience * FIRST_HOMING, longest }.after(self.exiles);
-        self.exiles = self.exiles.saturating_add(1);
-        Some(if self.home.is_some() || may_find_sidecar { soonest } else { longest })
+        // Sessions that a fault drove from their homes can keep a full cluster overloaded. So they soon
+        // try to go back, unless the home has been failing for long, or keeps failing when they do.
+        self.exiles = self.exiles.saturating_add(came_home.is_some().into());
+        let (while_failing, while_flapping) = match view.sidecars.is_empty() {
+            true => (longest, longest),
+            false => (patience * SIDECAR_HOMING, patience * FLAPPING_SIDECAR_HOMING),
+        };
+        let away = now.since(*self.left_home.get_or_insert(now));
+        let backoff = Backoff { first: patience * FIRST_HOMING, longest: while_flapping };
+        Some(backoff.after(self.exiles.saturating_sub(1)).max(while_failing.min(away / 2)))
     }
 
     fn choose_despite(

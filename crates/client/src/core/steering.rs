@@ -39,6 +39,9 @@ const BRIEF_STAY: u32 = 5;
 
 /// This many slow pongs are a reason to look for another pair.
 const SLOW_PONGS: u32 = 3;
+/// The same at its home, which may be slow only until other sessions have gone back to theirs. If it
+/// left too, it would overload the next batcher in turn.
+const SLOW_PONGS_AT_HOME: u32 = 8;
 /// This many candidates may fail before the search slows down and the membership is doubted.
 const QUICK_FAILURES: u32 = 3;
 
@@ -282,7 +285,8 @@ impl Steering {
         {
             return Some(Motive::Distant);
         }
-        if pair.any(|link| link.slow_pongs >= SLOW_PONGS) && alarm.now >= self.resigned_until {
+        let limit = if self.chooser.is_at_home() { SLOW_PONGS_AT_HOME } else { SLOW_PONGS };
+        if pair.any(|link| link.slow_pongs >= limit) && alarm.now >= self.resigned_until {
             return Some(Motive::Slow);
         }
         alarm.due(self.next_homing).then_some(Motive::Homing)

@@ -177,6 +177,34 @@ fn it_does_not_leave_on_the_strength_of_a_dismissal_that_is_out_of_date() {
 }
 
 #[test]
+fn it_is_home_again_within_600_ms_of_the_end_of_a_short_outage() {
+    let layout = Layout { unbatchers: Some(0), ..Layout::default() };
+    for (seed, outage_ms) in (0..SEEDS).zip((50..).step_by(50)) {
+        let options = Options { home: Some(0), ..Options::default() };
+        let mut world = World::with(layout.clone(), options, seed);
+        let home = world.batcher();
+        world.health.insert(home, Health::Dead);
+        world.read_for(outage_ms);
+        world.health.clear();
+        world.read_for(600);
+        assert_eq!(world.batcher(), home, "after {outage_ms} ms");
+    }
+}
+
+#[test]
+fn it_puts_up_with_a_home_that_is_slow_for_half_a_second() {
+    let layout = Layout { unbatchers: Some(0), ..Layout::default() };
+    let mut world = World::with(layout, Options { home: Some(0), ..Options::default() }, 0);
+    world.read_for(900);
+    let dials = world.dials;
+    world.health.insert(world.batcher(), Health::Slow(40));
+    world.read_for(600);
+    world.health.clear();
+    world.read_for(1000);
+    assert_eq!(world.dials, dials);
+}
+
+#[test]
 fn it_stays_with_a_silent_batcher_for_as_long_as_results_keep_coming() {
     for mut world in worlds(Layout::default()) {
         world.read_for(1_500);
