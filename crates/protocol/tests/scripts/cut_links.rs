@@ -186,6 +186,18 @@ fn a_replica_that_is_cut_off_from_the_log_or_from_the_unbatcher_gets_no_reads() 
 }
 
 #[test]
+fn a_replica_that_can_submit_no_votes_is_worse_than_any_backlog_of_its_peers() {
+    let mut c = warm(SHORT);
+    c.lose("r1 > p");
+    c.run_ms(1000);
+    let pong = c.next("r1 > b1 Pong");
+    assert!(matches!(
+        pong.message(),
+        Message::Batcher(ToBatcher::Pong { onward: OUT_OF_REACH, .. })
+    ));
+}
+
+#[test]
 fn even_an_idle_batcher_tells_its_clients_that_it_is_cut_off_from_a_part_that_they_need() {
     for lost in ["b1 > a1,a2", "b1 > p", "r3,r4 > b1"] {
         let mut c = warm(Shape { shards: 2, ..SHORT });

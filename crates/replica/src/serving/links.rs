@@ -72,14 +72,11 @@ impl Links {
     }
 
     /// How late slots get here. If only the proxies or only the acceptors are out of reach, the others
-    /// can still supply them.
+    /// can still supply them. But nothing can stand in for a proxy to take this replica's votes.
     pub fn distance_from_log(&self, cx: &Context) -> Duration {
         let active = self.proxies.links(cx).filter(|(node, _)| self.active.contains(node));
-        let nearest = || self.proxies.links(cx).map(|(_, distance)| distance).min();
-        let distance = active.map(|(_, distance)| distance).max().or_else(nearest);
-        distance
-            .unwrap_or_default()
-            .max(self.acceptors.to_read_quorum(cx))
-            .min(timeouts::repair_delay(cx))
+        let sources =
+            active.map(|(_, it)| it).fold(self.acceptors.to_read_quorum(cx), Duration::max);
+        sources.min(timeouts::repair_delay(cx)).max(self.proxies.nearest(cx))
     }
 }
