@@ -13,6 +13,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Where the payload, the slot and the watermark go](trade-offs.md): each built both ways
 - [A shorter write path](short-write-path.md): four paths and two layouts, calm and under failures
 - [Cut links](cut-links.md): falling back from the short path, and a leader that gives way
+- [Lasting faults](lasting-faults.md): routing by the state of the links behind each peer
 - [A slow slot is not a hole](slow-is-not-lost.md): two storms of elections
 - [Going round slow machines](slow-machines.md): spare proxy leaders paid, and second answers mostly did not
 - [Batches size themselves by who must receive them](fan-in.md)

@@ -1,5 +1,7 @@
 # Cut links
 
+**The probe under "Giving way" has been replaced** by [a comparison of distances](lasting-faults.md), which also covers slow links.
+
 ## The problem
 
 An independent check cut the links between the leader and the acceptors, and nothing else. A standby could reach

@@ -28,7 +28,7 @@ The old code is gone, so each planted bug imitates it. These are of 600 seeds, b
 | Votes are repeated on a fixed timer, without a budget | 18 | 172 |
 | A leader that is cut off from the acceptors stays | 2 | 152 |
 
-**It does not find the third.** We do not yet know whether that fault is drawn too seldom, or the planted bug is too mild.
+**At first it did not find the third.** The fault was drawn too seldom, and the planted bug was too mild. [Both are mended](lasting-faults.md#the-leader-that-was-not-found).
 
 ## What it found
 
@@ -36,6 +36,6 @@ The old code is gone, so each planted bug imitates it. These are of 600 seeds, b
   The cure, in 93f5983, has the replica name that unbatcher to the batchers. The present code has no such cure. It cannot happen where
   each batcher is its own unbatcher.
 - A proxy leader's window followed a disk that was slow only because of that window.
-- A proxy leader that cannot reach the replicas keeps getting work, which is then about 50 ms late. That is not mended.
+- A proxy leader that cannot reach the replicas keeps getting work, which is then about 50 ms late. [That is mended now](lasting-faults.md).
 
 One of the seeds from 0 to 199, which its test runs, collapsed when they were last run. It was seed 125, which kept its narrowest resource only 47% busy.

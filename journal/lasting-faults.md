@@ -1,0 +1,83 @@
+# Lasting faults
+
+## The problem
+
+[The simulator](simulating-service.md) leaves crashes, one-way cuts and slow links in place around a working core, and asks for nearly
+normal service two seconds later. One seed in ten failed. We sorted the failures by the roles at the two ends of each fault, and
+nearly all had one cause: **a node with a bad link answers pings as quickly as any other.** Its pong reported only its queue, and a node
+that has lost its work has no queue. So the work came back.
+
+## The causes
+
+| Cause | Harm | Cure |
+| --- | --- | --- |
+| A replica sent its votes to proxy leaders in turn, also to one that was dead or cut off | Transactions timed out, and up to a third of the requests failed | It pings the proxies with the pool that batchers use, and moves unlogged batches as they do |
+| A batcher reached only a proxy that the leader did not | Its writes failed | The proxy's pong includes its distance from the leader. A leader gives way to a standby that reaches more proxies |
+| A proxy could not reach the replicas | Every slot was fetched, 50 ms late | The leader compares how many replicas each proxy reaches |
+| A batcher or unbatcher had slow links | Its clients waited 70 to 190 ms | Its welcome reports its distance, and clients move to one that is half as far |
+| A replica learned slots late, and did not know | Its answers were 60 ms late | Its pong includes its distance from the active proxies and the acceptors |
+| The leader's links to the acceptors were slow, and not cut | Proxies learned the long timeout, and kept to the short path | The distance to a quorum is part of the comparison with standbys. This replaced the probe that it made once a second |
+| The short path failed with many slots in flight | Each timed out after the one before, so the log stalled for up to 700 ms | The first failure relays them all |
+| The leader named a vote's holder that the proxy could not hear | A second election, and a stall of 200 ms | The proxy then asks every acceptor |
+| All of a shard's replicas were silent for 300 ms | Refusals | They begin after a second |
+| Sessions went home only after 1 to 2 s, and overloaded another batcher meanwhile. That one's own sessions then left too | Refusals for seconds after a batcher's restart | They try after 200 to 400 ms, and then after half of the time that they have been away. A session leaves a slow home after eight slow pongs, and not three |
+| When a stall of the whole cluster ended, a candidate's fresh welcome beat the present batcher's stale one | Needless moves, and then the above | The session pings its batcher again before it moves |
+
+## Options
+
+We built only the rows in bold. The others were rejected by argument, and not by measurement.
+
+| Question | Option | Verdict |
+| --- | --- | --- |
+| How a client learns of a bad batcher | The batcher says `leave` above some delay | Every batcher of a distant cluster would say it |
+| | The welcome carries the backlogs | Sessions would move in herds under overload |
+| | **The welcome carries only the links' round trips** | Load hardly changes them |
+| Who judges a proxy's links to replicas | The proxy adds a penalty for each that it misses | A dead replica penalizes all proxies, and hides the differences between them |
+| | The leader gives no slots to a proxy that misses any | It may be the only one that batchers reach, so two cuts would stop the log |
+| | **The leader compares the proxies, and only advises** | A dead replica counts against none |
+| How a replica finds an unbatcher that it cannot reach | By missing receipts, as before | It sees no slow link, and knows nothing while no client uses that unbatcher |
+| | **By echoes** | A batcher can tell a client about a pair before the client moves to it |
+
+An idle link costs four pings a second, and fewer in large clusters. The test that no role's traffic grows with the cluster still passes.
+
+## Wrong guesses
+
+- Proxies at first believed any leader that thought it was in office. One that heard nobody never learned that it had been replaced, and
+  told them all that they were out of reach. Its word now carries its ballot.
+- A session at first blamed both nodes of a distant pair. It then alternated between two bad pairs, and never tried the good mixture.
+  The welcome now gives the distance with and without the unbatcher.
+- A replica's distance was at first capped at the time that a repair takes. One that could submit no votes was then chosen whenever its
+  peers had a backlog, and its lost votes kept that backlog up.
+- We tried to have a replica ask for confirmations when votes come late. It never noticed, since no single slot is missing for long.
+
+## The leader that was not found
+
+The simulator did not find the planted bug `cut-off-leader-stays`, for two reasons. Uniform faults seldom cut the leader in office from
+all acceptors, so half of the liveness seeds now add that fault if the leader is outside the core. And the bug left part of the fix in: the
+stall made a slot overdue, the probe for that failed, and the leader invited a standby after all.
+Of the seeds from 0 to 199, four now collapse with the bug, and none without it.
+
+Two faults were the simulator's own. It took a voluntary handover for a forced election if it counted between the offer and the election.
+And its operator gave up after a second on a cluster that was still starting, in about one seed in 300.
+
+## The result
+
+These are fresh seeds, from 100,000 on, with the same flow control and oracles before and after.
+
+| | Before | After |
+| --- | --: | --: |
+| Liveness: seeds that fail | 104 of 1,000 | 13 of 3,000 |
+| Those in which requests failed | 34 of 1,000 | 3 of 3,000 |
+| Recovery: seeds that fail, of 1,600 | 147 | 94 |
+| Those after a freeze, a cut or a restart | 59 | 32 |
+| Those in which the batchers were narrowest, and no request had failed before | 28 | 2 |
+
+The uncapped distance came after these runs, and cured one of the three.
+
+## What remains
+
+- Eleven of the 13 have the log as their narrowest resource. A failover leaves a backlog there, batches are logged again, and the queue
+  takes more than two seconds to drain. That is a matter for flow control.
+- After a replica has been away for a second at 80% load, its peers stay overloaded until it has caught up.
+- A client blames its unbatcher if the replicas that its batcher reaches cannot reach that unbatcher. If that is so for every
+  unbatcher, the client never tries another batcher. It takes two faults, and was seen once in 4,000 seeds (203756).
