@@ -69,7 +69,7 @@ pub struct Context {
     /// The size of all answers so far. Whoever asked for them is charged the increase.
     pub(crate) answered_bytes: usize,
     /// A moving average.
-    round_trip: Duration,
+    pub(crate) round_trip: Duration,
     wake: Time,
     tickets: u64,
     counts: [u64; Note::COUNT],

@@ -39,9 +39,10 @@ pub(crate) fn peer_silence(cx: &Context) -> Duration {
     cx.patience() * 3
 }
 
-/// A peer at a greater distance than this is behind a link that is slow or cut.
+/// A peer at a greater distance than this is behind a link that is slow or cut. It is well above the
+/// usual round trip, or in a cluster that is slow all over chance would decide which peers are near.
 pub(crate) fn near(cx: &Context) -> Duration {
-    cx.patience() / 4
+    cx.settings.patience / 4 + cx.round_trip * 2
 }
 
 /// About how late a replica gets a slot that it must fetch, because its proxy leader cannot reach it.
