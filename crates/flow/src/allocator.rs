@@ -8,6 +8,7 @@
 //! A window bounds the queue whatever happens: when the resource stalls, or a tenant's work turns out
 //! to be dearer than its price, the batchers stop sending without being told.
 
+mod flood;
 mod horizon;
 #[cfg(test)]
 mod tests;
@@ -17,6 +18,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use self::flood::Flood;
 use self::horizon::Horizon;
 use crate::time::kept_after;
 use crate::{Cost, Time};
@@ -99,7 +101,7 @@ impl Queue {
     fn aim(self, sharing: Sharing) -> Duration {
         match sharing {
             Sharing::Alone => self.target * 8,
-            Sharing::Shared => self.target * 2,
+            Sharing::Shared => self.target * 4,
             Sharing::Flooded => self.target,
         }
     }
@@ -124,6 +126,9 @@ pub struct Allocator<B, K> {
     /// The most work that has lately been done within [`MEMORY`], at true costs. It does not fade during a
     /// flood. Otherwise a tenant that was held back for flooding might seem to flood at any rate.
     capacity_secs: f64,
+    flood: Flood,
+    /// The recent work of the busiest tenant that is not flooding.
+    busiest_secs: f64,
     /// The fair share of a tenant of weight one.
     level_secs: f64,
     /// When all of this was last brought up to date, and whether any work has been done since.
@@ -145,14 +150,17 @@ struct Account {
 
 impl<B, K> Default for Allocator<B, K> {
     fn default() -> Self {
-        let (reports, tenants, horizon, sharing, reviewed, has_progressed) = Default::default();
-        let (capacity_secs, level_secs) = (0.0, 0.0);
+        let (reports, tenants, horizon, sharing, flood, reviewed, has_progressed) =
+            Default::default();
+        let (capacity_secs, busiest_secs, level_secs) = (0.0, 0.0, 0.0);
         Allocator {
             reports,
             tenants,
             horizon,
             sharing,
             capacity_secs,
+            flood,
+            busiest_secs,
             level_secs,
             reviewed,
             has_progressed,
@@ -223,11 +231,15 @@ impl<B: Ord + Copy, K: Tenant> Allocator<B, K> {
         let done_secs = self.tenants.values().map(Account::true_secs).sum::<f64>();
         self.capacity_secs = self.capacity_secs.max(done_secs);
         let mut tenants = self.tenants.iter().filter(|(it, _)| !it.is_background());
-        self.sharing = match tenants.clone().nth(1) {
-            None => Sharing::Alone,
-            Some(_) if tenants.any(|(_, it)| self.is_flooding(it)) => Sharing::Flooded,
-            Some(_) => Sharing::Shared,
+        let is_shared = tenants.clone().nth(1).is_some();
+        let seems_flooded = is_shared && tenants.any(|(_, it)| self.is_flooding(it));
+        self.sharing = match self.flood.must_cut(seems_flooded, now) {
+            true => Sharing::Flooded,
+            false if is_shared => Sharing::Shared,
+            false => Sharing::Alone,
         };
+        let others = self.tenants.values().filter(|it| !self.is_flooding(it));
+        self.busiest_secs = others.map(Account::true_secs).fold(0.0, f64::max);
         self.horizon.adjust(queue, self.sharing, elapsed);
         let total_secs = queue.least_window.as_secs() + self.in_flight_for(done_secs);
         let demands = self.tenants.iter().map(|(&tenant, it)| (it.demand_secs(), weight(tenant)));
@@ -276,7 +288,9 @@ impl<B: Ord + Copy, K: Tenant> Allocator<B, K> {
     fn share_of(&self, account: &Account, weight: f64, least_secs: f64) -> f64 {
         let (fair, used) = (self.level_secs * weight, self.in_flight_for(account.true_secs()));
         let share = match self.is_flooding(account) {
-            true => (fair * self.horizon.part_for_a_flood()).max(fair.min(least_secs)),
+            // A cut below what another tenant uses would only hand that one the flood's share.
+            true => (fair * self.horizon.part_for_a_flood())
+                .max(fair.min(least_secs.max(self.in_flight_for(self.busiest_secs)))),
             // Shares are fair over time, so a tenant that has been using less may have a burst.
             false => fair + (fair - used).max(0.0) * BURST,
         };
@@ -285,7 +299,7 @@ impl<B: Ord + Copy, K: Tenant> Allocator<B, K> {
 }
 
 impl<K: Copy> Usage<K> {
-    /// A report may come from a sidecar, which is not trusted.
+    /// Keeps a faulty sidecar's report from doing lasting harm.
     fn bounded(&self) -> Usage<K> {
         let [done, offered, wanted] =
             [self.done, self.offered, self.wanted].map(|it| it.min(MAX_REPORTED_COST));

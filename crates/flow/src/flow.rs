@@ -102,8 +102,9 @@ impl<K: Ord + Copy, T> Flow<K, T> {
         self.done += cost;
     }
 
-    pub fn forget_in_flight(&mut self) {
-        self.in_flight = Cost::ZERO;
+    /// Stops counting up to this much of what is in flight, whether or not it will be finished.
+    pub fn forget(&mut self, cost: Cost) {
+        self.in_flight = self.in_flight.saturating_sub(cost);
     }
 
     pub fn on_refused(&mut self, cost: Cost) {

@@ -180,7 +180,7 @@ impl Env {
         }
         let takes = costs.of_transmission(bytes, matches!(message, Message::Acceptor(_)));
         meter.on_busy(Resource::Link(from, to), takes);
-        links.transmit((from, to), takes, self.now).inspect(|&end| meter.on_working(self.now, end))
+        links.transmit((from, to), takes, self.now)
     }
 
     pub fn service(&mut self) -> &mut Service {

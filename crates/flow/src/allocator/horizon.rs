@@ -48,7 +48,10 @@ impl Horizon {
     /// Lets time pass, during which the queue was as it is now.
     pub fn adjust(&mut self, queue: Queue, sharing: Sharing, elapsed: Duration) {
         let (aim, is_flooded) = (queue.aim(sharing), sharing == Sharing::Flooded);
-        self.least_usual = aim.max(queue.aim(Sharing::Shared)) + queue.service;
+        // Each batcher may send one request whatever its window, so a flood can make a queue that no cut
+        // shortens. The other tenants' windows must then cover most of that wait.
+        let forced = if is_flooded { queue.age * 3 / 4 } else { Duration::ZERO };
+        self.least_usual = forced.max(aim.max(queue.aim(Sharing::Shared)) + queue.service);
         let shortest = if is_flooded { aim / 4 } else { self.least_usual };
         let longest = aim + queue.target * HEADROOM_TARGETS + queue.service * 2;
         let (before, step) = (self.value.clamp(shortest, longest), elapsed.min(SHRINKING / 2));

@@ -61,6 +61,8 @@ struct Model {
     is_stalled: bool,
     /// No request is finished sooner than this after it was sent.
     latency: Duration,
+    /// How much of that the resource knows of.
+    service: Duration,
     /// The work that has been done on the first request in the queue.
     begun: usize,
     /// In the last run: each tenant's share of the capacity, its refusals, and the longest queue.
@@ -133,7 +135,7 @@ impl Model {
         for (&batcher, senders) in self.senders.iter_mut().filter(|it| is_due(*it.0)) {
             let usage: Vec<_> =
                 senders.iter_mut().map(|(&tenant, it)| it.flow.report(tenant, interval)).collect();
-            let queue = Queue { age, service: self.latency, ..QUEUE };
+            let queue = Queue { age, service: self.service, ..QUEUE };
             let grant = self.allocator.on_report(batcher, &usage, queue, now);
             for (sender, &(_, size)) in senders.values_mut().zip(&grant.windows) {
                 sender.flow.on_done(std::mem::take(&mut sender.finished));
@@ -151,7 +153,7 @@ impl Model {
 
 #[track_caller]
 fn assert_near(actual: f64, expected: f64) {
-    assert!((actual / expected - 1.0).abs() < 0.15, "{actual} is not near {expected}");
+    assert!((actual / expected - 1.0).abs() < 0.1, "{actual} is not near {expected}");
 }
 
 #[test]
@@ -167,16 +169,16 @@ fn a_lone_tenant_keeps_the_resource_busy_through_any_number_of_batchers() {
 
 #[test]
 fn a_tenant_under_its_share_is_served_promptly_beside_a_flood_on_other_batchers() {
-    for markup in [1, 10] {
-        let (quiet, mut model) = (source('q', 0..1, 0.2), Model::default());
+    for markup in [1, 10, 50] {
+        let (quiet, mut model) = (source('q', 0..1, 0.4), Model::default());
         model.run(500, std::slice::from_ref(&quiet));
         let both = [quiet, Source { markup, ..source('f', 1..30, 5.0) }];
         assert_eq!(model.run(500, &both).refused[&'q'], 0);
         let model = model.run(3000, &both);
         assert_eq!(model.refused[&'q'], 0);
-        assert!(model.longest <= STEP * 20, "{markup}: {:?}", model.longest);
-        assert_near(model.served[&'q'], 0.2);
-        assert_near(model.served[&'f'], 0.8);
+        assert!(model.longest <= STEP * 30, "{markup}: {:?}", model.longest);
+        assert_near(model.served[&'q'], 0.4);
+        assert_near(model.served[&'f'], 0.6);
     }
 }
 
@@ -193,13 +195,13 @@ fn heavy_tenants_get_equal_shares_at_true_cost_through_any_number_of_batchers() 
 }
 
 #[test]
-fn a_flood_gets_no_more_than_its_share_and_is_not_starved() {
-    for batchers in [3, 300] {
-        let both = [source('a', 0..1, 1.0), source('f', 1..1 + batchers, 4.0)];
-        let mut model = Model::default();
-        model.run(3000, &both);
-        let served = &model.run(2000, &both).served;
-        assert!(served[&'a'] > 0.45 && served[&'f'] > 0.15, "{served:?}");
+fn floods_get_equal_shares_whatever_their_size_and_the_planner_a_tenth_of_one() {
+    let floods = [source('a', 0..1, 1.0), source('b', 1..20, 4.0), source(PLANNER, 0..1, 1.0)];
+    let mut model = Model::default();
+    model.run(2000, &floods);
+    let served = &model.run(2000, &floods).served;
+    for (tenant, weight) in [('a', 1.0), ('b', 1.0), (PLANNER, 0.1)] {
+        assert_near(served[&tenant], weight / 2.1);
     }
 }
 
@@ -226,11 +228,11 @@ fn a_flood_starts_slowly() {
 
 #[test]
 fn a_stall_bounds_what_is_sent_and_its_backlog_is_then_served_and_not_refused() {
-    let (load, mut model) = ([source('a', 0..3, 0.4), source('b', 0..1, 0.01)], Model::default());
+    let (load, mut model) = ([source('a', 0..3, 0.6), source('b', 0..1, 0.01)], Model::default());
     model.run(1000, &load);
     model.is_stalled = true;
     assert_eq!(model.run(400, &load).refused[&'a'], 0);
-    assert!(model.queued('a') < STEP * 80, "160 ms were offered: {:?}", model.queued('a'));
+    assert!(model.queued('a') < STEP * 80, "240 ms were offered: {:?}", model.queued('a'));
     model.is_stalled = false;
     assert_eq!(model.run(1000, &load).refused[&'a'], 0);
     assert!(model.run(500, &load).longest <= STEP);
@@ -264,10 +266,23 @@ fn a_tenant_that_has_stopped_flooding_gets_all_that_it_asks_for_again() {
 #[test]
 fn a_delay_that_load_does_not_cause_gets_nobody_refused() {
     let load = [source('a', 0..3, 0.04), source('b', 0..1, 0.001)];
-    let mut model = Model { latency: STEP * 40, ..Model::default() };
+    let mut model = Model { latency: STEP * 40, service: STEP * 40, ..Model::default() };
     let model = model.run(30_000, &load);
     assert_eq!(model.refused[&'a'], 0);
     assert_near(model.served[&'a'], 0.04);
+}
+
+#[test]
+fn a_tenant_that_grows_suddenly_is_not_taken_for_a_flood_on_a_machine_with_a_hidden_delay() {
+    for latency in [0, 8, 15] {
+        let mut model = Model { latency: STEP * latency, ..Model::default() };
+        let load = |load| [source('a', 0..3, load), source('b', 0..1, 0.001)];
+        model.run(30_000, &load(0.005));
+        model.run(6000, &load(0.7));
+        let model = model.run(1000, &load(0.7));
+        assert_eq!(model.refused[&'a'], 0, "{latency} ms");
+        assert_near(model.served[&'a'], 0.7);
+    }
 }
 
 #[test]

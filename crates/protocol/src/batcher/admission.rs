@@ -15,7 +15,7 @@ use gridlog_flow::{Cost, Flow, Shares, Window};
 use smallvec::SmallVec;
 
 use crate::wire::frontend::Refusal;
-use crate::wire::grant::{Grant, Usage};
+use crate::wire::grant::{Grant, Unfinished, Usage};
 use crate::{ConnId, NodeId, PartitionId, Principal, ShardId, Time};
 
 /// For the requests that all tenants have waiting. One tenant may take half.
@@ -24,6 +24,8 @@ const MAX_HELD_BYTES: usize = 64 << 20;
 const HELD_OVERHEAD_BYTES: usize = 96;
 /// A flow that has been idle for this long is no longer reported.
 const IDLE_FLOW: Duration = Duration::from_secs(1);
+
+const KEPT: &str = "a tenant with work in flight is kept";
 
 /// Something that serves requests in order, and grants windows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -155,7 +157,7 @@ impl Admission {
     }
 
     pub fn on_logged(&mut self, batch: u64) {
-        self.finish(Resource::Log, |it| Some(&mut it.writes), batch..batch + 1);
+        self.finish_writes(Resource::Log, batch..batch + 1);
     }
 
     /// The shard's reads that came no later than `through` have gone to this replica.
@@ -167,33 +169,51 @@ impl Admission {
         }
     }
 
-    /// The replica has finished the reads that it was sent before this time, or never will.
-    pub fn on_reads_done(&mut self, shard: ShardId, replica: NodeId, before: Time) {
-        self.finish(
-            Resource::Shard(shard),
-            |it| it.reads_by_replica.get_mut(&replica),
-            0..before.0,
-        );
+    /// Takes what a replica had not finished when it answered the ping that was sent at this time.
+    pub fn on_reads_done(
+        &mut self,
+        shard: ShardId,
+        replica: NodeId,
+        pinged: Time,
+        unfinished: &Unfinished,
+    ) {
+        let index = Resource::Shard(shard).index();
+        let Some(reads) =
+            self.resources.get_mut(index).and_then(|it| it.reads_by_replica.get_mut(&replica))
+        else {
+            return;
+        };
+        reads.0.retain(|&(sent, tenant, cost)| {
+            let is_done = sent < pinged.before(unfinished.reads_of(tenant)).0;
+            if is_done {
+                self.tenants.get_mut(&tenant).expect(KEPT)[index].flow.on_done(cost);
+            }
+            !is_done
+        });
+    }
+
+    /// Stops counting the replica's reads. They are not reported as done, or the shard would seem quicker
+    /// for having a replica that is stuck.
+    pub fn forget_reads(&mut self, shard: ShardId, replica: NodeId) {
+        let resource = Resource::Shard(shard);
+        let reads = self
+            .resources
+            .get_mut(resource.index())
+            .and_then(|it| it.reads_by_replica.remove(&replica));
+        for (tenant, cost) in reads.unwrap_or_default().take(0..u64::MAX) {
+            self.flow(tenant, resource).0.forget(cost);
+        }
     }
 
     /// The shard has finished the writes that were sent before this time, or never will.
     pub fn on_writes_done(&mut self, shard: ShardId, before: Time) {
-        self.finish(Resource::Shard(shard), |it| Some(&mut it.writes), 0..before.0);
+        self.finish_writes(Resource::Shard(shard), 0..before.0);
     }
 
-    fn finish(
-        &mut self,
-        resource: Resource,
-        part: impl FnOnce(&mut Outlet) -> Option<&mut InFlight>,
-        marks: Range<u64>,
-    ) {
-        let Some(in_flight) = self.resources.get_mut(resource.index()).and_then(part) else {
-            return;
-        };
-        for (tenant, cost) in in_flight.take(marks) {
-            let flows =
-                self.tenants.get_mut(&tenant).expect("a tenant with work in flight is kept");
-            flows[resource.index()].flow.on_done(cost);
+    fn finish_writes(&mut self, resource: Resource, marks: Range<u64>) {
+        let Some(outlet) = self.resources.get_mut(resource.index()) else { return };
+        for (tenant, cost) in outlet.writes.take(marks) {
+            self.tenants.get_mut(&tenant).expect(KEPT)[resource.index()].flow.on_done(cost);
         }
     }
 
@@ -248,16 +268,16 @@ impl Admission {
         Some(held)
     }
 
-    /// The requests that have waited too long in an overload, up to `most` from each flow.
-    pub fn shed(&mut self, most: usize, now: Time) -> Vec<Held> {
-        let mut all = Vec::new();
-        for (tenant, resource) in self.holding() {
-            for held in self.flow(tenant, resource).0.shed(most, now) {
-                self.on_taken(tenant, resource, &held);
-                all.push(held);
-            }
-        }
-        all
+    /// At `most` so many of the flow's requests that have waited too long in an overload.
+    pub fn shed(
+        &mut self,
+        (tenant, resource): (Principal, Resource),
+        most: usize,
+        now: Time,
+    ) -> Vec<Held> {
+        let late = self.flow(tenant, resource).0.shed(most, now);
+        late.iter().for_each(|held| self.on_taken(tenant, resource, held));
+        late
     }
 
     /// Whether some window is filling up, so that the resource should be asked sooner than usual.
@@ -329,7 +349,7 @@ impl Admission {
         {
             flow.window = None;
             if index != Resource::Log.index() {
-                flow.forget_in_flight();
+                flow.forget(Cost::MAX);
             }
         }
     }

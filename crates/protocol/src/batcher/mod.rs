@@ -195,9 +195,18 @@ impl Batcher {
                 let transit = self.writes.proxies.round_trip();
                 self.admission.obey(Resource::Log, self.writes.proxies_in_use(cx), transit);
             }
-            ToBatcher::Pong { sent, backlog, over_budget, onward, distant, grant, .. } => {
+            ToBatcher::Pong {
+                sent,
+                backlog,
+                over_budget,
+                onward,
+                distant,
+                unfinished,
+                grant,
+                ..
+            } => {
                 self.shards.on_distances(from, onward, distant, &self.unbatchers, cx);
-                let pong = Pong { sent, backlog, grant };
+                let pong = Pong { sent, backlog, unfinished, grant };
                 let log_latency = self.writes.latency;
                 self.shards.on_pong(from, pong, log_latency, &mut self.admission, cx);
                 self.over_budget.on_report(from, over_budget, cx);

@@ -8,7 +8,7 @@ use smallvec::{SmallVec, smallvec};
 use super::Batcher;
 use super::admission::{Bill, Held, Resource, Way};
 use super::over_budget::gives_up_results;
-use crate::timeouts::shedding_period;
+use crate::timeouts::{log_outage, shedding_period};
 use crate::wire::addressed::Addressed;
 use crate::wire::feed;
 use crate::wire::frontend::{MAX_COMMAND_BYTES, Refusal, Request, Response};
@@ -68,11 +68,7 @@ impl Batcher {
     pub(super) fn release_held(&mut self, cx: &mut Context) {
         let mut flows = self.admission.holding();
         if !flows.is_empty() && cx.every(&mut self.next_shedding, shedding_period(cx)) {
-            let late = self.admission.shed(HELD_PER_ROUND, cx.now);
-            refuse(&late, Refusal::Overloaded, cx);
-            if late.len() >= HELD_PER_ROUND {
-                self.next_shedding = cx.now;
-            }
+            flows.iter().for_each(|&flow| self.shed(flow, cx));
         }
         // One request from each flow in turn, since they compete for room in the buffers.
         for _ in 0..HELD_PER_ROUND {
@@ -89,6 +85,19 @@ impl Batcher {
         }
         if !flows.is_empty() || self.next_shedding == cx.now {
             cx.due(Time(cx.now.0 + 1));
+        }
+    }
+
+    /// Refuses what has waited too long. If the resource has stopped, the reason is not load.
+    fn shed(&mut self, (tenant, resource): (Principal, Resource), cx: &mut Context) {
+        let late = self.admission.shed((tenant, resource), HELD_PER_ROUND, cx.now);
+        let has_stopped = match resource {
+            Resource::Log => self.writes.stalled_for(cx) > log_outage(cx) / 2,
+            Resource::Shard(shard) => self.shards.is_silent(shard),
+        };
+        refuse(&late, if has_stopped { Refusal::Unavailable } else { Refusal::Overloaded }, cx);
+        if late.len() == HELD_PER_ROUND {
+            self.next_shedding = cx.now;
         }
     }
 

@@ -7,11 +7,11 @@ use gridlog_flow::Shares;
 use smallvec::SmallVec;
 
 use super::admission::{Admission, Resource};
-use crate::peers::Pool;
+use crate::peers::{DOWN, OUT_OF_REACH, Pool};
 
 use crate::wire::builder::MAX_COPIES_BYTES;
 use crate::wire::frontend::Refusal;
-use crate::wire::grant::Grant;
+use crate::wire::grant::{Grant, Unfinished};
 use crate::wire::message::{Message, ToReplica};
 use crate::{Context, NodeId, PartitionId, Role, ShardId, Time, timeouts};
 
@@ -49,6 +49,7 @@ struct Shard {
 pub(super) struct Pong {
     pub sent: Time,
     pub backlog: Duration,
+    pub unfinished: Unfinished,
     pub grant: Grant,
 }
 
@@ -116,6 +117,11 @@ impl Shards {
             shard.asked_for = true;
             shard.is_up
         })
+    }
+
+    /// Whether all the shard's replicas are down, however briefly.
+    pub fn is_silent(&mut self, id: ShardId) -> bool {
+        self.get(id).is_none_or(|shard| shard.down_since.is_some())
     }
 
     /// The shards that hold anything.
@@ -192,9 +198,19 @@ impl Shards {
     ) {
         let id = cx.membership.nodes.get(&from).and_then(|it| it.shard);
         let Some(shard) = id.and_then(|id| self.get(id)) else { return };
-        let distances = Distances { log, unbatchers };
-        shard.replicas.set_onward(from, distances.onward(|it| in_use.contains(it)));
-        shard.distances.insert(from, distances);
+        shard.distances.insert(from, Distances { log, unbatchers });
+        // An unbatcher that no replica reaches is no ground for a choice, and any client can name one.
+        let is_reached = |unbatcher| {
+            let live =
+                shard.distances.iter().filter(|&(&node, _)| shard.replicas.delay(node, cx) < DOWN);
+            live.into_iter().any(|(_, it)| {
+                it.unbatchers
+                    .iter()
+                    .all(|&(far, distance)| far != unbatcher || distance < OUT_OF_REACH)
+            })
+        };
+        let onward = shard.distances[&from].onward(|it| in_use.contains(it) && is_reached(it));
+        shard.replicas.set_onward(from, onward);
     }
 
     /// Takes a replica's pong, and tells `admission` what its shard has finished and what it grants.
@@ -203,7 +219,7 @@ impl Shards {
     pub fn on_pong(
         &mut self,
         from: NodeId,
-        Pong { sent, backlog, grant }: Pong,
+        Pong { sent, backlog, unfinished, grant }: Pong,
         log_latency: Duration,
         admission: &mut Admission,
         cx: &mut Context,
@@ -211,10 +227,11 @@ impl Shards {
         let Some(id) = cx.membership.nodes.get(&from).and_then(|it| it.shard) else { return };
         let Some(shard) = self.get(id) else { return };
         shard.replicas.on_pong(from, sent, backlog, cx);
+        shard.replicas.on_finished(from, sent.before(unfinished.common));
         shard.review(cx);
         let replicas = &shard.replicas;
         admission.on_grant(Resource::Shard(id), from, grant);
-        admission.on_reads_done(id, from, sent.before(backlog));
+        admission.on_reads_done(id, from, sent, &unfinished);
         admission.on_writes_done(id, replicas.finished_before(cx).before(log_latency));
         let transit = log_latency + replicas.round_trip() + replicas.hurried_period(cx);
         admission.obey(Resource::Shard(id), replicas.keeping_up(cx), transit);
@@ -242,7 +259,7 @@ impl Shards {
             });
             shard.review(cx);
             // Reads that are stuck at one replica must not keep their tenants from using the others.
-            shard.replicas.unfit(cx).for_each(|it| admission.on_reads_done(id, it, Time::NEVER));
+            shard.replicas.stuck(cx).for_each(|it| admission.forget_reads(id, it));
             if !shard.is_up {
                 // What waits for the shard is released, and is then told that the shard is unavailable.
                 admission.on_writes_done(id, Time::NEVER);

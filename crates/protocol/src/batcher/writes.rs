@@ -194,6 +194,12 @@ impl Writes {
         self.proxies.fit(cx).filter(move |node| !has_used || is_used(node))
     }
 
+    /// For how long a batch has been waiting while none was logged.
+    pub fn stalled_for(&self, cx: &Context) -> Duration {
+        let oldest = self.unlogged.values().next();
+        oldest.map_or(Duration::ZERO, |it| cx.now.since(self.last_logged.max(it.sealed)))
+    }
+
     pub fn on_active_proxies(&mut self, active: Vec<NodeId>, cx: &Context) {
         if active != self.active {
             (self.active, self.moves) = (active, 0);
@@ -233,8 +239,7 @@ impl Writes {
         {
             self.resend(cx);
         }
-        let waited = |oldest: &Unlogged| cx.now.since(self.last_logged.max(oldest.sealed));
-        self.is_stuck = self.unlogged.values().next().is_some_and(|it| waited(it) > log_outage(cx));
+        self.is_stuck = self.stalled_for(cx) > log_outage(cx);
         let has_others = || cx.membership.with_role(Role::Proxy).count() > PROXIES_PER_BATCHER;
         if cx.now.since(self.last_move) > timeouts::proxy_move_gap(cx)
             && self.proxies.is_down(cx)

@@ -56,7 +56,7 @@ struct Peer {
     round_trips: Option<[Duration; 2]>,
     /// The distance that it last reported from itself to the nodes that it needs.
     onward: Duration,
-    /// When its last ping was sent, less the backlog that it reported.
+    /// It has finished all that it was sent before this time.
     finished_before: Time,
     silent_since: Option<Time>,
     link_down: bool,
@@ -148,16 +148,25 @@ impl Pool {
         timeouts::hurried_ping_period(cx) * self.period.pow(2).min(self.period * 4)
     }
 
+    pub fn on_finished(&mut self, node: NodeId, before: Time) {
+        self.peers
+            .iter_mut()
+            .filter(|peer| peer.id == node)
+            .for_each(|peer| peer.finished_before = before);
+    }
+
     /// The peers that keep up have finished all that they were sent before this time.
     pub fn finished_before(&self, cx: &Context) -> Time {
         let prompt = self.peers.iter().filter(|peer| self.keeps_up(peer.id, cx));
         prompt.map(|peer| peer.finished_before).min().unwrap_or_default()
     }
 
-    /// Those that are down, or are not [fit](Self::is_fit).
-    pub fn unfit(&self, cx: &Context) -> impl Iterator<Item = NodeId> {
-        let is_unfit = |peer: &&Peer| peer.delay(cx) >= DOWN || !self.is_fit(peer.id, cx);
-        self.peers.iter().filter(is_unfit).map(|peer| peer.id)
+    /// Those that are down, or are far behind a peer that has hardly any backlog.
+    pub fn stuck(&self, cx: &Context) -> impl Iterator<Item = NodeId> {
+        let has_room = self.best(cx).1 <= self.round_trip() + timeouts::keeping_up_margin(cx);
+        let is_stuck =
+            move |peer: &&Peer| peer.delay(cx) >= DOWN || has_room && !self.is_fit(peer.id, cx);
+        self.peers.iter().filter(is_stuck).map(|peer| peer.id)
     }
 
     /// Those that [keep up](Self::keeps_up), and so are given work.
@@ -177,7 +186,7 @@ impl Pool {
         peer.is_remote = from != cx.me;
         peer.silent_since = (sent < self.last_ping).then_some(self.last_ping);
         peer.link_down = false;
-        peer.finished_before = sent.before(backlog);
+
         // The pongs that one pause held back come together, and are evidence of one slow moment.
         let is_news = !std::mem::replace(&mut peer.has_answered, true);
         // One slow shard must not make a batcher patient with everything.
@@ -284,7 +293,8 @@ impl Pool {
 
     /// Whether `node` is not far behind the best. For work that cannot simply go to another.
     pub fn is_fit(&self, node: NodeId, cx: &Context) -> bool {
-        self.delay(node, cx) <= self.best(cx).1 * 3 + timeouts::fitness_margin(cx)
+        let best = self.best(cx).1;
+        is_within(self.delay(node, cx), best * 3 + timeouts::fitness_margin(cx), best)
     }
 
     /// Those that are [fit](Self::is_fit).
@@ -409,7 +419,12 @@ impl Peer {
 
 /// Whether `delay` is close enough to the `best` on offer.
 pub(crate) fn keeps_up(delay: Duration, best: Duration, cx: &Context) -> bool {
-    delay <= best * 2 + timeouts::keeping_up_margin(cx)
+    is_within(delay, best * 2 + timeouts::keeping_up_margin(cx), best)
+}
+
+/// A peer that is down is within no limit while another is up, however slow the `best` is.
+fn is_within(delay: Duration, limit: Duration, best: Duration) -> bool {
+    delay <= limit && (delay < DOWN || best >= DOWN)
 }
 
 /// Says whether a peer with this `usual` delay takes its turn, and keeps its `credit` up to date.

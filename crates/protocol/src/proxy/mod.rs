@@ -14,6 +14,8 @@ mod short_path;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use gridlog_flow::Sharing;
+
 use self::activity::Activity;
 use self::columns::Columns;
 use self::links::Links;
@@ -55,7 +57,7 @@ pub(crate) struct Proxy {
     has_transaction_votes: bool,
     rounds: BTreeMap<Slot, Round>,
     chosen: Throughput,
-    /// About the least that a [light](Round::is_light) round has lately taken.
+    /// How long a [light](Round::is_light) round takes on average.
     light_round: Duration,
     allocator: Allocator,
     recoveries: BTreeMap<Slot, Recovery>,
@@ -105,7 +107,7 @@ impl Proxy {
             has_transaction_votes: false,
             rounds: BTreeMap::new(),
             chosen: Throughput::default(),
-            light_round: timeouts::longest_light_round(cx),
+            light_round: Duration::ZERO,
             allocator: Allocator::default(),
             recoveries: BTreeMap::new(),
             columns: Columns::new(cx),
@@ -297,7 +299,10 @@ impl Proxy {
             self.rounds.remove(&slot).expect("just counted");
         cx.note(Note::SlotsChosen);
         if is_light {
-            self.light_round = took.min(self.light_round * 17 / 16 + Duration::from_micros(10));
+            let mean = (self.light_round * 7 + took.min(timeouts::longest_light_round(cx) * 4)) / 8;
+            // A flood at another proxy slows the disks too, and must not pass for their usual pace.
+            let is_flooded = self.allocator.sharing() == Sharing::Flooded;
+            self.light_round = if is_flooded { self.light_round.min(took) } else { mean };
         }
         let span = timeouts::window_span(cx) + self.service(cx);
         // One long sync chooses many values at once, but did not get through them within the span.
@@ -393,6 +398,7 @@ impl Proxy {
             over_budget: Vec::new(),
             onward: self.onward(cx),
             distant: Vec::new(),
+            unfinished: Default::default(),
             grant: self.allocator.on_report(from, usage, queue, cx.now),
         };
         cx.send(from, Message::Batcher(pong));

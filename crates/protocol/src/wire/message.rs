@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::assignment::Assignment;
 use super::catch_up::{Answer, Question};
-use super::grant::{Grant, Usage};
+use super::grant::{Grant, Unfinished, Usage};
 use super::migration::Migration;
 use super::receipt::Receipt;
 use super::status::StateHash;
@@ -172,6 +172,7 @@ pub enum ToBatcher {
         onward: Duration,
         /// The unbatchers that are not near a replica, with their distances from it.
         distant: Vec<(NodeId, Duration)>,
+        unfinished: Unfinished,
         grant: Grant,
     },
 }

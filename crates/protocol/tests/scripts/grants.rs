@@ -8,7 +8,7 @@ use std::time::Duration;
 use gridlog_protocol::access::{Credentials, Rights};
 use gridlog_protocol::peers::OUT_OF_REACH;
 use gridlog_protocol::wire::frontend::{Refusal, Request};
-use gridlog_protocol::wire::grant::{Grant, Usage};
+use gridlog_protocol::wire::grant::{Grant, Unfinished, Usage};
 use gridlog_protocol::wire::message::{Message, ToBatcher, ToReplica};
 use gridlog_protocol::{ClientId, Cost, Note, PartitionId, Principal, Role, Seq, Tag, price};
 
@@ -57,6 +57,7 @@ fn pong(c: &mut Cluster, replica: &str, backlog: Duration, out_of_reach: &[&str]
     let (role, sent, over_budget) = (Role::Replica, c.host("b1").cx.now, Vec::new());
     let distant = out_of_reach.iter().map(|name| (c.id(name), OUT_OF_REACH)).collect();
     let pong = ToBatcher::Pong {
+        unfinished: Unfinished { common: backlog, ..Default::default() },
         role,
         sent,
         backlog,
@@ -118,6 +119,7 @@ fn heavy_tenants_that_the_cluster_keeps_up_with_are_never_refused_and_soon_no_lo
     });
     assert_eq!(c.count("b1", Note::WritesAdmitted), 300_000);
     assert_eq!(held[0], held[1], "some were held after the slow start");
+    assert!(held[0] < 6000, "{held:?}");
 }
 
 #[test]
@@ -234,7 +236,7 @@ fn a_tenant_does_not_earn_more_than_its_share_by_sending_in_pulses() {
         offer(&mut c, &[(hostile, 1000)], 1);
         offer(&mut c, &[], 9);
     }
-    assert_within(900..=2011, c.count("b1", Note::WritesAdmitted) as usize);
+    assert_within(1200..=2011, c.count("b1", Note::WritesAdmitted) as usize);
 }
 
 #[test]
@@ -271,6 +273,7 @@ fn what_a_node_grants_as_a_proxy_leader_does_not_replace_what_it_grants_as_a_rep
     let client = connect(&mut c, NOISY, 0);
     grant(&mut c, "r1", 10);
     let as_proxy = ToBatcher::Pong {
+        unfinished: Default::default(),
         role: Role::Proxy,
         sent: c.host("b1").cx.now,
         backlog: Duration::ZERO,
@@ -470,4 +473,19 @@ fn a_shard_whose_replicas_all_name_an_unbatcher_as_unreachable_still_finishes_wo
         c.run_ms(PERIOD_MS);
     }
     assert_eq!(answered(&c, &tags), tags.len());
+}
+
+#[test]
+fn a_client_of_a_dead_unbatcher_does_not_make_a_dead_replica_hold_up_the_others() {
+    let mut c = Cluster::new(Shape { replicas: 3, ..MAJORITY });
+    let (good, b2) = (connect(&mut c, QUIET, 0), c.id("b2"));
+    c.request(good, |_| Request::Attach { unbatcher: b2, conn: good.conn });
+    connect(&mut c, NOISY, 0);
+    ["u1", "r3"].iter().for_each(|node| c.crash(node));
+    c.run_ms(2000);
+    for _ in 0..600 {
+        writes(&mut c, good, 10);
+        c.run_ms(5);
+    }
+    assert_eq!(c.count("b1", Note::WritesAdmitted), 6000);
 }

@@ -17,6 +17,7 @@ const REFUSED: Reply = Reply::Refused(Refusal::TooManyResults);
 fn report(c: &mut Cluster, replica: &str, over_budget: &[Principal]) {
     let (sent, backlog, over_budget) = (c.host("b1").cx.now, Duration::ZERO, over_budget.to_vec());
     let pong = ToBatcher::Pong {
+        unfinished: Default::default(),
         role: Role::Replica,
         sent,
         backlog,

@@ -1,7 +1,7 @@
 //! The replica's part in flow control: it sets each round's read [`Budget`], and tells the
 //! [`Allocator`] what the lanes have found tenants' work to cost.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use gridlog_execution::budget::{Budget, Charges, MAX_ROUNDS};
@@ -9,7 +9,7 @@ use gridlog_flow::Queue;
 use gridlog_protocol::timeouts::deferred_read_check;
 use gridlog_protocol::wire::grant::{Allocator, Grant, Usage};
 use gridlog_protocol::wire::receipt::Channel;
-use gridlog_protocol::{Context, Cost, NodeId, Note, Time, price};
+use gridlog_protocol::{Context, Cost, NodeId, Note, Principal, Time, price};
 
 use super::windows::Windows;
 
@@ -49,21 +49,25 @@ impl Budgets {
     }
 
     /// Answers a batcher's report.
-    ///
-    /// The backlog leaves out reads that wait for an unbatcher, so batchers take those for finished. A
-    /// tenant whose reads have been waiting for all of its unbatchers is therefore granted nothing.
     pub fn grant(&mut self, batcher: NodeId, usage: &[Usage], queue: Queue, cx: &Context) -> Grant {
-        let mut grant = self.allocator.on_report(batcher, usage, queue, cx.now);
+        let grant = self.allocator.on_report(batcher, usage, queue, cx.now);
         self.windows.sharing = self.allocator.sharing();
-        let late = self.deferred.iter().filter(|&&(_, since)| cx.now.since(since) > grant.horizon);
-        let mut tenants: BTreeSet<_> = late.map(|(channel, _)| channel.principal).collect();
-        tenants.retain(|&tenant| self.windows.are_all_congested(tenant));
         grant
-            .windows
-            .iter_mut()
-            .filter(|it| tenants.contains(&it.0))
-            .for_each(|it| it.1 = Cost::ZERO);
-        grant
+    }
+
+    /// How long each tenant's oldest deferred read has waited. A read that waits for an unbatcher counts
+    /// only if all of its tenant's unbatchers are slow, or one of them could stop the tenant everywhere.
+    pub fn deferred_by_tenant(&self, cx: &Context) -> BTreeMap<Principal, Duration> {
+        let mut waits = BTreeMap::new();
+        for &(channel, since) in &self.deferred {
+            if !self.windows.is_congested(channel)
+                || self.windows.are_all_congested(channel.principal)
+            {
+                let wait = waits.entry(channel.principal).or_default();
+                *wait = cx.now.since(since).max(*wait);
+            }
+        }
+        waits
     }
 
     pub fn has_deferred_reads(&self) -> bool {

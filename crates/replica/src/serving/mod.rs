@@ -35,7 +35,7 @@ use std::time::Duration;
 use gridlog_execution::measurement::Measurement;
 use gridlog_protocol::memory::Restriction;
 use gridlog_protocol::wire::frontend::Refusal;
-use gridlog_protocol::wire::grant::{self, Usage};
+use gridlog_protocol::wire::grant::{self, Unfinished, Usage};
 use gridlog_protocol::wire::message::{Hedging, Message, Replies, ToBatcher};
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{Context, NodeId, Note, Role, Slot, Stage, Ticket, Time, price, timeouts};
@@ -51,7 +51,12 @@ const MAX_SLOTS_BEHIND: u64 = 20_000;
 impl Replica {
     /// How long ago the oldest work arrived that the lanes could be doing.
     pub(crate) fn backlog(&self, cx: &Context) -> Duration {
-        self.delay(cx.now).max(self.progress.lag(cx.now)).max(self.budgets.delay(cx))
+        self.common_backlog(cx).max(self.budgets.delay(cx))
+    }
+
+    /// The same without deferred reads, which other tenants' work overtakes.
+    fn common_backlog(&self, cx: &Context) -> Duration {
+        self.delay(cx.now).max(self.progress.lag(cx.now))
     }
 
     pub(crate) fn is_serving(&self, cx: &Context) -> bool {
@@ -96,6 +101,10 @@ impl Replica {
                 over_budget,
                 onward: self.links.distance_from_log(cx),
                 distant: self.links.unbatchers.distant(cx),
+                unfinished: Unfinished {
+                    common: self.common_backlog(cx),
+                    deferred: self.budgets.deferred_by_tenant(cx),
+                },
                 grant,
             };
             cx.send(batcher, Message::Batcher(pong));

@@ -219,15 +219,23 @@ fn a_tenant_whose_answers_are_long_is_granted_fewer_reads_than_one_whose_answers
 }
 
 #[test]
-fn a_tenant_whose_answers_cannot_leave_is_granted_nothing_until_they_can() {
+fn reads_whose_answers_cannot_leave_count_as_unfinished_for_their_tenant_alone() {
     let mut shard = Shard::with_long_value();
-    let load: &[(Principal, &[u8], usize)] = &[(NOISY, b"long", 10), (QUIET, b"short", 10)];
-    let windows = (0..50).map(|_| shard.get_and_report(load)).last().unwrap();
-    assert!(windows[0] == Cost::ZERO && windows[1] > price::READ * 10, "{windows:?}");
+    let report = |shard: &mut Shard| {
+        shard.get_and_report(&[(NOISY, b"long", 10), (QUIET, b"short", 10)]);
+        let waits = shard.outbox.iter().rev().find_map(|(_, message)| match message {
+            Message::Batcher(ToBatcher::Pong { unfinished, .. }) => {
+                Some([NOISY, QUIET].map(|it| unfinished.reads_of(it)))
+            }
+            _ => None,
+        });
+        waits.unwrap_or_default()
+    };
+    let [noisy, quiet] = (0..50).map(|_| report(&mut shard)).last().unwrap();
+    assert!(noisy > PATIENCE && quiet < PATIENCE / 5, "{noisy:?}, {quiet:?}");
 
     shard.run_with_receipts(100);
-    shard.get_and_report(load);
-    assert!(shard.get_and_report(load)[0] > Cost::ZERO);
+    assert!(report(&mut shard)[0] < PATIENCE / 5);
 }
 
 /// Swaps `value` between two partitions. Returns what the proxy leaders are told that it cost.

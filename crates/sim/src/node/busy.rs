@@ -134,9 +134,7 @@ impl Process {
             _ => Duration::ZERO,
         };
         self.busy.from_lane = Some(events.into_iter().map(Box::new).map(Input::Replica).collect());
-        let (now, meter) = (env.now, &mut env.service().meter);
-        meter.on_busy(Resource::Lane(self.me()), took);
-        meter.on_working(now, now + took);
+        env.service().meter.on_busy(Resource::Lane(self.me()), took);
         self.schedule(env.now + took, Task::Execute, env);
         Ok(())
     }
@@ -151,9 +149,7 @@ impl Process {
         let took = env.service().costs.of_sync(votes.jobs.iter().map(size_bytes).sum());
         self.busy.from_disk =
             Some(votes.run()?.into_iter().chain(votes.tend()?).map(Input::Disk).collect());
-        let (now, meter) = (env.now, &mut env.service().meter);
-        meter.on_busy(Resource::Disk(self.me()), took);
-        meter.on_working(now, now + took);
+        env.service().meter.on_busy(Resource::Disk(self.me()), took);
         self.schedule(env.now + took, Task::SyncVotes, env);
         Ok(())
     }

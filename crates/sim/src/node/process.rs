@@ -357,7 +357,8 @@ impl Process {
     fn carry_out(&mut self, effect: Effect, disk: &mut Disk, env: &mut Env) -> Result<(), Exit> {
         self.hearing.audit(&effect, &self.host.cx, &disk.audit, env)?;
         match effect {
-            Effect::Send(to, envelope) => {
+            Effect::Send(to, mut envelope) => {
+                env.service.iter().for_each(|it| it.tamper_with(&mut envelope.message));
                 disk.audit.on_send(&envelope, &env.oracle.log)?;
                 let oracle = env.oracle_of(envelope.log);
                 oracle.log.on_envelope(to, &envelope)?;

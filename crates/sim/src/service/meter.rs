@@ -21,9 +21,6 @@ pub struct Meter {
     /// In the order in which they were due.
     requests: Vec<Request>,
     pub busy: BTreeMap<Resource, Duration>,
-    /// For how long any lane, disk or link was busy, and until when the last of them will be.
-    pub any_busy: Duration,
-    any_busy_until: Time,
     /// All that nodes have sent, to each other and to clients.
     pub messages: u64,
     pub bytes: u64,
@@ -60,12 +57,6 @@ impl Meter {
 
     pub fn on_busy(&mut self, resource: Resource, span: Duration) {
         *self.busy.entry(resource).or_default() += span;
-    }
-
-    /// A lane, a disk or a link has work from `now` until `end`.
-    pub fn on_working(&mut self, now: Time, end: Time) {
-        self.any_busy += end.since(now.max(self.any_busy_until));
-        self.any_busy_until = self.any_busy_until.max(end);
     }
 
     pub fn on_sent(&mut self, bytes: usize) {

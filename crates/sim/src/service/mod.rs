@@ -17,7 +17,8 @@ mod trial;
 
 use std::sync::Arc;
 
-use gridlog_protocol::{Membership, Role, Settings, ShardId};
+use gridlog_protocol::wire::message::{Message, ToBatcher};
+use gridlog_protocol::{Cost, Membership, Role, Settings, ShardId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -47,6 +48,18 @@ pub struct Service {
     is_ready: bool,
     /// The operator should move a range.
     wants_move: bool,
+    /// Every grant is made boundless on its way, to show what the cluster does without flow control.
+    has_no_windows: bool,
+}
+
+impl Service {
+    pub fn tamper_with(&self, message: &mut Message) {
+        if let Message::Batcher(ToBatcher::Pong { grant, .. }) = message
+            && self.has_no_windows
+        {
+            (grant.windows, grant.others) = (Vec::new(), Cost::from_secs(1000.0));
+        }
+    }
 }
 
 /// Runs the world of finite capacity that `seed` stands for. With `trace`, it prints each phase.

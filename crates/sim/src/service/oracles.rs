@@ -8,6 +8,7 @@ use std::time::Duration;
 use gridlog_protocol::Note;
 use rand::Rng;
 
+use super::costs::Narrowest;
 use super::meter::Summary;
 use super::traffic::Mix;
 use super::trial::{SECOND, Second, Trial};
@@ -55,15 +56,24 @@ impl Standard {
 }
 
 /// Begins every run. **Work conservation:** a lone tenant can keep the narrowest resource busy, with
-/// the planner running.
+/// the planner running. Where several resources share the work, none may be always busy even without
+/// flow control. The tenant must then get as much done as it does in a twin run that has no windows.
 fn measured(seed: u64, standard: Standard, trace: bool) -> Result<Trial, Violation> {
     let mut trial = Trial::new(seed, trace)?;
-    let busy = trial.measure_capacity()?;
-    require!(
-        WorkConservation,
-        busy >= standard.least(0.95),
-        "the narrowest resource is busy only {busy:.2}"
-    );
+    let (busy, least) = (trial.measure_capacity()?, standard.least(0.95));
+    if busy < least {
+        let mut twin = Trial::new(seed, trace)?;
+        twin.service().has_no_windows = true;
+        twin.measure_capacity()?;
+        let share = trial.capacity.iter().sum::<f64>() / twin.capacity.iter().sum::<f64>();
+        let is_shared_work =
+            matches!(trial.service().costs.narrowest, Narrowest::Disks | Narrowest::Links);
+        require!(
+            WorkConservation,
+            is_shared_work && share >= least,
+            "the narrowest resource is busy only {busy:.2}, for {share:.2} of the twin's answers"
+        );
+    }
     Ok(trial)
 }
 

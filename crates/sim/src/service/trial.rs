@@ -7,7 +7,7 @@ use gridlog_protocol::{Membership, Note, Role, Time};
 use rand::rngs::SmallRng;
 use strum::VariantArray;
 
-use super::costs::{Costs, Narrowest};
+use super::costs::Costs;
 use super::frontends::{Frontend, Pace};
 use super::meter::Summary;
 use super::traffic::Mix;
@@ -164,7 +164,7 @@ impl Trial {
     fn run_full(&mut self, span: Duration) -> Result<f64, Violation> {
         self.fill(0);
         self.service().meter.busy.clear();
-        self.service().meter.any_busy = Duration::ZERO;
+
         let began = self.now();
         self.run(span)?;
         self.capacity.fill(0.0);
@@ -173,11 +173,7 @@ impl Trial {
         let (&narrowest, busy) = meter.busy.iter().max_by_key(|it| it.1).expect("there was work");
         let busy = busy.div_duration_f64(span);
         self.trace(format!("capacity {:?}; {narrowest:?} is busy {busy:.2}", self.capacity));
-        // The log is several disks and links, side by side and in a row. With a bounded load none of them is
-        // always busy, even with flow control turned off. So the log counts as busy while any part is.
-        let Service { costs, meter, .. } = self.service();
-        let is_log = matches!(costs.narrowest, Narrowest::Disks | Narrowest::Links);
-        Ok(if is_log { busy.max(meter.any_busy.div_duration_f64(span)) } else { busy })
+        Ok(busy)
     }
 
     /// Runs a second in which every frontend sends the same requests as in the last such second.
