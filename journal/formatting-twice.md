@@ -71,6 +71,16 @@ The other had been formatted a second time much earlier, and had then copied the
 knew it was lost dropped its format ID on taking a seat, and this one had not been in an election to be told. It voted
 until its next restart, and then found that the history contradicted its format. Every acceptor that copies a seat's votes now drops the ID.
 
+## A new seat's disk was counted as lost
+
+Seed 2006460 stopped for good, with one wiped disk in a column of two. The other belonged to a spare that had just taken its seat. It dropped
+its format ID in memory, told a candidate so, and lost power before the write was synced. It came back with the ID, which its peers
+had seen it give up, and so it counted as a second format. A power cut is not a bad disk, so this was within the promises.
+
+Taking a seat had broken the first rule under [the details](#details-that-mattered). The acceptor's report now waits for that write. This only
+delays a message, so it needs no new argument for safety. Marking the disk as whole before the change is chosen would be wrong, since the
+change may fail.
+
 ## A stopped acceptor was remembered
 
 The test of hosts that first start unformatted failed 2 times in 315 under stress: a format was refused, because a peer remembered

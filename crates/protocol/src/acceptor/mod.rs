@@ -176,9 +176,13 @@ impl Acceptor {
         fits
     }
 
+    /// Whether it has taken a seat, and the write that makes its disk whole is not yet synced.
+    fn is_becoming_whole(&self) -> bool {
+        self.made_whole.is_some_and(|write| !self.ledger.is_synced(write))
+    }
+
     fn on_watermark(&self, from: NodeId, ticket: Ticket, cx: &mut Context) {
-        let is_whole = self.made_whole.is_none_or(|write| self.ledger.is_synced(write));
-        if self.standing == Standing::Voter && is_whole {
+        if self.standing == Standing::Voter && !self.is_becoming_whole() {
             let slot = self.ledger.watermark();
             cx.send(from, Message::Batcher(ToBatcher::Watermark { ticket, slot }));
         }
@@ -191,7 +195,9 @@ impl Acceptor {
         }
     }
 
-    fn on_probe(&self, from: NodeId, ticket: Ticket, cx: &mut Context) {
+    /// A report that gives up the format ID waits until the disk has given it up too. Otherwise a
+    /// power cut would bring the ID back, and the other acceptors would take it for a second format.
+    fn on_probe(&mut self, from: NodeId, ticket: Ticket, cx: &mut Context) {
         let report = Report {
             incarnation: cx.incarnation,
             standing: self.standing,
@@ -202,7 +208,11 @@ impl Acceptor {
             last_heard: self.last_heard.map(|at| cx.now.since(at)),
         };
         let history = self.history.clone();
-        cx.send(from, Message::Leader(ToLeader::Report { ticket, report, history }));
+        let reply = Message::Leader(ToLeader::Report { ticket, report, history });
+        match self.is_becoming_whole() {
+            true => self.ledger.reply_once_synced(from, reply),
+            false => cx.send(from, reply),
+        }
     }
 
     /// Promises only if nothing has changed since the probe. That makes a leader's quorum a

@@ -150,3 +150,22 @@ fn an_unformatted_acceptor_that_stays_up_is_remembered_and_catches_up() {
     c.run_until("a3 votes", |c| c.is_voter("a3"));
     assert!(c.acceptor("a1").acceptors_seen.contains(&c.id("a3")));
 }
+
+#[test]
+fn a_power_cut_just_after_a_spare_takes_its_seat_does_not_make_it_a_second_format() {
+    let mut c = Cluster::new(Shape { spares: 1, ..MAJORITY });
+    let spare = c.id("a4");
+    c.hold("* > a4 Membership");
+    c.reconfigure(|next| next.grid.columns[0][2] = spare).unwrap();
+    c.node("a4").disk_stalled = true;
+    c.heal();
+    c.release("* > a4 Membership");
+    assert!(c.is_voter("a4"));
+    c.crash("l1");
+    c.run_until("l2 is elected", |c| c.leads("l2"));
+
+    c.lose("l > a4 Admit");
+    c.start("a4");
+    c.run_ms(1000);
+    assert_eq!(c.acceptor("a4").standing, Standing::Restarted);
+}
