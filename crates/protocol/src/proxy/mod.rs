@@ -43,7 +43,7 @@ const MAX_WINDOW_QUANTA: usize = 24;
 const MAX_OPEN_ASKS: usize = 64;
 
 pub(crate) struct Proxy {
-    /// Replicas' votes come first: their transactions have been admitted, and hold locks.
+    /// In order of arrival, so that neither batchers nor replicas can starve the others.
     queue: VecDeque<Submission>,
     queued_bytes: usize,
     /// Each of these may be exchanged for one slot, once. That is what keeps a ballot from
@@ -74,7 +74,6 @@ struct Submission {
     from: NodeId,
     ticket: Ticket,
     batch: Batch,
-    is_votes: bool,
     /// Drawn on arrival, to tell which asks came later.
     order: Ticket,
     arrived: Time,
@@ -174,9 +173,8 @@ impl Proxy {
 
             let is_votes = batch.width == 0 && cx.membership.has_role(from, Role::Replica);
             self.has_transaction_votes |= is_votes;
-            let place = self.queue.iter().take_while(|it| it.is_votes || !is_votes).count();
             let (order, arrived) = (cx.ticket(), cx.now);
-            self.queue.insert(place, Submission { from, ticket, batch, is_votes, order, arrived });
+            self.queue.push_back(Submission { from, ticket, batch, order, arrived });
         }
     }
 
@@ -369,9 +367,8 @@ impl Proxy {
         cx.send(leader, Message::Leader(ToLeader::ProxyPong { sent, backlog, working_on, reach }));
     }
 
-    /// Replicas' votes go ahead of the batchers' queue, so only they count.
     fn on_replicas_ping(&mut self, replica: NodeId, sent: Time, cx: &mut Context) {
-        let queueing = age(self.queue.iter().filter(|it| it.is_votes), cx);
+        let queueing = age(self.queue.iter(), cx);
         let backlog = if self.draining { DOWN / 2 } else { self.columns.quickest(cx) + queueing };
         let (onward, active) = (self.onward(cx), self.activity.current(cx).map(Vec::from));
         cx.send(replica, Message::Replica(ToReplica::Pong { sent, backlog, onward, active }));

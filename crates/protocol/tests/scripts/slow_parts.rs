@@ -1,9 +1,12 @@
 //! Telling what is slow from what is lost, and what is cut off from what is waiting.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use gridlog_protocol::wire::frontend::Request;
-use gridlog_protocol::{Note, Tag};
+use gridlog_protocol::wire::message::{Message, ToProxy, ToReplica};
+use gridlog_protocol::wire::value::Batch;
+use gridlog_protocol::{Note, Tag, Ticket};
 
 use crate::harness::{Cluster, MAJORITY, Sent, Shape};
 
@@ -203,4 +206,38 @@ fn a_slot_is_given_up_soon_if_its_proxy_answers_but_never_had_the_grant() {
     c.next("l1 > p1 Grant");
     c.run_ms(110);
     assert!(c.ballot("l1") > ballot);
+}
+
+#[test]
+fn votes_that_come_as_fast_as_slots_are_chosen_do_not_keep_a_batch_out_of_the_log() {
+    let mut c = Cluster::new(Shape { proxies: 1, ..MAJORITY });
+    // With no quantum to speak of, a slot takes one submission.
+    c.host("p1").cx.settings.quantum = Default::default();
+    c.hold("l1 > p1 Grant");
+    let mut tickets = (1..).map(Ticket);
+    let mut vote = |c: &mut Cluster| {
+        let submit = ToProxy::Submit { ticket: tickets.next().unwrap(), batch: Batch::default() };
+        c.inject("r1", "p1", Message::Proxy(submit));
+    };
+    (0..10).for_each(|_| vote(&mut c));
+    c.write("x");
+    for _ in 0..40 {
+        (0..2).for_each(|_| vote(&mut c));
+        c.run_ms(5);
+        c.release("l1 > p1 Grant");
+    }
+    assert_eq!(c.writes("r1"), ["x"]);
+}
+
+#[test]
+fn a_proxy_tells_replicas_how_long_their_votes_have_been_waiting() {
+    let mut c = Cluster::new(Shape { proxies: 1, ..MAJORITY });
+    c.hold("l > p1 Grant");
+    // A vote takes a position in the log, as a write does.
+    let batch = Batch { width: 1, ..Batch::default() };
+    c.inject("r1", "p1", Message::Proxy(ToProxy::Submit { ticket: Ticket(1), batch }));
+    c.run_ms(300);
+    let pong = c.next("p1 > r1 Pong").envelope.message;
+    let Message::Replica(ToReplica::Pong { backlog, .. }) = pong else { panic!("{pong:?}") };
+    assert!(backlog >= Duration::from_millis(300), "{backlog:?}");
 }
