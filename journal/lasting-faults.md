@@ -60,6 +60,25 @@ Of the seeds from 0 to 199, four now collapse with the bug, and none without it.
 Two faults were the simulator's own. It took a voluntary handover for a forced election if it counted between the offer and the election.
 And its operator gave up after a second on a cluster that was still starting, in about one seed in 300.
 
+## Votes that piled up at a proxy
+
+About one plain seed in 3,000 then made no progress. In each, a proxy with a tiny quantum put one submission in a slot, and its queue was
+many seconds long. Every transaction timed out, and the votes and aborts that this caused kept the queue long. There were two causes.
+
+- **Replicas repeated what the proxy still held** (seed 2004045). Aborts and the oldest votes are outside the retry budget. A replica
+  now has one repeat in flight. It sends that again under the same ticket, which costs the log nothing unless it was lost.
+- **The proxy told replicas that it had no queue** (seed 3002130), so they never turned to an idle one. It meant to put votes first, and
+  reported only their wait. But it knew a vote as a batch that takes no position, and votes take positions.
+
+We first believed that votes went first and starved the batchers, and built a rule against that. The traces showed that no vote had gone first.
+
+| Option | Verdict |
+| --- | --- |
+| Put votes first, and let a batch through after each slot of votes | Not measured. It needs a mark on the message, since one node may be both a batcher and a replica. It would also favour a flood of renames |
+| **One queue in order of arrival, whose whole wait is reported** | It is the order in which votes were already served, and nobody can be starved |
+
+A proxy also skips its pause for a replica's batch that takes no position. That was meant for votes too, and does not apply to them.
+
 ## The result
 
 These are fresh seeds, from 100,000 on, with the same flow control and oracles before and after.

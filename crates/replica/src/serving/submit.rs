@@ -8,7 +8,8 @@
 //! A record may also be late because the log is congested, and repeats then make that worse. So the
 //! period follows how long the log takes over this replica's batches. It also doubles with each repeat
 //! that finds something, and shrinks again once none does. Repeats also have a budget, which is a share
-//! of what the log delivers.
+//! of what the log delivers. And a replica has only one repeat in flight, so however slow the log is,
+//! repeats cannot pile up in a proxy's queue.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -58,6 +59,7 @@ struct Unlogged {
     batch: Batch,
     proxy: NodeId,
     sent: Time,
+    is_repeat: bool,
 }
 
 impl Lateness {
@@ -128,9 +130,9 @@ impl Submitter {
             && cx.due(oldest.sent + proxy_stall(self.lateness.latency, cx))
             && !links.proxies.is_fit(oldest.proxy, cx)
         {
-            let Unlogged { batch, .. } = self.unlogged.pop_front().expect("just seen");
+            let Unlogged { batch, is_repeat, .. } = self.unlogged.pop_front().expect("just seen");
             cx.note(Note::BatchesResent);
-            self.send(vec![batch], links.pick_proxy(cx), cx);
+            self.send_as(is_repeat, vec![batch], links.pick_proxy(cx), cx);
         }
     }
 
@@ -143,6 +145,7 @@ impl Submitter {
 
     /// Repeats everything at once, since what was addressed under the old epoch will be ignored.
     pub fn on_membership(&mut self) {
+        self.unlogged.retain(|it| !it.is_repeat);
         if let Some(next) = &mut self.next_repeat {
             *next = Repeat::EVERYTHING;
         }
@@ -194,7 +197,19 @@ impl Submitter {
     }
 
     /// Aborts and the oldest transaction's votes are outside the budget, so some lock is always freed.
+    ///
+    /// While an earlier repeat is unlogged at a proxy that is well, the records wait for a later one.
+    /// The earlier one may have been lost, so it goes again under its ticket, which the proxy can tell.
     pub fn submit_late(&mut self, mut records: Vec<Submission>, proxies: &Pool, cx: &mut Context) {
+        let is_in_flight = |it: &&Unlogged| it.is_repeat && proxies.is_fit(it.proxy, cx);
+        if let Some(Unlogged { ticket, batch, proxy, .. }) = self.unlogged.iter().find(is_in_flight)
+        {
+            cx.send(
+                *proxy,
+                Message::Proxy(ToProxy::Submit { ticket: *ticket, batch: batch.clone() }),
+            );
+            return self.lateness.on_late(cx);
+        }
         let oldest = records.iter().filter_map(Submission::transaction).min();
         records.retain(|it| {
             let is_exempt = it.is_abort() || oldest.is_some() && it.transaction() == oldest;
@@ -209,14 +224,18 @@ impl Submitter {
             cx.note(Note::TransactionVotesRepeated);
             let fit: Vec<_> = proxies.fit(cx).collect();
             self.repeats += 1;
-            self.send(batches, fit[(cx.me.0 as usize + self.repeats) % fit.len()], cx);
+            self.send_as(true, batches, fit[(cx.me.0 as usize + self.repeats) % fit.len()], cx);
         }
     }
 
     fn send(&mut self, batches: Vec<Batch>, proxy: NodeId, cx: &mut Context) {
+        self.send_as(false, batches, proxy, cx);
+    }
+
+    fn send_as(&mut self, is_repeat: bool, batches: Vec<Batch>, proxy: NodeId, cx: &mut Context) {
         for batch in batches {
             let ticket = submit(batch.clone(), proxy, cx);
-            self.unlogged.push_back(Unlogged { ticket, batch, proxy, sent: cx.now });
+            self.unlogged.push_back(Unlogged { ticket, batch, proxy, sent: cx.now, is_repeat });
         }
     }
 

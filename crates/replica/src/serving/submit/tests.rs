@@ -3,9 +3,9 @@ use std::time::Duration;
 
 use gridlog_protocol::memory::{MemoryReport, Restriction};
 use gridlog_protocol::testing::{proxies, two_proxies};
-use gridlog_protocol::wire::message::{Message, ToProxy};
+use gridlog_protocol::wire::message::{Envelope, Message, ToProxy};
 use gridlog_protocol::wire::value::Batch;
-use gridlog_protocol::{Context, Effect, NodeId, ShardId, Slot};
+use gridlog_protocol::{Context, Effect, NodeId, ShardId, Slot, Ticket};
 
 use super::{Links, Submitter};
 
@@ -23,10 +23,17 @@ impl Fixture {
 
     /// The proxy that the event sent a batch to.
     fn target_of(&mut self, event: Event) -> Option<NodeId> {
+        self.submitted_by(event).map(|(proxy, _)| proxy)
+    }
+
+    fn submitted_by(&mut self, event: Event) -> Option<(NodeId, Ticket)> {
         self.cx.effects.clear();
         event(self);
         self.cx.effects.pop().map(|effect| match effect {
-            Effect::Send(to, _) => to,
+            Effect::Send(
+                to,
+                Envelope { message: Message::Proxy(ToProxy::Submit { ticket, .. }), .. },
+            ) => (to, ticket),
             other => panic!("{other:?}"),
         })
     }
@@ -145,5 +152,25 @@ fn fresh_votes_go_to_an_active_proxy() {
         let mut it = Fixture::new(3);
         it.links.active = vec![active];
         (0..3).for_each(|_| assert_eq!(it.target_of(FRESH), Some(active)));
+    }
+}
+
+#[test]
+fn only_one_repeat_is_in_flight_until_it_is_logged_or_its_proxy_or_epoch_has_gone() {
+    let ends: [fn(&mut Fixture, NodeId, Ticket); 3] = [
+        |it, _, ticket| it.submitter.on_logged(ticket, &it.cx),
+        |it, proxy, _| it.links.on_link_down(proxy),
+        |it, _, _| it.submitter.on_membership(),
+    ];
+    let late: Event = |it| it.submitter.submit_late(Vec::new(), &it.links.proxies, &mut it.cx);
+    for end in ends {
+        let mut it = Fixture::new(2);
+        FRESH(&mut it);
+        assert_eq!(it.submitted_by(late), None, "a first copy holds nothing up");
+        let (proxy, ticket) = it.submitted_by(REPEAT).expect("it was sent");
+        WAIT(&mut it);
+        assert_eq!(it.submitted_by(late), Some((proxy, ticket)));
+        end(&mut it, proxy, ticket);
+        assert_eq!(it.submitted_by(late), None);
     }
 }
