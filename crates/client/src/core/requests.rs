@@ -338,6 +338,13 @@ impl Requests {
                         .push_back(pending.first);
                 }
                 Stage::Sent { at, .. } => oldest_attempt = oldest_attempt.min(at),
+                // It may have become the oldest since it began to wait for the budget.
+                Stage::Queued
+                    if self.numbering.as_ref().is_some_and(|it| it.is_oldest(pending.kind)) =>
+                {
+                    let place = self.retries.iter().position(|&tag| tag == pending.first);
+                    self.queue.extend(place.and_then(|place| self.retries.remove(place)));
+                }
                 _ => {}
             }
         }
@@ -510,6 +517,10 @@ impl Requests {
             self.numbering.take_if(|numbering| is_over && numbering.client() == identity.client);
             if let Some(numbering) = &mut self.numbering {
                 numbering.finish(identity, outcome.is_ok().then_some(now));
+            }
+            // The next sweep frees the write that is now the oldest from the retry budget.
+            if !self.retries.is_empty() {
+                self.next_sweep = self.next_sweep.min(now + self.settings.patience / 20);
             }
         }
         if let Kind::ReadMany { .. } = pending.kind {

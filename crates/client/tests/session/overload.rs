@@ -130,3 +130,14 @@ fn lost_requests_are_sent_again_in_time_though_others_keep_being_answered() {
     }
     assert_eq!(count(&world, Ok(())), 5120);
 }
+
+#[test]
+fn a_write_that_becomes_the_oldest_while_it_waits_for_the_retry_budget_goes_at_once() {
+    let mut world = world(true);
+    world.call(WRITE).0.unwrap();
+    (world.script, world.otherwise) = ([Answered(150)].into(), Refused(Refusal::TooManyResults, 1));
+    (0..2000).for_each(|_| _ = world.submit(WRITE));
+    world.run_until(|world| count(world, Ok(())) == 2);
+    world.run_for(20);
+    assert!(world.attempts.iter().any(|it| (it.seq, it.floor) == (3, 3)));
+}
