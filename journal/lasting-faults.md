@@ -79,6 +79,12 @@ We first believed that votes went first and starved the batchers, and built a ru
 
 A proxy also skips its pause for a replica's batch that takes no position. That was meant for votes too, and does not apply to them.
 
+## A write that became the oldest
+
+Seed 3012694 made no progress with a tenant that had too many results. Such a tenant may send only a session's oldest write, which is exempt
+from the retry budget. But a write was judged only as it joined the line of retries. One that became the oldest there stayed until it timed
+out, and so did the next. The session's sweep now takes the oldest write out of that line.
+
 ## The result
 
 These are fresh seeds, from 100,000 on, with the same flow control and oracles before and after.
@@ -100,3 +106,7 @@ The uncapped distance came after these runs, and cured one of the three.
 - After a replica has been away for a second at 80% load, its peers stay overloaded until it has caught up.
 - A client blames its unbatcher if the replicas that its batcher reaches cannot reach that unbatcher. If that is so for every
   unbatcher, the client never tries another batcher. It takes two faults, and was seen once in 4,000 seeds (203756).
+- Plain seed 3017562 once broke the oracle `CatchUp`, in an epoch that had ended. A whole column had been rolled back or emptied, and the other
+  column, which had chosen the change, had not. The election found the change again, and the first column voted for it while it lacked an earlier
+  slot of its own. [The guarantees](../docs/guarantees.md#where-it-stops) allow for that only where both columns chose the change. Neither they nor
+  the oracle have been changed, and no script shows it yet.
