@@ -54,7 +54,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Charging for long answers and large votes](charging-for-votes.md): attacks with split volumes, and what the defences cost
 - [Wide transactions, and the first whole drill](wide-transactions.md): sharing votes, and the figures for every attack
 - [The read budget](read-budget.md): charging for work and answers inside a replica
-- [One design for flow control](one-flow-control.md): two were built, and why neither has replaced the limiters yet
+- [One design for flow control](one-flow-control.md): three were built, and why windows replaced the limiters
 - [Addressed records and logged reads](addressed-records.md), and [the change feed of a spread volume](feed-of-a-spread-volume.md)
 - [The change feed](change-feed.md), [backups](backups.md) and [the gateway](gateway.md)
 - [Generations](generations.md): why a restore cannot repeat a fencing token

@@ -105,7 +105,8 @@ The uncapped distance came after these runs, and cured one of the three.
   takes more than two seconds to drain. That is a matter for flow control.
 - After a replica has been away for a second at 80% load, its peers stay overloaded until it has caught up.
 - A client blames its unbatcher if the replicas that its batcher reaches cannot reach that unbatcher. If that is so for every
-  unbatcher, the client never tries another batcher. It takes two faults, and was seen once in 4,000 seeds (203756).
+  unbatcher, the client never tried another batcher. It took two faults, and was seen once in 4,000 seeds (203756). It now
+  leaves the batcher too, once it has tried as many times as there are unbatchers.
 - Plain seed 3017562 once broke the oracle `CatchUp`, in an epoch that had ended. A whole column had been rolled back or emptied, and the other
   column, which had chosen the change, had not. The election found the change again, and the first column voted for it while it lacked an earlier
   slot of its own. [The guarantees](../docs/guarantees.md#where-it-stops) allow for that only where both columns chose the change. Neither they nor

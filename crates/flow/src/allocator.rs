@@ -25,6 +25,8 @@ use crate::{Cost, Time};
 
 /// A tenant is flooding if what it cannot send is this many times the resource's whole capacity.
 const FLOOD: f64 = 3.0;
+/// A tenant is being held back if this share of its work finds no room.
+const NOTICEABLE: f64 = 0.05;
 /// Rates and costs are averaged over about this time.
 const MEMORY: Duration = Duration::from_millis(200);
 /// A tenant's window is at most this many times what its own work needs, so a flood starts slowly.
@@ -79,6 +81,9 @@ pub struct Queue {
     pub age: Duration,
     /// How long work takes when there is no queue.
     pub service: Duration,
+    /// Whether some work takes far longer than `service`, as a disk's syncs do. Such a resource needs a
+    /// long queue to be kept busy, and gives that up only for a flood.
+    pub is_uneven: bool,
     /// The wait to aim for beside a flood. Otherwise the aim is a multiple of it.
     pub target: Duration,
     /// A window of this size is granted however little gets done.
@@ -100,9 +105,9 @@ pub enum Sharing {
 impl Queue {
     fn aim(self, sharing: Sharing) -> Duration {
         match sharing {
-            Sharing::Alone => self.target * 8,
-            Sharing::Shared => self.target * 4,
             Sharing::Flooded => self.target,
+            Sharing::Shared if !self.is_uneven => self.target * 4,
+            Sharing::Shared | Sharing::Alone => self.target * 8,
         }
     }
 
@@ -240,7 +245,9 @@ impl<B: Ord + Copy, K: Tenant> Allocator<B, K> {
         };
         let others = self.tenants.values().filter(|it| !self.is_flooding(it));
         self.busiest_secs = others.map(Account::true_secs).fold(0.0, f64::max);
-        self.horizon.adjust(queue, self.sharing, elapsed);
+        let is_holding_back =
+            self.tenants.values().any(|it| it.offered_secs > it.priced_secs * NOTICEABLE);
+        self.horizon.adjust(queue, self.sharing, is_holding_back, elapsed);
         let total_secs = queue.least_window.as_secs() + self.in_flight_for(done_secs);
         let demands = self.tenants.iter().map(|(&tenant, it)| (it.demand_secs(), weight(tenant)));
         self.level_secs = fair_level(total_secs, demands);
@@ -289,8 +296,12 @@ impl<B: Ord + Copy, K: Tenant> Allocator<B, K> {
         let (fair, used) = (self.level_secs * weight, self.in_flight_for(account.true_secs()));
         let share = match self.is_flooding(account) {
             // A cut below what another tenant uses would only hand that one the flood's share.
-            true => (fair * self.horizon.part_for_a_flood())
-                .max(fair.min(least_secs.max(self.in_flight_for(self.busiest_secs)))),
+            true => (fair * self.horizon.part_for_a_flood()).max(
+                fair.min(
+                    least_secs
+                        .max(self.busiest_secs * self.horizon.unforced().div_duration_f64(MEMORY)),
+                ),
+            ),
             // Shares are fair over time, so a tenant that has been using less may have a burst.
             false => fair + (fair - used).max(0.0) * BURST,
         };

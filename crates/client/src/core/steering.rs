@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use gridlog_flow::{Backoff, jittered};
 use gridlog_protocol::wire::frontend::Welcome;
-use gridlog_protocol::{NodeId, Placement, Tag, Time};
+use gridlog_protocol::{NodeId, Placement, Role, Tag, Time};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -338,9 +338,14 @@ impl Steering {
             }),
             // Either node may be the one that is cut off. If no other pair answers, try each half.
             Motive::Starved if self.failures == 0 => self.chooser.blame(pair, now, |_| true),
-            // The replicas that this batcher reaches may be far from every unbatcher. So every other
-            // search leaves the batcher too.
-            Motive::Distant if self.no_nearer.0 % 2 == 1 => self.chooser.blame(pair, now, |_| true),
+            // The replicas that this batcher reaches may be far from every unbatcher. So once all of
+            // those have had a try, the search leaves the batcher too.
+            Motive::Distant
+                if self.no_nearer.0 as usize
+                    > view.membership.with_role(Role::Unbatcher).count() =>
+            {
+                self.chooser.blame(pair, now, |_| true)
+            }
             Motive::Distant => self.chooser.blame(pair, now, |link| pair.is_distant(link, slow)),
             Motive::Dismissed => self.chooser.blame(pair, now, Link::is_leaving),
             Motive::Slow => self.chooser.blame(pair, now, |link| link.slow_pongs >= SLOW_PONGS),

@@ -5,7 +5,8 @@ use std::time::Duration;
 use super::{Queue, Sharing};
 
 /// With no queue, the horizon exceeds the wait that it aims for by this many [targets](Queue::target).
-/// Bursts and short stalls then hold nothing back.
+/// Bursts and short stalls then hold nothing back. An uneven resource's aim is already long, and a
+/// flood would fill any more at once. So it gets that much only while its windows hold work back.
 const HEADROOM_TARGETS: u32 = 10;
 /// While the queue is short, the horizon grows by the wait that it aims for in this time.
 const GROWTH: Duration = Duration::from_millis(50);
@@ -25,17 +26,25 @@ pub struct Horizon {
     value: Duration,
     /// The wait to aim for, plus the time that work takes without one.
     least_usual: Duration,
+    /// Each batcher may send one request whatever its window, so a flood can make a queue that no cut
+    /// shortens. The other tenants' windows must then cover most of that wait, which is this.
+    forced: Duration,
 }
 
 impl Default for Horizon {
     fn default() -> Horizon {
-        Horizon { value: Duration::MAX, least_usual: Duration::ZERO }
+        Horizon { value: Duration::MAX, least_usual: Duration::ZERO, forced: Duration::ZERO }
     }
 }
 
 impl Horizon {
     /// The horizon of tenants that are not flooding.
     pub fn usual(&self) -> Duration {
+        self.unforced().max(self.forced)
+    }
+
+    /// The same if no flood forced a longer wait on them.
+    pub fn unforced(&self) -> Duration {
         self.value.max(self.least_usual)
     }
 
@@ -46,14 +55,23 @@ impl Horizon {
     }
 
     /// Lets time pass, during which the queue was as it is now.
-    pub fn adjust(&mut self, queue: Queue, sharing: Sharing, elapsed: Duration) {
+    pub fn adjust(
+        &mut self,
+        queue: Queue,
+        sharing: Sharing,
+        is_holding_back: bool,
+        elapsed: Duration,
+    ) {
         let (aim, is_flooded) = (queue.aim(sharing), sharing == Sharing::Flooded);
-        // Each batcher may send one request whatever its window, so a flood can make a queue that no cut
-        // shortens. The other tenants' windows must then cover most of that wait.
-        let forced = if is_flooded { queue.age * 3 / 4 } else { Duration::ZERO };
-        self.least_usual = forced.max(aim.max(queue.aim(Sharing::Shared)) + queue.service);
+        self.forced = if is_flooded { queue.age * 3 / 4 } else { Duration::ZERO };
+        self.least_usual = aim.max(queue.aim(Sharing::Shared)) + queue.service;
         let shortest = if is_flooded { aim / 4 } else { self.least_usual };
-        let longest = aim + queue.target * HEADROOM_TARGETS + queue.service * 2;
+        let headroom = if is_holding_back || !queue.is_uneven {
+            queue.target * HEADROOM_TARGETS
+        } else {
+            Duration::ZERO
+        };
+        let longest = (aim + headroom).max(queue.aim(Sharing::Shared)) + queue.service * 2;
         let (before, step) = (self.value.clamp(shortest, longest), elapsed.min(SHRINKING / 2));
         let after = match queue.excess(sharing) {
             ..=1.0 => {

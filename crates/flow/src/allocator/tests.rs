@@ -15,6 +15,7 @@ const REPORT_STEPS: u32 = 2;
 const QUEUE: Queue = Queue {
     age: Duration::ZERO,
     service: Duration::ZERO,
+    is_uneven: false,
     target: Duration::from_millis(5),
     least_window: Cost::from_micros(100),
 };

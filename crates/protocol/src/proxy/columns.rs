@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use gridlog_flow::RetryBudget;
 use smallvec::SmallVec;
 
 use crate::acceptor::FULL_DISK_DELAY;
@@ -11,6 +12,8 @@ use crate::{Context, Time};
 
 pub(super) struct Columns {
     pub pool: Pool,
+    /// In bytes.
+    pub retries: RetryBudget,
     turn: usize,
     /// For each column. See [`peers::take_turn`].
     credits: Vec<f32>,
@@ -35,6 +38,7 @@ impl Columns {
     pub fn new(cx: &Context) -> Columns {
         Columns {
             pool: Pool::new(cx.membership.grid.acceptors(), 1, cx).setting_patience(),
+            retries: RetryBudget::new(cx.settings.resend_burst_bytes()),
             turn: cx.me.0 as usize,
             credits: vec![0.0; cx.membership.grid.columns.len()],
             rounds: Default::default(),
@@ -86,6 +90,11 @@ impl Columns {
     pub fn quickest(&self, cx: &Context) -> Duration {
         let columns = 0..cx.membership.grid.columns.len();
         columns.map(|column| self.delay(column, cx)).min().expect("a grid has a column")
+    }
+
+    /// Whether too few of its acceptors are up, or have room on their disks, to make a write quorum.
+    pub fn is_down(&self, column: usize, cx: &Context) -> bool {
+        self.delay(column, cx) >= FULL_DISK_DELAY
     }
 
     /// Whether no column has a write quorum with room on its disks.

@@ -14,7 +14,7 @@ mod short_path;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use gridlog_flow::Sharing;
+use gridlog_flow::Queue;
 
 use self::activity::Activity;
 use self::columns::Columns;
@@ -57,7 +57,8 @@ pub(crate) struct Proxy {
     has_transaction_votes: bool,
     rounds: BTreeMap<Slot, Round>,
     chosen: Throughput,
-    /// How long a [light](Round::is_light) round takes on average.
+    /// About the least that a [light](Round::is_light) round has lately taken. A mean would include waits
+    /// behind other proxies' rounds, and windows would then grow with the queue that they cause.
     light_round: Duration,
     allocator: Allocator,
     recoveries: BTreeMap<Slot, Recovery>,
@@ -106,7 +107,7 @@ impl Proxy {
             has_transaction_votes: false,
             rounds: BTreeMap::new(),
             chosen: Throughput::default(),
-            light_round: Duration::ZERO,
+            light_round: timeouts::longest_light_round(cx),
             allocator: Allocator::default(),
             recoveries: BTreeMap::new(),
             columns: Columns::new(cx),
@@ -297,10 +298,7 @@ impl Proxy {
             self.rounds.remove(&slot).expect("just counted");
         cx.note(Note::SlotsChosen);
         if is_light {
-            let mean = (self.light_round * 7 + took.min(timeouts::longest_light_round(cx) * 4)) / 8;
-            // A flood at another proxy slows the disks too, and must not pass for their usual pace.
-            let is_flooded = self.allocator.sharing() == Sharing::Flooded;
-            self.light_round = if is_flooded { self.light_round.min(took) } else { mean };
+            self.light_round = took.min(self.light_round * 65 / 64 + Duration::from_micros(10));
         }
         let span = timeouts::window_span(cx) + self.service(cx);
         // One long sync chooses many values at once, but did not get through them within the span.
@@ -385,6 +383,7 @@ impl Proxy {
         let in_voting = self.rounds.values().flat_map(|round| &round.submissions);
 
         let queue = grant::queue(age(in_voting.chain(&self.queue), cx), self.service(cx), cx);
+        let queue = Queue { is_uneven: true, ..queue };
         let usual = queue.service + queue.target * 2;
         let queueing = age(self.queue.iter(), cx).max(queue.age.saturating_sub(usual));
         let backlog = if self.draining { DOWN / 2 } else { voting + queueing };

@@ -66,6 +66,7 @@ impl Round {
         cx: &mut Context,
     ) {
         (self.column, self.attempts) = (Some(column), 1);
+        columns.retries.on_first_attempt(self.vote.value.size_bytes());
         self.ahead = (path != Path::Relayed).then_some(column);
         self.is_relayed = path != Path::Short;
         self.wait = self.timeout(columns, cx);
@@ -131,6 +132,10 @@ impl Round {
         if !cx.due(self.resend) {
             return;
         }
+        if !self.may_attempt(columns, cx) {
+            cx.every(&mut self.resend, self.wait);
+            return;
+        }
         self.attempts += 1;
         self.wait = self.timeout(columns, cx);
         cx.every(&mut self.resend, self.wait);
@@ -143,6 +148,19 @@ impl Round {
             columns.pool.touch(cx);
         }
         self.offer_to_column(column, progress, cx);
+    }
+
+    /// A busy column is late too, and voting everything twice would keep it so. Retries therefore have a
+    /// budget, unless the column is down or the round has waited for very long.
+    fn may_attempt(&self, columns: &mut Columns, cx: &Context) -> bool {
+        let bytes = self.vote.value.size_bytes();
+        let Some(column) = self.column else {
+            columns.retries.on_first_attempt(bytes);
+            return true;
+        };
+        columns.is_down(column, cx)
+            || self.age(cx.now) > timeouts::overdue_round(cx)
+            || columns.retries.try_spend(bytes, cx.now)
     }
 
     fn offer_to_column(&self, column: usize, progress: Progress, cx: &mut Context) {

@@ -28,3 +28,8 @@ pub(crate) fn window_span(cx: &Context) -> Duration {
 pub(crate) fn longest_light_round(cx: &Context) -> Duration {
     cx.patience() / 2
 }
+
+/// A round of voting that has lasted this long is tried again even if retries have used up their budget.
+pub(crate) fn overdue_round(cx: &Context) -> Duration {
+    cx.patience() * 5
+}

@@ -37,5 +37,11 @@ impl Tenant for Principal {
 
 /// Describes a queue of this `age`. Work spends `service` in it even when it is alone.
 pub fn queue(age: Duration, service: Duration, cx: &Context) -> Queue {
-    Queue { age, service, target: queue_target(cx), least_window: cx.settings.quantum }
+    Queue {
+        age,
+        service,
+        is_uneven: false,
+        target: queue_target(cx),
+        least_window: cx.settings.quantum,
+    }
 }

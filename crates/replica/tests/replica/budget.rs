@@ -235,6 +235,7 @@ fn reads_whose_answers_cannot_leave_count_as_unfinished_for_their_tenant_alone()
     assert!(noisy > PATIENCE && quiet < PATIENCE / 5, "{noisy:?}, {quiet:?}");
 
     shard.run_with_receipts(100);
+    report(&mut shard);
     assert!(report(&mut shard)[0] < PATIENCE / 5);
 }
 
