@@ -72,6 +72,8 @@ impl Horizon {
             Duration::ZERO
         };
         let longest = (aim + headroom).max(queue.aim(Sharing::Shared)) + queue.service * 2;
+        // A cut takes effect at once, since the probe before it has already let a queue form.
+        let longest = if is_flooded { aim * 2 + queue.service } else { longest };
         let (before, step) = (self.value.clamp(shortest, longest), elapsed.min(SHRINKING / 2));
         let after = match queue.excess(sharing) {
             ..=1.0 => {
