@@ -85,7 +85,30 @@ that offers three times the whole capacity, and only until the queue is short.
 
 ## The figures for windows
 
-FIGURES
+These are on virtual machines of 8 cores, which the load shared. The builds were optimized, but not at link time. The old limiters' figures
+come from other machines on another day, apart from the number.
+
+| | The old limiters | Windows | The aim |
+| --- | --: | --: | --: |
+| Trials of `gridlog drill triggers` that recovered within 2 s | 43 of 54 | 177 of 183 | All |
+| Attacks that got the quiet tenant refused, of 39 | 0 | 0, 0 and 0 | 0 |
+| Attacks that kept its p99 above 20 ms | 3 | **18, 25 and 23** | 0 |
+| Its worst p99 | 28 ms | **176, 229 and 226 ms** | 20 ms |
+| The number on 32 cores, in millions a second | 2.64, 2.06, 2.64 | 2.20, 2.42, 2.64 | No lower |
+| Lines, without tests, and constants | 4,600 and 161 | About 3,600 and 71 | 3,000 and 70 |
+
+- **The two rows of trials are not alike.** The old one is of the three hardest triggers at rates chosen by hand. The new one is of eleven workloads at 60% of
+  a rate that the drill found, with pauses, overloads, freezes, restarts and moves, and of cut links for one workload. Both tolerate 20 ms. It was taken before the
+  review's fixes. Five trials recovered after 2.6 to 6.6 s. After a move under `rename-heavy`, a million requests were refused and no recovery was seen in 6 s.
+  The cause is not known. For `rising-names` the drill found no rate that holds.
+- Goodput at twice the rate was 130% or more of the rate found. That rate is limited by its p99, so this says little. With higher rates chosen by hand, on
+  six machines that each ran both builds, windows gave 100, 108, 114, 114, 121 and 181%, where the old limiters gave 79, 108, 92, 104, 95 and 190%.
+- **Isolation is worse than it was,** above all under floods of writes and transactions. An earlier build, which aimed for 10 ms whenever tenants shared a resource, had
+  a worst p99 of about 100 ms for any single attack. It got the main tenant refused beside a tiny second one, so we gave that up.
+- The number is against 949bdb3, from alternating runs, and before the changes to failover. Its batchers took about 6% more processor time.
+
+An independent check recorded 1.1 million calls under load, overload and 55 faults, before the last few fixes, and found no wrong answer. A shard that was restarted
+whole under overload replayed its journal for 12 s. After both proxy leaders had been down under overload, the overloading tenant's writes stalled for up to 2 s.
 
 ## What an independent review found
 

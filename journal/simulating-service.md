@@ -1,7 +1,6 @@
 # A simulator that judges service
 
-**It is built on [the new flow control](one-flow-control.md), and was set aside with it.** At commit 93f5983, run
-`cargo run --release -p gridlog-sim -- --service`.
+Run it with `cargo run --release -p gridlog-sim -- --service`. It was built together with [flow control](one-flow-control.md).
 
 ## The problem
 
@@ -14,28 +13,39 @@ use the real library, with a sidecar, two tenants, default pages and the planner
 judges recovery, liveness under lasting faults, overload or fairness. A second under test repeats the requests of a second before the fault,
 so their tails can be compared. Records are 100 to 200 times as slow as real ones, so that a seed takes about a second.
 
-With `--collapse`, a seed fails only if more than half of its load is lost. We added that because a quarter of the seeds
-still miss the full promise, most of them by leaving the narrowest resource a little idle.
+With `--collapse`, a seed fails only if more than half of its load is lost. CI runs 200 seeds in that way. We added it because a tenth of
+the seeds still miss the full promise.
+
+## How many seeds pass
+
+| Standard | Fresh seeds | Fail |
+| --- | --: | --- |
+| No collapse | 100,000 | 6. In five, the log was narrowest, and both tenants renamed the same files. In one, long pages piled up at the replicas after a burst |
+| The full promise | 2,000 | 205: fairness 73, overload 63, work conservation 39, recovery 29, liveness 1 |
+
+The 100,000 came before fixes for both causes, and those are unproven. In worlds like the five, the fixes made seconds that lose 30% of their load about
+two fifths rarer, so some seeds probably still collapse. Sending votes first, and keeping the log's horizon shorter, each helped further. The shorter
+horizon got requests refused on a real disk with uneven syncs, so we did not keep it.
+
+Work conservation first demanded that one resource be busy for 95% of the time. Where several disks share the work, none is, even without flow control.
+Counting the time in which any was busy turned out to pass nearly anything, as an independent review showed. Such a seed is now compared with a twin that has no windows.
 
 ## Does it find the old collapses?
 
-The old code is gone, so each planted bug imitates it. These are of 600 seeds, before the last few fixes.
+The old code is gone, so each planted bug imitates it.
 
-| Planted bug | Seeds that collapse | Seeds that miss a promise |
-| --- | --: | --: |
-| None | 3 | 144 |
-| Long answers are held to a fixed rate | 115 | 407 |
-| Votes are repeated on a fixed timer, without a budget | 18 | 172 |
-| A leader that is cut off from the acceptors stays | 2 | 152 |
+| Planted bug | Seeds that collapse |
+| --- | --: |
+| None | 0 of 200 |
+| Long answers are held to a fixed rate | 89 of 200 |
+| Votes are repeated on a fixed timer, without a budget | 5 of 1,000, and one of those is among the first 200 |
+| A leader that is cut off from the acceptors stays | 3 of 200 |
 
 **At first it did not find the third.** The fault was drawn too seldom, and the planted bug was too mild. [Both are mended](lasting-faults.md#the-leader-that-was-not-found).
 
 ## What it found
 
 - A replica that answers pings, but cannot reach an unbatcher, keeps getting work, and its answers are lost for as long as the cut lasts.
-  The cure, in 93f5983, has the replica name that unbatcher to the batchers. The present code has no such cure. It cannot happen where
-  each batcher is its own unbatcher.
+  The replica now names that unbatcher to the batchers.
 - A proxy leader's window followed a disk that was slow only because of that window.
 - A proxy leader that cannot reach the replicas keeps getting work, which is then about 50 ms late. [That is mended now](lasting-faults.md).
-
-One of the seeds from 0 to 199, which its test runs, collapsed when they were last run. It was seed 125, which kept its narrowest resource only 47% busy.
