@@ -149,7 +149,7 @@ fn clients_rest_after_each_round_and_the_endpoint_wakes_for_them_by_itself() {
     assert!(began.elapsed() >= Duration::from_nanos(rests.as_nanos()));
 }
 
-/// What a tenant is charged shows in how much another tenant is served meanwhile.
+/// What a tenant is charged shows in how much another tenant is served before its next request.
 #[test]
 fn empty_frames_and_tiny_tls_records_are_charged_for() {
     let bytes = [framed(&[]).repeat(1000), framed(&codec::encode("end"))].concat();
@@ -160,14 +160,20 @@ fn empty_frames_and_tiny_tls_records_are_charged_for() {
         other.write_all(&framed(&codec::encode("").repeat(30_000))).unwrap();
         node.until(|node| !node.heard.said.is_empty());
         stream.conn.set_buffer_limit(None);
-        bytes.chunks(record_bytes).for_each(|it| stream.conn.writer().write_all(it).unwrap());
-        thread::scope(|scope| {
-            scope.spawn(|| stream.flush().unwrap());
-            node.until(|node| said_by(node, conn.unwrap()) == 1);
-        });
-        node.heard.said.len()
+        // The node takes no turn while these are written, so their timing adds nothing to the count.
+        let mut send = |bytes: &[u8], record_bytes| {
+            bytes.chunks(record_bytes).for_each(|it| stream.conn.writer().write_all(it).unwrap());
+            stream.flush().unwrap();
+        };
+        let before = node.heard.said.len();
+        send(&bytes, record_bytes);
+        node.until(|node| said_by(node, conn.unwrap()) == 1);
+        send(&framed(&codec::encode("next")), usize::MAX);
+        node.until(|node| said_by(node, conn.unwrap()) == 2);
+        node.heard.said.len() - before
     });
-    assert!(whole > 100 && in_pieces > 1000, "{whole} and {in_pieces}");
+    // Without the charges for frames and for records, these would be 11 and 476.
+    assert!(whole > 80 && in_pieces > 1000, "{whole} and {in_pieces}");
 }
 
 #[test]
