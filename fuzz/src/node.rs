@@ -100,7 +100,8 @@ impl Node {
             self.host.cx.now = self.host.cx.now + step;
             // A forged message may ask for no end of work, such as filling the log up to a huge slot.
             for _ in 0..20 {
-                let wake = self.host.poll();
+                let now = self.host.cx.now;
+                let wake = self.host.poll(|| now);
                 let effects = std::mem::take(&mut self.host.cx.effects);
                 if effects.is_empty() && wake > self.host.cx.now {
                     break;

@@ -74,7 +74,7 @@ impl EventLoop {
             self.tick_if_due(now);
             let has_more_news = self.read_inbox(now)?;
             self.endpoint.receive(&mut self.edge);
-            let next = self.edge.host.poll();
+            let next = self.edge.host.poll(|| Time::default() + self.started.elapsed());
             self.carry_out_effects(now)?;
             self.endpoint.flush();
             stopwatch.on_round_ended(now, &mut self.edge.host.cx);

@@ -29,6 +29,10 @@ use crate::{
 
 /// A driver sets the clocks in [`cx`](Self::cx), reports a round of events, calls
 /// [`poll`](Self::poll), and carries out the effects. The longer the round, the larger the batches.
+///
+/// The process may be paused anywhere in a round, so an event may have happened long after the time
+/// in `cx`. Invariant: a slot is stamped only in `poll`, with a reading of the clock that was taken
+/// after every event so far. A lease therefore never starts before it was asked for.
 pub struct Host<R: ReplicaRole> {
     pub cx: Context,
     batcher: Option<Batcher>,
@@ -249,8 +253,10 @@ impl<R: ReplicaRole> Host<R> {
             || self.unbatcher.as_ref().is_some_and(|unbatcher| unbatcher.is_cut_off(&self.cx))
     }
 
-    /// Flushes batches and fires timers. Returns when it should next be called.
-    pub fn poll(&mut self) -> Time {
+    /// Reads the monotonic clock, flushes batches and fires timers. Returns when it should next be
+    /// called.
+    pub fn poll(&mut self, read_clock: impl FnOnce() -> Time) -> Time {
+        self.cx.now = read_clock();
         loop {
             while let Some(envelope) = self.cx.to_self.pop_front() {
                 self.on_message(self.cx.me, envelope);

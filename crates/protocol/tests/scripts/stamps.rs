@@ -21,6 +21,23 @@ fn a_batch_is_never_given_a_stamp_from_before_it_was_sent() {
 }
 
 #[test]
+fn a_leader_that_was_paused_within_a_round_stamps_no_batch_with_the_time_before_the_pause() {
+    let mut c = Cluster::new(Shape { proxies: 1, ..MAJORITY });
+    let paused_at = c.host("l1").cx.now;
+    c.lose("* > l1");
+    c.run_ms(20);
+    let sent_at = c.host("b1").cx.now;
+    let write = c.write("lease");
+    let ask = c.next("p1 > l1 Ask");
+    c.heal();
+    c.deliver_within_round(ask, paused_at);
+    c.result(write);
+
+    let value = c.log("r1").iter().find(|value| writes(value).contains(&"lease".into())).unwrap();
+    assert!(value.stamp.clock >= Some(sent_at));
+}
+
+#[test]
 fn a_new_leader_gives_out_no_clock_reading_until_its_recovery_is_chosen() {
     let mut c = Cluster::new(MAJORITY);
     c.crash("l1");

@@ -275,7 +275,7 @@ impl Shard {
         let node = &mut self.nodes[index];
         let Some(Process { host, executor, jobs }) = &mut node.process else { return Ok(()) };
         host.cx.now = self.now;
-        host.poll();
+        host.poll(|| self.now);
         for effect in std::mem::take(&mut host.cx.effects) {
             match effect {
                 Effect::Send(to, sent) => self.network.push_back((host.cx.me, to, sent.message)),

@@ -125,7 +125,7 @@ impl Nemesis {
                 let at = (env.now + PATIENCE * 2).min(env.scenario.calm_at);
                 env.agenda.add(at, Event::Stop(node.id, node.run, Ending::Killed));
             }
-            Fault::Pause => node.pause(env.fault_end()),
+            Fault::Pause => node.pause(env.fault_end(), env),
             Fault::StepClock => node.step_wall_clock(env.rng.random_range(0..1 << 41)),
             Fault::FillDisk => {
                 let room_bytes = pick(&mut env.rng, [0, 500, 6_000]);

@@ -80,7 +80,7 @@ impl Process {
             self.audit_and_take_in(input, disk, env)?;
         }
         took += for_nodes + self.serve_sockets(env);
-        let wake = Time(env.now.0 + 1) + self.host.poll().since(self.host.cx.now);
+        let wake = self.poll_host(env);
         env.service().meter.on_busy(Resource::EventLoop(self.me()), took);
         self.busy.until = env.now + took;
         let is_idle = self.inbox.is_empty() && self.busy.sockets.is_empty();

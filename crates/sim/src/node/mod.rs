@@ -154,8 +154,8 @@ impl Node {
         env.agenda.add(restart, Event::Start(self.id));
     }
 
-    pub fn pause(&mut self, until: Time) {
-        self.process.iter_mut().for_each(|process| process.paused_until = until);
+    pub fn pause(&mut self, until: Time, env: &Env) {
+        self.process.iter_mut().for_each(|process| process.pause(until, env));
     }
 
     pub fn step_wall_clock(&mut self, wall_offset_ms: u64) {

@@ -58,7 +58,9 @@ pub enum Input {
 
 pub struct Process {
     pub host: Host,
-    pub paused_until: Time,
+    paused_until: Time,
+    /// It was paused within a round, after it had read its clocks and before it read its sockets.
+    has_read_clocks: bool,
     pub wall_offset_ms: u64,
     run: RunNumber,
     /// Its monotonic clock starts anywhere.
@@ -100,6 +102,7 @@ impl Process {
         let mut process = Process {
             host: Host::new(cx, recovered).with_gate(gate),
             paused_until: env.now,
+            has_read_clocks: false,
             wall_offset_ms: 1 << 40,
             run,
             clock_offset,
@@ -131,6 +134,15 @@ impl Process {
 
     pub fn count_notes(&self, env: &mut Env) {
         self.host.cx.counts().for_each(|(note, times)| env.count(note.into(), times));
+    }
+
+    /// Half of the pauses begin within a round, and the others between two.
+    pub fn pause(&mut self, until: Time, env: &Env) {
+        if env.now >= self.paused_until && until.0.is_multiple_of(2) {
+            self.set_clocks(env);
+            self.has_read_clocks = true;
+        }
+        self.paused_until = until;
     }
 
     pub fn drain(&mut self, env: &mut Env) {
@@ -231,15 +243,23 @@ impl Process {
     }
 
     fn round(&mut self, disk: &mut Disk, env: &mut Env) -> Result<(), Exit> {
-        self.set_clocks(env);
+        if !std::mem::take(&mut self.has_read_clocks) {
+            self.set_clocks(env);
+        }
         while let Some(input) = self.inbox.pop_front() {
             self.audit_and_take_in(input, disk, env)?;
         }
-        let wake = self.host.poll();
-        self.poll_at(Time(env.now.0 + 1) + wake.since(self.host.cx.now), env);
+        let wake = self.poll_host(env);
+        self.poll_at(wake, env);
         self.flush(disk, env)?;
         self.hearing.end_round(env.now);
         if disk.membership.nodes.contains_key(&self.me()) { Ok(()) } else { Err(Exit::Removed) }
+    }
+
+    /// Ends a round, and returns when the next is due.
+    pub(super) fn poll_host(&mut self, env: &Env) -> Time {
+        let now = env.now + self.clock_offset;
+        Time(env.now.0 + 1) + self.host.poll(|| now).since(now)
     }
 
     pub(super) fn flush(&mut self, disk: &mut Disk, env: &mut Env) -> Result<(), Exit> {

@@ -220,6 +220,17 @@ impl Cluster {
         find(self).expect("just found")
     }
 
+    /// Delivers a message to a node that was paused just after it had read its clock at `paused_at`,
+    /// and that now finishes that round.
+    pub fn deliver_within_round(&mut self, sent: Sent, paused_at: Time) {
+        let (from, now) = (self.id(&sent.from), self.now);
+        let host = self.host(&sent.to);
+        host.cx.now = paused_at;
+        host.on_message(from, sent.envelope);
+        host.poll(|| now);
+        self.settle();
+    }
+
     /// Runs until the idle leader has ticked, so that the next slot is the script's to fill.
     pub fn after_tick(&mut self) {
         self.next("l > p Propose");
@@ -252,7 +263,7 @@ impl Cluster {
         while let Some(job) = node.disk_jobs.pop_front_if(|_| !node.disk_stalled) {
             host.on_disk(node.disk.run(job));
         }
-        let wake = host.poll();
+        let wake = host.poll(|| now);
         let effects = std::mem::take(&mut host.cx.effects);
         let busy = wake <= now || !effects.is_empty();
         effects.into_iter().for_each(|effect| self.carry_out(name, effect));
