@@ -8,9 +8,9 @@ use gridlog_cluster::Layout;
 use gridlog_protocol::grid::Standing;
 use gridlog_protocol::wire::planner::{FailingVolume, PlannerStatus};
 use gridlog_protocol::wire::status::{
-    AcceptorStatus, LeaderStatus, ReplicaStatus, RequestCounts, Status,
+    AcceptorStatus, LeaderStatus, ReplicaStatus, RequestCounts, StateHash, Status,
 };
-use gridlog_protocol::{Grid, Member, Membership, Placement, Role};
+use gridlog_protocol::{Grid, Member, Membership, Placement, Role, Slot};
 use strum::VariantArray;
 
 const DAY_S: u64 = 24 * 3600;
@@ -253,6 +253,17 @@ fn a_replica_that_serves_far_behind_its_work_is_lagging() {
     reports.expect_all_well();
     reports.replica("replica-0-1").backlog = Duration::from_millis(300);
     reports.expect(Severity::Warning, &["replica_lagging replica-0-1"]);
+}
+
+#[test]
+fn replicas_that_differ_are_critical_though_they_have_not_noticed() {
+    let mut reports = Reports::new();
+    let hash = |state| vec![StateHash { slot: Slot(7), log: 1, state }];
+    reports.replica("replica-0-0").state_hashes = hash(1);
+    reports.replica("replica-0-1").state_hashes = hash(1);
+    reports.expect(Severity::Ok, &[]);
+    reports.replica("replica-0-1").state_hashes = hash(2);
+    reports.expect(Severity::Critical, &["replica_diverged shard 0"]);
 }
 
 #[test]

@@ -7,6 +7,10 @@ use gridlog_protocol::wire::status::{ReplicaStatus, StateHash, Status};
 
 /// Each replica is down, or has a state digest at each of some slots.
 fn verdict(replicas: [Option<&[(u64, u64)]>; 3]) -> Verdict {
+    verdict_if_serving(replicas, false)
+}
+
+fn verdict_if_serving(replicas: [Option<&[(u64, u64)]>; 3], serving: bool) -> Verdict {
     let membership = Layout::default().membership().unwrap();
     let status = |state_hashes: &[(u64, u64)]| {
         let state_hashes = state_hashes.iter().map(|&(slot, state)| StateHash {
@@ -14,8 +18,11 @@ fn verdict(replicas: [Option<&[(u64, u64)]>; 3]) -> Verdict {
             log: slot,
             state,
         });
-        let replica =
-            ReplicaStatus { state_hashes: state_hashes.collect(), ..ReplicaStatus::default() };
+        let replica = ReplicaStatus {
+            serving,
+            state_hashes: state_hashes.collect(),
+            ..ReplicaStatus::default()
+        };
         Status { replica: Some(replica), ..Status::default() }
     };
     let members = membership.nodes.iter().filter(|(_, member)| member.shard.is_some());
@@ -58,4 +65,14 @@ fn nothing_to_compare_is_not_agreement() {
 fn agreement_on_old_slots_is_not_current() {
     let verdict = verdict([Some(&[(10, 1)]); 3]);
     assert!(verdict.agrees() && !verdict.is_current());
+}
+
+#[test]
+fn a_replica_that_serves_must_be_compared_at_a_slot_that_covers_what_was_applied() {
+    let current: &[_] = &[(10, 1), (20, 2)];
+    for odd in [&[][..], &[(10, 1)], &[(10, 1), (21, 2)]] {
+        let verdict = verdict_if_serving([Some(current), Some(current), Some(odd)], true);
+        assert!(!verdict.agrees() && !verdict.differs(), "{verdict:?}");
+    }
+    assert!(verdict_if_serving([Some(current), Some(current), None], true).agrees());
 }

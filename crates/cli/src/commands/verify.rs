@@ -10,7 +10,8 @@ use crate::table::some_of;
 
 /// Compare the replicas' log and state digests at one slot
 ///
-/// Fails if any differ, or if some shard has too few running replicas to compare.
+/// Fails if any differ, if one that serves could not be compared, or if some shard has too few
+/// running replicas to compare.
 #[derive(clap::Args)]
 pub struct Args {
     /// How long to wait for the replicas to reach a common slot that covers every write so far
@@ -29,7 +30,7 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     );
     ensure!(
         !verdict.differs(),
-        "REPLICAS DIFFER; keep a copy of the odd one's folder, and restart it with an empty one"
+        "REPLICAS DIFFER; delete nothing, and see \"If replicas differ\" in docs/operating.md"
     );
     ensure!(verdict.agrees(), "some shard could not be compared; `gridlog status` says why");
     if !verdict.is_current() {
@@ -66,6 +67,7 @@ fn describe(verdict: &ShardVerdict) -> io::Result<()> {
     let left_out = [
         ("diverged", &verdict.diverged),
         ("of another log", &verdict.of_another_log),
+        ("serving, but not compared", &verdict.unchecked),
         ("behind", &verdict.behind),
         ("down", &verdict.down),
     ];

@@ -1,5 +1,6 @@
 //! Comparing the replicas' digests.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use gridlog_protocol::wire::status::{ReplicaStatus, StateHash};
@@ -22,7 +23,7 @@ pub struct Verdict {
 pub struct ShardVerdict {
     pub shard: ShardId,
     /// Each replica's digests at one slot: the latest at which any differ, or else the latest
-    /// that the most replicas have.
+    /// that the most replicas have, with a preference for one that leaves none `unchecked`.
     pub state_hashes: Vec<(String, StateHash)>,
     /// Replicas that have found for themselves that they differ.
     pub diverged: Vec<String>,
@@ -30,6 +31,9 @@ pub struct ShardVerdict {
     pub of_another_log: Vec<String>,
     /// Other replicas that are up, but have no digests at that slot.
     pub behind: Vec<String>,
+    /// Replicas that serve, and so could give wrong answers, but were not compared at a slot that
+    /// covers all that had been applied.
+    pub unchecked: Vec<String>,
     pub down: Vec<String>,
 }
 
@@ -53,7 +57,10 @@ pub async fn verify(cluster: &Cluster, timeout: Duration) -> Result<Verdict, Err
 impl Verdict {
     pub fn of(survey: &Survey, applied: Slot) -> Verdict {
         let shards = survey.membership.shards().into_iter();
-        Verdict { applied, shards: shards.map(|shard| ShardVerdict::of(survey, shard)).collect() }
+        Verdict {
+            applied,
+            shards: shards.map(|shard| ShardVerdict::of(survey, shard, applied)).collect(),
+        }
     }
 
     pub fn differs(&self) -> bool {
@@ -80,7 +87,7 @@ impl Verdict {
 }
 
 impl ShardVerdict {
-    fn of(survey: &Survey, shard: ShardId) -> ShardVerdict {
+    fn of(survey: &Survey, shard: ShardId, applied: Slot) -> ShardVerdict {
         let (mut up, mut down) = (Vec::<(&String, &ReplicaStatus)>::new(), Vec::new());
         for node in survey.nodes.values().filter(|node| node.member.shard == Some(shard)) {
             match node.status.as_ref().ok().and_then(|status| status.replica.as_ref()) {
@@ -88,27 +95,25 @@ impl ShardVerdict {
                 None => down.push(node.member.name.clone()),
             }
         }
-        let all = || {
-            up.iter().flat_map(|&(name, it)| {
-                it.state_hashes.iter().map(move |&state_hash| (name, state_hash))
-            })
-        };
-        let at = |slot| -> Vec<_> {
-            all()
-                .filter(|(_, state_hash)| state_hash.slot == slot)
-                .map(|(name, state_hash)| (name.clone(), state_hash))
-                .collect()
-        };
-        let telling = |state_hashes: &Vec<(String, StateHash)>| {
-            (differ(state_hashes), state_hashes.len(), state_hashes[0].1.slot)
-        };
-        let state_hashes = all()
-            .map(|(_, state_hash)| at(state_hash.slot))
-            .max_by_key(telling)
-            .unwrap_or_default();
-        let names = |test: &dyn Fn(&String, &ReplicaStatus) -> bool| {
+        let names = |test: &dyn Fn(&String, &ReplicaStatus) -> bool| -> Vec<String> {
             up.iter().filter(|(name, it)| test(name, it)).map(|&(name, _)| name.clone()).collect()
         };
+        let unchecked = |compared: &[(String, StateHash)]| {
+            let is_checked =
+                |name: &String| compared.iter().any(|(it, at)| it == name && at.slot >= applied);
+            names(&|name, replica| replica.serving && !is_checked(name))
+        };
+        let mut by_slot = BTreeMap::<Slot, Vec<_>>::new();
+        for &(name, replica) in &up {
+            for &state_hash in &replica.state_hashes {
+                by_slot.entry(state_hash.slot).or_default().push((name.clone(), state_hash));
+            }
+        }
+        // Of equally telling slots, `max_by_key` takes the last.
+        let telling = |it: &Vec<(String, StateHash)>| {
+            (differ(it), it.len() > 1 && unchecked(it).is_empty(), it.len())
+        };
+        let state_hashes = by_slot.into_values().max_by_key(telling).unwrap_or_default();
         ShardVerdict {
             shard,
             diverged: names(&|_, replica| replica.diverged),
@@ -116,6 +121,7 @@ impl ShardVerdict {
             behind: names(&|name, it| {
                 !it.of_another_log && state_hashes.iter().all(|(marked, _)| marked != name)
             }),
+            unchecked: unchecked(&state_hashes),
             down,
             state_hashes,
         }
@@ -129,10 +135,10 @@ impl ShardVerdict {
         differ(&self.state_hashes) || !self.diverged.is_empty() || !self.of_another_log.is_empty()
     }
 
-    /// It takes two replicas, unless the shard has only one.
+    /// It takes every replica that serves, and at least two unless the shard has only one.
     pub fn was_compared(&self) -> bool {
         let is_whole = self.behind.is_empty() && self.down.is_empty();
-        self.state_hashes.len() >= 2 || is_whole
+        self.unchecked.is_empty() && (self.state_hashes.len() >= 2 || is_whole)
     }
 }
 

@@ -45,7 +45,9 @@ use crate::{
     SlotIndex, Snapshot, Vacancy,
 };
 
-/// A state hash is taken at each slot in which log time crosses a multiple of this.
+/// A state hash is taken at each slot in which log time, or the time of day in the stamps, crosses a
+/// multiple of this. Log time is part of the state, so replicas that have diverged may disagree on
+/// those slots for good. The time of day depends on two neighbouring slots only.
 const STATE_HASH_INTERVAL_MS: u64 = 500;
 /// Each partition's results are swept once in this much log time.
 const SWEEP_INTERVAL_MS: u64 = 1000;
@@ -273,7 +275,7 @@ impl<S: StateMachine> Lane<S> {
         let mut upcoming = Upcoming::new(index, &selected);
         out.watches = Some(self.global.watches.clone());
         for ((slot, value), &hash) in slots.iter().zip(&index.hashes) {
-            let before_ms = self.global.log_ms();
+            let (before_ms, before_wall_ms) = (self.global.log_ms(), self.global.wall_ms);
             if let Some(change) = self.global.enter(*slot, value, hash, self.config.shard) {
                 self.held = self.global.placement().map.held_by(self.config.shard);
                 self.reshuffle(change, me.is_some(), out);
@@ -286,20 +288,22 @@ impl<S: StateMachine> Lane<S> {
             self.scratch = scratch;
             self.bound_backlogs();
             self.bound_feed(std::mem::take(&mut out.recorded_bytes));
-            self.keep_time(before_ms, out);
+            self.keep_time(before_ms, before_wall_ms, out);
         }
     }
 
-    /// Does the periodic work that has fallen due since log time was `before_ms`: freeing results,
-    /// expiring watches, trimming the feed and taking a state hash.
-    fn keep_time(&mut self, before_ms: u64, out: &mut Output) {
+    /// Does the periodic work that has fallen due since the slot before, whose log time and time of
+    /// day are given: freeing results, expiring watches, trimming the feed and taking a state hash.
+    fn keep_time(&mut self, before_ms: u64, before_wall_ms: u64, out: &mut Output) {
         let (slot, now_ms) = (self.global.slot(), self.global.log_ms());
         self.sweep(now_ms - before_ms);
-        if now_ms / STATE_HASH_INTERVAL_MS == before_ms / STATE_HASH_INTERVAL_MS {
+        let crosses = |from, to| from / STATE_HASH_INTERVAL_MS != to / STATE_HASH_INTERVAL_MS;
+        if crosses(before_ms, now_ms) {
+            self.global.watches.expire(now_ms);
+            self.trim_feed();
+        } else if !crosses(before_wall_ms, self.global.wall_ms) {
             return;
         }
-        self.global.watches.expire(now_ms);
-        self.trim_feed();
         if slot >= self.whole_from && !self.is_lacking() {
             out.state_hashes.push(StateHash {
                 slot,

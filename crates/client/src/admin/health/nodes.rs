@@ -2,10 +2,11 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use gridlog_protocol::Slot;
 use gridlog_protocol::wire::status::{SILENT_SECONDS, Status};
 
 use super::{Finding, Kind, some_of};
-use crate::admin::{NodeReport, Survey};
+use crate::admin::{NodeReport, Survey, Verdict};
 
 /// A replica's reads wait for as long as its backlog.
 const MAX_BACKLOG: Duration = Duration::from_millis(100);
@@ -17,7 +18,18 @@ pub fn findings(survey: &Survey, now: SystemTime) -> impl Iterator<Item = Findin
         let all = [waiting(status), backlog(status), links(survey, status), expiry(status, now)];
         all.into_iter().flatten().map(|(kind, detail)| Finding::new(kind, &member.name, detail))
     });
-    survey.nodes.values().filter_map(down).chain(of_those_up)
+    survey.nodes.values().filter_map(down).chain(of_those_up).chain(unnoticed_divergence(survey))
+}
+
+/// Replicas that cannot hear each other do not find out for themselves that they differ.
+fn unnoticed_divergence(survey: &Survey) -> impl Iterator<Item = Finding> {
+    let shards = Verdict::of(survey, Slot::default()).shards.into_iter();
+    shards.filter(|it| it.differs() && it.diverged.is_empty() && it.of_another_log.is_empty()).map(
+        |it| {
+            let detail = "its replicas have different state hashes, and have not noticed";
+            Finding::new(Kind::ReplicaDiverged, format!("shard {}", it.shard), detail)
+        },
+    )
 }
 
 pub fn down(NodeReport { member, status }: &NodeReport) -> Option<Finding> {
