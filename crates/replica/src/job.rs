@@ -13,6 +13,7 @@ use gridlog_protocol::wire::message::Replies;
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{Epoch, LogId, NodeId, Slot, Ticket};
+use gridlog_storage::checkpoint::Verdict;
 
 use crate::migration::{PendingImports, Report, Task};
 
@@ -59,6 +60,10 @@ pub enum Job {
     /// a limit, so that a peer which has been away can read it.
     KeepJournalAfter(Vec<Slot>),
     Migration(Task),
+    /// Reads the verdict of an earlier run. Reports `Verdict`, ahead of any later job's event.
+    ReadVerdict,
+    /// Makes a new verdict durable, before any later job begins.
+    WriteVerdict(Verdict),
 }
 
 /// The files that must stay readable, disk space permitting, because a peer is copying them.
@@ -123,6 +128,7 @@ pub enum Event {
         answer: Answer,
     },
     Migration(Report),
+    Verdict(Verdict),
 }
 
 /// The position of a replica that has just loaded its checkpoint and replayed its journal.

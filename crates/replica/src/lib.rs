@@ -34,6 +34,7 @@ mod sync;
 
 pub use checkpoint::transplant::{Recipients, SourceShard};
 pub use gridlog_execution::ReadLimits;
+pub use gridlog_storage::checkpoint::Verdict;
 pub use job::{Event, Hold, Job, Loaded, Outcome, Round, Saved, Unstored};
 pub use migration::{Chunk, PendingImports, Report, Task};
 pub use role::{Host, Replica};

@@ -10,7 +10,7 @@ use gridlog_protocol::timeouts::DURABILITY_REPORT;
 use gridlog_protocol::wire::assignment::PayloadId;
 use gridlog_protocol::wire::catch_up::{Answer, Question};
 use gridlog_protocol::wire::load::Sample;
-use gridlog_protocol::wire::message::{Found, Message, ToLeader, ToReplica};
+use gridlog_protocol::wire::message::{Dispute, Found, Message, ToLeader, ToReplica};
 use gridlog_protocol::wire::status::{ReplicaStatus, Status};
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{
@@ -85,6 +85,8 @@ pub struct Replica {
     /// How many state transfers it has begun since it was last current.
     pub(crate) transfers: u32,
     pub(crate) sources_tried: usize,
+    /// It has diverged, and the only help that a peer could offer was to replace its files.
+    pub(crate) has_declined_transfer: bool,
     pub(crate) next_catch_up: Time,
     /// The earliest time to ask a peer for slots that the acceptors could also supply.
     pub(crate) next_shortcut: Time,
@@ -111,6 +113,7 @@ impl ReplicaRole for Replica {
 
     fn new(cx: &mut JobContext) -> Replica {
         let shard = cx.membership.nodes[&cx.me].shard.expect("a replica has a shard");
+        cx.assign(Job::ReadVerdict);
         cx.assign(Job::Load);
         Replica {
             shard,
@@ -144,6 +147,7 @@ impl ReplicaRole for Replica {
             pace: Pace::default(),
             transfers: 0,
             sources_tried: 0,
+            has_declined_transfer: false,
             next_catch_up: cx.now,
             next_shortcut: cx.now,
             next_peer_report: cx.now,
@@ -254,6 +258,7 @@ impl ReplicaRole for Replica {
                 cx.note(Note::CheckpointsDamaged);
                 self.on_loaded(State::Damaged(why), Loaded::default(), cx);
             }
+            Event::Verdict(verdict) => self.state_hashes.on_recalled(verdict, self.shard, cx),
             Event::Replied(replies) => self.send_replies(replies, cx),
             Event::Ran(outcome) => self.on_ran(outcome, cx),
             Event::Saved(saved) => self.on_saved(saved, cx),
@@ -300,7 +305,8 @@ impl ReplicaRole for Replica {
         self.report_to_peers(self.durable(), cx);
         let period = DURABILITY_REPORT.period(cx.settings.patience);
         if cx.every(&mut self.next_report, period) {
-            cx.tell_leaders(ToLeader::Checkpointed { durable: self.durable() });
+            let (durable, dispute) = (self.durable(), self.dispute());
+            cx.tell_leaders(ToLeader::Checkpointed { durable, dispute });
         }
     }
 
@@ -365,6 +371,12 @@ impl Replica {
     fn follow_log(&mut self, cx: &mut JobContext) {
         let is_helped =
             |replica: &Self| replica.catch_up.as_ref().is_some_and(CatchUp::is_under_way);
+        // Files that have a verdict against them stay as they are, even if they cannot be used.
+        let is_usable = matches!(self.state, State::Loading | State::Overtaken)
+            || matches!(self.state, State::Loaded) && !self.log.has_foreign_snapshots(cx);
+        if !is_usable && !self.state_hashes.is_sound() {
+            return self.learner.expire(cx);
+        }
         match self.state {
             State::Loaded if self.log.has_foreign_snapshots(cx) => {
                 return self.discard_foreign_snapshots(cx);
@@ -426,20 +438,26 @@ impl Replica {
         if self.log.is_mismatch() { Slot::default() } else { self.on_disk() }
     }
 
+    /// As [`recoverable`](Self::recoverable), but a state that may be wrong counts for nothing.
+    fn on_disk(&self) -> Slot {
+        if self.state_hashes.is_sound() { self.recoverable() } else { Slot::default() }
+    }
+
     /// The slot up to which the files on disk can recreate the state.
     ///
-    /// A state that may be wrong counts for nothing. After a migration to this shard, only the last
-    /// checkpoint counts until a new one includes the imported partitions, because replaying the
-    /// journal cannot recreate them.
-    fn on_disk(&self) -> Slot {
-        match self.state_hashes.is_sound() {
-            false => Slot::default(),
-            true if self.saved.manifest_slot < self.pending_imports.began => {
-                self.saved.durable.min(self.saved.manifest_slot)
-            }
+    /// After a migration to this shard, only the last checkpoint counts until a new one includes
+    /// the imported partitions, because replaying the journal cannot recreate them.
+    fn recoverable(&self) -> Slot {
+        match self.saved.manifest_slot < self.pending_imports.began {
+            true => self.saved.durable.min(self.saved.manifest_slot),
             // A round that has not been reported yet may contain the start of a migration.
-            true => self.saved.durable.min(self.progress.applied),
+            false => self.saved.durable.min(self.progress.applied),
         }
+    }
+
+    fn dispute(&self) -> Option<Dispute> {
+        let opponent = self.state_hashes.opponent()?;
+        Some(Dispute { opponent, durable: self.recoverable() })
     }
 
     pub(crate) fn is_loading(&self) -> bool {
@@ -458,9 +476,12 @@ impl Replica {
         cx.assign(Job::Unload);
     }
 
+    /// Empties the disk, unless the replica has diverged and so may have the only right copy.
     pub(crate) fn wipe(&mut self, cx: &mut JobContext) {
-        self.saved.durable = Slot::default();
-        cx.assign(Job::Wipe);
+        if self.state_hashes.is_sound() {
+            self.saved.durable = Slot::default();
+            cx.assign(Job::Wipe);
+        }
     }
 
     fn on_loaded(&mut self, state: State, loaded: Loaded, cx: &mut Context) {

@@ -111,6 +111,16 @@ fn describe(membership: &Membership) -> anyhow::Result<()> {
     if !spares.is_empty() {
         eprintln!("spare, to keep or to `gridlog member remove`: {}", some_of(&spares));
     }
+    let quorum = membership.grid.write_quorum;
+    for (shard, replicas) in membership.replicas_by_shard() {
+        if replicas.len() < quorum {
+            eprintln!(
+                "warning: shard {shard} has {} of the {quorum} replicas that it needs to tolerate \
+                 as many bad disks as this grid; add more with `gridlog member add replica`",
+                replicas.len()
+            );
+        }
+    }
     report(membership);
     Ok(())
 }

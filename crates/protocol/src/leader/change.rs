@@ -7,7 +7,8 @@
 //! If a replica is leaving, the pause also lasts until the others of its shard have every slot on
 //! disk. Any leader of this epoch, even one that is deposed and does not know it, may still trim
 //! the log on the strength of the one that leaves. The same goes for a shard that is about to be
-//! given its first partitions, which such a leader does not wait for at all.
+//! given its first partitions, which such a leader does not wait for at all, and for every shard if
+//! the write quorum rises, since such a leader waits for fewer copies than the new grid promises.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -154,7 +155,9 @@ impl Change {
 
     /// Proposes the entry, once the replicas that stay hold every slot before it.
     fn commit(&mut self, term: &Term, checkpoints: &Checkpoints, cx: &mut Context) -> Step {
-        let holds = |node: &NodeId| checkpoints.durable(*node, cx) >= Some(term.committed());
+        let holds = |node: &NodeId| {
+            checkpoints.durable_under(*node, &self.next, cx) >= Some(term.committed())
+        };
         let is_short =
             |&(shard, needed): &_| self.next.replicas_of(shard).filter(holds).count() < needed;
         let Some((shard, _)) = self.copies.iter().copied().find(is_short) else {

@@ -105,8 +105,8 @@ impl Leader {
                 self.on_already_committed(ballot, slot, cx)
             }
             ToLeader::Need { slot } => self.on_need(from, slot, cx),
-            ToLeader::Checkpointed { durable } => {
-                self.checkpoints.on_report(from, durable, self.progress.trimmed, cx);
+            ToLeader::Checkpointed { durable, dispute } => {
+                self.checkpoints.on_report(from, durable, dispute, self.progress.trimmed, cx);
             }
             ToLeader::DiskFull => self.checkpoints.on_disk_full(cx),
             ToLeader::ProxyPong { sent, backlog, working_on, reach } => {
@@ -208,10 +208,15 @@ impl Leader {
             Role::Leader => node == cx.me || self.watch.standbys(cx).contains(&node),
             _ => self.proxies.delay(node, cx) < DOWN,
         };
-        let holds_shard = |node| self.checkpoints.keeps_up(node, cx);
+        let holds_shard = |node| self.checkpoints.keeps_up(node, next, cx);
+        let wins_dispute = |node| self.checkpoints.wins_dispute(node, next, cx);
         let is_settled = |node| self.checkpoints.durable(node, cx) >= Some(cx.membership.since);
-        let health =
-            vet::Health { is_up: &is_up, holds_shard: &holds_shard, is_settled: &is_settled };
+        let health = vet::Health {
+            is_up: &is_up,
+            holds_shard: &holds_shard,
+            wins_dispute: &wins_dispute,
+            is_settled: &is_settled,
+        };
         vet::vet(&cx.membership, next, &health)
     }
 

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use crate::timeouts::{DISK_FULL_REPORT, DURABILITY_REPORT};
+use crate::wire::message::Dispute;
 use crate::{Context, Membership, NodeId, Role, ShardId, Slot, Time};
 
 #[derive(Default)]
@@ -16,7 +17,7 @@ pub(super) struct Checkpoints {
 /// What a replica last said was durable.
 struct Report {
     durable: Slot,
-
+    dispute: Option<Dispute>,
     at: Time,
     /// How far the log had been trimmed when this report came, and when the one before it did.
     trimmed: Slot,
@@ -25,9 +26,17 @@ struct Report {
 
 impl Checkpoints {
     /// The latest word counts, not the highest: a disk may have been lost since.
-    pub fn on_report(&mut self, replica: NodeId, durable: Slot, trimmed: Slot, cx: &Context) {
+    pub fn on_report(
+        &mut self,
+        replica: NodeId,
+        durable: Slot,
+        dispute: Option<Dispute>,
+        trimmed: Slot,
+        cx: &Context,
+    ) {
         let trimmed_before = self.reports.get(&replica).map_or(trimmed, |last| last.trimmed);
-        self.reports.insert(replica, Report { durable, at: cx.now, trimmed, trimmed_before });
+        self.reports
+            .insert(replica, Report { durable, dispute, at: cx.now, trimmed, trimmed_before });
     }
 
     pub fn on_disk_full(&mut self, cx: &Context) {
@@ -36,15 +45,37 @@ impl Checkpoints {
 
     /// What the replica has on its disk, if it has said so lately.
     pub fn durable(&self, replica: NodeId, cx: &Context) -> Option<Slot> {
-        let &Report { durable, at, .. } = self.reports.get(&replica)?;
-        let is_recent = cx.now.since(at) < DURABILITY_REPORT.lifetime(cx.settings.patience);
-        is_recent.then_some(durable)
+        self.recent(replica, cx).map(|report| report.durable)
+    }
+
+    /// The same once `next` is the membership, which may decide a dispute for the replica.
+    pub fn durable_under(&self, replica: NodeId, next: &Membership, cx: &Context) -> Option<Slot> {
+        let report = self.recent(replica, cx)?;
+        let won = report.dispute.filter(|dispute| !next.nodes.contains_key(&dispute.opponent));
+        Some(won.map_or(report.durable, |dispute| dispute.durable))
+    }
+
+    /// Whether `next` removes the replica's opponent, whose disk counts as no copy in any case.
+    pub fn wins_dispute(&self, replica: NodeId, next: &Membership, cx: &Context) -> bool {
+        self.recent(replica, cx).and_then(|report| report.dispute).is_some_and(|dispute| {
+            let leaving = |node: &NodeId| !next.nodes.contains_key(node);
+            let is_only_one_leaving =
+                cx.membership.nodes.keys().copied().filter(leaving).eq([dispute.opponent]);
+            let copy = self.durable(dispute.opponent, cx).unwrap_or_default();
+            is_only_one_leaving && copy == Slot::default()
+        })
+    }
+
+    fn recent(&self, replica: NodeId, cx: &Context) -> Option<&Report> {
+        let lifetime = DURABILITY_REPORT.lifetime(cx.settings.patience);
+        self.reports.get(&replica).filter(|report| cx.now.since(report.at) < lifetime)
     }
 
     /// Whether the replica keeps up with trimming. It is given one period of its reports to do so,
     /// since the log may be trimmed on the strength of peers that report or save just before it.
-    pub fn keeps_up(&self, replica: NodeId, cx: &Context) -> bool {
-        self.durable(replica, cx).is_some_and(|slot| slot >= self.reports[&replica].trimmed_before)
+    pub fn keeps_up(&self, replica: NodeId, next: &Membership, cx: &Context) -> bool {
+        let durable = self.durable_under(replica, next, cx);
+        durable.is_some_and(|slot| slot >= self.reports[&replica].trimmed_before)
     }
 
     /// How far the log may be trimmed now.

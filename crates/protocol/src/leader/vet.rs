@@ -8,11 +8,14 @@ pub(super) struct Health<'a> {
     pub is_up: &'a dyn Fn(NodeId, Role) -> bool,
     /// Whether a replica is up, with a durable slot that keeps up with the trimming of the log.
     pub holds_shard: &'a dyn Fn(NodeId) -> bool,
+    /// Whether the change does no more to a replica's shard than remove its opponent in a dispute.
+    pub wins_dispute: &'a dyn Fn(NodeId) -> bool,
     /// Whether a replica is up, with a checkpoint of this epoch. That includes all that it follows.
     pub is_settled: &'a dyn Fn(NodeId) -> bool,
 }
 
-/// For each shard that loses a replica or stops being vacant, how many must have caught up.
+/// For each shard that loses a replica, stops being vacant or is promised more copies, how many
+/// replicas must have caught up.
 pub(super) type Copies = Vec<(ShardId, usize)>;
 
 pub(super) fn vet(now: &Membership, next: &Membership, health: &Health) -> Result<Copies, String> {
@@ -109,9 +112,14 @@ fn placement(now: &Membership, next: &Membership, health: &Health) -> Result<(),
 
 fn copies(now: &Membership, next: &Membership, health: &Health) -> Result<Copies, String> {
     let mut copies = Copies::new();
+    let is_raised = next.grid.write_quorum > now.grid.write_quorum;
     for shard in next.placement.shards() {
         let loses_one = now.replicas_of(shard).any(|node| !next.nodes.contains_key(&node));
-        let needed = next.grid.write_quorum.min(next.replicas_of(shard).count());
+        // While a dispute lasts no other replica can be brought up, and ending it loses no copy.
+        let needed = match next.replicas_of(shard).any(health.wins_dispute) && !is_raised {
+            true => 1,
+            false => next.grid.write_quorum.min(next.replicas_of(shard).count()),
+        };
         let left = next.replicas_of(shard).filter(|&node| (health.holds_shard)(node)).count();
         // A silent replica may yet have a sound disk, and the log may be trimmed on its strength.
         if loses_one && left < needed {
@@ -120,14 +128,15 @@ fn copies(now: &Membership, next: &Membership, health: &Health) -> Result<Copies
                  add another and let it catch up first"
             ));
         }
-        // The log has been trimmed with no regard for a vacant shard.
-        let is_new = now.placement.is_vacant(shard);
-        if is_new && left < needed {
+        // The log has been trimmed with no regard for a vacant shard, and with regard for only as
+        // many copies as the present write quorum.
+        let needs_more = is_raised || now.placement.is_vacant(shard);
+        if needs_more && left < needed {
             return Err(format!(
                 "shard {shard} has {left} caught-up replicas and needs {needed}; start them first"
             ));
         }
-        copies.extend((loses_one || is_new).then_some((shard, needed)));
+        copies.extend((loses_one || needs_more).then_some((shard, needed)));
     }
     Ok(copies)
 }

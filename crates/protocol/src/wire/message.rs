@@ -200,8 +200,9 @@ pub enum ToLeader {
     Inherited { ticket: Ticket, incarnation: Incarnation, copier: Incarnation, through: Slot },
     /// From a replica that is waiting for `slot`: fill the log that far, and say what is committed.
     Need { slot: Slot },
-    /// From a replica, now and then. It could restart from its own disk at `durable`.
-    Checkpointed { durable: Slot },
+    /// From a replica, now and then. It could restart from its own disk at `durable`, which is zero
+    /// if its state may be wrong.
+    Checkpointed { durable: Slot, dispute: Option<Dispute> },
     /// From an acceptor: trim all that is safe to trim.
     DiskFull,
     /// From a proxy. `backlog` is how long it takes to get a value chosen, and `working_on` is the
@@ -389,4 +390,12 @@ pub struct Replies {
     /// Whose each stretch of `bytes` is, and its length.
     pub runs: Vec<(ConnId, u32)>,
     pub bytes: Bytes,
+}
+
+/// A replica's state differs from one peer's, and no majority says which is right.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dispute {
+    pub opponent: NodeId,
+    /// What the replica would report as durable if the opponent were removed.
+    pub durable: Slot,
 }

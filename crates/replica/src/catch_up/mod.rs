@@ -194,7 +194,10 @@ impl Replica {
         let wants_shortcut = (is_stuck_far_behind || self.is_slow(cx))
             && matches!(self.state, State::Loaded)
             && cx.now >= self.next_shortcut;
+        // Each offer makes a peer postpone its checkpoints.
+        let is_beyond_help = self.has_declined_transfer && !self.state_hashes.is_sound();
         (self.learner.is_trimmed_past() || wants_shortcut)
+            && !is_beyond_help
             && !cx.membership.placement.is_vacant(self.shard)
     }
 
@@ -283,6 +286,7 @@ impl Replica {
         let has_begun = matches!(self.state, State::Overtaken);
         let is_wanted = self.learner.is_trimmed_past() || self.is_slow(cx) || has_begun;
         let is_accepted = is_wanted && self.may_take(&offer);
+        self.has_declined_transfer = !self.state_hashes.is_sound();
         match &mut self.catch_up {
             Some(catch_up) if is_accepted => {
                 // The pages of the journal that are still on their way will be ignored.
@@ -306,7 +310,8 @@ impl Replica {
         let keeps_disk = self.is_trusted()
             && !matches!(self.state, State::Damaged(_))
             && self.saved.manifest_slot >= offer.placed_at;
-        is_later && (self.learner.is_trimmed_past() || keeps_disk)
+        // The files of a replica that has diverged may be the only right copy.
+        is_later && self.state_hashes.is_sound() && (self.learner.is_trimmed_past() || keeps_disk)
     }
 
     fn begin_transfer(&mut self, cx: &mut JobContext) {

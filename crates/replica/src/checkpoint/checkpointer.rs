@@ -9,7 +9,7 @@ use gridlog_execution::GlobalState;
 use gridlog_protocol::wire::catch_up::{FileId, FileInfo};
 use gridlog_protocol::{PartitionId, ShardId, Slot, StateMachine, Ticket, codec};
 use gridlog_storage::Fs;
-use gridlog_storage::checkpoint::{Incoming, Pace, Stride, is_damage};
+use gridlog_storage::checkpoint::{Incoming, Pace, Stride, Verdict, is_damage};
 use gridlog_storage::fs::is_out_of_space;
 
 use super::journal_writer::{JournalWriter, Need};
@@ -90,6 +90,10 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
                 Event::Answered { to, ticket, answer: self.journal_writer.answer(question)? }
             }
             Job::Migration(task) => return Ok(self.handle(task)?.map(Event::Migration)),
+            Job::ReadVerdict => Event::Verdict(Verdict::read(&self.journal_writer.fs)?),
+            Job::WriteVerdict(verdict) => {
+                return verdict.write(&self.journal_writer.fs).map(|()| None);
+            }
             Job::KeepJournalAfter(slots) => {
                 *self.journal_writer.peers_durable.lock() = slots;
                 return Ok(None);
@@ -145,6 +149,7 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         match (Loader { lanes, journal_writer, genesis, parallel: self.parallel }).load() {
             Ok((loaded, outdated)) => {
                 tracing::info!(slot = %loaded.slot, "loaded the checkpoint");
+                Verdict::reserve(&journal_writer.fs)?;
                 // Replay skipped the commands that snapshots already included, but the next load
                 // must still read the whole journal.
                 let share =

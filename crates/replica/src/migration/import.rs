@@ -91,6 +91,7 @@ impl Replica {
         self.learner.is_trimmed_past()
             && self.catch_up.is_none()
             && !self.is_loading()
+            && self.state_hashes.is_sound()
             && cx.membership.placement.is_vacant(self.shard)
     }
 }

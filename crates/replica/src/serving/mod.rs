@@ -164,10 +164,11 @@ impl Replica {
         self.progress.is_idle() && self.budgets.needs_round(cx) && self.is_serving(cx)
     }
 
-    pub(crate) fn on_ran(&mut self, outcome: Outcome, cx: &mut Context) {
+    pub(crate) fn on_ran(&mut self, outcome: Outcome, cx: &mut JobContext) {
         let before = self.progress.applied;
         let round = self.progress.finish_round();
-        cx.time(Stage::LaneRound, cx.now.since(round.since));
+        let took = cx.now.since(round.since);
+        cx.time(Stage::LaneRound, took);
         cx.note_many(Note::SlotsApplied, self.progress.applied.since(before));
         self.pending_imports = outcome.pending_imports;
         self.load.on_samples(outcome.samples, cx.now);

@@ -2,31 +2,30 @@
 //!
 //! All replicas hash their state at the same slots and exchange their recent hashes. A replica
 //! stops answering if a peer disagrees with it, unless a majority of the shard agrees with it.
+//!
+//! The verdict is kept on disk, since a restart brings the same state back. Even a majority can be
+//! wrong, if one replica was rebuilt from another. So a replica that is not sound goes on following
+//! the log, but its files are never wiped or replaced: they may be the only right copy.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use gridlog_protocol::wire::message::{Message, ToReplica};
 use gridlog_protocol::wire::status::StateHash;
-use gridlog_protocol::{Context, NodeId, Note, ShardId, Slot, Time, timeouts};
+use gridlog_protocol::{Context, NodeId, Note, ShardId, Time, timeouts};
+use gridlog_storage::checkpoint::Verdict;
 
-const KEPT: usize = 32;
+use crate::job::Job;
+use crate::role::JobContext;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) enum Verdict {
-    #[default]
-    Sound,
-    /// A peer differs at this slot, and no majority has said which of the two is right.
-    Disputed(Slot, NodeId),
-    /// A majority agrees on another hash at this slot. Only a restart clears this verdict.
-    Outvoted(Slot),
-}
+/// A quarter of a minute, at four hashes a second.
+const KEPT: usize = 64;
 
 /// The recent hashes of this replica and its peers. `own` is in slot order, with at most `KEPT`
 /// entries.
 #[derive(Default)]
 pub(crate) struct StateHashes {
     pub own: VecDeque<StateHash>,
-    pub verdict: Verdict,
+    verdict: Verdict,
     theirs: BTreeMap<NodeId, Vec<StateHash>>,
     next_send: Time,
 }
@@ -36,7 +35,20 @@ impl StateHashes {
         self.verdict == Verdict::Sound
     }
 
-    pub fn on_own(&mut self, state_hash: StateHash, shard: ShardId, cx: &mut Context) {
+    /// The peer with which this replica has an undecided dispute.
+    pub fn opponent(&self) -> Option<NodeId> {
+        let Verdict::Disputed(_, peer) = self.verdict else { return None };
+        Some(peer)
+    }
+
+    /// Takes the verdict that an earlier run left on the disk.
+    pub fn on_recalled(&mut self, verdict: Verdict, shard: ShardId, cx: &mut JobContext) {
+        self.verdict = verdict;
+        self.complaint(cx).inspect(|complaint| tracing::error!("{complaint}"));
+        self.judge(shard, cx);
+    }
+
+    pub fn on_own(&mut self, state_hash: StateHash, shard: ShardId, cx: &mut JobContext) {
         // After a reload, the replica may apply slots again that it has already hashed.
         self.own.retain(|old| old.slot < state_hash.slot);
         if self.own.len() == KEPT {
@@ -52,18 +64,14 @@ impl StateHashes {
         peer: NodeId,
         state_hashes: Vec<StateHash>,
         shard: ShardId,
-        cx: &mut Context,
+        cx: &mut JobContext,
     ) {
         self.theirs.insert(peer, state_hashes);
         self.judge(shard, cx);
     }
 
-    pub fn on_membership(&mut self, shard: ShardId, cx: &mut Context) {
+    pub fn on_membership(&mut self, shard: ShardId, cx: &mut JobContext) {
         self.theirs.retain(|peer, _| cx.membership.nodes.contains_key(peer));
-        // By removing one party to a dispute, the operator has decided it.
-        if matches!(self.verdict, Verdict::Disputed(_, peer) if !self.theirs.contains_key(&peer)) {
-            self.verdict = Verdict::Sound;
-        }
         self.judge(shard, cx);
     }
 
@@ -80,22 +88,26 @@ impl StateHashes {
         }
     }
 
-    fn judge(&mut self, shard: ShardId, cx: &mut Context) {
+    fn judge(&mut self, shard: ShardId, cx: &mut JobContext) {
+        let standing = match self.opponent() {
+            // After a restart the node may know only a membership from before the dispute.
+            Some(peer) if peer >= cx.membership.next_id => return,
+            // By removing one party to a dispute, the operator has decided it.
+            Some(peer) if !cx.membership.nodes.contains_key(&peer) => Verdict::Sound,
+            _ => self.verdict,
+        };
         let majority = cx.membership.replicas_of(shard).count() / 2 + 1;
-        let verdict = self
-            .own
-            .iter()
-            .fold(self.verdict, |so_far, &state_hash| self.weigh(so_far, state_hash, majority));
+        let verdict =
+            self.own.iter().fold(standing, |so_far, &own| self.weigh(so_far, own, majority));
         if verdict != self.verdict {
             self.verdict = verdict;
+            cx.assign(Job::WriteVerdict(verdict));
             match self.complaint(cx) {
                 Some(complaint) => {
                     cx.note(Note::Divergences);
                     tracing::error!("{complaint}");
                 }
-                None => {
-                    tracing::warn!("a majority of the shard agrees with this replica after all")
-                }
+                None => tracing::warn!("the dispute has ended in this replica's favour"),
             }
         }
     }
@@ -131,12 +143,14 @@ impl StateHashes {
             Verdict::Sound => None,
             Verdict::Disputed(slot, peer) => Some(format!(
                 "DIVERGED: this replica and {} differ at slot {slot}, and no majority tells which \
-                 is right, so both have stopped answering; remove the one that is wrong",
+                 is right, so both have stopped answering; start any other replica of the shard \
+                 that is down, or else remove the one that is wrong with `gridlog member remove`",
                 cx.membership.name_of(peer)
             )),
             Verdict::Outvoted(slot) => Some(format!(
                 "DIVERGED: most of the shard differs from this replica at slot {slot}, so it has \
-                 stopped answering; keep its data folder as evidence, and replace the node"
+                 stopped answering; stop it, move its data folder aside and keep that, and start \
+                 it again (see \"If replicas differ\" in docs/operating.md)"
             )),
         }
     }

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use gridlog_kv::{Op, Store};
 use gridlog_protocol::wire::message::ToReplica;
-use gridlog_protocol::{Epoch, Membership, NodeId, Note, Slot};
+use gridlog_protocol::wire::value::{Stamp, Value};
+use gridlog_protocol::{Ballot, Epoch, Membership, NodeId, Note, Slot};
 use gridlog_replica::{Inline, Job, Tuning};
-use gridlog_storage::Fs;
-use gridlog_storage::checkpoint::state_hash;
+use gridlog_storage::checkpoint::{Verdict, state_hash};
+use gridlog_storage::{File, Fs};
 
 use crate::log::{Log, setup};
 use crate::shard::Shard;
@@ -70,6 +71,130 @@ fn nobody_is_rebuilt_from_a_replica_that_has_diverged() {
     assert_eq!(shard.count(2, Note::ChunksCopied) + shard.count(2, Note::SlotsFromPeers), 0);
     shard.start(1);
     shard.assert_catches_up(2);
+}
+
+/// A no-op that fills a hole has no clock reading, so log time is shifted from then on. One of a
+/// higher ballot stops log time for good.
+#[test]
+fn a_replica_whose_log_time_differs_from_its_peers_is_found_out() {
+    for round in [0, 9] {
+        let mut shard = Shard::new(3);
+        shard.log.has_time_of_day = true;
+        shard.churn(20);
+        shard.log.write(Op::Put { key: b"key", value: b"right" });
+        let stamp = Stamp { ballot: Ballot { round, ..Ballot::default() }, ..Stamp::default() };
+        let (slot, value) = (shard.log.end(), Value::no_op(stamp));
+        shard.tell(0, ToReplica::Chosen { epoch: Epoch(0), slot, value, committed: slot });
+        shard.churn(15);
+        shard.run_for(Duration::from_secs(1));
+        assert!(shard.replica(0).diverged, "round {round}");
+        assert!(shard.replica(1).serving && shard.replica(2).serving);
+    }
+}
+
+#[test]
+fn a_verdict_outlasts_a_power_cut_though_no_peer_is_left_to_repeat_it() {
+    for replicas in [2, 3] {
+        let mut shard = Shard::new(replicas);
+        shard.churn(20);
+        shard.run_for(Duration::from_secs(1));
+        mislead(&mut shard);
+        (0..replicas as usize).for_each(|index| shard.crash(index));
+        shard.start(0);
+        for _ in 0..200 {
+            shard.churn(1);
+            assert!(shard.replica(0).diverged && !shard.replica(0).serving);
+        }
+        assert_eq!(shard.replica(0).applied, shard.log.end(), "it still follows the log");
+        assert_eq!(shard.nodes[0].reported, Slot(0));
+    }
+}
+
+#[test]
+fn a_verdict_is_recorded_on_a_full_disk() {
+    let mut shard = Shard::new(3);
+    shard.churn(20);
+    shard.nodes[0].fs.set_capacity(Some(0));
+    mislead(&mut shard);
+    shard.crash(0);
+    assert!(matches!(Verdict::read(&shard.nodes[0].fs), Ok(Verdict::Outvoted(_))));
+}
+
+#[test]
+fn a_dispute_that_a_majority_has_decided_stays_decided() {
+    let mut shard = Shard::new(3);
+    shard.churn(20);
+    shard.crash(2);
+    mislead(&mut shard);
+    shard.restart(1);
+    shard.start(2);
+    shard.churn(20);
+    shard.assert_catches_up(1);
+    shard.crash(0);
+    shard.crash(2);
+    shard.restart(1);
+    shard.assert_catches_up(1);
+}
+
+#[test]
+fn a_remembered_dispute_is_ended_by_the_opponents_removal_and_by_no_other_change() {
+    let mut shard = Shard::new(2);
+    shard.churn(20);
+    mislead(&mut shard);
+    shard.crash(0);
+    shard.restart(1);
+    shard.run_for(Duration::from_secs(2));
+    let dispute = shard.nodes[1].dispute.expect("the leader is told of it");
+    assert_eq!((dispute.opponent, dispute.durable), (NodeId(0), shard.log.end()));
+    assert_eq!(shard.nodes[1].reported, Slot(0));
+
+    shard.change_membership(1, |next| next.next_id.0 += 1);
+    assert!(shard.replica(1).diverged);
+    shard.change_membership(1, |next| _ = next.nodes.remove(&NodeId(0)));
+    assert!(!shard.replica(1).diverged);
+    assert_eq!(Verdict::read(&shard.nodes[1].fs).unwrap(), Verdict::Sound);
+}
+
+#[test]
+fn a_dispute_is_not_judged_under_a_membership_from_before_the_opponent_joined() {
+    let mut shard = Shard::new(1);
+    shard.churn(20);
+    Verdict::Disputed(Slot(5), shard.first.next_id).write(&shard.nodes[0].fs).unwrap();
+    shard.restart(0);
+    shard.churn(50);
+    assert!(shard.replica(0).diverged);
+}
+
+/// The majority can be wrong, so the odd one out may hold the only right copy.
+#[test]
+fn the_files_of_an_outvoted_replica_are_never_replaced() {
+    for is_damaged in [false, true] {
+        let mut shard = Shard::new(3);
+        shard.churn(100);
+        mislead(&mut shard);
+        shard.crash(0);
+        let fs = shard.nodes[0].fs.clone();
+        if is_damaged {
+            fs.open("base").unwrap().write_at(40, &[0xff; 8]).unwrap();
+        } else {
+            shard.churn(3000);
+            shard.trimmed = shard.replica(1).durable;
+        }
+        let manifest = fs.read_file("base").unwrap();
+        shard.nodes[0].checkpoints = false;
+        shard.start(0);
+        shard.churn(500);
+        assert!(shard.replica(0).diverged);
+        assert_eq!(shard.count(0, Note::CheckpointsDamaged), u64::from(is_damaged));
+        assert_eq!(shard.count(0, Note::ChunksCopied), 0);
+        assert!(manifest.is_some() && fs.read_file("base").unwrap() == manifest);
+
+        // As an operator who moves the folder aside.
+        shard.crash(0);
+        fs.wipe();
+        shard.start(0);
+        shard.assert_catches_up(0);
+    }
 }
 
 /// The session TTL stands in for anything outside the log that changes a result.

@@ -79,6 +79,8 @@ pub struct Log {
     /// Slot 1 first.
     pub values: Vec<Value>,
     pub state_hashes: Vec<StateHash>,
+    /// Whether the stamps of new slots carry a time of day, which then follows their clock.
+    pub has_time_of_day: bool,
     reference: Lane<Store>,
     ballot: Ballot,
     client: ClientId,
@@ -99,9 +101,17 @@ impl Log {
         let reference = Lane::new(config, GlobalState::genesis(first));
         let id = LogId::beginning_with(Stamp { ballot, ..Stamp::default() });
         let client = id.map_or(ClientId(1), |id| ClientId::opened_at(Position(1), id));
-        let (values, state_hashes) = Default::default();
-        let mut log =
-            Log { values, state_hashes, reference, ballot, client, seq: 0, held_at: None };
+        let (values, state_hashes, has_time_of_day) = Default::default();
+        let mut log = Log {
+            values,
+            state_hashes,
+            has_time_of_day,
+            reference,
+            ballot,
+            client,
+            seq: 0,
+            held_at: None,
+        };
         let (reply_to, principal) = (reply_to(0), Principal(0));
         log.broadcast(&Broadcast::OpenSession { reply_to, responder: HUB, principal });
         log
@@ -123,7 +133,8 @@ impl Log {
     pub fn push(&mut self, body: Body) {
         let slot = self.end().next();
         let clock = (slot > Slot(1)).then_some(Time(self.held_at.unwrap_or(slot).0 * 100_000));
-        let value = Value { stamp: Stamp { clock, ballot: self.ballot, ..Stamp::default() }, body };
+        let wall_ms = clock.filter(|_| self.has_time_of_day).map_or(0, |clock| clock.0 / 1000);
+        let value = Value { stamp: Stamp { clock, ballot: self.ballot, wall_ms }, body };
         let mut output = Output::default();
         self.reference.apply(&[(slot, value.clone())], &mut output);
         self.state_hashes.extend(output.take_state_hashes());

@@ -51,6 +51,7 @@ pub struct Node {
     pub checkpoints: bool,
     /// What it last told the leader was durable.
     pub reported: Slot,
+    pub dispute: Option<Dispute>,
     process: Option<Process>,
 }
 
@@ -70,6 +71,7 @@ impl Shard {
             saves: true,
             checkpoints: true,
             reported: Slot(0),
+            dispute: None,
             process: None,
         };
         let mut shard = Shard {
@@ -107,6 +109,16 @@ impl Shard {
     pub fn move_to_log(&mut self, index: usize, log: Option<LogId>) {
         let cx = &mut self.nodes[index].process.as_mut().expect("the node is up").host.cx;
         (cx.log, cx.acceptors_log) = (log, log);
+    }
+
+    /// Tells a node that is up of a new membership.
+    pub fn change_membership(&mut self, index: usize, edit: impl FnOnce(&mut Membership)) {
+        let host = &self.nodes[index].process.as_ref().expect("the node is up").host;
+        let mut next = Membership::clone(&host.cx.membership);
+        next.epoch.0 += 1;
+        edit(&mut next);
+        self.network.push_back((HUB, NodeId(index as u32), Message::Membership(next.into())));
+        self.tick();
     }
 
     pub fn reseed(&mut self, seed: u64) {
@@ -228,8 +240,9 @@ impl Shard {
                 let found = Message::Found(Role::Replica, self.find(question));
                 self.network.push_back((HUB, from, found));
             }
-            (None, Message::Leader(ToLeader::Checkpointed { durable, .. })) => {
-                self.nodes[from.0 as usize].reported = durable;
+            (None, Message::Leader(ToLeader::Checkpointed { durable, dispute })) => {
+                let node = &mut self.nodes[from.0 as usize];
+                (node.reported, node.dispute) = (durable, dispute);
             }
             (None, message) => {
                 self.repliers.extend(matches!(message, Message::Unbatcher(_)).then_some(from));

@@ -12,7 +12,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::stream::{Draft, FileReader, FileWriter, Pace, Stride, shrink};
-use super::{fatal, is_damage, journal, label};
+use super::{Verdict, fatal, is_damage, journal, label};
 use crate::frame::BadFrame;
 use crate::{File, Fs};
 
@@ -322,6 +322,7 @@ impl<F: Fs> Files<F> {
             .list()?
             .iter()
             .filter(|&name| name != label::NAME && !stays(name))
+            .filter(|name| Verdict::from_file_name(name).is_none())
             .try_for_each(|name| self.fs.remove(name))?;
         self.fs.sync_dir().map_err(fatal)
     }

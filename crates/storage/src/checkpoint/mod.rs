@@ -7,6 +7,7 @@
 //! pack-RANGE           a bundle: the snapshots of the small partitions of one range
 //! journal-FIRST_SLOT   the slots after B
 //! state-hash           a hash of the state at a recent slot, to check a replay against
+//! sound                an empty file, whose name is the verdict on the state
 //! spare-NAME           an old version of NAME, which its next version will overwrite
 //! ```
 //!
@@ -30,6 +31,7 @@ mod journal;
 mod label;
 pub mod state_hash;
 mod stream;
+mod verdict;
 
 use std::io;
 
@@ -37,6 +39,7 @@ pub use files::{Files, Incoming, bundle_of};
 pub use journal::{Journal, Page};
 pub use label::claim_for;
 pub use stream::{FileReader, Pace, SNAPSHOT_FORMAT, Stride};
+pub use verdict::Verdict;
 
 use crate::frame::BadFrame;
 

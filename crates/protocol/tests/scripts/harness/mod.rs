@@ -64,6 +64,7 @@ pub struct Node {
     pub disk_stalled: bool,
     disk_jobs: VecDeque<DiskJob>,
     register: Register,
+    saves_at_once: bool,
 }
 
 /// Starting and stopping.
@@ -129,6 +130,11 @@ impl Cluster {
     /// From now on the replica restarts with all that it has applied, and must never give that up.
     pub fn keep_disk(&mut self, replica: &str) {
         self.node(replica).register.is_durable = true;
+    }
+
+    /// From now on the replica makes each slot durable as it applies it.
+    pub fn save_at_once(&mut self, replica: &str) {
+        self.node(replica).saves_at_once = true;
     }
 
     /// Makes all that the replica has applied durable, and returns how far that is.
@@ -285,6 +291,9 @@ impl Cluster {
                 let (me, before) = (self.id(name), self.log(name).len());
                 if let Some(event) = self.node(name).register.run(job, me) {
                     self.host(name).on_replica(event);
+                }
+                if self.node(name).saves_at_once {
+                    self.checkpoint(name);
                 }
                 self.check_agreement(name, before);
             }

@@ -14,6 +14,7 @@ use gridlog_protocol::timeouts::LONGEST_SAVE_INTERVAL;
 use gridlog_protocol::wire::catch_up::Question;
 use gridlog_protocol::{NodeId, StateMachine, Ticket};
 use gridlog_storage::Fs;
+use gridlog_storage::checkpoint::Verdict;
 
 use crate::Setup;
 use crate::allocator::collect_own_pages;
@@ -147,6 +148,14 @@ impl Threaded {
             Job::Answer { to, ticket, question } => _ = journal_writer.send((to, ticket, question)),
             Job::Hold(hold) => *crew.journal_writer.hold.lock() = hold,
             Job::KeepJournalAfter(slots) => *crew.journal_writer.peers_durable.lock() = slots,
+            // These two are rare, and must not wait behind a checkpoint.
+            Job::ReadVerdict => {
+                (crew.board.sink)(Verdict::read(&crew.journal_writer.fs).map(Event::Verdict));
+            }
+            Job::WriteVerdict(verdict) => {
+                let written = verdict.write(&crew.journal_writer.fs);
+                written.unwrap_or_else(|error| (crew.board.sink)(Err(error)));
+            }
             Job::Load => {
                 // Small rounds run on this thread, so it may have built much of the old state.
                 collect_own_pages();
@@ -168,7 +177,7 @@ impl Threaded {
     }
 
     /// Starts a job without waiting for the disk or for earlier rounds. If no round is in flight, a
-    /// small one runs on the calling thread.
+    /// small one runs on the calling thread. Only a verdict is read and written at once.
     pub fn submit(&self, job: Job) {
         if let Some(route) = &self.route {
             route(job);
