@@ -11,9 +11,12 @@ request for one has been taken in by then. So a stamp is never earlier than the 
 driver can no longer get the order wrong. A pause *after* the reading only makes a stamp older than the time at which it takes effect.
 That cannot end a lease early, since an end is also judged by a stamp.
 
-The simulator's rounds took no time, so it could not see this. Half of its pauses now begin within a round, after the clocks are read.
+Only stamps use the new reading. A first version used it for timeouts too. After a pause, a node then judged its peers silent before it had
+read their messages, and the test of a rolling restart among freezing processes failed.
+
+The simulator's rounds took no time, so it could not see this. Half of the pauses among its random faults now begin within a round, after the clocks are read.
 
 **Test.** The script `a_leader_that_was_paused_within_a_round_stamps_no_batch_with_the_time_before_the_pause`, and the simulator's oracle
-`LogTime`. The planted bug `stamp-from-before-the-pause` takes the fix out, and both fail.
+`LogTime`. The planted bug `stamp-from-before-the-pause` takes the fix out, and both fail: the simulator in 4 of its first 300 seeds.
 
 **Cost.** One more reading of the clock in each round.

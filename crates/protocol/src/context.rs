@@ -45,6 +45,8 @@ pub struct Context {
     /// The driver sets both clocks before each round of events.
     pub now: Time,
     pub wall_ms: u64,
+    /// The monotonic clock after this round's events, for stamps. See [`Host`](crate::Host).
+    pub(crate) stamp_time: Time,
     /// The latest that this node knows of.
     pub membership: Arc<Membership>,
     /// The log that this node is in. Every message that a role sends or sees is of this log.
@@ -86,6 +88,7 @@ impl Context {
             incarnation: Incarnation(rng.random()),
             now: Time::default(),
             wall_ms: 0,
+            stamp_time: Time::default(),
             membership,
             log: None,
             acceptors_log: None,

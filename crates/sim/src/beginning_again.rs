@@ -141,7 +141,7 @@ fn survive(node: &mut Node, everyone: &[NodeId], env: &mut Env) {
         1 => cut(everyone, &[node.id]),
         2..5 => cut(&[node.id], everyone),
         5 => node.stop(Ending::Killed, env),
-        _ => node.pause(until, env),
+        _ => node.pause(until),
     }
 }
 

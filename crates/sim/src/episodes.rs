@@ -141,7 +141,7 @@ fn freeze_a_copy(mut world: World, is_time: fn(&Node) -> bool) -> Result<Run, Vi
         require!(Progress, !world.env.is_calm(), "the copy never got that far");
         world.run_until(world.env.now + Duration::from_micros(100))?;
     }
-    world.nodes.get_mut(&id).expect("as above").pause(world.env.now + ABSENCE, &world.env);
+    world.nodes.get_mut(&id).expect("as above").pause(world.env.now + ABSENCE);
     world.run_to_end()
 }
 

@@ -47,7 +47,7 @@ pub fn simulate_stutter(
         writes.observe(world.env.counts.get("client_answered").copied().unwrap_or(0), now);
         for (id, next) in members.iter().zip(&mut next_freeze).filter(|(_, next)| **next <= now) {
             let thaw = now + freeze.mul_f64(world.env.rng.random());
-            world.nodes.get_mut(id).expect("a member has a machine").pause(thaw, &world.env);
+            world.nodes.get_mut(id).expect("a member has a machine").pause(thaw);
             *next = thaw + SPELL;
         }
         if !members.iter().all(|&id| world.is_mended(id, Default::default())) {

@@ -32,7 +32,8 @@ use crate::{
 ///
 /// The process may be paused anywhere in a round, so an event may have happened long after the time
 /// in `cx`. Invariant: a slot is stamped only in `poll`, with a reading of the clock that was taken
-/// after every event so far. A lease therefore never starts before it was asked for.
+/// after every event so far. A lease therefore never starts before it was asked for. Timeouts keep
+/// the earlier reading, so that no peer counts as silent while its messages wait in a socket.
 pub struct Host<R: ReplicaRole> {
     pub cx: Context,
     batcher: Option<Batcher>,
@@ -253,10 +254,10 @@ impl<R: ReplicaRole> Host<R> {
             || self.unbatcher.as_ref().is_some_and(|unbatcher| unbatcher.is_cut_off(&self.cx))
     }
 
-    /// Reads the monotonic clock, flushes batches and fires timers. Returns when it should next be
-    /// called.
+    /// Flushes batches and fires timers. Returns when it should next be called. `read_clock` reads
+    /// the monotonic clock afresh.
     pub fn poll(&mut self, read_clock: impl FnOnce() -> Time) -> Time {
-        self.cx.now = read_clock();
+        self.cx.stamp_time = read_clock();
         loop {
             while let Some(envelope) = self.cx.to_self.pop_front() {
                 self.on_message(self.cx.me, envelope);

@@ -182,7 +182,8 @@ impl Term {
     /// Gives the next slot to a proxy, and assigns it at the acceptors that have the payload.
     pub fn grant(&mut self, proxy: NodeId, ask: Ask, progress: Progress, cx: &mut Context) {
         cx.note(Note::SlotsGranted);
-        let (ticket, slot, stamp) = (ask.ticket, self.last.next(), self.stamp(Some(cx.now), cx));
+        let (ticket, slot, stamp) =
+            (ask.ticket, self.last.next(), self.stamp(Some(cx.stamp_time), cx));
         let assignment = Assignment { payload: PayloadId { proxy, ticket }, slot, stamp };
         let membership = cx.membership.clone();
         // A proxy in another epoch may name a column that this grid does not have.
@@ -195,7 +196,7 @@ impl Term {
 
     /// A no-op that carries the time.
     pub fn tick(&mut self, proxy: NodeId, progress: Progress, cx: &mut Context) {
-        self.propose(Value::no_op(self.stamp(Some(cx.now), cx)), proxy, progress, cx);
+        self.propose(Value::no_op(self.stamp(Some(cx.stamp_time), cx)), proxy, progress, cx);
     }
 
     /// Proposes the last slot of the epoch.

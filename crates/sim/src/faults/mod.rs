@@ -125,7 +125,10 @@ impl Nemesis {
                 let at = (env.now + PATIENCE * 2).min(env.scenario.calm_at);
                 env.agenda.add(at, Event::Stop(node.id, node.run, Ending::Killed));
             }
-            Fault::Pause => node.pause(env.fault_end(), env),
+            Fault::Pause => match env.fault_end() {
+                until if until.0.is_multiple_of(2) => node.pause_within_round(until, env),
+                until => node.pause(until),
+            },
             Fault::StepClock => node.step_wall_clock(env.rng.random_range(0..1 << 41)),
             Fault::FillDisk => {
                 let room_bytes = pick(&mut env.rng, [0, 500, 6_000]);

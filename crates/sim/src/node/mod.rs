@@ -154,8 +154,14 @@ impl Node {
         env.agenda.add(restart, Event::Start(self.id));
     }
 
-    pub fn pause(&mut self, until: Time, env: &Env) {
-        self.process.iter_mut().for_each(|process| process.pause(until, env));
+    pub fn pause(&mut self, until: Time) {
+        self.process.iter_mut().for_each(|process| process.paused_until = until);
+    }
+
+    /// Pauses the process after it has read its clocks, and before it reads its sockets.
+    pub fn pause_within_round(&mut self, until: Time, env: &Env) {
+        self.process.iter_mut().for_each(|process| process.begin_round(env));
+        self.pause(until);
     }
 
     pub fn step_wall_clock(&mut self, wall_offset_ms: u64) {

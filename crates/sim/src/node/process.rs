@@ -58,7 +58,7 @@ pub enum Input {
 
 pub struct Process {
     pub host: Host,
-    paused_until: Time,
+    pub paused_until: Time,
     /// It was paused within a round, after it had read its clocks and before it read its sockets.
     has_read_clocks: bool,
     pub wall_offset_ms: u64,
@@ -136,13 +136,12 @@ impl Process {
         self.host.cx.counts().for_each(|(note, times)| env.count(note.into(), times));
     }
 
-    /// Half of the pauses begin within a round, and the others between two.
-    pub fn pause(&mut self, until: Time, env: &Env) {
-        if env.now >= self.paused_until && until.0.is_multiple_of(2) {
+    /// Begins a round and reads the clocks, so that a pause from now on falls within that round.
+    pub fn begin_round(&mut self, env: &Env) {
+        if env.now >= self.paused_until {
             self.set_clocks(env);
             self.has_read_clocks = true;
         }
-        self.paused_until = until;
     }
 
     pub fn drain(&mut self, env: &mut Env) {

@@ -148,7 +148,7 @@ impl Trial {
 
     fn freeze(&mut self, nodes: &[NodeId], until: Time) {
         let frozen = self.world.nodes.values_mut().filter(|node| nodes.contains(&node.id));
-        frozen.for_each(|node| node.pause(until, &self.world.env));
+        frozen.for_each(|node| node.pause(until));
     }
 
     fn cut(
