@@ -5,6 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::disk_history::DiskHistory;
+use crate::roster::Roster;
 use crate::wire::message::Progress;
 use crate::wire::vote::{Vote, VoteHeader};
 use crate::{Ballot, FormatId, Incarnation, LogId, Membership, Slot, Ticket};
@@ -30,6 +31,8 @@ pub enum Record {
     History(DiskHistory),
     /// The log that this disk belongs to. It comes before any vote beyond the first slot, and any trim.
     Log(LogId),
+    /// Replaces the earlier roster.
+    Roster(Roster),
 }
 
 /// Jobs take effect in the order given. One that fails is fatal to the process.
@@ -62,6 +65,7 @@ pub struct Recovered {
     /// Set if the disk is whole only because it was formatted.
     pub format: Option<FormatId>,
     pub history: DiskHistory,
+    pub roster: Roster,
     pub log: Option<LogId>,
     /// The last [`Record::Inherited`], if no synced record has been found damaged since.
     pub heir: Option<Incarnation>,

@@ -46,6 +46,7 @@ pub mod memory;
 pub mod note;
 pub mod placement;
 pub mod price;
+pub mod roster;
 pub mod settings;
 
 #[doc(hidden)]

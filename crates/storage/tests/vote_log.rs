@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use gridlog_protocol::disk::{DiskEvent, DiskJob, LOAD_LIMIT_BYTES, Record, Recovered};
 use gridlog_protocol::disk_history::DiskHistory;
+use gridlog_protocol::roster::Roster;
 use gridlog_protocol::wire::message::Progress;
 use gridlog_protocol::wire::value::{Batch, Body, Stamp, Value};
 use gridlog_protocol::wire::vote::Vote;
@@ -69,6 +70,7 @@ fn model(records: &[Record]) -> (Recovered, Vec<Vote>) {
             Record::Whole => state.format = None,
             Record::Formatted(id) => state.format = Some(id),
             Record::History(history) => state.history = history,
+            Record::Roster(roster) => state.roster = roster,
             Record::Log(log) => state.log = Some(log),
         }
     }
@@ -444,7 +446,9 @@ fn the_format_and_the_history_of_disks_outlive_the_segment_that_they_were_writte
     let (fs, mut history) = (formatted(), DiskHistory::default());
     history.observe(Default::default(), Some(FormatId(7)));
     let (mut log, _) = open(&fs);
-    write(&mut log, &[Record::History(history.clone())]);
+    let mut roster = Roster::default();
+    roster.enter(Default::default(), Ballot { round: 3, ..Ballot::default() });
+    write(&mut log, &[Record::History(history.clone()), Record::Roster(roster.clone())]);
     for slot in (1..=200).map(Slot) {
         let trim = Record::Progress(Progress { committed: slot, trimmed: slot });
         write(&mut log, &[vote(slot.0, 1, 100), trim]);
@@ -453,6 +457,7 @@ fn the_format_and_the_history_of_disks_outlive_the_segment_that_they_were_writte
     assert!(!fs.folder("votes").unwrap().list().unwrap().contains(&"segment-0000000001".into()));
     let (mut log, found) = open(&fs);
     assert_eq!((found.format, found.history), (Some(FormatId::default()), history));
+    assert_eq!(found.roster, roster);
 
     write(&mut log, &[Record::Whole]);
     assert_eq!(open(&fs).1.format, None);

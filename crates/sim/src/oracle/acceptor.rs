@@ -117,6 +117,7 @@ impl AcceptorAudit {
                 Record::Whole | Record::Formatted(_) => disk.whole = true,
                 Record::History(history) => disk.history = history,
                 Record::Membership(_) | Record::Inherited(_) | Record::Log(_) => {}
+                Record::Roster(_) => {}
             }
         }
         Ok(())

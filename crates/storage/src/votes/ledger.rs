@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use gridlog_protocol::disk::Record;
 use gridlog_protocol::disk_history::DiskHistory;
+use gridlog_protocol::roster::Roster;
 use gridlog_protocol::wire::message::Progress;
 use gridlog_protocol::{Ballot, FormatId, Incarnation, LogId, Membership, Slot};
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,7 @@ pub struct Summary {
     pub whole: bool,
     pub format: Option<FormatId>,
     pub history: DiskHistory,
+    pub roster: Roster,
     pub log: Option<LogId>,
     pub heir: Option<Incarnation>,
     pub promised: Ballot,
@@ -51,6 +53,7 @@ impl Ledger {
             Record::Whole => (self.summary.whole, self.summary.format) = (true, None),
             Record::Formatted(id) => (self.summary.whole, self.summary.format) = (true, Some(*id)),
             Record::History(history) => self.summary.history.clone_from(history),
+            Record::Roster(roster) => self.summary.roster.clone_from(roster),
             Record::Log(log) => self.summary.log = Some(*log),
             Record::Inherited(run) => self.summary.heir = Some(*run),
         }
@@ -61,6 +64,7 @@ impl Ledger {
         (self.summary.whole, self.summary.heir) = (summary.whole, summary.heir);
         (self.summary.format, self.summary.log) = (summary.format, summary.log);
         self.summary.history.clone_from(&summary.history);
+        self.summary.roster.clone_from(&summary.roster);
         self.summary.membership.clone_from(&summary.membership);
         self.promise(summary.promised);
         self.advance(summary.progress);

@@ -177,11 +177,21 @@ impl<F: File> Replay<F> {
             // A later `Whole` must follow a head that allows for the damage.
             self.segments.values_mut().for_each(Segment::close);
         }
-        let Summary { whole, format, history, log, heir, promised, progress, membership } =
+        let Summary { whole, format, history, roster, log, heir, promised, progress, membership } =
             self.ledger.summary.clone();
         let votes = self.votes.into_values().filter(|vote| vote.slot > progress.trimmed).collect();
-        let recovered =
-            Recovered { whole, format, history, log, heir, promised, progress, membership, votes };
+        let recovered = Recovered {
+            whole,
+            format,
+            history,
+            roster,
+            log,
+            heir,
+            promised,
+            progress,
+            membership,
+            votes,
+        };
         let Replay { ledger, segments, .. } = self;
         Found { recovered, ledger, segments, newest, can_continue, unreadable }
     }
