@@ -74,6 +74,19 @@ fn a_backup_of_release_0_1_0_drops_no_write_because_of_the_ttl_in_the_operators_
     restore_and_compare("0.1.0-other-ttl", "--session-ttl 90");
 }
 
+#[test]
+fn a_backup_of_format_2_restores_with_its_split_volume_imports_leases_and_settings() {
+    let shell = restore_and_compare("format-2", "");
+    assert!(shell.run("settings").contains("6m"));
+
+    let mut pipe = shell.pipe("--timeout 60");
+    let leased = "/east/journalled/leased";
+    pipe.refused(json!({"op": "delete", "path": leased}), "lease_held");
+    pipe.ok(json!({"op": "rename", "from": leased, "to": "/wide/x", "token": 1506}));
+    assert_eq!(pipe.ok(json!({"op": "stat", "path": "/wide/x"}))["id"], 1501);
+    shell.run("verify");
+}
+
 /// Whether `now` has every field of `then` with the same value. Later releases may add fields, and
 /// the time left on a lease runs down.
 fn says_all_of(now: &Value, then: &Value) -> bool {
