@@ -12,9 +12,10 @@
 //! To take a backup, `take` runs a copier from `shard` for each shard. They read from a [`Source`]
 //! and write to a [`Place`], and the [`Manifest`] is written last. To restore one, `restore`
 //! verifies and replays it, and `nodes` makes the new data folders. `generations` chooses the
-//! new cluster's positions, and `release_0_1` converts the formats of that release.
+//! new cluster's positions, and `format_2` and `release_0_1` convert earlier formats.
 //! `salvage` takes a backup from replicas whose acceptors are gone.
 
+mod format_2;
 mod generations;
 mod manifest;
 mod nodes;

@@ -15,7 +15,7 @@ use gridlog_storage::frame::Format;
 use serde::{Deserialize, Serialize};
 
 use crate::place::{Part, checksum};
-use crate::{Error, Place, release_0_1};
+use crate::{Error, Place, format_2, release_0_1};
 
 const NAME: &str = "manifest.json";
 const VERSION: u32 = 2;
@@ -49,7 +49,7 @@ pub struct Manifest {
     pub uneven: Option<Uneven>,
     /// The membership when the backup was taken. Older backups lack it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) membership: Option<Membership>,
+    pub(crate) membership: Option<format_2::Membership>,
     /// Whether the operator has said what session TTL the replicas of release 0.1 ran with.
     #[serde(skip)]
     pub(crate) is_ttl_confirmed: bool,
@@ -168,7 +168,8 @@ impl Manifest {
 
     /// The latest membership that is known of the cluster that was copied.
     pub fn membership(&self) -> Membership {
-        self.membership.clone().unwrap_or_else(|| Membership::clone(&self.config().first))
+        let recorded = self.membership.clone().map(format_2::Membership::upgrade);
+        recorded.unwrap_or_else(|| Membership::clone(&self.config().first))
     }
 
     /// The generation of the cluster that was copied.

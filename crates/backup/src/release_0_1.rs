@@ -15,7 +15,7 @@ use gridlog_cluster::Config;
 use gridlog_execution::release_0_1::{GlobalState, genesis, late_commands};
 use gridlog_protocol::wire::value::{self, Batch, Stamp};
 use gridlog_protocol::{
-    ClusterSettings, Epoch, Grid, Member, NodeId, Placement, ShardId, Slot, StateMachine,
+    ClusterSettings, Epoch, Member, NodeId, Placement, ShardId, Slot, StateMachine,
 };
 use gridlog_replica::SourceShard;
 use gridlog_storage::Fs;
@@ -23,6 +23,7 @@ use gridlog_storage::frame::{BadFrame, Format};
 use serde::Deserialize;
 
 use crate::Error;
+use crate::format_2::Grid;
 
 pub const JOURNAL: Format = Format { kind: *b"glbackup", version: 1 };
 
@@ -120,7 +121,7 @@ impl Membership {
             nodes,
             next_id,
             next_shard,
-            grid,
+            grid: grid.upgrade(),
             placement,
             plain,
             settings,

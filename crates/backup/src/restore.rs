@@ -19,15 +19,18 @@ use gridlog_storage::frame::{BadFrame, Format};
 use gridlog_storage::{Fs, RealFs};
 use indicatif::ProgressBar;
 
-use crate::manifest::{JOURNAL, ShardCopy};
+use crate::manifest::ShardCopy;
 use crate::place::Part;
-use crate::{Error, Manifest, Place, release_0_1};
+use crate::{Error, Manifest, Place, format_2, release_0_1};
 
 const PARTS_AT_ONCE: usize = 8;
 const MOST_LANES: usize = 8;
 
 /// What the shards of an uneven backup disagree about. See [`StateMachine::add_shared_state`].
 pub type Disputed = BTreeSet<String>;
+
+/// Says which format a part should have.
+type FormatOf = fn(&[u8]) -> Format;
 
 /// A replica of the new cluster, and the empty folder in which to make its checkpoint.
 pub(crate) struct Target {
@@ -41,16 +44,22 @@ pub async fn verify(
     manifest: &Manifest,
     progress: &ProgressBar,
 ) -> Result<(), Error> {
-    let journal = if manifest.is_of_release_0_1() { release_0_1::JOURNAL } else { JOURNAL };
+    // A backup's journal is all of one format, but its manifest does not say which.
+    let journal: FormatOf = match manifest.is_of_release_0_1() {
+        true => |_| release_0_1::JOURNAL,
+        false => format_2::format_of,
+    };
+    let snapshot: FormatOf = |_| SNAPSHOT_FORMAT;
     let parts = manifest.shards.iter().flat_map(|shard| {
         let files = shard.files.iter().flat_map(|file| file.parts.iter().enumerate());
-        let files = files.map(|(index, part)| (part, (index == 0).then_some(SNAPSHOT_FORMAT)));
+        let files = files.map(|(index, part)| (part, (index == 0).then_some(snapshot)));
         files.chain(shard.journal.iter().map(move |part| (part, Some(journal))))
     });
-    let check = async |(part, format): (&Part, Option<Format>)| {
+    let check = async |(part, format_of): (&Part, Option<FormatOf>)| {
         let bytes = place.get_part(part).await?;
         progress.inc(part.bytes);
-        format
+        format_of
+            .map(|format_of| format_of(&bytes))
             .map_or(Ok(()), |it| it.split(&bytes).map(drop).map_err(|bad| fault(place, part, bad)))
     };
     stream::iter(parts).map(check).buffered(PARTS_AT_ONCE).try_collect().await
@@ -183,7 +192,7 @@ async fn load<S: StateMachine, F: Fs>(
         let bytes = place.get_part(part).await?;
         let values = match upgrade {
             Some(upgrade) => upgrade.journal(&bytes),
-            None => JOURNAL.decode(&bytes),
+            None => format_2::journal(&bytes),
         };
         let hashes = source_shard.replay(values.map_err(|bad| fault(place, part, bad))?);
         // A later version of a state machine may hash its state differently.

@@ -58,7 +58,7 @@ impl<'a> Plan<'a> {
             config: self.config.to_toml(),
             shards,
             settings: Some(membership.settings),
-            membership: Some(membership.clone()),
+            membership: Some(crate::format_2::Membership::without_roster(membership)),
             uneven: None,
             is_ttl_confirmed: false,
         }

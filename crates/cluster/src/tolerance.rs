@@ -87,7 +87,7 @@ impl Loss {
         if let Some(shard) = hit_shards.find(|&shard| !membership.replicas_of(shard).any(up)) {
             return Loss::Data(format!("every replica of shard {shard}"));
         }
-        if !grid.is_read_quorum(up) {
+        if !grid.meets_every_write_quorum(up) {
             return Loss::Data("a whole write quorum of acceptors".into());
         }
         if !grid.is_write_quorum(up) {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::roster::Roster;
 use crate::{Epoch, Incarnation, NodeId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,9 +16,11 @@ pub struct Grid {
     /// For each acceptor that had to copy votes to take its seat: when, and in which run's name.
     /// Filled in by the leader.
     pub seated: BTreeMap<NodeId, (Epoch, Incarnation)>,
-    /// The runs that the leader had heard from when it proposed this grid. Any other may have come
-    /// after one that voted in this epoch, on a disk from before it. Filled in by the leader.
+    /// For each of those acceptors, the run that reported the copy as complete. Filled in by the leader.
     pub known_runs: BTreeMap<NodeId, Incarnation>,
+    /// The runs that may enter this epoch as voters. Any other may have been replaced, or may have
+    /// come after one that voted in this epoch, on a disk from before it. Filled in by the leader.
+    pub roster: Roster,
 }
 
 /// How far an acceptor's account of its past votes can be believed.
@@ -44,7 +47,8 @@ impl Standing {
 
 impl Grid {
     pub fn new(columns: Vec<Vec<NodeId>>, write_quorum: usize) -> Grid {
-        Grid { columns, write_quorum, seated: BTreeMap::new(), known_runs: BTreeMap::new() }
+        let (seated, known_runs, roster) = Default::default();
+        Grid { columns, write_quorum, seated, known_runs, roster }
     }
 
     pub fn rows(&self) -> usize {
@@ -68,8 +72,23 @@ impl Grid {
         self.columns.iter().any(|column| count(column, &has) >= self.write_quorum)
     }
 
-    pub fn is_read_quorum(&self, has: impl Fn(NodeId) -> bool) -> bool {
+    /// Whether these acceptors include one of every write quorum.
+    pub fn meets_every_write_quorum(&self, has: impl Fn(NodeId) -> bool) -> bool {
         self.columns.iter().all(|column| count(column, &has) >= self.read_quorum())
+    }
+
+    /// Whether the answers of these voters, all given in one ballot, cover every chosen value.
+    ///
+    /// Paxos needs only to meet every write quorum. But up to `Q - 1` of each column may be old
+    /// processes that do not know that they were replaced. A write quorum has one that is not.
+    pub fn is_read_quorum(&self, has: impl Fn(NodeId) -> bool) -> bool {
+        self.meets_every_write_quorum(&has) && self.is_write_quorum(&has)
+    }
+
+    /// How many acceptors the smallest read quorum has.
+    pub fn read_quorum_size(&self) -> usize {
+        let of_each = self.read_quorum();
+        self.columns.len() * of_each + self.write_quorum.saturating_sub(of_each)
     }
 
     /// Whether those present in `column` hold every value that was chosen there.

@@ -111,6 +111,13 @@ pub struct Ballot {
     pub incarnation: Incarnation,
 }
 
+impl Ballot {
+    /// Round 0 of an epoch. No leader takes it, and it is below every ballot that one does.
+    pub fn opening(epoch: Epoch) -> Ballot {
+        Ballot { epoch, ..Ballot::default() }
+    }
+}
+
 impl fmt::Display for Ballot {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}.{}.{}", self.epoch, self.round, self.leader)

@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 /// The version of every file that holds log entries: votes, journals and backups' journals.
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
 
 // Sessions.
 
@@ -106,7 +106,7 @@ mod tests {
 
     #[test]
     fn no_constant_changes_without_a_new_format_version() {
-        assert_eq!(VERSION, 2, "record here the values that the new version has");
+        assert_eq!(VERSION, 3, "record here the values that the new version has");
         let sessions = (MAX_SESSIONS, MIN_SESSIONS, NEWCOMERS_DIVISOR, FEW_SESSIONS);
         assert_eq!(sessions, (655_360, 64, 16, 8), "{ADVICE}");
         let first_ttl_ms = ClusterSettings::INITIAL.session_ttl_ms;

@@ -39,6 +39,10 @@ impl Roster {
         other.0.iter().for_each(|(&acceptor, &name)| self.enter(acceptor, name));
     }
 
+    pub fn names(&self) -> impl Iterator<Item = Ballot> + '_ {
+        self.0.values().copied()
+    }
+
     /// Drops the acceptors that have no seat in `grid`.
     pub fn keep_seats_of(&mut self, grid: &Grid) {
         self.0.retain(|&acceptor, _| grid.column_of(acceptor).is_some());

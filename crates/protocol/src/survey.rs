@@ -3,13 +3,12 @@
 //! A new leader, a replica with a gap and an acceptor that is catching up all do this. They differ
 //! in whose answers they need, which is for them to judge.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use crate::grid::Standing;
 use crate::timeouts::{fetch_retry, listing_retry};
 use crate::wire::message::{Listing, Message, ToAcceptor};
 use crate::wire::vote::{Vote, VoteHeader};
-use crate::{Context, Incarnation, NodeId, Role, ShardId, Slot, Ticket, Time};
+use crate::{Ballot, Context, Grid, Incarnation, NodeId, Role, ShardId, Slot, Ticket, Time};
 
 const SLOTS_PER_FETCH: usize = 512;
 /// How many fetches a replica may have open to one acceptor, and so how many the acceptor queues.
@@ -18,9 +17,12 @@ pub(crate) const MAX_OPEN_FETCHES: usize = 16;
 const FETCH_ATTEMPTS: u32 = 4;
 
 /// Whose listing counts.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Expect {
+    /// A voter. Its pages must all be of one ballot, since two runs may answer for one seat.
     AnyVoter,
+    /// A voter that is needed to complete a read quorum, and whose votes are not wanted.
+    BallotOnly,
     /// This run of the acceptor, which has made a promise.
     Run(Incarnation),
 }
@@ -37,6 +39,8 @@ pub(crate) struct Survey {
     from: Slot,
     through: Slot,
     cursors: BTreeMap<NodeId, Cursor>,
+    /// The voters whose listings are complete, by the ballot that they were enrolled in.
+    complete: BTreeMap<Ballot, BTreeSet<NodeId>>,
     /// When the survey began, or last got a page.
     pub heard: Time,
     /// The furthest that anyone has trimmed. Nothing can be concluded about slots up to here.
@@ -49,6 +53,8 @@ struct Cursor {
     expect: Expect,
     /// The start of the next page, or `None` after the last.
     next: Option<Slot>,
+    /// The ballot of a voter's pages so far.
+    ballot: Option<Ballot>,
     resend: Time,
 }
 
@@ -60,6 +66,7 @@ impl Survey {
             from,
             through,
             cursors: BTreeMap::new(),
+            complete: BTreeMap::new(),
             heard: cx.now,
             trimmed: Slot::default(),
 
@@ -68,7 +75,8 @@ impl Survey {
     }
 
     pub fn include(&mut self, acceptor: NodeId, expect: Expect) {
-        let cursor = Cursor { expect, next: Some(self.from), resend: Time::default() };
+        let cursor =
+            Cursor { expect, next: Some(self.from), ballot: None, resend: Time::default() };
         self.cursors.entry(acceptor).or_insert(cursor);
     }
 
@@ -76,12 +84,25 @@ impl Survey {
         self.cursors.get(&acceptor).is_some_and(|cursor| cursor.next.is_none())
     }
 
+    /// The ballots in which a read quorum has listed its votes.
+    pub fn read_quorums<'a>(&'a self, grid: &'a Grid) -> impl Iterator<Item = Ballot> + 'a {
+        let is_quorum = |voters: &BTreeSet<_>| grid.is_read_quorum(|node| voters.contains(&node));
+        self.complete.iter().filter(move |(_, voters)| is_quorum(voters)).map(|(&ballot, _)| ballot)
+    }
+
     pub fn poll(&mut self, cx: &mut Context) {
-        let Survey { asker, ticket, through, .. } = *self;
+        let (asker, ticket) = (self.asker, self.ticket);
+        let latest = self.complete.keys().next_back().copied();
         for (&acceptor, cursor) in &mut self.cursors {
+            // It may have enrolled in the later ballot since.
+            if cursor.next.is_none() && cursor.ballot < latest {
+                cursor.next = Some(self.from);
+            }
             if let Some(from) = cursor.next
                 && cx.every(&mut cursor.resend, listing_retry(cx))
             {
+                let is_wanted = cursor.expect != Expect::BallotOnly;
+                let through = if is_wanted { self.through } else { from.previous() };
                 let list = ToAcceptor::List { asker, ticket, from, through };
                 cx.send(acceptor, Message::Acceptor(list));
             }
@@ -91,7 +112,7 @@ impl Survey {
     pub fn on_listing(&mut self, holder: NodeId, page: Listing, cx: &Context) {
         let Some(cursor) = self.cursors.get_mut(&holder) else { return };
         let counts = match cursor.expect {
-            Expect::AnyVoter => page.standing == Standing::Voter,
+            Expect::AnyVoter | Expect::BallotOnly => page.ballot.is_some(),
             Expect::Run(incarnation) => page.incarnation == incarnation,
         };
 
@@ -99,9 +120,20 @@ impl Survey {
         if !counts || !is_awaited {
             return;
         }
-        cursor.next = (page.through < self.through).then(|| page.through.next());
-        cursor.resend = cx.now;
-        self.heard = cx.now;
+        let ballot = page.ballot.filter(|_| !matches!(cursor.expect, Expect::Run(_)));
+        if page.from != self.from && ballot != cursor.ballot {
+            return cursor.next = Some(self.from);
+        }
+        let has_more = page.through < self.through && cursor.expect != Expect::BallotOnly;
+        (cursor.next, cursor.ballot) = (has_more.then(|| page.through.next()), ballot);
+        let is_repeat = match ballot.filter(|_| !has_more) {
+            Some(ballot) => !self.complete.entry(ballot).or_default().insert(holder),
+            None => false,
+        };
+        // A voter that stays in an earlier ballot is asked again only now and then.
+        if !is_repeat {
+            (cursor.resend, self.heard) = (cx.now, cx.now);
+        }
         self.trimmed = self.trimmed.max(page.trimmed);
 
         for vote in page.votes {

@@ -15,7 +15,7 @@ const IDENTITY: Format = Format { kind: *b"identity", version: 2 };
 const GENESIS_FILE: &str = "genesis";
 const GENESIS: Format = Format { kind: *b"genesis ", version: 1 };
 const MEMBERSHIP_FILE: &str = "membership";
-const MEMBERSHIP: Format = Format { kind: *b"members ", version: 2 };
+const MEMBERSHIP: Format = Format { kind: *b"members ", version: 3 };
 /// What a new file system holds, and what a crash while claiming a folder leaves.
 const DEBRIS: [&str; 2] = ["lost+found", "identity.draft"];
 

@@ -96,7 +96,7 @@ fn explain(first: &Membership, output: &Path, backup: Option<&str>) -> io::Resul
     }
     say!("\nWrote {output}, with {} nodes.", first.nodes.len())?;
     say!(
-        "A write needs {} acceptors of one column. Reads and elections need {} of every column.",
+        "A write needs {} acceptors of one column. Reads and elections need as many, and {} of every column.",
         grid.write_quorum,
         grid.read_quorum()
     )?;

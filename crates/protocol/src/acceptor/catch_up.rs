@@ -8,12 +8,12 @@ use crate::disk::Record;
 use crate::survey::{Download, Expect, ReadAhead, Survey};
 use crate::timeouts::listing_silence;
 use crate::wire::message::{Found, Progress};
-use crate::{Context, Incarnation, NodeId, Note, Role, Slot, Ticket};
+use crate::{Ballot, Context, Incarnation, NodeId, Note, Role, Slot, Ticket};
 
 pub(super) enum Goal {
     /// Copy everything from all of these, which promised the ballot that admitted this run.
     Rejoin { sources: Vec<(NodeId, Incarnation)> },
-    /// Copy chosen slots from a read quorum of each of these columns, in the name of `copier`.
+    /// Copy these columns' chosen slots from a read quorum, in the name of `copier`.
     Inherit { leader: NodeId, columns: Vec<usize>, through: Slot, copier: Incarnation },
 }
 
@@ -53,10 +53,17 @@ impl CatchUp {
         }
     }
 
-    pub fn poll(&mut self, ledger: &mut Ledger, full: bool, cx: &mut Context) -> Option<Outcome> {
+    /// `voter_in` is the ballot that this acceptor itself votes in.
+    pub fn poll(
+        &mut self,
+        ledger: &mut Ledger,
+        voter_in: Option<Ballot>,
+        full: bool,
+        cx: &mut Context,
+    ) -> Option<Outcome> {
         if let Stage::Surveying(survey) = &mut self.stage {
             survey.poll(cx);
-            if !self.goal.has_heard_enough(survey, cx) {
+            if !self.goal.has_heard_enough(survey, voter_in, cx) {
                 return cx.due(survey.heard + listing_silence(cx)).then_some(Outcome::Failed);
             }
             // An acceptor that inherits no column has heard from nobody, and so proves nothing.
@@ -103,22 +110,25 @@ impl Goal {
             }
             Goal::Inherit { columns, through, .. } => {
                 let mut survey = Survey::new(Role::Acceptor, from, *through, cx);
-                let columns = columns.iter().filter_map(|&c| cx.membership.grid.columns.get(c));
-                columns.flatten().for_each(|&node| survey.include(node, Expect::AnyVoter));
+                for (column, seats) in cx.membership.grid.columns.iter().enumerate() {
+                    let is_wanted = columns.contains(&column);
+                    let expect = if is_wanted { Expect::AnyVoter } else { Expect::BallotOnly };
+                    seats.iter().for_each(|&node| survey.include(node, expect));
+                }
                 survey
             }
         }
     }
 
-    fn has_heard_enough(&self, survey: &Survey, cx: &Context) -> bool {
+    fn has_heard_enough(&self, survey: &Survey, voter_in: Option<Ballot>, cx: &Context) -> bool {
         let grid = &cx.membership.grid;
-        let is_covered = |column: &Vec<NodeId>| {
-            column.iter().filter(|&&node| survey.has_finished(node)).count() >= grid.read_quorum()
-        };
+        // An heir does not copy the column that it stays in, so it must not be a replaced run.
+        let is_listed_by = |ballot| grid.column_of(cx.me).is_none() || voter_in == Some(ballot);
         match self {
             Goal::Rejoin { sources } => sources.iter().all(|&(node, _)| survey.has_finished(node)),
             Goal::Inherit { columns, .. } => {
-                columns.iter().all(|&column| grid.columns.get(column).is_some_and(is_covered))
+                let are_known = columns.iter().all(|&column| column < grid.columns.len());
+                columns.is_empty() || are_known && survey.read_quorums(grid).any(is_listed_by)
             }
         }
     }

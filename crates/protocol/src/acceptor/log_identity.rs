@@ -7,9 +7,8 @@
 //! Invariant: a voter holds the log that its node is in, if that is in one.
 
 use super::Acceptor;
-use crate::grid::Standing;
 use crate::wire::message::{LogInquiry, Progress};
-use crate::{Ballot, Context, LogId, Ticket};
+use crate::{Context, LogId, Ticket};
 
 impl Acceptor {
     /// The log that it holds.
@@ -29,7 +28,7 @@ impl Acceptor {
     }
 
     /// Whether `log` is named after the ballot that this disk has promised, or after its vote for
-    /// the first slot. No earlier log can be, since a ballot is promised only by the runs it probed.
+    /// the first slot. No earlier log can be, since a ballot is promised only by the runs it lists.
     pub fn helped_to_begin(&self, log: LogId) -> bool {
         let first = self.ledger.votes_from(self.ledger.progress().trimmed.next()).next();
         LogId::begun_by(self.ledger.promised()) == log
@@ -40,20 +39,11 @@ impl Acceptor {
     /// admit it, as after a restart.
     pub fn on_log_changed(&mut self, cx: &Context) {
         self.next_plea = cx.now;
-        self.early = Default::default();
+        (self.early, self.offered) = Default::default();
         if cx.log.is_some_and(|log| self.helped_to_begin(log)) {
             return self.ledger.hold_log(cx);
         }
-        self.catch_up = None;
-        if self.standing == Standing::Voter {
-            self.standing = Standing::Restarted;
-        }
-    }
-
-    /// Whether it may vote in `ballot`, which is at least its promise. A proposal for the first slot
-    /// names no log, and could be a late one for an earlier log. So it needs this disk's promise.
-    pub(super) fn trusts(&self, ballot: Ballot) -> bool {
-        self.log().is_some() || ballot == self.ledger.promised()
+        self.demote();
     }
 
     /// A disk is trimmed only by the log that it holds.

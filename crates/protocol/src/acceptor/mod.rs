@@ -2,9 +2,11 @@
 //!
 //! It cannot tell from inside whether its disk is the one that it last wrote to. So it starts as a
 //! witness, which takes part in elections but gives no vote and no watermark, and becomes a voter
-//! when an election has admitted it and it has caught up.
+//! when an election has admitted it and it has caught up. Nor can it tell whether another process
+//! has taken its seat since. So it speaks only for a ballot that lists it: see [`enrolment`].
 
 mod catch_up;
+mod enrolment;
 mod fetches;
 mod formatting;
 mod ledger;
@@ -14,6 +16,7 @@ mod short_path;
 use std::time::Duration;
 
 use self::catch_up::{CatchUp, Goal, Outcome};
+use self::enrolment::Enrolment;
 use self::fetches::{Fetches, Requester};
 use self::ledger::Ledger;
 use crate::disk::{DiskEvent, RESERVE_BYTES, Record, Recovered};
@@ -21,6 +24,7 @@ use crate::disk_history::DiskHistory;
 use crate::grid::Standing;
 use crate::peers::DOWN;
 use crate::rendezvous::Rendezvous;
+use crate::roster::Roster;
 use crate::timeouts::{self, DISK_FULL_REPORT};
 use crate::wire::assignment::PayloadId;
 use crate::wire::message::{
@@ -39,6 +43,11 @@ const FINISHING_BYTES: usize = RESERVE_BYTES / 4 * 3;
 
 pub(crate) struct Acceptor {
     standing: Standing,
+    enrolment: Option<Enrolment>,
+    /// The rosters of all the ballots that this disk has promised, merged.
+    roster: Roster,
+    /// The highest ballot in which it has been asked to vote.
+    offered: Ballot,
     ledger: Ledger,
     /// Set from when the disk is formatted until it has durably caught up.
     format: Option<FormatId>,
@@ -66,6 +75,9 @@ impl Acceptor {
     pub fn new(disk: Recovered, cx: &Context) -> Acceptor {
         let mut acceptor = Acceptor {
             standing: if disk.whole { standing_of_whole_disk(cx) } else { Standing::Lost },
+            enrolment: None,
+            roster: disk.roster.clone(),
+            offered: Ballot::default(),
             format: disk.format,
             history: disk.history.clone(),
             heir: disk.heir,
@@ -104,9 +116,12 @@ impl Acceptor {
             ToAcceptor::Probe { .. } | ToAcceptor::Prepare { .. }
                 if cx.has_heard_of_later_epoch() => {}
             ToAcceptor::Probe { ticket } => self.on_probe(from, ticket, cx),
-            ToAcceptor::Prepare { ballot, incarnation, promised, history } => {
+            ToAcceptor::Prepare { ballot, incarnation, promised, history, roster } => {
                 self.learn_history(&history, cx);
-                self.on_prepare(from, ballot, (incarnation, promised), cx);
+                self.on_prepare(from, ballot, (incarnation, promised), &roster, cx);
+            }
+            ToAcceptor::Enrol { ballot, roster, committed } => {
+                self.on_enrol(from, ballot, &roster, committed, cx);
             }
             ToAcceptor::Reformatted(history) => self.learn_history(&history, cx),
             ToAcceptor::Admit { ballot, incarnation, sources } => {
@@ -148,7 +163,8 @@ impl Acceptor {
             cx.send(proxy, Message::Proxy(ToProxy::Ballot(self.ledger.promised())));
             return false;
         }
-        if self.standing != Standing::Voter || self.ledger.is_congested() || !self.trusts(ballot) {
+        self.offered = self.offered.max(ballot);
+        if self.voter_in() != Some(ballot) || self.ledger.is_congested() {
             return false;
         }
         if self.disk_full && !self.finds_room_for(&vote) {
@@ -182,14 +198,15 @@ impl Acceptor {
     }
 
     fn on_watermark(&self, from: NodeId, ticket: Ticket, cx: &mut Context) {
-        if self.standing == Standing::Voter && !self.is_becoming_whole() {
+        if let Some(ballot) = self.voter_in().filter(|_| !self.is_becoming_whole()) {
             let slot = self.ledger.watermark();
-            cx.send(from, Message::Batcher(ToBatcher::Watermark { ticket, slot }));
+            cx.send(from, Message::Batcher(ToBatcher::Watermark { ticket, ballot, slot }));
         }
     }
 
+    /// A voter that the leader has not enrolled is silent, so that proxies use another column.
     fn on_ping(&self, from: NodeId, sent: Time, cx: &mut Context) {
-        if self.standing == Standing::Voter {
+        if self.voter_in().is_some_and(|ballot| ballot >= self.offered) {
             let backlog = if self.disk_full { FULL_DISK_DELAY } else { self.ledger.sync_delay(cx) };
             cx.send(from, Message::Proxy(ToProxy::Pong { sent, backlog }));
         }
@@ -200,6 +217,7 @@ impl Acceptor {
     fn on_probe(&mut self, from: NodeId, ticket: Ticket, cx: &mut Context) {
         let report = Report {
             incarnation: cx.incarnation,
+            name: self.name(),
             standing: self.standing,
             format: self.format,
             holds_log: self.log().is_some(),
@@ -207,8 +225,8 @@ impl Acceptor {
             progress: self.ledger.progress(),
             last_heard: self.last_heard.map(|at| cx.now.since(at)),
         };
-        let history = self.history.clone();
-        let reply = Message::Leader(ToLeader::Report { ticket, report, history });
+        let (history, roster) = (self.history.clone(), self.roster.clone());
+        let reply = Message::Leader(ToLeader::Report { ticket, report, history, roster });
         match self.is_becoming_whole() {
             true => self.ledger.reply_once_synced(from, reply),
             false => cx.send(from, reply),
@@ -223,6 +241,7 @@ impl Acceptor {
         from: NodeId,
         ballot: Ballot,
         reported: (Incarnation, Ballot),
+        roster: &Roster,
         cx: &mut Context,
     ) {
         let promised = self.ledger.promised();
@@ -233,7 +252,7 @@ impl Acceptor {
             return cx.send(from, Message::Leader(ToLeader::Fenced { promised }));
         }
         self.last_heard = Some(cx.now);
-        self.ledger.promise(ballot);
+        self.join_election(ballot, roster, cx);
         let promise = ToLeader::Promise { ballot, incarnation: cx.incarnation };
         self.ledger.reply_once_synced(from, Message::Leader(promise));
     }
@@ -246,7 +265,10 @@ impl Acceptor {
         cx: &mut Context,
     ) {
         let meant_for_me = incarnation == cx.incarnation && ballot <= self.ledger.promised();
-        if meant_for_me && self.standing != Standing::Voter && self.catch_up.is_none() {
+        // A ballot below its name knew nothing of the run that this one was named to replace.
+        let knows_name = self.name().is_some_and(|name| name <= ballot);
+        if meant_for_me && knows_name && self.standing != Standing::Voter && self.catch_up.is_none()
+        {
             let from = self.ledger.progress().trimmed.next();
             self.catch_up = Some(CatchUp::new(Goal::Rejoin { sources }, from, cx));
         }
@@ -296,8 +318,7 @@ impl Acceptor {
         Listing {
             ticket,
             incarnation: cx.incarnation,
-            standing: self.standing,
-
+            ballot: self.voter_in(),
             trimmed: self.ledger.progress().trimmed,
             from,
             through: in_range.next().map_or(through, |left_out| left_out.slot.previous()),
@@ -320,27 +341,26 @@ impl Acceptor {
     }
 
     /// Having caught up in an earlier epoch says nothing of this one, in which an earlier run may
-    /// have voted before the disk was rolled back. So only a run that the entry names may vote.
+    /// have voted before the disk was rolled back. So only a run that the entry lists may vote.
     pub fn on_membership(&mut self, before: Epoch, cx: &mut Context) {
         self.catch_up = None;
         self.early = Rendezvous::default();
         let grid = &cx.membership.grid;
-        let new_seat = grid.seated.get(&cx.me).filter(|(since, _)| *since > before);
-        let moved = new_seat.is_some() || grid.column_of(cx.me).is_none();
-        let known = grid.known_runs.get(&cx.me) == Some(&cx.incarnation);
-        let copier = new_seat.map(|&(_, run)| run);
+        let new_seat = grid.seated.get(&cx.me).copied().filter(|&(since, _)| since > before);
         let was_lost = self.standing == Standing::Lost;
-        let is_seated_now = new_seat.is_some_and(|&(since, _)| since == cx.membership.epoch);
-        let finished_the_copy = is_seated_now && known && copier == Some(self.copier(cx));
-        let has_copied = copier == Some(cx.incarnation) || finished_the_copy;
-        if has_copied {
+        let is_heir = grid.known_runs.get(&cx.me) == Some(&cx.incarnation);
+        let is_own_copy = |copier| copier == cx.incarnation || copier == self.copier(cx);
+        let inherited = new_seat.filter(|&(_, copier)| is_heir && is_own_copy(copier));
+        let has_copied = inherited.is_some();
+        if let Some((since, _)) = inherited {
+            let name = Ballot::opening(since);
+            self.enrolment = Some(Enrolment { name, ballot: name });
             self.standing = Standing::Voter;
             self.ledger.hold_log(cx);
-        } else if was_lost && copier.is_some() && copier == self.heir {
+        } else if was_lost && new_seat.is_some_and(|(_, copier)| Some(copier) == self.heir) {
             self.standing = standing_of_whole_disk(cx);
-        } else if (moved || !known) && self.standing == Standing::Voter {
-            self.standing = Standing::Restarted;
         }
+        self.enrol_if_listed(Ballot::opening(cx.membership.epoch), &grid.roster, cx);
         // A formatted disk that has copied its seat's votes has caught up too. If it kept its format
         // ID, its next restart could take it for a second format, and discount the votes on it.
         if (was_lost && self.standing != Standing::Lost) || (has_copied && self.format.is_some()) {
@@ -378,8 +398,9 @@ impl Acceptor {
     }
 
     fn poll_catch_up(&mut self, cx: &mut Context) {
+        let (voter_in, is_full) = (self.voter_in(), self.disk_full);
         let Some(catch_up) = &mut self.catch_up else { return };
-        let Some(outcome) = catch_up.poll(&mut self.ledger, self.disk_full, cx) else { return };
+        let Some(outcome) = catch_up.poll(&mut self.ledger, voter_in, is_full, cx) else { return };
         self.catch_up = None;
         match outcome {
             Outcome::Failed => {}

@@ -170,11 +170,10 @@ impl Batcher {
                 self.writes.on_logged(from, ticket, &mut self.admission, cx)
             }
             ToBatcher::ActiveProxies(active) => self.writes.on_active_proxies(active, cx),
-            ToBatcher::Watermark { ticket, slot } => {
+            ToBatcher::Watermark { ticket, ballot, slot } => {
                 self.reads.on_watermark(
-                    from,
                     ticket,
-                    slot,
+                    reads::Answer { from, ballot, slot },
                     &mut self.shards,
                     &mut self.admission,
                     cx,

@@ -3,6 +3,9 @@
 //! An acknowledged write has votes from a write quorum, which meets every read quorum. So the
 //! highest slot that a read quorum has voted in covers every write that finished before it was
 //! asked. That is why a read never joins a round that is under way.
+//!
+//! A seat may have two processes, of which each ballot lists one. So the answers of a read quorum
+//! must all be of one ballot.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -19,7 +22,7 @@ use crate::peers::Pool;
 use crate::timeouts::{self, read_quorum_outage};
 use crate::wire::message::{Hedging, Message, ToAcceptor};
 use crate::wire::value::Query;
-use crate::{Context, NodeId, Note, Role, ShardId, Slot, Stage, Ticket, Time, codec};
+use crate::{Ballot, Context, Grid, NodeId, Note, Role, ShardId, Slot, Stage, Ticket, Time, codec};
 
 const MAX_ROUNDS: usize = 8;
 const MAX_WAITING_BYTES: usize = 8 << 20;
@@ -49,8 +52,39 @@ struct Round {
     ticket: Ticket,
     began: Time,
     queries: Vec<(Addressee, Bytes)>,
-    answered: Vec<NodeId>,
-    watermark: Slot,
+    /// In order of arrival. An acceptor has at most one for each ballot.
+    answers: Vec<Answer>,
+}
+
+/// One voter's watermark.
+#[derive(Clone, Copy)]
+pub(super) struct Answer {
+    pub from: NodeId,
+    pub ballot: Ballot,
+    pub slot: Slot,
+}
+
+impl Round {
+    fn has_answer(&self, from: NodeId, ballot: Ballot) -> bool {
+        self.answers.iter().any(|it| (it.from, it.ballot) == (from, ballot))
+    }
+
+    /// The quickest answers in `ballot` that make a read quorum, with none to spare.
+    fn quorum_in(&self, ballot: Ballot, grid: &Grid) -> Option<Vec<Answer>> {
+        if !grid.is_read_quorum(|node| self.has_answer(node, ballot)) {
+            return None;
+        }
+        let mut quorum =
+            Vec::from_iter(self.answers.iter().copied().filter(|it| it.ballot == ballot));
+        for index in (0..quorum.len()).rev() {
+            let left_out = quorum[index].from;
+            let has = |node| node != left_out && quorum.iter().any(|it| it.from == node);
+            if quorum.len() > grid.read_quorum_size() && grid.is_read_quorum(has) {
+                quorum.remove(index);
+            }
+        }
+        Some(quorum)
+    }
 }
 
 impl Reads {
@@ -111,32 +145,26 @@ impl Reads {
 
     pub fn on_watermark(
         &mut self,
-        from: NodeId,
         ticket: Ticket,
-        slot: Slot,
+        answer: Answer,
         shards: &mut Shards,
         admission: &mut Admission,
         cx: &mut Context,
     ) {
         let Some(index) = self.rounds.iter().position(|r| r.ticket == ticket) else { return };
         let round = &mut self.rounds[index];
-        let grid = &cx.membership.grid;
-        let column = grid.column_of(from);
-        let same_column = round.answered.iter().filter(|&&node| grid.column_of(node) == column);
-        if round.answered.contains(&from) || same_column.count() >= grid.read_quorum() {
+        if round.has_answer(answer.from, answer.ballot) {
             return;
         }
-        round.answered.push(from);
-        round.watermark = round.watermark.max(slot);
-
-        if !grid.is_read_quorum(|node| round.answered.contains(&node)) {
-            return;
-        }
-        self.quickest = std::mem::take(&mut round.answered);
+        round.answers.push(answer);
+        let Some(quorum) = round.quorum_in(answer.ballot, &cx.membership.grid) else { return };
+        self.quickest = quorum.iter().map(|it| it.from).collect();
         self.last_round_took = cx.now.since(round.began);
         cx.time(Stage::ReadRound, self.last_round_took);
 
-        let (watermark, began) = (round.watermark, round.began);
+        // A new grid may have voted for nothing yet, but all up to its own entry is chosen.
+        let watermark = quorum.iter().map(|it| it.slot).fold(cx.membership.since, Slot::max);
+        let began = round.began;
         // This round began after the earlier rounds' reads had arrived, so it serves them too.
         for (addressee, queries) in self.rounds.drain(..=index).flat_map(|round| round.queries) {
             self.in_rounds_bytes -= queries.len();
@@ -171,8 +199,10 @@ impl Reads {
         {
             cx.note(Note::WatermarksHedged);
             let membership = cx.membership.clone();
-            let silent = membership.grid.acceptors().filter(|node| !newest.answered.contains(node));
-            ask(silent, newest.ticket, cx);
+            // One that answered in an earlier ballot may have enrolled in the latest since.
+            let latest = newest.answers.iter().map(|it| it.ballot).max().unwrap_or_default();
+            let missing = membership.grid.acceptors().filter(|&it| !newest.has_answer(it, latest));
+            ask(missing, newest.ticket, cx);
         }
     }
 
@@ -193,10 +223,7 @@ impl Reads {
         if self.rounds.is_empty() {
             self.hedge_at = cx.now + self.hedge_delay(cx);
         }
-        // A new grid may have voted for nothing yet, but all up to its own entry is chosen.
-        let watermark = cx.membership.since;
-        let answered = Vec::new();
-        self.rounds.push_back(Round { ticket, began: cx.now, queries, answered, watermark });
+        self.rounds.push_back(Round { ticket, began: cx.now, queries, answers: Vec::new() });
     }
 
     fn hedge_delay(&self, cx: &Context) -> Duration {

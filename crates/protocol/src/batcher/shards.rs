@@ -274,11 +274,11 @@ impl Shards {
     }
 }
 
-/// A batch goes to one of the proxies, one replica of each shard, or a read quorum of each column.
+/// A batch goes to one of the proxies, one replica of each shard, or a read quorum.
 fn fan_in(cx: &Context) -> usize {
     let (membership, grid) = (&cx.membership, &cx.membership.grid);
     let batchers = membership.with_role(Role::Batcher).count();
     let copies = membership.replicas_by_shard().values().map(Vec::len).min().unwrap_or(1);
     let at_proxy_or_replica = batchers / copies.min(membership.with_role(Role::Proxy).count());
-    at_proxy_or_replica.max(batchers * grid.read_quorum() / grid.rows())
+    at_proxy_or_replica.max(batchers * grid.read_quorum_size() / grid.acceptors().count())
 }

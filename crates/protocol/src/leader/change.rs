@@ -19,7 +19,10 @@ use super::vet::Copies;
 use crate::grid::Standing;
 use crate::wire::frontend::Response;
 use crate::wire::message::{Message, ToAcceptor, ToReplica};
-use crate::{ConnId, Context, Incarnation, Membership, NodeId, Slot, Tag, Ticket, Time, timeouts};
+use crate::{
+    Ballot, ConnId, Context, Grid, Incarnation, Membership, NodeId, Slot, Tag, Ticket, Time,
+    timeouts,
+};
 
 /// The log pauses only once the copies are within this many slots of it.
 const CLOSE_ENOUGH_SLOTS: u64 = 128;
@@ -193,18 +196,21 @@ impl Change {
             since: term.committed().next(),
             ..Membership::clone(&self.next)
         };
-        let mut seated = cx.membership.grid.seated.clone();
+        let (mut seated, mut known_runs) =
+            (cx.membership.grid.seated.clone(), cx.membership.grid.known_runs.clone());
         seated.retain(|&node, _| next.grid.column_of(node).is_some());
-        next.grid.known_runs = term.roll.runs();
-        // A voter that missed the last election would otherwise enter the epoch as a witness.
-        next.grid.known_runs.extend(self.probe.runs());
+        known_runs.retain(|node, _| seated.contains_key(node));
+        // A run that merely answered the probe may be one that has been replaced.
+        let mut roster = term.roll.roster.clone();
+        roster.keep_seats_of(&next.grid);
         for (&node, heir) in &self.heirs {
             let Copied { run, copier, .. } =
                 heir.copied.expect("every heir has reached the target");
             seated.insert(node, (next.epoch, copier));
-            next.grid.known_runs.insert(node, run);
+            known_runs.insert(node, run);
+            roster.enter(node, Ballot::opening(next.epoch));
         }
-        next.grid.seated = seated;
+        next.grid = Grid { seated, known_runs, roster, ..next.grid };
         next
     }
 
@@ -226,6 +232,7 @@ impl Change {
         let mut asked = Membership { log, since, ..Membership::clone(&self.next) };
         asked.grid.seated = membership.grid.seated.clone();
         asked.grid.known_runs = membership.grid.known_runs.clone();
+        asked.grid.roster = membership.grid.roster.clone();
         asked == *membership
     }
 

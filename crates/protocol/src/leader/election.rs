@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use crate::disk_history::DiskHistory;
 use crate::grid::Standing;
+use crate::roster::Roster;
 use crate::survey::{Expect, Survey};
 use crate::timeouts::{self, leader_silence};
 use crate::wire::message::{Listing, Message, Progress, Report, ToAcceptor};
@@ -15,7 +16,10 @@ pub(super) struct Probe {
     ticket: Ticket,
     pub began: Time,
     resend: Time,
+    /// No run counts as a voter here unless `roster` lists it.
     reports: BTreeMap<NodeId, Report>,
+    /// The membership's roster, merged with all that have been reported.
+    roster: Roster,
     /// When to stop waiting for stragglers, once there is a quorum.
     settles: Option<Time>,
     /// Whether an answer to an earlier probe has come meanwhile.
@@ -31,6 +35,7 @@ impl Probe {
             began: cx.now,
             resend: cx.now,
             reports: BTreeMap::new(),
+            roster: cx.membership.grid.roster.clone(),
             settles: None,
             has_heard_late: false,
             is_repeat: false,
@@ -47,11 +52,18 @@ impl Probe {
         (adds_empty_disk && !self.is_repeat).then(|| Probe { is_repeat: true, ..Probe::new(cx) })
     }
 
-    pub fn on_report(&mut self, from: NodeId, ticket: Ticket, report: Report) {
-        if ticket == self.ticket {
-            self.reports.insert(from, report);
-        } else {
+    pub fn on_report(&mut self, from: NodeId, ticket: Ticket, report: Report, roster: &Roster) {
+        if ticket != self.ticket {
             self.has_heard_late = true;
+            return;
+        }
+        self.reports.insert(from, report);
+        self.roster.merge(roster);
+        // A run that has been replaced lacks its successor's votes, just as an old disk does.
+        for (&acceptor, report) in &mut self.reports {
+            if report.standing == Standing::Voter && !self.roster.lists(acceptor, report.name) {
+                report.standing = Standing::Restarted;
+            }
         }
     }
 
@@ -107,11 +119,6 @@ impl Probe {
         self.reports.get(&acceptor).map(|report| report.standing)
     }
 
-    /// The run of each acceptor that has answered.
-    pub fn runs(&self) -> impl Iterator<Item = (NodeId, Incarnation)> + '_ {
-        self.reports.iter().map(|(&node, report)| (node, report.incarnation))
-    }
-
     /// Whether some acceptor has lately heard from another node's ballot.
     pub fn sees_a_rival(&self, cx: &Context) -> bool {
         self.reports.values().any(|Report { promised, last_heard, .. }| {
@@ -156,6 +163,8 @@ impl Probe {
 /// The acceptors that were asked to promise a ballot, and those that have.
 pub(super) struct Roll {
     pub ballot: Ballot,
+    /// The only runs that may vote or answer reads in this ballot.
+    pub roster: Roster,
     /// Fixed before the first prepare is sent. A report that came later might be from a run of an
     /// acceptor that never overlapped with one that has already promised.
     reports: BTreeMap<NodeId, Report>,
@@ -206,11 +215,6 @@ impl Roll {
         })
     }
 
-    /// The run of each acceptor that answered the probe.
-    pub fn runs(&self) -> BTreeMap<NodeId, Incarnation> {
-        self.reports.iter().map(|(&node, report)| (node, report.incarnation)).collect()
-    }
-
     /// Whether there were too few voters, so that restarted disks had to stand in.
     pub fn needed_disks(&self, cx: &Context) -> bool {
         !self.is_quorum(|node| self.reports[&node].standing == Standing::Voter, cx)
@@ -227,20 +231,26 @@ pub(super) struct Campaign {
 impl Campaign {
     /// Also brings `progress` up to what the acceptors know, so that the survey is short.
     pub fn new(probe: Probe, above: Ballot, progress: &mut Progress, cx: &mut Context) -> Campaign {
-        let reports = probe.reports;
+        let Probe { reports, mut roster, .. } = probe;
         reports.values().for_each(|report| progress.advance(report.progress));
         progress.committed = progress.committed.max(cx.membership.since.previous());
-        let highest =
-            reports.values().map(|report| report.promised.round).fold(above.round, u64::max);
+        let used = reports.values().map(|report| report.promised).chain(roster.names());
+        let highest = used.map(|ballot| ballot.round).fold(above.round, u64::max);
         let ballot = Ballot {
             epoch: cx.membership.epoch,
             round: highest + 1,
             leader: cx.me,
             incarnation: cx.incarnation,
         };
+        for (&acceptor, report) in &reports {
+            if !roster.lists(acceptor, report.name) {
+                roster.enter(acceptor, ballot);
+            }
+        }
+        roster.keep_seats_of(&cx.membership.grid);
         let survey = Survey::new(Role::Leader, progress.committed.next(), Slot::MAX, cx);
         Campaign {
-            roll: Roll { ballot, reports, promised: BTreeMap::new() },
+            roll: Roll { ballot, roster, reports, promised: BTreeMap::new() },
             survey,
             resend: cx.now,
         }
@@ -260,11 +270,12 @@ impl Campaign {
     /// Says whether Phase 1 is complete. Acceptors store `history` with their promises.
     pub fn poll(&mut self, history: &DiskHistory, cx: &mut Context) -> bool {
         if cx.every(&mut self.resend, timeouts::request_resend(cx)) {
-            let Roll { ballot, reports, promised } = &self.roll;
+            let Roll { ballot, roster, reports, promised } = &self.roll;
             for (&node, report) in reports.iter().filter(|(node, _)| !promised.contains_key(node)) {
                 let Report { incarnation, promised, .. } = *report;
-                let (ballot, history) = (*ballot, history.clone());
-                let prepare = ToAcceptor::Prepare { ballot, incarnation, promised, history };
+                let (ballot, history, roster) = (*ballot, history.clone(), roster.clone());
+                let prepare =
+                    ToAcceptor::Prepare { ballot, incarnation, promised, history, roster };
                 cx.send(node, Message::Acceptor(prepare));
             }
         }

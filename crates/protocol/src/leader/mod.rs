@@ -130,9 +130,9 @@ impl Leader {
                     );
                 }
             }
-            ToLeader::Report { ticket, report, history } => {
+            ToLeader::Report { ticket, report, history, roster } => {
                 self.disk_history.merge(&history);
-                self.on_report(from, ticket, report, cx);
+                self.on_report(from, ticket, report, &roster, cx);
             }
             ToLeader::Promise { ballot, incarnation } => {
                 self.on_promise(from, ballot, incarnation, cx)
@@ -272,6 +272,7 @@ impl Leader {
 
     fn give_out_slots(&mut self, cx: &mut Context) {
         let Some(term) = &mut self.term else { return };
+        term.enrol_voters(self.progress.committed, cx);
         let quickest = self.reaches.quickest(&self.proxies, cx);
         term.recover(quickest, self.progress, cx);
         if self.change.as_ref().is_some_and(Change::pauses_log) {

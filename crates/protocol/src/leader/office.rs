@@ -7,6 +7,7 @@ use super::election::{Campaign, Probe};
 use super::term::Term;
 use super::watch::Delays;
 use crate::grid::Standing;
+use crate::roster::Roster;
 use crate::wire::message::{Found, Message, Report, ToLeader, ToProxy};
 use crate::{Ballot, Context, Incarnation, LogId, NodeId, Note, Role, Slot, Ticket, timeouts};
 
@@ -58,6 +59,7 @@ impl Leader {
         from: NodeId,
         ticket: Ticket,
         report: Report,
+        roster: &Roster,
         cx: &mut Context,
     ) {
         let for_election = match &mut self.election {
@@ -66,7 +68,7 @@ impl Leader {
         };
         let for_change = self.change.as_mut().map(|change| &mut change.probe);
         for probe in for_election.into_iter().chain(for_change) {
-            probe.on_report(from, ticket, report);
+            probe.on_report(from, ticket, report, roster);
             probe.distrust_second_formats(&self.disk_history, cx);
         }
     }
@@ -139,7 +141,7 @@ impl Leader {
     /// A leader needs an election quorum to fill a hole or to admit an acceptor, and its assignments
     /// go to the acceptors. So one that is far from them gives way before that is needed.
     fn distance_to_quorum(&self, cx: &Context) -> Duration {
-        self.acceptors.to_read_quorum(cx).max(self.acceptors.to_write_quorum(cx))
+        self.acceptors.to_read_quorum(cx)
     }
 
     /// Whether the log is moving, or waits for something that another leader would wait for too.

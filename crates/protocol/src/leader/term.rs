@@ -10,7 +10,7 @@ use crate::wire::assignment::{Assignment, PayloadId};
 use crate::wire::message::{Message, Progress, ToAcceptor, ToProxy};
 use crate::wire::value::{Stamp, Value};
 use crate::wire::vote::Vote;
-use crate::{Ballot, Context, Membership, NodeId, Note, Slot, Ticket, Time};
+use crate::{Ballot, Context, Membership, NodeId, Note, Slot, Ticket, Time, timeouts};
 
 /// How far past the committed slot a leader may go. This bounds the cost of Phase 1.
 const WINDOW_SLOTS: u64 = 1024;
@@ -28,6 +28,7 @@ pub(super) struct Term {
     last: Slot,
     last_given_at: Time,
     began: Time,
+    next_enrolment: Time,
     in_flight: BTreeMap<Slot, Given>,
     /// The membership in the last slot, if that ends the epoch.
     ending: Option<Arc<Membership>>,
@@ -84,7 +85,17 @@ impl Term {
         }
         let in_flight = BTreeMap::new();
         let (opening, last, began) = (slot, slot, cx.now);
-        Term { roll, inherited, opening, last, last_given_at: began, began, in_flight, ending }
+        Term {
+            roll,
+            inherited,
+            opening,
+            last,
+            last_given_at: began,
+            began,
+            next_enrolment: began,
+            in_flight,
+            ending,
+        }
     }
 
     pub fn ballot(&self) -> Ballot {
@@ -158,6 +169,16 @@ impl Term {
         }
         self.in_flight.remove(&slot);
         None
+    }
+
+    /// Tells the acceptors which runs this ballot lists. A voter that missed the election takes no
+    /// part in the ballot until it hears this, and a run that has been replaced stops voting.
+    pub fn enrol_voters(&mut self, committed: Slot, cx: &mut Context) {
+        if cx.every(&mut self.next_enrolment, timeouts::request_resend(cx)) {
+            let (ballot, roster) = (self.ballot(), self.roll.roster.clone());
+            let enrol = Message::Acceptor(ToAcceptor::Enrol { ballot, roster, committed });
+            cx.membership.clone().grid.acceptors().for_each(|node| cx.send(node, enrol.clone()));
+        }
     }
 
     /// Proposes more of what Phase 1 left. Until the log has an ID, that is only the first slot.

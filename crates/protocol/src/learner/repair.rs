@@ -122,7 +122,7 @@ impl Repair {
     fn poll_survey(&mut self, is_buffered: impl Fn(Slot) -> bool, cx: &mut Context) {
         let Some(survey) = &mut self.survey else { return };
         survey.poll(cx);
-        if cx.membership.grid.is_read_quorum(|node| survey.has_finished(node)) {
+        if survey.read_quorums(&cx.membership.grid).next().is_some() {
             self.trimmed = self.trimmed.max(survey.trimmed);
             let sighted = survey.highest.split_off(&survey.trimmed.next()).into_values();
             self.download.extend(sighted.filter(|seen| !is_buffered(seen.vote.slot)));

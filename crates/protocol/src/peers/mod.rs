@@ -230,7 +230,7 @@ impl Pool {
     /// In a pool of the acceptors, the distance within which there is a read quorum.
     pub fn to_read_quorum(&self, cx: &Context) -> Duration {
         let quorum = cx.membership.grid.read_quorum();
-        self.to_columns(quorum, cx).max().unwrap_or_default()
+        self.to_columns(quorum, cx).fold(self.to_write_quorum(cx), Duration::max)
     }
 
     /// The same for a write quorum.

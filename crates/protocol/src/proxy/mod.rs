@@ -421,7 +421,7 @@ impl Proxy {
     }
 
     pub fn on_membership(&mut self, cx: &mut Context) {
-        self.abandon_below(Ballot { epoch: cx.membership.epoch, ..Ballot::default() }, cx);
+        self.abandon_below(Ballot::opening(cx.membership.epoch), cx);
         self.columns = Columns::new(cx);
         self.links.on_membership(cx);
         self.shards = cx.membership.replicas_by_shard();

@@ -16,6 +16,7 @@ use super::value::{Batch, Stamp, Value};
 use super::vote::{Vote, VoteHeader};
 use crate::disk_history::DiskHistory;
 use crate::grid::Standing;
+use crate::roster::Roster;
 use crate::{
     Ballot, ConnId, Cost, Epoch, FormatId, Incarnation, LogId, Membership, NodeId, Principal, Role,
     ShardId, Slot, Ticket, Time,
@@ -153,8 +154,8 @@ pub enum ToBatcher {
     Logged { ticket: Ticket },
     /// From a proxy: the leader would like batches to go to these.
     ActiveProxies(Vec<NodeId>),
-    /// From an acceptor: it has acknowledged no vote above this slot.
-    Watermark { ticket: Ticket, slot: Slot },
+    /// From a voter that is enrolled in `ballot`: it has acknowledged no vote above this slot.
+    Watermark { ticket: Ticket, ballot: Ballot, slot: Slot },
     /// From a replica: these reads need a new watermark, from the new membership.
     Returned { queries: Bytes },
     /// From a replica: it has dealt with the reads that were sent as [`Hedging::Original`].
@@ -190,7 +191,7 @@ pub enum ToLeader {
     /// From a proxy or an acceptor: a higher ballot has been promised.
     Fenced { promised: Ballot },
     /// From an acceptor.
-    Report { ticket: Ticket, report: Report, history: DiskHistory },
+    Report { ticket: Ticket, report: Report, history: DiskHistory, roster: Roster },
     /// From an acceptor, once the promise is on disk.
     Promise { ballot: Ballot, incarnation: Incarnation },
     /// From an acceptor that is not a voter, and would like to be.
@@ -242,6 +243,8 @@ pub struct ProxyDistances {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
     pub incarnation: Incarnation,
+    /// The name of this incarnation in the [`Roster`], if it has one.
+    pub name: Option<Ballot>,
     pub standing: Standing,
     /// Set if its disk was formatted, and it has not caught up since.
     pub format: Option<FormatId>,
@@ -292,7 +295,13 @@ pub enum ToAcceptor {
     /// From a would-be leader. It changes nothing.
     Probe { ticket: Ticket },
     /// From a would-be leader: promise, if you are still as you reported.
-    Prepare { ballot: Ballot, incarnation: Incarnation, promised: Ballot, history: DiskHistory },
+    Prepare {
+        ballot: Ballot,
+        incarnation: Incarnation,
+        promised: Ballot,
+        history: DiskHistory,
+        roster: Roster,
+    },
     /// From a would-be leader: this history shows that you ran before your disk was formatted.
     Reformatted(DiskHistory),
     /// From the winner of `ballot`: vote again once you have copied from all of `sources`.
@@ -315,6 +324,8 @@ pub enum ToAcceptor {
     Payload { ticket: Ticket, batches: Vec<Batch> },
     /// From the leader: vote for that payload in this slot.
     Assign { assignment: Assignment, progress: Progress },
+    /// From the winner of `ballot`, now and then: vote in it if `roster` lists you, and else in none.
+    Enrol { ballot: Ballot, roster: Roster, committed: Slot },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -328,7 +339,8 @@ pub enum Found {
 pub struct Listing {
     pub ticket: Ticket,
     pub incarnation: Incarnation,
-    pub standing: Standing,
+    /// The ballot in whose read quorums this listing counts, if any.
+    pub ballot: Option<Ballot>,
     pub trimmed: Slot,
     pub from: Slot,
     pub through: Slot,

@@ -14,6 +14,7 @@ mod missed_epochs;
 mod node_keys;
 mod over_budget;
 mod reads;
+mod replaced;
 mod routes;
 mod session_limits;
 mod short_path;

@@ -74,7 +74,7 @@ fn a_read_among_the_followers_of_a_deposed_leader_waits_for_the_new_ones_write()
     let partition = |c: &mut Cluster, reachable_from_b2: &str| {
         c.heal();
         for node in fresh.split(',') {
-            let cut = if node == reachable_from_b2 { "l1,p1,a1,r2" } else { stale };
+            let cut = if reachable_from_b2.contains(node) { "l1,p1,a1,r2" } else { stale };
             c.lose(&format!("{cut} > {node}"));
             c.lose(&format!("{node} > {cut}"));
         }
@@ -87,6 +87,9 @@ fn a_read_among_the_followers_of_a_deposed_leader_waits_for_the_new_ones_write()
     c.run_ms(100);
     assert!(c.sent("b2 > r Read").is_empty(), "one acceptor is no read quorum");
     partition(&mut c, "a2");
+    c.run_ms(100);
+    assert!(c.sent("b2 > r Read").is_empty(), "nor are two that are in different ballots");
+    partition(&mut c, "a2,a3");
     c.next("b2 > r2 Read");
     c.run_ms(100);
     assert_eq!(c.reply(read), None);

@@ -82,9 +82,11 @@ fn a_read_asks_the_acceptors_and_one_replica_but_no_leader() {
     assert_transcript(
         &c,
         "
-        b2 > a1 Watermark    -- one of each column
-        b2 > a3 Watermark
+        b2 > a1 Watermark    -- a write quorum of one column,
+        b2 > a2 Watermark
+        b2 > a3 Watermark    -- and one of the other
         a1 > b2 Watermark
+        a2 > b2 Watermark
         a3 > b2 Watermark
         b2 > r1 Read
         r1 > u1 Replies
@@ -116,6 +118,9 @@ fn a_standby_probes_prepares_surveys_and_opens_its_ballot() {
         a1 > l2 Listing      -- l1's last tick, which no acceptor knows to be chosen
         a2 > l2 Listing
         l2 > p1 Ballot
+        l2 > a1 Enrol
+        l2 > a2 Enrol
+        l2 > a3 Enrol        -- it missed the election, and may be a voter
         l2 > p1 Recover      -- that tick
         l2 > p1 Propose      -- the no-op that opens the ballot
         p1 > a1 Accept

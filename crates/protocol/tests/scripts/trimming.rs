@@ -97,6 +97,9 @@ fn a_full_disk_keeps_part_of_its_reserve_however_much_is_left_to_finish() {
     let (proxy, mut vote) = c.propose(&"x".repeat(200 << 10));
     report_full(&mut c, true);
     vote.ballot.round += 1;
+    let (ballot, roster) = (vote.ballot, c.node("a1").disk.recover().roster);
+    let enrol = ToAcceptor::Enrol { ballot, roster, committed: Default::default() };
+    c.inject("l1", "a1", Message::Acceptor(enrol));
     for slot in 0..30 {
         let vote = Vote { slot: vote.slot.plus(slot), ..vote.clone() };
         let accept = ToAcceptor::Accept { vote, progress: Progress::default() };

@@ -44,6 +44,7 @@ fn asks_for(asked: &Membership, made: &Membership) -> bool {
         let mut filled = Membership { log: made.log, since: made.since, ..asked.clone() };
         filled.grid.seated = made.grid.seated.clone();
         filled.grid.known_runs = made.grid.known_runs.clone();
+        filled.grid.roster = made.grid.roster.clone();
         filled
     };
     asked.epoch == made.epoch && filled_in() == *made

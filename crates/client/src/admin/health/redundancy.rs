@@ -58,7 +58,7 @@ fn acceptors(survey: &Survey) -> Option<Finding> {
 }
 
 /// The fewest acceptors whose loss would leave no read quorum, or no write quorum. Reads stop when
-/// any column is short, and writes when all are.
+/// any column is short, and both stop when all columns lack a write quorum.
 fn failures_to_stop(
     grid: &Grid,
     reads: impl Fn(NodeId) -> bool,

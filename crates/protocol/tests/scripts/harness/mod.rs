@@ -126,6 +126,14 @@ impl Cluster {
         self.start(name);
     }
 
+    /// Starts a new process for an acceptor, and leaves the old one running: `a1` becomes `o1`.
+    /// Whatever is sent to the acceptor goes to both.
+    pub fn start_beside(&mut self, name: &str, disk: Disk) {
+        let old = std::mem::take(self.node(name));
+        self.nodes.insert(name.replacen('a', "o", 1), old);
+        self.start_on(name, disk);
+    }
+
     /// From now on the replica restarts with all that it has applied, and must never give that up.
     pub fn keep_disk(&mut self, replica: &str) {
         self.node(replica).register.is_durable = true;
@@ -262,7 +270,12 @@ impl Cluster {
     fn carry_out(&mut self, name: &str, effect: Effect) {
         match effect {
             Effect::Send(to, envelope) => {
-                self.send(Sent::new(name, self.first.name_of(to), envelope));
+                let to = self.first.name_of(to).to_owned();
+                let old = to.strip_prefix('a').map(|number| format!("o{number}"));
+                if let Some(old) = old.filter(|old| self.nodes.contains_key(old)) {
+                    self.send(Sent::new(name, &old, envelope.clone()));
+                }
+                self.send(Sent::new(name, &to, envelope));
             }
             Effect::Answer(_, frame) => self.on_answer(&frame),
             Effect::Disk(job) => {
@@ -320,7 +333,9 @@ impl Cluster {
 /// Looking in.
 impl Cluster {
     pub fn id(&self, name: &str) -> NodeId {
-        self.first.id_of(name).unwrap_or_else(|| panic!("there is no {name}"))
+        self.first
+            .id_of(&name.replacen('o', "a", 1))
+            .unwrap_or_else(|| panic!("there is no {name}"))
     }
 
     pub fn node(&mut self, name: &str) -> &mut Node {

@@ -1,0 +1,347 @@
+//! Acceptors that are replaced while their old processes live on. `o1` is the old process of `a1`.
+
+use gridlog_protocol::grid::Standing;
+use gridlog_protocol::wire::frontend::{Admin, Request};
+use gridlog_protocol::wire::message::{Message, ToAcceptor, ToLeader};
+use gridlog_protocol::{Epoch, Membership, Note, Slot, Ticket};
+
+use crate::harness::{Cluster, Disk, GRID, MAJORITY, Reply, Sent, Shape};
+
+/// Those who are cut off with the old processes. The reads of [`Cluster::read`] go through them.
+const BYSTANDERS: &str = "b2,r2,l2,p2";
+
+/// Replaces acceptors that are cut off, as an operator would who takes them for dead.
+fn replace(c: &mut Cluster, acceptors: &[&str], disk: impl Fn(&mut Cluster, &str) -> Disk) {
+    c.isolate("o");
+    for name in acceptors {
+        let disk = disk(c, name);
+        c.start_beside(name, disk);
+    }
+    c.run_until("the new processes vote", |c| acceptors.iter().all(|name| c.is_voter(name)));
+    c.run_ms(500);
+}
+
+fn empty(_: &mut Cluster, _: &str) -> Disk {
+    Disk::default()
+}
+
+fn copied(c: &mut Cluster, name: &str) -> Disk {
+    c.node(name).disk.clone()
+}
+
+/// Leaves `acceptors` and the bystanders on one side, and writes `new` on the other. Only the
+/// unbatcher is on both.
+fn split_and_write(c: &mut Cluster, acceptors: &str, others: &str) {
+    let (past, present) = (format!("{acceptors},{BYSTANDERS}"), format!("{others},b1,r1,l1,p1"));
+    c.heal();
+    c.lose(&format!("{past} > {present}"));
+    c.lose(&format!("{present} > {past}"));
+    // Were `l2` to probe meanwhile, its side would be in an election and answer nothing anyway.
+    c.crash("l2");
+    c.run_ms(1000);
+    c.commit("new");
+}
+
+#[track_caller]
+fn assert_no_read_is_answered(c: &mut Cluster) {
+    for _ in 0..10 {
+        let read = c.read();
+        c.run_ms(300);
+        assert!(!matches!(c.reply(read), Some(Reply::Result(_))), "{:?}", c.reply(read));
+    }
+}
+
+#[track_caller]
+fn assert_the_old_side_does_nothing(mut c: Cluster) {
+    assert_no_read_is_answered(&mut c);
+    c.start("l2");
+    let client = c.connect("b2", 0);
+    let write = c.write_as(client, "lost");
+    assert_no_read_is_answered(&mut c);
+    assert!(!matches!(c.reply(write), Some(Reply::Result(_))));
+    assert_eq!(c.count("l2", Note::ElectionsWon), 0);
+
+    c.crash("b2");
+    c.crash("p2");
+    c.heal();
+    c.isolate("o");
+    c.start("b2");
+    assert_eq!(c.contents(), "new");
+}
+
+fn after_one_write(shape: Shape) -> Cluster {
+    let mut c = Cluster::new(shape);
+    c.commit("old");
+    c
+}
+
+#[test]
+fn an_old_process_makes_no_majority_with_an_acceptor_that_missed_a_write() {
+    for disk in [empty, copied] {
+        let mut c = after_one_write(MAJORITY);
+        replace(&mut c, &["a1"], disk);
+        split_and_write(&mut c, "o1,a3", "a1,a2");
+        assert_the_old_side_does_nothing(c);
+    }
+}
+
+#[test]
+fn the_old_processes_of_a_whole_row_answer_no_read() {
+    let mut c = after_one_write(GRID);
+    replace(&mut c, &["a1", "a3"], empty);
+    split_and_write(&mut c, "o1,o3", "a1,a2,a3,a4");
+    assert_the_old_side_does_nothing(c);
+}
+
+#[test]
+fn an_old_row_makes_no_quorum_with_the_column_that_missed_a_write() {
+    let mut c = after_one_write(GRID);
+    replace(&mut c, &["a1", "a3"], empty);
+    split_and_write(&mut c, "o1,o3,a4", "a1,a2,a3");
+    assert_the_old_side_does_nothing(c);
+}
+
+#[test]
+fn where_a_write_needs_every_row_all_but_one_may_have_old_processes() {
+    let mut c = after_one_write(Shape { write_quorum: 3, ..MAJORITY });
+    replace(&mut c, &["a1", "a2"], empty);
+    split_and_write(&mut c, "o1,o2", "a1,a2,a3");
+    assert_the_old_side_does_nothing(c);
+}
+
+#[test]
+fn two_old_processes_of_five_make_no_majority() {
+    let mut c = after_one_write(Shape { rows: 5, write_quorum: 3, ..MAJORITY });
+    replace(&mut c, &["a1", "a2"], copied);
+    split_and_write(&mut c, "o1,o2,a5", "a1,a2,a3,a4");
+    assert_the_old_side_does_nothing(c);
+}
+
+#[test]
+fn a_peer_that_restarts_still_knows_that_the_old_process_was_replaced() {
+    let mut c = after_one_write(MAJORITY);
+    replace(&mut c, &["a1"], empty);
+    split_and_write(&mut c, "o1,a3", "a1,a2");
+    c.settings.trust_disks = true;
+    c.start("a3");
+    assert_the_old_side_does_nothing(c);
+}
+
+#[test]
+fn an_old_process_casts_no_vote_in_a_later_ballot() {
+    let mut c = after_one_write(MAJORITY);
+    replace(&mut c, &["a1"], empty);
+    c.heal();
+    c.lose("l > o1");
+    c.lose("p > a1,a2 Accept");
+    c.forget_sent();
+    let write = c.write("x");
+    c.run_ms(80);
+    assert!(!c.sent("p > o1 Accept").is_empty() && c.sent("o1 > p Accepted").is_empty());
+    assert_eq!(c.reply(write), None);
+}
+
+#[test]
+fn a_replica_fills_no_gap_from_the_listings_of_old_processes() {
+    let mut c = after_one_write(MAJORITY);
+    c.isolate("r2");
+    // Only the old process votes for this, so its slot goes to another value.
+    c.lose("p > a2,a3 Accept");
+    let (proxy, _) = c.propose("lost");
+    [&proxy, "b1"].into_iter().for_each(|node| c.crash(node));
+    c.isolate("o");
+    c.start_beside("a1", Disk::default());
+    c.heal();
+    c.isolate("o,r2");
+    c.lose("p > a3 Accept");
+    c.start("b1");
+    c.run_until("the new process votes", |c| c.is_voter("a1"));
+    c.commit("new");
+
+    c.heal();
+    c.lose("l,p > o1");
+    c.lose("r2 > a1,a2,r1");
+    c.run_ms(1000);
+    assert!(!c.sent("o1 > r2 Listing").is_empty() && !c.sent("a3 > r2 Listing").is_empty());
+    assert_eq!(c.writes("r2"), ["old"]);
+    c.heal();
+    c.isolate("o");
+    c.run_until("r2 has the write", |c| c.writes("r2") == ["old", "new"]);
+}
+
+#[test]
+fn an_old_process_that_hears_the_leader_gives_up_its_vote_and_may_catch_up_again() {
+    let mut c = after_one_write(MAJORITY);
+    replace(&mut c, &["a1"], empty);
+    c.lose("p > a3 Accept");
+    let (_, vote) = c.propose("new");
+    c.crash("a1");
+    c.heal();
+    c.lose("l > o1 Admit");
+    c.next("l > o1 Enrol");
+    assert_eq!(c.acceptor("o1").standing, Standing::Restarted);
+    c.heal();
+    c.run_until("it votes again", |c| c.is_voter("o1"));
+    assert_eq!(c.node("o1").disk.votes[&vote.slot].value, vote.value);
+}
+
+#[test]
+fn two_processes_that_both_reach_everybody_lose_no_write() {
+    let mut c = after_one_write(MAJORITY);
+    c.start_beside("a1", Disk::default());
+    for text in (0..20).map(|n| n.to_string()) {
+        c.commit(&text);
+        c.run_ms(130);
+        assert_eq!(c.contents(), text);
+    }
+}
+
+#[test]
+fn a_late_admission_does_not_count_for_a_process_that_has_been_named_again() {
+    let mut c = after_one_write(MAJORITY);
+    c.hold("l > a1 Admit");
+    c.start("a1");
+    let late = c.next("l > a1 Admit");
+    // A second process takes the seat, and the first is then named again but not yet admitted.
+    c.heal();
+    replace(&mut c, &["a1"], empty);
+    c.crash("a1");
+    c.heal();
+    c.lose("l > o1 Admit");
+    c.next("l > o1 Admit");
+    c.deliver(Sent::new(&late.from, "o1", late.envelope));
+    c.run_ms(50);
+    assert!(!c.is_voter("o1"));
+}
+
+#[test]
+fn a_voter_that_missed_an_election_votes_and_answers_in_its_ballot() {
+    let mut c = after_one_write(MAJORITY);
+    c.lose("l > a3 Probe,Prepare");
+    c.inject("l1", "l2", Message::Leader(ToLeader::TakeOver));
+    c.run_until("l2 leads", |c| c.leads("l2"));
+    let ballot = c.ballot("l2");
+    c.crash("a2");
+    c.commit("x");
+    assert_eq!((c.contents(), c.ballot("l2")), ("x".into(), ballot));
+}
+
+#[test]
+fn a_read_asks_again_those_that_answered_in_an_earlier_ballot() {
+    let mut c = after_one_write(MAJORITY);
+    c.lose("l > a3");
+    c.inject("l1", "l2", Message::Leader(ToLeader::TakeOver));
+    c.run_until("l2 leads", |c| c.leads("l2"));
+    c.lose("b > a2");
+    let read = c.read();
+    c.run_ms(50);
+    assert!(!c.sent("a3 > b2 Watermark").is_empty() && c.reply(read).is_none());
+    c.heal();
+    c.lose("b > a2");
+    assert_eq!(c.result(read), "old");
+}
+
+#[test]
+fn an_acceptor_that_is_cut_off_through_two_changes_keeps_its_vote() {
+    let mut c = after_one_write(MAJORITY);
+    c.isolate("a3");
+    for ttl_ms in [5000, 6000] {
+        c.reconfigure(|next| next.settings.session_ttl_ms = ttl_ms).unwrap();
+        c.commit("x");
+    }
+    c.crash("a2");
+    c.heal();
+    c.run_ms(1000);
+    c.commit("y");
+    assert_eq!(c.contents(), "y");
+    assert_eq!(c.count("a3", Note::Rejoins), 1, "it caught up only at its first start");
+}
+
+#[test]
+fn an_old_process_that_answers_the_probe_of_a_change_does_not_enter_the_epoch_as_a_voter() {
+    let mut c = after_one_write(MAJORITY);
+    replace(&mut c, &["a1"], empty);
+    c.heal();
+    c.lose("l > a1 Probe");
+    c.lose("l > a,o Enrol,Prepare");
+    c.reconfigure(|next| next.settings.session_ttl_ms = 5000).unwrap();
+    assert!(!c.sent("o1 > l Report").is_empty());
+    assert_eq!(c.host("o1").cx.membership.epoch, Epoch(1));
+    assert!(c.is_voter("a1") && !c.is_voter("o1"));
+}
+
+fn seat_a4(next: &mut Membership) {
+    next.grid.columns[0][2] = next.id_of("a4").expect("it is a spare");
+}
+
+/// Asks for a change that would take a few milliseconds if the votes could be copied.
+#[track_caller]
+fn assert_is_not_made(c: &mut Cluster, edit: impl FnOnce(&mut Membership)) {
+    let mut next = Membership { epoch: Epoch(1), ..Membership::clone(&c.host("l1").cx.membership) };
+    edit(&mut next);
+    let (operator, order) = (c.connect("l1", 0), Admin::Reconfigure(next.into()));
+    let tag = c.request(operator, |tag| Request::Admin { tag, order: order.clone() });
+    c.run_ms(1500);
+    assert_eq!((c.reply(tag), c.host("l1").cx.membership.epoch), (None, Epoch(0)));
+}
+
+#[test]
+fn an_heir_does_not_copy_from_an_old_process_and_an_acceptor_that_missed_a_write() {
+    let mut c = after_one_write(Shape { spares: 1, ..MAJORITY });
+    replace(&mut c, &["a1"], empty);
+    c.lose("p > a3 Accept");
+    c.commit("new");
+    c.heal();
+    c.lose("l,p > o1");
+    c.lose("a4 > a1,a2");
+    assert_is_not_made(&mut c, seat_a4);
+    assert!(!c.sent("o1 > a4 Listing").is_empty());
+}
+
+#[test]
+fn an_heir_that_keeps_its_seat_must_not_be_an_old_process() {
+    let mut c = after_one_write(Shape { rows: 3, ..GRID });
+    replace(&mut c, &["a1"], empty);
+    c.heal();
+    c.lose("l,p > o1 Enrol,Prepare,Probe,Accept");
+    c.lose("l > a1 Inherit");
+    assert_is_not_made(&mut c, |next| next.grid.columns.truncate(1));
+    assert!(!c.sent("o1 > l Inherited").is_empty());
+}
+
+#[test]
+fn of_an_heir_and_its_twin_on_a_copied_disk_only_one_takes_the_seat() {
+    let mut c = after_one_write(Shape { spares: 1, ..MAJORITY });
+    c.start_on("a4", Disk::default());
+    c.run_until("it has joined the log", |c| c.log_id("a4").is_some());
+    // The copy is begun in the name of the first process, and the second finishes it.
+    let order = ToAcceptor::Inherit { ticket: Ticket(1), columns: vec![0], through: Slot(3) };
+    c.inject("l2", "a4", Message::Acceptor(order));
+    let disk = copied(&mut c, "a4");
+    c.start_beside("a4", disk);
+    c.lose("l > o4 Inherit");
+    c.lose("l > a4,o4 Probe,Enrol");
+    c.reconfigure(seat_a4).unwrap();
+    assert_eq!(c.host("o4").cx.membership.epoch, Epoch(1));
+    assert!(c.is_voter("a4") && !c.is_voter("o4"));
+}
+
+#[test]
+fn an_heir_that_misses_its_first_epoch_keeps_its_seat_only_if_nobody_has_taken_it() {
+    for is_replaced in [false, true] {
+        let mut c = after_one_write(Shape { spares: 1, ..MAJORITY });
+        c.lose("* > a4 Membership");
+        c.reconfigure(seat_a4).unwrap();
+        if is_replaced {
+            c.heal();
+            replace(&mut c, &["a4"], empty);
+        }
+        c.commit("x");
+        c.reconfigure(|next| next.settings.session_ttl_ms = 5000).unwrap();
+        let heir = if is_replaced { "o4" } else { "a4" };
+        let entry = c.host("l1").cx.membership.clone();
+        assert_eq!(c.host(heir).cx.membership.epoch, Epoch(0));
+        c.inject("l1", heir, Message::Membership(entry));
+        assert_eq!(c.is_voter(heir), !is_replaced);
+    }
+}
