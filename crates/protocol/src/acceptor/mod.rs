@@ -318,12 +318,20 @@ impl Acceptor {
         Listing {
             ticket,
             incarnation: cx.incarnation,
-            ballot: self.voter_in(),
+            ballot: self.voter_in().filter(|_| !self.may_have_retired(cx)),
             trimmed: self.ledger.progress().trimmed,
             from,
             through: in_range.next().map_or(through, |left_out| left_out.slot.previous()),
             votes,
         }
+    }
+
+    /// Whether it holds a vote for a change of membership that is not known to have lost its slot.
+    /// If that change was made, this grid may have lost any votes since, and the highest that is
+    /// left for a slot need not be the chosen one. An epoch never commits its own last slot.
+    fn may_have_retired(&self, cx: &Context) -> bool {
+        let mut undecided = self.ledger.votes_from(self.ledger.progress().committed.next());
+        undecided.any(|vote| vote.would_end(cx.membership.epoch))
     }
 
     pub fn on_found(&mut self, from: NodeId, found: Found, cx: &mut Context) {

@@ -267,6 +267,16 @@ impl Campaign {
         self.survey.on_listing(from, page, cx);
     }
 
+    /// How far the listings show the log to be chosen.
+    ///
+    /// A change of membership is proposed only once all earlier slots are chosen. Those must not be
+    /// proposed again, for if the change was made, this grid may have lost their votes since.
+    pub fn known_committed(&self, cx: &Context) -> Slot {
+        let mut votes = self.survey.highest.values().map(|seen| &seen.vote);
+        let last_change = votes.rfind(|vote| vote.would_end(cx.membership.epoch));
+        last_change.map_or(Slot::default(), |vote| vote.slot.previous()).max(self.survey.trimmed)
+    }
+
     /// Says whether Phase 1 is complete. Acceptors store `history` with their promises.
     pub fn poll(&mut self, history: &DiskHistory, cx: &mut Context) -> bool {
         if cx.every(&mut self.resend, timeouts::request_resend(cx)) {

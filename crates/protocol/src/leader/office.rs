@@ -305,7 +305,7 @@ impl Leader {
         }
         cx.note(Note::ElectionsWon);
         cx.note_many(Note::ElectionsWonFromDisks, u64::from(won.roll.needed_disks(cx)));
-        self.progress.committed = self.progress.committed.max(won.survey.trimmed);
+        self.progress.committed = self.progress.committed.max(won.known_committed(cx));
         tracing::info!(ballot = %self.ballot, committed = %self.progress.committed, "leading");
         self.chosen = self.chosen.split_off(&self.progress.committed.next());
         // The last leader may have answered these, and a proxy takes only one slot for an ask.

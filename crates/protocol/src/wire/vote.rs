@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::value::Value;
-use crate::{Ballot, LogId, Membership, Slot};
+use crate::{Ballot, Epoch, LogId, Membership, Slot};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vote {
@@ -30,5 +30,12 @@ impl Vote {
         let membership = self.value.membership().cloned();
         let log_if_first = LogId::beginning_with(self.value.stamp);
         VoteHeader { slot: self.slot, ballot: self.ballot, membership, log_if_first }
+    }
+}
+
+impl VoteHeader {
+    /// Whether it is for a change of membership that ends `epoch` if it is chosen.
+    pub fn would_end(&self, epoch: Epoch) -> bool {
+        self.membership.as_ref().is_some_and(|next| next.epoch > epoch)
     }
 }

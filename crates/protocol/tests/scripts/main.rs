@@ -15,6 +15,7 @@ mod node_keys;
 mod over_budget;
 mod reads;
 mod replaced;
+mod retired;
 mod routes;
 mod session_limits;
 mod short_path;
