@@ -47,6 +47,7 @@ pub enum Topic {
     Prepare,
     Promise,
     Admit,
+    Enrol,
     Accept,
     Accepted,
     Chosen,
@@ -67,6 +68,7 @@ impl Topic {
             Message::Acceptor(ToAcceptor::Prepare { .. }) => Topic::Prepare,
             Message::Leader(ToLeader::Promise { .. }) => Topic::Promise,
             Message::Acceptor(ToAcceptor::Admit { .. }) => Topic::Admit,
+            Message::Acceptor(ToAcceptor::Enrol { .. }) => Topic::Enrol,
             Message::Acceptor(ToAcceptor::Accept { .. }) => Topic::Accept,
             Message::Proxy(ToProxy::Accepted { .. } | ToProxy::Voted(_)) => Topic::Accepted,
             Message::Leader(ToLeader::Chosen { .. } | ToLeader::AlreadyCommitted { .. })

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gridlog_kv::Store;
-use gridlog_protocol::grid::Standing;
 use gridlog_protocol::wire::message::*;
 use gridlog_protocol::wire::status::{ReplicaStatus, Status};
 use gridlog_protocol::wire::vote::Vote;
@@ -245,12 +244,12 @@ impl Shard {
             ToAcceptor::List { ticket, from, through, .. } => {
                 let slots = (from.0..=through.0).map(Slot).filter(kept);
                 let votes = slots.map(|slot| vote(slot).header()).collect();
-                let (incarnation, standing, trimmed) =
-                    (Incarnation(1), Standing::Voter, self.trimmed);
+                let (incarnation, ballot, trimmed) =
+                    (Incarnation(1), Some(Ballot::default()), self.trimmed);
                 Found::Listing(Listing {
                     ticket,
                     incarnation,
-                    standing,
+                    ballot,
                     trimmed,
                     from,
                     through,

@@ -1,11 +1,11 @@
 //! What a process has heard of later epochs, for the oracle to judge its part in elections by.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use gridlog_protocol::disk::{DiskJob, Record};
 use gridlog_protocol::wire::message::{Envelope, Message, ToAcceptor};
-use gridlog_protocol::{Context, Effect, Epoch, Time};
+use gridlog_protocol::{Ballot, Context, Effect, Epoch, Time};
 
 use crate::env::Env;
 use crate::oracle::{AcceptorAudit, Verdict};
@@ -20,11 +20,16 @@ pub struct Hearing {
     /// The epochs of this round's messages. An answer to one may be ahead of another, so they count
     /// only from the next round.
     this_round: Vec<Epoch>,
+    /// The ballots that it has been told have won. A later promise is no part of their elections.
+    won: BTreeSet<Ballot>,
 }
 
 impl Hearing {
     pub fn on_message(&mut self, envelope: &Envelope, cx: &Context) {
         self.this_round.extend((envelope.epoch > cx.membership.epoch).then_some(envelope.epoch));
+        if let Message::Acceptor(ToAcceptor::Enrol { ballot, .. }) = envelope.message {
+            self.won.insert(ballot);
+        }
     }
 
     pub fn end_round(&mut self, now: Time) {
@@ -52,6 +57,9 @@ impl Hearing {
                 for record in records {
                     let Record::Promise(ballot) = *record else { continue };
                     let Some(change) = log.end_of(ballot.epoch) else { continue };
+                    if self.won.contains(&ballot) {
+                        continue;
+                    }
                     if ballot.leader == cx.me {
                         revivals.on_prepare(ballot, had_heard(ballot.epoch));
                     }

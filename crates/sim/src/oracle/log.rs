@@ -26,6 +26,8 @@ pub struct Log {
     pub positions: u64,
     /// The slots that each acceptor's votes helped to choose.
     backed: BTreeMap<(NodeId, Epoch), BTreeSet<Slot>>,
+    /// For each epoch whose grid is no longer needed, the acceptors that have had bad disks since.
+    bad_since_retired: BTreeMap<Epoch, BTreeSet<NodeId>>,
     state_hashes: BTreeMap<(ShardId, Slot), StateHash>,
     /// The highest to have chosen anything.
     pub ballot: Ballot,
@@ -48,6 +50,7 @@ impl Log {
             decided: vec![inherited; restored_at.0 as usize],
             positions: 0,
             backed: BTreeMap::new(),
+            bad_since_retired: BTreeMap::new(),
             state_hashes: BTreeMap::new(),
             ballot: Ballot::default(),
         }
@@ -89,6 +92,23 @@ impl Log {
         let change = self.end_of(epoch).expect("the epoch has ended");
         for &node in column {
             self.backed.entry((node, epoch)).or_default().remove(&change);
+        }
+    }
+
+    /// These acceptors have bad disks now. A retired column with `Q` such may have lost any slot, so it
+    /// need hold only the change that ended it. That nobody takes another value from it is still checked.
+    pub fn on_bad_disks(&mut self, acceptors: impl Iterator<Item = NodeId> + Clone) {
+        for past in self.memberships.clone().iter().take(self.ballot.epoch.0 as usize) {
+            let change = self.end_of(past.epoch);
+            let bad = self.bad_since_retired.entry(past.epoch).or_default();
+            bad.extend(acceptors.clone());
+            let is_beyond_tolerance = |column: &&Vec<NodeId>| {
+                column.iter().filter(|node| bad.contains(node)).count() >= past.grid.write_quorum
+            };
+            for &node in past.grid.columns.iter().filter(is_beyond_tolerance).flatten() {
+                let backed = self.backed.entry((node, past.epoch)).or_default();
+                backed.retain(|&slot| Some(slot) == change);
+            }
         }
     }
 
@@ -219,6 +239,7 @@ impl Log {
                 | ToAcceptor::Progress(progress),
             ) => self.on_progress(progress),
             Message::Leader(ToLeader::AlreadyCommitted { slot: committed, .. })
+            | Message::Acceptor(ToAcceptor::Enrol { committed, .. })
             | Message::Replica(
                 ToReplica::Chosen { committed, .. }
                 | ToReplica::Voted { committed, .. }
