@@ -39,6 +39,11 @@ pub enum Standing {
 }
 
 impl Standing {
+    /// Whether an election takes its word for what its seat has voted for.
+    pub fn is_trusted(self) -> bool {
+        matches!(self, Standing::Voter | Standing::Vouched)
+    }
+
     /// Whether the acceptor is believed only for what its disk says, not having caught up.
     pub fn relies_on_disk(self) -> bool {
         matches!(self, Standing::Vouched | Standing::Restarted)
@@ -100,7 +105,7 @@ impl Grid {
         column: &[NodeId],
         standing: impl Fn(NodeId) -> Option<Standing>,
     ) -> bool {
-        let trusted = |node| matches!(standing(node), Some(Standing::Voter | Standing::Vouched));
+        let trusted = |node| standing(node).is_some_and(Standing::is_trusted);
         let lost = |node| standing(node) == Some(Standing::Lost);
         let all_present = column.iter().all(|&node| standing(node).is_some());
         count(column, trusted) >= self.read_quorum()
@@ -111,9 +116,22 @@ impl Grid {
     ///
     /// Paxos needs only to account for every column. Asking for a write quorum too makes a
     /// promise as hard to forget as a chosen value, which is what lets a restarted acceptor back in.
+    ///
+    /// That quorum must be of trusted acceptors. A restarted one may have an old process, which
+    /// a rival election would count in the same seat. Without so many, most columns must be
+    /// present in full, so that any two such elections have a whole column in common.
     pub fn is_election_quorum(&self, standing: impl Fn(NodeId) -> Option<Standing>) -> bool {
         self.columns.iter().all(|column| self.accounts_for(column, &standing))
-            && self.is_write_quorum(|node| standing(node).is_some())
+            && (self.is_write_quorum(|node| standing(node).is_some_and(Standing::is_trusted))
+                || self.has_most_columns(|node| standing(node).is_some()))
+    }
+
+    /// Whether these acceptors fill more than half of the columns. The first breaks a tie.
+    fn has_most_columns(&self, has: impl Fn(NodeId) -> bool) -> bool {
+        let is_full = |column: &&Vec<NodeId>| count(column, &has) == column.len();
+        let full = self.columns.iter().filter(is_full).count();
+        2 * full + usize::from(self.columns.first().is_some_and(|it| is_full(&it)))
+            > self.columns.len()
     }
 
     /// The columns of this grid whose votes `acceptor` must copy before it sits in `next`.

@@ -26,7 +26,7 @@ impl Acceptor {
     }
 
     /// The one ballot for which it votes and answers, if it is a voter.
-    pub(super) fn voter_in(&self) -> Option<Ballot> {
+    pub fn voter_in(&self) -> Option<Ballot> {
         self.enrolment.filter(|_| self.standing == Standing::Voter).map(|it| it.ballot)
     }
 

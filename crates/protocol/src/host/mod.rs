@@ -24,7 +24,8 @@ use crate::unbatcher::{self, Duplicates, Unbatcher};
 use crate::wire::message::{Envelope, Found, Message, ToBatcher, ToLeader, ToProxy, ToReplica};
 use crate::wire::status::Status;
 use crate::{
-    ConnId, Context, Effect, Epoch, Member, Membership, NodeId, Note, Role, Tag, Time, timeouts,
+    Ballot, ConnId, Context, Effect, Epoch, Member, Membership, NodeId, Note, Role, Tag, Time,
+    timeouts,
 };
 
 /// A driver sets the clocks in [`cx`](Self::cx), reports a round of events, calls
@@ -240,6 +241,11 @@ impl<R: ReplicaRole> Host<R> {
     /// The job that an [`Effect::Replica`] stands for. Call this once for each, in order.
     pub fn take_job(&mut self) -> R::Job {
         self.replica.as_mut().and_then(|it| it.jobs.pop_front()).expect("each effect has a job")
+    }
+
+    /// The ballot for which its acceptor votes and answers reads, if it is a voter.
+    pub fn voter_in(&self) -> Option<Ballot> {
+        self.acceptor.as_ref()?.voter_in()
     }
 
     /// Whether this is a batcher that has nowhere to send its clients' requests, or an unbatcher

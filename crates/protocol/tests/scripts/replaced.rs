@@ -345,3 +345,34 @@ fn an_heir_that_misses_its_first_epoch_keeps_its_seat_only_if_nobody_has_taken_i
         assert_eq!(c.is_voter(heir), !is_replaced);
     }
 }
+
+/// Starts new processes for two acceptors, with the network split from the start. Each side has one
+/// of the old processes, the other's new one, and one more acceptor.
+fn assert_only_one_side_elects(shape: Shape, replaced: [&str; 2], sides: [&str; 2]) {
+    let mut c = after_one_write(shape);
+    let (one, other) = (format!("{},l1,p1,r1,b1", sides[0]), format!("{},{BYSTANDERS}", sides[1]));
+    c.lose(&format!("{one} > {other}"));
+    c.lose(&format!("{other} > {one}"));
+    replaced.into_iter().for_each(|name| c.start_beside(name, Disk::default()));
+    let before = c.count("l1", Note::ElectionsWon);
+    c.write("x");
+    c.run_ms(3000);
+    let won = [c.count("l1", Note::ElectionsWon) - before, c.count("l2", Note::ElectionsWon)];
+    assert!(won.contains(&0), "the two sides won {won:?} elections");
+
+    c.heal();
+    c.isolate("o");
+    c.run_ms(2000);
+    c.commit("y");
+}
+
+#[test]
+fn two_elections_do_not_both_win_with_half_of_an_old_row_and_half_of_a_new_one() {
+    assert_only_one_side_elects(GRID, ["a1", "a3"], ["a1,a2,o3", "o1,a3,a4"]);
+}
+
+#[test]
+fn two_elections_in_one_column_do_not_both_make_up_their_write_quorums_with_new_processes() {
+    let shape = Shape { rows: 4, write_quorum: 3, ..MAJORITY };
+    assert_only_one_side_elects(shape, ["a1", "a2"], ["a1,o2,a3", "o1,a2,a4"]);
+}
