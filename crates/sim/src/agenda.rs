@@ -28,6 +28,8 @@ pub enum Event {
     Reshard,
     /// The next step towards reviving a past grid.
     SteerTowardsRevival,
+    /// The old processes of replaced machines reach other nodes than before, or end.
+    OldProcessesStir,
     /// Time to look at how the nodes are doing.
     Inspect,
 }

@@ -16,6 +16,7 @@ use crate::agenda::{Agenda, Event, Packet};
 use crate::census::Traffic;
 use crate::connections::Connections;
 use crate::network::{Network, Topic};
+use crate::node::{node_at_old_address, old_address};
 use crate::oracle::{Oracle, Tree};
 use crate::scenario::Scenario;
 use crate::scripts::Backup;
@@ -51,6 +52,8 @@ pub struct Env {
     pub replaced_when_retired: BTreeSet<NodeId>,
     /// What those have answered when asked for their log, by asker and inquiry.
     answers_of_retired: BTreeMap<(NodeId, Ticket), LogAnswers>,
+    /// The nodes that have an old process beside the present one.
+    pub replaced: BTreeSet<NodeId>,
     pub counts: BTreeMap<&'static str, u64>,
     /// Of every byte sent, and when.
     pub fingerprint: u64,
@@ -78,6 +81,7 @@ impl Env {
             earlier: None,
             replaced_when_retired: BTreeSet::new(),
             answers_of_retired: BTreeMap::new(),
+            replaced: BTreeSet::new(),
             counts: BTreeMap::new(),
             fingerprint: 0,
             traffic: None,
@@ -139,14 +143,23 @@ impl Env {
         end.min(self.scenario.calm_at).max(self.now)
     }
 
-    pub fn send(&mut self, from: NodeId, to: NodeId, envelope: &Envelope) {
+    /// Sends from the process at `address` to every process of the node `to`.
+    pub fn send(&mut self, address: NodeId, to: NodeId, envelope: &Envelope) {
+        self.send_between(address, to, envelope);
+        if self.replaced.contains(&to) {
+            self.send_between(address, old_address(to), envelope);
+        }
+    }
+
+    fn send_between(&mut self, from: NodeId, to: NodeId, envelope: &Envelope) {
+        let sender = node_at_old_address(from).unwrap_or(from);
         let bytes = codec::encode(envelope);
         self.absorb(&bytes);
         self.traffic.iter_mut().for_each(|traffic| traffic.on_message(from, to, self.now));
         if is_delicate(&envelope.message) {
-            self.consider_ambush(from, 1.0);
+            self.consider_ambush(sender, 1.0);
         }
-        if stranding::intercept(from, to, &envelope.message, self) {
+        if stranding::intercept(sender, to, &envelope.message, self) {
             return self.trace(format_args!("{from} -x {to} {envelope:?}"));
         }
         let Some(leaves) = self.transmit(from, to, &envelope.message, bytes.len()) else { return };
@@ -156,10 +169,10 @@ impl Env {
             self.trace(format_args!("{from} -x {to} {envelope:?}"));
         }
         if let Some(at) = second {
-            self.agenda.add(at, Event::Arrival(to, Packet::Message(from, bytes.clone())));
+            self.agenda.add(at, Event::Arrival(to, Packet::Message(sender, bytes.clone())));
         }
         if let Some(at) = first {
-            self.agenda.add(at, Event::Arrival(to, Packet::Message(from, bytes)));
+            self.agenda.add(at, Event::Arrival(to, Packet::Message(sender, bytes)));
         }
     }
 

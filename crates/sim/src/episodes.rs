@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gridlog_protocol::log_format::MIN_SESSIONS;
-use gridlog_protocol::{Epoch, Role, Time};
+use gridlog_protocol::{Epoch, Grid, Role, Time};
 use gridlog_storage::Fs;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -16,7 +16,7 @@ use crate::faults::Fault;
 use crate::network::{Cut, CutEffect};
 use crate::node::{Ending, Node};
 use crate::oracle::{Violation, require};
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, enrol};
 use crate::scripts::ScriptKind;
 use crate::world::{Run, World};
 
@@ -129,6 +129,26 @@ pub fn simulate_revival(seed: u64) -> Result<Run, Violation> {
         ..Scenario::large(14, true)
     };
     World::new(Env::new(scenario, SmallRng::seed_from_u64(seed), false)).run_to_end()
+}
+
+/// Acceptors are replaced again and again while their old processes live on, with no other fault.
+/// The seed chooses among grids whose quorums meet in different ways.
+pub fn simulate_replacements(seed: u64, trace: bool) -> Result<Run, Violation> {
+    let (rows, columns, write_quorum) = [(3, 1, 2), (2, 2, 2), (3, 1, 3)][seed as usize % 3];
+    let mut scenario = Scenario {
+        faults: vec![(Fault::Replace, 1)],
+        fault_gap: PATIENCE * 2,
+        calm_at: Time::default() + WARM_UP * 2,
+        clients: FEW_CLIENTS,
+        think: PATIENCE,
+        read_share: 0.6,
+        ..Scenario::large(16, true)
+    };
+    let first = Arc::make_mut(&mut scenario.first);
+    (3..rows * columns).for_each(|_| _ = enrol(first, &[Role::Acceptor], None));
+    let acceptors: Vec<_> = first.with_role(Role::Acceptor).collect();
+    first.grid = Grid::new(acceptors.chunks(rows).map(Vec::from).collect(), write_quorum);
+    World::new(Env::new(scenario, SmallRng::seed_from_u64(seed), trace)).run_to_end()
 }
 
 fn freeze_a_copy(mut world: World, is_time: fn(&Node) -> bool) -> Result<Run, Violation> {

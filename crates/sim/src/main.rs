@@ -7,7 +7,7 @@ use std::{panic, thread};
 use clap::Parser;
 use gridlog_sim::{
     Campaign, Simulation, census, current_seed, run_seeds, simulate, simulate_collapse,
-    simulate_service, simulate_tree,
+    simulate_replacements, simulate_service, simulate_tree,
 };
 
 #[global_allocator]
@@ -31,6 +31,9 @@ struct Args {
     /// Give the machines finite capacity, and judge recovery, liveness, overload and fairness
     #[arg(long, conflicts_with = "tree")]
     service: bool,
+    /// Only replace acceptors whose old processes live on, again and again
+    #[arg(long, conflicts_with_all = ["tree", "service"])]
+    replacements: bool,
     /// With --service, fail only where more than half of the load is lost
     #[arg(long, requires = "service")]
     collapse: bool,
@@ -52,6 +55,7 @@ impl Args {
             (true, _) => (simulate_tree, "--tree "),
             (_, true) if self.collapse => (simulate_collapse, "--service --collapse "),
             (_, true) => (simulate_service, "--service "),
+            _ if self.replacements => (simulate_replacements, "--replacements "),
             _ => (simulate, ""),
         }
     }

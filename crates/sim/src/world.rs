@@ -15,7 +15,7 @@ use crate::driver::Actor;
 use crate::env::{Env, PATIENCE};
 use crate::faults::{Nemesis, Nodes};
 use crate::network::Weather;
-use crate::node::Node;
+use crate::node::{Node, node_at_old_address};
 use crate::oracle::{Verdict, Violation, require};
 use crate::scenario::Scenario;
 use crate::scripts::check_restore;
@@ -192,7 +192,11 @@ impl World {
         let World { env, nodes, actors, .. } = self;
         match event {
             Event::Arrival(id, packet) => {
-                return nodes.get_mut(&id).map_or(Ok(()), |node| node.on_packet(packet, env));
+                let machine = match node_at_old_address(id) {
+                    Some(id) => nodes.get_mut(&id).and_then(|node| node.old.as_deref_mut()),
+                    None => nodes.get_mut(&id),
+                };
+                return machine.map_or(Ok(()), |node| node.on_packet(packet, env));
             }
             Event::Task(id, run, task) => return node(nodes, id).on_task(run, task, env),
             Event::Start(id) => return node(nodes, id).start(env),
@@ -220,6 +224,7 @@ impl World {
             Event::Ambush(victim) => self.nemesis.strike(Some(victim), nodes, env),
             Event::Reshard => drop(self.nemesis.reshard(env)),
             Event::SteerTowardsRevival => self.nemesis.steer_towards_revival(nodes, env),
+            Event::OldProcessesStir => self.nemesis.stir_old_processes(nodes, env),
             Event::Inspect => return self.inspect(),
         }
         Ok(())

@@ -7,7 +7,7 @@ use gridlog_protocol::Epoch;
 use gridlog_sim::{
     Run, Violation, run_seeds, simulate, simulate_full_session_table, simulate_lapsed_sessions,
     simulate_overtaken_backup, simulate_overtaken_copy, simulate_overtaken_half_copy,
-    simulate_revival, simulate_runaway_changes, simulate_upkeep,
+    simulate_replacements, simulate_revival, simulate_runaway_changes, simulate_upkeep,
 };
 
 /// Replicas that disagree fail a seed before they could note it.
@@ -87,6 +87,14 @@ fn a_past_grid_is_revived_only_if_nobody_in_it_hears_from_the_present() {
     let (attempted, revived) =
         (runs_with("revivals_attempted"), runs_with("revivals_beyond_guarantees"));
     assert!(0 < revived && revived < attempted, "{revived} of {attempted} grids were revived");
+}
+
+#[test]
+fn old_processes_that_wake_beside_their_replacements_break_no_promise() {
+    let threads = thread::available_parallelism().map_or(1, usize::from);
+    let campaign = run_seeds(simulate_replacements, 0..90, threads, |_| {});
+    assert!(campaign.failed.is_empty(), "{campaign}");
+    assert!(campaign.reach["old_processes_split_off"].seeds > 60, "{campaign}");
 }
 
 #[test]

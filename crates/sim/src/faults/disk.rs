@@ -85,7 +85,7 @@ impl Nemesis {
         self.on_harmed(node, env);
     }
 
-    fn on_harmed(&mut self, node: &mut Node, env: &mut Env) {
+    pub(super) fn on_harmed(&mut self, node: &mut Node, env: &mut Env) {
         node.disk.is_harmed = true;
         self.budget.on_harm(node, &env.oracle.log);
         env.oracle.log.on_bad_disks(self.budget.with_bad_votes());

@@ -3,6 +3,7 @@
 mod budget;
 mod disk;
 mod operator;
+mod replacement;
 mod revival;
 mod sharding;
 
@@ -57,13 +58,18 @@ pub enum Fault {
     Vouch,
     /// An acceptor's disk is wiped, and then formatted as if it had never run.
     Reformat,
+    /// An acceptor starts on another machine, and its old process lives on.
+    Replace,
 }
 
 impl Fault {
     /// Whether it takes several of these together to break anything, so that they need more seeds.
     pub fn is_subtle(self) -> bool {
         use Fault::*;
-        matches!(self, Partition | Censor | Wipe | RollBack | Reformat | Reconfigure | Reshard)
+        matches!(
+            self,
+            Partition | Censor | Wipe | RollBack | Reformat | Replace | Reconfigure | Reshard
+        )
     }
 }
 
@@ -78,7 +84,7 @@ pub struct Nemesis {
 
 impl Nemesis {
     pub fn strike(&mut self, target: Option<NodeId>, nodes: &mut Nodes, env: &mut Env) {
-        nodes.values().for_each(|node| self.budget.review(node));
+        nodes.values().for_each(|node| self.budget.review(node, &env.oracle.log));
         let choice = env.scenario.faults.choose_weighted(&mut env.rng, |&(_, weight)| weight);
         let Ok(&(fault, _)) = choice else { return };
         let victim = target.unwrap_or_else(|| victim(fault, nodes, env));
@@ -99,6 +105,7 @@ impl Nemesis {
                 self.reconfigure(next, env)
             }
             Fault::Reformat => self.reformat(victim, nodes, env),
+            Fault::Replace => self.replace(victim, nodes, env),
             Fault::Reshard => self.reshard(env),
             Fault::ChangeSetting => self.change_setting(env),
             _ => nodes.get_mut(&victim).is_some_and(|node| self.strike_node(fault, node, env)),
@@ -181,7 +188,7 @@ impl Nemesis {
 /// Picks a role first, so that the few leaders get their share.
 fn victim(fault: Fault, nodes: &Nodes, env: &mut Env) -> NodeId {
     let roles = match fault {
-        Fault::Vouch | Fault::Reformat => &[Role::Acceptor][..],
+        Fault::Vouch | Fault::Reformat | Fault::Replace => &[Role::Acceptor][..],
         Fault::DiskFailure | Fault::FillDisk | Fault::Wipe | Fault::Damage | Fault::RollBack => {
             &[Role::Acceptor, Role::Acceptor, Role::Replica]
         }

@@ -49,7 +49,7 @@ impl Nemesis {
         if env.scenario.settings.trust_disks {
             return;
         }
-        nodes.values().for_each(|node| self.budget.review(node));
+        nodes.values().for_each(|node| self.budget.review(node, &env.oracle.log));
         let present = env.oracle.log.membership().clone();
         let has_left = |past: &Past| {
             past.membership.grid.acceptors().all(|node| present.grid.column_of(node).is_none())

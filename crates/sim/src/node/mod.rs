@@ -4,6 +4,7 @@ mod busy;
 mod disks;
 mod hearing;
 mod process;
+mod replaced;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use rand::Rng;
 
 use self::disks::VOTE_LOG;
 use self::process::{Exit, Process};
+pub use self::replaced::{node_at_old_address, old_address};
 use crate::agenda::{Event, Packet, RunNumber};
 use crate::env::{Env, PATIENCE};
 use crate::oracle::{AcceptorAudit, Verdict, require};
@@ -48,6 +50,8 @@ pub struct Node {
     pub is_retired: bool,
     /// What it is configured with, and falls back on when its disk is empty.
     pub configured: Arc<Membership>,
+    /// The machine that this one has replaced, for as long as its process may live.
+    pub old: Option<Box<Node>>,
     process: Option<Process>,
     last_ending: Ending,
 }
@@ -85,6 +89,7 @@ impl Node {
             doom: None,
             is_retired: false,
             configured,
+            old: None,
             process: None,
             last_ending: Ending::Killed,
         }
@@ -184,6 +189,9 @@ impl Node {
     }
 
     pub fn on_task(&mut self, run: RunNumber, task: Task, env: &mut Env) -> Verdict {
+        if let Some(old) = self.old.as_mut().filter(|old| old.run == run) {
+            return old.on_task(run, task, env);
+        }
         let Some(process) = self.process.as_mut().filter(|_| run == self.run) else {
             return Ok(());
         };

@@ -58,6 +58,8 @@ pub enum Input {
 
 pub struct Process {
     pub host: Host,
+    /// Where it sits in the network: at its node's ID, until its machine is replaced.
+    pub address: NodeId,
     pub paused_until: Time,
     pub wall_offset_ms: u64,
     run: RunNumber,
@@ -99,6 +101,7 @@ impl Process {
         };
         let mut process = Process {
             host: Host::new(cx, recovered).with_gate(gate),
+            address: me,
             paused_until: env.now,
             wall_offset_ms: 1 << 40,
             run,
@@ -243,6 +246,7 @@ impl Process {
     }
 
     pub(super) fn flush(&mut self, disk: &mut Disk, env: &mut Env) -> Result<(), Exit> {
+        disk.audit.on_voter_in(self.host.voter_in(), &mut env.oracle.log)?;
         let mut effects = std::mem::take(&mut self.host.cx.effects);
         for effect in effects.drain(..) {
             self.carry_out(effect, disk, env)?;
@@ -262,16 +266,17 @@ impl Process {
             self.flush(disk, env)?;
             disk.audit.on_synced(ticket, &mut env.oracle.log)?;
         }
-        Ok(self.take_in(input, env)?)
+        Ok(self.take_in(input, disk, env)?)
     }
 
-    fn take_in(&mut self, input: Input, env: &mut Env) -> Result<(), Violation> {
+    fn take_in(&mut self, input: Input, disk: &mut Disk, env: &mut Env) -> Result<(), Violation> {
         let me = self.me();
         match input {
             Input::Packet(Packet::Message(from, bytes)) => {
                 let envelope: Envelope =
                     codec::decode(&bytes).expect("what was encoded can be decoded");
                 env.trace(format_args!("{from} -> {me} {envelope:?}"));
+                disk.audit.on_received(&envelope.message);
                 self.hearing.on_message(&envelope, &self.host.cx);
                 // A deposed leader may hold a wrong belief for long before anyone asks for it.
                 let is_overtaken =
@@ -363,7 +368,7 @@ impl Process {
                 let oracle = env.oracle_of(envelope.log);
                 oracle.log.on_envelope(to, &envelope)?;
                 oracle.payloads.on_send(self.me(), to, &envelope.message, &oracle.log)?;
-                env.send(self.me(), to, &envelope);
+                env.send(self.address, to, &envelope);
             }
             Effect::Answer(conn, payload) => self.answer(conn, &payload, env),
             Effect::Disk(job) => {

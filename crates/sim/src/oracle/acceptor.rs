@@ -1,12 +1,14 @@
 //! Holds what one acceptor says against what is on its disk.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use gridlog_protocol::disk::{Record, Recovered};
 use gridlog_protocol::disk_history::DiskHistory;
-use gridlog_protocol::wire::message::{Envelope, Message, ToBatcher, ToLeader, ToProxy, ToReplica};
+use gridlog_protocol::wire::message::{
+    Envelope, Found, Message, ToBatcher, ToLeader, ToProxy, ToReplica,
+};
 use gridlog_protocol::wire::vote::Vote;
-use gridlog_protocol::{Ballot, Epoch, NodeId, Slot, Ticket};
+use gridlog_protocol::{Ballot, NodeId, Role, Slot, Ticket};
 
 use super::{Log, Promiser, Verdict, require};
 
@@ -14,8 +16,12 @@ pub struct AcceptorAudit {
     node: NodeId,
     synced: Disk,
     unsynced: VecDeque<(Ticket, Record)>,
-    /// The last epoch in which this run was seen to act as a voter.
-    voter_in: Option<Epoch>,
+    /// The last ballot in which this run was seen to act as a voter.
+    voter_in: Option<Ballot>,
+    /// The votes that peers have sent this run to copy.
+    copies: BTreeSet<(Slot, Ballot)>,
+    /// Those of them that are synced, and do not count as this acceptor's own yet.
+    uncounted: Vec<(Slot, Ballot)>,
     /// By this run.
     highest_vote_sent: Slot,
     /// Whether any run has started from an old disk.
@@ -39,11 +45,13 @@ impl Disk {
 
 impl AcceptorAudit {
     pub fn new(node: NodeId) -> AcceptorAudit {
-        let (synced, unsynced, highest_vote_sent) = Default::default();
+        let (synced, unsynced, copies, uncounted, highest_vote_sent) = Default::default();
         AcceptorAudit {
             node,
             synced,
             unsynced,
+            copies,
+            uncounted,
             highest_vote_sent,
             voter_in: None,
             was_rolled_back: false,
@@ -75,7 +83,9 @@ impl AcceptorAudit {
                 Record::Promise(ballot) => promised = promised.max(*ballot),
                 Record::Vote(Vote { slot, ballot, .. }) if *ballot >= promised => {
                     promised = *ballot;
-                    if now.whole && now.votes.get(slot) == Some(ballot) {
+                    let counts =
+                        log.has_one_process(node) || !self.copies.contains(&(*slot, *ballot));
+                    if counts && now.whole && now.votes.get(slot) == Some(ballot) {
                         log.on_voted(node, *slot, *ballot)?;
                     }
                 }
@@ -110,6 +120,11 @@ impl AcceptorAudit {
                     // One below the promise is a copy of another's vote, and chooses nothing.
                     if vote.ballot >= disk.promised {
                         disk.promised = vote.ballot;
+                        let key = (vote.slot, vote.ballot);
+                        if !log.has_one_process(self.node) && self.copies.contains(&key) {
+                            self.uncounted.push(key);
+                            continue;
+                        }
                         log.on_voted(self.node, vote.slot, vote.ballot)?;
                     }
                 }
@@ -121,6 +136,33 @@ impl AcceptorAudit {
             }
         }
         Ok(())
+    }
+
+    pub fn on_received(&mut self, message: &Message) {
+        if let Message::Found(Role::Acceptor, Found::Votes { votes, .. }) = message {
+            self.copies.extend(votes.iter().map(|vote| (vote.slot, vote.ballot)));
+        }
+    }
+
+    /// Of two processes, only the one that votes in a ballot can help to choose in it. So its copies
+    /// count from then on, for it would acknowledge them without another write.
+    pub fn on_voter_in(&mut self, ballot: Option<Ballot>, log: &mut Log) -> Verdict {
+        let mut own = self.uncounted.extract_if(.., |&mut (_, voted)| Some(voted) == ballot);
+        own.try_for_each(|(slot, voted)| log.on_voted(self.node, slot, voted))
+    }
+
+    /// Another process now has this acceptor's ID. What that one learns, this disk misses, as an old one does.
+    pub fn on_replaced(&mut self) {
+        self.was_rolled_back = true;
+    }
+
+    /// Counts what it has yet to sync.
+    pub fn promised(&self) -> Ballot {
+        let unsynced = self.unsynced.iter().filter_map(|(_, record)| match record {
+            Record::Promise(ballot) | Record::Vote(Vote { ballot, .. }) => Some(*ballot),
+            _ => None,
+        });
+        unsynced.fold(self.synced.promised, Ballot::max)
     }
 
     /// Whether this disk durably records that `peer` has been in an election.
@@ -140,7 +182,7 @@ impl AcceptorAudit {
         Promiser { holds_the_change, is_whole, was_rolled_back, had_heard }
     }
 
-    pub fn on_send(&mut self, Envelope { epoch, message, .. }: &Envelope, log: &Log) -> Verdict {
+    pub fn on_send(&mut self, Envelope { message, .. }: &Envelope, log: &Log) -> Verdict {
         let node = self.node;
         match *message {
             Message::Leader(ToLeader::Promise { ballot, .. }) => {
@@ -157,8 +199,8 @@ impl AcceptorAudit {
             Message::Replica(ToReplica::Voted { ref votes, .. }) => {
                 votes.iter().try_for_each(|vote| self.on_vote_sent(vote.slot, vote.ballot(), log))
             }
-            Message::Batcher(ToBatcher::Watermark { slot, .. }) => {
-                let backed = log.backed_by(node, *epoch).next_back().unwrap_or_default();
+            Message::Batcher(ToBatcher::Watermark { ballot, slot, .. }) => {
+                let backed = log.owed_by(node, ballot).next_back().unwrap_or_default();
                 let voted = self.highest_vote_sent;
                 require!(
                     Linearizability,
@@ -166,7 +208,7 @@ impl AcceptorAudit {
                     "node {node} voted in {voted}, and then gave watermark {slot}"
                 );
                 require!(CatchUp, slot >= backed, "node {node} gave watermark {slot} < {backed}");
-                self.on_acting_as_voter(*epoch, log)
+                self.on_acting_as_voter(ballot, log)
             }
             _ => Ok(()),
         }
@@ -177,17 +219,17 @@ impl AcceptorAudit {
         let is_synced = self.synced.covers(slot, ballot) && self.synced.promised >= ballot;
         require!(Durability, is_synced, "node {node} voted in slot {slot} before its sync");
         self.highest_vote_sent = self.highest_vote_sent.max(slot);
-        self.on_acting_as_voter(ballot.epoch, log)
+        self.on_acting_as_voter(ballot, log)
     }
 
     /// Whatever its earlier runs helped to choose, it must hold again.
-    fn on_acting_as_voter(&mut self, epoch: Epoch, log: &Log) -> Verdict {
-        if self.voter_in.replace(epoch) == Some(epoch) {
+    fn on_acting_as_voter(&mut self, ballot: Ballot, log: &Log) -> Verdict {
+        if self.voter_in.replace(ballot) == Some(ballot) {
             return Ok(());
         }
-        let (node, any_ballot) = (self.node, Ballot { epoch, ..Ballot::default() });
+        let (node, any_ballot) = (self.node, Ballot::opening(ballot.epoch));
         require!(CatchUp, self.synced.whole, "node {node} votes with a disk that is not whole");
-        let lacking = log.backed_by(node, epoch).find(|&it| !self.synced.covers(it, any_ballot));
+        let lacking = log.owed_by(node, ballot).find(|&it| !self.synced.covers(it, any_ballot));
         require!(CatchUp, lacking.is_none(), "node {node} votes, but has lost {lacking:?}");
         Ok(())
     }

@@ -24,8 +24,12 @@ pub struct Log {
     decided: Vec<(Epoch, Value)>,
     /// How many positions those slots take.
     pub positions: u64,
-    /// The slots that each acceptor's votes helped to choose.
-    backed: BTreeMap<(NodeId, Epoch), BTreeSet<Slot>>,
+    /// The slots that each acceptor's votes helped to choose, and the first ballot in which they did.
+    backed: BTreeMap<(NodeId, Epoch), BTreeMap<Slot, Ballot>>,
+    /// The acceptors that have ever had two processes at once.
+    doubled: BTreeSet<NodeId>,
+    /// The ballots in which anything has been proposed.
+    won: BTreeSet<Ballot>,
     /// For each epoch whose grid is no longer needed, the acceptors that have had bad disks since.
     bad_since_retired: BTreeMap<Epoch, BTreeSet<NodeId>>,
     state_hashes: BTreeMap<(ShardId, Slot), StateHash>,
@@ -50,6 +54,8 @@ impl Log {
             decided: vec![inherited; restored_at.0 as usize],
             positions: 0,
             backed: BTreeMap::new(),
+            doubled: BTreeSet::new(),
+            won: BTreeSet::new(),
             bad_since_retired: BTreeMap::new(),
             state_hashes: BTreeMap::new(),
             ballot: Ballot::default(),
@@ -107,7 +113,7 @@ impl Log {
             };
             for &node in past.grid.columns.iter().filter(is_beyond_tolerance).flatten() {
                 let backed = self.backed.entry((node, past.epoch)).or_default();
-                backed.retain(|&slot| Some(slot) == change);
+                backed.retain(|&slot, _| Some(slot) == change);
             }
         }
     }
@@ -124,16 +130,37 @@ impl Log {
         Position(batches.map(|batch| u64::from(batch.width)).sum())
     }
 
-    pub fn backed_by(
+    fn backed_by(&self, acceptor: NodeId, epoch: Epoch) -> impl Iterator<Item = Slot> {
+        self.backed.get(&(acceptor, epoch)).into_iter().flatten().map(|(&slot, _)| slot)
+    }
+
+    pub fn on_second_process(&mut self, acceptor: NodeId) {
+        self.doubled.insert(acceptor);
+    }
+
+    /// Whether the acceptor has never had two processes at once.
+    pub fn has_one_process(&self, acceptor: NodeId) -> bool {
+        !self.doubled.contains(&acceptor)
+    }
+
+    /// The slots that a process must hold if it speaks for this acceptor in `ballot`: all that the
+    /// acceptor has helped to choose. One of two processes cannot know what the other did in a later
+    /// ballot, nor in any while its own has not won. Its word must then complete no quorum.
+    pub fn owed_by(
         &self,
         acceptor: NodeId,
-        epoch: Epoch,
+        ballot: Ballot,
     ) -> impl DoubleEndedIterator<Item = Slot> {
-        self.backed.get(&(acceptor, epoch)).into_iter().flatten().copied()
+        let (is_alone, has_won) = (self.has_one_process(acceptor), self.won.contains(&ballot));
+        let backed = self.backed.get(&(acceptor, ballot.epoch)).into_iter().flatten();
+        backed
+            .filter(move |&(_, &first)| is_alone || has_won && first <= ballot)
+            .map(|(&slot, _)| slot)
     }
 
     /// A vote is on its way to some disk.
     pub fn on_proposed(&mut self, Vote { slot, ballot, value }: &Vote) -> Verdict {
+        self.won.insert(*ballot);
         let fresh = || Proposal { value: value.clone(), voters: Vec::new() };
         let known = self.proposals.entry((*slot, *ballot)).or_insert_with(fresh);
         require!(
@@ -157,7 +184,7 @@ impl Log {
             return Ok(());
         }
         for &node in quorum {
-            self.backed.entry((node, ballot.epoch)).or_default().insert(slot);
+            self.backed.entry((node, ballot.epoch)).or_default().entry(slot).or_insert(ballot);
         }
         self.ballot = self.ballot.max(ballot);
         let earlier = self.chosen.entry((slot, ballot.epoch)).or_insert_with(|| value.clone());

@@ -49,7 +49,7 @@ fn damage_a_replica_and_restart_it_later(seed: u64) -> bool {
     loop {
         assert!(!world.env.is_calm(), "seed {seed}: the disk never counted as good again");
         world.run_until(world.env.now + STEP).unwrap();
-        budget.review(&world.nodes[&damaged]);
+        budget.review(&world.nodes[&damaged], &world.env.oracle.log);
         let holds = durable(&world, damaged).unwrap_or_default();
         was_between |= (end_at_damage..reported).contains(&holds);
         if budget.allows_harm(peer, &world.env.oracle.log) {

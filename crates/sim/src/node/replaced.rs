@@ -1,0 +1,69 @@
+//! A machine that has been replaced, and whose process lives on beside the new one.
+//!
+//! The old process keeps its node's ID, and gets a place of its own in the network. Whatever is sent
+//! to the node goes to both places, so cuts alone decide who talks to which process.
+
+use gridlog_protocol::{Ballot, NodeId};
+use gridlog_storage::MemFs;
+
+use super::{Disk, Ending, Node};
+use crate::agenda::Event;
+use crate::env::{Env, PATIENCE};
+use crate::oracle::AcceptorAudit;
+
+/// Far above any node's ID, and far below any client's place.
+const OLD_ADDRESSES: u32 = 1 << 30;
+
+/// Where a node's old process sits in the network.
+pub fn old_address(node: NodeId) -> NodeId {
+    NodeId(node.0 + OLD_ADDRESSES)
+}
+
+/// The node whose old process sits at this address, if any does.
+pub fn node_at_old_address(address: NodeId) -> Option<NodeId> {
+    address.0.checked_sub(OLD_ADDRESSES).map(NodeId)
+}
+
+impl Node {
+    /// Moves the node to a new machine, on an empty disk or on a copy of its own. Nothing stops the
+    /// process on the old machine.
+    pub fn replace(&mut self, copies_disk: bool, env: &mut Env) {
+        let (fs, mut membership) = (MemFs::new(), self.configured.clone());
+        if copies_disk {
+            fs.restore(self.disk.fs.snapshot());
+            membership = self.disk.membership.clone();
+        }
+        let audit = AcceptorAudit::new(self.id);
+        let disk = Disk { fs, membership, is_harmed: true, is_old: copies_disk, audit };
+        let mut old = Node {
+            disk: std::mem::replace(&mut self.disk, disk),
+            doom: self.doom.take(),
+            process: self.process.take(),
+            log_ends: Default::default(),
+            configured: self.configured.clone(),
+            old: None,
+            ..*self
+        };
+        old.process.iter_mut().for_each(|process| process.address = old_address(self.id));
+        old.disk.audit.on_replaced();
+        self.old = Some(Box::new(old));
+        env.replaced.insert(self.id);
+        env.oracle.log.on_second_process(self.id);
+        let start = env.soon(PATIENCE);
+        env.agenda.add(start, Event::Start(self.id));
+    }
+
+    /// The highest ballot that has reached this machine's disk, or is on its way there.
+    pub fn promised(&self) -> Ballot {
+        self.disk.audit.promised()
+    }
+
+    /// Ends the old process for good, and returns its machine.
+    pub fn end_old_process(&mut self, env: &mut Env) -> Option<Box<Node>> {
+        let mut old = self.old.take()?;
+        old.process.take().into_iter().for_each(|process| process.end(Ending::PowerCut, env));
+        env.replaced.remove(&self.id);
+        self.log_ends.insert(old.run, env.oracle.log.end());
+        Some(old)
+    }
+}
