@@ -45,6 +45,25 @@ impl RecordIndex {
         RecordIndex { buffers, records }
     }
 
+    /// Leaves out each record that begins before an earlier one of its batch has ended. Positions
+    /// become IDs, so two commands must never share one. Only a forged batch has such a record.
+    ///
+    /// A lane could not decide this, since it sees only its own records and replicas differ in lanes.
+    fn skip_overlaps(&mut self, batch_of_buffer: &[usize]) {
+        // A batch, and the first of its offsets that is free.
+        let mut free = (0, 0);
+        self.records.retain(|(buffer, location)| {
+            let (batch, bytes) =
+                (batch_of_buffer[*buffer as usize], &self.buffers[*buffer as usize].1);
+            let Some(offsets) = location.entry_in(bytes).offsets() else { return false };
+            let is_free = (batch, offsets.start) >= free;
+            if is_free {
+                free = (batch, offsets.end);
+            }
+            is_free
+        });
+    }
+
     /// The commands or queries whose partition is wanted, and all addressed records, in order.
     pub(crate) fn select(&self, is_wanted: impl Fn(PartitionId) -> bool) -> Vec<RecordId> {
         let (mut selected, mut count) = (vec![RecordId::default(); self.records.len()], 0);
@@ -100,12 +119,15 @@ pub struct SlotIndex {
 
 impl SlotIndex {
     pub fn new<S: StateMachine>(slots: &[(Slot, Value)], shard: ShardId) -> SlotIndex {
-        let mut buffers = Vec::new();
-        for (slot, value) in slots {
-            let ours = value.batches().iter().flat_map(|batch| batch.records_for(shard));
-            buffers.extend(ours.map(|records| (*slot, records.commands.clone())));
+        let (mut buffers, mut batch_of_buffer) = (Vec::new(), Vec::new());
+        let batches = slots.iter().flat_map(|(slot, it)| it.batches().iter().map(|it| (*slot, it)));
+        for (number, (slot, batch)) in batches.enumerate() {
+            buffers
+                .extend(batch.records_for(shard).map(|records| (slot, records.commands.clone())));
+            batch_of_buffer.resize(buffers.len(), number);
         }
-        let records = RecordIndex::new(buffers);
+        let mut records = RecordIndex::new(buffers);
+        records.skip_overlaps(&batch_of_buffer);
         let mut bulk = vec![Vec::new(); records.buffer_count()];
         for id in (0..records.records.len() as u32).map(RecordId) {
             if let (_, Entry::Command(record)) = records.get(id)

@@ -6,9 +6,10 @@ use gridlog_execution::{GlobalState, Lane, Output, lane_of};
 use gridlog_kv::Store;
 use gridlog_protocol::memory::{MemoryReport, Restriction};
 use gridlog_protocol::wire::frontend::Refusal;
-use gridlog_protocol::wire::value::{Body, Broadcast, Value};
+use gridlog_protocol::wire::value::{Batch, Body, Broadcast, Value};
 use gridlog_protocol::{
-    ClientId, Epoch, Growth, LogId, Membership, NodeId, PartitionId, Position, ShardId, Slot, codec,
+    ClientId, Epoch, Growth, LogId, Membership, NodeId, PartitionId, Position, Route, ShardId,
+    Slot, codec,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -30,6 +31,27 @@ fn broadcast_records_take_their_positions_before_the_shards_records() {
     let sessions = [1, 2].map(|position| ClientId::opened_at(Position(position), log));
     assert_eq!([client, cluster.opened(opening)], sessions);
     assert_eq!(tags.map(|tag| cluster.seen(tag).at.unwrap().position.0), [3, 4, 5]);
+}
+
+#[test]
+fn of_records_that_claim_the_same_position_only_the_first_runs() {
+    for lanes in [1, 3] {
+        let mut cluster = Cluster::<Probe>::new(1, lanes);
+        let client = cluster.open();
+        let mut slice = |routes: &[(u64, Route)]| {
+            routes
+                .iter()
+                .for_each(|(seq, it)| _ = cluster.add(&Write::new(client, *seq, it.clone())));
+            cluster.batch.seal(replica_of).by_shard.remove(0)
+        };
+        let (mut first, again) = (slice(&[(1, one(1))]), slice(&[(2, two(2, 3))]));
+        first.commands = [first.commands, again.commands].concat().into();
+        let by_shard = vec![first, slice(&[(3, one(4)), (4, one(5))])];
+        let forged = Batch { width: 2, by_shard, ..Batch::default() };
+        cluster.apply(Value { stamp: stamp(1, Some(0)), body: Body::Batches(vec![forged]) });
+        cluster.settle();
+        assert_eq!([1, 2, 3, 4, 5].map(|partition| cluster.runs(partition)), [1, 0, 0, 0, 1]);
+    }
 }
 
 #[test]

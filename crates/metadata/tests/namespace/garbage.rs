@@ -210,3 +210,49 @@ fn forged_votes_cannot_break_a_partition() {
         }
     }
 }
+
+/// Runs `op` as a transaction of its home alone, whose vote comes from `voter`.
+fn commit_alone(service: &mut Service, voter: &mut Service, op: Op<'_>) -> Reply {
+    let (home, command, at) = (partition_of("/v"), &codec::encode(&op), service.at);
+    let (participants, actions, mut reply) = (&[home], &mut Actions::default(), Vec::new());
+    let start = Transaction::begin(at.position, command, participants);
+    let Voting::Cast(bytes) = voter.partition(home).vote(at, &start, actions) else {
+        panic!("there is no vote on {op:?}")
+    };
+    let votes = &[Vote { voter: home, position: at.position, bytes: bytes.into() }];
+    service.partition(home).commit(at, &Transaction { votes, ..start }, &mut reply, actions);
+    codec::decode(&reply).unwrap()
+}
+
+const fn split(path: &str) -> Op<'_> {
+    Op::Split { path, most_split_directories: 9 }
+}
+
+#[test]
+fn a_forged_vote_for_a_directory_that_is_not_there_is_refused() {
+    let (mut service, mut forger) = (Service::with(&["/v/"]), Service::with(&["/v/", "/v/d/"]));
+    for it in [&mut service, &mut forger] {
+        let mut own = it.clone();
+        assert!(matches!(commit_alone(it, &mut own, split("/v")), Reply::Ok(_)));
+    }
+    let before = service.digest();
+    for op in [Op::QuotaSet { path: "/v/d", names: Some(5), bytes: None }, split("/v/d")] {
+        assert_eq!(commit_alone(&mut service, &mut forger, op), Reply::Err(Error::Invalid));
+    }
+    assert_eq!(service.digest(), before);
+}
+
+#[test]
+fn of_two_directories_that_were_given_one_id_only_one_can_be_split() {
+    let mut service = Service::with(&["/v/"]);
+    let at = service.at;
+    for path in ["/v/one", "/v/two"] {
+        service.at = at;
+        service.run(mkdir(path)).unwrap();
+    }
+    let replies = ["/v", "/v/one", "/v/two"].map(|path| {
+        let mut own = service.clone();
+        commit_alone(&mut service, &mut own, split(path))
+    });
+    assert!(matches!(replies, [Reply::Ok(_), Reply::Ok(_), Reply::Err(Error::Invalid)]));
+}

@@ -84,10 +84,11 @@ impl Namespace {
     pub(super) fn apply_limits(
         &mut self,
         &LimitsEffect { path, limits, ref scope }: &LimitsEffect<'_>,
-    ) {
+    ) -> Result<(), Error> {
         let split = self.layout.find(path).map(|split| (split.row.id, split.row.ledger));
         match (scope, split) {
             (Scope::Owner(owner), _) if *owner == self.partition => {
+                self.check_has_directory(path)?;
                 self.store.set_limits(self.known_directory(path), limits);
             }
             (Scope::Home, Some((id, Some(ledger)))) => {
@@ -99,5 +100,6 @@ impl Namespace {
             }
             _ => {}
         }
+        Ok(())
     }
 }

@@ -301,8 +301,8 @@ impl Namespace {
             Effect::None => {}
             Effect::Entry(effect) => self.apply_entry(&effect, actions)?,
             Effect::Rename(effect) => self.apply_rename(&effect, actions)?,
-            Effect::Limits(effect) => self.apply_limits(&effect),
-            Effect::Split(effect) => self.apply_split(&effect),
+            Effect::Limits(effect) => self.apply_limits(&effect)?,
+            Effect::Split(effect) => self.apply_split(&effect)?,
             Effect::Merge(effect) => self.apply_merge(&effect, actions),
             Effect::Transfer(effect) => self.apply_transfer(&effect),
         }

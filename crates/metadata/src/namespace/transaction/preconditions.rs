@@ -2,7 +2,8 @@
 //!
 //! Genuine votes always pass, since the locks keep their facts true. Only replicas can log a vote, so
 //! this is a second line of defence: a panic at a commit point would stop every replica of the
-//! shard, at every restart. It covers writes to entries, and renames of what is not split.
+//! shard, at every restart. It covers writes to entries, limits, splits, and renames of what is not
+//! split.
 
 use super::rename::RenameEffect;
 use crate::api::{Error, Kind};
@@ -34,6 +35,29 @@ impl Namespace {
 
     pub(super) fn check_can_remove(&self, split: &SplitDirectory) -> Result<(), Error> {
         require(self.store.directory(self.directory_of(split.row.id)).entries.is_empty())
+    }
+
+    /// Checks that there is a directory at `path`, and returns its ID.
+    pub(super) fn check_has_directory(&self, path: Path<'_>) -> Result<EntryId, Error> {
+        let directory = self.store.resolve(path).map_err(|_| Error::Invalid)?;
+        Ok(self.store.directory(directory).id())
+    }
+
+    /// Checks that the directory at `path` can become the split directory `id` here. Its owner has
+    /// its entry, and the home partition gets a placeholder.
+    pub(super) fn check_can_split(
+        &self,
+        path: Path<'_>,
+        id: EntryId,
+        is_owner: bool,
+    ) -> Result<(), Error> {
+        let parent = self.check_has_directory(path.parent())?;
+        require(path.depth() == 1 || self.layout.get(parent).is_some())?;
+        require(self.layout.get(id).is_none())?;
+        match is_owner {
+            true => require(self.check_has_directory(path)? == id),
+            false => require(self.known_place(path).occupant.is_none()),
+        }
     }
 
     /// Checks that the source is as the votes say.

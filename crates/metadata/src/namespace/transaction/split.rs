@@ -79,19 +79,22 @@ impl Namespace {
     pub(super) fn apply_split(
         &mut self,
         &SplitEffect { path, id, owner, limits, used }: &SplitEffect<'_>,
-    ) {
+    ) -> Result<(), Error> {
         let (ranges, share) = (Ranges::whole(Some(owner)), first_share(limits, used));
         let is_home = self.partition == partition_of(path.as_str());
         let ledger = is_home.then_some(Ledger { limits, granted: share.max(used) });
         if self.partition == owner {
+            self.check_can_split(path, id, true)?;
             let parent = self.store.directory(self.known_directory(path.parent())).id();
             self.store.set_limits(self.known_directory(path), share);
             self.layout.insert(Row { id, parent, name: path.name().into(), ranges, ledger });
         } else if is_home {
+            self.check_can_split(path, id, false)?;
             self.add_placeholder(self.known_directory(path.parent()), path.name(), id);
             self.layout.set_ranges(id, ranges);
             self.layout.set_ledger(id, ledger);
         }
+        Ok(())
     }
 
     pub(super) fn apply_merge(&mut self, merge: &MergeEffect<'_>, actions: &mut Actions) {
