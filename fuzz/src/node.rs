@@ -14,6 +14,7 @@ use gridlog_replica::{Host, Inline, Setup, Tuning};
 use gridlog_storage::{MemFs, VoteLog, VoteLogOptions};
 
 pub const ME: NodeId = NodeId(1);
+pub const SIDECAR: NodeId = NodeId(2);
 pub const CONN: ConnId = ConnId(1);
 
 pub struct Node {
@@ -51,8 +52,11 @@ pub fn membership() -> Arc<Membership> {
 }
 
 pub fn executor(disk: &MemFs) -> Inline<Namespace, MemFs> {
-    let setup =
-        Setup { me: ME, shard: ShardId(0), first: membership(), lanes: 2, tuning: Tuning::tiny() };
+    executor_in(membership(), disk)
+}
+
+fn executor_in(first: Arc<Membership>, disk: &MemFs) -> Inline<Namespace, MemFs> {
+    let setup = Setup { me: ME, shard: ShardId(0), first, lanes: 2, tuning: Tuning::tiny() };
     Inline::new(disk.clone(), setup)
 }
 
@@ -76,13 +80,27 @@ impl Node {
         Node::start_with(segments_of(64 << 10))
     }
 
+    /// The same in a cluster that also has a [`SIDECAR`], for which the caller speaks.
+    pub fn start_with_sidecar() -> (Node, ClientId) {
+        let mut first = Membership::clone(&membership());
+        let (name, address, http) = ("sidecar".into(), "sidecar:1".into(), "sidecar:2".into());
+        let (zone, roles) = (String::new(), Role::OF_SIDECAR.into());
+        first.nodes.insert(SIDECAR, Member { name, address, http, zone, roles, shard: None });
+        first.next_id = NodeId(SIDECAR.0 + 1);
+        Node::start_in(first.into(), segments_of(64 << 10))
+    }
+
     pub fn start_with(options: VoteLogOptions) -> (Node, ClientId) {
+        Node::start_in(membership(), options)
+    }
+
+    fn start_in(first: Arc<Membership>, options: VoteLogOptions) -> (Node, ClientId) {
         let (vote_disk, replica_disk) = (MemFs::new(), MemFs::new());
         VoteLog::format(&vote_disk, options.clone()).unwrap();
         let (votes, recovered) = VoteLog::open(&vote_disk, options, 1).unwrap();
         let host =
-            Host::new(Context::new(ME, membership(), Settings::default(), 1), Some(recovered));
-        let executor = executor(&replica_disk);
+            Host::new(Context::new(ME, first.clone(), Settings::default(), 1), Some(recovered));
+        let executor = executor_in(first, &replica_disk);
         let mut node = Node { host, vote_disk, replica_disk, answers: Vec::new(), votes, executor };
         node.run(3, Duration::from_millis(100));
         node.host.on_client_open(CONN, Credentials::UNAUTHENTICATED);

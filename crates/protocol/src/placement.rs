@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::{PartitionId, ShardId};
 
@@ -69,6 +70,15 @@ impl Placement {
         let holder = self.shard_of(partition);
         let target = self.target.as_ref().map(|target| target.shard_of(partition));
         std::iter::once(holder).chain(target.filter(|&shard| shard != holder))
+    }
+
+    /// How many shards hold or follow any of `partitions`.
+    pub fn count_shards_seeing(&self, partitions: &[PartitionId]) -> usize {
+        let seeing = partitions.iter().flat_map(|&it| self.shards_seeing(it));
+        let mut shards: SmallVec<[ShardId; 8]> = seeing.collect();
+        shards.sort_unstable();
+        shards.dedup();
+        shards.len()
     }
 
     /// All that `shard` holds or follows.

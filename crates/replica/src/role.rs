@@ -376,6 +376,7 @@ impl Replica {
             }
             State::Loading | State::Damaged(_) | State::Overtaken => {}
         }
+        self.learner.want(self.reads.last_watermark());
         match self.is_loading() || is_helped(self) {
             true => self.learner.expire(cx),
             false => self.learner.poll(cx),

@@ -10,6 +10,7 @@ mod manifest;
 mod messages;
 mod requests;
 mod responses;
+mod sidecar;
 mod transactions;
 mod vote_log;
 mod workload;
@@ -70,6 +71,7 @@ targets! {
     messages: seeds::messages,
     requests: seeds::requests,
     responses: seeds::responses,
+    sidecar: sidecar::seeds,
     transactions: transactions::seeds,
     vote_log: seeds::any_bytes,
     workload: seeds::workloads,

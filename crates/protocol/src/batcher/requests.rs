@@ -10,8 +10,9 @@ use super::admission::{Bill, Held, Resource, Way};
 use super::over_budget::gives_up_results;
 use crate::timeouts::{log_outage, shedding_period};
 use crate::wire::addressed::Addressed;
-use crate::wire::feed;
-use crate::wire::frontend::{MAX_COMMAND_BYTES, Refusal, Request, Response};
+use crate::wire::frontend::{
+    MAX_COMMAND_BYTES, Refusal, Request, Response, is_valid_logged_read, is_valid_write,
+};
 use crate::wire::value::{Command, Query};
 use crate::{
     ConnId, Context, Effect, Note, PartitionId, Principal, Route, ShardId, Time, codec, price,
@@ -132,13 +133,11 @@ impl Batcher {
                 Bill { line: Some(partition), way: Way::Read, charges }
             }
             Request::ReadMany { ref partitions, query, .. } => {
-                check(query.len() <= MAX_COMMAND_BYTES && partitions.is_valid())?;
-                check(!query.starts_with(feed::PREFIX))?;
+                check(is_valid_logged_read(partitions, query))?;
                 self.bill_for_many(partitions, query.len(), price::POSITION, cx)?
             }
             Request::Write { seq, floor, ref route, width, command, .. } => {
-                check(command.len() <= MAX_COMMAND_BYTES && route.is_valid() && floor <= seq)?;
-                check((1..=command.len().max(1)).contains(&(width as usize)))?;
+                check(route.is_valid() && is_valid_write(seq, floor, width, command))?;
                 self.bill_for_write(route, price::POSITION * width as usize, command.len(), cx)?
             }
             Request::OpenSession { .. }

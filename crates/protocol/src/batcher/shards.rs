@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use gridlog_flow::Shares;
-use smallvec::SmallVec;
 
 use super::admission::{Admission, Resource};
 use crate::peers::{DOWN, OUT_OF_REACH, Pool};
@@ -137,11 +136,8 @@ impl Shards {
         bytes: usize,
         cx: &Context,
     ) -> Result<usize, Refusal> {
-        let seeing = partitions.iter().flat_map(|&it| cx.membership.placement.shards_seeing(it));
-        let mut shards: SmallVec<[ShardId; 8]> = seeing.collect();
-        shards.sort_unstable();
-        shards.dedup();
-        (bytes * shards.len() <= MAX_COPIES_BYTES).then_some(shards.len()).ok_or(Refusal::Invalid)
+        let copies = cx.membership.placement.count_shards_seeing(partitions);
+        (bytes * copies <= MAX_COPIES_BYTES).then_some(copies).ok_or(Refusal::Invalid)
     }
 
     /// `None` if the shard no longer holds anything.

@@ -23,6 +23,7 @@ use crate::proxy::Proxy;
 use crate::unbatcher::{self, Duplicates, Unbatcher};
 use crate::wire::message::{Envelope, Found, Message, ToBatcher, ToLeader, ToProxy, ToReplica};
 use crate::wire::status::Status;
+use crate::wire::trust::Trust;
 use crate::{
     ConnId, Context, Effect, Epoch, Member, Membership, NodeId, Note, Role, Tag, Time, timeouts,
 };
@@ -92,6 +93,13 @@ impl<R: ReplicaRole> Host<R> {
         Host { gate, ..self }
     }
 
+    /// What the sender on a link is, if it claims to be `from` and its certificate has this `name`.
+    /// A driver asks before each message, since the one before may have changed the membership.
+    #[inline]
+    pub fn trust_in(&self, from: NodeId, name: Option<&str>) -> Trust {
+        Trust::of(from, name, self.cx.me, &self.cx.membership)
+    }
+
     pub fn on_message(&mut self, from: NodeId, envelope: Envelope) {
         self.cx.note(Note::MessagesReceived);
         let Some(envelope) = self.authorize_message(from, envelope) else {
@@ -111,8 +119,8 @@ impl<R: ReplicaRole> Host<R> {
         }
     }
 
-    /// As much of a message as its sender may say. The driver has made sure of who the sender is if
-    /// that is a member. Any node's key can claim an ID that is not a member's.
+    /// As much of a message as its sender may say. The driver has asked [`Self::trust_in`], and so
+    /// knows who the sender is if that is a member. Any node's key can claim an ID that is no member's.
     fn authorize_message(&mut self, from: NodeId, envelope: Envelope) -> Option<Envelope> {
         let cx = &mut self.cx;
         let (sender, own_epoch) = (cx.membership.nodes.get(&from), cx.membership.epoch);

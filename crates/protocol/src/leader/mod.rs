@@ -21,6 +21,7 @@ use self::active_proxies::ActiveProxies;
 use self::change::{Change, Copied, Step};
 use self::office::{Election, Motive};
 use self::reach::Reaches;
+pub(crate) use self::term::WINDOW_SLOTS;
 use self::term::{Ask, Given, Term};
 use self::trim::Checkpoints;
 use self::watch::{Delays, Watch};

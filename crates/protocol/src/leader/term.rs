@@ -13,7 +13,7 @@ use crate::wire::vote::Vote;
 use crate::{Ballot, Context, Membership, NodeId, Note, Slot, Ticket, Time};
 
 /// How far past the committed slot a leader may go. This bounds the cost of Phase 1.
-const WINDOW_SLOTS: u64 = 1024;
+pub(crate) const WINDOW_SLOTS: u64 = 1024;
 /// Few enough that acceptors take all the fetches at once.
 const RECOVERY_WINDOW_SLOTS: usize = 12;
 

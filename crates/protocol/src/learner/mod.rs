@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use self::repair::{Repair, SLOTS_PER_SURVEY};
 use self::tally::Tally;
+use crate::leader::WINDOW_SLOTS;
 use crate::rendezvous::Rendezvous;
 use crate::timeouts::{CONFIRMATION_REQUEST, commit_inquiry_period, gap_grace};
 use crate::wire::assignment::{Assignment, PayloadId};
@@ -125,10 +126,10 @@ impl Learner {
         self.committed.since(self.delivered) > SLOTS_PER_SURVEY
     }
 
-    /// Records that a read is waiting for `slot`, so that the leader is asked for it if it does not
-    /// come.
+    /// Sets the last slot that any read is waiting for now, so that the leader is asked for it if it
+    /// does not come.
     pub fn want(&mut self, slot: Slot) {
-        self.wanted = self.wanted.max(slot);
+        self.wanted = slot;
     }
 
     pub fn on_chosen(
@@ -281,7 +282,9 @@ impl Learner {
             }
         }
         if overdue && self.committed < next {
-            cx.tell_leaders(ToLeader::Need { slot: self.wanted.max(next) });
+            // The leader fills the log that far, and a sidecar can make up any watermark.
+            let slot = self.wanted.clamp(next, Slot(next.0 + WINDOW_SLOTS));
+            cx.tell_leaders(ToLeader::Need { slot });
         } else if (overdue || far_behind) && !self.repair.covers(next) && !self.is_trimmed_past() {
             self.repair.restart_at(next, self.committed, cx);
         }

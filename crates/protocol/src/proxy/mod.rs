@@ -30,10 +30,11 @@ use crate::wire::grant::{self, Allocator, Usage};
 use crate::wire::message::{
     Found, Message, Progress, ToAcceptor, ToBatcher, ToLeader, ToProxy, ToReplica,
 };
+use crate::wire::rebuild::rebuild;
 use crate::wire::status::Status;
 use crate::wire::value::{Batch, Body, Stamp, Value};
 use crate::wire::vote::Vote;
-use crate::{Ballot, Context, NodeId, Note, Role, ShardId, Slot, Ticket, Time, timeouts};
+use crate::{Ballot, Context, Member, NodeId, Note, Role, ShardId, Slot, Ticket, Time, timeouts};
 
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// No new slot is asked for while this many are being voted on.
@@ -170,6 +171,9 @@ impl Proxy {
         let mut held = voting.chain(&self.queue);
         let is_repeat = held.any(|other| (other.from, other.ticket) == (from, ticket));
         if !is_repeat && self.queued_bytes < MAX_QUEUED_BYTES {
+            let is_trusted = cx.membership.nodes.get(&from).is_some_and(Member::is_trusted);
+            let batch = if is_trusted { Some(batch) } else { rebuild(&batch, &cx.membership) };
+            let Some(batch) = batch else { return cx.note(Note::MessagesDenied) };
             self.queued_bytes += batch.size_bytes();
 
             let is_votes = batch.width == 0 && cx.membership.has_role(from, Role::Replica);

@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::catch_up::{Answer, Question};
+use super::feed;
 use super::load::Sample;
 use super::status::Status;
 pub use crate::log_format::{PROVISIONAL_TTL_MS, REMEMBERED_WRITES};
@@ -105,6 +106,20 @@ pub enum Request<'a> {
         tag: Tag,
         client: ClientId,
     },
+}
+
+/// Whether a write is within the protocol's limits. One that is no wider than it is long cannot use
+/// up a generation's positions faster than the acceptors store bytes.
+#[inline]
+pub(crate) fn is_valid_write(seq: Seq, floor: Seq, width: u32, command: &[u8]) -> bool {
+    command.len() <= MAX_COMMAND_BYTES
+        && floor <= seq
+        && (1..=command.len().max(1)).contains(&(width as usize))
+}
+
+/// The same for a logged read.
+pub(crate) fn is_valid_logged_read(partitions: &Participants, query: &[u8]) -> bool {
+    query.len() <= MAX_COMMAND_BYTES && partitions.is_valid() && !query.starts_with(feed::PREFIX)
 }
 
 impl Request<'_> {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use strum::EnumDiscriminants;
 
 use super::assignment::Assignment;
 use super::catch_up::{Answer, Question};
@@ -34,7 +35,8 @@ pub struct Envelope {
 }
 
 /// A message, by the role that receives it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, EnumDiscriminants)]
+#[strum_discriminants(name(MessageKind), derive(Deserialize), vis(pub(super)))]
 pub enum Message {
     Batcher(ToBatcher),
     Leader(ToLeader),
@@ -58,7 +60,8 @@ pub enum Message {
 }
 
 /// How a node finds out which log the acceptors are in. These alone pass between logs.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, EnumDiscriminants)]
+#[strum_discriminants(name(LogInquiryKind), derive(Deserialize), vis(pub(super)))]
 pub enum LogInquiry {
     Ask {
         ticket: Ticket,
@@ -91,13 +94,11 @@ impl Message {
     }
 
     /// Whether a batcher or an unbatcher needs to send it. Nothing else is taken from a sidecar.
+    /// [`Trust::take`](super::trust::Trust::take) decodes only these kinds for one.
     pub fn may_come_from_sidecar(&self) -> bool {
-        if let Message::Proxy(ToProxy::Submit { batch, .. }) = self {
-            return batch.has_plausible_width();
-        }
         matches!(
             self,
-            Message::Proxy(ToProxy::Ping { asker: Role::Batcher, .. })
+            Message::Proxy(ToProxy::Submit { .. } | ToProxy::Ping { asker: Role::Batcher, .. })
                 | Message::Acceptor(ToAcceptor::Watermark { .. })
                 | Message::Replica(
                     ToReplica::Read { .. } | ToReplica::Ping { .. } | ToReplica::Receipt(_)
@@ -253,7 +254,8 @@ pub struct Report {
     pub last_heard: Option<Duration>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, EnumDiscriminants)]
+#[strum_discriminants(name(ToProxyKind), derive(Deserialize), vis(pub(super)))]
 pub enum ToProxy {
     /// From a batcher, or from a replica with broadcast records of its own, which ignores the
     /// answer.
@@ -287,7 +289,8 @@ pub enum ToProxy {
     Surcharges(Vec<(Principal, Cost)>),
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, EnumDiscriminants)]
+#[strum_discriminants(name(ToAcceptorKind), derive(Deserialize), vis(pub(super)))]
 pub enum ToAcceptor {
     /// From a would-be leader. It changes nothing.
     Probe { ticket: Ticket },
@@ -335,7 +338,8 @@ pub struct Listing {
     pub votes: Vec<VoteHeader>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, EnumDiscriminants)]
+#[strum_discriminants(name(ToReplicaKind), derive(Deserialize), vis(pub(super)))]
 pub enum ToReplica {
     /// From a proxy: the acceptors of `epoch` chose this value. It has only the broadcast records
     /// and this shard's records.

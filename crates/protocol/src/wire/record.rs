@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use super::addressed::Envelope;
+use super::addressed::{Envelope, Head};
 use super::value::{Command, Placed, Query, ReplyTo};
 use crate::{ClientId, ConnId, NodeId, PartitionId, Principal, Seq, Tag, codec};
 
@@ -115,6 +115,27 @@ impl<'a> Entry<'a> {
     #[inline]
     pub fn each(bytes: &'a [u8]) -> Entries<'a> {
         Entries { rest: bytes, sender: &[], recipients: &[] }
+    }
+
+    /// Its place in the batch, unless its head is garbled.
+    #[inline]
+    pub fn offset(&self) -> Option<u32> {
+        match self {
+            Entry::Command(it) => codec::decode(it.head).ok().map(|it: PlacedHead| it.offset),
+            Entry::Addressed(it) => codec::decode(it.head).ok().map(|it: Head| it.offset),
+        }
+    }
+
+    /// The offsets of all the positions that it takes, unless it is garbled.
+    #[inline]
+    pub fn offsets(&self) -> Option<Range<u64>> {
+        let (offset, width) = match self {
+            Entry::Command(it) => {
+                codec::decode(it.head).ok().map(|it: PlacedHead| (it.offset, it.width))?
+            }
+            Entry::Addressed(it) => it.open().map(|it| (it.offset, it.record.width()))?,
+        };
+        Some(u64::from(offset)..u64::from(offset) + u64::from(width))
     }
 }
 

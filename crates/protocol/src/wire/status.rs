@@ -49,10 +49,19 @@ pub struct ProcessStatus {
     pub clients: u32,
     /// When its certificate expires, in seconds since 1970.
     pub certificate_expiry_s: Option<u64>,
+    /// The names that its `ca.pem` revokes.
+    pub revoked: RevokedNames,
     /// The requests of the last [`RECENT_SECONDS`].
     pub recent_requests: RequestCounts,
     /// The nodes that it has a link with, but has not heard from for [`SILENT_SECONDS`].
     pub silent_peers: Vec<NodeId>,
+}
+
+/// Stands for a list of revoked names without showing them. A longer list is the greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RevokedNames {
+    pub count: u32,
+    pub hash: u32,
 }
 
 pub const RECENT_SECONDS: u32 = 10;

@@ -260,14 +260,6 @@ impl Batch {
         self.by_shard.iter().filter(move |shard_records| shard_records.shard == shard)
     }
 
-    /// Whether its records have a byte for each position that it takes. That is true of every batch
-    /// that a batcher builds, since it admits no command that is wider than it is long. Without this
-    /// bound, 65,536 empty batches could use up a generation's positions.
-    pub fn has_plausible_width(&self) -> bool {
-        let shards_bytes: usize = self.by_shard.iter().map(|it| it.commands.len()).sum();
-        self.width as usize <= self.broadcast.len() + shards_bytes
-    }
-
     pub fn size_bytes(&self) -> usize {
         16 + self.broadcast.len()
             + self.by_shard.iter().map(|s| 8 + s.commands.len()).sum::<usize>()

@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
+use gridlog_protocol::wire::builder::BatchBuilder;
 use gridlog_protocol::wire::frontend::{NO_FLOOR, Request};
-use gridlog_protocol::wire::message::{Envelope, Message, ToAcceptor, ToProxy};
-use gridlog_protocol::wire::value::{Batch, ShardRecords};
+use gridlog_protocol::wire::message::{Envelope, Hedging, Message, ToAcceptor, ToProxy, ToReplica};
+use gridlog_protocol::wire::value::{Batch, Broadcast, Command, Query, ReplyTo};
 use gridlog_protocol::{
-    ClientId, Epoch, Membership, NodeId, PartitionId, Role, Route, Seq, ShardId, Slot, Ticket,
+    ClientId, ConnId, Epoch, Membership, NodeId, PartitionId, Principal, Role, Route, Seq, ShardId,
+    Slot, Tag, Ticket, codec,
 };
 
 use crate::harness::{Cluster, MAJORITY, Shape};
@@ -52,22 +54,50 @@ fn a_sidecar_serves_reads_and_writes_across_a_change_of_membership() {
 }
 
 #[test]
-fn a_sidecars_batch_is_logged_only_if_it_has_a_byte_for_each_position() {
+fn a_sidecars_batch_is_logged_only_as_the_proxy_has_built_it_again() {
     let mut c = with_sidecar();
-    let commands = vec![0xff; 600].into();
-    let records = ShardRecords { shard: ShardId(0), responder: c.id("r1"), commands };
-    let (broadcast, by_shard) = (vec![0xff; 400].into(), vec![records]);
-    let filled = Batch { broadcast, by_shard, ..Batch::default() };
-    for (ticket, width) in (0..).map(Ticket).zip([u32::MAX, 1001, 1000]) {
-        let batch = Batch { width, ..filled.clone() };
+    let reply_to = ReplyTo { unbatcher: c.id("b2"), conn: ConnId(1), tag: Tag(1) };
+    let (principal, client, seq, floor) = (Principal(1), ClientId(1), Seq(1), NO_FLOOR);
+    let (responder, bytes) = (c.id("r1"), &[b'x'; 1000][..]);
+    let build = |width, extra: Option<Broadcast>| {
+        let mut builder = BatchBuilder::default();
+        let command = Command { reply_to, principal, client, seq, floor, width, bytes };
+        builder.push_command(ShardId(0), PartitionId(0), command);
+        extra.iter().for_each(|record| builder.push_broadcast(record));
+        builder.seal(|_| responder)
+    };
+    let garbage = Batch { width: 1000, broadcast: vec![0xff; 1000].into(), ..Batch::default() };
+    let as_a_replica = build(1000, Some(Broadcast::Memory(b"full")));
+    let too_wide = Batch { width: u32::MAX, ..build(1000, None) };
+    let batches = [garbage, as_a_replica, build(1001, None), too_wide];
+    for (ticket, batch) in (0..).map(Ticket).zip(batches) {
         c.inject("b2", "p1", Message::Proxy(ToProxy::Submit { ticket, batch }));
     }
-    let widths = |c: &Cluster| -> Vec<u32> {
+    let wide = |c: &Cluster| -> Vec<Batch> {
         let batches = c.log("r1").iter().flat_map(|value| value.batches());
-        batches.map(|batch| batch.width).filter(|&width| width >= 1000).collect()
+        batches.filter(|batch| batch.width >= 1000).cloned().collect()
     };
-    c.run_until("the last is logged", |c| widths(c).contains(&1000));
-    assert_eq!(widths(&c), [1000]);
+    c.run_until("something is logged", |c| !wide(c).is_empty());
+    c.run_ms(100);
+    assert_eq!(wide(&c), [build(1000, None)]);
+}
+
+#[test]
+fn a_watermark_that_a_sidecar_makes_up_does_not_fill_the_log_for_ever() {
+    let mut c = with_sidecar();
+    let reply_to = ReplyTo { unbatcher: c.id("b2"), conn: ConnId(1), tag: Tag(1) };
+    let query = Query { partition: PartitionId(0), principal: Principal(1), reply_to, bytes: &[] };
+    let (queries, hedging) = (codec::encode(&query).into(), Hedging::None);
+    let read = ToReplica::Read { epoch: Epoch(0), watermark: Slot(100_000), queries, hedging };
+    c.inject("b2", "r1", Message::Replica(read));
+    c.run_ms(3000);
+    let slots = c.log("r1").len();
+    c.run_ms(1000);
+    assert!(
+        c.log("r1").len() < (slots + 1000).min(100_000),
+        "{slots}, and then {}",
+        c.log("r1").len()
+    );
 }
 
 #[test]

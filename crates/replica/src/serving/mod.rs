@@ -117,8 +117,6 @@ impl Replica {
         } else if !self.is_serving(cx) {
             read.refuse(Refusal::Again, cx);
         } else {
-            self.learner.want(read.watermark);
-
             self.reads.admit(read, cx);
         }
     }

@@ -88,6 +88,11 @@ impl Reads {
         ready.map_or(Duration::ZERO, |read| now.since(read.arrived))
     }
 
+    /// The highest watermark of any waiting read.
+    pub fn last_watermark(&self) -> Slot {
+        self.waiting.last_key_value().map_or(Slot(0), |(&(watermark, _), _)| watermark)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.waiting.is_empty()
     }

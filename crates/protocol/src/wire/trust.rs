@@ -1,0 +1,94 @@
+//! How much of a link's bytes a node decodes, which depends on who sent them.
+//!
+//! A decoded message can take forty times the memory of its bytes, and the event loop does the
+//! work. So the sender's rights are settled first.
+
+use super::message::{
+    Envelope, LogInquiryKind, Message, MessageKind, ToAcceptorKind, ToProxyKind, ToReplicaKind,
+};
+use crate::codec::{self, Malformed};
+use crate::{Epoch, LogId, Membership, NodeId, Role, Ticket, Time};
+
+/// No list in a sidecar's message is longer. A batch has at most one slice for each shard number.
+const MAX_LIST_ITEMS: usize = 1 << u16::BITS;
+
+/// What the sender on a link is, by the receiver's present membership.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trust {
+    /// A [trusted](crate::Member::is_trusted) member, which may send anything.
+    Server,
+    /// A member that may send only what a batcher or an unbatcher must.
+    Sidecar,
+    /// The ID is no member's. Any node's key can claim it, so only its epoch is of interest.
+    Outsider,
+    /// The ID is the receiver's own, or belongs to another name than the certificate's.
+    Impostor,
+}
+
+impl Trust {
+    /// Judges a link on which somebody claims to be `from`. `name` is the one in its certificate,
+    /// and is `None` in a cluster without TLS.
+    #[inline]
+    pub fn of(from: NodeId, name: Option<&str>, me: NodeId, membership: &Membership) -> Trust {
+        match membership.nodes.get(&from) {
+            _ if from == me => Trust::Impostor,
+            None => Trust::Outsider,
+            Some(member) if name.is_some_and(|name| name != member.name) => Trust::Impostor,
+            Some(member) if member.is_trusted() => Trust::Server,
+            Some(_) => Trust::Sidecar,
+        }
+    }
+
+    /// Takes the next message off `frame`, as far as such a sender may send it.
+    ///
+    /// An outsider's frame becomes one [`Message::Hello`]. `None` is a message that was refused. The
+    /// rest of its frame goes with it, since only decoding finds where a message ends.
+    #[inline]
+    pub fn take(self, frame: &mut &[u8]) -> Result<Option<Envelope>, Malformed> {
+        match self {
+            Trust::Server => codec::take(frame).map(Some),
+            Trust::Sidecar if is_sidecars_kind(frame)? => codec::take(frame).map(Some),
+            Trust::Outsider => {
+                let (log, epoch) = codec::take(&mut std::mem::take(frame))?;
+                Ok(Some(Envelope { log, epoch, message: Message::Hello }))
+            }
+            Trust::Sidecar | Trust::Impostor => {
+                *frame = &[];
+                Ok(None)
+            }
+        }
+    }
+}
+
+/// Whether the envelope at the front of `bytes` is of a kind that sidecars send, and has no list that
+/// is too long. It reads the fields that come before each list's length, and allocates nothing.
+fn is_sidecars_kind(mut bytes: &[u8]) -> Result<bool, Malformed> {
+    let bytes = &mut bytes;
+    let (_, _, kind): (Option<LogId>, Epoch, MessageKind) = codec::take(bytes)?;
+    let list_items = match kind {
+        MessageKind::Proxy => match codec::take(bytes)? {
+            ToProxyKind::Submit => codec::take::<(Ticket, u32, u32, &[u8], usize)>(bytes)?.4,
+            ToProxyKind::Ping => codec::take::<(Role, Time, usize)>(bytes)?.2,
+            _ => return Ok(false),
+        },
+        MessageKind::Replica => match codec::take(bytes)? {
+            ToReplicaKind::Ping => codec::take::<(Time, usize)>(bytes)?.1,
+            ToReplicaKind::Read | ToReplicaKind::Receipt => 0,
+            _ => return Ok(false),
+        },
+        MessageKind::Acceptor => match codec::take(bytes)? {
+            ToAcceptorKind::Watermark => 0,
+            _ => return Ok(false),
+        },
+        MessageKind::Log => match codec::take(bytes)? {
+            LogInquiryKind::Ask => 0,
+            LogInquiryKind::Answer => return Ok(false),
+        },
+        MessageKind::AskEcho | MessageKind::Hello => 0,
+        _ => return Ok(false),
+    };
+    Ok(list_items <= MAX_LIST_ITEMS)
+}
+
+#[cfg(test)]
+mod tests;
