@@ -168,6 +168,10 @@ impl Operator {
 
     /// Adds `members` in one change, and says how to start them.
     pub async fn add(&self, members: &[Member], purpose: Purpose) -> anyhow::Result<Vec<NodeId>> {
+        for Member { name, .. } in members {
+            let is_revoked = self.cluster.revoked().is_some_and(|revoked| revoked.contains(name));
+            ensure!(!is_revoked, "the name {name} has been revoked; choose another --name");
+        }
         let membership = self.change(|next| Ok(edit::add_members(next, members, purpose)?)).await?;
         let id = |it: &Member| membership.id_of(&it.name).ok_or(Stale::NodeRemoved);
         let ids = members.iter().map(id).collect::<Result<_, _>>()?;
@@ -183,6 +187,14 @@ impl Operator {
             let (config, name) = (self.config_path.display(), &member.name);
             eprintln!("start it there, where DIR is {data}:");
             eprintln!("  gridlog node --config {config} --name {name} --data DIR");
+        }
+    }
+
+    /// Revoking is left to the operator, since a revoked node could not be told of its removal.
+    pub fn explain_removal(&self, name: &str) {
+        eprintln!("removed {name}; its data folder is no longer needed");
+        if self.cluster.revoked().is_some_and(|revoked| !revoked.contains(name)) {
+            eprintln!("once it has stopped, withdraw its key with `gridlog certs revoke {name}`");
         }
     }
 

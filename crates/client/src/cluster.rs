@@ -7,14 +7,14 @@ use std::sync::Arc;
 use gridlog_cluster::{Config, ConfigError};
 use gridlog_protocol::{MachineId, NodeId, Principal, Settings};
 use gridlog_transport::local;
-use gridlog_transport::tls::{Tls, TlsFiles};
+use gridlog_transport::tls::{Holder, Revoked, Tls, TlsFiles};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
 use crate::core::Directory;
 use crate::routing::RouteCache;
 use crate::stream::Stream;
-use crate::{Client, Options, Pipeline, sidecar};
+use crate::{Client, Options, Pipeline, Revocable, sidecar};
 
 /// Where a cluster is, and what has been learned about it. Make one for a process, and clone it.
 #[derive(Clone, Debug)]
@@ -91,6 +91,11 @@ impl Cluster {
         self.tls.is_some()
     }
 
+    /// The names that this process knows to be revoked, if it uses TLS.
+    pub fn revoked(&self) -> Option<&Revoked> {
+        self.tls.as_ref().map(|tls| &**tls.revoked())
+    }
+
     pub fn directory(&self) -> &Arc<Directory> {
         &self.directory
     }
@@ -112,7 +117,11 @@ impl Cluster {
         // Files that cannot be used leave the old certificate in place, which may yet be good.
         _ = tls.reload();
         let connector = TlsConnector::from(tls.client_config());
-        Ok(Box::new(connector.connect(Tls::server_name(), stream).await?))
+        let stream = connector.connect(Tls::server_name(), stream).await?;
+        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let nameless = || io::Error::other("the node's certificate does not name its holder");
+        let node = certificate.and_then(Holder::of).ok_or_else(nameless)?;
+        Ok(Box::new(Revocable::new(stream, node.name, tls)))
     }
 
     pub(crate) async fn connect_to_sidecar(&self, node: NodeId) -> io::Result<Box<dyn Stream>> {

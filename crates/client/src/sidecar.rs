@@ -16,6 +16,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::unix::pipe::{Receiver, Sender};
 use tokio_rustls::TlsConnector;
 
+use crate::Revocable;
 use crate::stream::Stream;
 
 pub async fn connect(sidecar: &Member, tls: Option<&Tls>) -> io::Result<Box<dyn Stream>> {
@@ -37,7 +38,11 @@ pub async fn connect(sidecar: &Member, tls: Option<&Tls>) -> io::Result<Box<dyn 
     stream.write_all(&listener.to_bytes()).await?;
     stream.flush().await?;
     let drops_tls = stream.read_u8().await? == Verdict::DropTls as u8;
-    Ok(if drops_tls { Box::new(stream.into_inner().0) } else { Box::new(stream) })
+    let name = sidecar.name.clone();
+    Ok(match drops_tls {
+        true => Box::new(Revocable::new(stream.into_inner().0, name, tls)),
+        false => Box::new(Revocable::new(stream, name, tls)),
+    })
 }
 
 /// A Unix socket reports that it has room whenever its peer reads. With tokio's own stream, that

@@ -8,7 +8,7 @@ use gridlog_cluster::Layout;
 use gridlog_protocol::grid::Standing;
 use gridlog_protocol::wire::planner::{FailingVolume, PlannerStatus};
 use gridlog_protocol::wire::status::{
-    AcceptorStatus, LeaderStatus, ReplicaStatus, RequestCounts, Status,
+    AcceptorStatus, LeaderStatus, ReplicaStatus, RequestCounts, RevokedNames, Status,
 };
 use gridlog_protocol::{Grid, Member, Membership, Placement, Role};
 use strum::VariantArray;
@@ -35,7 +35,7 @@ impl Reports {
     fn of(membership: Membership) -> Reports {
         let report = |it: &Member| NodeReport { member: it.clone(), status: Ok(at_work(it)) };
         let nodes = membership.nodes.iter().map(|(&id, member)| (id, report(member))).collect();
-        Reports(Survey { nodes, membership: membership.into() })
+        Reports(Survey { nodes, membership: membership.into(), revoked: Default::default() })
     }
 
     fn report(&mut self, name: &str) -> &mut Result<Status, Error> {
@@ -304,6 +304,24 @@ fn a_certificate_is_a_trouble_in_its_last_week() {
     reports.expect(Severity::Warning, &["certificate_expiring proxy-0"]);
     reports.status("proxy-0").process.certificate_expiry_s = Some(NOW_S - 1);
     assert_eq!(reports.first_detail(), "its certificate has expired");
+}
+
+#[test]
+fn a_node_that_lacks_a_revocation_is_a_trouble_whoever_else_has_it() {
+    let (mut reports, one) = (Reports::new(), RevokedNames { count: 1, hash: 7 });
+    reports.0.revoked = one;
+    let names: Vec<_> = reports.0.nodes.values().map(|it| it.member.name.clone()).collect();
+    names.iter().for_each(|name| reports.status(name).process.revoked = one);
+    reports.expect_all_well();
+    reports.status("proxy-0").process.revoked = RevokedNames::default();
+    reports.expect(Severity::Warning, &["revocation_missing proxy-0"]);
+    reports.0.revoked = RevokedNames::default();
+    reports.expect(Severity::Warning, &["revocation_missing proxy-0"]);
+
+    // The operator has revoked a name, and has copied the file nowhere.
+    let mut reports = Reports::new();
+    reports.0.revoked = one;
+    assert!(reports.first_detail().contains("ca.pem"));
 }
 
 #[test]

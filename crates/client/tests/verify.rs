@@ -28,7 +28,14 @@ fn verdict(replicas: [Option<&[(u64, u64)]>; 3]) -> Verdict {
             },
         )
     });
-    Verdict::of(&Survey { nodes: nodes.collect(), membership: membership.into() }, Slot(20))
+    Verdict::of(
+        &Survey {
+            nodes: nodes.collect(),
+            membership: membership.into(),
+            revoked: Default::default(),
+        },
+        Slot(20),
+    )
 }
 
 #[test]

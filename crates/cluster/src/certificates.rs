@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use gridlog_transport::tls::{Authority, Holder, Kind, TlsError, TlsFiles};
+use gridlog_transport::tls::{Authority, Holder, Kind, TlsError, TlsFiles, revoked_in};
 
 use crate::Tls;
 
@@ -14,16 +14,19 @@ pub fn days(count: u32) -> Duration {
 }
 
 /// Gives a certificate to the administrator and to each of `nodes`, unless `folder` has one of that
-/// name. Returns those that it made.
+/// name or the name has been revoked. Returns those that it made.
 pub fn issue_missing(
     folder: &Path,
     nodes: impl IntoIterator<Item: Into<String>>,
     lifetime: Duration,
 ) -> Result<Vec<Holder>, TlsError> {
     let nodes = nodes.into_iter().map(|name| Holder { name: name.into(), kind: Kind::Node });
+    // A folder that has no `ca.pem` yet has revoked nobody.
+    let revoked = revoked_in(folder).unwrap_or_default();
     let missing: Vec<_> = nodes
         .chain([Holder { name: Tls::ADMIN.into(), kind: Kind::Admin }])
         .filter(|holder| !TlsFiles::in_folder(folder, &holder.name).identity.exists())
+        .filter(|holder| !revoked.contains(&holder.name))
         .collect();
     // The authority's key may be kept elsewhere, and is needed only if there is work for it.
     if !missing.is_empty() {

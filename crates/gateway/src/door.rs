@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use gridlog_client::Revocable;
 use gridlog_transport::tls::{Holder, Tls};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
@@ -98,7 +99,7 @@ async fn authenticate(tls: &Tls, socket: TcpStream) -> io::Result<(Box<dyn Strea
     let leaf = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
     let nameless = || io::Error::other("its certificate does not say what its holder is");
     let holder = leaf.and_then(Holder::of).ok_or_else(nameless)?;
-    Ok((Box::new(stream), holder))
+    Ok((Box::new(Revocable::new(stream, holder.name.clone(), tls)), holder))
 }
 
 impl Connected for Connection {

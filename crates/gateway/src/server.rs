@@ -119,7 +119,8 @@ impl Gateway {
             tokio::select! {
                 () = stop => {}
                 () = door.keep(listener) => {}
-                () = tend(&cluster, tls.as_ref(), &callers, &health) => {}
+                () = tend(&cluster, &callers, &health) => {}
+                () = follow_renewals(tls.as_ref()) => {}
             }
             report(&health, ServingStatus::NotServing).await;
             stopping.send_replace(true);
@@ -174,16 +175,22 @@ fn reflection() -> Routes {
         .add_service(builder().build_v1alpha().expect("the build made the descriptors"))
 }
 
-/// Keeps the certificate and the health report up to date, until it is dropped.
+/// Takes up renewals and revocations until it is dropped, and waits for no node meanwhile.
+async fn follow_renewals(tls: Option<&Tls>) {
+    let mut last_complaint = None;
+    loop {
+        sleep(TENDING).await;
+        tls.inspect(|tls| tls.take_up_renewal(&mut last_complaint));
+    }
+}
+
+/// Keeps the health report up to date, until it is dropped.
 ///
 /// Healthy means that some node answers. A real read would be a stricter test, but then one dead
 /// shard would take every gateway out of service, for the volumes of all the others too.
-async fn tend(cluster: &Cluster, tls: Option<&Tls>, callers: &Callers, health: &HealthReporter) {
-    let (mut was_reachable, mut last_complaint) = (true, None);
+async fn tend(cluster: &Cluster, callers: &Callers, health: &HealthReporter) {
+    let mut was_reachable = true;
     loop {
-        if let Some(tls) = tls {
-            tls.take_up_renewal(&mut last_complaint);
-        }
         callers.forget_idle();
         let reached = admin::membership(cluster).await;
         match (&reached, was_reachable) {

@@ -5,7 +5,8 @@ use std::time::Duration;
 use gridlog_protocol::access::Credentials;
 
 use gridlog_protocol::wire::message::Envelope;
-use gridlog_protocol::{ConnId, Cost, NodeId, Served, Stage};
+use gridlog_protocol::wire::trust::Trust;
+use gridlog_protocol::{ConnId, Cost, NodeId, Note, Served, Stage};
 use gridlog_replica::Host;
 use gridlog_transport::Handler;
 use gridlog_transport::tls::Holder;
@@ -20,6 +21,15 @@ pub struct Edge {
 }
 
 impl Handler for Edge {
+    #[inline]
+    fn trust_in(&self, from: NodeId, name: Option<&str>) -> Trust {
+        self.host.trust_in(from, name)
+    }
+
+    fn on_message_denied(&mut self) {
+        self.host.cx.note(Note::MessagesDenied);
+    }
+
     fn on_message(&mut self, from: NodeId, envelope: Envelope) {
         self.heartbeats.on_received(from);
         self.host.on_message(from, envelope);

@@ -4,7 +4,7 @@ use std::time::Duration;
 use anstream::eprintln;
 use anyhow::{Context, ensure};
 use gridlog_cluster::certificates::{self, DEFAULT_DAYS};
-use gridlog_transport::tls::{Authority, Grant, Holder, Kind, TlsFiles};
+use gridlog_transport::tls::{self, Authority, Grant, Holder, Kind, TlsError, TlsFiles};
 
 use crate::common::{ConfigPath, say};
 
@@ -21,10 +21,10 @@ pub struct Args {
     /// The folder of certificates [default: the one in the configuration's [tls] table]
     #[arg(long, global = true, value_name = "DIR")]
     dir: Option<PathBuf>,
-    /// How long a certificate is good for. None can be revoked, so shorter is safer
+    /// How long a certificate is good for
     #[arg(long, global = true, value_name = "N", default_value_t = DEFAULT_DAYS, value_parser = clap::value_parser!(u32).range(1..))]
     days: u32,
-    /// Overwrite the key of a holder that has one. The old certificate stays good until it expires
+    /// Overwrite the key of a holder that has one. The old certificate stays good until it expires or its name is revoked. With `revoke`: take a name that has no file here
     #[arg(long, global = true)]
     force: bool,
 }
@@ -52,6 +52,11 @@ enum Order {
     },
     /// Replace every certificate in the folder with a new one that says the same
     Renew,
+    /// Withdraw every certificate of a name, for good
+    ///
+    /// Adds a line to ca.pem. Copy that file to every node, gateway and client, also to those that
+    /// are down. Each node and gateway closes the name's connections within two seconds of getting it.
+    Revoke { name: String },
 }
 
 fn volume(text: &str) -> Result<String, &'static str> {
@@ -79,6 +84,7 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
             one(name, Kind::Client(Grant::Only(volumes.into_iter().collect())))?
         }
         Some(Order::Renew) => renew(&folder, lifetime)?,
+        Some(Order::Revoke { name }) => return revoke(&folder, &name, args.force),
     };
     for holder in &made {
         say!("{}", TlsFiles::in_folder(&folder, &holder.name).identity.display())?;
@@ -100,6 +106,7 @@ fn configured_folder(config: &ConfigPath) -> anyhow::Result<PathBuf> {
 
 fn issue(folder: &Path, holder: Holder, lifetime: Duration, force: bool) -> anyhow::Result<Holder> {
     let authority = Authority::open_or_create(folder)?;
+    ensure!(!tls::revoked_in(folder)?.contains(&holder.name), TlsError::Revoked(holder.name));
     let clashes =
         |other: &Holder| other.name == holder.name && other.principal() != holder.principal();
     ensure!(
@@ -123,4 +130,20 @@ fn renew(folder: &Path, lifetime: Duration) -> anyhow::Result<Vec<Holder>> {
     let holders = authority.holders()?;
     holders.iter().try_for_each(|holder| authority.issue(holder, lifetime).map(drop))?;
     Ok(holders)
+}
+
+fn revoke(folder: &Path, name: &str, force: bool) -> anyhow::Result<()> {
+    let TlsFiles { authorities, identity } = TlsFiles::in_folder(folder, name);
+    ensure!(identity != authorities, TlsError::BadName(name.into()));
+    // A mistyped name would leave the stolen key working, and the operator sure that it does not.
+    ensure!(
+        force || tls::revoked_in(folder)?.contains(name) || identity.exists(),
+        "there is no {}; check the name, or revoke it all the same with --force",
+        identity.display()
+    );
+    let is_new = tls::revoke(folder, name)?;
+    say!("{}", authorities.display())?;
+    eprintln!("{name} {}", if is_new { "is revoked" } else { "was revoked already" });
+    eprintln!("copy this file to every node, gateway and client, also to those that are down");
+    Ok(())
 }

@@ -155,7 +155,7 @@ async fn remove(operator: &Operator, node: NodeId) -> anyhow::Result<()> {
         Ok(())
     };
     operator.change(remove).await?;
-    eprintln!("removed {name}; its data folder is no longer needed");
+    operator.explain_removal(name);
     Ok(())
 }
 
@@ -175,7 +175,7 @@ async fn replace(operator: &mut Operator, order: Replace) -> anyhow::Result<()> 
     let advice =
         || format!("to carry on, run `gridlog member replace {} --with {name}`", order.old);
     match hand_over(operator, old, heir).await {
-        Ok(()) => eprintln!("removed {}; its data folder is no longer needed", order.old),
+        Ok(()) => operator.explain_removal(&order.old),
         Err(error) if error.is::<Stale>() => return Err(error),
         Err(error) => bail!("{error:#}; {}", advice()),
     }

@@ -1,5 +1,7 @@
+use std::time::Duration;
+
 use gridlog_client::tls::{Tls, TlsFiles};
-use gridlog_client::{Cluster, Error, Failure, Identity, admin};
+use gridlog_client::{Cluster, Error, Failure, Identity, Namespace, admin};
 use gridlog_cluster::{Layout, stock};
 use gridlog_metadata::api::{Op, Redirect, partition_of, redirect_in};
 use gridlog_protocol::{Route, Seq, codec};
@@ -164,4 +166,47 @@ async fn only_an_administrator_can_lift_a_volumes_limits() {
     }
     site.run("quota set /acme");
     site.run("rm /acme");
+}
+
+#[tokio::test]
+async fn a_revoked_key_is_cut_off_at_every_node_and_the_others_go_on() {
+    let site = Site::serving(&secured()).await;
+    site.run("certs client shop --volume acme");
+    let thiefs_folder = site.copy_key("shop");
+    let tls = Tls::load(TlsFiles::in_folder(&thiefs_folder, "shop")).unwrap();
+    let thief = Cluster::with_tls(site.nodes.config(), Some(tls));
+    let open = thief.client();
+    Namespace::from(open.clone().with_timeout(LONG)).mkdir("/acme").await.unwrap();
+
+    site.refuses("certs revoke shpo", "check the name");
+    site.refuses("certs revoke ca", "cannot name a certificate");
+    site.run("certs revoke shop");
+    // `health` compares the nodes' lists with the operator's.
+    eventually(|| site.command("health").output().unwrap().status.success());
+    let open = Namespace::from(open.with_timeout(Duration::from_millis(500)));
+    assert!(open.create("/acme/loot", 1).await.is_err());
+    assert!(admin::membership(&thief).await.is_err());
+
+    site.refuses("stat /acme/loot", "not_found");
+    site.refuses("--as shop stat /acme", "has been revoked");
+    site.refuses("certs client shop --all-volumes --force", "has been revoked");
+    site.refuses("member add proxy --name shop", "has been revoked");
+    site.run("certs renew");
+    site.run("create /acme/after");
+}
+
+#[tokio::test]
+async fn a_client_drops_its_open_connections_to_the_nodes_that_it_knows_to_be_revoked() {
+    let site = Site::serving(&secured()).await;
+    let folder = site.copy_key("admin");
+    let tls = Tls::load(TlsFiles::in_folder(&folder, "admin")).unwrap();
+    let client = Cluster::with_tls(site.nodes.config(), Some(tls.clone())).client();
+    Namespace::from(client.clone().with_timeout(LONG)).mkdir("/acme").await.unwrap();
+
+    for index in 0..3 {
+        gridlog_client::tls::revoke(&folder, &site.member(index).name).unwrap();
+    }
+    tls.reload().unwrap();
+    let files = Namespace::from(client.with_timeout(Duration::from_millis(500)));
+    assert!(files.stat("/acme").await.is_err());
 }

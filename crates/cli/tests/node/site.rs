@@ -1,5 +1,6 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::path::PathBuf;
 use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
@@ -61,6 +62,16 @@ impl Site {
         let output = self.command(words).output().unwrap();
         assert!(!output.status.success(), "{words} succeeded");
         assert!(stderr(&output).contains(saying), "{words}: {}", stderr(&output));
+    }
+
+    /// Copies a holder's files to a folder that no later command changes, and returns that.
+    pub fn copy_key(&self, holder: &str) -> PathBuf {
+        let (certs, copy) = (self.dir.path().join("certs"), self.dir.path().join("copied"));
+        std::fs::create_dir_all(&copy).unwrap();
+        for file in ["ca.pem", &format!("{holder}.pem")] {
+            std::fs::copy(certs.join(file), copy.join(file)).unwrap();
+        }
+        copy
     }
 
     pub fn log(&self, name: &str) -> String {

@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use futures_util::stream::{self, StreamExt};
 use gridlog_protocol::wire::planner::PlannerStatus;
-use gridlog_protocol::wire::status::Status;
+use gridlog_protocol::wire::status::{RevokedNames, Status};
 use gridlog_protocol::{Member, Membership, NodeId};
+use gridlog_transport::tls::Revoked;
 
 use super::{Error, membership, membership_at, node_status};
 use crate::Cluster;
@@ -21,6 +22,8 @@ pub struct Survey {
     /// The latest that any node knows of, or the last one known if none answers.
     pub membership: Arc<Membership>,
     pub nodes: BTreeMap<NodeId, NodeReport>,
+    /// The names that the asker's own `ca.pem` revokes.
+    pub revoked: RevokedNames,
 }
 
 #[derive(Debug)]
@@ -84,7 +87,8 @@ impl Survey {
             .buffer_unordered(at_once)
             .collect()
             .await;
-        Survey { membership, nodes }
+        let revoked = cluster.revoked().map(Revoked::in_file).unwrap_or_default();
+        Survey { membership, nodes, revoked }
     }
 
     /// The nodes that answered.

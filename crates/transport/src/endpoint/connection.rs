@@ -2,6 +2,7 @@
 
 use std::time::Instant;
 
+use gridlog_flow::{Bucket, Time};
 use gridlog_protocol::wire::frontend::MAX_REQUEST_FRAME_BYTES;
 use gridlog_protocol::{ConnId, NodeId, Principal};
 
@@ -10,6 +11,10 @@ use super::stream::Stream;
 use super::unserved::Unserved;
 use crate::frame::Deframer;
 use crate::handshake::{Class, MAX_NODE_FRAME_BYTES, WireError};
+
+/// A link whose ID is no member's may send this much in a second, and in one frame. It has no
+/// tenant, so no turns pace it, and all that is read from it is its epoch.
+const OUTSIDER_BYTES: usize = 64 << 10;
 
 /// A connection's place in the endpoint's table, and its token in the poller. It is reused.
 pub type Key = usize;
@@ -35,6 +40,11 @@ pub struct Connection {
     pub party: Party,
     /// When it became that party.
     pub since: Instant,
+    /// For a link over TLS, the name in the other side's certificate. While the party is a callee, it
+    /// is the name that the certificate must have.
+    pub name: Option<Box<str>>,
+    /// What a link may still send while its ID is no member's.
+    outsiders_credit: Bucket,
     pub outbox: Outbox,
     pub frames: Deframer,
     /// Unused unless the party is a client.
@@ -82,6 +92,8 @@ impl Connection {
             stream,
             party,
             since: now,
+            name: None,
+            outsiders_credit: Bucket::full(OUTSIDER_BYTES as f64, OUTSIDER_BYTES as f64, Time(0)),
             outbox: Outbox::default(),
             client: Client::default(),
             frames: Deframer::new(0),
@@ -116,6 +128,13 @@ impl Connection {
         let after = &bytes[bytes.len() - rest.len()..];
         self.opening = Vec::new();
         Ok(Some((opening, after)))
+    }
+
+    /// Charges a link whose ID is no member's for bytes that were read, and says whether it may go on.
+    pub fn charge_outsider(&mut self, wire_bytes: usize, now: Instant) -> bool {
+        let age = Time(0) + (now - self.since);
+        self.outsiders_credit.spend(wire_bytes as f64, age);
+        self.outsiders_credit.has_credit(age) && self.frames.held_bytes() <= OUTSIDER_BYTES
     }
 
     /// The memory of its buffers, which is zero while it is idle.

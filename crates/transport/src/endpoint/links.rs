@@ -41,7 +41,9 @@ impl Endpoint {
         // acknowledgements.
         let answered = |&key: &Key| self.connections[key].party == Party::Node(id);
         let preferred = link.dialled.filter(|key| self.me.node < to && answered(key));
-        let key = preferred.or(link.accepted).or(link.dialled);
+        // Any node's key completes the TLS handshake, so messages wait until the name is checked.
+        let dialled = link.dialled.filter(|key| self.tls.is_none() || answered(key));
+        let key = preferred.or(link.accepted).or(dialled);
         let outbox = match key {
             Some(key) => &mut self.connections[key].outbox,
             None => &mut link.waiting,
@@ -131,7 +133,12 @@ impl Endpoint {
         };
         greeting.append(self.connections[key].outbox.raw());
         self.links.entry(id).or_default().dialled = Some(key);
-        self.send_waiting(id, key);
+        if self.tls.is_some() {
+            self.connections[key].name = self.book.name(id.node).map(Box::from);
+            self.mark_dirty(key);
+        } else {
+            self.send_waiting(id, key);
+        }
         Ok(key)
     }
 
@@ -148,8 +155,14 @@ impl Endpoint {
             return Ok(&[]);
         };
         outcome.map_err(WireError::from)?;
-        self.check_certificate(key, id.node).map_err(WireError::from)?;
+        if self.is_revoked(key) {
+            return Err(Hangup::Revoked);
+        }
+        // The name is the one that was dialled, since the callee may have left the book meanwhile.
+        let expected = self.connections[key].name.as_deref();
+        self.check_certificate(key, expected).map_err(WireError::from)?;
         self.connections[key].establish(Party::Node(id), self.now);
+        self.send_waiting(id, key);
         self.link_up(id);
         Ok(rest)
     }
@@ -157,7 +170,8 @@ impl Endpoint {
     /// Takes a call from another node, even one that is not in our membership. It may have joined
     /// since, or need to be told that it has been removed. The roles do not act on what it says.
     pub(super) fn accept_link(&mut self, key: Key, id: LinkId) -> Result<(), Hangup> {
-        self.check_certificate(key, id.node).map_err(Hangup::Refused)?;
+        self.check_certificate(key, self.book.name(id.node)).map_err(Hangup::Refused)?;
+        self.connections[key].name = self.connections[key].stream.holder().map(|it| it.name.into());
         tune_link(&self.connections[key].stream.socket, self.limits.stall)?;
         // Links take their descriptors from clients, so one key must not hold ever more of them.
         if self.book.name(id.node).is_none()
@@ -187,17 +201,20 @@ impl Endpoint {
         Ok(())
     }
 
-    fn check_certificate(&self, key: Key, node: NodeId) -> Result<(), Rejection> {
+    /// The certificate must be a node's, and have the `name` if one is given.
+    fn check_certificate(&self, key: Key, name: Option<&str>) -> Result<(), Rejection> {
         let fits = self.tls.is_none()
             || self.connections[key].stream.holder().is_some_and(|holder| {
-                holder.kind == Kind::Node && self.book.name(node).is_none_or(|n| n == holder.name)
+                holder.kind == Kind::Node && name.is_none_or(|name| name == holder.name)
             });
         if fits { Ok(()) } else { Err(Rejection::WrongCertificate) }
     }
 
     /// A link may have been opened under an ID that has only now been given to a member.
     pub(super) fn close_impostors(&mut self) {
-        self.close_links(|this, key, node| this.check_certificate(key, node).is_err());
+        self.close_links(|this, key, node| {
+            this.check_certificate(key, this.book.name(node)).is_err()
+        });
     }
 
     /// Closes the connections that other nodes have made and that `is_unwanted`.

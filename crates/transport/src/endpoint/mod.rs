@@ -29,6 +29,7 @@ use std::{io, thread};
 use foldhash::{HashMap, HashSet};
 
 use gridlog_protocol::wire::message::Envelope;
+use gridlog_protocol::wire::trust::Trust;
 use gridlog_protocol::{ConnId, Cost, Membership, NodeId, Served};
 use mio::Token;
 use mio::net::{TcpListener, UnixListener};
@@ -56,7 +57,11 @@ const COMPLAINT_GAP: Duration = Duration::from_secs(1);
 
 /// Takes what an [`Endpoint`] has received.
 pub trait Handler {
+    /// Asked before each message is decoded. There is a `name` exactly when the endpoint uses TLS.
+    fn trust_in(&self, from: NodeId, name: Option<&str>) -> Trust;
     fn on_message(&mut self, from: NodeId, envelope: Envelope);
+    /// A message was not decoded, since its sender may not send it.
+    fn on_message_denied(&mut self) {}
     /// Only a hint: messages to `peer` may have been lost, and it may be down.
     fn on_link_down(&mut self, peer: NodeId);
     /// There is a `holder` exactly when the endpoint uses TLS.
@@ -101,6 +106,8 @@ pub struct Endpoint {
     me: Identity,
     limits: Limits,
     tls: Option<Tls>,
+    /// How many names had been revoked when the connections were last checked.
+    revoked_count: usize,
     poller: Poller,
     listener: TcpListener,
     local_listener: Option<UnixListener>,
@@ -151,6 +158,7 @@ impl Endpoint {
             me,
             limits,
             tls,
+            revoked_count: 0,
             poller,
             listener,
             local_listener: None,
@@ -246,6 +254,7 @@ impl Endpoint {
 
     /// Hands over a bounded amount of what has arrived. If there is more, the next wait is short.
     pub fn receive(&mut self, handler: &mut impl Handler) {
+        self.close_revoked();
         self.deliver_notices(handler);
         self.read_round(handler);
         self.accept_callers();
@@ -266,6 +275,25 @@ impl Endpoint {
         }
         self.cut_off_hoarders();
         self.io_threads.flush();
+    }
+
+    /// Closes every connection whose other side has been revoked since the last call.
+    fn close_revoked(&mut self) {
+        let count = self.tls.as_ref().map_or(0, |tls| tls.revoked().count());
+        if std::mem::replace(&mut self.revoked_count, count) == count {
+            return;
+        }
+        let keys = self.connections.iter().map(|(key, _)| key);
+        for key in keys.filter(|&key| self.is_revoked(key)).collect::<Vec<_>>() {
+            self.close(key, Hangup::Revoked);
+        }
+    }
+
+    fn is_revoked(&self, key: Key) -> bool {
+        let Some(revoked) = self.tls.as_ref().map(Tls::revoked).filter(|it| it.count() > 0) else {
+            return false;
+        };
+        self.connections[key].stream.holder().is_some_and(|holder| revoked.contains(&holder.name))
     }
 
     fn sweep_by(&mut self, deadline: Instant) {

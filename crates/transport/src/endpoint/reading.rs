@@ -2,12 +2,13 @@
 
 use std::collections::VecDeque;
 
-use gridlog_protocol::{Cost, codec, price};
+use gridlog_protocol::wire::trust::Trust;
+use gridlog_protocol::{Cost, price};
 
 use super::connection::{Key, Party};
 use super::hangup::Hangup;
 use super::{Endpoint, Handler};
-use crate::handshake::Class;
+use crate::handshake::{Class, Rejection};
 
 const LARGEST_READ_BYTES: usize = 256 << 10;
 
@@ -120,7 +121,15 @@ impl Endpoint {
         let bytes = self.peel(key, &wire[..count], plain)?;
         self.deliver_notices(handler);
         self.deliver(key, bytes, handler)?;
-        if self.connections[key].has_requests() {
+        let connection = &mut self.connections[key];
+        // Nobody is banned: a member that this node has yet to hear of calls again.
+        if let Party::Node(id) = connection.party
+            && handler.trust_in(id.node, connection.name.as_deref()) == Trust::Outsider
+            && !connection.charge_outsider(count, self.now)
+        {
+            return Err(Hangup::NotAMember);
+        }
+        if connection.has_requests() {
             self.mark_readable(key);
         }
         Ok(())
@@ -190,9 +199,17 @@ impl Endpoint {
                 self.count_bytes(key);
                 Ok(())
             }
-            Party::Node(id) => connection.frames.feed(bytes, |frame| {
-                for envelope in codec::decode_each(frame) {
-                    handler.on_message(id.node, envelope?);
+            Party::Node(id) => connection.frames.feed(bytes, |mut frame| {
+                while !frame.is_empty() {
+                    // Any message may change the membership, and the address book learns that later.
+                    let trust = handler.trust_in(id.node, connection.name.as_deref());
+                    if trust == Trust::Impostor {
+                        return Err(Hangup::Refused(Rejection::WrongCertificate));
+                    }
+                    match trust.take(&mut frame)? {
+                        Some(envelope) => handler.on_message(id.node, envelope),
+                        None => handler.on_message_denied(),
+                    }
                     self.traffic.messages_in += 1;
                 }
                 Ok(())

@@ -94,6 +94,10 @@ impl Endpoint {
         else {
             return Ok(&[]);
         };
+        // A handshake that was under way at the revocation may have passed the verifier already.
+        if self.is_revoked(key) {
+            return Err(Hangup::Revoked);
+        }
         greeting.check(self.me).map_err(Hangup::Refused)?;
         match greeting.speaker {
             Speaker::Node { id, class } => self.accept_link(key, LinkId { node: id, class })?,

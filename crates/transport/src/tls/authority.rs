@@ -13,7 +13,9 @@ use rcgen::{
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
-use super::{Fault, GATEWAY_DNS_NAME, Holder, Kind, NODE_DNS_NAME, TlsError, TlsFiles, read};
+use super::{
+    Fault, GATEWAY_DNS_NAME, Holder, Kind, NODE_DNS_NAME, TlsError, TlsFiles, read, revoked_in,
+};
 
 const AUTHORITY_LIFETIME: Duration = Duration::from_secs(20 * 365 * 24 * 3600);
 /// A new certificate must be good on a machine whose clock is behind.
@@ -44,8 +46,9 @@ impl Authority {
         Ok(Authority { folder: folder.into(), issuer })
     }
 
-    /// Everybody with a certificate in the folder, by name.
+    /// Everybody with a certificate in the folder that has not been revoked, by name.
     pub fn holders(&self) -> Result<Vec<Holder>, TlsError> {
+        let revoked = revoked_in(&self.folder)?;
         let unreadable = |error| TlsError::Read(self.folder.clone(), error);
         let mut holders = Vec::new();
         for entry in fs::read_dir(&self.folder).map_err(unreadable)? {
@@ -53,7 +56,7 @@ impl Authority {
             let holder = CertificateDer::from_pem_file(&path).ok().and_then(|it| Holder::of(&it));
             let is_in_place =
                 |it: &Holder| TlsFiles::in_folder(&self.folder, &it.name).identity == path;
-            holders.extend(holder.filter(is_in_place));
+            holders.extend(holder.filter(is_in_place).filter(|it| !revoked.contains(&it.name)));
         }
         holders.sort_by(|one, other| one.name.cmp(&other.name));
         Ok(holders)
@@ -64,6 +67,9 @@ impl Authority {
         let allowed = |c: char| c.is_ascii_alphanumeric() || "-_.".contains(c);
         if holder.name.is_empty() || holder.name == "ca" || !holder.name.chars().all(allowed) {
             return Err(TlsError::BadName(holder.name.clone()));
+        }
+        if revoked_in(&self.folder)?.contains(&holder.name) {
+            return Err(TlsError::Revoked(holder.name.clone()));
         }
         let mut params = params(&holder.name, lifetime);
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
@@ -120,11 +126,11 @@ fn params(name: &str, lifetime: Duration) -> CertificateParams {
 }
 
 /// A running node may read the file at any moment, so it changes in one step.
-fn replace(path: &Path, contents: &str, mode: u32) -> Result<(), TlsError> {
+pub(super) fn replace(path: &Path, contents: &impl AsRef<[u8]>, mode: u32) -> Result<(), TlsError> {
     let draft = path.with_extension(format!("{:08x}.new", rand::random::<u32>()));
     let write = || -> io::Result<()> {
         let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
-        file.write_all(contents.as_bytes())?;
+        file.write_all(contents.as_ref())?;
         file.sync_all()?;
         fs::rename(&draft, path)
     };

@@ -3,6 +3,7 @@
 
 mod authority;
 mod holder;
+mod revocation;
 
 use std::fmt;
 use std::path::{Path, PathBuf};
@@ -11,7 +12,9 @@ use std::time::SystemTime;
 
 pub use authority::Authority;
 pub use holder::{Grant, Holder, Kind};
-use rustls::client::Resumption;
+use revocation::Unrevoked;
+pub use revocation::{Revoked, revoke, revoked_in};
+use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
@@ -40,6 +43,8 @@ pub enum TlsError {
         "{0:?} cannot name a certificate; use letters, digits, '-', '_' and '.', and not \"ca\""
     )]
     BadName(String),
+    #[error("the name {0} has been revoked in ca.pem; use a certificate of another name")]
+    Revoked(String),
 }
 
 /// Where one holder's PEM files are.
@@ -60,8 +65,11 @@ impl TlsFiles {
         }
     }
 
-    fn read(&self) -> Result<[Vec<u8>; 2], TlsError> {
-        Ok([read(&self.authorities)?, read(&self.identity)?])
+    /// `revoked` learns its list first, so that no fault in the holder's own file keeps that out.
+    fn read(&self, revoked: &Revoked) -> Result<[Vec<u8>; 2], TlsError> {
+        let authorities = read(&self.authorities)?;
+        revoked.learn(&authorities);
+        Ok([authorities, read(&self.identity)?])
     }
 }
 
@@ -76,6 +84,7 @@ pub struct Tls(Arc<Shared>);
 struct Shared {
     files: TlsFiles,
     loaded: Mutex<Loaded>,
+    revoked: Arc<Revoked>,
 }
 
 struct Loaded {
@@ -88,19 +97,20 @@ struct Loaded {
 
 impl Tls {
     pub fn load(files: TlsFiles) -> Result<Tls, TlsError> {
-        let loaded = Mutex::new(Loaded::new(&files, files.read()?)?);
-        Ok(Tls(Arc::new(Shared { files, loaded })))
+        let revoked = Arc::<Revoked>::default();
+        let loaded = Mutex::new(Loaded::new(&files, files.read(&revoked)?, &revoked)?);
+        Ok(Tls(Arc::new(Shared { files, loaded, revoked })))
     }
 
     /// Takes up the files for new connections if they have changed, and says whether they had.
-    /// After an error the old certificate stays in use.
+    /// After an error the old certificate stays in use, but newly revoked names are still refused.
     pub fn reload(&self) -> Result<bool, TlsError> {
-        let files = &self.0.files;
-        let pems = files.read()?;
+        let Shared { files, revoked, .. } = &*self.0;
+        let pems = files.read(revoked)?;
         if pems == self.loaded().pems {
             return Ok(false);
         }
-        let renewed = Loaded::new(files, pems)?;
+        let renewed = Loaded::new(files, pems, revoked)?;
         if renewed.holder.principal() != self.holder().principal() {
             return Err(TlsError::Unusable(
                 files.identity.clone(),
@@ -126,6 +136,11 @@ impl Tls {
 
     pub fn holder(&self) -> Holder {
         self.loaded().holder.clone()
+    }
+
+    /// Handshakes refuse these names. Whoever keeps a connection open must look again as they grow.
+    pub fn revoked(&self) -> &Arc<Revoked> {
+        &self.0.revoked
     }
 
     /// When the certificate in use runs out.
@@ -158,13 +173,26 @@ impl fmt::Debug for Tls {
 }
 
 impl Loaded {
-    fn new(files: &TlsFiles, pems: [Vec<u8>; 2]) -> Result<Loaded, TlsError> {
+    fn new(
+        files: &TlsFiles,
+        pems: [Vec<u8>; 2],
+        revoked: &Arc<Revoked>,
+    ) -> Result<Loaded, TlsError> {
         let roots =
             roots(&pems[0]).map_err(|e| TlsError::Unusable(files.authorities.clone(), e))?;
-        Loaded::configure(roots, pems).map_err(|e| TlsError::Unusable(files.identity.clone(), e))
+        let loaded = Loaded::configure(roots, pems, revoked)
+            .map_err(|e| TlsError::Unusable(files.identity.clone(), e))?;
+        match revoked.contains(&loaded.holder.name) {
+            true => Err(TlsError::Revoked(loaded.holder.name)),
+            false => Ok(loaded),
+        }
     }
 
-    fn configure(roots: Arc<RootCertStore>, pems: [Vec<u8>; 2]) -> Result<Loaded, Fault> {
+    fn configure(
+        roots: Arc<RootCertStore>,
+        pems: [Vec<u8>; 2],
+        revoked: &Arc<Revoked>,
+    ) -> Result<Loaded, Fault> {
         let chain = CertificateDer::pem_slice_iter(&pems[1]).collect::<Result<Vec<_>, _>>()?;
         let key = PrivateKeyDer::from_pem_slice(&pems[1])?;
         let (leaf, intermediates) = chain.split_first().ok_or("it holds no certificate")?;
@@ -180,11 +208,14 @@ impl Loaded {
 
         let mut server = ServerConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_client_cert_verifier(verifier)
+            .with_client_cert_verifier(Arc::new(Unrevoked(verifier, revoked.clone())))
             .with_single_cert(chain.clone(), key.clone_key())?;
+        let verifier =
+            WebPkiServerVerifier::builder_with_provider(roots, provider.clone()).build()?;
         let mut client = ClientConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_root_certificates(roots)
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(Unrevoked(verifier, revoked.clone())))
             .with_client_auth_cert(chain, key)?;
         // A resumed session would carry an old certificate's rights past its renewal.
         server.send_tls13_tickets = 0;

@@ -4,6 +4,7 @@ use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
 use gridlog_protocol::wire::message::{Envelope, Message, Replies};
+use gridlog_protocol::wire::trust::Trust;
 use gridlog_protocol::{
     ClusterId, ConnId, Cost, Epoch, Grid, MachineId, Member, Membership, NodeId, Placement,
     Principal, Served, ShardId, Slot, codec,
@@ -21,6 +22,9 @@ pub const SAYING: Cost = Cost::from_micros(1);
 #[derive(Default)]
 pub struct Heard {
     pub messages: Vec<(NodeId, Envelope)>,
+    /// The ID and the membership by which senders are judged. Without them, all are servers.
+    pub host: Option<(NodeId, Membership)>,
+    pub denied: usize,
     pub down: Vec<NodeId>,
     pub opened: Vec<(ConnId, Option<Holder>)>,
     /// Clients in these tests send strings.
@@ -36,6 +40,15 @@ pub struct Heard {
 }
 
 impl Handler for Heard {
+    fn trust_in(&self, from: NodeId, name: Option<&str>) -> Trust {
+        let host = self.host.as_ref();
+        host.map_or(Trust::Server, |(me, membership)| Trust::of(from, name, *me, membership))
+    }
+
+    fn on_message_denied(&mut self) {
+        self.denied += 1;
+    }
+
     fn on_message(&mut self, from: NodeId, envelope: Envelope) {
         self.messages.push((from, envelope));
     }
@@ -101,26 +114,7 @@ impl Node {
 
     /// Makes `peer`, named `node-ID`, the only one in the address book.
     pub fn knows(&mut self, peer: NodeId, address: impl ToString) {
-        let member = Member {
-            name: format!("node-{peer}"),
-            address: address.to_string(),
-            http: String::new(),
-            zone: String::new(),
-            roles: [].into(),
-            shard: None,
-        };
-        self.endpoint.set_membership(&Membership {
-            log: None,
-            epoch: Epoch(0),
-            since: Slot(0),
-            nodes: [(peer, member)].into(),
-            next_id: NodeId(100),
-            grid: Grid::new(Vec::new(), 1),
-            next_shard: ShardId(1),
-            placement: Placement::even(1),
-            plain: false,
-            settings: Default::default(),
-        });
+        self.endpoint.set_membership(&membership_of(peer, address));
     }
 
     pub fn turn(&mut self) {
@@ -142,6 +136,30 @@ impl Node {
         let caller = Caller::greet(self.address, Greeting::client(None, None));
         self.until(|node| node.heard.opened.len() > before);
         (caller, self.heard.opened[before].0)
+    }
+}
+
+/// Its only member is `peer`, named `node-ID`.
+pub fn membership_of(peer: NodeId, address: impl ToString) -> Membership {
+    let member = Member {
+        name: format!("node-{peer}"),
+        address: address.to_string(),
+        http: String::new(),
+        zone: String::new(),
+        roles: [].into(),
+        shard: None,
+    };
+    Membership {
+        log: None,
+        epoch: Epoch(0),
+        since: Slot(0),
+        nodes: [(peer, member)].into(),
+        next_id: NodeId(100),
+        grid: Grid::new(Vec::new(), 1),
+        next_shard: ShardId(1),
+        placement: Placement::even(1),
+        plain: false,
+        settings: Default::default(),
     }
 }
 

@@ -4,5 +4,6 @@ mod clients;
 mod harness;
 mod io_threads;
 mod links;
+mod rights;
 mod tenants;
 mod tls;

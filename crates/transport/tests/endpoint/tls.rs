@@ -11,9 +11,9 @@ use tempfile::tempdir;
 
 use crate::harness::*;
 
-const DAY: Duration = Duration::from_secs(86_400);
+pub const DAY: Duration = Duration::from_secs(86_400);
 
-fn issue(folder: &Path, name: &str, kind: Kind) -> TlsFiles {
+pub fn issue(folder: &Path, name: &str, kind: Kind) -> TlsFiles {
     let holder = Holder { name: name.into(), kind };
     Authority::open_or_create(folder).unwrap().issue(&holder, DAY).unwrap()
 }
@@ -23,14 +23,14 @@ pub fn certified(folder: &Path, name: &str, kind: Kind) -> Tls {
 }
 
 /// Node 1, with whatever certificate, and node 2. Each knows the other.
-fn pair(one: Tls, two: Tls) -> (Node, Node) {
+pub fn pair(one: Tls, two: Tls) -> (Node, Node) {
     let (mut a, mut b) = (Node::with(1, limits(), Some(one)), Node::with(2, limits(), Some(two)));
     a.knows(b.id, b.address);
     b.knows(a.id, a.address);
     (a, b)
 }
 
-fn gets_through(from: &mut Node, to: &mut Node) -> bool {
+pub fn gets_through(from: &mut Node, to: &mut Node) -> bool {
     from.heard = Heard::default();
     from.endpoint.send(to.id, &urgent(1));
     both_until(from, to, |from, to| !from.heard.down.is_empty() || !to.heard.messages.is_empty());

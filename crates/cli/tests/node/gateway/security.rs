@@ -145,3 +145,20 @@ async fn only_an_administrator_can_lift_a_volumes_limits_through_a_gateway() {
     admin.quota_set(lift).await.unwrap();
     admin.delete(delete).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_revoked_caller_loses_its_open_connection_and_gets_no_new_one() {
+    let (site, gateway) = secured().await;
+    let mut shop = gateway.files_as(&site, Some("certs/shop"));
+    shop.mkdir(request!(MkdirRequest, "/acme")).await.unwrap();
+
+    site.run("certs revoke shop");
+    let deadline = std::time::Instant::now() + LONG;
+    while shop.stat(request!(StatRequest, "/acme")).await.is_ok() {
+        assert!(std::time::Instant::now() < deadline, "it is still served");
+    }
+    let mut again = gateway.files_as(&site, Some("certs/shop"));
+    assert_eq!(error(again.stat(request!(StatRequest, "/acme")).await), "");
+    let mut admin = gateway.files_as(&site, Some("certs/admin"));
+    admin.stat(request!(StatRequest, "/acme")).await.unwrap();
+}

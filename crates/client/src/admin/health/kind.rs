@@ -58,6 +58,7 @@ pub enum Kind {
     GenerationEnding,
     PlannerFailing,
     CertificateExpiring,
+    RevocationMissing,
 }
 
 impl Kind {
@@ -72,6 +73,7 @@ impl Kind {
             | ShardNearlyFull | GenerationEnding | PlannerFailing | CertificateExpiring => {
                 Severity::Warning
             }
+            RevocationMissing => Severity::Warning,
         }
     }
 
@@ -146,6 +148,10 @@ impl Kind {
             Kind::CertificateExpiring => {
                 "Run `gridlog certs renew`, and copy the new files to the nodes and clients. None \
                  needs a restart."
+            }
+            Kind::RevocationMissing => {
+                "Put every `revoked:` line in one ca.pem, and copy it to all nodes, gateways and \
+                 clients. Until then, a revoked key still works at these nodes."
             }
         }
     }

@@ -17,7 +17,16 @@ pub fn findings(survey: &Survey, now: SystemTime) -> impl Iterator<Item = Findin
         let all = [waiting(status), backlog(status), links(survey, status), expiry(status, now)];
         all.into_iter().flatten().map(|(kind, detail)| Finding::new(kind, &member.name, detail))
     });
-    survey.nodes.values().filter_map(down).chain(of_those_up)
+    survey.nodes.values().filter_map(down).chain(of_those_up).chain(missing_revocations(survey))
+}
+
+/// The longest list of revoked names is taken to be the latest, whether a server or the asker has it.
+fn missing_revocations(survey: &Survey) -> impl Iterator<Item = Finding> {
+    let servers = survey.up().filter(|(_, member, _)| member.is_trusted());
+    let latest = servers.map(|(.., status)| status.process.revoked).fold(survey.revoked, Ord::max);
+    let detail = "its ca.pem revokes other names than the longest list does";
+    let differing = survey.up().filter(move |(.., status)| status.process.revoked != latest);
+    differing.map(move |(_, member, _)| Finding::new(Kind::RevocationMissing, &member.name, detail))
 }
 
 pub fn down(NodeReport { member, status }: &NodeReport) -> Option<Finding> {

@@ -1,0 +1,177 @@
+//! Withdrawn keys. A line `revoked: NAME` in `ca.pem` ends every certificate of that name.
+//!
+//! The list is in `ca.pem` because every holder needs that file, so no host can be set up without
+//! the list. It goes by name because a renewal leaves earlier certificates valid, and unrecorded.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use gridlog_protocol::codec;
+use gridlog_protocol::wire::status::RevokedNames;
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Error, SignatureScheme};
+use twox_hash::XxHash3_64;
+
+use super::authority::replace;
+use super::{Holder, TlsError, read, roots};
+
+const PREFIX: &str = "revoked:";
+
+/// The names that the `ca.pem` in `folder` revokes.
+pub fn revoked_in(folder: &Path) -> Result<BTreeSet<String>, TlsError> {
+    Ok(names_in(&read(&folder.join("ca.pem"))?))
+}
+
+/// Adds `name` to the `ca.pem` in `folder`, and says whether it is new there. This takes no key.
+pub fn revoke(folder: &Path, name: &str) -> Result<bool, TlsError> {
+    if name.is_empty() || name != name.trim() || name.contains(char::is_control) {
+        return Err(TlsError::BadName(name.into()));
+    }
+    let path = folder.join("ca.pem");
+    let unreadable = |error| TlsError::Read(path.clone(), error);
+    // Of two commands that run at once, neither may lose the other's line.
+    let lock = File::open(folder).and_then(|it| it.lock().map(|()| it)).map_err(unreadable)?;
+    let mut pem = read(&path)?;
+    roots(&pem).map_err(|fault| TlsError::Unusable(path.clone(), fault))?;
+    if names_in(&pem).contains(name) {
+        return Ok(false);
+    }
+    if !pem.ends_with(b"\n") {
+        pem.push(b'\n');
+    }
+    pem.extend(format!("{PREFIX} {name}\n").bytes());
+    let permissions = path.metadata().map_err(unreadable)?.permissions();
+    replace(&path, &pem, permissions.mode() & 0o777)?;
+    // Whoever could read the file must still be able to, whatever the umask is.
+    let finished = std::fs::set_permissions(&path, permissions).and_then(|()| lock.sync_all());
+    finished.map(|()| true).map_err(|error| TlsError::Write(path, error))
+}
+
+fn names_in(pem: &[u8]) -> BTreeSet<String> {
+    let text = String::from_utf8_lossy(pem);
+    let names = text.lines().filter_map(|line| line.trim_start().strip_prefix(PREFIX));
+    names.map(|name| name.trim().to_owned()).collect()
+}
+
+/// The names that a process refuses.
+///
+/// Invariant: it only grows, so an old or damaged `ca.pem` lets nobody back in while the process runs.
+#[derive(Debug, Default)]
+pub struct Revoked {
+    lists: Mutex<Lists>,
+    /// How many names there are. Connections look at this to see whether there is news.
+    count: AtomicUsize,
+}
+
+#[derive(Debug, Default)]
+struct Lists {
+    ever_read: BTreeSet<String>,
+    last_read: RevokedNames,
+}
+
+impl Revoked {
+    #[inline]
+    pub fn count(&self) -> usize {
+        self.count.load(Ordering::Acquire)
+    }
+
+    pub fn contains(&self, name: &str) -> bool {
+        self.lists().ever_read.contains(name)
+    }
+
+    /// The list as the file last had it, which is all that the process would know after a restart.
+    pub fn in_file(&self) -> RevokedNames {
+        self.lists().last_read
+    }
+
+    pub(super) fn learn(&self, pem: &[u8]) {
+        let (names, mut lists) = (names_in(pem), self.lists());
+        let hash = if names.is_empty() { 0 } else { XxHash3_64::oneshot(&codec::encode(&names)) };
+        lists.last_read = RevokedNames { count: names.len() as u32, hash: hash as u32 };
+        lists.ever_read.extend(names);
+        self.count.store(lists.ever_read.len(), Ordering::Release);
+    }
+
+    fn check(&self, certificate: &CertificateDer<'_>) -> Result<(), Error> {
+        match Holder::of(certificate) {
+            Some(holder) if self.contains(&holder.name) => Err(CertificateError::Revoked.into()),
+            _ => Ok(()),
+        }
+    }
+
+    fn lists(&self) -> MutexGuard<'_, Lists> {
+        self.lists.lock().expect("nothing panics under this lock")
+    }
+}
+
+/// A verifier of either side's certificates, which also refuses the revoked names.
+#[derive(Debug)]
+pub(super) struct Unrevoked<V: ?Sized>(pub Arc<V>, pub Arc<Revoked>);
+
+/// The methods that both sides have, and that are left to the inner verifier.
+macro_rules! delegate_signatures {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            message: &[u8],
+            certificate: &CertificateDer<'_>,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            self.0.verify_tls12_signature(message, certificate, signature)
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            certificate: &CertificateDer<'_>,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            self.0.verify_tls13_signature(message, certificate, signature)
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            self.0.supported_verify_schemes()
+        }
+    };
+}
+
+impl ClientCertVerifier for Unrevoked<dyn ClientCertVerifier> {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        self.0.root_hint_subjects()
+    }
+
+    fn verify_client_cert(
+        &self,
+        leaf: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        now: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        self.1.check(leaf)?;
+        self.0.verify_client_cert(leaf, intermediates, now)
+    }
+
+    delegate_signatures!();
+}
+
+impl ServerCertVerifier for Unrevoked<WebPkiServerVerifier> {
+    fn verify_server_cert(
+        &self,
+        leaf: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        server_name: &ServerName<'_>,
+        ocsp_response: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        self.1.check(leaf)?;
+        self.0.verify_server_cert(leaf, intermediates, server_name, ocsp_response, now)
+    }
+
+    delegate_signatures!();
+}

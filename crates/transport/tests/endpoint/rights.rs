@@ -1,0 +1,192 @@
+//! What a key can do on a link: by the receiver's membership, and once its name is revoked.
+
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::path::Path;
+use std::thread;
+
+use gridlog_protocol::wire::message::{Envelope, MAX_MESSAGE_BYTES, Message};
+use gridlog_protocol::{NodeId, Role};
+use gridlog_transport::handshake::Greeting;
+use gridlog_transport::tls::{self, Authority, Holder, Kind, Tls, TlsError, TlsFiles};
+use rustls::{ClientConnection, ServerConnection, StreamOwned};
+use tempfile::tempdir;
+
+use crate::harness::*;
+use crate::tls::{DAY, certified, gets_through, issue, pair};
+
+/// Node 1, with a certificate of this name, and node 2. Its address book is empty, and its handler
+/// has a membership with only `member` in it.
+fn caller_and_host(folder: &Path, name: &str, member: u32) -> (Node, Node) {
+    let node = |id, name| Node::with(id, limits(), Some(certified(folder, name, Kind::Node)));
+    let (mut caller, mut host) = (node(1, name), node(2, "node-2"));
+    caller.knows(host.id, host.address);
+    host.heard.host = Some((host.id, membership_of(NodeId(member), "")));
+    (caller, host)
+}
+
+fn as_hello(envelope: Envelope) -> Envelope {
+    Envelope { message: Message::Hello, ..envelope }
+}
+
+#[test]
+fn a_link_has_no_rights_of_the_member_that_is_given_its_id_before_the_address_book_knows() {
+    let dir = tempdir().unwrap();
+    let (mut thief, mut host) = caller_and_host(dir.path(), "removed", 50);
+    thief.endpoint.send(host.id, &bulky(1, 10));
+    both_until(&mut thief, &mut host, |_, host| !host.heard.messages.is_empty());
+
+    host.heard.host = Some((host.id, membership_of(thief.id, "")));
+    thief.endpoint.send(host.id, &bulky(2, 10));
+    both_until(&mut thief, &mut host, |thief, host| {
+        !thief.heard.down.is_empty() || host.heard.messages.len() > 1
+    });
+    assert_eq!(host.heard.messages, [(thief.id, as_hello(bulky(1, 10)))]);
+}
+
+#[test]
+fn nobody_speaks_under_the_receivers_own_id() {
+    let (mut twin, mut host) = (Node::new(2), Node::new(2));
+    twin.knows(host.id, host.address);
+    host.heard.host = Some((host.id, membership_of(NodeId(50), "")));
+    assert!(!gets_through(&mut twin, &mut host));
+}
+
+#[test]
+fn an_outsiders_large_frame_ends_its_link_and_it_may_call_again_as_a_member() {
+    let dir = tempdir().unwrap();
+    let (mut caller, mut host) = caller_and_host(dir.path(), "node-1", 50);
+    let largest = bulky(1, MAX_MESSAGE_BYTES - 16);
+    caller.endpoint.send(host.id, &largest);
+    both_until(&mut caller, &mut host, |caller, host| {
+        !caller.heard.down.is_empty() || !host.heard.messages.is_empty()
+    });
+    assert!(host.heard.messages.is_empty() && host.endpoint.traffic().bytes_in < 1 << 20);
+
+    host.heard.host = Some((host.id, membership_of(caller.id, "")));
+    caller.endpoint.send(host.id, &largest);
+    both_until(&mut caller, &mut host, |_, host| !host.heard.messages.is_empty());
+    assert!(host.heard.messages == [(caller.id, largest)]);
+}
+
+#[test]
+fn an_outsiders_flood_of_small_frames_ends_its_link() {
+    let dir = tempdir().unwrap();
+    let (mut caller, mut host) = caller_and_host(dir.path(), "removed", 50);
+    (0..1000).for_each(|number| caller.endpoint.send(host.id, &bulky(number, 20_000)));
+    both_until(&mut caller, &mut host, |caller, host| {
+        !caller.heard.down.is_empty() || host.heard.messages.len() == 1000
+    });
+    assert!(host.heard.messages.len() < 1000);
+}
+
+#[test]
+fn a_sidecars_link_delivers_only_a_sidecars_messages() {
+    let dir = tempdir().unwrap();
+    let (mut sidecar, mut host) = caller_and_host(dir.path(), "node-1", 1);
+    let (_, membership) = host.heard.host.as_mut().unwrap();
+    membership.nodes.get_mut(&sidecar.id).unwrap().roles = Role::OF_SIDECAR.into();
+    [bulky(1, 10), urgent(2)].iter().for_each(|it| sidecar.endpoint.send(host.id, it));
+    both_until(&mut sidecar, &mut host, |_, host| {
+        host.heard.messages.len() + host.heard.denied == 2
+    });
+    assert_eq!(host.heard.messages, [(sidecar.id, urgent(2))]);
+}
+
+#[test]
+fn another_nodes_key_at_a_members_address_is_sent_only_the_greeting() {
+    let dir = tempdir().unwrap();
+    let mut node = Node::with(1, limits(), Some(certified(dir.path(), "node-1", Kind::Node)));
+    let config = certified(dir.path(), "removed", Kind::Node).server_config();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    node.knows(NodeId(2), listener.local_addr().unwrap());
+    node.endpoint.send(NodeId(2), &urgent(1));
+    let thief = thread::spawn(move || {
+        let session = ServerConnection::new(config).unwrap();
+        let (mut stream, mut heard) =
+            (StreamOwned::new(session, listener.accept().unwrap().0), vec![0]);
+        stream.read_exact(&mut heard).unwrap();
+        // The node hangs up at this, after all that it had queued.
+        _ = stream.write_all(b"no reply");
+        _ = stream.read_to_end(&mut heard);
+        heard
+    });
+    node.until(|_| thief.is_finished());
+    let heard = thief.join().unwrap();
+    let rest = &mut &heard[..];
+    assert!(Greeting::take(rest).unwrap().is_some() && rest.is_empty());
+}
+
+#[test]
+fn a_revoked_node_loses_its_links_and_can_neither_call_nor_be_called() {
+    let dir = tempdir().unwrap();
+    let [stolen, own] = ["node-1", "node-2"].map(|name| certified(dir.path(), name, Kind::Node));
+    let (mut thief, mut node) = pair(stolen, own.clone());
+    assert!(gets_through(&mut thief, &mut node));
+
+    assert!(tls::revoke(dir.path(), "node-1").unwrap());
+    assert!(own.reload().unwrap());
+    both_until(&mut thief, &mut node, |thief, _| !thief.heard.down.is_empty());
+    node.heard = Heard::default();
+    assert!(!gets_through(&mut thief, &mut node));
+    assert!(!gets_through(&mut node, &mut thief));
+}
+
+#[test]
+fn a_client_completes_no_handshake_with_a_revoked_node() {
+    let dir = tempdir().unwrap();
+    let mut thief = Node::with(1, limits(), Some(certified(dir.path(), "node-1", Kind::Node)));
+    tls::revoke(dir.path(), "node-1").unwrap();
+    let config = certified(dir.path(), "admin", Kind::Admin).client_config();
+    let session = ClientConnection::new(config, Tls::server_name()).unwrap();
+    let mut stream = StreamOwned::new(session, TcpStream::connect(thief.address).unwrap());
+    let client = thread::spawn(move || stream.write_all(b"a secret"));
+    thief.until(|_| client.is_finished());
+    assert!(client.join().unwrap().unwrap_err().to_string().contains("Revoked"));
+}
+
+#[test]
+fn a_revocation_holds_though_the_holders_file_is_missing_or_an_old_list_returns() {
+    let dir = tempdir().unwrap();
+    let files = issue(dir.path(), "node-1", Kind::Node);
+    let (tls, old) =
+        (Tls::load(files.clone()).unwrap(), std::fs::read(&files.authorities).unwrap());
+    std::fs::remove_file(&files.identity).unwrap();
+    tls::revoke(dir.path(), "shop").unwrap();
+    assert!(tls.reload().is_err());
+    assert!(tls.revoked().contains("shop") && tls.revoked().in_file().count == 1);
+
+    std::fs::write(&files.authorities, old).unwrap();
+    issue(dir.path(), "node-1", Kind::Node);
+    assert!(tls.reload().unwrap());
+    assert!(tls.revoked().contains("shop") && tls.revoked().in_file().count == 0);
+}
+
+#[test]
+fn a_revoked_name_is_neither_loaded_nor_issued_nor_renewed() {
+    let dir = tempdir().unwrap();
+    for name in ["admin", "former"] {
+        issue(dir.path(), name, Kind::Admin);
+    }
+    assert_eq!([(); 2].map(|()| tls::revoke(dir.path(), "former").unwrap()), [true, false]);
+    let loaded = Tls::load(TlsFiles::in_folder(dir.path(), "former"));
+    assert!(matches!(loaded, Err(TlsError::Revoked(_))));
+    let authority = Authority::open(dir.path()).unwrap();
+    let holder = |name: &str| Holder { name: name.into(), kind: Kind::Admin };
+    assert!(matches!(authority.issue(&holder("former"), DAY), Err(TlsError::Revoked(_))));
+    assert_eq!(authority.holders().unwrap(), [holder("admin")]);
+    assert!(matches!(tls::revoke(dir.path(), "one\ntwo"), Err(TlsError::BadName(_))));
+}
+
+#[test]
+fn names_that_are_revoked_at_the_same_time_are_all_kept() {
+    let dir = tempdir().unwrap();
+    Authority::open_or_create(dir.path()).unwrap();
+    let folder = dir.path();
+    thread::scope(|scope| {
+        for number in 0..8 {
+            scope.spawn(move || tls::revoke(folder, &format!("shop-{number}")).unwrap());
+        }
+    });
+    assert_eq!(tls::revoked_in(folder).unwrap().len(), 8);
+}
