@@ -19,7 +19,9 @@ pub fn explain(error: Error, op: Op<'_>, cluster: &Cluster) -> String {
 
 pub fn explain_failure(failure: Failure, cluster: &Cluster) -> String {
     match cluster.directory().trouble() {
-        Some(trouble) if failure == Failure::Unavailable => format!("{failure} ({trouble})"),
+        Some(trouble) if matches!(failure, Failure::Unavailable | Failure::OtherCluster) => {
+            format!("{failure} ({trouble})")
+        }
         _ => failure.to_string(),
     }
 }

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use gridlog_cluster::{Config, ConfigError};
-use gridlog_protocol::{MachineId, NodeId, Principal, Settings};
+use gridlog_protocol::{ClusterId, MachineId, NodeId, Principal, Settings};
 use gridlog_transport::local;
 use gridlog_transport::tls::{Tls, TlsFiles};
 use tokio::net::TcpStream;
@@ -53,9 +53,20 @@ impl Cluster {
     }
 
     /// From the `HOST:PORT` of a few of its nodes, of any role, and the state machine that it runs.
+    /// It stays for good with the cluster of the first seed that answers.
     pub fn from_seeds(machine: MachineId, seeds: impl IntoIterator<Item: Into<String>>) -> Cluster {
+        Cluster::from_seeds_of(None, machine, seeds)
+    }
+
+    /// As [`from_seeds`](Self::from_seeds). With an `id`, which is `cluster` in `cluster.toml`, it
+    /// ignores a seed of another cluster even if that is the first to answer.
+    pub fn from_seeds_of(
+        id: Option<ClusterId>,
+        machine: MachineId,
+        seeds: impl IntoIterator<Item: Into<String>>,
+    ) -> Cluster {
         let seeds = seeds.into_iter().map(Into::into).collect();
-        let directory = Directory::new(None, seeds, Settings::default())
+        let directory = Directory::new(id, seeds, Settings::default())
             .with_sidecars(local::is_listening)
             .with_machine(machine);
         Cluster {

@@ -200,6 +200,16 @@ impl CallerReader {
         bytes: &[u8],
         on_frame: impl FnMut(&[u8]) -> Result<(), WireError>,
     ) -> Result<(), WireError> {
+        self.feed_checked(bytes, |_| Ok(()), on_frame)
+    }
+
+    /// As [`feed`](Self::feed), but no frame is passed on unless `check` has accepted the listener.
+    pub fn feed_checked(
+        &mut self,
+        bytes: &[u8],
+        check: impl FnOnce(Identity) -> Result<(), Rejection>,
+        on_frame: impl FnMut(&[u8]) -> Result<(), WireError>,
+    ) -> Result<(), WireError> {
         if self.listener.is_some() {
             return self.frames.feed(bytes, on_frame);
         }
@@ -208,7 +218,9 @@ impl CallerReader {
         let mut rest = &held[..];
         match Reply::take(&mut rest)? {
             Some(Reply(outcome)) => {
-                self.listener = Some(outcome?);
+                let listener = outcome?;
+                check(listener)?;
+                self.listener = Some(listener);
                 self.frames.feed(rest, on_frame)
             }
             None => {

@@ -1,6 +1,7 @@
 //! A connection to one node, for one question at a time.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use gridlog_protocol::wire::catch_up::{Answer, Question};
@@ -12,6 +13,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::{Error, PATIENCE};
 use crate::Cluster;
+use crate::core::Directory;
 use crate::stream::Stream;
 
 const READ_BYTES: usize = 64 << 10;
@@ -20,6 +22,7 @@ const READ_BYTES: usize = 64 << 10;
 pub(super) struct Line {
     stream: Box<dyn Stream>,
     reader: CallerReader,
+    directory: Arc<Directory>,
     /// At first the greeting, which leaves with the first question.
     buffer: Vec<u8>,
 }
@@ -31,6 +34,7 @@ impl Line {
         Ok(Line {
             stream: cluster.connect(address).await?,
             reader: CallerReader::default(),
+            directory: cluster.directory().clone(),
             buffer,
         })
     }
@@ -45,7 +49,8 @@ impl Line {
             if self.stream.read_buf(&mut self.buffer).await? == 0 {
                 return Err(io::Error::other("the node closed the connection").into());
             }
-            self.reader.feed(&self.buffer, |frame| {
+            let check = |listener| self.directory.check_listener(listener);
+            self.reader.feed_checked(&self.buffer, check, |frame| {
                 for response in codec::decode_each(frame) {
                     answer = answer.take().or(owned(response?));
                 }

@@ -124,6 +124,14 @@ pub enum Failure {
     TooManySessions,
     #[error("the cluster is unavailable, and nothing was done: see `gridlog status`")]
     Unavailable,
+    /// No node of this client's cluster answers, and one of another does. Scripts and gateways see
+    /// it as `unavailable`.
+    #[error(
+        "the cluster is unavailable, and nothing was done: another cluster answers at its \
+         addresses, and if that is a restore, it needs a new client"
+    )]
+    #[strum(serialize = "unavailable")]
+    OtherCluster,
     #[error("the request is too large or malformed, and nothing was done")]
     Invalid,
     #[error(

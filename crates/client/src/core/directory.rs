@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use gridlog_protocol::{
     ClusterId, GenesisHash, MachineId, Membership, NodeId, Role, Settings, Time,
 };
-use gridlog_transport::handshake::Greeting;
+use gridlog_transport::handshake::{Greeting, Identity, Rejection};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
@@ -26,12 +26,8 @@ pub type FindSidecar = fn(&str) -> bool;
 /// The sessions that share one must also share a clock.
 #[derive(Debug)]
 pub struct Directory {
-    /// `None` accepts whichever cluster the seeds belong to.
-    pub cluster: Option<ClusterId>,
     /// The state machine whose commands this process sends. Nodes that run another refuse it.
     pub machine: Option<MachineId>,
-    /// Set if the first membership was learned from a file. Nodes refuse a file that has been edited.
-    pub genesis: Option<GenesisHash>,
     pub seeds: Vec<String>,
     /// A client's timeouts are multiples of the cluster's own.
     pub settings: Settings,
@@ -46,6 +42,12 @@ pub(super) type Permit = Arc<()>;
 
 #[derive(Debug, Default)]
 struct State {
+    /// Given at the start, or else that of the first node that answers. It never changes afterwards.
+    cluster: Option<ClusterId>,
+    /// Likewise. Nodes refuse a configuration file that has been edited.
+    genesis: Option<GenesisHash>,
+    /// Whether a node of another cluster has answered since one of this cluster last did.
+    has_met_other_cluster: bool,
     view: Option<Arc<View>>,
     next_fetch: Time,
     next_sidecar_search: Time,
@@ -66,10 +68,10 @@ pub(super) struct View {
 }
 
 impl Directory {
+    /// Without a `cluster`, it belongs for good to that of the first seed that answers.
     pub fn new(cluster: Option<ClusterId>, seeds: Vec<String>, settings: Settings) -> Directory {
-        let (state, moves) = (Mutex::default(), Permit::default());
-        let (machine, genesis, find_sidecar) = (None, None, None);
-        Directory { cluster, machine, genesis, seeds, settings, find_sidecar, state, moves }
+        let (state, moves) = (Mutex::new(State { cluster, ..State::default() }), Permit::default());
+        Directory { machine: None, seeds, settings, find_sidecar: None, state, moves }
     }
 
     /// Without this, its sessions use no sidecar.
@@ -82,16 +84,36 @@ impl Directory {
     }
 
     pub fn with_genesis(self, genesis: GenesisHash) -> Directory {
-        Directory { genesis: Some(genesis), ..self }
+        self.lock().genesis = Some(genesis);
+        self
     }
 
     /// The first bytes to send on a connection.
     pub(crate) fn greeting(&self) -> Greeting {
-        Greeting {
-            machine: self.machine,
-            genesis: self.genesis,
-            ..Greeting::client(self.cluster, None)
+        let State { cluster, genesis, .. } = *self.lock();
+        Greeting { machine: self.machine, genesis, ..Greeting::client(cluster, None) }
+    }
+
+    /// Decides whether a node that has accepted a connection may be listened to. The greeting does
+    /// not settle that, because several seeds may be greeted before the first has answered.
+    pub(crate) fn check_listener(&self, listener: Identity) -> Result<(), Rejection> {
+        let mut state = self.lock();
+        if *state.cluster.get_or_insert(listener.cluster) != listener.cluster {
+            return Err(Rejection::OtherCluster(listener.cluster));
         }
+        if *state.genesis.get_or_insert(listener.genesis) != listener.genesis {
+            return Err(Rejection::OtherGenesis);
+        }
+        state.has_met_other_cluster = false;
+        Ok(())
+    }
+
+    pub(super) fn note_other_cluster(&self) {
+        self.lock().has_met_other_cluster = true;
+    }
+
+    pub(super) fn has_met_other_cluster(&self) -> bool {
+        self.lock().has_met_other_cluster
     }
 
     /// The latest that has been learned.

@@ -1,5 +1,6 @@
 //! One connection to one node.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use gridlog_protocol::peers::OUT_OF_REACH;
@@ -9,6 +10,8 @@ use gridlog_protocol::wire::frontend::{
 use gridlog_protocol::{NodeId, Principal, Tag, Time, codec};
 use gridlog_transport::frame;
 use gridlog_transport::handshake::{CallerReader, Greeting};
+
+use super::Directory;
 
 /// Requests wait in the window, where they can still fail definitely, while this much is unsent.
 const FULL_BYTES: usize = 256 << 10;
@@ -56,7 +59,7 @@ pub struct Link {
 
 /// Makes links.
 pub(super) struct Dialler {
-    pub greeting: Greeting,
+    pub directory: Arc<Directory>,
     pub last: LinkId,
     pub acting_for: Option<Principal>,
 }
@@ -65,7 +68,7 @@ impl Dialler {
     pub fn dial(&mut self, address: String, node: Option<NodeId>, now: Time) -> Link {
         self.last.0 += 1;
         let mut output = Vec::new();
-        Greeting { callee: node, ..self.greeting }.append(&mut output);
+        Greeting { callee: node, ..self.directory.greeting() }.append(&mut output);
         let mut link = Link {
             id: self.last,
             address,

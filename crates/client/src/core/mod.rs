@@ -30,6 +30,7 @@ use std::time::Duration;
 
 use gridlog_protocol::wire::frontend::{Refusal, Response};
 use gridlog_protocol::{ClientId, NodeId, Principal, Time, codec};
+use gridlog_transport::handshake::{Rejection, WireError};
 
 use self::alarm::Alarm;
 pub use self::call::{
@@ -166,7 +167,10 @@ impl Session {
         link.heard = now;
         let mut reader = std::mem::take(&mut link.reader);
         let in_flight = self.requests.in_flight();
-        let fed = reader.feed(bytes, |frame| {
+        // Only a new link needs it, and all the sessions of a process share its reference count.
+        let directory = reader.listener().is_none().then(|| self.steering.scout.directory.clone());
+        let check = |listener| directory.map_or(Ok(()), |it| it.check_listener(listener));
+        let fed = reader.feed_checked(bytes, check, |frame| {
             self.requests.prefetch(frame);
             for response in codec::decode_each(frame) {
                 self.on_response(now, id, response?, &mut on_done);
@@ -175,6 +179,9 @@ impl Session {
         });
         if self.requests.in_flight() < in_flight {
             self.steering.on_outcomes(id, now);
+        }
+        if let Err(WireError::Rejected(Rejection::OtherCluster(_))) = fed {
+            self.steering.scout.directory.note_other_cluster();
         }
         match (fed, self.steering.link(id)) {
             (Ok(()), Some(link)) => link.reader = reader,
@@ -201,7 +208,7 @@ impl Session {
         let mut alarm = Alarm::at(now);
         self.requests.admit(self.steering.placement(), now, &mut on_done);
         if now >= self.requests.next_sweep() {
-            let oldest_attempt = self.requests.sweep(now, &mut on_done);
+            let oldest_attempt = self.requests.sweep(now, self.outage(), &mut on_done);
             self.steering.release_retired(oldest_attempt);
         }
         let demand = self.requests.demand();
@@ -221,6 +228,13 @@ impl Session {
             self.requests.shed(now, &mut on_done);
         }
         alarm.wake.min(self.requests.next_sweep())
+    }
+
+    /// What to tell a request that times out because the cluster is out of reach.
+    fn outage(&self) -> Failure {
+        let is_displaced = self.steering.active().is_none()
+            && self.steering.scout.directory.has_met_other_cluster();
+        if is_displaced { Failure::OtherCluster } else { Failure::Unavailable }
     }
 
     #[inline]

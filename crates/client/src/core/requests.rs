@@ -311,8 +311,9 @@ impl Requests {
     }
 
     /// Fails what is past its deadline, and queues what is due to go again.
-    /// Returns when the oldest attempt that is still awaited was sent.
-    pub fn sweep(&mut self, now: Time, on_done: &mut impl OnDone) -> Time {
+    /// Returns when the oldest attempt that is still awaited was sent. `outage` is reported in place
+    /// of [`Failure::Unavailable`].
+    pub fn sweep(&mut self, now: Time, outage: Failure, on_done: &mut impl OnDone) -> Time {
         let (mut alarm, mut expired) = (Alarm::at(now), Vec::new());
         let (mut oldest_wait, mut oldest_attempt) = (Time::NEVER, Time::NEVER);
         let patience = self.settings.patience;
@@ -320,7 +321,8 @@ impl Requests {
             if alarm.due(pending.deadline) {
                 let since = Some(pending.waiting_since).filter(|&since| since != Time::NEVER);
                 self.fruitless_since = self.fruitless_since.or(since);
-                expired.push((pending.first, pending.excuse));
+                let is_outage = pending.excuse == Failure::Unavailable;
+                expired.push((pending.first, if is_outage { outage } else { pending.excuse }));
                 continue;
             }
             oldest_wait = oldest_wait.min(pending.waiting_since + pending.extra_wait(patience));

@@ -110,7 +110,7 @@ impl Steering {
         let mut rng = SmallRng::seed_from_u64(seed);
         Steering {
             chooser: Chooser::new(home, rng.random()),
-            dialler: Dialler { greeting: directory.greeting(), last: LinkId(0), acting_for: None },
+            dialler: Dialler { directory: directory.clone(), last: LinkId(0), acting_for: None },
             patience: directory.settings.patience,
             scout: Scout::new(directory),
             jitter: rng.random_range(0.5..=1.0),

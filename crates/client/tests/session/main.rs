@@ -1,6 +1,7 @@
 //! A session against scripted nodes, in simulated time.
 
 mod closing;
+mod clusters;
 mod failover;
 mod overload;
 mod retries;

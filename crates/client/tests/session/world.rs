@@ -63,6 +63,8 @@ struct Conn {
 
 pub struct World {
     pub session: Session,
+    /// The one that its nodes belong to.
+    pub cluster: ClusterId,
     pub membership: Arc<Membership>,
     pub health: BTreeMap<NodeId, Health>,
     pub redirect: Option<NodeId>,
@@ -119,6 +121,7 @@ impl World {
     ) -> World {
         World {
             session: Session::new(directory, options, seed),
+            cluster: CLUSTER,
             membership,
             health: BTreeMap::new(),
             redirect: None,
@@ -258,7 +261,7 @@ impl World {
             if is_new {
                 let machine = MachineId::constant("test", 1);
                 let identity =
-                    Identity { cluster: CLUSTER, machine, genesis: Default::default(), node };
+                    Identity { cluster: self.cluster, machine, genesis: Default::default(), node };
                 let greeting = Greeting::take(&mut bytes).unwrap().unwrap();
                 let mut reply = Vec::new();
                 Reply(greeting.check(identity).map(|()| identity)).append(&mut reply);

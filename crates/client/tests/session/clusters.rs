@@ -1,0 +1,52 @@
+//! A session that knows only seeds stays with the cluster that answers first.
+
+use std::sync::Arc;
+
+use gridlog_client::core::Directory;
+use gridlog_client::{Failure, Options};
+use gridlog_cluster::Layout;
+use gridlog_protocol::{ClusterId, Epoch, Membership, Settings};
+
+use crate::world::*;
+
+/// Two sessions of one process. At the same addresses, the second finds another cluster, whose
+/// membership has a later epoch.
+fn own_and_other() -> (Arc<Directory>, World, World) {
+    let membership = Layout::default().membership().unwrap();
+    let seeds = membership.nodes.values().map(|node| node.address.clone()).collect();
+    let directory = Arc::new(Directory::new(None, seeds, Settings::default()));
+    let later = Membership { epoch: Epoch(membership.epoch.0 + 1), ..membership.clone() };
+    let own = World::sharing(directory.clone(), membership.into(), Options::default(), 0);
+    let mut other = World::sharing(directory.clone(), later.into(), Options::default(), 1);
+    other.cluster = ClusterId(8);
+    (directory, own, other)
+}
+
+#[test]
+fn nothing_is_sent_to_another_cluster_at_the_same_addresses() {
+    let (_, mut own, mut other) = own_and_other();
+    own.call(WRITE).0.unwrap();
+    assert_eq!(other.call(WRITE).0, Err(Failure::OtherCluster));
+    assert_eq!(other.call(READ).0, Err(Failure::OtherCluster));
+    assert!(other.attempts.is_empty() && other.sessions == 0);
+}
+
+#[test]
+fn a_seed_of_another_cluster_is_ignored_though_it_was_greeted_before_any_had_answered() {
+    let (directory, mut own, mut other) = own_and_other();
+    other.run_until(|world| world.dials == 1);
+    own.call(WRITE).0.unwrap();
+    other.run_for(10);
+    assert_eq!(directory.membership().unwrap().epoch, own.membership.epoch);
+}
+
+#[test]
+fn an_outage_is_not_blamed_on_another_cluster_once_a_node_of_its_own_has_answered() {
+    let (_, mut own, mut other) = own_and_other();
+    own.call(WRITE).0.unwrap();
+    assert_eq!(other.call(READ).0, Err(Failure::OtherCluster));
+    other.cluster = own.cluster;
+    other.call(READ).0.unwrap();
+    other.set_all(Health::Dead);
+    assert_eq!(other.call(READ).0, Err(Failure::Unavailable));
+}
