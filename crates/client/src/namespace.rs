@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gridlog_metadata::api::{self, Answer, Attributes, Entry, Op, Quota, Redirect, Reply};
+use gridlog_metadata::api::{self, Answer, Attributes, CallId, Entry, Op, Quota, Redirect, Reply};
 use gridlog_protocol::wire::frontend::NO_FLOOR;
 use gridlog_protocol::{MachineId, MachineMismatch, PartitionId, Route, Seq, Time, codec};
 
@@ -100,8 +100,8 @@ impl Namespace {
         self.execute_as(None, op)
     }
 
-    /// With an identity, a write runs at most once however many processes repeat it. The exception
-    /// is an import into a split volume: a repeat of that skips the entries that exist by then.
+    /// With an identity, a write runs at most once however many processes repeat it. A repeat gets
+    /// the first answer, or [`Failure::ImportBegun`] if the write is an import of several steps.
     pub fn execute_as(
         &self,
         identity: Option<Identity>,
@@ -131,7 +131,11 @@ impl Namespace {
                 other => self.follow(other, op, partition, deadline).await?,
             },
             None => {
-                let number = identity.map(|identity| CallerNumber { identity, floor });
+                let number = identity.map(|identity| CallerNumber {
+                    identity,
+                    floor,
+                    call: CallId(rand::random()),
+                });
                 self.run(self.operation(op, number, deadline)).await?
             }
         };

@@ -42,8 +42,7 @@ fn nearest_code(error: Error) -> Code {
         Error::Failed(Failure::Overloaded | Failure::Unavailable) => Code::Unavailable,
         Error::Failed(Failure::OtherCluster) => Code::Unavailable,
         Error::Failed(Failure::TooManyResults | Failure::TooManySessions) => Code::Unavailable,
-        Error::Failed(Failure::SessionExpired | Failure::Unknown) | Error::Unreadable => {
-            Code::Unknown
-        }
+        Error::Failed(Failure::SessionExpired | Failure::ImportBegun | Failure::Unknown)
+        | Error::Unreadable => Code::Unknown,
     }
 }

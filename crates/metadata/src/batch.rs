@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::{Kind, Op};
 
-/// Room for the operation's tag, its count and its two lengths.
-const HEADER_BYTES: usize = 16;
+/// Room for the operation's tag, its count and its two lengths, and for the options that may follow it.
+const HEADER_BYTES: usize = 32;
 
 /// A file or directory to import. What is `None` gets its usual default.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -77,7 +77,7 @@ pub(crate) fn topics(command: &[u8]) -> Participants {
 
 /// What a command did, given its result.
 pub(crate) fn of<'a>(command: &'a [u8], result: &[u8]) -> Option<Change<&'a str>> {
-    let answer = match decode_reply(result).ok()? {
+    let answer = match decode_reply(result).ok()?.without_call() {
         Reply::Ok(answer) => answer,
         Reply::PartlyImported(imported, _) => Answer::Imported(imported),
         _ => return None,

@@ -31,6 +31,7 @@ const STORM_SLOTS: u64 = 100;
 
 /// What the runs must reach between them, or they prove little.
 const MUST_REACH: &[&str] = &[
+    "a write fails as ImportBegun",
     "redirect misrouted",
     "redirect needs_home",
     "redirect needs_holders",

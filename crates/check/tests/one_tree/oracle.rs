@@ -89,7 +89,8 @@ impl Oracle {
 
     fn on_execution(&mut self, execution: &Execution) {
         let Execution { at, operation: id, ref command, ref result, .. } = *execution;
-        let (op, reply) = (decode_command(command).unwrap().0, decode_reply(result).unwrap());
+        let op = decode_command(command).unwrap().0;
+        let reply = decode_reply(result).unwrap().without_call();
         if crate::is_tracing() {
             println!(
                 "{} ms, {}: #{id} {op:?} on {}: {reply:?}",
@@ -114,7 +115,7 @@ impl Oracle {
             Reply::Err(error) => format!("{error:?}"),
             Reply::Redirect(why) => format!("{why:?}"),
             Reply::PartlyImported(_, why) => format!("partly {why:?}"),
-            Reply::PagePart(_) | Reply::PageCounts(_) => unreachable!(),
+            Reply::PagePart(_) | Reply::PageCounts(_) | Reply::Unfinished { .. } => unreachable!(),
         };
         let place = if execution.is_transaction { "transaction" } else { "local" };
         self.reach(format!("{place} {verb} {how}"));

@@ -7,7 +7,7 @@ use gridlog_check::generator::{Informed, Shuffler};
 use gridlog_check::history::OwnedOp;
 use gridlog_client::routing::{CallerNumber, Limits, Operation, RouteCache};
 use gridlog_client::{Failure, Identity};
-use gridlog_metadata::api::{Kind, MAX_CARRIED_BYTES, MAX_SPLIT_DIRECTORIES, Op};
+use gridlog_metadata::api::{CallId, Kind, MAX_CARRIED_BYTES, MAX_SPLIT_DIRECTORIES, Op};
 use gridlog_metadata::{Namespace, check_invariants};
 use gridlog_protocol::wire::frontend::{NO_FLOOR, Response};
 use gridlog_protocol::{ClientId, ConnId, Seq, Tag, codec};
@@ -54,6 +54,8 @@ pub struct World {
     anchored: Vec<OperationId>,
     /// The operations that were given little time, and may fail for that reason.
     hurried: BTreeSet<OperationId>,
+    /// The numbered writes that have been called more than once.
+    repeated: BTreeSet<OperationId>,
 }
 
 impl Conditions {
@@ -111,6 +113,7 @@ impl World {
             shared_session,
             anchored: Vec::new(),
             hurried: BTreeSet::new(),
+            repeated: BTreeSet::new(),
         }
     }
 
@@ -175,11 +178,11 @@ impl World {
             let age =
                 if self.rng.random() { 1 } else { self.rng.random_range(1..=self.anchored.len()) };
             let index = self.anchored.len() - age;
+            self.repeated.insert(self.anchored[index]);
             return self.start(client, self.anchored[index], Some(index), timeout);
         }
         let op = self.workload.next(self.oracle.model());
-        let may_anchor = !op.get().is_read() && !matches!(op.get(), Op::Import { .. });
-        let is_anchored = may_anchor && self.rng.random_ratio(1, 4);
+        let is_anchored = !op.get().is_read() && self.rng.random_ratio(1, 4);
         let id = self.oracle.begin(op);
         self.anchored.extend(is_anchored.then_some(id));
         self.start(client, id, is_anchored.then(|| self.anchored.len() - 1), timeout);
@@ -195,6 +198,7 @@ impl World {
         let number = anchored.map(|index| CallerNumber {
             identity: Identity { client: self.shared_session, seq: Seq(index as u64 + 1) },
             floor: NO_FLOOR,
+            call: CallId(self.rng.random()),
         });
         self.oracle.add_caller(id);
         self.hurried.extend((timeout < LONG_TIMEOUT).then_some(id));
@@ -256,7 +260,11 @@ impl World {
                 && self.conditions.limits.most_split_directories < MAX_SPLIT_DIRECTORIES
                 && matches!(failure, Failure::Overloaded | Failure::Unknown)
                 && !finished.is_late;
-            assert!(self.hurried.contains(&id) || may_find_table_full, "#{id} {op:?}: {failure:?}");
+            let is_repeated_import = failure == Failure::ImportBegun
+                && matches!(op.get(), Op::Import { .. })
+                && self.repeated.contains(&id);
+            let may_fail = self.hurried.contains(&id) || may_find_table_full || is_repeated_import;
+            assert!(may_fail, "#{id} {op:?}: {failure:?}");
         }
         if let Some(outcome) = &self.oracle.on_finished(finished) {
             self.workload.learn(op.get(), outcome);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use gridlog_client::api::{self, Answer, Op};
 use gridlog_client::routing::{Limits, RouteCache};
-use gridlog_client::{Cluster, Identity, Namespace, NamespacePipeline, Options};
+use gridlog_client::{Change, Cluster, Failure, Identity, Namespace, NamespacePipeline, Options};
 use gridlog_metadata::{ImportBatch, NewEntry};
 use gridlog_protocol::{PartitionId, Seq};
 
@@ -189,4 +189,28 @@ async fn a_large_directory_is_renamed_between_partitions_to_a_very_deep_path() {
     files.rename("/v/1", &deep).await.unwrap();
     let newcomer = Namespace::from(with_empty_cache(&site).client().with_timeout(LONG));
     assert_eq!(names_in(&newcomer, &deep).await, ["file"]);
+}
+
+#[tokio::test]
+async fn a_repeat_of_a_numbered_import_does_not_bring_back_a_deleted_file() {
+    let site = spread_site().await;
+    let mut watch = site.files.watch("/v", None).await.unwrap();
+    let client = site.files.client().open_session().await.unwrap();
+    // The home partition keeps the names before "0". So it makes a part of the first import itself.
+    for (seq, names) in [(1, ["!", "1", "2"]), (2, ["3", "4", "5"])] {
+        let mut batch = ImportBatch::new("/v");
+        assert!(names.iter().all(|name| batch.push("/v", NewEntry::file(name, 1))));
+        let import = || site.files.execute_as(Some(Identity { client, seq: Seq(seq) }), batch.op());
+        let whole = api::Imported { created: 3, ..Default::default() };
+        assert_eq!(import().await, Ok(Answer::Imported(whole)));
+        site.files.delete(&format!("/v/{}", names[1])).await.unwrap();
+        assert_eq!(import().await, Err(Failure::ImportBegun.into()));
+
+        let mut announced = 0;
+        while let Change::Import { created, .. } = watch.next().await.unwrap().change {
+            announced += created;
+        }
+        assert_eq!(announced, 3);
+    }
+    assert_eq!(names_in(&site.files, "/v").await, ["!", "2", "3", "5"]);
 }

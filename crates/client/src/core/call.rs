@@ -145,6 +145,14 @@ pub enum Failure {
         "the session has forgotten this write, which may have happened, once: read to find out"
     )]
     SessionExpired,
+    /// Only the call that begins an import may finish it. Scripts and gateways see this as
+    /// `session_expired`.
+    #[error(
+        "an earlier call with this identity began the import, and may have imported none, part or \
+         all of it, once: read to find out"
+    )]
+    #[strum(serialize = "session_expired")]
+    ImportBegun,
 }
 
 impl Failure {
@@ -152,7 +160,7 @@ impl Failure {
     ///
     /// For a [`Call::WriteAs`], this speaks only for this call, not for others of its identity.
     pub fn is_definite(self) -> bool {
-        !matches!(self, Failure::Unknown | Failure::SessionExpired)
+        !matches!(self, Failure::Unknown | Failure::SessionExpired | Failure::ImportBegun)
     }
 }
 

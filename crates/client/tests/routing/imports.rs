@@ -1,9 +1,11 @@
 //! Imports into a split volume.
 
 use gridlog_client::Failure;
-use gridlog_client::api::{Answer, Error, Imported, Redirect, Reply};
+use gridlog_client::api::{self, Answer, CallId, Error, Imported, Redirect, Reply};
 use gridlog_client::routing::RouteCache;
 use gridlog_metadata::{ImportBatch, NewEntry};
+use gridlog_protocol::codec;
+use gridlog_protocol::wire::frontend::MAX_COMMAND_BYTES;
 
 use crate::script::Sent::*;
 use crate::script::*;
@@ -58,8 +60,35 @@ fn an_import_that_has_created_something_never_says_that_nothing_was_done() {
 fn a_numbered_import_uses_its_number_only_at_the_home_partition() {
     let all = batch(&["/v/a"]);
     let mut script = Script::numbered(&cache(), all.op(), Some(NUMBER));
-    script.expect(Numbered(Write(home()).into()), all.op(), MISROUTED);
-    script.expect_request(Write(1), all.op());
+    let (sent, command) = script.send();
+    assert_eq!(sent, Numbered(Write(home()).into()));
+    let (op, options) = api::decode_command(&command).unwrap();
+    assert_eq!((op, options.call), (all.op(), Some(NUMBER.call)));
+    script.reply(MISROUTED.for_call(NUMBER.call));
+    assert_eq!(script.send(), (Write(1), codec::encode(&all.op())));
+}
+
+#[test]
+fn only_the_call_that_began_a_numbered_import_goes_on_with_it() {
+    let all = batch(&["/v/a", "/v/z"]);
+    let partly = Reply::PartlyImported(created(1), Some(Redirect::Misrouted));
+    for reply in [MISROUTED, Reply::Redirect(Redirect::Busy), partly] {
+        for stored in [reply.clone().for_call(CallId(1)), reply] {
+            let mut script = Script::numbered(&cache(), all.op(), Some(NUMBER));
+            script.expect(Numbered(Write(home()).into()), all.op(), stored);
+            assert_eq!(script.outcome(), Err(Failure::ImportBegun));
+        }
+    }
+}
+
+#[test]
+fn the_fullest_batch_has_room_for_the_number_of_its_call() {
+    let mut all = ImportBatch::new("/v");
+    for length in (1..=200).rev() {
+        while all.push("/v", NewEntry::file(&"x".repeat(length), 1)) {}
+    }
+    let (_, command) = Script::numbered(&cache(), all.op(), Some(NUMBER)).send();
+    assert!(command.len() <= MAX_COMMAND_BYTES);
 }
 
 #[test]

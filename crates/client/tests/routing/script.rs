@@ -3,15 +3,18 @@
 use std::time::Duration;
 
 use gridlog_client::api::{
-    self, Answer, DirectoryRoutes, MAX_EXTRA_ROUTE_BYTES, Op, Range, Redirect, Reply,
+    self, Answer, CallId, DirectoryRoutes, MAX_EXTRA_ROUTE_BYTES, Op, Range, Redirect, Reply,
 };
 use gridlog_client::routing::{CallerNumber, Limits, Operation, RouteCache, Step};
 use gridlog_client::{Call, Failure, Identity};
 use gridlog_protocol::{ClientId, PartitionId, Route, Seq, Time, codec};
 
 pub const TIMEOUT: Duration = Duration::from_secs(10);
-pub const NUMBER: CallerNumber =
-    CallerNumber { identity: Identity { client: ClientId(7), seq: Seq(3) }, floor: Seq(1) };
+pub const NUMBER: CallerNumber = CallerNumber {
+    identity: Identity { client: ClientId(7), seq: Seq(3) },
+    floor: Seq(1),
+    call: CallId(u64::MAX),
+};
 pub const DONE: Reply = Reply::Ok(Answer::Done);
 pub const MISROUTED: Reply = Reply::Redirect(Redirect::Misrouted);
 
@@ -163,7 +166,7 @@ fn describe(call: Call<'_>) -> (Sent, Vec<u8>) {
         Call::ReadMany { partitions, query } => (Sent::LoggedRead(numbers(&partitions)), query),
         Call::Write { route, command, .. } => (write(route), command),
         Call::WriteAs { identity, floor, route, command, .. } => {
-            assert_eq!(CallerNumber { identity, floor }, NUMBER);
+            assert_eq!((identity, floor), (NUMBER.identity, NUMBER.floor));
             (Sent::Numbered(write(route).into()), command)
         }
         other => panic!("an operation sent {other:?}"),

@@ -14,11 +14,19 @@ pub struct Options {
     /// The largest directory that a rename carries between partitions, up to
     /// [`MAX_CARRIED_BYTES`]. Tests lower it to make every rename split.
     pub most_carried_bytes: u32,
+    /// On the first step of an import that its caller has numbered: which of the calls with that
+    /// number sent this. See [`Reply::Unfinished`]. It is encoded after the other fields, if at all.
+    #[serde(skip)]
+    pub call: Option<CallId>,
 }
+
+/// Tells one call of a numbered import from its repeats. Each call draws one at random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CallId(pub u64);
 
 impl Default for Options {
     fn default() -> Self {
-        Options { is_anchored: false, most_carried_bytes: MAX_CARRIED_BYTES }
+        Options { is_anchored: false, most_carried_bytes: MAX_CARRIED_BYTES, call: None }
     }
 }
 
@@ -27,6 +35,7 @@ impl Options {
     pub fn append_to(&self, command: &mut Vec<u8>) {
         if *self != Options::default() {
             codec::append(self, command);
+            self.call.iter().for_each(|call| codec::append(call, command));
         }
     }
 }
@@ -35,7 +44,15 @@ impl Options {
 #[inline]
 pub fn decode_command(mut command: &[u8]) -> Result<(Op<'_>, Options), Malformed> {
     let op = codec::take(&mut command)?;
-    Ok((op, if command.is_empty() { Options::default() } else { codec::decode(command)? }))
+    if command.is_empty() {
+        return Ok((op, Options::default()));
+    }
+    if !matches!(op, Op::Import { .. }) {
+        return Ok((op, codec::decode(command)?));
+    }
+    let options = codec::take(&mut command)?;
+    let call = if command.is_empty() { None } else { Some(codec::decode(command)?) };
+    Ok((op, Options { call, ..options }))
 }
 
 /// A partition's result for a command or a query. The first two variants are encoded as an
@@ -52,6 +69,38 @@ pub enum Reply {
     PagePart(Vec<ListedRange>),
     /// The same ranges, each with only the number of its entries. See [`Wanted::Counts`].
     PageCounts(Vec<ListedRange<usize>>),
+    /// A redirect or a [`PartlyImported`](Reply::PartlyImported), for an import that has a
+    /// [`CallId`]. The home partition stores it for the import's number, so every repeat gets it too.
+    /// Only the call that it names may send the rest, which therefore runs at most once.
+    Unfinished {
+        call: CallId,
+        step: Imported,
+        redirect: Option<Redirect>,
+    },
+}
+
+impl Reply {
+    /// Names the call that may go on from an import's reply, unless that reply is final.
+    pub fn for_call(self, call: CallId) -> Reply {
+        match self {
+            Reply::Redirect(why) => {
+                Reply::Unfinished { call, step: Imported::default(), redirect: Some(why) }
+            }
+            Reply::PartlyImported(step, redirect) => Reply::Unfinished { call, step, redirect },
+            other => other,
+        }
+    }
+
+    /// The reply as it was before [`for_call`](Self::for_call).
+    pub fn without_call(self) -> Reply {
+        match self {
+            Reply::Unfinished { step, redirect: Some(why), .. } if step == Imported::default() => {
+                Reply::Redirect(why)
+            }
+            Reply::Unfinished { step, redirect, .. } => Reply::PartlyImported(step, redirect),
+            other => other,
+        }
+    }
 }
 
 /// Why a request had no effect, and how to send it so that it will.

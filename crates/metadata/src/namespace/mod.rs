@@ -274,13 +274,18 @@ impl Namespace {
     /// Carries out a command that was sent to this partition alone.
     #[inline]
     fn write(&mut self, at: Moment, command: &[u8]) -> Result<Reply, Refusal> {
-        let Command { op, path, .. } = match at.rules {
+        let Command { op, path, options } = match at.rules {
             Rules::Current => Command::parse(command)?,
             Rules::Release01 => self.admit_in_release_0_1(command)?,
         };
         let answer = match op {
             Op::Import { count, items, .. } => {
-                return self.import(at, &Import::parse(path, count, items)?);
+                let import = Import::parse(path, count, items)?;
+                let reply = self.import(at, &import).unwrap_or_else(Reply::from);
+                return Ok(match options.call {
+                    Some(call) => reply.for_call(call),
+                    None => reply,
+                });
             }
             Op::Rename { .. } => self.rename(at, &Rename::parse(op, path)?),
             Op::QuotaSet { names, bytes, .. } => {

@@ -74,7 +74,8 @@ impl Library {
         timeout: Duration,
     ) -> Result<Result<Option<Outcome>, Failure>, Violation> {
         let (caller, op) = self.io.env(move |env| workload::invoke(id, env)).await;
-        let number = identity.map(|identity| CallerNumber { identity, floor: NO_FLOOR });
+        let call = caller.call_id();
+        let number = identity.map(|identity| CallerNumber { identity, floor: NO_FLOOR, call });
         let deadline = self.io.time() + timeout;
         let result = self.run(Operation::new(op.get(), number, self.tree.limits, deadline)).await;
         let failure = result.as_ref().err().copied();
@@ -148,8 +149,7 @@ impl Caller {
     async fn next_with_number(&self) -> (OperationId, Option<Identity>) {
         let (io, id) = (&self.library.io, self.next().await);
         let op = self.op(id).await;
-        let may_number = !op.get().is_read() && !matches!(op.get(), Op::Import { .. });
-        if !may_number || !io.env(|env| env.rng.random_bool(NUMBERED_SHARE)).await {
+        if op.get().is_read() || !io.env(|env| env.rng.random_bool(NUMBERED_SHARE)).await {
             return (id, None);
         }
         if self.identity.get().is_none()

@@ -5,6 +5,9 @@
 //! is *anchored* instead: every attempt has the same number and goes to the home partition first,
 //! which stores only the true result.
 //!
+//! An import may take many steps, and only the first has its caller's number. The reply that the home
+//! partition stores for that step names one call, and only that call takes the other steps.
+//!
 //! **Progress.** Once an operation has asked for routes, it goes by the answers that it got itself.
 //! So other operations cannot hold it back by evicting or overwriting the shared cache.
 
@@ -15,7 +18,7 @@ mod tasks;
 use std::collections::VecDeque;
 
 use gridlog_metadata::api::{
-    self, Answer, MAX_CARRIED_BYTES, MAX_SPLIT_DIRECTORIES, Op, Outcome, Redirect, Reply,
+    self, Answer, CallId, MAX_CARRIED_BYTES, MAX_SPLIT_DIRECTORIES, Op, Outcome, Redirect, Reply,
     decode_reply, partition_of,
 };
 use gridlog_protocol::{Route, Seq, Time, codec};
@@ -70,6 +73,8 @@ pub struct Operation {
 pub struct CallerNumber {
     pub identity: Identity,
     pub floor: Seq,
+    /// It must differ between any two calls with one identity. Only an import uses it.
+    pub call: CallId,
 }
 
 /// Limits on the usual ways through. Tests lower them, so that small trees take every slow path.
@@ -115,8 +120,7 @@ impl Default for Limits {
 }
 
 impl Operation {
-    /// A read ignores `number`. An import uses it only for its first step, at the home partition,
-    /// which is the only step unless the volume is split.
+    /// A read ignores `number`. An import uses it only for its first step, at the home partition.
     pub fn new(
         op: Op<'_>,
         number: Option<CallerNumber>,
@@ -127,9 +131,12 @@ impl Operation {
         let is_import = matches!(op, Op::Import { .. });
         let is_anchored = number.is_some() && !is_import;
         let mut command = codec::encode(&op);
-        if !op.is_read() && !is_import {
+        if is_import {
+            let call = number.map(|number| number.call);
+            api::Options { call, ..Default::default() }.append_to(&mut command);
+        } else if !op.is_read() {
             let most_carried_bytes = limits.most_carried_bytes;
-            api::Options { is_anchored, most_carried_bytes }.append_to(&mut command);
+            api::Options { is_anchored, most_carried_bytes, call: None }.append_to(&mut command);
         }
         let needs = Needs { is_anchored, ..Needs::default() };
         Operation { number, limits, needs, ..Operation::encoded(command, deadline) }
@@ -234,7 +241,7 @@ impl Operation {
         let (op, command) = (op_of(&self.command), &self.command[..]);
         self.kind_of_step()(match (route, self.number) {
             (Route::One(partition), _) if op.is_read() => Call::Read { partition, query: command },
-            (route, Some(CallerNumber { identity, floor })) => {
+            (route, Some(CallerNumber { identity, floor, .. })) => {
                 Call::WriteAs { identity, floor, route, width: op.width(), command }
             }
             (route, None) => Call::Write { route, width: op.width(), command },
@@ -262,10 +269,16 @@ impl Operation {
         if matches!(self.progress, Progress::None) && is_outcome(&result) {
             return self.finish(Ok(result));
         }
-        if !self.needs.is_anchored {
-            self.number = None;
+        let mut reply = decode_reply(&result);
+        if let Some(number) = self.number.take_if(|_| !self.needs.is_anchored) {
+            if !matches!(reply, Ok(Reply::Unfinished { call, .. }) if call == number.call) {
+                return self.finish(Err(Failure::ImportBegun));
+            }
+            // The later steps are ordinary writes, which name no call.
+            self.command = codec::encode(&op_of(&self.command));
+            reply = reply.map(Reply::without_call);
         }
-        match decode_reply(&result) {
+        match reply {
             // A transaction imports only the first entry, so it should not carry a large batch.
             Ok(Reply::Redirect(why @ Redirect::NeedsHome))
                 if op_of(&self.command).width() > SMALL_IMPORT =>

@@ -23,7 +23,7 @@ fn any_command(chooser: &mut Chooser) -> Vec<u8> {
         _ => chooser.command(),
     };
     let most_carried_bytes = chooser.rng.random_range(0..100);
-    Options { is_anchored: false, most_carried_bytes }.append_to(&mut command);
+    Options { most_carried_bytes, ..Options::default() }.append_to(&mut command);
     if chooser.rng.random_bool(0.1) { garble(command, &mut chooser.rng) } else { command }
 }
 

@@ -20,7 +20,7 @@ use gridlog_check::history::{OwnedOp, import_entries};
 use gridlog_check::model::{Circumstances, Namespace as Model};
 use gridlog_client::{Failure, Identity};
 use gridlog_metadata::Namespace;
-use gridlog_metadata::api::{Answer, Op, Outcome, Reply, decode_command, decode_reply};
+use gridlog_metadata::api::{Answer, CallId, Op, Outcome, Reply, decode_command, decode_reply};
 use gridlog_protocol::{PartitionId, Position, StateMachine, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -39,6 +39,12 @@ pub struct Caller {
     pub id: OperationId,
     /// An index into the steps.
     invoked: usize,
+}
+
+impl Caller {
+    pub fn call_id(self) -> CallId {
+        CallId(self.invoked as u64)
+    }
 }
 
 pub struct Tree {
@@ -91,7 +97,7 @@ fn keys_of(op: Op<'_>) -> Vec<Vec<u8>> {
 
 fn decode(run: &TreeExecution) -> (Op<'_>, Reply) {
     let (op, _) = decode_command(&run.command).expect("simulated clients send nothing garbled");
-    (op, decode_reply(&run.result).expect("what was encoded can be decoded"))
+    (op, decode_reply(&run.result).expect("what was encoded can be decoded").without_call())
 }
 
 impl Tree {
@@ -195,6 +201,11 @@ impl Tree {
         let counts = !is_import || created_by(&reply) > 0;
         require!(DefiniteRefusal, operation.callers > 0 || !counts, "{op:?} was refused, but ran");
         operation.has_run |= counts;
+        if created_by(&reply) > 0 {
+            let mut change = Vec::new();
+            Namespace::describe_change(&execution.command, &execution.result, &mut change);
+            require!(Linearizability, !change.is_empty(), "{op:?} is missing from the feed");
+        }
         for part in parts.into_iter().filter(|part| part.outcome.is_ok()) {
             _ = self.sketch.execute(part.op.get(), circumstances(&part));
         }
@@ -275,6 +286,9 @@ impl Tree {
         require!(Authorization, failure != Failure::Denied, "{op:?} was denied");
         require!(Progress, failure != Failure::Invalid, "{op:?} was sound, but got {failure:?}");
         require!(DefiniteRefusal, failure.is_definite() || !is_read, "{op:?} is in doubt");
+        let is_repeated_import = *callers > 1 && matches!(op.get(), Op::Import { .. });
+        let may_fail_so = failure != Failure::ImportBegun || is_repeated_import;
+        require!(Progress, may_fail_so || !*has_run, "{op:?} began, and did not go on");
         *callers -= u32::from(failure.is_definite());
         require!(DefiniteRefusal, *callers > 0 || !*has_run, "{op:?} ran, but got {failure:?}");
         self.reach(format!("a {} fails as {failure:?}", if is_read { "read" } else { "write" }));
