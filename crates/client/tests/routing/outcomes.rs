@@ -109,3 +109,26 @@ fn endless_redirects_slow_down_and_end_at_the_one_deadline() {
         assert!(requests < 500, "{requests} requests in {TIMEOUT:?}");
     }
 }
+
+#[test]
+fn a_valid_operation_with_too_many_participants_is_overloaded_and_not_invalid() {
+    let op = Op::Delete { path: "/v/d", if_version: None, token: None };
+    let mut script = Script::new(&cache(), op);
+    script.expect(Write(1), op, Reply::Redirect(Redirect::NeedsHolders));
+    script.expect(Read(home()), Op::Holders { path: "/v/d" }, holders(&Vec::from_iter(1..=800)));
+    script.send();
+    script.deliver(Err(Failure::Invalid));
+    assert_eq!(script.outcome(), Err(Failure::Overloaded));
+
+    let list = Op::List { path: "/v", after: None, limit: None };
+    let mut script = Script::new(&cache(), list);
+    script.expect(Read(1), list, Reply::Redirect(Redirect::SpansRanges));
+    script.send();
+    script.deliver(Err(Failure::Invalid));
+    assert_eq!(script.outcome(), Err(Failure::Overloaded));
+
+    let mut script = Script::new(&cache(), op);
+    script.send();
+    script.deliver(Err(Failure::Invalid));
+    assert_eq!(script.outcome(), Err(Failure::Invalid));
+}

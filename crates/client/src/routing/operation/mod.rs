@@ -214,8 +214,17 @@ impl Operation {
                 self.tasks.clear();
                 self.note_setback();
             }
+            (None, Err(Failure::Invalid)) if self.is_directory_wide() => {
+                self.finish(Err(Failure::Overloaded));
+            }
             (_, Err(failure)) => self.finish(Err(failure)),
         }
+    }
+
+    /// Whether its attempts go to the many partitions of a split directory. A partition has found
+    /// the operation valid by then, so only their number can be refused, and merges will lower that.
+    fn is_directory_wide(&self) -> bool {
+        !self.needs.holders.is_empty() || matches!(self.progress, Progress::Page(_))
     }
 
     fn attempt(&mut self, cache: &RouteCache) -> Step<'_> {
