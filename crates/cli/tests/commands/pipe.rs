@@ -133,6 +133,22 @@ fn a_pipe_outlives_an_outage() {
     });
 }
 
+#[test]
+fn a_repeat_in_an_outage_is_not_told_that_nothing_was_done() {
+    let mut shell = Shell::with_cluster("--plain");
+    let mut first = shell.pipe("");
+    let client = &first.ok(json!({"op": "open_session"}))["client"];
+    let mkdir = json!({"op": "mkdir", "path": "/v", "client": client, "seq": 1});
+    first.ok(mkdir.clone());
+    shell.end_up(Signal::TERM);
+
+    let mut second = shell.pipe("--timeout 1");
+    let answer = second.ask(mkdir);
+    assert_eq!(answer["error"], "unknown");
+    assert!(!answer["message"].as_str().unwrap().contains("nothing was done"));
+    second.refused(json!({"op": "stat", "path": "/v", "client": client, "seq": 2}), "unavailable");
+}
+
 /// With no cluster to answer, anything that was sent or retried would end as `unavailable`.
 #[test]
 fn a_request_that_cannot_be_sent_is_invalid_without_asking_the_cluster() {

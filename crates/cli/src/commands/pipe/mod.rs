@@ -3,7 +3,7 @@ mod request;
 
 use std::io::{self, BufRead, Read};
 
-use gridlog_client::{Cluster, Namespace};
+use gridlog_client::{Cluster, Error, Failure, Namespace};
 use gridlog_cluster::stock;
 use serde_json::Value;
 use tokio::runtime::Runtime;
@@ -47,7 +47,9 @@ Operations, and their fields (? is optional):
                  and a repeat from any process gets the first answer, for the newest 1,024 writes
 
 After the errors `unknown` and `session_expired` a write may have happened, once.
-After any other it has not."#;
+After any other it has not. A write with `client` and `seq` may be a repeat, so it gets `unknown`
+in place of `unavailable` and `overloaded`: send it again. `invalid` and `denied` speak only of
+the line that they answer."#;
 
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     let cluster = config.cluster_of(stock::METADATA)?;
@@ -98,6 +100,34 @@ async fn serve(line: &Line, namespace: &Namespace, cluster: &Cluster) -> Value {
     };
     match namespace.execute_as(line.identity, op).await {
         Ok(answer) => answer::of(answer),
+        Err(Error::Failed(failure))
+            if line.identity.is_some()
+                && !op.is_read()
+                && let Some(why) = obstacle(failure) =>
+        {
+            let message = format!(
+                "{why}, so it is not known whether a write with this `client` and `seq` has \
+                 happened: send it again to find out"
+            );
+            answer::error(Failure::Unknown.into(), &message)
+        }
         Err(error) => answer::error(error.name(), &errors::explain(error, op, cluster)),
+    }
+}
+
+/// What kept a write from reaching its session's stored answers. Such a failure is definite for one
+/// call, but an earlier call with the same identity may have run.
+fn obstacle(failure: Failure) -> Option<&'static str> {
+    match failure {
+        Failure::Unavailable => Some("the cluster is unavailable"),
+        Failure::OtherCluster => Some("another cluster answers at this cluster's addresses"),
+        Failure::Overloaded => Some("the cluster is overloaded"),
+        Failure::TooManyResults => Some("these credentials have too many uncollected results"),
+        Failure::TooManySessions => Some("these credentials have too many open sessions"),
+        Failure::Invalid
+        | Failure::Denied
+        | Failure::Unknown
+        | Failure::SessionExpired
+        | Failure::ImportBegun => None,
     }
 }
