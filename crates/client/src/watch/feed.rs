@@ -7,6 +7,7 @@
 //! repeat a change.
 
 use std::collections::BTreeMap;
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use futures_util::future::try_join_all;
@@ -20,6 +21,8 @@ use crate::{Client, Failure, Reader};
 const SHORTEST_PAUSE: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 const UNBOUNDED: Position = Position(u64::MAX);
+/// What a change takes in memory beside its encoded bytes, both in a round and once it is decoded.
+const CHANGE_OVERHEAD_BYTES: usize = 160;
 
 /// A watcher's cursor in the change feed. The cluster keeps nothing for it.
 #[derive(Debug)]
@@ -35,6 +38,7 @@ pub struct Feed<R = Client> {
     until: Position,
     pause: Duration,
     next_round: Instant,
+    most_bytes: usize,
 }
 
 /// See [`Question::Changes`].
@@ -51,7 +55,11 @@ struct Round {
     scope: Scope,
     /// See [`Page::spread_until`](feed::Page::spread_until).
     spread_until: Position,
+    /// None of them is beyond `through`.
     changes: BTreeMap<Position, Vec<u8>>,
+    /// What `changes` take in memory, and the most that they may take if there are several.
+    bytes: usize,
+    most_bytes: usize,
     through: Position,
     more: bool,
     /// A bit for each partition that some page has spoken for.
@@ -82,7 +90,14 @@ impl<R: Reader> Feed<R> {
             }
         };
         let (lanes, pause, next_round) = (vec![first], SHORTEST_PAUSE, client.now());
-        Ok(Feed { client, scope, filter, position, lanes, until: UNBOUNDED, pause, next_round })
+        let (until, most_bytes) = (UNBOUNDED, usize::MAX);
+        Ok(Feed { client, scope, filter, position, lanes, until, pause, next_round, most_bytes })
+    }
+
+    /// From now on, a round keeps only its first changes that fit in this much memory, and at least
+    /// one. Without a limit it may keep a page of every lane.
+    pub fn limit_memory(&mut self, bytes: usize) {
+        self.most_bytes = bytes;
     }
 
     /// Every change up to here has been returned.
@@ -99,7 +114,7 @@ impl<R: Reader> Feed<R> {
         let round = self.round().await?;
         let (scope, lanes) = round.next_scope_and_lanes();
         let Round { changes, through, more, .. } = round;
-        let changes = changes.range(..=through).map(|(&at, change)| Some((at, decode(change)?)));
+        let changes = changes.into_iter().map(|(at, change)| Some((at, decode(&change)?)));
         let changes: Vec<_> = changes.collect::<Option<_>>().ok_or(WatchError::Unreadable)?;
 
         let stride = through.0 - self.position.0;
@@ -115,19 +130,24 @@ impl<R: Reader> Feed<R> {
     /// partitions move, so last time's lanes are only a good guess.
     async fn round(&self) -> Result<Round, WatchError> {
         let (filter, after, until) = (&self.filter[..], Some(self.position), self.until);
-        let (mut round, mut lanes) = (Round::new(self.scope), self.lanes.clone());
+        let (mut round, mut lanes) = (Round::new(self.scope, self.most_bytes), self.lanes.clone());
         while !lanes.is_empty() {
             let inquiry = Inquiry { scope: round.scope, filter, after, until };
-            let answers =
-                try_join_all(lanes.iter().map(|&lane| inquiry.make(&self.client, lane))).await?;
-            if let Scope::One(topic) = round.scope
-                && feed::decode_page(&answers[0]) == Ok(Err(Miss::Spread))
-            {
-                round = Round::new(Scope::Spread(topic));
-                continue;
-            }
-            for (answer, &lane) in answers.iter().zip(&lanes) {
-                round.add(lane, answer, self.position)?;
+            if let Scope::One(topic) = round.scope {
+                let answer = inquiry.make(&self.client, lanes[0]).await?;
+                if feed::decode_page(&answer) == Ok(Err(Miss::Spread)) {
+                    round = Round::new(Scope::Spread(topic), self.most_bytes);
+                    continue;
+                }
+                round.add(lanes[0], &answer, self.position)?;
+            } else {
+                // Each page is added as it arrives, so that none is held while a slow lane answers.
+                let shared = &Mutex::new(&mut round);
+                try_join_all(lanes.iter().map(|&lane| async move {
+                    let answer = inquiry.make(&self.client, lane).await?;
+                    shared.lock().expect("a panic ends the round").add(lane, &answer, self.position)
+                }))
+                .await?;
             }
             lanes = round.first_unheard().into_iter().collect();
         }
@@ -154,11 +174,13 @@ impl Inquiry<'_> {
 }
 
 impl Round {
-    fn new(scope: Scope) -> Round {
+    fn new(scope: Scope, most_bytes: usize) -> Round {
         Round {
             scope,
             spread_until: Position(0),
             changes: BTreeMap::new(),
+            bytes: 0,
+            most_bytes,
             through: UNBOUNDED,
             more: false,
             heard: vec![0; if scope.spans_lanes() { PARTITION_MAP_BYTES } else { 0 }],
@@ -188,20 +210,42 @@ impl Round {
         if page.through < after || page.partitions.len() != self.heard.len() || !speaks_for_it {
             return Err(WatchError::Unreadable);
         }
-        for entry in codec::decode_each(page.entries) {
-            let Entry { position, change } = entry.map_err(|_| WatchError::Unreadable)?;
-            self.changes.insert(position, change.to_vec());
-        }
         self.spread_until = self.spread_until.max(page.spread_until);
         // There is more to be had at once only if no lane is at its end sooner.
         let shortest = (self.through, self.more).min((page.through, page.more));
         (self.through, self.more) = shortest;
+        self.drop_excess();
+        for entry in codec::decode_each(page.entries) {
+            let Entry { position, change } = entry.map_err(|_| WatchError::Unreadable)?;
+            if position <= after {
+                return Err(WatchError::Unreadable);
+            }
+            if position <= self.through && !self.changes.contains_key(&position) {
+                self.changes.insert(position, change.to_vec());
+                self.bytes += CHANGE_OVERHEAD_BYTES + change.len();
+                self.drop_excess();
+            }
+        }
         let is_news = self.heard.iter().zip(page.partitions).any(|(old, new)| new & !old != 0);
         if is_news || self.heard.is_empty() {
             self.lanes.push(asked);
         }
         self.heard.iter_mut().zip(page.partitions).for_each(|(old, new)| *old |= new);
         Ok(())
+    }
+
+    /// Drops the changes beyond the round's end, and ends it sooner while it holds too much.
+    fn drop_excess(&mut self) {
+        while let Some((&last, change)) = self.changes.last_key_value() {
+            if last <= self.through {
+                if self.bytes <= self.most_bytes || self.changes.len() == 1 {
+                    return;
+                }
+                (self.through, self.more) = (Position(last.0 - 1), true);
+            }
+            self.bytes -= CHANGE_OVERHEAD_BYTES + change.len();
+            self.changes.pop_last();
+        }
     }
 
     fn first_unheard(&self) -> Option<PartitionId> {

@@ -83,7 +83,17 @@ impl Watch {
             let changes = self.feed.advance(decode).await?.into_iter();
             self.unread.extend(changes.map(|(position, change)| Event { position, change }));
         }
-        Ok(self.unread.pop_front())
+        let event = self.unread.pop_front();
+        if self.unread.is_empty() {
+            self.unread.shrink_to_fit();
+        }
+        Ok(event)
+    }
+
+    /// Bounds the changes that it fetches from now on and has yet to return. See
+    /// [`Feed::limit_memory`].
+    pub fn limit_memory(&mut self, bytes: usize) {
+        self.feed.limit_memory(bytes);
     }
 
     /// Whether the next event is here already.

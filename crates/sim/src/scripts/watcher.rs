@@ -64,6 +64,9 @@ async fn follow(
         false => codec::decode::<RequestId>(change).ok(),
     };
     while goal.is_none_or(|goal| feed.position() < goal) {
+        // Half of the resumed watchers have room for only a change or two, as in a full gateway.
+        let is_cramped = goal.is_none() && resumed_after.is_some_and(|it| it.0 % 2 == 0);
+        feed.limit_memory(if is_cramped { 400 } else { usize::MAX });
         match feed.advance(identify).await {
             Ok(changes) => {
                 let through = feed.position();
