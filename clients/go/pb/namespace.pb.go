@@ -2192,7 +2192,10 @@ type WatchResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Changes []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
 	// Resume after this, through any gateway, to miss nothing and repeat nothing.
-	Position      uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	// Set if this response shows only that the gateway is alive: it has not had the cluster's answer
+	// since its last response, and there may be changes that it has yet to learn of.
+	Waiting       bool `protobuf:"varint,3,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2239,6 +2242,13 @@ func (x *WatchResponse) GetPosition() uint64 {
 		return x.Position
 	}
 	return 0
+}
+
+func (x *WatchResponse) GetWaiting() bool {
+	if x != nil {
+		return x.Waiting
+	}
+	return false
 }
 
 // A write that succeeded. It has the fields that its request and its response had.
@@ -2551,10 +2561,11 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"\fWatchRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x19\n" +
 	"\x05after\x18\x02 \x01(\x04H\x00R\x05after\x88\x01\x01B\b\n" +
-	"\x06_after\"Y\n" +
+	"\x06_after\"s\n" +
 	"\rWatchResponse\x12,\n" +
 	"\achanges\x18\x01 \x03(\v2\x12.gridlog.v1.ChangeR\achanges\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\xc4\x04\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x18\n" +
+	"\awaiting\x18\x03 \x01(\bR\awaiting\"\xc4\x04\n" +
 	"\x06Change\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12%\n" +
 	"\x02op\x18\x02 \x01(\x0e2\x15.gridlog.v1.Change.OpR\x02op\x12\x12\n" +

@@ -51,10 +51,14 @@ const (
 //	No effect:  not_found, exists, not_a_directory, is_a_directory, not_empty, invalid,
 //	            cross_volume, version_mismatch, lease_held, lease_lost, quota_exceeded, no_space,
 //	            denied, and any name that is added later
+//	No effect from this call, and worth trying at another gateway:  other_cluster
 //	No effect from this call, and worth retrying:  overloaded, unavailable
 //	The write may have happened, once:  unknown, session_expired
 //
 // A failure WITHOUT that trailer is not the gateway's word. Whatever its code, treat it as unknown.
+//
+// Every response names the gateway's cluster in the header `gridlog-cluster`. Send the first that you
+// see with every call, and a gateway of another cluster will refuse it as `other_cluster`.
 type NamespaceClient interface {
 	// Opens a session, under which a write can be repeated through any gateway.
 	OpenSession(ctx context.Context, in *OpenSessionRequest, opts ...grpc.CallOption) (*OpenSessionResponse, error)
@@ -70,7 +74,8 @@ type NamespaceClient interface {
 	Delete(ctx context.Context, in *DeleteRequest, opts ...grpc.CallOption) (*DeleteResponse, error)
 	// Atomic. Files and directories may cross volumes.
 	Rename(ctx context.Context, in *RenameRequest, opts ...grpc.CallOption) (*RenameResponse, error)
-	// Adds many entries to one volume, skipping those whose names are taken.
+	// Adds many entries to one volume, skipping those whose names are taken. If that took several
+	// steps, a repeat under the same identity changes nothing, and fails as `session_expired`.
 	Import(ctx context.Context, in *ImportRequest, opts ...grpc.CallOption) (*ImportResponse, error)
 	Stat(ctx context.Context, in *StatRequest, opts ...grpc.CallOption) (*StatResponse, error)
 	// One page of a directory, in byte order.
@@ -275,10 +280,14 @@ type Namespace_WatchClient = grpc.ServerStreamingClient[WatchResponse]
 //	No effect:  not_found, exists, not_a_directory, is_a_directory, not_empty, invalid,
 //	            cross_volume, version_mismatch, lease_held, lease_lost, quota_exceeded, no_space,
 //	            denied, and any name that is added later
+//	No effect from this call, and worth trying at another gateway:  other_cluster
 //	No effect from this call, and worth retrying:  overloaded, unavailable
 //	The write may have happened, once:  unknown, session_expired
 //
 // A failure WITHOUT that trailer is not the gateway's word. Whatever its code, treat it as unknown.
+//
+// Every response names the gateway's cluster in the header `gridlog-cluster`. Send the first that you
+// see with every call, and a gateway of another cluster will refuse it as `other_cluster`.
 type NamespaceServer interface {
 	// Opens a session, under which a write can be repeated through any gateway.
 	OpenSession(context.Context, *OpenSessionRequest) (*OpenSessionResponse, error)
@@ -294,7 +303,8 @@ type NamespaceServer interface {
 	Delete(context.Context, *DeleteRequest) (*DeleteResponse, error)
 	// Atomic. Files and directories may cross volumes.
 	Rename(context.Context, *RenameRequest) (*RenameResponse, error)
-	// Adds many entries to one volume, skipping those whose names are taken.
+	// Adds many entries to one volume, skipping those whose names are taken. If that took several
+	// steps, a repeat under the same identity changes nothing, and fails as `session_expired`.
 	Import(context.Context, *ImportRequest) (*ImportResponse, error)
 	Stat(context.Context, *StatRequest) (*StatResponse, error)
 	// One page of a directory, in byte order.

@@ -21,6 +21,12 @@ impl Default for Budget {
 }
 
 impl Budget {
+    /// For memory that a call can do without. It leaves half of the budget to those that cannot.
+    pub fn reserve_spare(&self, bytes: usize) -> Option<Reservation> {
+        let is_spare = self.0.available_permits() >= BYTES_PER_NAME / 2 + bytes;
+        is_spare.then(|| self.reserve(bytes).ok()).flatten()
+    }
+
     pub fn reserve(&self, bytes: usize) -> Result<Reservation, Failure> {
         let bytes = u32::try_from(bytes).map_err(|_| Failure::Overloaded)?;
         self.0.clone().try_acquire_many_owned(bytes).map_err(|_| Failure::Overloaded)

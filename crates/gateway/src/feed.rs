@@ -4,66 +4,108 @@ use std::time::Duration;
 
 use futures_util::stream::{self, BoxStream, StreamExt};
 use gridlog_client::{Change, Error, Event, Failure, Watch, WatchError};
-use tokio::sync::{OwnedSemaphorePermit, watch};
-use tokio::time::Instant;
+use prost::Message;
+use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
+use tokio::time::{Instant, sleep};
 use tonic::{Code, Status};
 
 use crate::budget::{Budget, Reservation};
 use crate::pb::change::Op;
 use crate::{pb, refusal};
 
-/// With the longest paths, this is half of the 4 MiB that gRPC libraries accept by default.
-const CHANGES_IN_A_MESSAGE: usize = 256;
 const HEARTBEAT: Duration = Duration::from_secs(1);
-/// The most that a page of the feed takes once it is decoded, which is when its changes are smallest.
-const DECODED_PAGE_BYTES: usize = 2 << 20;
+/// A response takes no more changes once it has this much. A stream's buffer keeps the size of its
+/// largest message for good.
+const FULL_RESPONSE_BYTES: usize = 8 << 10;
+/// The changes that any watch may hold, within what is reserved for every call.
+const SMALL_ROUND_BYTES: usize = 16 << 10;
+/// The changes that a busy watch may hold, while its name has memory to spare.
+const LARGE_ROUND_BYTES: usize = 2 << 20;
 
-pub type Responses = BoxStream<'static, Result<pb::WatchResponse, Status>>;
+type Response = Result<pb::WatchResponse, Status>;
+pub type Responses = BoxStream<'static, Response>;
 
 pub struct Feed {
-    pub watch: Watch,
-    pub is_stopping: watch::Receiver<bool>,
-    pub memory: Budget,
-    /// Pays for the rest of a page while it waits for the caller to read.
-    pub unread: Option<Reservation>,
-    pub _turn: OwnedSemaphorePermit,
+    watch: Watch,
+    memory: Budget,
+    /// Pays for a large round, from before it is asked for until the caller has read it.
+    large_round: Option<Reservation>,
+    /// Whether the last round had any changes.
+    is_busy: bool,
+    _turn: OwnedSemaphorePermit,
 }
 
 impl Feed {
-    pub fn into_stream(self) -> Responses {
-        let start = pb::WatchResponse { changes: Vec::new(), position: self.watch.position().0 };
-        let rest = stream::try_unfold(self, |mut feed| async {
-            let response = tokio::select! {
-                biased;
-                _ = feed.is_stopping.wait_for(|&it| it) => Err(Failure::Unavailable.into()),
-                response = next(&mut feed.watch) => response,
-            };
-            let response = response.map_err(status)?;
-            feed.pay_for_unread().map_err(refusal::status)?;
-            Ok(Some((response, feed)))
-        });
+    pub fn new(watch: Watch, memory: Budget, turn: OwnedSemaphorePermit) -> Feed {
+        Feed { watch, memory, large_round: None, is_busy: false, _turn: turn }
+    }
+
+    /// The rounds run in a task of their own. A round over many lanes may take long, and the stream
+    /// must show meanwhile that the gateway is alive.
+    pub fn into_stream(self, is_stopping: watch::Receiver<bool>) -> Responses {
+        let start = pb::WatchResponse { position: self.watch.position().0, ..Default::default() };
+        let (sender, responses) = mpsc::channel(1);
+        tokio::spawn(self.run(sender));
+        let state = (responses, is_stopping, start.position);
+        let rest =
+            stream::try_unfold(state, |(mut responses, mut is_stopping, position)| async move {
+                let stopped = || refusal::status(Failure::Unavailable);
+                let response = tokio::select! {
+                    biased;
+                    _ = is_stopping.wait_for(|&it| it) => return Err(stopped()),
+                    response = responses.recv() => response.ok_or_else(stopped)??,
+                    () = sleep(2 * HEARTBEAT) => {
+                        pb::WatchResponse { changes: Vec::new(), position, waiting: true }
+                    }
+                };
+                let state = (responses, is_stopping, response.position);
+                Ok(Some((response, state)))
+            });
         stream::iter([Ok(start)]).chain(rest).boxed()
     }
 
-    fn pay_for_unread(&mut self) -> Result<(), Failure> {
-        match (self.watch.has_unread(), &self.unread) {
-            (true, None) => self.unread = Some(self.memory.reserve(DECODED_PAGE_BYTES)?),
-            (true, Some(_)) => {}
-            (false, _) => self.unread = None,
+    /// Ends after an error, or when the stream is dropped.
+    async fn run(mut self, sender: mpsc::Sender<Response>) {
+        while let Ok(room) = sender.reserve().await {
+            let response = tokio::select! {
+                () = sender.closed() => return,
+                response = self.next() => response.map_err(status),
+            };
+            let has_failed = response.is_err();
+            room.send(response);
+            if has_failed {
+                return;
+            }
         }
-        Ok(())
     }
-}
 
-async fn next(watch: &mut Watch) -> Result<pb::WatchResponse, WatchError> {
-    let (due, mut changes) = (Instant::now() + HEARTBEAT, Vec::new());
-    while changes.is_empty() && Instant::now() < due {
-        changes.extend(watch.poll().await?.map(pb::Change::from));
+    async fn next(&mut self) -> Result<pb::WatchResponse, WatchError> {
+        let (due, mut changes, mut bytes) = (Instant::now() + HEARTBEAT, Vec::new(), 0);
+        while changes.is_empty() && Instant::now() < due
+            || self.watch.has_unread() && bytes < FULL_RESPONSE_BYTES
+        {
+            if let Some(change) = self.poll().await?.map(pb::Change::from) {
+                bytes += change.encoded_len();
+                changes.push(change);
+            }
+        }
+        Ok(pb::WatchResponse { changes, position: self.watch.position().0, waiting: false })
     }
-    while watch.has_unread() && changes.len() < CHANGES_IN_A_MESSAGE {
-        changes.push(watch.next().await?.into());
+
+    /// A watch that cannot pay for a large round takes a small one, so it neither fails nor waits.
+    async fn poll(&mut self) -> Result<Option<Event>, WatchError> {
+        if !self.watch.has_unread() {
+            self.large_round = None;
+            if self.is_busy {
+                self.large_round = self.memory.reserve_spare(LARGE_ROUND_BYTES);
+            }
+            let paid = self.large_round.as_ref().map(Reservation::num_permits);
+            self.watch.limit_memory(paid.unwrap_or(SMALL_ROUND_BYTES));
+        }
+        let event = self.watch.poll().await?;
+        self.is_busy = event.is_some();
+        Ok(event)
     }
-    Ok(pb::WatchResponse { changes, position: watch.position().0 })
 }
 
 pub fn status(error: WatchError) -> Status {

@@ -5,11 +5,11 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::middleware::from_fn;
+use axum::middleware::{from_fn, from_fn_with_state};
 use futures_util::{Stream, future, stream};
 use gridlog_client::{Cluster, admin};
 use gridlog_cluster::{Config, raise_file_limit, stock};
-use gridlog_protocol::MachineMismatch;
+use gridlog_protocol::{ClusterId, MachineMismatch};
 use gridlog_transport::tls::{Kind, Tls, TlsError, TlsFiles};
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, mpsc, watch};
@@ -23,7 +23,7 @@ use crate::callers::Callers;
 use crate::door::{Connection, Door};
 use crate::pb::namespace_server::{NamespaceServer, SERVICE_NAME};
 use crate::service::{LONGEST_CALL, Service};
-use crate::{DEFAULT_HOLDER, memory, pb};
+use crate::{DEFAULT_HOLDER, cluster_id, memory, pb};
 
 const STRANGERS: usize = 512;
 const CONNECTIONS: usize = 1 << 15;
@@ -64,6 +64,7 @@ pub struct Gateway {
     listener: TcpListener,
     address: SocketAddr,
     cluster: Cluster,
+    id: ClusterId,
     tls: Option<Tls>,
 }
 
@@ -78,7 +79,7 @@ impl Gateway {
             return Err(GatewayError::Insecure(address));
         }
         let cluster = Cluster::with_tls(config, tls.clone());
-        Ok(Gateway { listener, address, cluster, tls })
+        Ok(Gateway { listener, address, cluster, id: config.cluster, tls })
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -87,7 +88,7 @@ impl Gateway {
 
     /// Serves until `stop`, and then finishes the calls that it has begun.
     pub async fn serve(self, stop: impl Future<Output = ()>) -> Result<(), GatewayError> {
-        let Gateway { listener, cluster, tls, .. } = self;
+        let Gateway { listener, cluster, id, tls, .. } = self;
         let seats = seats();
         // Without TLS all callers are one, and there is nobody to leave room for.
         let each = if tls.is_some() { seats / 2 } else { seats };
@@ -107,7 +108,10 @@ impl Gateway {
         let routes = reflection()
             .add_service(health_service)
             .add_service(service.max_decoding_message_size(REQUEST_BYTES));
-        let routes = Routes::from(routes.into_axum_router().layer(from_fn(memory::charge_call)));
+        let router = (routes.into_axum_router())
+            .layer(from_fn(memory::charge_call))
+            .layer(from_fn_with_state(cluster_id::header_value(id), cluster_id::check));
+        let routes = Routes::from(router);
 
         let serving = Server::builder()
             .max_concurrent_streams(CALLS_ON_A_CONNECTION)

@@ -168,9 +168,8 @@ impl pb::namespace_server::Namespace for Service {
         let turn = caller.turn().map_err(status)?;
         let namespace = Namespace::from(caller.client().with_timeout(patience(&request)));
         let watch = namespace.watch(path, after.map(Position)).await.map_err(feed::status)?;
-        let (is_stopping, memory) = (self.is_stopping.clone(), caller.memory().clone());
-        let feed = Feed { watch, is_stopping, memory, unread: None, _turn: turn };
-        Ok(Response::new(feed.into_stream()))
+        let feed = Feed::new(watch, caller.memory().clone(), turn);
+        Ok(Response::new(feed.into_stream(self.is_stopping.clone())))
     }
 }
 

@@ -341,12 +341,14 @@ class WatchRequest(_message.Message):
     def __init__(self, path: _Optional[str] = ..., after: _Optional[int] = ...) -> None: ...
 
 class WatchResponse(_message.Message):
-    __slots__ = ("changes", "position")
+    __slots__ = ("changes", "position", "waiting")
     CHANGES_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
+    WAITING_FIELD_NUMBER: _ClassVar[int]
     changes: _containers.RepeatedCompositeFieldContainer[Change]
     position: int
-    def __init__(self, changes: _Optional[_Iterable[_Union[Change, _Mapping]]] = ..., position: _Optional[int] = ...) -> None: ...
+    waiting: bool
+    def __init__(self, changes: _Optional[_Iterable[_Union[Change, _Mapping]]] = ..., position: _Optional[int] = ..., waiting: _Optional[bool] = ...) -> None: ...
 
 class Change(_message.Message):
     __slots__ = ("position", "op", "path", "to", "id", "version", "size", "mode", "owner", "token", "names", "bytes", "created")

@@ -33,10 +33,14 @@ class NamespaceStub:
     No effect:  not_found, exists, not_a_directory, is_a_directory, not_empty, invalid,
     cross_volume, version_mismatch, lease_held, lease_lost, quota_exceeded, no_space,
     denied, and any name that is added later
+    No effect from this call, and worth trying at another gateway:  other_cluster
     No effect from this call, and worth retrying:  overloaded, unavailable
     The write may have happened, once:  unknown, session_expired
 
     A failure WITHOUT that trailer is not the gateway's word. Whatever its code, treat it as unknown.
+
+    Every response names the gateway's cluster in the header `gridlog-cluster`. Send the first that you
+    see with every call, and a gateway of another cluster will refuse it as `other_cluster`.
     """
 
     def __init__(self, channel):
@@ -135,10 +139,14 @@ class NamespaceServicer:
     No effect:  not_found, exists, not_a_directory, is_a_directory, not_empty, invalid,
     cross_volume, version_mismatch, lease_held, lease_lost, quota_exceeded, no_space,
     denied, and any name that is added later
+    No effect from this call, and worth trying at another gateway:  other_cluster
     No effect from this call, and worth retrying:  overloaded, unavailable
     The write may have happened, once:  unknown, session_expired
 
     A failure WITHOUT that trailer is not the gateway's word. Whatever its code, treat it as unknown.
+
+    Every response names the gateway's cluster in the header `gridlog-cluster`. Send the first that you
+    see with every call, and a gateway of another cluster will refuse it as `other_cluster`.
     """
 
     def OpenSession(self, request, context):
@@ -191,7 +199,8 @@ class NamespaceServicer:
         raise NotImplementedError('Method not implemented!')
 
     def Import(self, request, context):
-        """Adds many entries to one volume, skipping those whose names are taken.
+        """Adds many entries to one volume, skipping those whose names are taken. If that took several
+        steps, a repeat under the same identity changes nothing, and fails as `session_expired`.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
@@ -349,10 +358,14 @@ class Namespace:
     No effect:  not_found, exists, not_a_directory, is_a_directory, not_empty, invalid,
     cross_volume, version_mismatch, lease_held, lease_lost, quota_exceeded, no_space,
     denied, and any name that is added later
+    No effect from this call, and worth trying at another gateway:  other_cluster
     No effect from this call, and worth retrying:  overloaded, unavailable
     The write may have happened, once:  unknown, session_expired
 
     A failure WITHOUT that trailer is not the gateway's word. Whatever its code, treat it as unknown.
+
+    Every response names the gateway's cluster in the header `gridlog-cluster`. Send the first that you
+    see with every call, and a gateway of another cluster will refuse it as `other_cluster`.
     """
 
     @staticmethod

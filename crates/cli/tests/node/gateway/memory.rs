@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
-use futures_util::future::{select_all, try_join_all};
+use futures_util::future::{join_all, select_all, try_join_all};
 use gridlog_transport::tls::{Tls, TlsFiles};
 use h2::client::{ResponseFuture, SendRequest};
 use hyper::{HeaderMap, Request};
@@ -144,4 +144,44 @@ async fn calls_that_are_cancelled_count_against_their_name_while_the_gateway_hol
 
 fn was_refused(response: &mut ResponseFuture) -> bool {
     response.now_or_never().is_some_and(|it| is_overloaded(it.unwrap().headers()))
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn watchers_that_resume_together_stay_within_their_names_memory() {
+    const CONNECTIONS: usize = 4;
+    const CHANGES: usize = 3000;
+    let (site, gateway) = secured().await;
+    site.run("mkdir /acme");
+    let files = namespace(&site.cluster());
+    let after = files.watch("/acme", None).await.unwrap().position().0;
+    let paths: Vec<_> = (0..CHANGES).map(|number| format!("/acme/{number}")).collect();
+    try_join_all(paths.iter().map(|path| files.create(path, 0))).await.unwrap();
+
+    // Each reads all the changes, and then stays.
+    let catch_up = async |mut shop: Files| {
+        let mut position = after;
+        let mut seen = 0;
+        loop {
+            // A busy machine may be slow to open it.
+            let Ok(stream) = shop.watch(request!(WatchRequest, "/acme", after: position)).await
+            else {
+                continue;
+            };
+            let mut stream = stream.into_inner();
+            while let Ok(Some(response)) = stream.message().await {
+                (seen, position) = (seen + response.changes.len(), response.position);
+                if seen >= CHANGES {
+                    assert_eq!(seen, CHANGES);
+                    return stream;
+                }
+            }
+        }
+    };
+    let mut idle = Vec::new();
+    for _ in 0..CONNECTIONS {
+        let shop = gateway.files_as(&site, Some("certs/shop"));
+        let watchers = join_all((0..CALLS * 3 / 4).map(|_| catch_up(shop.clone())));
+        idle.push(tokio::time::timeout(4 * LONG, watchers).await.unwrap());
+    }
+    assert_others_are_served(&site, &gateway).await;
 }

@@ -228,3 +228,19 @@ async fn a_watch_ends_with_its_gateway_and_resumes_at_another_with_no_gap_or_rep
     assert_eq!(error(files.watch(request!(WatchRequest, "/v", after: 1 << 50)).await), "future");
     Ok(())
 }
+
+#[tokio::test]
+async fn a_watch_speaks_while_it_waits_for_the_cluster() {
+    let mut site = Site::serving(&small()).await;
+    let gateway = Gateway::start(&site);
+    let mut stream = gateway.files().watch(request!(WatchRequest, "/")).await.unwrap().into_inner();
+    let mut position = stream.message().await.unwrap().unwrap().position;
+    site.nodes.kill_all();
+    loop {
+        let response = stream.message().await.unwrap().unwrap();
+        if response.waiting {
+            return assert_eq!((response.position, response.changes), (position, Vec::new()));
+        }
+        position = response.position;
+    }
+}
