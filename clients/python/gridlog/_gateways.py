@@ -1,6 +1,8 @@
 """Sending one request to one gateway after another."""
 
+import math
 import random
+import re
 import time
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
@@ -10,6 +12,7 @@ import grpc
 from grpc_health.v1 import health_pb2, health_pb2_grpc
 
 from . import errors
+from ._process import Process, this_process
 from .v1.namespace_pb2_grpc import NamespaceStub
 
 # An attempt gets this long at first, and twice as long after each that used it up.
@@ -20,7 +23,10 @@ MAX_ANSWER_BYTES = 64 << 20
 # How gRPC begins the message of a call for which it found no connection. If the wording changes,
 # such a write is reported as in doubt, which is safe.
 NO_CONNECTION = "failed to connect to all addresses"
-PASSING = (errors.Overloaded, errors.Unavailable, errors.Unknown)
+PASSING = (errors.Overloaded, errors.Unavailable, errors.Unknown, errors.OtherCluster)
+CLUSTER_HEADER = "gridlog-cluster"
+# Stands for the ID of a cluster whose gateways are too old to give one.
+UNNAMED = "unnamed"
 
 
 class Closed(errors.Unavailable):
@@ -39,56 +45,104 @@ class Tls:
         return grpc.ssl_channel_credentials(Path(self.authority).read_bytes(), identity, identity)
 
 
+class Cluster:
+    """The one cluster that a client talks to, through any of its gateways."""
+
+    def __init__(self, given: str | None):
+        # A dictionary, because `setdefault` is atomic without a lock that a fork could leave held.
+        self._header = {} if given is None else {CLUSTER_HEADER: given}
+        # When a gateway of this cluster last said why it could not serve.
+        self.refused_at = -math.inf
+
+    def headers(self) -> list[tuple[str, str]]:
+        return list(self._header.items())
+
+    def is_own(self, name: str) -> bool:
+        """The first that it is asked about is its own for good, unless it was given one."""
+        return self._header.setdefault(CLUSTER_HEADER, name) == name
+
+
 class Gateway:
-    def __init__(self, address: str, tls: Tls | None):
-        self.address, self._tls = address, tls
+    def __init__(self, address: str, tls: Tls | None, cluster: Cluster):
+        self.address, self._tls, self._cluster = address, tls, cluster
         # A write to a dead gateway would be in doubt, so one that has failed is checked first.
         self.answering = False
         self._is_closed = False
+        # A forked process must neither use nor close a connection that it shares with its parent.
+        self._links: dict[Process, tuple[grpc.Channel, NamespaceStub]] = {}
         self._dial()
 
     def close(self) -> None:
         self._is_closed = True
-        self.channel.close()
+        if link := self._links.get(this_process()):
+            link[0].close()
 
-    def _dial(self) -> None:
+    @property
+    def stub(self) -> NamespaceStub:
+        return self._link()[1]
+
+    def _link(self) -> tuple[grpc.Channel, NamespaceStub]:
+        return self._links.get(this_process()) or self._dial()
+
+    def _dial(self) -> tuple[grpc.Channel, NamespaceStub]:
         options = [
             ("grpc.use_local_subchannel_pool", 1),
             ("grpc.max_receive_message_length", MAX_ANSWER_BYTES),
         ]
         if self._tls:
             options.append(("grpc.ssl_target_name_override", "gateway.gridlog"))
-            self.channel = grpc.secure_channel(self.address, self._tls.credentials(), options)
+            try:
+                credentials = self._tls.credentials()
+            except OSError as unreadable:
+                if not self._links:
+                    raise
+                raise errors.Unavailable(str(unreadable)) from unreadable
+            channel = grpc.secure_channel(self.address, credentials, options)
         else:
-            self.channel = grpc.insecure_channel(self.address, options)
-        self.stub = NamespaceStub(self.channel)
+            channel = grpc.insecure_channel(self.address, options)
+        link = self._links[this_process()] = channel, NamespaceStub(channel)
+        return link
 
-    def check(self, timeout: float) -> None:
+    def check(self, deadline: float) -> None:
+        """Every gateway is checked before its first call, so that call can name the cluster."""
+        if self._is_closed:
+            raise Closed("the client is closed")
         if self.answering:
             return
         try:
-            request = health_pb2.HealthCheckRequest()
-            report = health_pb2_grpc.HealthStub(self.channel).Check(request, timeout=timeout)
+            timeout = deadline - time.monotonic()
+            health = health_pb2_grpc.HealthStub(self._link()[0])
+            report, call = health.Check.with_call(health_pb2.HealthCheckRequest(), timeout=timeout)
         except grpc.RpcError as error:
             # A new channel has no backoff to wait out, and takes up a renewed certificate.
-            try:
-                self._dial()
-            except OSError as unreadable:
-                raise errors.Unavailable(str(unreadable)) from unreadable
+            self._dial()
             raise errors.Unavailable(f"{self.address}: {error.details()}") from error
-        if report.status != health_pb2.HealthCheckResponse.SERVING:
+        except ValueError as error:
+            if not self._is_closed:
+                raise
+            raise Closed("the client is closed") from error
+        is_serving = report.status == health_pb2.HealthCheckResponse.SERVING
+        name = dict(call.initial_metadata() or ()).get(CLUSTER_HEADER, UNNAMED)
+        if (is_serving or self._cluster.headers()) and not self._cluster.is_own(name):
+            raise errors.OtherCluster(f"{self.address} serves another cluster, {name}")
+        if not is_serving:
+            self._cluster.refused_at = time.monotonic()
             raise errors.Unavailable(f"{self.address} is stopping, or cut off from the cluster")
         self.answering = True
 
+    def send(self, method: str, request, timeout: float | None):
+        """Returns the answer or the stream. A gateway of another cluster refuses the call."""
+        return getattr(self.stub, method)(
+            request, timeout=timeout, metadata=self._cluster.headers()
+        )
+
     def attempt(self, method: str, request, deadline: float):
         """One call, or a stream's first message. What it raises speaks for this attempt alone."""
-        if self._is_closed:
-            raise Closed("the client is closed")
+        self.check(deadline)
         try:
-            self.check(deadline - time.monotonic())
             if (timeout := deadline - time.monotonic()) <= 0:
                 raise errors.Unavailable("there was no time left to send it")
-            answer = getattr(self.stub, method)(request, timeout=timeout)
+            answer = self.send(method, request, timeout)
             return next(answer) if isinstance(answer, Iterator) else answer
         except grpc.RpcError as error:
             raise self.verdict(error) from error
@@ -101,6 +155,8 @@ class Gateway:
     def verdict(self, error: grpc.RpcError) -> errors.Error:
         if name := dict(error.trailing_metadata() or ()).get("gridlog-error"):
             kind = errors.BY_NAME.get(name, errors.NoEffect)
+            if kind is not errors.OtherCluster:
+                self._cluster.refused_at = time.monotonic()
             return kind(error.details().removeprefix(f"{name}: "))
         # A gateway says this of a request that is too large to read, and nothing else does.
         if error.code() == grpc.StatusCode.OUT_OF_RANGE:
@@ -113,10 +169,13 @@ class Gateway:
 
 
 class Gateways:
-    def __init__(self, addresses: Sequence[str], tls: Tls | None):
+    def __init__(self, addresses: Sequence[str], tls: Tls | None, cluster: str | None):
         if isinstance(addresses, str) or not addresses:
             raise ValueError("give a list of one or more gateways, each as HOST:PORT")
-        self._all = [Gateway(address, tls) for address in addresses]
+        if cluster is not None and not re.fullmatch("[0-9a-fA-F]{1,16}", cluster):
+            raise ValueError("give `cluster` as cluster.toml has it: up to 16 hexadecimal digits")
+        self._cluster = Cluster(cluster and cluster.lower().zfill(16))
+        self._all = [Gateway(address, tls, self._cluster) for address in addresses]
         self._current = 0
 
     def close(self) -> None:
@@ -138,21 +197,36 @@ class Gateways:
         deadline: float,
         *,
         is_write: bool = False,
-        prepare: Callable[[], None] = lambda: None,
+        prepare: Callable[[bool], None] = lambda _: None,
     ):
-        """Calls `prepare` and sends the request, until it has an answer or the deadline passes."""
+        """Calls `prepare` and sends the request, until it has an answer or the deadline passes.
+
+        `prepare` is told whether there have been attempts, all of which certainly had no effect.
+        """
         patience, pause, in_doubt = FIRST_PATIENCE, SHORTEST_PAUSE, False
+        first_began, last, other_cluster = time.monotonic(), None, None
+        own = errors.Unavailable("no gateway of this cluster could serve")
         while True:
+            prepare(last is not None and not in_doubt)
             gateway, began = self.current(), time.monotonic()
-            prepare()
+            limit = min(deadline, began + patience)
             try:
-                return gateway.attempt(method, request, min(deadline, began + patience))
+                if method == "Import":
+                    # Only the attempt that begins an import may finish it, so it gets all the time.
+                    gateway.answering = False
+                    gateway.check(limit)
+                    limit = deadline
+                return gateway.attempt(method, request, limit)
             except (errors.Denied, Closed) as error:
-                last = error
+                last, other_cluster = error, None
                 break
             except PASSING as error:
                 last = error
             in_doubt |= is_write and isinstance(last, errors.Unknown)
+            if isinstance(last, errors.OtherCluster):
+                other_cluster = last
+            else:
+                own = last
             self.leave(gateway)
             now = time.monotonic()
             if now - began > patience / 2:
@@ -164,6 +238,11 @@ class Gateways:
         # A refusal speaks only for its own attempt.
         if in_doubt:
             raise errors.Unknown(f"the write may have happened, once: {last}") from last
+        if other_cluster:
+            # Another cluster is to blame only if no gateway of this one has spoken meanwhile.
+            if self._cluster.refused_at < first_began:
+                raise other_cluster
+            last = own
         if isinstance(last, errors.Unknown):
             raise errors.Unavailable(str(last)) from last
         raise last

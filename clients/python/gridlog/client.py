@@ -15,12 +15,23 @@ from .watch import Watch
 class Client:
     """Retries each call over all the gateways for `timeout` seconds. A write runs at most once.
 
-    Threads may share a client. Calls in flight together may take effect in any order.
+    Threads may share a client. Calls in flight together may take effect in any order. A forked
+    process may go on using it, and gets a session and connections of its own.
+
+    It stays for good with one cluster: that of the first gateway that serves it, or else the one
+    whose ID is given, as `cluster` in cluster.toml has it.
     """
 
-    def __init__(self, gateways: Sequence[str], *, tls: Tls | None = None, timeout: float = 10):
+    def __init__(
+        self,
+        gateways: Sequence[str],
+        *,
+        tls: Tls | None = None,
+        timeout: float = 10,
+        cluster: str | None = None,
+    ):
         self.timeout = timeout
-        self._gateways = Gateways(gateways, tls)
+        self._gateways = Gateways(gateways, tls, cluster)
         self._sessions = Sessions(self._gateways)
 
     def close(self) -> None:
@@ -89,7 +100,11 @@ class Client:
         self._write("Rename", request)
 
     def import_entries(self, volume: str, entries: Iterable[pb.NewEntry]) -> pb.ImportResponse:
-        """Adds up to 256 KiB of entries, skipping those whose names are taken."""
+        """Adds up to 256 KiB of entries, skipping those whose names are taken.
+
+        An entry that fails stops the import, and what came before it stays. So that raises nothing:
+        check that `stopped` is empty in the answer.
+        """
         return self._write("Import", build(pb.ImportRequest, path=volume, entries=entries))
 
     def stat(self, path: str) -> pb.Attributes:

@@ -18,7 +18,7 @@ class Unknown(MayHaveHappened):
 
 
 class SessionExpired(MayHaveHappened):
-    """The session has forgotten the write."""
+    """The session has forgotten the write, or an earlier attempt began the import."""
 
 
 class NotFound(NoEffect):
@@ -81,6 +81,10 @@ class Unavailable(NoEffect):
     """No gateway, or not enough of the cluster, could be reached."""
 
 
+class OtherCluster(NoEffect):
+    """Only gateways of another cluster answer. If that is a restore, it needs a new client."""
+
+
 class Trimmed(NoEffect):
     """Those changes are no longer kept. Start a new watch, and then list what it covers."""
 
@@ -107,6 +111,7 @@ BY_NAME: dict[str, type[Error]] = {
     "denied": Denied,
     "overloaded": Overloaded,
     "unavailable": Unavailable,
+    "other_cluster": OtherCluster,
     "trimmed": Trimmed,
     "future": Future,
 }

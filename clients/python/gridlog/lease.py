@@ -5,6 +5,7 @@ import time
 from typing import Self
 
 from . import errors
+from ._process import this_process
 from ._requests import build
 from ._sessions import Sessions
 from .v1 import namespace_pb2 as pb
@@ -14,7 +15,8 @@ class Lease:
     """The exclusive right to change a file, renewed by a thread until it is released or lost.
 
     `token` goes with every change to the file, and fences writes to other stores. The event `lost`
-    is set when the lease can no longer be counted on.
+    is set when the lease can no longer be counted on. It stays with the process that took it: in a
+    forked one it is lost, and releasing it does nothing.
     """
 
     def __init__(self, sessions: Sessions, path: str, ttl: float, timeout: float):
@@ -29,8 +31,17 @@ class Lease:
         request = build(pb.LeaseAcquireRequest, path=path, ttl_ms=ttl_ms)
         self.token: int = sessions.write("LeaseAcquire", request, began + timeout).token
         self._until = began + self._ttl
-        self.lost, self._released = threading.Event(), threading.Event()
+        self._lost, self._released = threading.Event(), threading.Event()
+        self._process, self._has_ended = this_process(), False
         threading.Thread(target=self._keep, name=f"lease on {path}", daemon=True).start()
+
+    @property
+    def lost(self) -> threading.Event:
+        if self._process == this_process():
+            return self._lost
+        inherited = threading.Event()
+        inherited.set()
+        return inherited
 
     @property
     def held(self) -> bool:
@@ -39,11 +50,20 @@ class Lease:
         return not has_ended and time.monotonic() < self._until
 
     def release(self) -> None:
-        """Gives it up, or raises `LeaseLost` if it had already ended. A second call does nothing."""
-        if not self._released.is_set():
-            self._released.set()
-            request = build(pb.LeaseReleaseRequest, path=self._path, token=self.token)
+        """Gives it up, or raises `LeaseLost` if it had already ended.
+
+        After that, another call does nothing. After any other error, another call tries again.
+        """
+        if self._has_ended or self._process != this_process():
+            return
+        self._released.set()
+        request = build(pb.LeaseReleaseRequest, path=self._path, token=self.token)
+        try:
             self._sessions.write("LeaseRelease", request, time.monotonic() + self._timeout)
+        except errors.LeaseLost:
+            self._has_ended = True
+            raise
+        self._has_ended = True
 
     def __enter__(self) -> Self:
         return self
@@ -63,4 +83,4 @@ class Lease:
                 self._until = until
         except errors.Error:
             if not self._released.is_set():
-                self.lost.set()
+                self._lost.set()

@@ -1,17 +1,21 @@
 """The change feed."""
 
 import contextlib
+import random
+import threading
 import time
 from collections.abc import Iterator
 
 import grpc
 
-from ._gateways import SHORTEST_PAUSE, Gateways
+from . import errors
+from ._gateways import LONGEST_PAUSE, PASSING, SHORTEST_PAUSE, Gateway, Gateways
+from ._process import this_process
 from ._requests import build
 from .v1 import namespace_pb2 as pb
 
-# A stream is opened afresh this often, which is how a frozen gateway is found out.
-STREAM_LIFE = 5.0
+# A gateway speaks at least every two seconds, so one that is silent for this long is frozen.
+LONGEST_SILENCE = 5.0
 
 
 class Watch:
@@ -26,17 +30,68 @@ class Watch:
         self.position: int = self._open(build(pb.WatchRequest, path=path, after=after)).position
 
     def __iter__(self) -> Iterator[pb.Change]:
+        # When a stream first failed, since the cluster last answered one.
+        failing_since, pause = None, SHORTEST_PAUSE
         while True:
             request = build(pb.WatchRequest, path=self._path, after=self.position)
-            # This finds a gateway that works, or the reason why the last stream ended.
+            # This finds a gateway that works. It asks only a part of the cluster, so a stream can
+            # fail where this succeeds.
             self._open(request)
-            with contextlib.suppress(grpc.RpcError):
-                for response in self._gateways.current().stub.Watch(request, timeout=STREAM_LIFE):
-                    for change in response.changes:
-                        self.position = change.position
-                        yield change
-                    self.position = response.position
-            time.sleep(SHORTEST_PAUSE)
+            gateway = self._gateways.current()
+            try:
+                with contextlib.closing(_responses(gateway, request)) as responses:
+                    for index, response in enumerate(responses):
+                        if index > 0 and not response.waiting:
+                            failing_since, pause = None, SHORTEST_PAUSE
+                        yield from self._take(response)
+            except PASSING as error:
+                self._gateways.leave(gateway)
+                failing_since = failing_since or time.monotonic()
+                if time.monotonic() - failing_since >= self._timeout:
+                    if isinstance(error, errors.Unknown):
+                        raise errors.Unavailable(str(error)) from error
+                    raise
+            time.sleep(random.uniform(pause / 2, pause))
+            pause = min(2 * pause, LONGEST_PAUSE)
+
+    def _take(self, response: pb.WatchResponse) -> Iterator[pb.Change]:
+        """Another iterator of this watch may have gone further than the response."""
+        for change in response.changes:
+            if change.position > self.position:
+                self.position = change.position
+                yield change
+        self.position = max(self.position, response.position)
 
     def _open(self, request: pb.WatchRequest) -> pb.WatchResponse:
         return self._gateways.call("Watch", request, time.monotonic() + self._timeout)
+
+
+def _responses(gateway: Gateway, request: pb.WatchRequest) -> Iterator[pb.WatchResponse]:
+    """One stream, for as long as its gateway speaks. In a forked process it simply ends."""
+    try:
+        stream = gateway.send("Watch", request, None)
+    except ValueError as error:
+        raise errors.Unavailable(f"{gateway.address}: {error}") from error
+    process, ended, waiting_since = this_process(), threading.Event(), None
+
+    def cancel_if_silent():
+        while not ended.wait(LONGEST_SILENCE / 5) and stream.is_active():
+            since = waiting_since
+            if since is not None and time.monotonic() - since > LONGEST_SILENCE:
+                stream.cancel()
+
+    threading.Thread(target=cancel_if_silent, name=f"watch of {request.path}", daemon=True).start()
+    try:
+        while process == this_process():
+            waiting_since = time.monotonic()
+            response = next(stream, None)
+            waiting_since = None
+            if response is None:
+                raise errors.Unavailable(f"{gateway.address} ended the watch")
+            yield response
+    except grpc.RpcError as error:
+        raise gateway.verdict(error) from error
+    finally:
+        if process == this_process():
+            ended.set()
+            stream.cancel()

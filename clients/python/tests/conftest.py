@@ -37,6 +37,20 @@ class Cluster:
         self.addresses = [self.spawn("gateway", "--listen", "127.0.0.1:0") for _ in range(2)]
         self.gateways = self.processes[1:]
 
+    def start_without_tls(self, *layout, settings: str = ""):
+        """With one gateway. Its host is one on which no other socket will take its port."""
+        self.spawn("up", "--dir", self.folder, "--lanes", "1", *layout)
+        if settings:
+            self.stop()
+            config = self.folder / "cluster.toml"
+            before, _, after = config.read_text().partition("\n[settings]\n")
+            config.write_text(f"{before}\n[settings]\n{settings}\n{after}")
+            self.spawn("up", "--dir", self.folder)
+        self.run("mkdir", "/acme")
+        self.addresses = [self.spawn("gateway", "--listen", "127.0.77.1:0")]
+        self.gateways = self.processes[-1:]
+        return self
+
     def stop(self):
         for process in reversed(self.processes):
             process.send_signal(signal.SIGCONT)
@@ -71,6 +85,20 @@ def cluster(tmp_path):
         cluster.start()
         yield cluster
     finally:
+        cluster.stop()
+
+
+@pytest.fixture
+def new_cluster(tmp_path):
+    """Starts clusters without TLS."""
+    clusters = []
+
+    def start(*layout, settings: str = "") -> Cluster:
+        clusters.append(Cluster(tmp_path / str(len(clusters))))
+        return clusters[-1].start_without_tls(*layout, settings=settings)
+
+    yield start
+    for cluster in reversed(clusters):
         cluster.stop()
 
 

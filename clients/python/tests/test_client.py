@@ -196,3 +196,17 @@ def test_a_write_is_not_in_doubt_if_no_gateway_could_be_reached(cluster, files):
         files._gateways.current().stub.Stat(pb.StatRequest(path=FILE), timeout=LONG)
     files.timeout = 1
     pytest.raises(errors.Unavailable, files.delete, FILE)
+
+
+def test_a_release_that_has_failed_is_made_again_by_the_next_call(files, monkeypatch):
+    def deny(*_):
+        raise errors.Denied("the certificate is being replaced")
+
+    files.create(FILE)
+    lease = files.lease(FILE, ttl=10 * LONG)
+    with monkeypatch.context() as patch:
+        patch.setattr(Gateway, "attempt", deny)
+        pytest.raises(errors.Denied, lease.release)
+    lease.release()
+    assert not files.stat(FILE).HasField("lease")
+    lease.release()

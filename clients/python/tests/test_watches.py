@@ -1,0 +1,74 @@
+"""A watcher is told when it cannot go on. Opening a watch of / asks only the first shard."""
+
+import json
+import os
+import signal
+import threading
+from concurrent.futures import Future
+
+import pytest
+from conftest import LONG
+
+import gridlog
+from gridlog import errors
+from gridlog._gateways import Gateway
+
+TWO_SHARDS = ["--shards", "2", "--replicas", "1"]
+
+
+def first_change(watch):
+    """Fails, and does not hang, if the watcher is told nothing."""
+    outcome = Future()
+
+    def wait():
+        try:
+            outcome.set_result(next(iter(watch)))
+        except errors.Error as error:
+            outcome.set_exception(error)
+
+    threading.Thread(target=wait, daemon=True).start()
+    return outcome.result(2 * LONG)
+
+
+def test_a_watcher_is_told_that_a_later_shard_has_dropped_its_changes(new_cluster):
+    cluster = new_cluster(*TWO_SHARDS, settings="feed_mib = 1")
+    cluster.run("volume", "move", "acme", "1")
+    with gridlog.Client(cluster.addresses, timeout=LONG) as files:
+        watch, deep = files.watch("/"), "/acme"
+        for _ in range(15):
+            files.mkdir(deep := f"{deep}/{'d' * 250}")
+        for number in range(600):
+            files.create(f"{deep}/{number}")
+        pytest.raises(errors.Trimmed, first_change, watch)
+
+
+def test_a_watcher_is_told_that_a_later_shard_stays_down(new_cluster):
+    cluster = new_cluster(*TWO_SHARDS)
+    with gridlog.Client(cluster.addresses, timeout=LONG) as files:
+        position = files.watch("/").position
+        for node in json.loads(cluster.run("status", "--json"))["nodes"]:
+            if "replica" in node["roles"] and node["shard"] == 1:
+                os.kill(node["pid"], signal.SIGKILL)
+        watch = files.watch("/", after=position)
+        watch._timeout = 5
+        pytest.raises(errors.Unavailable, first_change, watch)
+
+
+def test_a_stream_lasts_while_its_gateway_speaks_and_no_longer(cluster, files, monkeypatch):
+    send, streams = Gateway.send, []
+
+    def recorded(gateway, method, request, timeout):
+        if method == "Watch" and timeout is None:
+            streams.append(gateway.address)
+        return send(gateway, method, request, timeout)
+
+    monkeypatch.setattr(Gateway, "send", recorded)
+    watch = files.watch("/acme")
+    changes = iter(watch)
+    threading.Timer(6, cluster.run, ["create", "/acme/late"]).start()
+    assert next(changes).path == "/acme/late"
+    assert len(streams) == 1
+
+    cluster.gateways[cluster.addresses.index(streams[0])].send_signal(signal.SIGSTOP)
+    cluster.run("create", "/acme/later")
+    assert next(changes).path == "/acme/later"
