@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +28,9 @@ const maxAnswerBytes = 64 << 20
 type Config struct {
 	// Gateways holds the HOST:PORT of one or more.
 	Gateways []string
+	// Cluster is the cluster's ID, as cluster.toml has it. Without it, the client stays for good with
+	// the cluster of the first gateway that serves it.
+	Cluster string
 	// TLS is nil for a cluster without it. See [LoadTLS].
 	TLS *tls.Config
 	// Timeout limits a call whose context has no deadline. The default is 10 s.
@@ -39,6 +43,7 @@ type Config struct {
 // A Client is safe for concurrent use. Calls in flight together may take effect in any order.
 type Client struct {
 	gateways []*gateway
+	cluster  cluster
 	// turn, modulo their number, is the gateway in use.
 	turn     atomic.Uint64
 	timeout  time.Duration
@@ -65,12 +70,20 @@ func New(config Config) (*Client, error) {
 
 	c := &Client{timeout: cmp.Or(config.Timeout, 10*time.Second)}
 	c.sessions.opening = make(chan struct{}, 1)
+	if config.Cluster != "" {
+		number, err := strconv.ParseUint(config.Cluster, 16, 64)
+		if err != nil {
+			return nil, errors.New("gridlog: give Cluster as cluster.toml has it: up to 16 hexadecimal digits")
+		}
+		id := fmt.Sprintf("%016x", number)
+		c.cluster.id.Store(&id)
+	}
 	for _, address := range config.Gateways {
-		conn, err := grpc.NewClient(address, options...)
+		g, err := dial(address, options, &c.cluster)
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("gridlog: %s: %w", address, err), c.Close())
 		}
-		c.gateways = append(c.gateways, &gateway{conn: conn})
+		c.gateways = append(c.gateways, g)
 	}
 	return c, nil
 }
@@ -80,7 +93,7 @@ func New(config Config) (*Client, error) {
 func (c *Client) Close() (err error) {
 	c.closeSession()
 	for _, g := range c.gateways {
-		err = errors.Join(err, g.conn.Close())
+		err = errors.Join(err, g.close())
 	}
 	return err
 }

@@ -43,10 +43,35 @@ func start(t *testing.T) *cluster {
 	return c
 }
 
+// startWithoutTLS gives it one gateway, on a host where no other socket will take its port.
+func startWithoutTLS(t *testing.T, settings string, layout ...string) *cluster {
+	c := &cluster{t: t, dir: t.TempDir()}
+	up, _ := c.spawn(append([]string{"up", "--dir", c.dir, "--lanes", "1"}, layout...)...)
+	if settings != "" {
+		check(t, up.Signal(syscall.SIGTERM))
+		must(up.Wait())(t)
+		before, after, _ := strings.Cut(c.config(), "\n[settings]\n")
+		edited := before + "\n[settings]\n" + settings + "\n" + after
+		check(t, os.WriteFile(filepath.Join(c.dir, "cluster.toml"), []byte(edited), 0o600))
+		c.spawn("up", "--dir", c.dir)
+	}
+	c.run("mkdir", "/acme")
+	process, address := c.spawn("gateway", "--listen", "127.0.77.1:0")
+	c.gateways, c.addresses = []*os.Process{process}, []string{address}
+	return c
+}
+
+func (c *cluster) config() string {
+	return string(must(os.ReadFile(filepath.Join(c.dir, "cluster.toml")))(c.t))
+}
+
 func (c *cluster) client(options ...grpc.DialOption) *gridlog.Client {
 	certs := filepath.Join(c.dir, "certs")
 	security := must(gridlog.LoadTLS(filepath.Join(certs, "ca.pem"), filepath.Join(certs, "shop.pem")))(c.t)
-	config := gridlog.Config{Gateways: c.addresses, TLS: security, Timeout: long, DialOptions: options}
+	return c.clientWith(gridlog.Config{Gateways: c.addresses, TLS: security, Timeout: long, DialOptions: options})
+}
+
+func (c *cluster) clientWith(config gridlog.Config) *gridlog.Client {
 	client := must(gridlog.New(config))(c.t)
 	c.t.Cleanup(func() { client.Close() })
 	return client

@@ -27,6 +27,8 @@ const (
 	ErrDenied          Code = "denied"
 	ErrOverloaded      Code = "overloaded"
 	ErrUnavailable     Code = "unavailable"
+	// Only gateways of another cluster answer. If that is a restore, it needs a new client.
+	ErrOtherCluster Code = "other_cluster"
 )
 
 // The write may have happened, once, or may yet. Calling again is a new write.

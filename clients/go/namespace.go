@@ -76,6 +76,9 @@ func (c *Client) Rename(ctx context.Context, from, to string, o RenameOptions) e
 }
 
 // Import adds up to 256 KiB of entries to a volume, skipping those whose names are taken.
+//
+// An entry that fails stops the import, and what came before it stays. So that is no error of the
+// call: check that Stopped is empty in the answer.
 func (c *Client) Import(ctx context.Context, volume string, entries []*pb.NewEntry) (*pb.ImportResponse, error) {
 	q := &pb.ImportRequest{Path: volume, Entries: entries}
 	return write(ctx, c, pb.NamespaceClient.Import, q, &q.Identity)

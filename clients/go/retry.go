@@ -5,15 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"strings"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	health "google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"gridlog/pb"
@@ -25,65 +19,6 @@ const (
 	shortestPause = 10 * time.Millisecond
 	longestPause  = time.Second
 )
-
-type gateway struct {
-	conn *grpc.ClientConn
-	// A write to a dead gateway would be in doubt, so one that has failed is checked first.
-	answering atomic.Bool
-}
-
-// rpc is a method of [pb.NamespaceClient], as a method expression.
-type rpc[Q, A any] func(pb.NamespaceClient, context.Context, Q, ...grpc.CallOption) (A, error)
-
-// attempt makes one call. On failure, the Code is what is known of this attempt alone.
-func attempt[Q, A any](ctx context.Context, g *gateway, method rpc[Q, A], request Q) (A, Code, error) {
-	var none A
-	if code, why := g.check(ctx); why != nil {
-		return none, code, why
-	}
-	ctx, wasSent := trackSending(ctx)
-	var trailer metadata.MD
-	answer, err := method(pb.NewNamespaceClient(g.conn), ctx, request, grpc.Trailer(&trailer))
-	if err == nil {
-		return answer, "", nil
-	}
-	code, why := g.verdict(trailer, err, wasSent.Load())
-	return none, code, why
-}
-
-func (g *gateway) verdict(trailer metadata.MD, err error, wasSent bool) (Code, error) {
-	failure := status.Convert(err)
-	if names := trailer.Get("gridlog-error"); len(names) == 1 {
-		return Code(names[0]), errors.New(strings.TrimPrefix(failure.Message(), names[0]+": "))
-	}
-	if !wasSent {
-		return g.notSent(err)
-	}
-	// A gateway says this of a request that is too large to read, and nothing else does.
-	if failure.Code() == codes.OutOfRange {
-		return ErrInvalid, err
-	}
-	return ErrUnknown, fmt.Errorf("%s: %w", g.conn.Target(), err)
-}
-
-// check asks a gateway that has failed whether it serves again.
-func (g *gateway) check(ctx context.Context) (Code, error) {
-	if g.answering.Load() {
-		return "", nil
-	}
-	ctx, wasSent := trackSending(ctx)
-	report, err := health.NewHealthClient(g.conn).Check(ctx, &health.HealthCheckRequest{})
-	switch {
-	case err != nil && !wasSent.Load():
-		return g.notSent(err)
-	case err != nil:
-		return ErrUnavailable, fmt.Errorf("%s: %w", g.conn.Target(), err)
-	case report.Status != health.HealthCheckResponse_SERVING:
-		return ErrUnavailable, fmt.Errorf("%s is stopping, or cut off from the cluster", g.conn.Target())
-	}
-	g.answering.Store(true)
-	return "", nil
-}
 
 // moveOn leaves the gateway of that turn, unless another call has already.
 func (c *Client) moveOn(turn uint64) {
@@ -102,27 +37,57 @@ func (c *Client) bounded(ctx context.Context) (context.Context, context.CancelFu
 	return context.WithTimeout(ctx, c.timeout)
 }
 
+// A policy says how a kind of request is retried. The zero value suits a read.
+type policy struct {
+	isWrite bool
+	// Only the attempt that begins an import may finish it, so each gets all the time that is left.
+	isImport bool
+	// afterRefusal, if set, is called before another attempt if all so far certainly had no effect.
+	afterRefusal func() error
+}
+
+// isPassing reports whether another gateway, or another moment, may do better.
+func (c Code) isPassing() bool {
+	return c == ErrOverloaded || c == ErrUnavailable || c == ErrUnknown || c == ErrOtherCluster
+}
+
 // retry sends the same request until it has an answer or ctx ends.
-func retry[Q, A any](ctx context.Context, c *Client, method rpc[Q, A], request Q, isWrite bool) (A, error) {
-	patience, inDoubt := firstPatience, false
+func retry[Q, A any](ctx context.Context, c *Client, method rpc[Q, A], request Q, p policy) (A, error) {
+	patience, inDoubt, refusals := firstPatience, false, c.cluster.refusals.Load()
+	// The latest failures at a gateway of another cluster, and at any other address.
+	var atOtherCluster error
+	ownCode, ownWhy := ErrUnavailable, errors.New("no gateway of this cluster could serve")
 	for pause := shortestPause; ; pause = min(2*pause, longestPause) {
 		turn, began := c.turn.Load(), time.Now()
-		limited, cancel := context.WithTimeout(ctx, patience)
-		answer, code, why := attempt(limited, c.gateway(turn), method, request)
-		cancel()
+		answer, code, why := attemptWithin(ctx, patience, c.gateway(turn), method, request, p)
 		switch {
 		case code == "":
 			return answer, nil
 		case code == ErrDenied, errors.As(why, new(localError)):
 			// Another attempt would fail in the same way.
-		case code == ErrOverloaded, code == ErrUnavailable, code == ErrUnknown:
-			inDoubt = inDoubt || (isWrite && code == ErrUnknown)
+		case code.isPassing():
+			inDoubt = inDoubt || (p.isWrite && code == ErrUnknown)
+			if code == ErrOtherCluster {
+				atOtherCluster = why
+			} else {
+				ownCode, ownWhy = code, why
+			}
 			c.moveOn(turn)
 			if time.Since(began) > patience/2 {
 				patience = min(2*patience, time.Minute)
 			}
 			if sleep(ctx, pause/2+rand.N(pause/2)) {
+				if p.afterRefusal != nil && !inDoubt {
+					if err := p.afterRefusal(); err != nil {
+						return answer, err
+					}
+				}
 				continue
+			}
+			// Another cluster is to blame only if no gateway of this one has spoken meanwhile.
+			code, why = ownCode, ownWhy
+			if atOtherCluster != nil && c.cluster.refusals.Load() == refusals {
+				code, why = ErrOtherCluster, atOtherCluster
 			}
 		default:
 			// The service's own answer, which is the same for every attempt.
@@ -141,6 +106,20 @@ func retry[Q, A any](ctx context.Context, c *Client, method rpc[Q, A], request Q
 	}
 }
 
+func attemptWithin[Q, A any](ctx context.Context, patience time.Duration, g *gateway, method rpc[Q, A], request Q, p policy) (none A, _ Code, _ error) {
+	limited, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if !p.isImport {
+		return attempt(limited, g, method, request)
+	}
+	// A gateway that is already frozen must not take all the time.
+	g.answering.Store(false)
+	if code, why := g.check(limited); why != nil {
+		return none, code, why
+	}
+	return attempt(ctx, g, method, request)
+}
+
 // sleep returns false if ctx ends first.
 func sleep(ctx context.Context, d time.Duration) bool {
 	select {
@@ -157,10 +136,11 @@ func read[Q proto.Message, A any](ctx context.Context, c *Client, method rpc[Q, 
 	}
 	ctx, cancel := c.bounded(ctx)
 	defer cancel()
-	return retry(ctx, c, method, request, false)
+	return retry(ctx, c, method, request, policy{})
 }
 
-// write gives the request an identity, by way of its field, and keeps that for every attempt.
+// write gives the request an identity, by way of its field, and keeps that while any attempt may
+// have run.
 func write[Q proto.Message, A any](ctx context.Context, c *Client, method rpc[Q, A], request Q, field **pb.Identity) (answer A, err error) {
 	if err := checkSendable(ctx, request); err != nil {
 		return answer, err
@@ -176,7 +156,19 @@ func write[Q proto.Message, A any](ctx context.Context, c *Client, method rpc[Q,
 		*field = c.sessions.identity(s, seq)
 		return method(stub, ctx, request, options...)
 	}
-	answer, err = retry(ctx, c, numbered, request, true)
+	p := policy{isWrite: true}
+	if _, p.isImport = any(request).(*pb.ImportRequest); p.isImport {
+		// A refused import may have used up its number, at its first step.
+		p.afterRefusal = func() error {
+			next, nextSeq, err := c.number(ctx)
+			if err == nil {
+				c.sessions.finish(s, seq, began, ErrUnavailable)
+				s, seq = next, nextSeq
+			}
+			return err
+		}
+	}
+	answer, err = retry(ctx, c, numbered, request, p)
 	c.sessions.finish(s, seq, began, err)
 	return answer, err
 }

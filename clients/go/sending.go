@@ -36,15 +36,15 @@ func checkSendable(ctx context.Context, request proto.Message) error {
 }
 
 // notSent classifies the failure of an attempt whose request never left this process.
-func (g *gateway) notSent(err error) (Code, error) {
-	if g.conn.GetState() == connectivity.Shutdown {
+func (l *link) notSent(err error) (Code, error) {
+	if l.GetState() == connectivity.Shutdown {
 		return ErrUnavailable, localError{errors.New("the client is closed")}
 	}
 	// These are how gRPC reports a bad header, a failure to encode, or its own limit on size.
 	if code := status.Code(err); code == codes.Internal || code == codes.ResourceExhausted {
 		return ErrInvalid, localError{err}
 	}
-	return ErrUnavailable, fmt.Errorf("%s: %w", g.conn.Target(), err)
+	return ErrUnavailable, fmt.Errorf("%s: %w", l.Target(), err)
 }
 
 // sendTracker learns from gRPC whether a call's request was handed to a connection. A status code

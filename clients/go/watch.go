@@ -3,15 +3,17 @@ package gridlog
 import (
 	"context"
 	"iter"
+	"math/rand/v2"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	"gridlog/pb"
 )
 
-// A stream is opened afresh this often, which is how a frozen gateway is found out.
-const streamLife = 5 * time.Second
+// A gateway speaks at least every two seconds, so one that is silent for this long is frozen.
+const longestSilence = 5 * time.Second
 
 // A Watch follows the changes at or below one path. It is for one goroutine at a time.
 type Watch struct {
@@ -39,44 +41,76 @@ func (w *Watch) Position() uint64 { return w.position }
 
 // Changes yields each change once, in log order, and ends after an error. Unless that is
 // [ErrTrimmed], nothing is lost, and it may be called again.
+//
+// If ctx has no deadline, it ends once it has been failing for the client's timeout.
 func (w *Watch) Changes(ctx context.Context) iter.Seq2[*pb.Change, error] {
 	return func(yield func(*pb.Change, error) bool) {
-		for {
-			// This finds a gateway that works, or the reason why the last stream ended.
+		// When a stream first failed, since the cluster last answered one.
+		var failingSince time.Time
+		for pause := shortestPause; ; pause = min(2*pause, longestPause) {
+			// This finds a gateway that works. It asks only a part of the cluster, so a stream can
+			// fail where this succeeds.
 			after := w.position
 			request := &pb.WatchRequest{Path: w.path, After: &after}
 			if _, err := read(ctx, w.client, firstResponse, request); err != nil {
 				yield(nil, err)
 				return
 			}
-			if !w.follow(ctx, request, yield) {
+			turn := w.client.turn.Load()
+			wasAnswered, code, why := w.follow(ctx, w.client.gateway(turn), request, yield)
+			if why == nil {
 				return
 			}
-			sleep(ctx, shortestPause)
+			if wasAnswered || failingSince.IsZero() {
+				failingSince, pause = time.Now(), shortestPause
+			}
+			_, hasDeadline := ctx.Deadline()
+			if !code.isPassing() || !hasDeadline && time.Since(failingSince) >= w.client.timeout {
+				if code == ErrUnknown {
+					code = ErrUnavailable
+				}
+				yield(nil, code.because(why))
+				return
+			}
+			if ctx.Err() == nil {
+				w.client.moveOn(turn)
+			}
+			sleep(ctx, pause/2+rand.N(pause/2))
 		}
 	}
 }
 
-// follow reads one stream, and returns whether the caller wants more.
-func (w *Watch) follow(ctx context.Context, request *pb.WatchRequest, yield func(*pb.Change, error) bool) bool {
-	ctx, cancel := context.WithTimeout(ctx, streamLife)
+// follow reads one stream for as long as its gateway speaks. It returns whether the cluster has
+// answered any of its rounds, and why it ended, which is nil if the caller wants no more.
+func (w *Watch) follow(
+	ctx context.Context, g *gateway, request *pb.WatchRequest, yield func(*pb.Change, error) bool,
+) (wasAnswered bool, code Code, why error) {
+	ctx, cancel := context.WithCancel(g.cluster.naming(ctx))
 	defer cancel()
-	stream, err := pb.NewNamespaceClient(w.client.gateway(w.client.turn.Load()).conn).Watch(ctx, request)
-	if err != nil {
-		return true
-	}
-	for {
-		response, err := stream.Recv()
-		if err != nil {
-			return true
+	silence := time.AfterFunc(longestSilence, cancel)
+	defer silence.Stop()
+	l := g.borrow()
+	defer g.giveBack(l)
+	stream, err := pb.NewNamespaceClient(l).Watch(ctx, request)
+	var trailer metadata.MD
+	for isFirst := true; err == nil; isFirst = false {
+		var response *pb.WatchResponse
+		if response, err = stream.Recv(); err != nil {
+			trailer = stream.Trailer()
+			break
 		}
+		silence.Stop()
+		wasAnswered = wasAnswered || !isFirst && !response.Waiting
 		for _, change := range response.Changes {
 			if w.position = change.Position; !yield(change, nil) {
-				return false
+				return wasAnswered, "", nil
 			}
 		}
 		w.position = response.Position
+		silence.Reset(longestSilence)
 	}
+	code, why = g.verdict(l, trailer, err, true)
+	return wasAnswered, code, why
 }
 
 func firstResponse(

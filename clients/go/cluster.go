@@ -1,0 +1,40 @@
+package gridlog
+
+import (
+	"context"
+	"sync/atomic"
+
+	"google.golang.org/grpc/metadata"
+)
+
+const (
+	clusterHeader = "gridlog-cluster"
+	// unnamed stands for the ID of a cluster whose gateways are too old to give one.
+	unnamed = "unnamed"
+)
+
+// A cluster is the one that a client talks to, through any of its gateways.
+type cluster struct {
+	// id is set once, and before any call but a health check is sent.
+	id atomic.Pointer[string]
+	// refusals counts how often a gateway of this cluster has said why it could not serve.
+	refusals atomic.Uint64
+}
+
+// isOwn takes the first cluster that it is asked about for its own, unless it was given one.
+func (c *cluster) isOwn(id string) bool {
+	c.id.CompareAndSwap(nil, &id)
+	return *c.id.Load() == id
+}
+
+// naming returns a context whose calls a gateway of any other cluster refuses.
+func (c *cluster) naming(ctx context.Context) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, clusterHeader, *c.id.Load())
+}
+
+func clusterIn(header metadata.MD) string {
+	if ids := header.Get(clusterHeader); len(ids) > 0 {
+		return ids[0]
+	}
+	return unnamed
+}

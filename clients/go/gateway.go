@@ -1,0 +1,157 @@
+package gridlog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	health "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"gridlog/pb"
+)
+
+type gateway struct {
+	address string
+	options []grpc.DialOption
+	cluster *cluster
+	// A write to a dead gateway would be in doubt, so one that has failed is checked first.
+	answering atomic.Bool
+
+	mu      sync.Mutex
+	current *link
+	// links holds the current one, and those that have been replaced and still have calls.
+	links    map[*link]bool
+	isClosed bool
+}
+
+// A link is one connection to a gateway.
+type link struct {
+	*grpc.ClientConn
+	calls int
+}
+
+func dial(address string, options []grpc.DialOption, cluster *cluster) (*gateway, error) {
+	conn, err := grpc.NewClient(address, options...)
+	if err != nil {
+		return nil, err
+	}
+	l := &link{ClientConn: conn}
+	return &gateway{address: address, options: options, cluster: cluster, current: l, links: map[*link]bool{l: true}}, nil
+}
+
+// borrow returns the current link. Only closing the client closes it before it is given back.
+func (g *gateway) borrow() *link {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.current.calls++
+	return g.current
+}
+
+func (g *gateway) giveBack(l *link) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if l.calls--; l.calls == 0 && l != g.current {
+		delete(g.links, l)
+		l.Close()
+	}
+}
+
+// replace leaves a borrowed link for a new one, unless another call has already.
+func (g *gateway) replace(l *link) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if l != g.current || g.isClosed {
+		return
+	}
+	// The same address and options have been accepted before.
+	if conn, err := grpc.NewClient(g.address, g.options...); err == nil {
+		g.current = &link{ClientConn: conn}
+		g.links[g.current] = true
+	}
+}
+
+func (g *gateway) close() (err error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.isClosed = true
+	for l := range g.links {
+		err = errors.Join(err, l.Close())
+	}
+	return err
+}
+
+// rpc is a method of [pb.NamespaceClient], as a method expression.
+type rpc[Q, A any] func(pb.NamespaceClient, context.Context, Q, ...grpc.CallOption) (A, error)
+
+// attempt makes one call. On failure, the Code is what is known of this attempt alone.
+func attempt[Q, A any](ctx context.Context, g *gateway, method rpc[Q, A], request Q) (A, Code, error) {
+	var none A
+	if code, why := g.check(ctx); why != nil {
+		return none, code, why
+	}
+	l := g.borrow()
+	defer g.giveBack(l)
+	ctx, wasSent := trackSending(g.cluster.naming(ctx))
+	var trailer metadata.MD
+	answer, err := method(pb.NewNamespaceClient(l), ctx, request, grpc.Trailer(&trailer))
+	if err == nil {
+		return answer, "", nil
+	}
+	code, why := g.verdict(l, trailer, err, wasSent.Load())
+	return none, code, why
+}
+
+func (g *gateway) verdict(l *link, trailer metadata.MD, err error, wasSent bool) (Code, error) {
+	failure := status.Convert(err)
+	if names := trailer.Get("gridlog-error"); len(names) == 1 {
+		if Code(names[0]) != ErrOtherCluster {
+			g.cluster.refusals.Add(1)
+		}
+		return Code(names[0]), errors.New(strings.TrimPrefix(failure.Message(), names[0]+": "))
+	}
+	if !wasSent {
+		return l.notSent(err)
+	}
+	// A gateway says this of a request that is too large to read, and nothing else does.
+	if failure.Code() == codes.OutOfRange {
+		return ErrInvalid, err
+	}
+	return ErrUnknown, fmt.Errorf("%s: %w", g.address, err)
+}
+
+// check asks a gateway that is new, or has failed, whether it serves and for which cluster.
+func (g *gateway) check(ctx context.Context) (Code, error) {
+	if g.answering.Load() {
+		return "", nil
+	}
+	l := g.borrow()
+	defer g.giveBack(l)
+	ctx, wasSent := trackSending(ctx)
+	var header metadata.MD
+	report, err := health.NewHealthClient(l).Check(ctx, &health.HealthCheckRequest{}, grpc.Header(&header))
+	isServing, id := report.GetStatus() == health.HealthCheckResponse_SERVING, clusterIn(header)
+	switch {
+	case err != nil && !wasSent.Load():
+		return l.notSent(err)
+	case err != nil:
+		// The network may have forgotten the connection, and the kernel takes minutes to notice.
+		if status.Code(err) == codes.DeadlineExceeded {
+			g.replace(l)
+		}
+		return ErrUnavailable, fmt.Errorf("%s: %w", g.address, err)
+	case (isServing || g.cluster.id.Load() != nil) && !g.cluster.isOwn(id):
+		return ErrOtherCluster, fmt.Errorf("%s serves another cluster, %s", g.address, id)
+	case !isServing:
+		g.cluster.refusals.Add(1)
+		return ErrUnavailable, fmt.Errorf("%s is stopping, or cut off from the cluster", g.address)
+	}
+	g.answering.Store(true)
+	return "", nil
+}
