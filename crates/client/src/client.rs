@@ -1,15 +1,17 @@
 //! A [`Pipeline`] in a task of its own, which any number of tasks can use at once.
 
+use std::collections::VecDeque;
 use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use gridlog_protocol::wire::frontend::NO_FLOOR;
 use gridlog_protocol::{ClientId, MachineId, Participants, PartitionId, Route};
 use slab::Slab;
-use tokio::sync::mpsc::error::TrySendError;
-use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, timeout_at};
+use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::time::{Instant, Sleep, sleep, timeout_at};
 
 use crate::pipeline::CLOSE_TIMEOUT;
 use crate::routing::RouteCache;
@@ -22,6 +24,8 @@ use crate::{
 const QUEUED_JOBS: usize = 256;
 /// The worker takes this many off the queue at a time, which keeps them in the processor's cache.
 const JOBS_AT_ONCE: usize = 64;
+/// Queued calls are searched for expired ones at most this often.
+const EXPIRY_PERIOD: Duration = Duration::from_millis(5);
 const FOREVER: Duration = Duration::from_secs(365 * 24 * 3600);
 
 /// Sends commands and queries to any state machine. Clones share one session and its connections.
@@ -30,7 +34,9 @@ const FOREVER: Duration = Duration::from_secs(365 * 24 * 3600);
 /// session in the background; a program that is about to exit should [`close`](Self::close) it.
 #[derive(Clone, Debug)]
 pub struct Client {
-    jobs: mpsc::Sender<Job>,
+    jobs: mpsc::UnboundedSender<Job>,
+    /// Bounds the queue. A job takes a permit, which the worker gives back when the job leaves.
+    room: Arc<Semaphore>,
     machine: Option<MachineId>,
     timeout: Duration,
     pub(crate) retries_refusals: bool,
@@ -52,13 +58,17 @@ struct Job {
 impl Client {
     /// It must be made inside a tokio runtime, where it works until its last clone is dropped.
     pub fn new(cluster: &Cluster, options: Options) -> Client {
-        let (jobs, inbox) = mpsc::channel(options.window.clamp(QUEUED_JOBS, u32::MAX as usize));
+        let (jobs, inbox) = mpsc::unbounded_channel();
+        let room = Arc::new(Semaphore::new(options.window.clamp(QUEUED_JOBS, u32::MAX as usize)));
         let (machine, routes) = (cluster.directory().machine, cluster.routes().clone());
         let (timeout, retries_refusals) = (options.timeout, options.retry_refusals);
-        let client = Client { jobs, machine, timeout, retries_refusals, routes };
+        let client =
+            Client { jobs, room: room.clone(), machine, timeout, retries_refusals, routes };
         let pipeline = cluster.pipeline(options);
-        let (taken, replies) = Default::default();
-        let mut worker = Worker { pipeline, inbox, taken, replies, has_yielded: false };
+        let (received, taken, replies) = Default::default();
+        let expiry = Box::pin(sleep(FOREVER));
+        let mut worker =
+            Worker { pipeline, inbox, room, received, taken, expiry, replies, has_yielded: false };
         tokio::spawn(poll_fn(move |cx| worker.poll(cx)));
         client
     }
@@ -68,14 +78,17 @@ impl Client {
     pub fn served_by(
         mut answer: impl FnMut(Call<'_>) -> Result<Vec<u8>, Failure>,
     ) -> (Client, impl Future<Output = ()>) {
-        let (jobs, mut inbox) = mpsc::channel(QUEUED_JOBS);
+        let (jobs, mut inbox) = mpsc::unbounded_channel();
+        let room = Arc::new(Semaphore::new(QUEUED_JOBS));
+        let freed = room.clone();
         let serving = async move {
             while let Some(Job { call, bytes, reply, .. }) = inbox.recv().await {
+                freed.add_permits(1);
                 let _ = reply.send(answer(call.with_bytes(&bytes).0));
             }
         };
         let (timeout, routes) = (Options::default().timeout, RouteCache::default());
-        (Client { jobs, machine: None, timeout, retries_refusals: false, routes }, serving)
+        (Client { jobs, room, machine: None, timeout, retries_refusals: false, routes }, serving)
     }
 
     /// The same client, with another limit on how long each request is retried.
@@ -170,32 +183,44 @@ impl Client {
         is_tentative: bool,
     ) -> impl Future<Output = Result<Vec<u8>, Failure>> {
         let (reply, outcome) = oneshot::channel();
+        let job = Job { call, bytes, deadline, is_tentative, reply };
         // A timer and a job would make every call's future several times larger, so they are boxed.
-        let queueing = match self.jobs.try_send(Job { call, bytes, deadline, is_tentative, reply })
-        {
-            Ok(()) => None,
-            Err(TrySendError::Full(job) | TrySendError::Closed(job)) => {
-                Some(Box::pin(timeout_at(deadline, self.jobs.send(job))))
+        let queueing = match self.room.try_acquire() {
+            Ok(permit) => {
+                permit.forget();
+                self.jobs.send(job).err().map(|unsent| Box::pin(self.queue(unsent.0)))
             }
+            Err(_) => Some(Box::pin(self.queue(job))),
         };
         async move {
             if let Some(queueing) = queueing {
-                queueing
-                    .await
-                    .map_err(|_| Failure::Overloaded)?
-                    .map_err(|_| Failure::Unavailable)?;
+                queueing.await?;
             }
             // The worker goes only with its runtime, and may have sent the request by then.
             outcome.await.unwrap_or(Err(Failure::Unknown))
         }
     }
+
+    async fn queue(&self, job: Job) -> Result<(), Failure> {
+        if self.jobs.is_closed() {
+            return Err(Failure::Unavailable);
+        }
+        let room = timeout_at(job.deadline, self.room.acquire()).await;
+        room.map_err(|_| Failure::Overloaded)?.expect("nobody closes it").forget();
+        self.jobs.send(job).map_err(|_| Failure::Unavailable)
+    }
 }
 
 struct Worker {
     pipeline: Pipeline,
-    inbox: mpsc::Receiver<Job>,
-    /// Off the queue, and waiting for room in the pipeline. The oldest is last.
-    taken: Vec<Job>,
+    inbox: mpsc::UnboundedReceiver<Job>,
+    room: Arc<Semaphore>,
+    /// Only a buffer for receiving.
+    received: Vec<Job>,
+    /// Out of the inbox, and waiting for room in the pipeline.
+    taken: VecDeque<Job>,
+    /// Set no later than the first deadline in `taken`, but for [`EXPIRY_PERIOD`].
+    expiry: Pin<Box<Sleep>>,
     /// By token.
     replies: Slab<(Reply, Vec<u8>)>,
     has_yielded: bool,
@@ -222,22 +247,47 @@ impl Worker {
                 let _ = reply.send(outcome.map(|_| buffer));
             });
             if !(was_full && self.pipeline.has_room()) {
+                self.expire_jobs(cx);
                 return Poll::Pending;
             }
         }
     }
 
-    /// Fills the pipeline from the queue. It is ready once the last client has been dropped.
+    /// Fills the pipeline from the queue, and takes what is left so that its deadlines are known.
+    /// It is ready once the last client has been dropped.
     fn submit_jobs(&mut self, cx: &mut Context<'_>) -> Poll<()> {
-        let now = Instant::now();
-        while self.pipeline.has_room() {
-            let Some(Job { call, bytes, deadline, is_tentative, reply }) = self.taken.pop() else {
-                if ready!(self.inbox.poll_recv_many(cx, &mut self.taken, JOBS_AT_ONCE)) == 0 {
-                    return Poll::Ready(());
-                }
-                self.taken.reverse();
-                continue;
-            };
+        loop {
+            self.submit_taken();
+            if ready!(self.inbox.poll_recv_many(cx, &mut self.received, JOBS_AT_ONCE)) == 0 {
+                return Poll::Ready(());
+            }
+            // The timer is only ever brought forward, since an early wake costs little.
+            let first = self.received.iter().map(|job| job.deadline).min();
+            if let Some(first) = first.filter(|&it| it < self.expiry.deadline()) {
+                self.expiry.as_mut().reset(first);
+            }
+            self.taken.extend(self.received.drain(..));
+        }
+    }
+
+    /// Fails the jobs whose time has run out before there was room for them. They were never sent.
+    fn expire_jobs(&mut self, cx: &mut Context<'_>) {
+        while !self.taken.is_empty() && self.expiry.as_mut().poll(cx).is_ready() {
+            let now = Instant::now();
+            let (expired, waiting) = self.taken.drain(..).partition(|job| job.deadline <= now);
+            self.taken = waiting;
+            self.room.add_permits(expired.len());
+            expired.into_iter().for_each(|job| _ = job.reply.send(Err(Failure::Overloaded)));
+            let first = self.taken.iter().map(|job| job.deadline).min();
+            self.expiry.as_mut().reset(first.unwrap_or(now + FOREVER).max(now + EXPIRY_PERIOD));
+        }
+    }
+
+    fn submit_taken(&mut self) {
+        let (now, before) = (Instant::now(), self.taken.len());
+        while self.pipeline.has_room()
+            && let Some(Job { call, bytes, deadline, is_tentative, reply }) = self.taken.pop_front()
+        {
             let (call, token) = (call.with_bytes(&bytes).0, self.replies.vacant_key() as Token);
             let timeout = deadline.saturating_duration_since(now);
             let taken = match is_tentative {
@@ -247,7 +297,7 @@ impl Worker {
             taken.expect("there was room");
             self.replies.insert((reply, bytes));
         }
-        Poll::Pending
+        self.room.add_permits(before - self.taken.len());
     }
 }
 

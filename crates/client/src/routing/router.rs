@@ -160,7 +160,19 @@ impl Router {
         {
             self.advance(index, session, now, on_done);
         }
-        self.paused.peek().map_or(Time::NEVER, |&Reverse((until, _))| until)
+        let mut wake = self.paused.peek().map_or(Time::NEVER, |&Reverse((until, _))| until);
+        // An operation whose time is up needs no room to end.
+        for _ in 0..self.ready.len() {
+            let index = self.ready.pop_front().expect("they were counted");
+            let deadline = self.operations[index].as_ref().expect("it is unfinished").1.deadline();
+            if deadline <= now {
+                self.advance(index, session, now, on_done);
+            } else {
+                wake = wake.min(deadline);
+                self.ready.push_back(index);
+            }
+        }
+        wake
     }
 
     /// Whether a poll would do something now.
