@@ -238,7 +238,8 @@ impl Namespace {
 
     /// Returns the fencing token. Count `ttl` from before this call.
     pub async fn lease_acquire(&self, path: &str, ttl: Duration) -> Result<u64, Error> {
-        let ttl_ms = ttl.as_millis().try_into().unwrap_or(u64::MAX);
+        // Rounded up, so that the lease is never shorter than its holder counts on.
+        let ttl_ms = ttl.as_nanos().div_ceil(1_000_000).try_into().unwrap_or(u64::MAX);
         expect!(self, Op::LeaseAcquire { path, ttl_ms }, Answer::Leased { token } => token)
     }
 
