@@ -37,6 +37,7 @@ pub use self::call::{
     Call, Diverted, Failure, Full, Identity, OpenedSession, Options, ShouldDivert, Token,
 };
 pub use self::directory::{Directory, FindSidecar};
+use self::link::NO_TAG;
 pub use self::link::{Link, LinkId};
 use self::parts::Part;
 pub use self::parts::{decode_parts, encode_parts};
@@ -246,6 +247,7 @@ impl Session {
         on_done: &mut impl OnDone,
     ) {
         match response {
+            Response::Result { tag: NO_TAG, .. } | Response::Refused { tag: NO_TAG, .. } => {}
             Response::Result { tag, result } => self.requests.on_result(tag, result, now, on_done),
             Response::Part { tag, log, position, index, part: bytes } => {
                 self.requests.on_part(tag, Part { log, position, index, bytes }, now, on_done);

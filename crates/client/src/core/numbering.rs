@@ -7,10 +7,18 @@ use gridlog_protocol::wire::frontend::{PROVISIONAL_TTL_MS, Request};
 use gridlog_protocol::{ClientId, Seq, Time};
 
 use super::Identity;
+use super::alarm::Alarm;
+use super::link::{Link, NO_TAG};
 use super::window::{Kind, Number};
 
 /// Replicas keep every result from the floor up, so one stuck write must not let them pile up.
 const MAX_SPAN: usize = 1 << 16;
+
+/// A partition takes no more of a session's writes once it keeps twice this many of its results. So a
+/// session is replaced once this many writes have overtaken one that is stuck.
+const MOST_OVERTAKERS: usize = 8192;
+/// Each replaced session takes a place in its tenant's share of the table, and holds its results.
+const MOST_REPLACED: usize = 8;
 
 /// A renewal has no answer, so there is time for a few to be lost.
 const RENEWALS_PER_TTL: u32 = 4;
@@ -26,6 +34,10 @@ pub struct Numbering {
     floor: Seq,
     /// Whether each write from the floor up has finished.
     finished: VecDeque<bool>,
+    /// How many of those have.
+    overtakers: usize,
+    /// The floor that writes were last seen to have overtaken, and when they first were.
+    overtaken: Option<(Seq, Time)>,
     /// When the cluster was last sent something that keeps the session alive.
     touched: Time,
     /// What the cluster promised when it opened the session.
@@ -42,6 +54,8 @@ impl Numbering {
             client,
             floor: Seq(1),
             finished: VecDeque::new(),
+            overtakers: 0,
+            overtaken: None,
             touched: now,
             promised_ttl,
             ttl: promised_ttl.min(Duration::from_millis(PROVISIONAL_TTL_MS)),
@@ -89,18 +103,37 @@ impl Numbering {
             (self.touched, self.ttl) = (now, self.promised_ttl);
         }
         self.finished[(write.seq.0 - self.floor.0) as usize] = true;
+        self.overtakers += 1;
         while self.finished.pop_front_if(|finished| *finished).is_some() {
             self.floor.0 += 1;
+            self.overtakers -= 1;
         }
     }
 
-    pub fn renewal_due(&self) -> Time {
+    /// Whether its oldest write has lagged for `limit`, and will soon hold up the others.
+    pub fn is_held_up(&mut self, now: Time, limit: Duration) -> bool {
+        if self.overtakers == 0 {
+            return false;
+        }
+        self.overtaken.take_if(|(floor, _)| *floor != self.floor);
+        let (_, since) = *self.overtaken.get_or_insert((self.floor, now));
+        self.overtakers >= MOST_OVERTAKERS && now.since(since) >= limit
+    }
+
+    pub fn renew_if_due(&mut self, batcher: &mut Link, alarm: &mut Alarm) {
+        if alarm.due(self.renewal_due()) && batcher.has_room() {
+            batcher.send(&self.renewal(alarm.now));
+            alarm.due(self.renewal_due());
+        }
+    }
+
+    fn renewal_due(&self) -> Time {
         let has_much_to_free = self.floor.0 - self.renewed_floor.0 >= WRITES_WORTH_FREEING;
         self.touched
             + self.ttl / if has_much_to_free { EARLY_RENEWALS_PER_TTL } else { RENEWALS_PER_TTL }
     }
 
-    pub fn renewal(&mut self, now: Time) -> Request<'static> {
+    fn renewal(&mut self, now: Time) -> Request<'static> {
         (self.touched, self.renewed_floor) = (now, self.floor);
         Request::Renew { client: self.client, floor: self.floor }
     }
@@ -108,5 +141,52 @@ impl Numbering {
     /// After a long pause or partition, a new session is better than finding out with a write.
     pub fn may_have_expired(&self, now: Time) -> bool {
         now.since(self.touched) > self.ttl / 2
+    }
+}
+
+/// The sessions that take no new writes, because one of theirs is stuck. A write that may have run
+/// must keep its session, so each is kept alive until its writes have ended, and is then closed.
+#[derive(Default)]
+pub struct Replaced {
+    sessions: Vec<Numbering>,
+    to_close: Vec<ClientId>,
+}
+
+impl Replaced {
+    pub fn has_room(&self) -> bool {
+        self.sessions.len() < MOST_REPLACED
+    }
+
+    pub fn add(&mut self, session: Numbering) {
+        self.sessions.push(session);
+    }
+
+    /// Brings the floor of a retry up to date, if it is of one of these sessions.
+    #[inline]
+    pub fn prepare(&mut self, number: &mut Option<Number>) {
+        if number.is_some() {
+            self.sessions.iter_mut().for_each(|session| session.prepare(number));
+        }
+    }
+
+    #[inline]
+    pub fn finish(&mut self, write: Identity, answered_at: Option<Time>) {
+        self.sessions.iter_mut().for_each(|session| session.finish(write, answered_at));
+    }
+
+    pub fn close_all(&mut self) {
+        self.to_close.extend(self.sessions.drain(..).map(|session| session.client));
+    }
+
+    /// Each close is sent once. If it is lost, the session expires.
+    pub fn renew_or_close(&mut self, batcher: &mut Link, alarm: &mut Alarm) {
+        let done = self.sessions.extract_if(.., |session| session.finished.is_empty());
+        self.to_close.extend(done.map(|session| session.client));
+        while batcher.has_room()
+            && let Some(client) = self.to_close.pop()
+        {
+            batcher.send(&Request::CloseSession { tag: NO_TAG, client });
+        }
+        self.sessions.iter_mut().for_each(|session| session.renew_if_due(batcher, alarm));
     }
 }

@@ -12,13 +12,15 @@ use rand::rngs::SmallRng;
 use super::alarm::Alarm;
 use super::backoff::{Destination, Pauses, Resends};
 use super::link::Link;
-use super::numbering::Numbering;
+use super::numbering::{Numbering, Replaced};
 use super::parts::{Part, Parts};
 use super::send_window::SendWindow;
 use super::spacing::Spacing;
 use super::steering::Demand;
 use super::window::{Kind, Number, Pending, Stage, StoredRoute, Window};
-use super::{Call, Diverted, Failure, Full, OnDone, OpenedSession, Options, ShouldDivert, Token};
+use super::{
+    Call, Diverted, Failure, Full, Identity, OnDone, OpenedSession, Options, ShouldDivert, Token,
+};
 
 /// How many resends a session may save up for.
 const RESENDS_AT_ONCE: usize = 32;
@@ -41,6 +43,7 @@ pub struct Requests {
     /// Writes that wait for a session.
     parked: Vec<Tag>,
     numbering: Option<Numbering>,
+    replaced: Replaced,
     is_opening: bool,
     backoff: Resends,
     spacing: Spacing,
@@ -78,6 +81,7 @@ impl Requests {
             pauses: Pauses::default(),
             parked: Vec::new(),
             numbering: None,
+            replaced: Replaced::default(),
             is_opening: false,
             backoff: Resends::new(settings.patience),
             spacing: Spacing::default(),
@@ -166,6 +170,7 @@ impl Requests {
     }
 
     pub fn close_own_session(&mut self, timeout: Duration, token: Token) {
+        self.replaced.close_all();
         let (client, start) = match self.numbering.take() {
             Some(numbering) => (numbering.client(), Start::Send),
             None => (ClientId::default(), Start::Finish(Ok(()))),
@@ -236,6 +241,7 @@ impl Requests {
             let Some(tag) = self.queue.pop_front() else { break };
             let Some(pending) = self.window.get(tag) else { continue };
             if let Kind::Write { number, .. } = &mut pending.kind {
+                self.replaced.prepare(number);
                 if let Some(numbering) = &mut self.numbering {
                     numbering.prepare(number);
                 }
@@ -287,12 +293,15 @@ impl Requests {
 
     fn keep_session_alive(&mut self, batcher: &mut Link, alarm: &mut Alarm) {
         self.numbering.take_if(|numbering| numbering.may_have_expired(alarm.now));
-        if let Some(numbering) = &mut self.numbering
-            && alarm.due(numbering.renewal_due())
-            && batcher.has_room()
+        let (now, limit) = (alarm.now, self.settings.patience / 2);
+        if self.replaced.has_room()
+            && let Some(held_up) = self.numbering.take_if(|it| it.is_held_up(now, limit))
         {
-            batcher.send(&numbering.renewal(alarm.now));
-            alarm.due(numbering.renewal_due());
+            self.replaced.add(held_up);
+        }
+        self.replaced.renew_or_close(batcher, alarm);
+        if let Some(numbering) = &mut self.numbering {
+            numbering.renew_if_due(batcher, alarm);
         }
     }
 
@@ -488,6 +497,22 @@ impl Requests {
             && pending.kind == Kind::OpenOwnSession
         {
             self.explain_to_parked(failure);
+        } else if why == Refusal::Unavailable
+            && !pending.is_in_doubt()
+            && let Kind::Write { number, .. } = &mut pending.kind
+            && let Some(unused) = number.take_if(|it| it.is_own)
+        {
+            // Its shard may be down for long, and its number would hold the session's floor down.
+            // No attempt can run, so the next may have another number.
+            self.release_number(unused.identity, None);
+        }
+    }
+
+    #[inline]
+    fn release_number(&mut self, identity: Identity, answered_at: Option<Time>) {
+        self.replaced.finish(identity, answered_at);
+        if let Some(numbering) = &mut self.numbering {
+            numbering.finish(identity, answered_at);
         }
     }
 
@@ -512,21 +537,18 @@ impl Requests {
         let Some(pending) = self.window.get(tag) else { return };
         let (token, outcome) = (pending.token, outcome.map_err(|failure| pending.verdict(failure)));
         let may_go_elsewhere = pending.is_tentative && outcome == Err(Failure::Unavailable);
-        if let Kind::Write { number: Some(Number { identity, is_own: true, .. }), .. } =
-            pending.kind
-        {
+        let (kind, first) = (pending.kind, pending.first);
+        if let Kind::Write { number: Some(Number { identity, is_own: true, .. }), .. } = kind {
             let is_over = outcome == Err(Failure::SessionExpired);
             self.numbering.take_if(|numbering| is_over && numbering.client() == identity.client);
-            if let Some(numbering) = &mut self.numbering {
-                numbering.finish(identity, outcome.is_ok().then_some(now));
-            }
+            self.release_number(identity, outcome.is_ok().then_some(now));
             // The next sweep frees the write that is now the oldest from the retry budget.
             if !self.retries.is_empty() {
                 self.next_sweep = self.next_sweep.min(now + self.settings.patience / 20);
             }
         }
-        if let Kind::ReadMany { .. } = pending.kind {
-            self.parts.forget(pending.first);
+        if let Kind::ReadMany { .. } = kind {
+            self.parts.forget(first);
         }
         if self
             .should_divert

@@ -71,6 +71,8 @@ pub struct World {
     /// The fates of the next attempts, and of those after them.
     pub script: VecDeque<Fate>,
     pub otherwise: Fate,
+    /// Every attempt at this write is lost.
+    pub stuck: Option<(ClientId, Seq)>,
     /// How long a batcher takes to read each request from a connection.
     pub reading_us: u64,
     pub now_ms: u64,
@@ -127,6 +129,7 @@ impl World {
             redirect: None,
             script: VecDeque::new(),
             otherwise: Fate::Answered(1),
+            stuck: None,
             reading_us: 0,
             now_ms: 0,
             attempts: Vec::new(),
@@ -337,7 +340,9 @@ impl World {
             }
             Request::Write { tag, client, seq, floor, command, .. } => {
                 self.attempts.push(Attempt { at_ms, batcher, client, seq: seq.0, floor: floor.0 });
-                self.execute(link, tag, command);
+                if self.stuck != Some((client, seq)) {
+                    self.execute(link, tag, command);
+                }
             }
             Request::Admin { .. } | Request::ActFor { .. } => panic!("a session gives no orders"),
         }

@@ -1,6 +1,9 @@
 //! Sessions, sequence numbers and floors.
 
-use gridlog_client::{Call, Failure, Identity};
+use std::time::Duration;
+
+use gridlog_client::{Call, Failure, Identity, Options};
+use gridlog_cluster::Layout;
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::{ClientId, PartitionId, Route, Seq};
 
@@ -91,4 +94,47 @@ fn a_callers_own_identity_keeps_the_newest_1024_results() {
     assert_eq!(world.call(write_as(0)).0, Err(Failure::Invalid));
     assert_eq!(numbers(&world), [(1, 1), (5000, 5000 - 1024)]);
     assert_eq!((world.attempts[0].client, world.sessions), (ClientId(99), 0));
+}
+
+#[test]
+fn a_write_that_a_dead_shard_certainly_has_not_got_does_not_hold_the_floor_down() {
+    let mut world = World::new();
+    world.script = [Refused(Refusal::Unavailable, 1)].into();
+    let refused = world.submit(WRITE);
+    world.run_until(|world| world.attempts.len() == 1);
+    world.run_for(2);
+    world.call(WRITE).0.unwrap();
+    world.run_until(|world| world.outcomes.contains_key(&refused));
+    assert_eq!(numbers(&world), [(1, 1), (2, 2), (3, 3)]);
+}
+
+#[test]
+fn a_write_that_may_have_run_keeps_its_number_though_its_shard_is_then_down() {
+    let mut world = World::new();
+    world.script = [Lost, Refused(Refusal::Unavailable, 1)].into();
+    world.call(WRITE).0.unwrap();
+    assert_eq!(numbers(&world), [(1, 1); 3]);
+}
+
+#[test]
+fn later_writes_leave_the_session_of_a_stuck_one_which_is_closed_once_that_has_ended() {
+    let options = Options { timeout: Duration::from_secs(100), ..Options::default() };
+    let mut world = World::with(Layout::default(), options, 0);
+    world.stuck = Some((ClientId(1), Seq(1)));
+    let stuck = world.submit(WRITE);
+    for _ in 0..20 {
+        (0..999).for_each(|_| _ = world.submit(WRITE));
+        world.run_until(|world| world.session.in_flight() == 1);
+        world.run_for(10);
+    }
+    // A partition refuses a session's writes while it keeps 16,384 of its results.
+    assert!(world.attempts.iter().all(|it| it.seq - it.floor < 16_384));
+    assert_eq!((world.sessions, &world.closed), (2, &Vec::new()));
+
+    world.stuck = None;
+    world.run_until(|world| world.outcomes.contains_key(&stuck));
+    let last = world.attempts.last().unwrap();
+    assert_eq!((last.client, last.seq), (ClientId(1), 1));
+    world.run_for(10);
+    assert_eq!(world.closed, [ClientId(1)]);
 }
