@@ -304,9 +304,9 @@ impl Pending {
         self.doubts &= !self.doubt_of(tag);
     }
 
-    /// Whether it is a write that may have taken effect, or may yet.
+    /// Whether it is a write, or the close of a session, that may have taken effect or may yet.
     pub fn is_in_doubt(&self) -> bool {
-        matches!(self.kind, Kind::Write { .. }) && self.doubts != 0
+        matches!(self.kind, Kind::Write { .. } | Kind::CloseSession(_)) && self.doubts != 0
     }
 
     /// Whether a refusal for load may not end it. A retry could still fetch the answer to an attempt

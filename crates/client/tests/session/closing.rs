@@ -5,7 +5,7 @@ use gridlog_client::{Call, Failure, Identity};
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::{ClientId, PartitionId, Route, Seq};
 
-use crate::world::{Fate, WRITE, World};
+use crate::world::{Fate, Health, WRITE, World};
 
 #[test]
 fn closing_ends_the_session_if_there_is_one_and_the_next_write_opens_another() {
@@ -18,6 +18,17 @@ fn closing_ends_the_session_if_there_is_one_and_the_next_write_opens_another() {
     }
     assert_eq!(world.closed, [ClientId(1)]);
     assert_eq!((world.attempts[1].client, world.attempts[1].seq), (ClientId(2), 1));
+}
+
+#[test]
+fn a_close_whose_answer_is_lost_is_not_told_that_nothing_was_done() {
+    let mut world = World::new();
+    world.set_all(Health::CutOff);
+    assert_eq!(world.call(Call::CloseSession(ClientId(9))).0, Err(Failure::Unknown));
+    assert!(world.closed.contains(&ClientId(9)));
+
+    world.set_all(Health::Dead);
+    assert_eq!(world.call(Call::CloseSession(ClientId(9))).0, Err(Failure::Unavailable));
 }
 
 #[test]
