@@ -37,7 +37,7 @@ pub use manifest::{Manifest, Uneven};
 pub use nodes::{check_made_for, check_vacant, restore};
 pub use place::Place;
 pub use restore::{Disputed, Replay, verify};
-pub use salvage::{Extent, Salvaged, salvage};
+pub use salvage::{Extent, Salvage, Salvaged, salvage};
 pub use source::Source;
 pub use take::{Plan, take, take_from};
 
@@ -129,6 +129,19 @@ pub enum Error {
          replicas, or copy each shard as far as it goes with --uneven (see docs/backup.md)"
     )]
     NoCommonSlot,
+    #[error(
+        "some replicas cannot be copied, and may have writes that the others lack: {faults}. Start \
+         or mend them, or do without what they hold by giving --without {names}"
+    )]
+    Unaccounted { faults: String, names: String },
+    #[error("no replica is named {0:?}; correct --without")]
+    NoSuchReplica(String),
+    #[error(
+        "a backup up to slot {slot} would lack later writes that {replica} has. Copy each shard as \
+         far as it goes with --uneven, or give those writes up with --allow-dropped (see \
+         docs/backup.md)"
+    )]
+    LaterWrites { replica: String, slot: Slot },
     #[error("say with --log which log to back up; the running replicas have: {0}")]
     WhichLog(String),
     #[error(transparent)]

@@ -19,7 +19,7 @@ use crate::{Error, Place, Source};
 /// The size at which a file is split into parts, and so about the most that a copier holds in
 /// memory.
 const PART_BYTES: usize = 8 << 20;
-const PAUSE: Duration = Duration::from_millis(50);
+pub(crate) const PAUSE: Duration = Duration::from_millis(50);
 /// A replica writes its journal several times a second, so the last slots take a few tries.
 const TRIES_PER_REPLICA: u32 = 20;
 /// How many checkpoints a copier tries before it gives up. Reaching this means that the replicas

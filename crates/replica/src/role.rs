@@ -332,6 +332,8 @@ impl ReplicaRole for Replica {
             diverged: !self.state_hashes.is_sound(),
             log: self.log.own(),
             of_another_log: self.log.is_mismatch(),
+            is_loading: matches!(self.state, State::Loading | State::Overtaken),
+            is_damaged: matches!(self.state, State::Damaged(_)),
             known: self.learner.known(),
             applied: self.progress.applied,
             time_left: self.time_left(),

@@ -1,6 +1,7 @@
 use std::time::Duration;
 
-use gridlog_backup::{Extent, Manifest, Place, Salvaged, salvage, take};
+use anstream::eprintln;
+use gridlog_backup::{Extent, Manifest, Place, Salvage, Salvaged, salvage, take};
 use gridlog_client::Cluster;
 use gridlog_protocol::LogId;
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
@@ -31,6 +32,13 @@ pub struct Args {
     /// but a rename between shards in the last slots may be half done
     #[arg(long, requires = "from_replicas")]
     uneven: bool,
+    /// Do without these replicas, and without any writes that only they have. Each that is down,
+    /// damaged or diverged must be named
+    #[arg(long, value_name = "NAME", value_delimiter = ',', requires = "from_replicas")]
+    without: Vec<String>,
+    /// Go on even if a replica has writes from after the slot that is copied
+    #[arg(long, requires = "from_replicas")]
+    allow_dropped: bool,
 }
 
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
@@ -41,10 +49,18 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
         if !args.from_replicas {
             return Ok(take(&config, &cluster, &place, args.timeout, &progress).await?);
         }
-        let extent = if args.uneven { Extent::EndOfEachShard } else { Extent::CommonSlot };
-        let Salvaged { manifest, log, ends } =
-            salvage(&config, &cluster, (args.log, extent), &place, args.timeout, &progress).await?;
+        let order = Salvage {
+            log: args.log,
+            extent: if args.uneven { Extent::EndOfEachShard } else { Extent::CommonSlot },
+            without: &args.without,
+            may_drop_writes: args.allow_dropped,
+            patience: args.timeout,
+            on_loading: &|name| progress.suspend(|| eprintln!("waiting for {name} to load")),
+        };
+        let Salvaged { manifest, log, replicas, ends } =
+            salvage(&config, &cluster, &order, &place, &progress).await?;
         say!("copied the replicas of log {log}")?;
+        replicas.iter().try_for_each(|(name, end)| say!("{name} ends at slot {end}"))?;
         for (shard, end) in ends.into_iter().filter(|&(_, end)| end > manifest.slot) {
             say!("shard {shard} goes on to slot {end}, but another shard lacks those slots")?;
         }

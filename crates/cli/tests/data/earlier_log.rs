@@ -15,8 +15,11 @@ use crate::moves::begin_move;
 use crate::site::{LONG, Site, eventually, sharded};
 
 const VOLUMES: [&str; 4] = ["/a", "/b", "/c", "/d"];
+/// For two shards, after [`leave_only_replicas_of`].
+const FROM_SECOND_REPLICAS: &str =
+    "backup --from-replicas --without replica-0-0,replica-0-2,replica-1-0,replica-1-2";
 
-fn replicas(survey: &Survey) -> impl Iterator<Item = &ReplicaStatus> {
+pub fn replicas(survey: &Survey) -> impl Iterator<Item = &ReplicaStatus> {
     survey.up().filter_map(|(.., status)| status.replica.as_ref())
 }
 
@@ -31,7 +34,7 @@ async fn stopped_with_data() -> Site {
     site
 }
 
-async fn wait_until_saved(site: &Site) {
+pub async fn wait_until_saved(site: &Site) {
     let end = site.wait_for("a replica", |it| replicas(it).map(|it| it.known).max()).await;
     site.wait_for("the writes to be saved", |it| {
         replicas(it).all(|it| it.durable >= end).then_some(())
@@ -80,7 +83,7 @@ async fn replicas_that_have_stopped_as_of_another_log_give_a_backup_of_theirs() 
     Namespace::from(client).mkdir("/new").await.unwrap();
 
     site.refuses("backup --from-replicas --to earlier", &earlier.to_string());
-    site.run(&format!("backup --from-replicas --log {earlier} --to earlier"));
+    site.run(&format!("backup --from-replicas --log {earlier} --allow-dropped --to earlier"));
     site.run("backup --to running");
     site.nodes.kill_all();
     assert!(check_restores(&site, "earlier").await.files.stat("/new").await.is_err());
@@ -95,7 +98,7 @@ async fn replicas_that_have_stopped_as_of_another_log_give_a_backup_of_theirs() 
 async fn one_replica_of_each_shard_gives_a_backup_with_no_other_node_running() {
     let mut site = stopped_with_data().await;
     leave_only_replicas_of(&[0, 1], &mut site).await;
-    site.run("backup --from-replicas --to saved");
+    site.run(&format!("{FROM_SECOND_REPLICAS} --allow-dropped --to saved"));
     check_restores(&site, "saved").await;
 }
 
@@ -117,9 +120,9 @@ async fn shards_with_no_slot_in_common_are_each_copied_to_their_own_end() {
     wait_until_saved(&site).await;
     leave_only_replicas_of(&[0, 1], &mut site).await;
 
-    site.refuses("backup --from-replicas --to even", "--uneven");
+    site.refuses(&format!("{FROM_SECOND_REPLICAS} --to even"), "--uneven");
     let warning = format!("UNEVEN: shard {behind}");
-    assert!(site.run("backup --from-replicas --uneven --to saved").contains(&warning));
+    assert!(site.run(&format!("{FROM_SECOND_REPLICAS} --uneven --to saved")).contains(&warning));
     assert!(site.run("restore --from saved --check").contains(&warning));
     let new = Site::restored(site.command("restore --from saved"), "--plain").await;
     assert_eq!(new.files.stat("/bulk/last").await.unwrap(), last);
@@ -170,8 +173,9 @@ async fn stopped_during_a_checkpoint() -> Site {
 async fn a_replica_that_stopped_during_a_checkpoint_is_passed_over_or_copied_unevenly() {
     let mut site = stopped_during_a_checkpoint().await;
     leave_only_replicas_of(&[0], &mut site).await;
-    site.refuses("backup --from-replicas --to even", "--uneven");
-    assert!(site.run("backup --from-replicas --uneven --to uneven").contains("UNEVEN: shard 0"));
+    let backup = "backup --from-replicas --without replica-0-0,replica-0-2";
+    site.refuses(&format!("{backup} --to even"), "--uneven");
+    assert!(site.run(&format!("{backup} --uneven --to uneven")).contains("UNEVEN: shard 0"));
     let mut new = Site::restored(site.command("restore --from uneven"), "--plain").await;
     new.files.stat("/v/late").await.unwrap();
     // A snapshot that was still ahead of the new log would skip this write when it is replayed.
@@ -185,7 +189,9 @@ async fn a_replica_that_stopped_during_a_checkpoint_is_passed_over_or_copied_une
         (replicas(it).flat_map(|it| it.log).count() == 2).then_some(())
     })
     .await;
-    assert!(!site.run("backup --from-replicas --to whole").contains("UNEVEN"));
+    let backup = "backup --from-replicas --without replica-0-2 --to whole";
+    site.refuses(backup, "would lack later writes that replica-0-1 has");
+    assert!(!site.run(&format!("{backup} --allow-dropped")).contains("UNEVEN"));
     let new = Site::restored(site.command("restore --from whole"), "--plain").await;
     new.files.stat("/v").await.unwrap();
 }
@@ -205,7 +211,7 @@ async fn a_move_that_was_under_way_is_abandoned() {
     leave_only_replicas_of(&[0, 1], &mut site).await;
 
     // One of the replicas may have saved a checkpoint after the other's last slot.
-    site.run("backup --from-replicas --uneven --to saved");
+    site.run(&format!("{FROM_SECOND_REPLICAS} --uneven --to saved"));
     let new = Site::restored(site.command("restore --from saved"), "--plain").await;
     for path in ["/v/late", "/w/late"] {
         new.files.stat(path).await.unwrap();
@@ -231,7 +237,7 @@ async fn a_volume_whose_shards_end_on_either_side_of_a_transfer_stops_no_replica
     site.files.execute(transfer("/v", home)).await.unwrap();
     wait_until_saved(&site).await;
     leave_only_replicas_of(&[0, 1], &mut site).await;
-    site.run("backup --from-replicas --uneven --to saved");
+    site.run(&format!("{FROM_SECOND_REPLICAS} --uneven --to saved"));
 
     let said = site.run("restore --from saved --plain --dir unused");
     assert!(said.contains("of volume v;") && !said.contains("of volume w;"), "{said}");

@@ -13,6 +13,7 @@ mod machines;
 mod moves;
 mod refusals;
 mod routing;
+mod salvage;
 mod site;
 mod spread_feed;
 mod tenants;

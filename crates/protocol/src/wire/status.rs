@@ -96,6 +96,11 @@ pub struct ReplicaStatus {
     pub log: Option<LogId>,
     /// Its state comes from another log than the cluster's, so it has stopped.
     pub of_another_log: bool,
+    /// It is reading its disk, or copying a peer's files over its own, so the slots below say nothing
+    /// of what it holds.
+    pub is_loading: bool,
+    /// Its disk could not be loaded, and may still hold slots that no other has.
+    pub is_damaged: bool,
     /// The highest slot that it knows to be chosen.
     pub known: Slot,
     pub applied: Slot,

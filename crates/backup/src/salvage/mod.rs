@@ -3,32 +3,45 @@
 //! Nothing can say any more which writes were acknowledged, and no shard can be brought further than
 //! its own replicas' disks. So the backup is of the last slot that every shard has. A checkpoint
 //! cannot be wound back, so there may be no such slot, and each shard can then be copied to its own
-//! end instead.
+//! end instead. A common slot that leaves out some replica's writes is used only with consent.
 //!
 //! Snapshots are taken from memory, so they can be ahead of the journal. A replica that stopped
 //! during a checkpoint may therefore have no one slot at all. Only an uneven backup copies it.
 //!
 //! A migration that was under way is simply abandoned: its source holds the partitions until it ends.
 
+mod replicas;
+
 use std::cell::Cell;
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
-use futures_util::future::join_all;
 use gridlog_client::Cluster;
-use gridlog_client::admin::{self, ReplicaReader};
 use gridlog_cluster::Config;
-use gridlog_protocol::wire::catch_up::{Answer, Question};
-use gridlog_protocol::wire::status::ReplicaStatus;
 use gridlog_protocol::{LogId, Membership, NodeId, ShardId, Slot};
 use indicatif::ProgressBar;
 
-use crate::shard::{Copier, LaterFiles, Shared, needed};
+use self::replicas::{Found, Replicas};
+use crate::shard::{Copier, LaterFiles, Shared};
 use crate::source::Remote;
 use crate::take::{check_machine, run_copiers};
 use crate::{Error, Manifest, Place, Plan, Uneven};
+
+/// What to copy, and what the operator agrees to do without.
+pub struct Salvage<'a> {
+    /// It may be left out if all the replicas have the same.
+    pub log: Option<LogId>,
+    pub extent: Extent,
+    /// The names of replicas that are neither waited for nor copied.
+    pub without: &'a [String],
+    /// Whether the backup may lack writes that a running replica has on its disk.
+    pub may_drop_writes: bool,
+    /// How long a replica may be silent.
+    pub patience: Duration,
+    /// Is told the name of each replica that is waited for.
+    pub on_loading: &'a dyn Fn(&str),
+}
 
 /// How far to copy the shards.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,68 +56,65 @@ pub enum Extent {
 pub struct Salvaged {
     pub manifest: Manifest,
     pub log: LogId,
+    /// The last slot of each replica that has the log, by name.
+    pub replicas: BTreeMap<String, Slot>,
     /// The furthest slot that each shard has. What is after the manifest's slot is not in the backup.
     pub ends: BTreeMap<ShardId, Slot>,
 }
 
-/// A replica that answered.
-struct Found {
-    shard: ShardId,
-    log: LogId,
-    on_disk: Slot,
-    applied: Slot,
-    /// The slot of its newest checkpoint file. It cannot be restored to an earlier one.
-    newest_file: Slot,
-    membership: Arc<Membership>,
-}
-
-impl Found {
-    /// The last slot to which the partitions that it holds can be restored. A migration's
-    /// destination counts no slot as on its disk until it has saved the incoming partitions too, but
-    /// those are not needed, and its journal has the rest.
-    fn end(&self, last: &Membership) -> Slot {
-        let is_destination = last.placement.followers().contains(&self.shard);
-        if is_destination { self.applied } else { self.on_disk }.max(Slot(1))
-    }
-
-    fn can_be_restored_to(&self, slot: Slot, last: &Membership) -> bool {
-        (self.newest_file..=self.end(last)).contains(&slot)
-    }
-}
-
-/// Copies what the running replicas have of `log`, which may be left out if they all have the same.
+/// Copies what the running replicas have of one log.
 pub async fn salvage(
     config: &Config,
     cluster: &Cluster,
-    (log, extent): (Option<LogId>, Extent),
+    order: &Salvage<'_>,
     place: &Place,
-    patience: Duration,
     progress: &ProgressBar,
 ) -> Result<Salvaged, Error> {
     check_machine(config, cluster).await?;
     place.check_empty().await?;
-    let mut replicas = find_replicas(config, cluster).await?;
-    let log = choose_log(log, &replicas)?;
-    replicas.retain(|_, replica| replica.log == log);
-
-    // A node whose membership is not of this log was in the first epoch when it left the log.
-    let own = replicas.values().map(|it| &it.membership).filter(|it| it.log == Some(log));
-    let last = own.max_by_key(|it| it.epoch).cloned().unwrap_or_else(|| config.membership());
-    let ends = find_ends(&replicas, &last, log)?;
+    let replicas = Replicas::find(config, cluster, order).await?;
+    let (&Salvage { extent, patience, .. }, &Replicas { log, ref last, ref found }) =
+        (order, &replicas);
+    let ends = find_ends(found, last, log)?;
+    let goals = match extent {
+        Extent::EndOfEachShard => ends.clone(),
+        Extent::CommonSlot => {
+            let common = common_slot(found, last).ok_or(Error::NoCommonSlot)?;
+            ends.keys().map(|&shard| (shard, common)).collect()
+        }
+    };
+    if !order.may_drop_writes {
+        check_nothing_dropped(cluster, &replicas, &goals, extent).await?;
+    }
 
     let source = Remote { cluster, client: cluster.client(), last_membership: Some(last.clone()) };
     let plan =
         Plan { id: rand::random(), began: SystemTime::now(), config, place, patience, progress };
-    let goals = match extent {
-        Extent::EndOfEachShard => ends.clone(),
-        Extent::CommonSlot => {
-            let common = common_slot(&replicas, &last).ok_or(Error::NoCommonSlot)?;
-            ends.keys().map(|&shard| (shard, common)).collect()
-        }
-    };
-    let manifest = copy(&source, &plan, (log, &last), &replicas, (goals, extent)).await?;
+    let manifest = copy(&source, &plan, (log, last), found, (goals, extent)).await?;
     manifest.write(place).await?;
-    Ok(Salvaged { manifest, log, ends })
+    let replicas = found.iter().map(|(&node, it)| (last.name_of(node).into(), it.end(last)));
+    Ok(Salvaged { manifest, log, replicas: replicas.collect(), ends })
+}
+
+/// Fails if a replica has writes that a backup up to `goals` would lack.
+async fn check_nothing_dropped(
+    cluster: &Cluster,
+    replicas: &Replicas,
+    goals: &BTreeMap<ShardId, Slot>,
+    extent: Extent,
+) -> Result<(), Error> {
+    let Replicas { last, found, .. } = replicas;
+    for (&shard, &goal) in goals {
+        let best = sources(found, (shard, goal), extent, last).first().map(|node| &found[node]);
+        let copied = best.map_or(goal, |best| best.newest_file.max(goal));
+        for (&node, replica) in found.iter().filter(|(_, it)| it.shard == shard) {
+            let is_ahead_of_journal = replica.newest_file > replica.end(last).max(copied);
+            if is_ahead_of_journal || replicas.has_writes_after(cluster, node, goal).await? {
+                return Err(Error::LaterWrites { replica: last.name_of(node).into(), slot: goal });
+            }
+        }
+    }
+    Ok(())
 }
 
 /// The furthest slot of each shard that holds partitions.
@@ -174,53 +184,3 @@ async fn copy(
     Ok(Manifest { uneven, ..plan.manifest(slot, shards, last) })
 }
 
-fn choose_log(asked: Option<LogId>, replicas: &BTreeMap<NodeId, Found>) -> Result<LogId, Error> {
-    let logs: BTreeSet<_> = replicas.values().map(|replica| replica.log).collect();
-    let only = logs.first().copied().filter(|_| logs.len() == 1);
-    asked.or(only).filter(|log| logs.contains(log)).ok_or_else(|| {
-        let describe = |&log: &LogId| {
-            let end = replicas.values().filter(|it| it.log == log).map(|it| it.on_disk).max();
-            format!("{log} (to slot {})", end.unwrap_or_default())
-        };
-        let found: Vec<_> = logs.iter().map(describe).collect();
-        Error::WhichLog(if found.is_empty() { "none".into() } else { found.join(", ") })
-    })
-}
-
-/// Asks every replica in any membership that it comes upon, since those of two logs may differ.
-async fn find_replicas(
-    config: &Config,
-    cluster: &Cluster,
-) -> Result<BTreeMap<NodeId, Found>, Error> {
-    let mut leads = vec![config.membership(), admin::membership(cluster).await?];
-    let (mut asked, mut found) = (BTreeSet::new(), BTreeMap::new());
-    while let Some(known) = leads.pop() {
-        let replicas = known.nodes.iter().filter_map(|(&node, it)| Some((node, it, it.shard?)));
-        let fresh = replicas.filter(|&(node, it, _)| asked.insert((node, it.address.clone())));
-        let answers = join_all(fresh.map(|(node, _, shard)| ask(cluster, &known, node, shard)));
-        for (node, replica) in answers.await.into_iter().flatten() {
-            leads.push(replica.membership.clone());
-            found.insert(node, replica);
-        }
-    }
-    Ok(found)
-}
-
-async fn ask(
-    cluster: &Cluster,
-    known: &Membership,
-    node: NodeId,
-    shard: ShardId,
-) -> Option<(NodeId, Found)> {
-    let status = admin::node_status(cluster, known, node).await.ok()?.replica?;
-    let membership = admin::node_membership(cluster, known, node).await.ok()?;
-    let ReplicaStatus { on_disk, applied, diverged, log, .. } = status;
-    let log = log.filter(|_| !diverged)?;
-    let mut reader = ReplicaReader::call(cluster, known, node).await.ok()?;
-    let newest_file = match reader.ask(Question::Checkpoint).await.ok()? {
-        Answer::Files { files, .. } => needed(files).iter().map(|file| file.slot).max(),
-        _ => None,
-    };
-    let newest_file = newest_file.unwrap_or_default();
-    Some((node, Found { shard, log, on_disk, applied, newest_file, membership }))
-}

@@ -1,0 +1,246 @@
+//! Finds the replicas to copy, and accounts for every one that cannot be copied.
+//!
+//! Any replica may be the only one with the latest writes. So one that is loading is waited for, and
+//! one that is down, damaged or diverged stops the backup unless the operator does without it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use gridlog_client::Cluster;
+use gridlog_client::admin::{self, ReplicaReader};
+use gridlog_cluster::Config;
+use gridlog_protocol::wire::catch_up::{Answer, Question};
+use gridlog_protocol::wire::status::ReplicaStatus;
+use gridlog_protocol::wire::value::{Batch, Broadcast, Value};
+use gridlog_protocol::{LogId, Membership, NodeId, ShardId, Slot, codec};
+use tokio::time::{Instant, sleep};
+
+use super::Salvage;
+use crate::Error;
+use crate::shard::{PAUSE, needed};
+
+/// A replica that can be copied.
+#[derive(Clone)]
+pub(super) struct Found {
+    pub shard: ShardId,
+    pub log: LogId,
+    pub on_disk: Slot,
+    applied: Slot,
+    /// The slot of its newest checkpoint file. It cannot be restored to an earlier one.
+    pub newest_file: Slot,
+}
+
+impl Found {
+    /// The last slot to which the partitions that it holds can be restored. A migration's
+    /// destination counts no slot as on its disk until it has saved the incoming partitions too, but
+    /// those are not needed, and its journal has the rest.
+    pub fn end(&self, last: &Membership) -> Slot {
+        let is_destination = last.placement.followers().contains(&self.shard);
+        if is_destination { self.applied } else { self.on_disk }.max(Slot(1))
+    }
+
+    pub fn can_be_restored_to(&self, slot: Slot, last: &Membership) -> bool {
+        (self.newest_file..=self.end(last)).contains(&slot)
+    }
+}
+
+/// The log to copy, its last membership, and those replicas of that membership which hold the log.
+pub(super) struct Replicas {
+    pub log: LogId,
+    pub last: Arc<Membership>,
+    pub found: BTreeMap<NodeId, Found>,
+}
+
+/// What one replica has.
+enum Holding {
+    Log(Found),
+    Nothing,
+    /// It cannot be told, for this reason.
+    Unknown(String),
+}
+
+struct Report {
+    holding: Holding,
+    /// The node's own membership, if it gave one.
+    membership: Option<Arc<Membership>>,
+}
+
+/// By ID and address, since two logs may have given one ID to different nodes.
+type Reports = BTreeMap<(NodeId, String), Report>;
+
+impl Replicas {
+    pub async fn find(
+        config: &Config,
+        cluster: &Cluster,
+        order: &Salvage<'_>,
+    ) -> Result<Replicas, Error> {
+        let reports = ask_all(config, cluster, order).await?;
+        let found = reports.values().filter_map(|report| match &report.holding {
+            Holding::Log(found) => Some(found),
+            _ => None,
+        });
+        let log = choose_log(order.log, &found.collect::<Vec<_>>());
+        // A node whose membership is not of this log was in the first epoch when it left the log.
+        let memberships = reports.values().filter_map(|report| report.membership.as_ref());
+        let own = memberships.filter(|it| log.as_ref().map_or(true, |&log| it.log == Some(log)));
+        let last = own.max_by_key(|it| it.epoch).cloned().unwrap_or_else(|| config.membership());
+
+        let (mut found, mut faults, mut names) = (BTreeMap::new(), Vec::new(), Vec::new());
+        for (&node, member) in last.nodes.iter().filter(|(_, member)| member.shard.is_some()) {
+            match &reports[&(node, member.address.clone())].holding {
+                _ if order.without.contains(&member.name) => names.push(&*member.name),
+                Holding::Log(replica) => _ = found.insert(node, replica.clone()),
+                Holding::Nothing => {}
+                Holding::Unknown(why) => {
+                    faults.push(format!("{} {why}", member.name));
+                    names.push(&member.name);
+                }
+            }
+        }
+        if !faults.is_empty() {
+            return Err(Error::Unaccounted { faults: faults.join("; "), names: names.join(",") });
+        }
+        let log = log?;
+        found.retain(|_, replica| replica.log == log);
+        Ok(Replicas { log, last, found })
+    }
+
+    /// Whether `node` has a write after `slot`, or may have one that its journal does not show.
+    pub async fn has_writes_after(
+        &self,
+        cluster: &Cluster,
+        node: NodeId,
+        mut after: Slot,
+    ) -> Result<bool, Error> {
+        let replica = &self.found[&node];
+        let through = replica.end(&self.last);
+        let mut reader = ReplicaReader::call(cluster, &self.last, node).await?;
+        while after < through {
+            let values = match reader.ask(Question::Between { after, through }).await? {
+                Answer::Slots { values, .. } if !values.is_empty() => values,
+                _ => return Ok(true),
+            };
+            if values.iter().flat_map(Value::batches).any(|it| writes_to(replica.shard, it)) {
+                return Ok(true);
+            }
+            after = after.plus(values.len() as u64);
+        }
+        Ok(false)
+    }
+}
+
+fn writes_to(shard: ShardId, batch: &Batch) -> bool {
+    let mut broadcast = codec::decode_each(&batch.broadcast);
+    batch.records_for(shard).any(|records| !records.commands.is_empty())
+        || broadcast.any(|record| matches!(record, Ok(Broadcast::Moving { .. })))
+}
+
+fn choose_log(asked: Option<LogId>, replicas: &[&Found]) -> Result<LogId, Error> {
+    let logs: BTreeSet<_> = replicas.iter().map(|replica| replica.log).collect();
+    let only = logs.first().copied().filter(|_| logs.len() == 1);
+    asked.or(only).filter(|log| logs.contains(log)).ok_or_else(|| {
+        let describe = |&log: &LogId| {
+            let end = replicas.iter().filter(|it| it.log == log).map(|it| it.on_disk).max();
+            format!("{log} (to slot {})", end.unwrap_or_default())
+        };
+        let found: Vec<_> = logs.iter().map(describe).collect();
+        Error::WhichLog(if found.is_empty() { "none".into() } else { found.join(", ") })
+    })
+}
+
+/// Asks every replica in any membership that it comes upon, since those of two logs may differ.
+async fn ask_all(config: &Config, cluster: &Cluster, order: &Salvage<'_>) -> Result<Reports, Error> {
+    let mut leads = vec![config.membership(), admin::membership(cluster).await?];
+    let (mut reports, mut names) = (Reports::new(), BTreeSet::new());
+    while let Some(known) = leads.pop() {
+        let replicas = known.nodes.iter().filter(|(_, member)| member.shard.is_some());
+        names.extend(replicas.clone().map(|(_, member)| member.name.clone()));
+        let keys = replicas.map(|(&node, member)| (node, member.address.clone()));
+        let fresh = keys.filter(|key| !reports.contains_key(key));
+        let ask = async |key: (NodeId, String)| (ask(cluster, &known, key.0, order).await, key);
+        for (report, key) in join_all(fresh.map(ask)).await {
+            leads.extend(report.membership.clone());
+            reports.insert(key, report);
+        }
+    }
+    match order.without.iter().find(|&name| !names.contains(name)) {
+        Some(name) => Err(Error::NoSuchReplica(name.clone())),
+        None => Ok(reports),
+    }
+}
+
+/// Waits for as long as the replica says that it is loading, since a large one takes minutes.
+async fn ask(cluster: &Cluster, known: &Membership, node: NodeId, order: &Salvage<'_>) -> Report {
+    let name = known.name_of(node);
+    let is_wanted = !order.without.iter().any(|it| it == name);
+    let patience = if is_wanted { order.patience } else { Duration::ZERO };
+    let (mut heard, mut has_told) = (Instant::now(), false);
+    loop {
+        match report_of(cluster, known, node).await {
+            Ok((_, true)) if is_wanted => {
+                if !std::mem::replace(&mut has_told, true) {
+                    (order.on_loading)(name);
+                }
+                heard = Instant::now();
+            }
+            Ok((report, _)) => return report,
+            Err(admin::Error::TimedOut) if heard.elapsed() < patience => {}
+            Err(error) => {
+                let holding = Holding::Unknown(format!("does not answer ({error})"));
+                return Report { holding, membership: None };
+            }
+        }
+        sleep(PAUSE).await;
+    }
+}
+
+/// Also says whether the replica is loading.
+async fn report_of(
+    cluster: &Cluster,
+    known: &Membership,
+    node: NodeId,
+) -> Result<(Report, bool), admin::Error> {
+    let status = admin::node_status(cluster, known, node).await?.replica;
+    let (status, shard) = status.zip(known.nodes[&node].shard).ok_or(admin::Error::Unexpected)?;
+    let membership = Some(admin::node_membership(cluster, known, node).await?);
+    let ReplicaStatus { on_disk, applied, is_loading, .. } = status;
+    let holding = match (fault_of(&status), status.log) {
+        (Some(fault), _) => Holding::Unknown(fault.into()),
+        (None, None) => Holding::Nothing,
+        (None, Some(log)) => {
+            let mut reader = ReplicaReader::call(cluster, known, node).await?;
+            match reader.ask(Question::Checkpoint).await? {
+                Answer::Files { files, .. } => {
+                    let newest_file = needed(files).iter().map(|file| file.slot).max();
+                    let newest_file = newest_file.unwrap_or_default();
+                    Holding::Log(Found { shard, log, on_disk, applied, newest_file })
+                }
+                _ => Holding::Unknown("offers no checkpoint".into()),
+            }
+        }
+    };
+    Ok((Report { holding, membership }, is_loading))
+}
+
+fn fault_of(status: &ReplicaStatus) -> Option<&'static str> {
+    match status {
+        ReplicaStatus { is_loading: true, .. } => Some("is loading"),
+        ReplicaStatus { is_damaged: true, .. } => Some("has a damaged checkpoint"),
+        // The majority that outvoted it may be the ones that are wrong.
+        ReplicaStatus { diverged: true, .. } => Some("has diverged from its peers"),
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_diverged_replica_must_be_accounted_for_and_one_of_another_log_can_be_copied() {
+        assert!(fault_of(&ReplicaStatus { diverged: true, ..Default::default() }).is_some());
+        assert!(fault_of(&ReplicaStatus { of_another_log: true, ..Default::default() }).is_none());
+    }
+}

@@ -1,0 +1,118 @@
+//! A backup from replicas has every write that is on their disks, or else fails.
+
+use std::fs;
+
+use gridlog_client::admin::Survey;
+use gridlog_cluster::Layout;
+use gridlog_metadata::api::partition_of;
+
+use crate::backup::{fill_bulk, wait_for_checkpoints};
+use crate::earlier_log::{replicas, wait_until_saved};
+use crate::site::{Site, sharded};
+
+const BEHIND: &str = "replica-0-0";
+const AHEAD: &str = "replica-0-1";
+const BACKUP: &str = "backup --from-replicas --to saved";
+
+/// Only [`AHEAD`] has `/bulk/late`, and only [`BEHIND`] is running.
+async fn with_one_replica_behind() -> Site {
+    let mut site = Site::new(&Layout { replicas: Some(2), ..sharded(1) }).await;
+    fill_bulk(&site.files).await;
+    wait_for_checkpoints(&site).await;
+    wait_until_saved(&site).await;
+    site.nodes.kill(BEHIND);
+    site.files.mkdir("/bulk/late").await.unwrap();
+    wait_until_saved(&site).await;
+    site.nodes.kill_all();
+    start_and_load(&mut site, &[BEHIND]).await;
+    site
+}
+
+async fn start_and_load(site: &mut Site, names: &[&str]) {
+    names.iter().for_each(|name| site.nodes.start(name).unwrap());
+    let has_loaded = |survey: &Survey| {
+        let is_up = |name: &&str| survey.up().any(|(_, member, _)| member.name == *name);
+        (names.iter().all(is_up) && replicas(survey).all(|it| !it.is_loading)).then_some(())
+    };
+    site.wait_for("the replicas to load", has_loaded).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_that_is_loading_is_waited_for() {
+    // So many that the replica takes far longer to load them than a backup takes to begin.
+    const NAMES: u64 = 1_000_000;
+    let mut site = Site::with_long_journals(&Layout { replicas: Some(2), ..sharded(1) }).await;
+    site.run("split --pause");
+    site.files.mkdir("/v").await.unwrap();
+    wait_until_saved(&site).await;
+    site.nodes.kill(BEHIND);
+    let listing: String = (0..NAMES).map(|number| format!("/v/{number}\0")).collect();
+    fs::write(site.dir.path().join("list"), listing).unwrap();
+    site.run("import list");
+    wait_until_saved(&site).await;
+    site.nodes.kill_all();
+    start_and_load(&mut site, &[BEHIND]).await;
+
+    site.nodes.start(AHEAD).unwrap();
+    site.wait_for("it to answer", |it| (replicas(it).count() == 2).then_some(())).await;
+    site.run(BACKUP);
+    let new = Site::restored(site.command("restore --from saved"), "--replicas 1 --lanes 1").await;
+    assert_eq!(new.files.quota_get("/v").await.unwrap().used_names, NAMES);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_that_is_down_or_damaged_is_left_out_only_by_name() {
+    let mut site = with_one_replica_behind().await;
+    site.refuses(BACKUP, &format!("{AHEAD} does not answer"));
+
+    let manifest = site.nodes.data_dir(AHEAD).join("replica/base");
+    let mut bytes = fs::read(&manifest).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    fs::write(manifest, bytes).unwrap();
+    start_and_load(&mut site, &[AHEAD]).await;
+    site.refuses(BACKUP, &format!("{AHEAD} has a damaged checkpoint"));
+    site.refuses(&format!("{BACKUP} --without replica-01"), "no replica is named");
+    assert!(site.run(&format!("{BACKUP} --without {AHEAD}")).contains(&format!("{BEHIND} ends")));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_with_an_empty_folder_does_not_stand_in_the_way() {
+    let mut site = with_one_replica_behind().await;
+    fs::remove_dir_all(site.nodes.data_dir(AHEAD)).unwrap();
+    start_and_load(&mut site, &[AHEAD]).await;
+    site.run(BACKUP);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_shard_that_is_behind_costs_the_others_their_writes_only_by_consent() {
+    let mut site = Site::with_long_journals(&Layout { replicas: Some(1), ..sharded(2) }).await;
+    let ahead = site.nodes.membership().placement.shard_of(partition_of("/v")).0;
+    let [ahead, behind] = [ahead, 1 - ahead].map(|shard| site.replicas(shard).remove(0));
+    site.files.mkdir("/v").await.unwrap();
+    wait_until_saved(&site).await;
+    site.nodes.kill(&behind);
+    site.files.mkdir("/v/late").await.unwrap();
+    wait_until_saved(&site).await;
+    site.nodes.kill_all();
+    start_and_load(&mut site, &[&ahead, &behind]).await;
+
+    site.refuses(BACKUP, &format!("would lack later writes that {ahead} has"));
+    site.run("backup --from-replicas --allow-dropped --to early");
+    site.run(&format!("{BACKUP} --uneven"));
+    let new = Site::restored(site.command("restore --from saved"), "--plain").await;
+    new.files.stat("/v/late").await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn later_slots_without_writes_need_no_consent() {
+    let mut site = Site::with_long_journals(&Layout { replicas: Some(1), ..sharded(2) }).await;
+    site.wait_for("a slot", |it| replicas(it).all(|it| it.durable.0 > 0).then_some(())).await;
+    site.nodes.kill("replica-1-0");
+    let known = site.wait_for("a replica", |it| replicas(it).map(|it| it.known).max()).await;
+    let has_gone_on = |it: &_| replicas(it).any(|it| it.durable > known.plus(10)).then_some(());
+    site.wait_for("idle slots", has_gone_on).await;
+    site.nodes.kill_all();
+    start_and_load(&mut site, &["replica-0-0", "replica-1-0"]).await;
+    site.run(BACKUP);
+}
