@@ -7,19 +7,27 @@
 //! ```text
 //! /backups/monday/
 //! /backups/tuesday/
-//! /backups/generations-CLUSTER/1    one empty object for each generation that was given out
+//! /backups/generations-CLUSTER/backup-ID    one object for each backup that was taken here
+//! /backups/generations-CLUSTER/1    one for each generation that was given out
 //! /backups/generations-CLUSTER/1-NEW_CLUSTER-NODE    and one for each acceptor that was restored
 //! ```
+//!
+//! A copy of that folder lacks whatever was recorded after it was made. So an object says where it
+//! was written, and vouches for the folder only there.
+//!
+//! A record is made as late as it can be, and is never taken back. A restore that fails therefore
+//! uses up nothing, even if it is killed or may not delete.
 
 use gridlog_cluster::Config;
-use gridlog_protocol::{Generation, Member, Role};
+use gridlog_protocol::{ClusterId, Generation, Member, Role};
 
 use crate::{Error, Manifest, Place};
 
 /// How to choose a restored cluster's generation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum GenerationChoice {
-    /// The one after the latest that is recorded. Fails if it cannot be recorded in turn.
+    /// The one after the latest that is recorded. Fails if the records may be incomplete, or cannot
+    /// be added to.
     Next,
     /// This one, unless it or a later one is known to have been used. The record is optional.
     Unused(Generation),
@@ -27,12 +35,13 @@ pub enum GenerationChoice {
     Forced(Generation),
 }
 
-/// A generation that has been chosen for a cluster which has not started yet.
+/// A generation that has been chosen for a new cluster. Another restore may take it until it is
+/// [recorded](Self::record), and the cluster must not start before that.
 #[derive(Debug)]
 pub struct Reservation {
     pub generation: Generation,
-    /// The folder in which this reservation made a record, if it made one.
-    pub recorded_in: Option<Place>,
+    choice: GenerationChoice,
+    records: Records,
 }
 
 impl Reservation {
@@ -42,18 +51,14 @@ impl Reservation {
         manifest: &Manifest,
         choice: GenerationChoice,
     ) -> Result<Reservation, Error> {
-        let records = records_beside(place, manifest);
-        let own = manifest.generation();
-        let latest = latest_in(&records).await.map(|recorded| recorded.max(own));
+        let records = Records::beside(place, manifest);
+        let own = records.own;
         let generation = match choice {
             GenerationChoice::Next => {
-                let reserved = async { reserve_after(latest?, records).await }.await;
-                return reserved.map_err(|error| match error {
-                    Error::Store { place, cause } => Error::Unrecorded { place, cause, own },
-                    other => other,
-                });
+                let next = records.next(&backup_marker(manifest)).await;
+                next.map_err(|error| records.ask_for_generation(error))?
             }
-            GenerationChoice::Unused(asked) => match latest.unwrap_or(own) {
+            GenerationChoice::Unused(asked) => match records.latest().await.unwrap_or(own) {
                 latest if asked <= latest => return Err(Error::GenerationUsed(latest)),
                 _ => asked,
             },
@@ -62,77 +67,180 @@ impl Reservation {
         if !(own..=Generation::LAST).contains(&generation) {
             return Err(Error::GenerationOutOfRange(own));
         }
-        let is_recorded = match records.create(&generation.to_string()).await {
-            Ok(false) if choice != GenerationChoice::Forced(generation) => {
-                return Err(Error::GenerationUsed(generation));
-            }
-            created => created.unwrap_or(false),
+        Ok(Reservation { generation, choice, records })
+    }
+
+    /// Gives the generation to `cluster`. Of two restores that race for it, only one succeeds.
+    pub async fn record(&self, cluster: ClusterId) -> Result<(), Error> {
+        let Reservation { generation, choice, ref records } = *self;
+        let outcome = async {
+            let latest = records.latest().await;
+            let is_overtaken = latest.as_ref().is_ok_and(|&latest| latest > generation);
+            let (name, owner) = (generation.to_string(), cluster.to_string());
+            let is_ours = !is_overtaken && records.create(&name, &owner).await?;
+            if is_ours { latest.map(drop) } else { Err(Error::GenerationUsed(generation)) }
         };
-        Ok(Reservation { generation, recorded_in: is_recorded.then_some(records) })
+        match (choice, outcome.await) {
+            (GenerationChoice::Forced(_), _)
+            | (GenerationChoice::Unused(_), Err(Error::Store { .. })) => Ok(()),
+            (_, outcome) => outcome.map_err(|error| records.ask_for_generation(error)),
+        }
     }
 
-    /// Gives the generation back. Only a restore that made no usable cluster may do so.
-    pub async fn cancel(self) {
-        if let Some(records) = self.recorded_in {
-            records.discard(&self.generation.to_string()).await;
-        }
+    /// The folder that records the generation as that of `cluster`, if the record could be made.
+    pub async fn recorded_in(&self, cluster: ClusterId) -> Option<&Place> {
+        let is_there = self.records.has(&self.generation.to_string(), &cluster.to_string()).await;
+        is_there.unwrap_or(false).then_some(&self.records.place)
     }
 }
 
-/// The records that say which acceptors of a new cluster have been restored.
+/// Notes that the backup in `place` was taken there, so that restores from there may rely on the
+/// records beside it. Without the note, they must be given a generation.
+pub async fn mark_as_original(place: &Place, manifest: &Manifest) -> Result<(), Error> {
+    Records::beside(place, manifest).create(&backup_marker(manifest), "").await.map(drop)
+}
+
+fn backup_marker(manifest: &Manifest) -> String {
+    format!("backup-{}", manifest.id)
+}
+
+/// What shows that no other cluster has used the generation in a new cluster's configuration.
 ///
-/// The generation is part of the configuration. So a second restore with the same configuration would
-/// repeat the first one's IDs and tokens, and once the first one's disks are lost no node can object.
-/// A host may be allowed only to read the backups, so it does without records that it cannot use.
-pub(crate) struct RestoredAcceptors<'a> {
-    records: Place,
+/// A second restore with the same configuration would repeat the first one's IDs and tokens, and
+/// once the first one's disks are lost no node can object. So each acceptor is recorded too.
+#[derive(Clone, Copy, Debug)]
+pub enum Grounds<'a> {
+    /// The configuration has just been made with this reservation, which the restore will record.
+    Reserved(&'a Reservation),
+    /// The generation was recorded when the configuration was made, and none has been since.
+    Recorded,
+    /// The operator's word. Only a record of one of the acceptors overrules it.
+    Unrecorded,
+}
+
+/// The right of some nodes to be restored with one configuration.
+pub(crate) struct Claim<'a> {
+    records: Records,
     config: &'a Config,
+    grounds: Grounds<'a>,
+    acceptors: Vec<&'a str>,
 }
 
-impl<'a> RestoredAcceptors<'a> {
-    pub fn new(place: &Place, manifest: &Manifest, config: &'a Config) -> Self {
-        RestoredAcceptors { records: records_beside(place, manifest), config }
+impl<'a> Claim<'a> {
+    pub fn new(
+        (place, manifest): (&Place, &Manifest),
+        config: &'a Config,
+        members: &[&'a Member],
+        grounds: Grounds<'a>,
+    ) -> Claim<'a> {
+        let acceptors = members.iter().filter(|member| member.roles.contains(&Role::Acceptor));
+        let acceptors = acceptors.map(|member| &*member.name).collect();
+        Claim { records: Records::beside(place, manifest), config, grounds, acceptors }
     }
 
-    /// Fails if an acceptor among `members` has been recorded.
-    pub async fn check(&self, members: &[&Member]) -> Result<(), Error> {
-        let recorded = self.records.names().await.unwrap_or_default();
-        match acceptors(members).find(|member| recorded.contains(&self.object_of(member))) {
-            Some(member) => Err(Error::RestoredBefore(member.name.clone())),
-            None => Ok(()),
+    /// Fails if [`record`](Self::record) would, as far as that can be told beforehand.
+    pub async fn check(&self) -> Result<(), Error> {
+        let recorded = self.records.place.names().await.unwrap_or_default();
+        if let Some(&name) = self.acceptors.iter().find(|it| recorded.contains(&self.object_of(it)))
+        {
+            return Err(Error::RestoredBefore(name.into()));
+        }
+        let Grounds::Recorded = self.grounds else { return Ok(()) };
+        let (own, latest) = (self.config.generation(), self.records.latest().await);
+        if let Some(&latest) = latest.as_ref().ok().filter(|&&latest| latest > own) {
+            return Err(Error::Superseded { own, latest });
+        }
+        // Only acceptors can begin a log, so other hosts need no more than to read the backup.
+        if self.acceptors.is_empty() {
+            return Ok(());
+        }
+        let (name, owner) = (own.to_string(), self.config.cluster.to_string());
+        match latest.and(self.records.is_original(&name, &owner).await) {
+            Ok(true) => Ok(()),
+            Ok(false) => Err(Error::RestoreInDoubt(format!(
+                "{} is not where generation {own} was recorded for this configuration",
+                self.records.place
+            ))),
+            Err(error) => Err(Error::RestoreInDoubt(error.to_string())),
         }
     }
 
-    pub async fn record(&self, members: &[&Member]) {
-        for member in acceptors(members) {
-            _ = self.records.create(&self.object_of(member)).await;
+    pub async fn record(&self) -> Result<(), Error> {
+        self.check().await?;
+        if let Grounds::Reserved(reservation) = self.grounds {
+            reservation.record(self.config.cluster).await?;
         }
+        let attempt = format!("{:016x}", rand::random::<u64>());
+        for &name in &self.acceptors {
+            match (self.records.create(&self.object_of(name), &attempt).await, self.grounds) {
+                (Ok(false), _) => return Err(Error::RestoredBefore(name.into())),
+                (Err(error), Grounds::Recorded) => {
+                    return Err(Error::RestoreInDoubt(error.to_string()));
+                }
+                _ => {}
+            }
+        }
+        Ok(())
     }
 
-    fn object_of(&self, member: &Member) -> String {
-        format!("{}-{:016x}-{}", self.config.generation(), self.config.cluster.0, member.name)
+    fn object_of(&self, acceptor: &str) -> String {
+        format!("{}-{:016x}-{acceptor}", self.config.generation(), self.config.cluster.0)
     }
 }
 
-fn acceptors<'a>(members: &[&'a Member]) -> impl Iterator<Item = &'a Member> {
-    members.iter().copied().filter(|member| member.roles.contains(&Role::Acceptor))
+/// The folder of records beside a backup.
+#[derive(Debug)]
+struct Records {
+    place: Place,
+    /// The backup's own generation.
+    own: Generation,
 }
 
-fn records_beside(place: &Place, manifest: &Manifest) -> Place {
-    place.sibling(&format!("generations-{}", manifest.origin()))
-}
+impl Records {
+    fn beside(place: &Place, manifest: &Manifest) -> Records {
+        let place = place.sibling(&format!("generations-{}", manifest.origin()));
+        Records { place, own: manifest.generation() }
+    }
 
-async fn latest_in(records: &Place) -> Result<Generation, Error> {
-    let numbers = records.names().await?.into_iter().filter_map(|name| name.parse().ok());
-    Ok(Generation(numbers.max().unwrap_or(0)))
-}
+    async fn latest(&self) -> Result<Generation, Error> {
+        let numbers = self.place.names().await?.into_iter().filter_map(|name| name.parse().ok());
+        Ok(numbers.map(Generation).fold(self.own, Ord::max))
+    }
 
-/// Of two restores that race for a generation, only one can create its record.
-async fn reserve_after(mut generation: Generation, records: Place) -> Result<Reservation, Error> {
-    loop {
-        generation = generation.next().ok_or(Error::NoGenerationLeft)?;
-        if records.create(&generation.to_string()).await? {
-            return Ok(Reservation { generation, recorded_in: Some(records) });
+    async fn next(&self, marker: &str) -> Result<Generation, Error> {
+        let latest = self.latest().await?;
+        if !self.is_original(marker, "").await? {
+            return Err(Error::RecordsInDoubt { place: self.place.to_string(), latest });
+        }
+        latest.next().ok_or(Error::NoGenerationLeft)
+    }
+
+    /// Returns false if the object exists, and is of another owner or was written elsewhere.
+    async fn create(&self, object: &str, owner: &str) -> Result<bool, Error> {
+        self.place.make_folder("")?;
+        self.place.create(object, self.contents(owner)?).await
+    }
+
+    async fn has(&self, object: &str, owner: &str) -> Result<bool, Error> {
+        let Some(found) = self.place.get(object).await? else { return Ok(false) };
+        Ok(found == self.contents(owner)?)
+    }
+
+    /// Whether `owner` wrote the object here. Creating it again changes nothing, and shows before
+    /// any slow work whether records may be made.
+    async fn is_original(&self, object: &str, owner: &str) -> Result<bool, Error> {
+        Ok(self.has(object, owner).await? && self.create(object, owner).await?)
+    }
+
+    fn contents(&self, owner: &str) -> Result<Vec<u8>, Error> {
+        let location = self.place.location().map_err(|cause| self.place.failure(cause))?;
+        Ok(format!("{location}\n{owner}\n").into_bytes())
+    }
+
+    fn ask_for_generation(&self, error: Error) -> Error {
+        match error {
+            Error::Store { place, cause } => Error::Unrecorded { place, cause, own: self.own },
+            other => other,
         }
     }
 }

@@ -32,7 +32,7 @@ use std::path::PathBuf;
 use gridlog_client::{Failure, admin};
 use gridlog_protocol::{Generation, LogId, MachineMismatch, ShardId, Slot};
 
-pub use generations::{GenerationChoice, Reservation};
+pub use generations::{GenerationChoice, Grounds, Reservation, mark_as_original};
 pub use manifest::{Manifest, Uneven};
 pub use nodes::{check_made_for, check_vacant, restore};
 pub use place::Place;
@@ -78,6 +78,26 @@ pub enum Error {
          a later one, or accept that with --force"
     )]
     GenerationUsed(Generation),
+    #[error(
+        "cannot tell which generations earlier restores have used, since {place} was not written \
+         here together with this backup. The backup may have been copied or moved, or be of an \
+         earlier release. Give --generation a number above {latest} and above that of every \
+         earlier restore (see \"Generations\" in docs/backup.md)"
+    )]
+    RecordsInDoubt { place: String, latest: Generation },
+    #[error(
+        "this configuration is of generation {own}, and a later restore has taken {latest}, so IDs \
+         and fencing tokens could fall. Make a new configuration with `gridlog init --restore`. If \
+         this is a rehearsal, or the later restore was one, give --unrecorded"
+    )]
+    Superseded { own: Generation, latest: Generation },
+    #[error(
+        "cannot make sure that this configuration is restored only once: {0}. Restore from the \
+         place that `gridlog init --restore` was given, with the right to write beside it. Or give \
+         --unrecorded, if you know that it has never been restored here and that no later restore \
+         has served"
+    )]
+    RestoreInDoubt(String),
     #[error("the generation must be from {0} to {last}", last = Generation::LAST)]
     GenerationOutOfRange(Generation),
     #[error(
@@ -93,6 +113,8 @@ pub enum Error {
     RestoredBefore(String),
     #[error("{0} is not empty, and a restore overwrites nothing; choose another")]
     NotVacant(PathBuf),
+    #[error("{0} is in use by another restore or by a cluster; wait for that, or choose another")]
+    InUse(PathBuf),
     #[error("cannot tell whether {folder} is empty: {cause}")]
     Unlisted { folder: PathBuf, cause: io::Error },
     #[error(

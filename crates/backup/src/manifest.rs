@@ -117,10 +117,18 @@ impl Manifest {
         Ok(sealed.backup)
     }
 
+    /// Finishes the backup, unless another has been finished in `place` since this one began.
     pub(crate) async fn write(&self, place: &Place) -> Result<(), Error> {
         let checksum = checksum(&codec::encode(self));
         let sealed = Sealed { version: VERSION, checksum, backup: self };
-        place.put(NAME, serde_json::to_vec_pretty(&sealed).expect("it is plain data")).await
+        let text = serde_json::to_vec_pretty(&sealed).expect("it is plain data");
+        if place.create(NAME, text).await? {
+            return Ok(());
+        }
+        for part in self.shards.iter().flat_map(ShardCopy::parts) {
+            place.discard(&part.name).await;
+        }
+        Err(Error::Occupied(place.to_string()))
     }
 
     /// The configuration of the cluster that was copied.

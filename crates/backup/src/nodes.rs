@@ -6,9 +6,10 @@ use std::{fs, io};
 use gridlog_cluster::Config;
 use gridlog_node::Options;
 use gridlog_protocol::{MachineId, MachineMismatch, Member, Role, StateMachine};
+use gridlog_storage::RealFs;
 use indicatif::ProgressBar;
 
-use crate::generations::RestoredAcceptors;
+use crate::generations::{Claim, Grounds};
 use crate::restore::{Disputed, Target, verify, write_checkpoints};
 use crate::{Error, Manifest, Place};
 
@@ -19,25 +20,27 @@ const WORK_FOLDER: &str = ".restoring";
 /// Makes a folder `dir/NAME` for each of `members`, which are nodes in `config`. That must be the
 /// configuration of a new cluster that runs `S`, to which [`Manifest::bequeath`] has been applied.
 ///
-/// Nothing is written unless `S` can restore the backup, every part of it has been verified, and
-/// none of the acceptors is known to have run before, or to have been restored before.
+/// Nothing is written unless `S` can restore the backup, every part of it has been verified,
+/// none of the acceptors is known to have run before, and `grounds` hold.
 pub async fn restore<S: StateMachine>(
     place: &Place,
     manifest: &Manifest,
     config: &Config,
     members: &[&Member],
     dir: &Path,
+    grounds: Grounds<'_>,
     progress: &ProgressBar,
 ) -> Result<Disputed, Error> {
     check_machine::<S>(manifest, config)?;
     check_made_for(place, manifest, config)?;
-    members.iter().try_for_each(|member| check_vacant(&dir.join(&member.name)))?;
+    let check_all_vacant = || members.iter().try_for_each(|it| check_vacant(&dir.join(&it.name)));
+    check_all_vacant()?;
     let options_of = |member: &Member| Options::new(&member.name, dir.join(&member.name));
     for acceptor in members.iter().filter(|member| member.roles.contains(&Role::Acceptor)) {
         gridlog_node::check_first_start(config, &options_of(acceptor))?;
     }
-    let restored = RestoredAcceptors::new(place, manifest, config);
-    restored.check(members).await?;
+    let claim = Claim::new((place, manifest), config, members, grounds);
+    claim.check().await?;
 
     let work = dir.join(WORK_FOLDER);
     let checkpoint_of = |member: &Member| work.join("nodes").join(&member.name);
@@ -47,19 +50,43 @@ pub async fn restore<S: StateMachine>(
     let passes = if targets.is_empty() { 1 } else { 2 };
     progress.set_length(passes * manifest.size_bytes());
     verify(place, manifest, progress).await?;
+
+    let _lock = Lock::on(dir)?;
+    check_all_vacant()?;
     let mut disputed = Disputed::new();
     if !targets.is_empty() {
         discard(&work)?;
         let made = write_checkpoints::<S>(place, manifest, config, &targets, &work, progress).await;
         disputed = made.inspect_err(|_| _ = discard(&work))?;
     }
-    restored.record(members).await;
+    claim.record().await.inspect_err(|_| _ = discard(&work))?;
     for member in members {
         let checkpoint = member.shard.map(|_| checkpoint_of(member));
         gridlog_node::format_with(config, &options_of(member), checkpoint.as_deref())?;
     }
     discard(&work)?;
     Ok(disputed)
+}
+
+/// Keeps other restores out of a folder, since each begins by deleting the work folder.
+struct Lock(fs::File);
+
+impl Lock {
+    fn on(dir: &Path) -> Result<Lock, Error> {
+        let folder = fs::File::open(RealFs::new(dir)?.path())?;
+        match folder.try_lock() {
+            Ok(()) => Ok(Lock(folder)),
+            Err(fs::TryLockError::WouldBlock) => Err(Error::InUse(dir.into())),
+            Err(fs::TryLockError::Error(cause)) => Err(cause.into()),
+        }
+    }
+}
+
+impl Drop for Lock {
+    /// A process that another thread is starting would keep a lock that is only closed.
+    fn drop(&mut self) {
+        _ = self.0.unlock();
+    }
 }
 
 /// Fails unless `config` is that of a cluster which begins from this backup.

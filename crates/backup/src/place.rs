@@ -1,17 +1,20 @@
 //! Where a backup is stored: a folder or an S3 bucket. It holds small objects, each of which is
 //! written and read whole.
 
-use std::fmt;
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
+use std::{fmt, io};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt};
+use gridlog_storage::RealFs;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -31,6 +34,14 @@ struct Root {
     /// What comes before a path in the name of a place.
     name: String,
     store: Arc<dyn ObjectStore>,
+    medium: Medium,
+}
+
+#[derive(Clone, Debug)]
+enum Medium {
+    Folders,
+    /// A bucket at this endpoint, which is empty for the default one.
+    Bucket(String),
 }
 
 impl Root {
@@ -60,7 +71,7 @@ impl Place {
         let (root, path) = match text.split_once("://") {
             None => {
                 let store = Arc::new(LocalFileSystem::new().with_fsync(true));
-                (Root { name: "/".into(), store }, folder(text.as_ref()))
+                (Root { name: "/".into(), store, medium: Medium::Folders }, folder(text.as_ref()))
             }
             Some(("s3", rest)) if !rest.is_empty() && !rest.starts_with('/') => {
                 let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
@@ -69,8 +80,10 @@ impl Place {
                 if let Some(missing) = missing_credentials(&builder) {
                     return Err(Error::NoCredentials { place: name, missing });
                 }
+                let endpoint = builder.get_config_value(&AmazonS3ConfigKey::Endpoint);
+                let medium = Medium::Bucket(endpoint.unwrap_or_default());
                 let store = Arc::new(builder.build().map_err(|cause| failed(&name, cause))?);
-                (Root { name: format!("s3://{bucket}/"), store }, Path::parse(prefix).ok())
+                (Root { name: format!("s3://{bucket}/"), store, medium }, Path::parse(prefix).ok())
             }
             Some(_) => return Err(bad()),
         };
@@ -79,7 +92,8 @@ impl Place {
 
     /// An in-memory place, which lasts until its last clone is dropped.
     pub fn in_memory() -> Place {
-        let root = Root { name: "memory/".into(), store: Arc::new(InMemory::new()) };
+        let (store, medium) = (Arc::new(InMemory::new()), Medium::Bucket(String::new()));
+        let root = Root { name: "memory/".into(), store, medium };
         root.place("memory".into(), Path::default())
     }
 
@@ -91,16 +105,53 @@ impl Place {
         self.root.clone().place(format!("{}{path}", self.root.name), path)
     }
 
+    /// Says where this place is, in a way that tells it from its copies.
+    ///
+    /// A copy of a folder is often put back at the same path, so the folder's time of creation is
+    /// part of this, or its inode number if the file system keeps no such time. A prefix in a
+    /// bucket has neither.
+    pub(crate) fn location(&self) -> io::Result<String> {
+        let path = format!("{}{}", self.root.name, self.path);
+        if let Medium::Bucket(endpoint) = &self.root.medium {
+            return Ok(format!("{path} {endpoint}"));
+        }
+        let folder = std::fs::metadata(&path)?;
+        Ok(match folder.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok()) {
+            Some(made) => format!("{path} made at {}", made.as_nanos()),
+            None => format!("{path} inode {}", folder.ino()),
+        })
+    }
+
+    /// Makes the folder `name` in this place, and those above it, for their owner alone. The store
+    /// would make them too, but for everybody to read.
+    pub(crate) fn make_folder(&self, name: &str) -> Result<(), Error> {
+        if let Medium::Folders = self.root.medium {
+            let made = RealFs::new(format!("{}{}/{name}", self.root.name, self.path));
+            made.map_err(|cause| self.failure(cause))?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn failure(&self, cause: io::Error) -> Error {
+        failed(&self.name, object_store::Error::Generic { store: "file", source: cause.into() })
+    }
+
     pub(crate) async fn names(&self) -> Result<Vec<String>, Error> {
         let names = self.store.list(None).map_ok(|object| object.location.to_string());
         names.try_collect().await.map_err(|cause| failed(&self.name, cause))
     }
 
-    /// Creates an empty object, atomically. Returns false if it exists already.
-    pub(crate) async fn create(&self, object: &str) -> Result<bool, Error> {
-        match self.store.put_opts(&object.into(), PutPayload::new(), PutMode::Create.into()).await {
+    /// Creates an object, atomically. Returns false if it exists already with other contents.
+    ///
+    /// A request that is retried may find its own object. So `bytes` must differ between any two
+    /// callers that may not both succeed.
+    pub(crate) async fn create(&self, object: &str, bytes: Vec<u8>) -> Result<bool, Error> {
+        let (path, bytes) = (object.into(), Bytes::from(bytes));
+        match self.store.put_opts(&path, bytes.clone().into(), PutMode::Create.into()).await {
             Ok(_) => Ok(true),
-            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+            Err(object_store::Error::AlreadyExists { .. }) => {
+                Ok(self.get(object).await? == Some(bytes))
+            }
             Err(cause) => Err(failed(&self.name, cause)),
         }
     }
@@ -117,7 +168,7 @@ impl Place {
         }
     }
 
-    pub(crate) async fn put(&self, object: &str, bytes: Vec<u8>) -> Result<(), Error> {
+    async fn put(&self, object: &str, bytes: Vec<u8>) -> Result<(), Error> {
         let put = self.store.put(&object.into(), bytes.into()).await;
         put.map(drop).map_err(|cause| failed(&self.name, cause))
     }
@@ -131,6 +182,7 @@ impl Place {
     }
 
     pub(crate) async fn put_part(&self, name: String, bytes: Vec<u8>) -> Result<Part, Error> {
+        self.make_folder(name.rsplit_once('/').unwrap_or_default().0)?;
         let part = Part { name, bytes: bytes.len() as u64, checksum: checksum(&bytes) };
         self.put(&part.name, bytes).await.map(|()| part)
     }

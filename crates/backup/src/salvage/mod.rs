@@ -183,4 +183,3 @@ async fn copy(
     let uneven = is_uneven.then(|| Uneven { ends: goals, owners: last.placement.map.clone() });
     Ok(Manifest { uneven, ..plan.manifest(slot, shards, last) })
 }
-

@@ -151,7 +151,11 @@ fn choose_log(asked: Option<LogId>, replicas: &[&Found]) -> Result<LogId, Error>
 }
 
 /// Asks every replica in any membership that it comes upon, since those of two logs may differ.
-async fn ask_all(config: &Config, cluster: &Cluster, order: &Salvage<'_>) -> Result<Reports, Error> {
+async fn ask_all(
+    config: &Config,
+    cluster: &Cluster,
+    order: &Salvage<'_>,
+) -> Result<Reports, Error> {
     let mut leads = vec![config.membership(), admin::membership(cluster).await?];
     let (mut reports, mut names) = (Reports::new(), BTreeSet::new());
     while let Some(known) = leads.pop() {

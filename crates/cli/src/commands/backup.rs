@@ -1,8 +1,9 @@
 use std::time::Duration;
 
 use anstream::eprintln;
-use gridlog_backup::{Extent, Manifest, Place, Salvage, Salvaged, salvage, take};
+use gridlog_backup::{Extent, Manifest, Place, Salvage, Salvaged, mark_as_original, salvage, take};
 use gridlog_client::Cluster;
+use gridlog_cluster::Config;
 use gridlog_protocol::LogId;
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
 
@@ -46,29 +47,43 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     let cluster = Cluster::new(&config)?;
     let manifest = block_on(async {
         let progress = progress("copying", 0);
-        if !args.from_replicas {
-            return Ok(take(&config, &cluster, &place, args.timeout, &progress).await?);
-        }
-        let order = Salvage {
-            log: args.log,
-            extent: if args.uneven { Extent::EndOfEachShard } else { Extent::CommonSlot },
-            without: &args.without,
-            may_drop_writes: args.allow_dropped,
-            patience: args.timeout,
-            on_loading: &|name| progress.suspend(|| eprintln!("waiting for {name} to load")),
+        let manifest = match args.from_replicas {
+            false => take(&config, &cluster, &place, args.timeout, &progress).await?,
+            true => from_replicas(&args, &config, &cluster, &place, &progress).await?,
         };
-        let Salvaged { manifest, log, replicas, ends } =
-            salvage(&config, &cluster, &order, &place, &progress).await?;
-        say!("copied the replicas of log {log}")?;
-        replicas.iter().try_for_each(|(name, end)| say!("{name} ends at slot {end}"))?;
-        for (shard, end) in ends.into_iter().filter(|&(_, end)| end > manifest.slot) {
-            say!("shard {shard} goes on to slot {end}, but another shard lacks those slots")?;
+        if let Err(error) = mark_as_original(&place, &manifest).await {
+            progress.suspend(|| eprintln!("warning: a restore will need --generation: {error}"));
         }
         Ok(manifest)
     })?;
     warn_if_uneven(&manifest)?;
     let size = HumanBytes(manifest.size_bytes());
     Ok(say!("backed up slot {} to {place}: {size}", manifest.slot)?)
+}
+
+async fn from_replicas(
+    args: &Args,
+    config: &Config,
+    cluster: &Cluster,
+    place: &Place,
+    progress: &ProgressBar,
+) -> anyhow::Result<Manifest> {
+    let order = Salvage {
+        log: args.log,
+        extent: if args.uneven { Extent::EndOfEachShard } else { Extent::CommonSlot },
+        without: &args.without,
+        may_drop_writes: args.allow_dropped,
+        patience: args.timeout,
+        on_loading: &|name| progress.suspend(|| eprintln!("waiting for {name} to load")),
+    };
+    let Salvaged { manifest, log, replicas, ends } =
+        salvage(config, cluster, &order, place, progress).await?;
+    say!("copied the replicas of log {log}")?;
+    replicas.iter().try_for_each(|(name, end)| say!("{name} ends at slot {end}"))?;
+    for (shard, end) in ends.into_iter().filter(|&(_, end)| end > manifest.slot) {
+        say!("shard {shard} goes on to slot {end}, but another shard lacks those slots")?;
+    }
+    Ok(manifest)
 }
 
 pub fn warn_if_uneven(manifest: &Manifest) -> anyhow::Result<()> {

@@ -5,7 +5,7 @@ use anyhow::{Context, anyhow, ensure};
 use gridlog_cluster::{CONFIG_FILE, Config, Layout, Tls, Tolerance, certificates, hosts};
 use gridlog_protocol::{Membership, Role};
 
-use super::restore::{Backup, Overrides};
+use super::restore::{Backup, Overrides, announce};
 use crate::common::{block_on, say};
 
 /// Write the configuration of a cluster on real machines
@@ -66,8 +66,7 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
             // Only the hosts file says where sidecars run.
             let sidecars = args.layout.sidecars;
             let layout = Layout { sidecars, ..backup.layout(&args.layout, &args.overrides)? };
-            let save = async |config: &Config| Ok(config.save(&args.output)?);
-            backup.inherit((&layout, &args.overrides), plan(&layout)?, save).await
+            save_restored(&backup, &layout, plan(&layout)?, &args).await
         })?,
     }
     let config = Config::load(&args.output)?;
@@ -77,6 +76,27 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
     }
     explain(&config.first, &args.output, args.restore.as_deref())?;
     secure(&config)
+}
+
+async fn save_restored(
+    backup: &Backup,
+    layout: &Layout,
+    mut config: Config,
+    args: &Args,
+) -> anyhow::Result<()> {
+    loop {
+        let reservation = backup.inherit((layout, &args.overrides), &mut config).await?;
+        // First, so that a file which cannot be written uses up no generation. A file that is left
+        // without its record does no harm, since a restore refuses it.
+        config.save(&args.output)?;
+        let Err(error) = reservation.record(config.cluster).await.map_err(anyhow::Error::from)
+        else {
+            announce(&reservation, &config).await;
+            return Ok(());
+        };
+        fs::remove_file(&args.output)?;
+        ensure!(args.overrides.may_try_again(&error), error);
+    }
 }
 
 fn secure(config: &Config) -> anyhow::Result<()> {

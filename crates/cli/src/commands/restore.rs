@@ -2,7 +2,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
 use gridlog_backup::{
-    GenerationChoice, Manifest, Place, Reservation, check_made_for, check_vacant, restore,
+    Error, GenerationChoice, Grounds, Manifest, Place, Reservation, check_made_for, check_vacant,
+    restore,
 };
 use gridlog_cluster::{CONFIG_FILE, Config, Layout, LocalCluster};
 use gridlog_protocol::{Generation, Member};
@@ -36,6 +37,10 @@ pub struct Args {
     /// With --data: this machine, as the hosts file named it [default: its host name]
     #[arg(long, conflicts_with_all = ["dir", "check"])]
     host: Option<String>,
+    /// With --data: go on although the records beside the backup cannot be written, are a copy, or
+    /// show a later restore. IDs and fencing tokens repeat if this configuration has served before
+    #[arg(long, conflicts_with_all = ["dir", "check"])]
+    unrecorded: bool,
     /// With --dir: use the ports from this one up, two for each node [default: any that are free]
     #[arg(long, value_name = "P", conflicts_with_all = ["data", "check"], value_parser = clap::value_parser!(u16).range(1..))]
     base_port: Option<u16>,
@@ -56,7 +61,7 @@ pub struct Args {
 #[derive(clap::Args)]
 pub struct Overrides {
     /// The range of IDs and fencing tokens to give out, up to 31 [default: the next that is not
-    /// recorded beside the backup]
+    /// recorded beside the backup, if that is still where it was taken]
     #[arg(long, value_name = "N")]
     generation: Option<u8>,
     /// Do without TLS. If the original had it, this needs --force
@@ -65,6 +70,26 @@ pub struct Overrides {
     /// Allow --no-tls, or a --generation that has been used
     #[arg(long)]
     force: bool,
+}
+
+impl Overrides {
+    /// Whether another restore has just taken the generation, and the next one will do as well.
+    pub fn may_try_again(&self, error: &anyhow::Error) -> bool {
+        self.generation.is_none() && matches!(error.downcast_ref(), Some(Error::GenerationUsed(_)))
+    }
+}
+
+pub async fn announce(reservation: &Reservation, config: &Config) {
+    let generation = reservation.generation;
+    match reservation.recorded_in(config.cluster).await {
+        Some(place) => anstream::eprintln!(
+            "The new cluster is of generation {generation}. Keep {place}, which records that."
+        ),
+        None => anstream::eprintln!(
+            "The new cluster is of generation {generation}. No record of that was made, so give \
+             the next restore a higher --generation."
+        ),
+    }
 }
 
 pub struct Backup {
@@ -85,7 +110,7 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
         warn_if_uneven(manifest)?;
         match (&args.dir, &args.data) {
             (Some(dir), _) => backup.make_local(dir, &args).await,
-            (_, Some(data)) => backup.make_host(&config.load()?, args.host.as_deref(), data).await,
+            (_, Some(data)) => backup.make_host(&config.load()?, data, &args).await,
             (None, None) => {
                 backup.verify().await?;
                 Ok(say!("{} is a whole backup of slot {}", backup.place, backup.manifest.slot)?)
@@ -112,14 +137,13 @@ impl Backup {
         Ok(Layout { tls, ..flags.or_as_in(&self.manifest.membership()) })
     }
 
-    /// Makes `config` that of a cluster which begins where the backup ends, and has `create` write
-    /// that cluster to disk. If `create` fails, the cluster's generation is given back.
+    /// Makes `config` that of a cluster which begins where the backup ends. The caller must have the
+    /// reservation recorded.
     pub async fn inherit(
         &self,
         (layout, overrides): (&Layout, &Overrides),
-        mut config: Config,
-        create: impl AsyncFnOnce(&Config) -> anyhow::Result<()>,
-    ) -> anyhow::Result<()> {
+        config: &mut Config,
+    ) -> anyhow::Result<Reservation> {
         let old = self.manifest.machine();
         config.machine = layout.machine.unwrap_or(BuiltIn::successor_of(old));
         ensure!(
@@ -134,34 +158,25 @@ impl Backup {
             Some(generation) => GenerationChoice::Unused(generation),
         };
         let reservation = Reservation::make(&self.place, &self.manifest, choice).await?;
-        self.manifest.bequeath(&mut config, reservation.generation);
-        if let Err(error) = create(&config).await {
-            reservation.cancel().await;
-            return Err(error);
-        }
-        let Reservation { generation, recorded_in } = reservation;
-        match recorded_in {
-            Some(place) => anstream::eprintln!(
-                "The new cluster is of generation {generation}. Keep {place}, which records that."
-            ),
-            None => anstream::eprintln!(
-                "The new cluster is of generation {generation}. No record of that was made, so \
-                 give the next restore a higher --generation."
-            ),
-        }
-        Ok(())
+        self.manifest.bequeath(config, reservation.generation);
+        Ok(reservation)
     }
 
     async fn make_local(&self, dir: &Path, args: &Args) -> anyhow::Result<()> {
         check_vacant(dir)?;
         let layout = self.layout(&args.layout, &args.overrides)?;
-        let (config, _ports) = LocalCluster::plan(&layout, args.base_port)?;
-        let create = async |config: &Config| {
-            self.make_nodes(config, &config.first.nodes.values().collect::<Vec<_>>(), dir).await?;
-            // Last, for `gridlog up` refuses a folder that has files and no configuration.
-            Ok(config.save(dir.join(CONFIG_FILE))?)
+        let (mut config, _ports) = LocalCluster::plan(&layout, args.base_port)?;
+        let reservation = loop {
+            let reservation = self.inherit((&layout, &args.overrides), &mut config).await?;
+            let members: Vec<_> = config.first.nodes.values().collect();
+            match self.make_nodes(&config, &members, dir, Grounds::Reserved(&reservation)).await {
+                Err(error) if args.overrides.may_try_again(&error) => {}
+                made => break made.map(|()| reservation)?,
+            }
         };
-        self.inherit((&layout, &args.overrides), config, create).await?;
+        // Last, for `gridlog up` refuses a folder that has files and no configuration.
+        config.save(dir.join(CONFIG_FILE))?;
+        announce(&reservation, &config).await;
         if layout.tls {
             anstream::eprintln!(
                 "It uses TLS, with a new authority. Give its clients new certificates."
@@ -171,15 +186,11 @@ impl Backup {
         Ok(say!("restored slot {slot}; start the cluster with: gridlog up --dir {dir}")?)
     }
 
-    async fn make_host(
-        &self,
-        config: &Config,
-        host: Option<&str>,
-        data: &Path,
-    ) -> anyhow::Result<()> {
+    async fn make_host(&self, config: &Config, data: &Path, args: &Args) -> anyhow::Result<()> {
         check_made_for(&self.place, &self.manifest, config)?;
-        let members = members_on(config, host)?;
-        self.make_nodes(config, &members, data).await?;
+        let members = members_on(config, args.host.as_deref())?;
+        let grounds = if args.unrecorded { Grounds::Unrecorded } else { Grounds::Recorded };
+        self.make_nodes(config, &members, data, grounds).await?;
         let (slot, nodes) = (self.manifest.slot, members.len());
         Ok(say!("restored slot {slot} for {nodes} nodes; run `gridlog host`, without --format")?)
     }
@@ -189,6 +200,7 @@ impl Backup {
         config: &Config,
         members: &[&Member],
         dir: &Path,
+        grounds: Grounds<'_>,
     ) -> anyhow::Result<()> {
         if let Some(ttl) = self.manifest.assumed_session_ttl() {
             anstream::eprintln!(
@@ -200,11 +212,14 @@ impl Backup {
         let (Backup { place, manifest }, bar) = (self, progress("restoring", 0));
         let disputed = match BuiltIn::find(config.machine)? {
             BuiltIn::Metadata => {
-                restore::<gridlog_metadata::Namespace>(place, manifest, config, members, dir, &bar)
-                    .await
+                restore::<gridlog_metadata::Namespace>(
+                    place, manifest, config, members, dir, grounds, &bar,
+                )
+                .await
             }
             BuiltIn::Kv => {
-                restore::<gridlog_kv::Store>(place, manifest, config, members, dir, &bar).await
+                restore::<gridlog_kv::Store>(place, manifest, config, members, dir, grounds, &bar)
+                    .await
             }
         }?;
         for volume in disputed {

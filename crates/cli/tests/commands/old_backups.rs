@@ -14,7 +14,8 @@ use serde_json::{Value, json};
 
 use crate::harness::Shell;
 
-const RESTORE: &str = "restore --from backup --dir gridlog-data --shards 3 --replicas 2 --lanes 1";
+const RESTORE: &str =
+    "restore --from backup --dir gridlog-data --shards 3 --replicas 2 --lanes 1 --generation 1";
 
 /// A shell in which the sample is the folder `backup`, and the sample's own folder.
 fn beside(sample: &str) -> (Shell, PathBuf) {

@@ -1,9 +1,11 @@
 //! A real S3 server, which checks signatures, and whose uploads a test can hold up.
 
+use std::path::PathBuf;
 use std::process::Command;
 use std::sync::Arc;
 
 use hyper::service::{Service, service_fn};
+use hyper::{Method, StatusCode};
 use hyper_util::rt::TokioIo;
 use s3s::auth::SimpleAuth;
 use s3s::service::S3ServiceBuilder;
@@ -14,19 +16,28 @@ use tokio::sync::{Notify, Semaphore};
 const KEY: &str = "operator";
 const SECRET: &str = "correct horse battery staple";
 
-/// It has one bucket, `vault`.
+/// It has one bucket, `vault`. Like many that hold backups, it lets nothing be deleted.
 pub struct Bucket {
     endpoint: String,
     /// Each upload takes one permit, and there are none at first.
     pub uploads: Arc<Semaphore>,
     pub is_holding: Arc<Notify>,
-    _root: TempDir,
+    root: Arc<TempDir>,
 }
 
 impl Bucket {
     pub async fn start() -> Bucket {
         let root = tempfile::tempdir().unwrap();
         std::fs::create_dir(root.path().join("vault")).unwrap();
+        Bucket::serve(Arc::new(root)).await
+    }
+
+    /// The same objects, with uploads that are held up separately.
+    pub async fn second_server(&self) -> Bucket {
+        Bucket::serve(self.root.clone()).await
+    }
+
+    async fn serve(root: Arc<TempDir>) -> Bucket {
         let mut builder = S3ServiceBuilder::new(s3s_fs::FileSystem::new(root.path()).unwrap());
         builder.set_auth(SimpleAuth::from_single(KEY, SECRET));
         let (uploads, is_holding) = (Arc::new(Semaphore::new(0)), Arc::new(Notify::new()));
@@ -34,7 +45,11 @@ impl Bucket {
         let service = service_fn(move |request: hyper::Request<hyper::body::Incoming>| {
             let (s3, uploads, is_holding) = parts.clone();
             async move {
-                if request.method() == hyper::Method::PUT {
+                if [Method::DELETE, Method::POST].contains(request.method()) {
+                    let denial = hyper::Response::builder().status(StatusCode::FORBIDDEN);
+                    return Ok(denial.body(s3s::Body::empty()).unwrap());
+                }
+                if request.method() == Method::PUT {
                     if uploads.available_permits() == 0 {
                         is_holding.notify_one();
                     }
@@ -51,7 +66,12 @@ impl Bucket {
                 tokio::spawn(http.serve_connection(TokioIo::new(socket), service.clone()));
             }
         });
-        Bucket { endpoint, uploads, is_holding, _root: root }
+        Bucket { endpoint, uploads, is_holding, root }
+    }
+
+    /// Where the objects are kept, as files.
+    pub fn folder(&self) -> PathBuf {
+        self.root.path().join("vault")
     }
 
     /// Points `command` at this server alone. An inherited variable could name another endpoint.

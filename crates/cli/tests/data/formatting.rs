@@ -178,7 +178,8 @@ async fn a_host_may_restore_late_but_only_once() {
     let vault = tempfile::tempdir().unwrap();
     succeed(std::process::Command::new("cp").arg("-R").arg(sample).arg(vault.path()));
     let backup = vault.path().join("backup").display().to_string();
-    let mut machines = Machines::new(&format!("--plain --lanes 1 --restore {backup}"));
+    let mut machines =
+        Machines::new(&format!("--plain --lanes 1 --restore {backup} --generation 1"));
     let restore = format!("restore --from {backup} --session-ttl 4");
     for host in 0..3 {
         succeed(&mut machines.command(host, &restore));

@@ -1,6 +1,8 @@
 //! No restore gives out an ID or a fencing token that an earlier cluster may have given out.
 
 use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use gridlog_client::{Namespace, admin};
@@ -10,7 +12,8 @@ use gridlog_protocol::{Generation, Position};
 use gridlog_storage::RealFs;
 use gridlog_storage::checkpoint::Files;
 
-use crate::site::{LONG, Site, small};
+use crate::bucket::Bucket;
+use crate::site::{LONG, Site, small, succeed};
 
 const PATH: &str = "/acme/file";
 
@@ -33,6 +36,14 @@ fn back_up_beside(first: &Site, site: &Site, name: &str) {
 
 async fn restored(first: &Site, name: &str) -> Site {
     Site::restored(first.command(&format!("restore --from {name}")), "--plain --lanes 1").await
+}
+
+fn records(site: &Site) -> PathBuf {
+    site.dir.path().join(format!("generations-{:016x}", site.nodes.config().cluster.0))
+}
+
+fn copy(from: &Path, to: &Path) {
+    succeed(Command::new("cp").arg("-a").arg(from).arg(to));
 }
 
 /// Restores `copy` to the folder `dir` without starting it.
@@ -68,7 +79,7 @@ async fn a_generation_is_used_twice_only_by_force() {
     site.refuses("restore --from copy --dir b --generation 7", "generation 30 has been used");
     site.refuses("restore --from copy --dir b --generation 32", "from 0 to 31");
 
-    // A restore that fails gives its generation back.
+    // A restore that fails uses up no generation.
     let id = fs::read_dir(site.dir.path().join("copy")).unwrap().map(|it| it.unwrap().path());
     let (parts, aside) =
         (id.filter(|it| it.is_dir()).last().unwrap(), site.dir.path().join("aside"));
@@ -84,10 +95,8 @@ async fn a_generation_is_used_twice_only_by_force() {
 #[tokio::test]
 async fn a_restore_that_cannot_record_its_generation_must_be_given_one() {
     let site = with_a_file().await;
+    fs::write(records(&site), "a file, in which not even root can make another").unwrap();
     site.run("backup --to copy");
-    let records = format!("generations-{:016x}", site.nodes.config().cluster.0);
-    fs::write(site.dir.path().join(records), "a file, in which not even root can make another")
-        .unwrap();
     site.refuses("restore --from copy --dir new", "--generation");
     assert_eq!(generation_of(&site, "new", "--generation 1"), 1);
 }
@@ -113,8 +122,97 @@ async fn a_configuration_is_restored_only_once_even_while_none_of_its_nodes_is_u
     site.run(&restore("second.toml", "new"));
 }
 
+/// Makes `cluster.toml` for one host, and returns the command that restores that host from `place`.
+fn init_from_copy(site: &Site) -> impl Fn(&str) -> String {
+    fs::write(site.dir.path().join("hosts"), "127.0.0.1").unwrap();
+    site.run("init --hosts hosts --restore copy --plain --lanes 1 --base-port 2000");
+    |place| format!("restore --from {place} --config cluster.toml --host 127.0.0.1 --data disks")
+}
+
+#[tokio::test]
+async fn a_configuration_is_not_restored_after_a_later_restore() {
+    let site = with_a_file().await;
+    site.run("backup --to copy");
+    let restore = init_from_copy(&site)("copy");
+    assert_eq!(generation_of(&site, "later", ""), 2);
+    site.refuses(&restore, "a later restore has taken 2");
+    assert!(!site.dir.path().join("disks").exists());
+    site.run(&format!("{restore} --unrecorded"));
+}
+
+#[tokio::test]
+async fn a_host_that_cannot_record_its_acceptors_is_restored_only_on_the_operators_word() {
+    let site = with_a_file().await;
+    site.run("backup --to copy");
+    let restore = init_from_copy(&site)("copy");
+    // A folder with a record's name is not listed, and keeps even root from making the record.
+    let cluster = Config::load(site.dir.path().join("cluster.toml")).unwrap().cluster;
+    fs::create_dir(records(&site).join(format!("1-{:016x}-node-0", cluster.0))).unwrap();
+    site.refuses(&restore, "restored");
+    assert!(!site.dir.path().join("disks/node-0").exists());
+
+    fs::remove_dir_all(records(&site)).unwrap();
+    fs::write(records(&site), "a file, in which not even root can make another").unwrap();
+    site.refuses(&restore, "--unrecorded");
+    site.run(&format!("{restore} --unrecorded"));
+}
+
+#[tokio::test]
+async fn records_that_were_copied_or_lost_vouch_for_nothing() {
+    let site = with_a_file().await;
+    site.run("backup --to copy");
+    let restore_host_from = init_from_copy(&site);
+    let (archive, records) = (site.dir.path().join("archive"), records(&site));
+    fs::create_dir(&archive).unwrap();
+    copy(&site.dir.path().join("copy"), &archive);
+    site.refuses("restore --from archive/copy --dir new", "Give --generation");
+    copy(&records, &archive);
+    site.refuses("restore --from archive/copy --dir new", "a number above 1");
+    site.refuses(&restore_host_from("archive/copy"), "is not where generation 1 was recorded");
+
+    // The records are put back from the archive, which lacks this restore.
+    assert_eq!(generation_of(&site, "second", ""), 2);
+    fs::rename(&records, site.dir.path().join("lost")).unwrap();
+    copy(&archive.join(records.file_name().unwrap()), &records);
+    site.run("backup --to another");
+    site.refuses("restore --from copy --dir new", "Give --generation");
+    assert_eq!(generation_of(&site, "new", "--generation 3"), 3);
+}
+
+#[tokio::test]
+async fn restores_that_race_get_a_generation_each() {
+    let site = with_a_file().await;
+    site.run("backup --to copy");
+    let dirs = ["a", "b", "c", "d"];
+    let restore = |dir| site.command(&format!("restore --from copy --dir {dir}"));
+    let racing = dirs.map(|dir| restore(dir).stdout(Stdio::null()).spawn().unwrap());
+    assert!(racing.map(|mut restore| restore.wait().unwrap()).iter().all(|it| it.success()));
+    let config = |dir| Config::load(site.dir.path().join(dir).join("cluster.toml")).unwrap();
+    let mut generations = dirs.map(|dir| config(dir).generation().0);
+    generations.sort_unstable();
+    assert_eq!(generations, [1, 2, 3, 4]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_that_fails_uses_up_no_generation_even_if_nothing_may_be_deleted() {
+    let (site, bucket) = (with_a_file().await, Bucket::start().await);
+    bucket.uploads.add_permits(1 << 20);
+    for day in ["sunday", "monday"] {
+        succeed(&mut bucket.reach(site.command(&format!("backup --to s3://vault/{day}"))));
+    }
+    let monday = fs::read_dir(bucket.folder().join("monday")).unwrap().map(|it| it.unwrap().path());
+    monday.filter(|it| it.is_dir()).for_each(|parts| fs::remove_dir_all(parts).unwrap());
+
+    let restore =
+        |day| bucket.reach(site.command(&format!("restore --from s3://vault/{day} --dir new")));
+    crate::site::refuses(&mut restore("monday"), "is missing");
+    succeed(&mut restore("sunday"));
+    let config = Config::load(site.dir.path().join("new/cluster.toml")).unwrap();
+    assert_eq!(config.generation(), Generation(1));
+}
+
 /// Moves a restored cluster that has never run on to `position`, which takes years of writes.
-fn skip_to(dir: &std::path::Path, position: Position) {
+fn skip_to(dir: &Path, position: Position) {
     let config = Config::load(dir.join("cluster.toml")).unwrap();
     for member in config.first.nodes.values().filter(|member| member.shard.is_some()) {
         let files = Files::new(RealFs::new(dir.join(&member.name).join("replica")).unwrap());

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::{env, fs};
 
-use gridlog_backup::{Manifest, Place};
+use gridlog_backup::{Grounds, Manifest, Place};
 use gridlog_client::{Cluster, Error, Namespace, admin};
 use gridlog_cluster::{CONFIG_FILE, Config, LocalCluster, Process, stock, terminate};
 use gridlog_node::Options;
@@ -108,8 +108,15 @@ async fn restore<S: StateMachine>(root: &Path, config: &mut Config) -> Result<()
     manifest.bequeath(config, gridlog_protocol::Generation(1));
     let members: Vec<_> = config.first.nodes.values().collect();
     let (dir, progress) = (root.join("new"), ProgressBar::hidden());
-    let restoring =
-        gridlog_backup::restore::<S>(&place, &manifest, config, &members, &dir, &progress);
+    let restoring = gridlog_backup::restore::<S>(
+        &place,
+        &manifest,
+        config,
+        &members,
+        &dir,
+        Grounds::Unrecorded,
+        &progress,
+    );
     restoring.await.map(drop).map_err(|error| error.to_string())
 }
 

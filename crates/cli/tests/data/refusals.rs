@@ -88,7 +88,9 @@ fn a_machine_without_a_replica_is_not_formatted_from_a_damaged_backup() {
     fs::create_dir(dir.path().join("copy")).unwrap();
     fs::copy(format!("{sample}/manifest.json"), dir.path().join("copy/manifest.json")).unwrap();
     fs::write(dir.path().join("hosts"), "127.0.0.1\n127.0.0.2\n127.0.0.3").unwrap();
-    succeed(&mut command("init --hosts hosts --restore copy --shards 1 --replicas 2"));
+    succeed(&mut command(
+        "init --hosts hosts --restore copy --shards 1 --replicas 2 --generation 1",
+    ));
 
     let config = Config::load(dir.path().join("cluster.toml")).unwrap();
     let hosts_with = |role| {
@@ -142,4 +144,35 @@ async fn a_restore_keeps_the_latest_layout_and_gives_up_tls_only_by_force() {
     old.refuses("init --hosts hosts --restore copy --no-tls", "used TLS");
     old.run("init --hosts hosts --restore copy");
     assert_eq!(outline_of("cluster.toml"), (true, 2, 4, 3));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn of_two_backups_that_begin_in_one_place_only_one_succeeds() {
+    let (site, bucket) = (Site::new(&small()).await, Bucket::start().await);
+    let (uploads, backup) = (&bucket.uploads, "backup --to s3://vault/monday");
+    let mut first = bucket.reach(site.command(backup));
+    let first = tokio::task::spawn_blocking(move || refuses(&mut first, "is not empty"));
+    // The first has found the place empty by the time that it uploads.
+    bucket.is_holding.notified().await;
+    let unhindered = bucket.second_server().await;
+    unhindered.uploads.add_permits(1 << 20);
+    let mut second = unhindered.reach(site.command(backup));
+    tokio::task::spawn_blocking(move || succeed(&mut second)).await.unwrap();
+    uploads.add_permits(1 << 20);
+    first.await.unwrap();
+    succeed(&mut bucket.reach(site.command("restore --from s3://vault/monday --check")));
+}
+
+#[tokio::test]
+async fn a_restore_leaves_alone_a_folder_that_another_is_at_work_in() {
+    let site = Site::new(&small()).await;
+    site.run("backup --to copy");
+    let (dir, work) = (site.dir.path().join("new"), site.dir.path().join("new/.restoring/nodes"));
+    fs::create_dir_all(&work).unwrap();
+    let other_restore = fs::File::open(dir).unwrap();
+    other_restore.lock().unwrap();
+    site.refuses("restore --from copy --dir new", "in use by another restore");
+    assert!(work.exists());
+    other_restore.unlock().unwrap();
+    site.run("restore --from copy --dir new");
 }
