@@ -30,7 +30,7 @@ fn an_import_keeps_attributes_and_makes_missing_directories() {
 }
 
 #[test]
-fn an_import_that_is_stopped_goes_on_from_where_it_was() {
+fn an_import_that_is_stopped_is_finished_by_running_it_again() {
     let shell = Shell::with_cluster("--plain");
     let mut listing = String::new();
     for file in 0..200_000 {
@@ -47,13 +47,25 @@ fn an_import_that_is_stopped_goes_on_from_where_it_was() {
     shell.run("quota set /v1 --names 10000");
     shell.fail("import list", "a quota would be exceeded");
     shell.run("quota set /v1");
-    let said = shell.run("import list");
-    let reread: u64 = said.split_whitespace().nth(1).unwrap().parse().unwrap();
-    assert!(reread <= 50_000, "{said}");
-    assert!(!shell.path("list.progress").exists());
+    shell.run("import list");
     assert!(shell.run("quota get /v0").starts_with("names: 150060 used"));
     assert!(shell.run("quota get /v1").starts_with("names: 50020 used"));
     assert_eq!(shell.run("ls /v1/d79").lines().count(), 2_500);
+}
+
+#[test]
+fn a_second_run_makes_what_has_gone_since_the_first() {
+    let shell = Shell::with_cluster("--plain");
+    let listing: String =
+        (0..60_000).map(|file| format!("/d{}/file-{file}\0", file / 1000)).collect();
+    shell.write("list", listing);
+    shell.run("mkdir /v");
+    shell.run("quota set /v --names 50000");
+    shell.fail("import list --into /v/data", "a quota would be exceeded");
+    shell.run("quota set /v");
+    shell.run("mv /v/data /v/first-attempt");
+    shell.run("import list --into /v/data");
+    assert!(shell.run("quota get /v/data").starts_with("names: 60060 used"));
 }
 
 #[test]
@@ -168,7 +180,7 @@ fn entries_that_conflict_or_cannot_exist_are_dropped_and_the_rest_are_imported()
 }
 
 #[test]
-fn a_resumed_import_names_what_the_earlier_runs_dropped() {
+fn a_second_run_names_what_the_first_one_dropped() {
     let shell = Shell::with_cluster("--plain");
     let files = |volume| (0..30_000).map(move |file| format!("/{volume}/d/file-{file}\0"));
     let listing: String = files("a").chain(files("b")).collect();
@@ -176,13 +188,9 @@ fn a_resumed_import_names_what_the_earlier_runs_dropped() {
     for line in ["mkdir /a", "mkdir /a/d", "mkdir /a/d/file-7", "mkdir /b"] {
         shell.run(line);
     }
-    for (names, loses_its_log) in [(1, false), (2, true)] {
+    for names in [1, 2] {
         shell.run(&format!("quota set /b --names {names}"));
         shell.fail("import list --allow-dropped", "a quota would be exceeded");
-        assert!(shell.path("list.progress").exists());
-        if loses_its_log {
-            fs::remove_file(shell.path("list.dropped")).unwrap();
-        }
         shell.run("quota set /b");
         assert_eq!(dropped_by(&shell, "import list", 1), ["/a/d/file-7", "/a/link"]);
         shell.run("rm /b/d/file-0");

@@ -49,7 +49,7 @@ const FIRST_VERSION: u64 = 1;
 /// Whether a directory was made with the default mode and owner, and has never been given others.
 ///
 /// An import makes such a directory when it meets an entry before its parent. They are told by
-/// their attributes, and not remembered, so that a resumed import also knows them.
+/// their attributes, and not remembered, so that a second run also knows them.
 fn is_placeholder(found: &Attributes) -> bool {
     (found.mode, found.owner, found.version) == (DEFAULT_DIRECTORY_MODE, 0, FIRST_VERSION)
 }

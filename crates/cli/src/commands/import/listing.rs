@@ -9,7 +9,6 @@ use anyhow::{Context, bail, ensure};
 use gridlog_metadata::NewEntry;
 use gridlog_metadata::api::{Kind, MAX_NUMBER, MAX_PATH_BYTES};
 
-use super::bookmark::Position;
 use super::dropped::Reason;
 
 /// Only this much of a record is kept. A longer one has a path that is too long.
@@ -34,6 +33,13 @@ pub enum Terminator {
     Newline = b'\n',
 }
 
+/// The end of a record of the listing.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Position {
+    pub records: u64,
+    pub bytes: u64,
+}
+
 pub struct Listing<R> {
     input: R,
     terminator: Terminator,
@@ -51,9 +57,8 @@ pub enum Record<'a> {
 }
 
 impl<R: BufRead> Listing<R> {
-    /// `input` must already be at `position`.
-    pub fn new(input: R, terminator: Terminator, position: Position) -> Self {
-        Listing { input, terminator, position, record: Vec::new() }
+    pub fn new(input: R, terminator: Terminator) -> Self {
+        Listing { input, terminator, position: Position::default(), record: Vec::new() }
     }
 
     /// The end of the last record that was returned.
@@ -123,8 +128,7 @@ fn parse_detailed(kind: u8, rest: &[u8]) -> Option<(Option<NewEntry<'static>>, &
     let size = text()?.parse().ok()?;
     let mode = Some(u32::from_str_radix(text()?, 8).ok()?);
     let owner = Some(text()?.parse().ok()?);
-    let seconds = text()?.parse::<f64>().ok().filter(|seconds| seconds.is_finite())?;
-    let mtime_ms = Some(((seconds * 1000.0) as u64).min(MAX_NUMBER));
+    let mtime_ms = Some(parse_milliseconds(text()?)?);
     let path = fields.next()?;
     let entry = match kind {
         b'f' => Some(NewEntry::file("", size)),
@@ -135,6 +139,23 @@ fn parse_detailed(kind: u8, rest: &[u8]) -> Option<(Option<NewEntry<'static>>, &
     Some((entry, path.strip_prefix(b"/").unwrap_or(path)))
 }
 
+/// Cuts a decimal number of seconds to whole milliseconds, within the times that can be stored.
+///
+/// It goes by the digits, since the nearest `f64` may lie in the millisecond before or after.
+fn parse_milliseconds(text: &str) -> Option<u64> {
+    let seconds = text.parse::<f64>().ok().filter(|seconds| seconds.is_finite())?;
+    if seconds <= 0.0 {
+        return Some(0);
+    }
+    if text.contains(['e', 'E']) {
+        return parse_milliseconds(&seconds.to_string());
+    }
+    let unsigned = text.trim_start_matches('+');
+    let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
+    let digits = whole.bytes().chain(fraction.bytes().chain([b'0'; 3]).take(3));
+    Some(digits.fold(0, |number, digit| (number * 10 + u64::from(digit - b'0')).min(MAX_NUMBER)))
+}
+
 fn with_name<'a>(entry: NewEntry<'static>, path: &'a [u8]) -> Record<'a> {
     match str::from_utf8(path) {
         Err(_) => Record::Unsupported(path, Reason::NotUtf8),
@@ -142,5 +163,36 @@ fn with_name<'a>(entry: NewEntry<'static>, path: &'a [u8]) -> Record<'a> {
         Ok("") => Record::Unsupported(path, Reason::BadName),
         Ok(_) if entry.size >= TOO_LARGE_BYTES => Record::Unsupported(path, Reason::TooLarge),
         Ok(name) => Record::Entry(NewEntry { name, ..entry }),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn time_of(text: &str) -> Option<u64> {
+        parse_fields(format!("f 0 644 0 {text} name").as_bytes())?.0?.mtime_ms
+    }
+
+    #[test]
+    fn a_time_keeps_its_millisecond() {
+        for (seconds, ms) in (0..1000).flat_map(|ms| [(1_087_000_000, ms), (1_700_000_000, ms)]) {
+            for finer in ["", "0000000", "9999990"] {
+                let text = format!("{seconds}.{ms:03}{finer}");
+                assert_eq!(time_of(&text), Some(seconds * 1000 + ms), "{text}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_time_may_be_any_decimal_number() {
+        let forms =
+            [("7", 7000), ("+7.", 7000), (".5", 500), ("1.087000000001e9", 1_087_000_000_001)];
+        let extremes =
+            [("-1.5", 0), ("1e300", MAX_NUMBER), ("99999999999999999999999", MAX_NUMBER)];
+        for (text, ms) in forms.into_iter().chain(extremes) {
+            assert_eq!(time_of(text), Some(ms), "{text}");
+        }
+        assert_eq!(["", "inf", "nan", "1.2.3", "1,5"].map(time_of), [None; 5]);
     }
 }

@@ -1,7 +1,9 @@
 //! `gridlog import`: loads a listing of an existing tree, and accounts for every entry in it.
+//!
+//! Nothing is kept from one run to the next. Only the namespace can say whether an earlier run's
+//! entries are still there, so every run sends every entry.
 
 mod batch;
-mod bookmark;
 mod dropped;
 mod existing;
 mod listing;
@@ -10,12 +12,11 @@ mod sender;
 mod spread;
 
 use std::collections::HashSet;
-use std::fs::File;
-use std::io::{self, BufRead, BufReader, Seek, SeekFrom};
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anstream::eprintln;
 use anyhow::{Context, anyhow, ensure};
 use gridlog_client::Namespace;
 use gridlog_cluster::stock;
@@ -24,9 +25,8 @@ use gridlog_metadata::{NewEntry, Path};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use self::batch::Batch;
-use self::bookmark::{Bookmark, Position};
 use self::dropped::{Dropped, Reason};
-use self::listing::{Listing, Record, Terminator};
+use self::listing::{Listing, Position, Record, Terminator};
 use self::packer::Packer;
 use self::sender::{Section, Sender, Totals};
 use self::spread::Spreader;
@@ -40,8 +40,8 @@ const MAX_UNREPORTED_DROPS: usize = 4096;
 /// Missing volumes and directories are made, and a name that exists is left as it is, except that a
 /// directory with the default mode and owner takes the listed ones. An entry that cannot be
 /// imported is dropped and named on standard error. The rest are still imported, and the
-/// exit status is then 1. If it is stopped, run it again: it goes on from where it was, by
-/// LISTING.progress and LISTING.dropped. It is fastest when each directory's entries are together,
+/// exit status is then 1. If it is stopped, run it again: it makes what is missing, including
+/// what has been deleted since. It is fastest when each directory's entries are together,
 /// as `find` prints them. A listing of several gigabytes is spread over partitions and shards as it
 /// loads, if it is a file.
 #[derive(clap::Args)]
@@ -76,32 +76,28 @@ Example:
 
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     let cluster = config.cluster_of(stock::METADATA)?;
-    let mut bookmark = Bookmark::beside(&args.listing, config.load()?.cluster, &args.into);
-    let resumed = bookmark.as_mut().map(|bookmark| bookmark.resume(|line| eprintln!("{line}")));
-    let resumed = resumed.unwrap_or_default();
-    let start = resumed.position;
-    let input =
-        open(&args, start).with_context(|| format!("cannot read {}", args.listing.display()))?;
+    let (input, bytes) =
+        open(&args).with_context(|| format!("cannot read {}", args.listing.display()))?;
     let terminator = if args.newlines { Terminator::Newline } else { Terminator::Nul };
-    let bar = progress_bar(bookmark.as_ref().map(Bookmark::listing_bytes), start)?;
+    let bar = progress_bar(bytes)?;
 
     // The client has a thread of its own, because this one blocks on the listing.
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let client = runtime.block_on(async { cluster.client() }).with_timeout(args.timeout);
-    let sender = Sender::new(Namespace::from(client.clone()), bookmark, bar, resumed);
+    let sender = Sender::new(Namespace::from(client.clone()), bar);
     let into = args.into.trim_end_matches('/');
     let spreader = runtime.block_on(Spreader::plan(cluster, &args.listing, terminator, into));
-    let mut import = Import::new(sender, spreader, into, start);
+    let mut import = Import::new(sender, spreader, into);
     let began = Instant::now();
-    let outcome = runtime.block_on(import.all(Listing::new(input, terminator, start)));
+    let outcome = runtime.block_on(import.all(Listing::new(input, terminator)));
     runtime.block_on(async { tokio::join!(client.close(), import.spreader.close()) });
-    let Totals { created, dropped } = import.sender.finish(outcome.is_ok());
+    let Totals { created, dropped } = import.sender.finish();
     outcome.map_err(|error| match import.read.records {
         0 => error,
         _ => anyhow!("{error:#}; what came before is kept, so run it again to go on"),
     })?;
-    let (records, took) = (import.read.records - start.records, began.elapsed().as_secs_f64());
+    let (records, took) = (import.read.records, began.elapsed().as_secs_f64());
     say!("read {records} records, created {created} entries and dropped {dropped} in {took:.1} s")?;
     ensure!(
         dropped == 0 || args.allow_dropped,
@@ -111,24 +107,22 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn open(args: &Args, start: Position) -> io::Result<Box<dyn BufRead>> {
+/// Also returns the listing's size, if it is a file.
+fn open(args: &Args) -> io::Result<(Box<dyn BufRead>, Option<u64>)> {
     if args.listing.as_os_str() == "-" {
-        return Ok(Box::new(io::stdin().lock()));
+        return Ok((Box::new(io::stdin().lock()), None));
     }
-    let mut file = File::open(&args.listing)?;
-    if start.bytes > 0 {
-        eprintln!("resuming after record {}", start.records);
-        file.seek(SeekFrom::Start(start.bytes))?;
-    }
-    Ok(Box::new(BufReader::with_capacity(1 << 20, file)))
+    let file = File::open(&args.listing)?;
+    let bytes = Some(file.metadata()?).filter(fs::Metadata::is_file).map(|it| it.len());
+    Ok((Box::new(BufReader::with_capacity(1 << 20, file)), bytes))
 }
 
-fn progress_bar(total_bytes: Option<u64>, start: Position) -> anyhow::Result<ProgressBar> {
+fn progress_bar(total_bytes: Option<u64>) -> anyhow::Result<ProgressBar> {
     let (bar, template) = match total_bytes {
         Some(total) => (ProgressBar::new(total), "{wide_bar} {percent}%  {msg}  {eta} left"),
         None => (ProgressBar::new_spinner(), "{spinner} {bytes}  {msg}"),
     };
-    Ok(bar.with_style(ProgressStyle::with_template(template)?).with_position(start.bytes))
+    Ok(bar.with_style(ProgressStyle::with_template(template)?))
 }
 
 struct Import {
@@ -146,7 +140,7 @@ struct Import {
 }
 
 impl Import {
-    fn new(sender: Sender, spreader: Spreader, into: &str, read: Position) -> Import {
+    fn new(sender: Sender, spreader: Spreader, into: &str) -> Import {
         let (packer, into) = (Packer::new(""), into.into());
         Import {
             sender,
@@ -154,7 +148,7 @@ impl Import {
             packer,
             into,
             volumes: HashSet::new(),
-            read,
+            read: Position::default(),
             dropped: Vec::new(),
         }
     }

@@ -12,22 +12,21 @@ use indicatif::{HumanCount, ProgressBar};
 use tokio::task::JoinHandle;
 
 use super::batch::Batch;
-use super::bookmark::{Bookmark, Position, Progress};
 use super::dropped::Dropped;
 use super::existing::reconcile;
+use super::listing::Position;
 use crate::escape;
 
 const BATCHES_IN_FLIGHT: usize = 8;
-const SAVE_EVERY: Duration = Duration::from_secs(1);
+const REPORT_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Sender {
     namespace: Namespace,
-    bookmark: Option<Bookmark>,
     bar: ProgressBar,
     in_flight: VecDeque<JoinHandle<anyhow::Result<(Section, u64)>>>,
-    done: Progress,
-    saved: Instant,
+    reported: Instant,
     created: u64,
+    dropped: u64,
 }
 
 /// A stretch of the listing, from the end of the one before.
@@ -40,19 +39,13 @@ pub struct Section {
 
 pub struct Totals {
     pub created: u64,
-    /// With those of the runs that this one resumed.
     pub dropped: u64,
 }
 
 impl Sender {
-    pub fn new(
-        namespace: Namespace,
-        bookmark: Option<Bookmark>,
-        bar: ProgressBar,
-        done: Progress,
-    ) -> Sender {
-        let (in_flight, saved) = (VecDeque::new(), Instant::now());
-        Sender { namespace, bookmark, bar, in_flight, done, saved, created: 0 }
+    pub fn new(namespace: Namespace, bar: ProgressBar) -> Sender {
+        let (in_flight, reported) = (VecDeque::new(), Instant::now());
+        Sender { namespace, bar, in_flight, reported, created: 0, dropped: 0 }
     }
 
     /// Makes a volume unless it exists. Returns it as dropped if it cannot be made as listed.
@@ -119,31 +112,20 @@ impl Sender {
     }
 
     fn complete(&mut self, Section { dropped, end, .. }: Section) {
-        self.done = Progress { position: end, dropped: self.done.dropped + dropped.len() as u64 };
+        self.dropped += dropped.len() as u64;
         if !dropped.is_empty() {
             self.bar.suspend(|| dropped.iter().for_each(|entry| eprintln!("{entry}")));
         }
         self.bar.set_position(end.bytes);
         self.bar.set_message(format!("{} created", HumanCount(self.created)));
-        if let Some(bookmark) = &mut self.bookmark {
-            dropped.iter().for_each(|entry| bookmark.record(entry));
-        }
-        if self.saved.elapsed() >= SAVE_EVERY {
-            self.saved = Instant::now();
-            self.bookmark.iter_mut().for_each(|bookmark| bookmark.save(self.done));
-            if self.bar.is_hidden() {
-                eprintln!("{} records done", end.records);
-            }
+        if self.bar.is_hidden() && self.reported.elapsed() >= REPORT_EVERY {
+            self.reported = Instant::now();
+            eprintln!("{} records done", end.records);
         }
     }
 
-    pub fn finish(self, is_complete: bool) -> Totals {
+    pub fn finish(self) -> Totals {
         self.bar.finish_and_clear();
-        match self.bookmark {
-            Some(bookmark) if is_complete || self.done.position.records == 0 => bookmark.remove(),
-            Some(mut bookmark) => bookmark.save(self.done),
-            None => {}
-        }
-        Totals { created: self.created, dropped: self.done.dropped }
+        Totals { created: self.created, dropped: self.dropped }
     }
 }

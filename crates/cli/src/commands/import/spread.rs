@@ -14,7 +14,6 @@ use gridlog_client::Cluster;
 use gridlog_metadata::api::volume_of;
 use gridlog_planner::{Boundaries, Live, Outline};
 
-use super::bookmark::Position;
 use super::listing::{Listing, Record, Terminator};
 use crate::escape;
 
@@ -89,14 +88,14 @@ fn sample(
     let (mut input, stride) =
         (BufReader::with_capacity(READ_BYTES, File::open(listing)?), bytes / SAMPLES);
     // The import reports a listing in the wrong format. Each sample of it would read to the limit.
-    if Listing::new(&mut input, terminator, Position::default()).next().is_err() {
+    if Listing::new(&mut input, terminator).next().is_err() {
         return Ok(volumes);
     }
     for index in 0..SAMPLES {
         input.seek(SeekFrom::Start(index * stride))?;
         let mut nearby = (&mut input).take(MAX_SAMPLE_BYTES);
         nearby.skip_until(terminator as u8)?;
-        let mut records = Listing::new(nearby, terminator, Position::default());
+        let mut records = Listing::new(nearby, terminator);
         let Ok(Some(Record::Entry(entry))) = records.next() else { continue };
         let path = format!("{into}/{}", entry.name);
         let (entries, paths) = volumes.entry(format!("/{}", volume_of(&path))).or_default();
