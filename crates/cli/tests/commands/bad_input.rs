@@ -3,6 +3,7 @@
 use std::fs;
 use std::net::TcpListener;
 
+use gridlog_cluster::{Layout, LocalCluster};
 use rustix::process::Signal;
 
 use crate::harness::Shell;
@@ -81,11 +82,41 @@ fn a_folder_that_is_in_use_or_foreign_or_of_another_layout_is_refused() {
 fn a_format_that_was_cut_short_starts_afresh() {
     let mut shell = Shell::new();
     shell.write("hosts", "127.0.0.1");
-    fs::create_dir_all(shell.path("gridlog-data/node-0")).unwrap();
-    shell.run("init --hosts hosts --plain --output gridlog-data/cluster.toml.new");
-    shell.write("gridlog-data/node-0/half-written", "");
+    fs::create_dir_all(shell.path("gridlog-data/.formatting/node-0")).unwrap();
+    shell.run("init --hosts hosts --plain --output gridlog-data/.formatting/draft.toml");
+    shell.write("gridlog-data/.formatting/node-0/half-written", "");
     shell.up("--plain");
     shell.run("mkdir /a");
+}
+
+#[test]
+fn a_format_that_was_cut_short_in_its_last_step_is_finished() {
+    let mut shell = Shell::new();
+    let (dir, layout) = (shell.path("gridlog-data"), Layout { plain: true, ..Layout::default() });
+    drop(LocalCluster::open(env!("CARGO_BIN_EXE_gridlog"), &dir, &layout, None).unwrap());
+    fs::create_dir(dir.join(".formatting")).unwrap();
+    for name in ["node-1", "node-2", "cluster.toml"] {
+        fs::rename(dir.join(name), dir.join(".formatting").join(name)).unwrap();
+    }
+    shell.up("--plain");
+    shell.run("mkdir /a");
+}
+
+#[test]
+fn up_deletes_no_folder_of_a_cluster_whatever_its_configuration_is_called() {
+    let mut shell = Shell::with_cluster("--plain");
+    shell.run("mkdir /kept");
+    shell.end_up(Signal::TERM);
+    let dir = shell.path("gridlog-data");
+    (0..3).for_each(|node| fs::remove_file(dir.join(format!("node-{node}.log"))).unwrap());
+    fs::create_dir(dir.join(".formatting")).unwrap();
+    for name in ["cluster.toml.new", ".formatting/draft.toml"] {
+        fs::rename(dir.join("cluster.toml"), dir.join(name)).unwrap();
+        shell.fail("up", "has files in it but no cluster.toml");
+        fs::rename(dir.join(name), dir.join("cluster.toml")).unwrap();
+    }
+    shell.up("");
+    assert_eq!(shell.run("ls"), "kept/");
 }
 
 #[test]

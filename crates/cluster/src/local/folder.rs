@@ -1,6 +1,8 @@
 //! The folder of a local cluster: its configuration, and each node's data and log.
 
+use std::ffi::OsString;
 use std::fs::{self, File, TryLockError};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
@@ -11,8 +13,11 @@ use crate::Config;
 use crate::config::{rename_durably, replace_file};
 
 pub const CONFIG_FILE: &str = "cluster.toml";
-/// The configuration has this name until every acceptor is formatted.
-const DRAFT_FILE: &str = "cluster.toml.new";
+/// A new cluster is made in this folder, and then moved out. No node is started there, so it is the
+/// only folder that is ever deleted.
+const WORK_FOLDER: &str = ".formatting";
+/// The configuration has this name in the work folder until every acceptor is formatted.
+const DRAFT_FILE: &str = "draft.toml";
 /// The latest membership seen, which says what to start when the cluster resumes.
 const MEMBERS_FILE: &str = "members.json";
 
@@ -60,50 +65,46 @@ impl Folder {
 
     /// `gridlog VERB` for one node.
     pub fn command(&self, program: &Path, verb: &str, config: &Path, name: &str) -> Command {
-        let mut command = Command::new(program);
-        // The launcher's own lifeline, if it has one, is not theirs.
-        command.env_remove(crate::process::LIFELINE);
-        command.arg(verb).arg("--config").arg(config).args(["--name", name]);
-        command.arg("--data").arg(self.data_dir(name));
-        command
+        command(program, verb, config, name, &self.data_dir(name))
     }
 
     /// Makes a new cluster here. If this is cut short, the next attempt starts afresh.
     pub fn format(&self, program: &Path, config: &Config) -> Result<(), LocalError> {
-        let draft = self.path.join(DRAFT_FILE);
-        self.discard(&draft)?;
-        if fs::read_dir(&self.path).map_err(at(&self.path))?.next().is_some() {
+        let work = self.path.join(WORK_FOLDER);
+        if names_in(&self.path)?.iter().any(|name| name != WORK_FOLDER) {
             return Err(LocalError::NotEmpty(self.path.clone()));
         }
+        if work.exists() {
+            fs::remove_dir_all(&work).map_err(at(&work))?;
+        }
+        fs::create_dir(&work).map_err(at(&work))?;
+        let draft = work.join(DRAFT_FILE);
         config.save(&draft)?;
         for member in config.first.nodes.values() {
-            let data = self.data_dir(&member.name);
+            let data = work.join(&member.name);
             fs::create_dir(&data).map_err(at(&data))?;
             if member.roles.contains(&Role::Acceptor) {
-                self.format_acceptor(program, &draft, &member.name)?;
+                format_acceptor(program, &draft, &member.name, &data)?;
             }
         }
-        rename_durably(&draft, &self.config_path()).map_err(at(&draft))
+        rename_durably(&draft, &work.join(CONFIG_FILE)).map_err(at(&draft))?;
+        self.finish_format()
     }
 
-    fn format_acceptor(&self, program: &Path, config: &Path, name: &str) -> Result<(), LocalError> {
-        let mut command = self.command(program, "format", config, name);
-        let output = command.stdin(Stdio::null()).output().map_err(at(program))?;
-        if output.status.success() {
+    /// Moves a cluster that has been made in full out of the work folder, its configuration last.
+    pub fn finish_format(&self) -> Result<(), LocalError> {
+        let work = self.path.join(WORK_FOLDER);
+        if !work.join(CONFIG_FILE).exists() || self.config_path().exists() {
             return Ok(());
         }
-        let said = String::from_utf8_lossy(&output.stderr).trim().to_owned();
-        Err(LocalError::Format { name: name.into(), said })
-    }
-
-    /// Removes what an unfinished format made. No node has ever run from it.
-    fn discard(&self, draft: &Path) -> Result<(), LocalError> {
-        let Ok(unfinished) = Config::load(draft) else { return Ok(()) };
-        let folders = unfinished.first.nodes.values().map(|member| self.data_dir(&member.name));
-        for data in folders.filter(|data| data.exists()) {
-            fs::remove_dir_all(&data).map_err(at(&data))?;
+        let mut names = names_in(&work)?;
+        names.sort_by_key(|name| name == CONFIG_FILE);
+        // A rename replaces no folder that has files in it.
+        for name in names {
+            let to = self.path.join(&name);
+            rename_durably(&work.join(name), &to).map_err(at(&to))?;
         }
-        fs::remove_file(draft).map_err(at(draft))
+        fs::remove_dir(&work).map_err(at(&work))
     }
 
     pub fn members(&self) -> Option<Membership> {
@@ -123,4 +124,33 @@ impl Folder {
         let lines: Vec<_> = log.lines().collect();
         lines[lines.len().saturating_sub(3)..].join("\n")
     }
+}
+
+fn names_in(folder: &Path) -> Result<Vec<OsString>, LocalError> {
+    let list =
+        || fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<_>>();
+    list().map_err(at(folder))
+}
+
+fn command(program: &Path, verb: &str, config: &Path, name: &str, data: &Path) -> Command {
+    let mut command = Command::new(program);
+    // The launcher's own lifeline, if it has one, is not theirs.
+    command.env_remove(crate::process::LIFELINE);
+    command.arg(verb).arg("--config").arg(config).args(["--name", name]).arg("--data").arg(data);
+    command
+}
+
+fn format_acceptor(
+    program: &Path,
+    config: &Path,
+    name: &str,
+    data: &Path,
+) -> Result<(), LocalError> {
+    let mut command = command(program, "format", config, name, data);
+    let output = command.stdin(Stdio::null()).output().map_err(at(program))?;
+    if output.status.success() {
+        return Ok(());
+    }
+    let said = String::from_utf8_lossy(&output.stderr).trim().to_owned();
+    Err(LocalError::Format { name: name.into(), said })
 }

@@ -78,6 +78,7 @@ impl LocalCluster {
     ) -> Result<LocalCluster, LocalError> {
         let (program, folder) = (program.as_ref(), Folder::lock(dir.as_ref())?);
         let mut ports = Ports::default();
+        folder.finish_format()?;
         let resumed = folder.config_path().exists();
         if !resumed {
             let mut config;
