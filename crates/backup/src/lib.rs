@@ -12,13 +12,14 @@
 //! To take a backup, `take` runs a copier from `shard` for each shard. They read from a [`Source`]
 //! and write to a [`Place`], and the [`Manifest`] is written last. To restore one, `restore`
 //! verifies and replays it, and `nodes` makes the new data folders. `generations` chooses the
-//! new cluster's positions, and `release_0_1` converts the formats of that release.
+//! new cluster's positions, `placement` its shards' partitions, and `release_0_1` converts the formats of that release.
 //! `salvage` takes a backup from replicas whose acceptors are gone.
 
 mod generations;
 mod manifest;
 mod nodes;
 mod place;
+mod placement;
 mod release_0_1;
 mod restore;
 mod salvage;
@@ -36,7 +37,7 @@ pub use generations::{GenerationChoice, Grounds, Reservation, mark_as_original};
 pub use manifest::{Manifest, Uneven};
 pub use nodes::{check_made_for, check_vacant, restore};
 pub use place::Place;
-pub use restore::{Disputed, Replay, verify};
+pub use restore::{Disputed, Replay, check_volumes, verify};
 pub use salvage::{Extent, Salvage, Salvaged, salvage};
 pub use source::Source;
 pub use take::{Plan, take, take_from};
@@ -156,6 +157,12 @@ pub enum Error {
          or mend them, or do without what they hold by giving --without {names}"
     )]
     Unaccounted { faults: String, names: String },
+    #[error(
+        "the replica that was copied of shard {0} had not saved the volumes that were moved to it, \
+         so this backup cannot be restored. Delete it, start another replica of that shard, and \
+         take it again"
+    )]
+    LacksVolumes(ShardId),
     #[error("no replica is named {0:?}; correct --without")]
     NoSuchReplica(String),
     #[error(

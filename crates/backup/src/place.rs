@@ -97,6 +97,15 @@ impl Place {
         root.place("memory".into(), Path::default())
     }
 
+    /// An in-memory place in which each write takes this long.
+    #[cfg(test)]
+    pub(crate) fn in_slow_memory(wait_put_per_call: std::time::Duration) -> Place {
+        use object_store::throttle::{ThrottleConfig, ThrottledStore};
+        let slow = ThrottleConfig { wait_put_per_call, ..ThrottleConfig::default() };
+        let store = Arc::new(ThrottledStore::new(InMemory::new(), slow));
+        Root { store, ..Place::in_memory().root }.place("memory".into(), Path::default())
+    }
+
     /// The place called `name` in this one's parent, or in this one if it has no parent.
     pub(crate) fn sibling(&self, name: &str) -> Place {
         let mut parts: Vec<_> = self.path.parts().collect();

@@ -1,10 +1,15 @@
 //! Copies one shard in the way that a replica with an empty disk catches up: first a checkpoint,
 //! then the journal after it.
 
+#[cfg(test)]
+mod tests;
+
 use std::cell::Cell;
 use std::io;
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
+use futures_util::future::{Either, select};
 use gridlog_client::{Reader, admin};
 use gridlog_protocol::wire::catch_up::{Answer, FileId, FileInfo, Question};
 use gridlog_protocol::wire::value::Value;
@@ -20,6 +25,8 @@ use crate::{Error, Place, Source};
 /// memory.
 const PART_BYTES: usize = 8 << 20;
 pub(crate) const PAUSE: Duration = Duration::from_millis(50);
+/// A third of the least that a replica's hold lasts. See `timeouts::STATE_TRANSFER_HOLD`.
+const HOLD_RENEWAL: Duration = Duration::from_secs(1);
 /// A replica writes its journal several times a second, so the last slots take a few tries.
 const TRIES_PER_REPLICA: u32 = 20;
 /// How many checkpoints a copier tries before it gives up. Reaching this means that the replicas
@@ -193,7 +200,7 @@ impl<'a, S: Source> Copier<'a, S> {
         }
         let bytes = JOURNAL.encode(&values);
         self.shared.progress.inc_length(bytes.len() as u64);
-        let part = self.put(bytes).await?;
+        let part = self.put(bytes, Question::Between { after: through, through }).await?;
         self.copy.journal.push(part);
         self.through = Some(through.plus(values.len() as u64));
         Ok(())
@@ -243,7 +250,8 @@ impl<'a, S: Source> Copier<'a, S> {
             offset += chunk.len() as u64;
             part.extend_from_slice(&chunk);
             if part.len() >= PART_BYTES || offset >= file.bytes {
-                parts.push(self.put(std::mem::take(&mut part)).await?);
+                let renewal = Question::Chunk { file, offset: file.bytes };
+                parts.push(self.put(std::mem::take(&mut part), renewal).await?);
             }
         }
         if hash.digest() != file.hash {
@@ -253,10 +261,25 @@ impl<'a, S: Source> Copier<'a, S> {
         Ok(FileCopy { info: file, parts })
     }
 
-    async fn put(&mut self, bytes: Vec<u8>) -> Result<Part, Error> {
+    /// Stores a part. The replica holds its files only while it is asked questions, so meanwhile it
+    /// is asked `renewal`, which asks for no data. A store that hangs gets that for a limited time.
+    async fn put(&mut self, bytes: Vec<u8>, renewal: Question) -> Result<Part, Error> {
+        let &Shared { source, place, patience, .. } = self.shared;
         let name = self.part_name(self.parts_put);
         self.parts_put += 1;
-        let part = self.shared.place.put_part(name, bytes).await?;
+        let (clock, mut upload) = (source.reader(), pin!(place.put_part(name, bytes)));
+        let part = loop {
+            let pause = pin!(async { clock.sleep(HOLD_RENEWAL).await });
+            if let Either::Left((part, _)) = select(upload.as_mut(), pause).await {
+                break part?;
+            }
+            if clock.now() - self.last_progress < patience
+                && let Some(replica) = &mut self.replica
+                && source.ask(replica, renewal.clone()).await.is_err()
+            {
+                self.replica = None;
+            }
+        };
         self.shared.progress.inc(part.bytes);
         self.last_progress = self.shared.source.reader().now();
         Ok(part)

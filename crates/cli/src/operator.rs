@@ -15,11 +15,12 @@ use gridlog_client::Cluster;
 use gridlog_client::admin::{self, Survey};
 use gridlog_cluster::change::{Change, Step};
 use gridlog_cluster::edit::{self, Purpose, Stale};
-use gridlog_cluster::{LocalCluster, Ports, Tolerance, Weakening, is_local};
+use gridlog_cluster::{LocalCluster, Ports, Tolerance, Weakening, is_local, outage};
 use gridlog_protocol::{Member, Membership, NodeId, Role, ShardId};
 use tokio::time::{Instant, sleep};
 
 use crate::common::{ConfigPath, seconds};
+use crate::table::some_of;
 
 pub const POLL: Duration = Duration::from_millis(100);
 /// After a change, a new leader takes a moment to learn who is up, and refuses more until it has.
@@ -35,7 +36,8 @@ pub struct Patience {
 
 #[derive(clap::Args)]
 pub struct Force {
-    /// Allow a change that leaves a shard with one copy, or a node that the cluster cannot lose
+    /// Allow a change that leaves a shard with one copy, a node that the cluster cannot lose, or a
+    /// role with no running node
     #[arg(long, global = true)]
     force: bool,
 }
@@ -103,7 +105,8 @@ impl Operator {
     ) -> anyhow::Result<Arc<Membership>> {
         let (deadline, mut change, mut first_refused) = (self.deadline(), Change::NotMade, None);
         loop {
-            let (Survey { membership: present, .. }, leader) = self.survey().await?;
+            let (survey, leader) = self.survey().await?;
+            let present = survey.membership.clone();
             let next = match change.step(&present, &edit)? {
                 Step::Done => return Ok(present),
                 Step::Wait => {
@@ -114,6 +117,16 @@ impl Operator {
                 Step::Propose(next) => *next,
             };
             self.check_redundancy(&present, &next)?;
+            if let Some(what) = self.outage(&survey, &next).filter(|_| change == Change::NotMade) {
+                // A node that is only slow to answer gets the same time as the leader gives it.
+                ensure!(
+                    first_refused.get_or_insert_with(Instant::now).elapsed() < SETTLING,
+                    "no running {what} would be left, so the cluster would stop serving; start \
+                     another first, or to accept that, add --force"
+                );
+                sleep(POLL).await;
+                continue;
+            }
             let (epoch, left) = (next.epoch, deadline.saturating_duration_since(Instant::now()));
             match admin::reconfigure(&self.cluster, &present, leader, next, left).await {
                 Ok(()) => change = Change::Made(epoch),
@@ -144,6 +157,16 @@ impl Operator {
             }
             _ => Ok(()),
         }
+    }
+
+    /// What `next` would leave with no running node, unless the operator has accepted that.
+    fn outage(&self, survey: &Survey, next: &Membership) -> Option<String> {
+        // The leader says better what is wrong with an unsound membership.
+        if self.may_weaken || next.check().is_err() {
+            return None;
+        }
+        let is_running = |node| is_at_work(survey, node);
+        outage((&survey.membership, next), is_running, |member| self.is_launched(member))
     }
 
     /// A member that has the given roles and shard, but as yet no addresses.
@@ -217,6 +240,12 @@ impl Operator {
     }
 }
 
+/// Whether a node answered, and if it is a replica, whether it serves.
+fn is_at_work(survey: &Survey, node: NodeId) -> bool {
+    let status = survey.nodes.get(&node).and_then(|report| report.status.as_ref().ok());
+    status.is_some_and(|status| status.replica.as_ref().is_none_or(|replica| replica.serving))
+}
+
 fn in_doubt(cause: impl Display) -> String {
     format!("the change may or may not be made ({cause}); see `gridlog status`")
 }
@@ -228,9 +257,16 @@ pub fn id_of(membership: &Membership, name: &str) -> anyhow::Result<NodeId> {
 }
 
 /// Ends every change, so that nobody is surprised by what it no longer survives.
-pub fn report(membership: &Membership) {
+pub fn report(survey: &Survey) {
+    let membership = &survey.membership;
     eprintln!("The cluster has {} nodes, in epoch {}.", membership.nodes.len(), membership.epoch);
-    let tolerance = Tolerance::of(membership);
+    let down = survey.nodes.iter().filter(|(_, report)| report.status.is_err());
+    let down: BTreeSet<_> = down.map(|(&node, _)| node).collect();
+    if !down.is_empty() {
+        let names: Vec<_> = down.iter().map(|&node| membership.name_of(node)).collect();
+        eprintln!("These are down, and count as lost already: {}.", some_of(&names));
+    }
+    let tolerance = Tolerance::without(membership, &down);
     let lines = if membership.nodes.values().all(is_local) { 1 } else { usize::MAX };
     tolerance.to_string().lines().take(lines).for_each(|line| eprintln!("{line}"));
 }

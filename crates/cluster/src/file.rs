@@ -37,6 +37,9 @@ pub struct File {
     #[serde(default)]
     plain: bool,
     shards: u16,
+    /// The shards that partitions are dealt to in turn, if that is not each shard once.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    spread: Vec<ShardId>,
     #[serde(default)]
     seeds: Vec<String>,
     base_port: Option<u16>,
@@ -125,13 +128,17 @@ impl File {
         let first = &config.first;
         let names =
             |column: &Vec<NodeId>| column.iter().map(|id| first.nodes[id].name.clone()).collect();
+        let spread = &first.placement.map.spread;
+        let is_even = spread.iter().enumerate().all(|(turn, shard)| turn == usize::from(shard.0));
+        let shards = if is_even { spread.len() } else { first.shards().len() } as u16;
         File {
             version: VERSION,
             cluster: format!("{:016x}", config.cluster.0),
             machine: config.machine.name().into(),
             machine_version: config.machine.version(),
             plain: first.plain,
-            shards: first.placement.map.spread.len() as u16,
+            shards,
+            spread: if is_even { Vec::new() } else { spread.clone() },
             seeds: config.extra_seeds.clone(),
             base_port: config.base_port,
             settings: config.tuning.clone(),
@@ -157,6 +164,9 @@ impl File {
         self.seeds.iter().try_for_each(|seed| check_address(seed))?;
         let nodes = members(self.node)?;
         let mut placement = Placement::even(self.shards);
+        if !self.spread.is_empty() {
+            placement.map.spread = self.spread;
+        }
         for Pin { shard, partitions } in self.pin {
             placement.map.pinned.extend(partitions.into_iter().map(|partition| (partition, shard)));
         }

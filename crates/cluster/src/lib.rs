@@ -19,11 +19,11 @@ mod process;
 mod sizing;
 pub mod stock;
 mod tolerance;
-mod volumes;
+pub mod volumes;
 
 pub use config::{Config, ConfigError, Restored, Tls, Tuning};
 pub use layout::{Layout, LayoutError, Shape};
 pub use local::{CONFIG_FILE, Changes, LocalCluster, LocalError, is_local};
 pub use ports::{FIRST_EPHEMERAL_PORT, Ports};
-pub use process::{Process, exit_with_launcher, raise_file_limit, terminate};
-pub use tolerance::{Loss, Tolerance, Weakening};
+pub use process::{Process, exit_with_launcher, open_log, raise_file_limit, terminate};
+pub use tolerance::{Loss, Tolerance, Weakening, outage};

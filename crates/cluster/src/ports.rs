@@ -2,7 +2,8 @@
 //!
 //! A port that is free now may be taken before its node binds it, or while the node is down. So
 //! launchers divide ports into blocks, and claim a block by binding the *UDP* port with its first
-//! number. Nodes use only TCP, so a claim never stands in the way of any node of any cluster.
+//! number. Nodes use only TCP, so a claim never stands in the way of any node of any cluster. Each
+//! port that a node has is also bound, which keeps outgoing connections off it.
 //!
 //! A stopped cluster has no launcher to hold its claim, and may be about to resume. The kernel
 //! remembers its connections for a minute (TIME_WAIT), so blocks without any are chosen first.
@@ -27,8 +28,8 @@ const BLOCK_PORTS: u16 = 32;
 #[derive(Debug, Default)]
 pub struct Ports {
     claims: Vec<UdpSocket>,
-    /// A TCP socket for each claimed ephemeral port, bound but not listening. A node can still
-    /// listen there, but the kernel no longer gives the port to outgoing connections.
+    /// A TCP socket for each claimed port, bound but not listening. A node can still listen there,
+    /// but the kernel no longer gives the port to outgoing connections, whatever its range for them.
     reservations: BTreeMap<u16, Socket>,
     unused: Range<u16>,
 }
@@ -60,7 +61,8 @@ impl Ports {
     pub(crate) fn claim(&mut self, port: u16) {
         if port < FIRST_EPHEMERAL_PORT {
             self.claims.extend(claim_block(port - port % BLOCK_PORTS));
-        } else if let Ok(socket) = bind_without_listening(&loopback(port)) {
+        }
+        if let Ok(socket) = bind_without_listening(&loopback(port)) {
             self.reservations.insert(port, socket);
         }
     }
@@ -145,6 +147,17 @@ mod tests {
         let address: SocketAddr = Ports::default().take().unwrap().parse().unwrap();
         assert!(Ports::idle_block(address.port() - address.port() % BLOCK_PORTS).is_none());
         TcpListener::bind(address).expect("its node can still listen there");
+    }
+
+    #[test]
+    fn a_claimed_port_below_the_usual_ephemeral_ones_is_kept_for_its_node() {
+        let mut ports = Ports::default();
+        let address: SocketAddr = ports.take().unwrap().parse().unwrap();
+        ports.claim(address.port());
+        let outgoing = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        assert_eq!(outgoing.bind(&address.into()).unwrap_err().kind(), io::ErrorKind::AddrInUse);
+        assert!(ports.reservations.contains_key(&address.port()));
+        TcpListener::bind(address).unwrap();
     }
 
     #[test]

@@ -2,7 +2,9 @@
 
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -72,6 +74,11 @@ pub fn terminate(mut processes: Vec<Process>) {
         thread::sleep(POLL);
         processes.retain_mut(|process| process.exit_status().is_none());
     }
+}
+
+/// Opens a node's log for appending. A new one is for its owner alone, since it may name volumes.
+pub fn open_log(path: &Path) -> io::Result<File> {
+    File::options().create(true).append(true).mode(0o600).open(path)
 }
 
 /// Raises this process's soft limit on open files to the hard one, and returns what it then is.

@@ -29,11 +29,17 @@ pub struct Tolerance {
 
 impl Tolerance {
     pub fn of(membership: &Membership) -> Tolerance {
+        Tolerance::without(membership, &BTreeSet::new())
+    }
+
+    /// What it survives while the nodes in `down` are lost already.
+    pub fn without(membership: &Membership, down: &BTreeSet<NodeId>) -> Tolerance {
+        let worst = |domain_of: fn(&Member) -> &str| worst(membership, down, domain_of);
         let zoned = membership.nodes.values().any(|member| !member.zone.is_empty());
         Tolerance {
-            node: worst(membership, |member| &member.name),
-            host: worst(membership, |member| split_address(&member.address).unwrap_or_default().0),
-            zone: zoned.then(|| worst(membership, |member| &member.zone)),
+            node: worst(|member| &member.name),
+            host: worst(|member| split_address(&member.address).unwrap_or_default().0),
+            zone: zoned.then(|| worst(|member| &member.zone)),
         }
     }
 }
@@ -60,7 +66,8 @@ impl Weakening {
         if let Some((shard, _)) = shards.find(|(shard, has)| has.len() == 1 && had_copies(*shard)) {
             return Some(Weakening::OneCopy(shard));
         }
-        let [(was, _), (is, node)] = [before, after].map(|it| worst(it, |member| &member.name));
+        let [(was, _), (is, node)] =
+            [before, after].map(|it| worst(it, &BTreeSet::new(), |member| &member.name));
         match (was, is) {
             (Loss::Nothing, Loss::Service(holds)) => Some(Weakening::ServiceAtRisk { node, holds }),
             (Loss::Nothing | Loss::Service(_), Loss::Data(holds)) => {
@@ -71,10 +78,38 @@ impl Weakening {
     }
 }
 
-fn worst(membership: &Membership, domain_of: fn(&Member) -> &str) -> (Loss, String) {
+/// What a change would leave with no running node, if `is_running` is true of the nodes before it.
+///
+/// A node that is moved stops, unless `is_restarted` says that a launcher will start it again. The
+/// leader vets the acceptors, and the removal of the roles that it hears from.
+pub fn outage(
+    (before, after): (&Membership, &Membership),
+    is_running: impl Fn(NodeId) -> bool,
+    is_restarted: impl Fn(&Member) -> bool,
+) -> Option<String> {
+    let stops = |node: &NodeId| match (&before.nodes[node], after.nodes.get(node)) {
+        (was, Some(is)) => was.address != is.address && !is_restarted(is),
+        (was, None) => [Role::Batcher, Role::Unbatcher].iter().any(|it| was.roles.contains(it)),
+    };
+    let stops_all = |nodes: &mut dyn Iterator<Item = NodeId>| {
+        let running: Vec<_> = nodes.filter(|&node| is_running(node)).collect();
+        !running.is_empty() && running.iter().all(stops)
+    };
+    let mut roles = [Role::Batcher, Role::Unbatcher, Role::Leader, Role::Proxy].into_iter();
+    let role = roles.find(|&role| stops_all(&mut before.servers_with_role(role)));
+    let mut shards = after.placement.shards().into_iter();
+    let shard = shards.find(|&shard| stops_all(&mut before.replicas_of(shard)));
+    role.map(|role| role.to_string()).or(shard.map(|shard| format!("replica of shard {shard}")))
+}
+
+fn worst(
+    membership: &Membership,
+    down: &BTreeSet<NodeId>,
+    domain_of: fn(&Member) -> &str,
+) -> (Loss, String) {
     let mut domains: BTreeMap<&str, BTreeSet<NodeId>> = BTreeMap::new();
     for (&id, member) in &membership.nodes {
-        domains.entry(domain_of(member)).or_default().insert(id);
+        domains.entry(domain_of(member)).or_insert_with(|| down.clone()).insert(id);
     }
     let losses = domains.iter().map(|(&name, down)| (Loss::of(membership, down), name.to_owned()));
     losses.max().unwrap_or((Loss::Nothing, String::new()))

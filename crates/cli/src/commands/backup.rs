@@ -1,12 +1,17 @@
 use std::time::Duration;
 
 use anstream::eprintln;
-use gridlog_backup::{Extent, Manifest, Place, Salvage, Salvaged, mark_as_original, salvage, take};
+use gridlog_backup::{
+    Extent, Manifest, Place, Salvage, Salvaged, check_volumes, mark_as_original, salvage, take,
+};
 use gridlog_client::Cluster;
 use gridlog_cluster::Config;
+use gridlog_kv::Store;
+use gridlog_metadata::Namespace;
 use gridlog_protocol::LogId;
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
 
+use crate::built_in::BuiltIn;
 use crate::common::{ConfigPath, block_on, say, seconds};
 
 /// Copy a serving cluster as it is at one slot
@@ -82,6 +87,17 @@ async fn from_replicas(
     replicas.iter().try_for_each(|(name, end)| say!("{name} ends at slot {end}"))?;
     for (shard, end) in ends.into_iter().filter(|&(_, end)| end > manifest.slot) {
         say!("shard {shard} goes on to slot {end}, but another shard lacks those slots")?;
+    }
+    if manifest.uneven.is_some() {
+        let scratch = tempfile::tempdir()?;
+        let dir = scratch.path();
+        match BuiltIn::find(config.machine) {
+            Ok(BuiltIn::Metadata) => {
+                check_volumes::<Namespace>(place, &manifest, dir, progress).await?
+            }
+            Ok(BuiltIn::Kv) => check_volumes::<Store>(place, &manifest, dir, progress).await?,
+            Err(_) => eprintln!("warning: only a restore can show that no shard lacks moved data"),
+        }
     }
     Ok(manifest)
 }

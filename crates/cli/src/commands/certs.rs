@@ -120,6 +120,13 @@ fn issue(folder: &Path, holder: Holder, lifetime: Duration, force: bool) -> anyh
 
 fn renew(folder: &Path, lifetime: Duration) -> anyhow::Result<Vec<Holder>> {
     let authority = Authority::open(folder)?;
+    if let Some(stray) = authority.strays()?.first() {
+        anyhow::bail!(
+            "{} cannot be read as a certificate of that name, so it would be left to expire. Make \
+             it again with --force, or move it out of the folder. Nothing has been renewed",
+            stray.display()
+        );
+    }
     let holders = authority.holders()?;
     holders.iter().try_for_each(|holder| authority.issue(holder, lifetime).map(drop))?;
     Ok(holders)

@@ -54,7 +54,9 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
             (next.grid.columns, next.grid.write_quorum) = (columns.clone(), write_quorum.into());
             Ok(())
         };
-        describe(&*operator.change(reshape).await?)
+        describe(&*operator.change(reshape).await?)?;
+        report(&operator.survey().await?.0);
+        Ok(())
     })
 }
 
@@ -111,6 +113,5 @@ fn describe(membership: &Membership) -> anyhow::Result<()> {
     if !spares.is_empty() {
         eprintln!("spare, to keep or to `gridlog member remove`: {}", some_of(&spares));
     }
-    report(membership);
     Ok(())
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anstream::{eprintln, println};
 use anyhow::{Context, bail, ensure};
 use gridlog_cluster::hosts::split_address;
-use gridlog_cluster::{Config, Process, terminate};
+use gridlog_cluster::{Config, Process, open_log, terminate};
 use gridlog_node::{NodeError, Options};
 use gridlog_protocol::{Member, Role};
 
@@ -152,7 +152,7 @@ impl Launcher<'_> {
 
     fn start(&self, name: &str) -> anyhow::Result<Process> {
         let log = self.args.data.join(format!("{name}.log"));
-        let log = File::options().create(true).append(true).open(log)?;
+        let log = open_log(&log)?;
         let mut command = Command::new(&self.program);
         command.args(["node", "--name", name, "--config"]).arg(&self.config);
         command.arg("--data").arg(self.args.data.join(name));

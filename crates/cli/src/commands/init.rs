@@ -28,6 +28,10 @@ pub struct Args {
     /// Where to write the configuration
     #[arg(long, short, value_name = "FILE", default_value = CONFIG_FILE)]
     output: PathBuf,
+    /// With TLS: the folder for the new certificates. It may hold an authority of your own, as ca.pem
+    /// and ca.key, which must be for this cluster alone [default: certs, beside the configuration]
+    #[arg(long, value_name = "DIR")]
+    certs: Option<PathBuf>,
     /// The first port on each host. A node takes two: its own, then one for HTTP
     #[arg(long, value_name = "P", default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..))]
     base_port: u16,
@@ -57,8 +61,10 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
         !args.output.exists(),
         "{output} exists, and may be a cluster's only configuration; move it, or choose another --output"
     );
-    let plan =
-        |layout: &Layout| layout.config(|first| hosts::spread(first, &hosts, args.base_port));
+    let plan = |layout: &Layout| {
+        let mut config = layout.config(|first| hosts::spread(first, &hosts, args.base_port))?;
+        choose_certificates(&mut config, &args).map(|()| config)
+    };
     match &args.restore {
         None => plan(&args.layout)?.save(&args.output)?,
         Some(place) => block_on(async {
@@ -76,6 +82,34 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
     }
     explain(&config.first, &args.output, args.restore.as_deref())?;
     secure(&config)
+}
+
+/// Refuses a folder with keys in it, unless they are just an authority that the operator has named.
+fn choose_certificates(config: &mut Config, args: &Args) -> anyhow::Result<()> {
+    let Some(tls) = &mut config.tls else {
+        ensure!(args.certs.is_none(), "--certs is for a cluster that uses TLS; add --tls");
+        return Ok(());
+    };
+    let mut beside = std::path::absolute(&args.output)?;
+    beside.pop();
+    if let Some(folder) = args.certs.as_ref().map(std::path::absolute).transpose()? {
+        tls.dir = folder.strip_prefix(&beside).unwrap_or(&folder).into();
+    }
+    let folder = beside.join(&tls.dir);
+    let entries = match fs::read_dir(&folder) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        listed => listed.with_context(|| format!("cannot list {}", folder.display()))?,
+    };
+    for entry in entries {
+        let name = entry?.file_name();
+        ensure!(
+            args.certs.is_some() && (name == "ca.pem" || name == "ca.key"),
+            "{} has files in it, and another cluster's keys must not open this one; name a new \
+             folder with --certs DIR",
+            folder.display()
+        );
+    }
+    Ok(())
 }
 
 async fn save_restored(

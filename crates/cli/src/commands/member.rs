@@ -109,7 +109,7 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
             Order::Replace(order) => replace(&mut operator, order).await?,
             Order::Move { name, place } => relocate(&operator, &name, place).await?,
         }
-        report(&*operator.membership().await?);
+        report(&operator.survey().await?.0);
         Ok(())
     })
 }

@@ -1,4 +1,5 @@
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::ensure;
 use gridlog_backup::{
@@ -159,6 +160,9 @@ impl Backup {
         };
         let reservation = Reservation::make(&self.place, &self.manifest, choice).await?;
         self.manifest.bequeath(config, reservation.generation);
+        if layout.volumes.is_none() {
+            self.manifest.place_partitions(Arc::make_mut(&mut config.first));
+        }
         Ok(reservation)
     }
 

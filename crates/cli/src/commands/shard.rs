@@ -158,7 +158,7 @@ async fn add(operator: &mut Operator, order: Add) -> anyhow::Result<()> {
     for node in operator.add(&members, Purpose::NewShard(shard)).await? {
         operator.wait_for(node).await?;
     }
-    report(&*operator.membership().await?);
+    report(&operator.survey().await?.0);
     eprintln!("Shard {shard} is empty. `gridlog shard rebalance` gives it its share.");
     Ok(say!("{shard}")?)
 }
@@ -174,9 +174,9 @@ async fn drain(operator: &Operator, shard: u16, keep: bool) -> anyhow::Result<()
             next.nodes.retain(|_, member| member.shard != Some(shard));
             Ok(())
         };
-        let membership = operator.change(remove).await?;
+        operator.change(remove).await?;
         eprintln!("removed shard {shard}; its replicas' data folders are no longer needed");
-        report(&membership);
+        report(&operator.survey().await?.0);
     }
     Ok(())
 }

@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
 use anstream::eprintln;
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use gridlog_client::{Client, Namespace};
 use gridlog_cluster::{balance, stock};
@@ -125,7 +125,15 @@ async fn list(
         };
         [escape::word(&volume.name), shards, partitions, size, ops]
     });
-    Ok(table::print(["VOLUME", "SHARD", "PARTITION", "SIZE", "OPS/S A REPLICA"], rows)?)
+    table::print(["VOLUME", "SHARD", "PARTITION", "SIZE", "OPS/S A REPLICA"], rows)?;
+    let unasked = volumes.iter().filter(|volume| !is_up(volume.home));
+    let unasked: Vec<_> = unasked.map(|volume| escape::word(&volume.name)).collect();
+    ensure!(
+        unasked.is_empty(),
+        "these may be on more shards than are shown, since their home shard is not serving: {}",
+        table::some_of(&unasked)
+    );
+    Ok(())
 }
 
 async fn relocate(

@@ -25,7 +25,7 @@ pub struct Args {
     /// Begin after this position [default: now]
     #[arg(long, value_name = "POSITION")]
     from: Option<u64>,
-    /// Stop after this many changes
+    /// Stop after this many changes, and fail if interrupted before
     #[arg(long, value_name = "N")]
     count: Option<u64>,
     /// One JSON object a line
@@ -43,18 +43,23 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
         let opening = files.watch(without_last_slash(&args.path), args.from.map(Position));
         let mut watch = tokio::select! {
             opened = opening => opened.map_err(|error| explain(error, &cluster))?,
-            () = &mut interrupted => return Ok(()),
+            () = &mut interrupted => return on_interrupt(&args),
         };
         eprintln!("watching {} after position {}", args.path, watch.position());
         let mut out = BufWriter::new(io::stdout());
-        tokio::select! {
-            outcome = follow(&mut watch, &args, &cluster, &mut out) => outcome?,
-            () = interrupted => {}
-        }
+        let ending = tokio::select! {
+            outcome = follow(&mut watch, &args, &cluster, &mut out) => Ok(outcome?),
+            () = interrupted => on_interrupt(&args),
+        };
         out.flush()?;
         eprintln!("resume with --from {}", watch.position());
-        Ok(())
+        ending
     })
+}
+
+/// A signal is how a watch without a count is meant to end.
+fn on_interrupt(args: &Args) -> anyhow::Result<()> {
+    args.count.map_or(Ok(()), |count| bail!("interrupted before {count} changes had come"))
 }
 
 async fn follow(

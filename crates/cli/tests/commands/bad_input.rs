@@ -137,3 +137,14 @@ fn a_key_is_overwritten_only_by_force() {
         assert_ne!(shell.read(&key), first);
     }
 }
+
+#[test]
+fn a_renewal_passes_over_no_certificate() {
+    let shell = Shell::new();
+    shell.run("certs --dir certs node sound");
+    shell.run("certs --dir certs node cut");
+    shell.write("certs/cut.pem", &shell.read("certs/cut.pem")[..100]);
+    shell.fail("certs --dir certs renew", "certs/cut.pem cannot be read");
+    shell.run("certs --dir certs node cut --force");
+    assert_eq!(shell.run("certs --dir certs renew"), "certs/cut.pem\ncerts/sound.pem");
+}

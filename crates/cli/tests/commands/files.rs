@@ -3,6 +3,7 @@
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
 use crate::harness::Shell;
@@ -77,4 +78,17 @@ fn a_name_cannot_forge_a_line_or_a_field_of_the_output() {
         String::from_utf8(watch.wait_with_output().unwrap().stdout).unwrap().trim_end(),
         format!(r"{id} create /v/a\x20id=1\nb\x1b id={id} size=0")
     );
+}
+
+#[test]
+fn a_watch_that_is_interrupted_fails_if_it_is_short_of_its_count() {
+    let shell = Shell::with_cluster("--plain");
+    for (line, code) in [("watch /v", 0), ("watch /v --count 1", 1)] {
+        let mut watch = shell.command(line).stderr(Stdio::piped()).spawn().unwrap();
+        let mut said = BufReader::new(watch.stderr.take().unwrap()).lines();
+        assert!(said.next().unwrap().unwrap().starts_with("watching"));
+        kill_process(Pid::from_child(&watch), Signal::TERM).unwrap();
+        assert!(said.next().unwrap().unwrap().starts_with("resume with"));
+        assert_eq!(watch.wait().unwrap().code(), Some(code), "{line}");
+    }
 }

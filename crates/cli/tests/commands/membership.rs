@@ -166,3 +166,43 @@ fn vouching_lets_a_column_go_on_without_its_third_acceptor() {
     shell.run("vouch acceptor-0-0 acceptor-0-1");
     assert_eq!(shell.run("ls --timeout 60"), "kept/");
 }
+
+fn kill(shell: &Shell, name: &str) {
+    kill_process(shell.pid(name), Signal::KILL).unwrap();
+    eventually("its death is known", || shell.read("up.log").contains(&format!("{name} died")));
+}
+
+#[test]
+fn an_acceptor_that_the_quorum_cannot_spare_is_not_moved() {
+    let (shell, mut ports) = (Shell::with_cluster("--unbatchers 0"), Ports::default());
+    let (address, http) = (ports.take().unwrap(), ports.take().unwrap());
+    let order = |name| format!("member move {name} --address {address} --http {http} --timeout 60");
+    kill(&shell, "acceptor-0-0");
+    shell.fail(&order("acceptor-0-1"), "could elect no leader");
+    shell.run("mkdir /v --timeout 60");
+    shell.run(&order("acceptor-0-0"));
+}
+
+#[test]
+fn the_last_running_node_of_a_role_is_removed_or_sent_away_only_by_force() {
+    let shell = Shell::with_cluster("--batchers 3 --unbatchers 3 --leaders 1 --replicas 1");
+    for role in ["batcher", "unbatcher"] {
+        (0..2).for_each(|number| kill(&shell, &format!("{role}-{number}")));
+        shell.fail(&format!("member remove {role}-2"), &format!("no running {role} would be left"));
+    }
+    for (name, what) in [("leader-0", "leader"), ("replica-0-0", "replica of shard 0")] {
+        let order = format!("member move {name} --address 127.0.0.1.invalid:7400");
+        shell.fail(&order, &format!("no running {what} would be left"));
+    }
+    assert_eq!(shell.status()["epoch"], 0);
+    shell.run("mkdir /v --timeout 60");
+}
+
+#[test]
+fn what_a_cluster_survives_is_reported_without_the_nodes_that_are_down() {
+    let shell = Shell::with_cluster("--batchers 3 --unbatchers 0");
+    kill(&shell, "batcher-0");
+    let said = shell.command("member remove batcher-1").output().unwrap().stderr;
+    let said = String::from_utf8_lossy(&said);
+    assert!(said.contains("It STOPS serving without node batcher-2"), "{said}");
+}

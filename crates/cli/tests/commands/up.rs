@@ -1,5 +1,9 @@
 //! Running a cluster, and looking at it.
 
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
 use rustix::process::{Signal, kill_process};
 use serde_json::{Value, json};
 
@@ -123,4 +127,62 @@ fn a_cluster_outlives_the_reader_of_its_output() {
     shell.up_unheard("--plain");
     eventually("it serves", || shell.command("mkdir /a").output().unwrap().status.success());
     assert!(shell.end_up(Signal::TERM));
+}
+
+/// The files at or below `path` that others than their owner can reach and read.
+fn open_to_others(path: &Path) -> Vec<PathBuf> {
+    let metadata = path.metadata().unwrap();
+    match (metadata.permissions().mode() & 0o077, metadata.is_dir()) {
+        (0, _) => Vec::new(),
+        (_, false) => vec![path.into()],
+        (_, true) => {
+            path.read_dir().unwrap().flat_map(|it| open_to_others(&it.unwrap().path())).collect()
+        }
+    }
+}
+
+#[test]
+fn data_logs_and_backups_are_for_their_owner_alone() {
+    let shell = Shell::new();
+    // The umask is set in a shell, since it would affect every other test in this process.
+    let script = "umask 022; mkdir -p open/ours open/restored; cd open
+        $0 up --plain > ../ready & up=$!; trap 'kill $up; wait' EXIT
+        until test -s ../ready; do kill -0 $up; sleep 0.05; done
+        $0 mkdir /secret; $0 backup --to new; $0 backup --to ours
+        $0 restore --from new --dir restored";
+    let mut sh = Command::new("sh");
+    sh.args(["-ec", script, env!("CARGO_BIN_EXE_gridlog")]).env_remove("GRIDLOG_CONFIG");
+    assert!(sh.current_dir(shell.path("")).status().unwrap().success());
+
+    let mut open = open_to_others(&shell.path("open"));
+    open.retain(|file| {
+        !["cluster.toml", "members.json", "manifest.json"].iter().any(|it| file.ends_with(it))
+    });
+    assert_eq!(open, [] as [PathBuf; 0]);
+}
+
+#[test]
+fn init_gives_a_cluster_no_other_clusters_keys() {
+    let shell = Shell::new();
+    shell.write("hosts", "127.0.0.1");
+    let init = "init --hosts hosts --plain --tls --output";
+    shell.run(&format!("{init} staging.toml"));
+    let authority = shell.read("certs/ca.pem");
+    for flags in ["", "--certs certs"] {
+        shell.fail(&format!("{init} production.toml {flags}"), "another cluster's keys");
+    }
+    assert!(!shell.path("production.toml").exists() && shell.read("certs/ca.pem") == authority);
+
+    shell.run(&format!("{init} production.toml --certs production"));
+    assert_ne!(shell.read("production/ca.pem"), authority);
+    assert!(shell.read("production.toml").contains("dir = \"production\""));
+
+    // An authority alone is taken if it is asked for.
+    for name in ["admin", "node-0", "node-1", "node-2"] {
+        std::fs::remove_file(shell.path(&format!("certs/{name}.pem"))).unwrap();
+    }
+    shell.fail(&format!("{init} third.toml"), "another cluster's keys");
+    shell.run(&format!("{init} third.toml --certs certs"));
+    assert_eq!(shell.read("certs/ca.pem"), authority);
+    shell.fail("init --hosts hosts --certs unused", "add --tls");
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use gridlog_client::{Cluster, Error, Failure, Namespace, WatchError, admin};
 use gridlog_cluster::{Config, Layout, Ports, Process, stock};
 use gridlog_metadata::{ImportBatch, NewEntry, api};
-use gridlog_protocol::{Position, Role};
+use gridlog_protocol::{Position, Role, ShardId};
 
 use crate::bucket::Bucket;
 use crate::ledger::{Writers, check_is_a_moment};
@@ -206,4 +206,48 @@ async fn a_backup_has_the_volumes_that_were_moved_before_it() {
     writers.stop().await;
     let new = Site::restored(old.command("restore --from copy"), "--plain").await;
     check_is_a_moment(&new.files, steps).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_with_as_many_shards_keeps_the_balance() {
+    let old = Site::with_long_journals(&Layout { replicas: Some(1), ..sharded(3) }).await;
+    old.files.mkdir("/v").await.unwrap();
+    old.run("shard drain 0");
+    let map = async || admin::status(&old.cluster).await.unwrap().membership.placement.map.clone();
+    old.move_volume("v", 3 - map().await.shard_of(api::partition_of("/v")).0);
+    old.run("backup --to copy");
+
+    let new = Site::restored(old.command("restore --from copy"), "--lanes 1").await;
+    let (before, after) = (map().await, &new.nodes.config().first.placement.map);
+    for shard in [0, 1] {
+        assert!(after.held_by(ShardId(shard)) == before.held_by(ShardId(shard + 1)));
+    }
+    new.files.stat("/v").await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_with_more_shards_parts_large_volumes_that_would_be_dealt_to_one() {
+    let old = Site::new(&Layout { replicas: Some(1), ..sharded(1) }).await;
+    old.run("split --pause");
+    let is_even = |name: &String| api::partition_of(name).0.is_multiple_of(2);
+    let volumes: Vec<_> =
+        (0..).map(|number| format!("/v{number}")).filter(is_even).take(2).collect();
+    let listing: String = (0..BULK_FILES).map(|number| format!("/{number:064}\0")).collect();
+    fs::write(old.dir.path().join("list"), listing).unwrap();
+    for volume in &volumes {
+        old.run(&format!("import list --into {volume}"));
+    }
+    let folder = old.nodes.data_dir("replica-0-0").join("replica");
+    let file_of =
+        |volume: &String| folder.join(format!("image-{:05}", api::partition_of(volume).0));
+    // Each run lengthens the journal, until a checkpoint has given both volumes their own files.
+    while !volumes.iter().all(|volume| file_of(volume).exists()) {
+        old.run(&format!("import list --into {}", volumes[1]));
+    }
+    wait_for_checkpoints(&old).await;
+    old.run("backup --to copy");
+    old.run("restore --from copy --dir new --shards 2");
+    let first = Config::load(old.dir.path().join("new/cluster.toml")).unwrap().first;
+    let shard_of = |volume: &str| first.placement.shard_of(api::partition_of(volume));
+    assert_ne!(shard_of(&volumes[0]), shard_of(&volumes[1]));
 }

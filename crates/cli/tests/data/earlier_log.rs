@@ -247,3 +247,16 @@ async fn a_volume_whose_shards_end_on_either_side_of_a_transfer_stops_no_replica
     new.files.rename("/w/x", "/w/a").await.unwrap();
     new.files.create("/w/y", 0).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_fails_if_its_only_replica_of_a_shard_has_missed_a_move() {
+    let mut site = Site::new(&sharded(2)).await;
+    site.files.mkdir("/v").await.unwrap();
+    let to = 1 - site.nodes.membership().placement.shard_of(partition_of("/v")).0;
+    wait_until_saved(&site).await;
+    site.nodes.kill(&site.replicas(to)[1]);
+    site.move_volume("v", to);
+    wait_until_saved(&site).await;
+    leave_only_replicas_of(&[0, 1], &mut site).await;
+    site.refuses(&format!("{FROM_SECOND_REPLICAS} --uneven --to saved"), "cannot be restored");
+}

@@ -176,3 +176,13 @@ async fn a_restore_leaves_alone_a_folder_that_another_is_at_work_in() {
     other_restore.unlock().unwrap();
     site.run("restore --from copy --dir new");
 }
+
+#[tokio::test]
+async fn a_list_of_volumes_fails_if_it_cannot_locate_one() {
+    let mut site = Site::new(&Layout { replicas: Some(1), ..sharded(2) }).await;
+    site.run("mkdir /v");
+    // The list of the volumes' names is on shard 0.
+    site.move_volume("v", 1);
+    site.nodes.kill(&site.replicas(1)[0]);
+    site.refuses("volume list", "their home shard is not serving: v");
+}

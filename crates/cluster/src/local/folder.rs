@@ -3,6 +3,7 @@
 use std::ffi::OsString;
 use std::fs::{self, File, TryLockError};
 use std::io;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
@@ -82,7 +83,7 @@ impl Folder {
         config.save(&draft)?;
         for member in config.first.nodes.values() {
             let data = work.join(&member.name);
-            fs::create_dir(&data).map_err(at(&data))?;
+            fs::DirBuilder::new().mode(0o700).create(&data).map_err(at(&data))?;
             if member.roles.contains(&Role::Acceptor) {
                 format_acceptor(program, &draft, &member.name, &data)?;
             }

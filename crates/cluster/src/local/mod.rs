@@ -5,7 +5,6 @@ mod folder;
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
-use std::fs::File;
 use std::net::{SocketAddr, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
@@ -22,7 +21,7 @@ pub use self::folder::CONFIG_FILE;
 use self::folder::Folder;
 use crate::hosts::split_address;
 use crate::ports::{loopback, probe};
-use crate::process::{POLL, Process, terminate};
+use crate::process::{POLL, Process, open_log, terminate};
 use crate::{Config, ConfigError, Layout, LayoutError, Ports, certificates};
 
 /// Dropping it kills its nodes. Methods that take a name panic on one that is not a member's.
@@ -128,6 +127,8 @@ impl LocalCluster {
     }
 
     fn claim_ports(&mut self) {
+        // Each port takes a socket.
+        crate::raise_file_limit();
         let members = self.membership.nodes.values().filter(|member| is_local(member));
         let addresses = members.flat_map(|member| [&member.address, &member.http]);
         for (_, port) in addresses.filter_map(|address| split_address(address)) {
@@ -198,8 +199,7 @@ impl LocalCluster {
         }
         self.certify(vec![name.into()])?;
         let log_path = self.log_path(name);
-        let log =
-            File::options().create(true).append(true).open(&log_path).map_err(at(&log_path))?;
+        let log = open_log(&log_path).map_err(at(&log_path))?;
         let mut command = self.folder.command(&self.program, "node", &self.config_path(), name);
         command.args(self.extra_args.get(name).into_iter().flatten());
         self.running.insert(name.into(), Process::spawn(command, log).map_err(at(&self.program))?);

@@ -106,7 +106,7 @@ impl Change {
         if let Some(reason) = self.obstacle(cx) {
             return Step::Fail(reason);
         }
-        if !(self.probe.poll(cx) && self.could_elect()) {
+        if !(self.probe.poll(cx) && self.could_elect(cx)) {
             return self.wait_for_quorum(cx);
         }
         let committed = term.committed();
@@ -137,10 +137,13 @@ impl Change {
         Step::Wait
     }
 
-    /// Whether the next grid has an election quorum, once the heirs are seated.
-    fn could_elect(&self) -> bool {
+    /// Whether the next grid has an election quorum, once the heirs are seated. An acceptor whose
+    /// address changes does not count, since it must restart there.
+    fn could_elect(&self, cx: &Context) -> bool {
+        let stays = |node| cx.membership.nodes[&node].address == self.next.nodes[&node].address;
         let seated = |node| self.heirs.contains_key(&node).then_some(Standing::Voter);
-        self.next.grid.is_election_quorum(|node| seated(node).or(self.probe.standing(node)))
+        let standing = |node| seated(node).or(self.probe.standing(node)).filter(|_| stays(node));
+        self.next.grid.is_election_quorum(standing)
     }
 
     fn wait_for_quorum(&mut self, cx: &mut Context) -> Step {

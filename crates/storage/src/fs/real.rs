@@ -1,6 +1,6 @@
 //! The operating system's files.
 
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::Path;
 use std::sync::Arc;
 use std::{fs, io};
@@ -19,11 +19,11 @@ pub struct RealFs {
 pub struct RealFile(fs::File);
 
 impl RealFs {
-    /// The folder at `path`, durably made if it is missing.
+    /// The folder at `path`, durably made for its owner alone if it is missing.
     pub fn new(path: impl AsRef<Path>) -> io::Result<RealFs> {
         let path = std::path::absolute(path)?;
         let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
-        fs::create_dir_all(&path)?;
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
         for parent in path.ancestors().skip(1).take(missing) {
             fs::File::open(parent)?.sync_all()?;
         }

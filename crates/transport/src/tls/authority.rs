@@ -59,6 +59,23 @@ impl Authority {
         Ok(holders)
     }
 
+    /// The files in the folder that are named like a holder's, but have no certificate of that name.
+    pub fn strays(&self) -> Result<Vec<PathBuf>, TlsError> {
+        let unreadable = |error| TlsError::Read(self.folder.clone(), error);
+        let mut strays = Vec::new();
+        for entry in fs::read_dir(&self.folder).map_err(unreadable)? {
+            let path = entry.map_err(unreadable)?.path();
+            let name = path.file_name().and_then(|name| name.to_str()?.strip_suffix(".pem"));
+            let Some(name) = name.filter(|&name| name != "ca") else { continue };
+            let holder = CertificateDer::from_pem_file(&path).ok().and_then(|it| Holder::of(&it));
+            if holder.is_none_or(|holder| holder.name != name) {
+                strays.push(path);
+            }
+        }
+        strays.sort();
+        Ok(strays)
+    }
+
     /// Writes a new key and certificate for `holder`, in place of any that has its name.
     pub fn issue(&self, holder: &Holder, lifetime: Duration) -> Result<TlsFiles, TlsError> {
         let allowed = |c: char| c.is_ascii_alphanumeric() || "-_.".contains(c);
