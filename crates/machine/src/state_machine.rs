@@ -315,6 +315,16 @@ pub trait StateMachine: Clone + Send + Sync + 'static {
     /// things whose totals were not zero. Messages that had been delivered to only some are lost.
     fn reconcile(&mut self, _disputed: &BTreeSet<String>) {}
 
+    /// Describes this partition's share of what it holds together with others, if it has any. The
+    /// totals show only that partitions disagree, and this is for deciding which is right.
+    fn claims(&self) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// Is given the [`claims`](Self::claims) of all partitions of an uneven backup, after
+    /// [`reconcile`](Self::reconcile).
+    fn settle_claims(&mut self, _claims: &[Vec<u8>]) {}
+
     /// Lists the IDs that must be unique across partitions, each with a hash of what it stands for.
     /// In an uneven backup, something that was being moved may be in two places under one ID.
     fn add_unique_ids(&self, _ids: &mut Vec<(u64, u64)>) {}

@@ -279,6 +279,14 @@ impl StateMachine for Spy {
         self.1.reconcile(disputed);
     }
 
+    fn claims(&self) -> Option<Vec<u8>> {
+        self.1.claims()
+    }
+
+    fn settle_claims(&mut self, claims: &[Vec<u8>]) {
+        self.1.settle_claims(claims);
+    }
+
     fn add_unique_ids(&self, ids: &mut Vec<(u64, u64)>) {
         self.1.add_unique_ids(ids);
     }

@@ -180,7 +180,8 @@ fn an_acceptor_that_the_quorum_cannot_spare_is_not_moved() {
     kill(&shell, "acceptor-0-0");
     shell.fail(&order("acceptor-0-1"), "could elect no leader");
     shell.run("mkdir /v --timeout 60");
-    shell.run(&order("acceptor-0-0"));
+    // The launcher leaves it down at this address.
+    shell.run(&order("acceptor-0-0").replace("127.0.0.1", "0.0.0.0"));
 }
 
 #[test]
@@ -191,7 +192,7 @@ fn the_last_running_node_of_a_role_is_removed_or_sent_away_only_by_force() {
         shell.fail(&format!("member remove {role}-2"), &format!("no running {role} would be left"));
     }
     for (name, what) in [("leader-0", "leader"), ("replica-0-0", "replica of shard 0")] {
-        let order = format!("member move {name} --address 127.0.0.1.invalid:7400");
+        let order = format!("member move {name} --address 0.0.0.0:7400");
         shell.fail(&order, &format!("no running {what} would be left"));
     }
     assert_eq!(shell.status()["epoch"], 0);

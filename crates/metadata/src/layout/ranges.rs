@@ -71,7 +71,8 @@ impl Ranges {
         Ranges::coalesced(self.iter().map(|range| (range.start, own(range.owner))))
     }
 
-    fn coalesced<'a>(ranges: impl Iterator<Item = (&'a str, Option<PartitionId>)>) -> Ranges {
+    /// The starts must rise from `""`.
+    pub fn coalesced<'a>(ranges: impl Iterator<Item = (&'a str, Option<PartitionId>)>) -> Ranges {
         let mut ranges: Vec<_> = ranges.collect();
         ranges.dedup_by_key(|(_, owner)| *owner);
         Ranges(ranges.into_iter().map(|(start, owner)| (start.into(), owner)).collect())

@@ -18,6 +18,7 @@
 //! fail. An import takes these steps for each entry, so it can stop partway.
 
 mod checkpoint;
+mod claims;
 mod command;
 mod entry;
 mod header;
@@ -231,6 +232,14 @@ impl StateMachine for Namespace {
 
     fn reconcile(&mut self, disputed: &BTreeSet<String>) {
         self.recover_from_uneven_backup(disputed);
+    }
+
+    fn claims(&self) -> Option<Vec<u8>> {
+        self.encode_claims()
+    }
+
+    fn settle_claims(&mut self, claims: &[Vec<u8>]) {
+        self.take_settled_ranges(claims);
     }
 
     fn add_unique_ids(&self, ids: &mut Vec<(u64, u64)>) {

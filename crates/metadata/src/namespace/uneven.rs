@@ -4,7 +4,8 @@
 //!
 //! - They may disagree about a volume's layout. A range then has two owners or none, and a
 //!   transaction would break an invariant and stop every replica. Such a volume is *disputed*, and
-//!   refuses all transactions. What it has can still be read and deleted.
+//!   refuses all transactions. What it has can still be read and deleted, once its
+//!   [claims](super::claims) are settled.
 //! - In any split volume, a holder may have escrow that the home partition does not know of, and a
 //!   count may wait for a report that was lost. So all escrow is dropped, and counted afresh.
 //! - A directory whose rename was half done may be at two paths, with all that is below it. The layout

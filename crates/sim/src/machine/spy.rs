@@ -284,6 +284,14 @@ impl StateMachine for Spy {
         self.namespace.reconcile(disputed);
     }
 
+    fn claims(&self) -> Option<Vec<u8>> {
+        self.namespace.claims()
+    }
+
+    fn settle_claims(&mut self, claims: &[Vec<u8>]) {
+        self.namespace.settle_claims(claims);
+    }
+
     fn add_unique_ids(&self, ids: &mut Vec<(u64, u64)>) {
         self.namespace.add_unique_ids(ids);
     }

@@ -1,6 +1,7 @@
 //! Restores of uneven backups, in which some partitions are as of an earlier position than others.
 
 use gridlog_machine::uneven::Comparison;
+use gridlog_machine::{StateMachine, codec};
 use gridlog_metadata::check_invariants;
 use rand::prelude::*;
 
@@ -45,6 +46,98 @@ fn a_volume_with_two_owners_for_a_range_refuses_transactions_and_can_be_read_and
     service.run(Op::Stat { path: "/v/x" }).unwrap();
     service.run(delete("/v/x")).unwrap();
     service.run(create("/w/x", 0)).unwrap();
+}
+
+fn names(service: &mut Service, path: &str) -> Vec<String> {
+    service.page(path, "", None).0.into_iter().map(|entry| entry.name).collect()
+}
+
+#[test]
+fn a_directory_is_listed_without_a_range_that_nobody_holds() {
+    let mut service = spread(&["/v/a", "/v/g", "/v/h/", "/v/h/kept", "/v/x"]);
+    service.split("/v/h");
+    service.transfer("/v/h", "", None, home());
+    assert_eq!(restore(&mut service, B, |it| it.transfer("/v", "g", Some("m"), B)), ["v"]);
+    assert_eq!(names(&mut service, "/v"), ["a", "h", "x"]);
+    assert_eq!(names(&mut service, "/v/h"), ["kept"]);
+    assert_eq!(service.stat("/v/g"), Err(Error::NotFound));
+}
+
+#[test]
+fn a_range_that_has_moved_without_the_home_partitions_knowledge_is_found() {
+    let mut service = spread(&["/v/a", "/v/g", "/v/x"]);
+    assert_eq!(restore(&mut service, home(), |it| it.transfer("/v", "g", Some("m"), B)), ["v"]);
+    assert_eq!(names(&mut service, "/v"), ["a", "g", "x"]);
+    service.stat("/v/g").unwrap();
+}
+
+/// Pages through every directory that can be reached, as a client does: it asks the owner of the
+/// next name, and then all holders. Their ranges must join exactly, unless one has the whole answer.
+fn list_all_below(service: &mut Service, path: &str) {
+    let op = Op::List { path, after: None, limit: None };
+    let (query, route) = (codec::encode(&op), service.route(op));
+    let mut replies = vec![service.send(route, true, &query)];
+    if replies[0] == Reply::Redirect(Redirect::SpansRanges) {
+        replies.clear();
+        for id in service.holders(path) {
+            let (log_ms, mut part) = (service.at.log_ms, Vec::new());
+            service.partition(id).read_part(log_ms, &query, &mut part);
+            replies.push(crate::service::decode_exactly(&part));
+        }
+    }
+    let (mut ranges, mut whole) = (Vec::new(), None);
+    for reply in replies {
+        match reply {
+            Reply::Ok(Answer::Page { entries, .. }) => whole = Some(entries),
+            Reply::Err(_) => whole = Some(Vec::new()),
+            Reply::PagePart(part) => ranges.extend(part),
+            _ => {}
+        }
+    }
+    ranges.sort_by(|a, b| a.start.cmp(&b.start));
+    let entries = whole.unwrap_or_else(|| {
+        let starts = ranges.iter().map(|it| Some(&*it.start)).chain([None]);
+        let ends = [Some("")].into_iter().chain(ranges.iter().map(|it| it.end.as_deref()));
+        assert!(starts.eq(ends), "{path} has the ranges {ranges:?}");
+        ranges.into_iter().flat_map(|range| range.entries).collect()
+    });
+    for Entry { name, attributes } in entries {
+        assert_ne!(attributes.version, 0, "{path}/{name} is a placeholder");
+        if attributes.kind == Kind::Directory {
+            list_all_below(service, &format!("{path}/{name}"));
+        }
+    }
+}
+
+/// Each partition is as of a random point in a history of splits, transfers and new directories.
+#[test]
+fn every_directory_of_an_uneven_backup_can_be_listed() {
+    const NAMES: [&str; 4] = ["b", "h", "p", "w"];
+    for seed in 0..seeds(300) {
+        let (mut rng, mut service) = (StdRng::seed_from_u64(seed), Service::with(&["/v/"]));
+        let (mut directories, mut past) = (vec!["/v".to_owned()], Vec::new());
+        let owners = [home(), A, B, PartitionId(B.0 + 1)];
+        for _ in 0..rng.random_range(1..40) {
+            let (path, index) = (directories.choose(&mut rng).unwrap(), rng.random_range(0..4));
+            let (start, end) = (NAMES[index], NAMES.get(index + 1).copied());
+            let child = format!("{path}/{start}");
+            let is_split = service.run(crate::client::split(path)).is_ok();
+            if is_split && rng.random_bool(0.6) {
+                let to = *owners.choose(&mut rng).unwrap();
+                _ = service.run(Op::Transfer { path, start, end, to });
+            } else if service.run(mkdir(&child)).is_ok() {
+                directories.push(child);
+            }
+            past.push(service.clone());
+        }
+        for id in owners {
+            let old = past.choose_mut(&mut rng).unwrap().partition(id).clone();
+            service.partitions.insert(id, old);
+        }
+        service.log = Default::default();
+        reconcile(&mut service);
+        list_all_below(&mut service, "/v");
+    }
 }
 
 #[test]
