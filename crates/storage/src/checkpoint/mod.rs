@@ -40,12 +40,14 @@ pub use stream::{FileReader, Pace, SNAPSHOT_FORMAT, Stride};
 
 use crate::frame::BadFrame;
 
-/// Whether an error from reading means that the bytes are bad. A file of an unknown version is not
-/// damaged: it must be refused, and not replaced.
+/// Whether an error from reading means that the bytes are bad or cannot be read. A file of an
+/// unknown version is not damaged: it must be refused, and not replaced.
 pub fn is_damage(error: &io::Error) -> bool {
     let frame = error.get_ref().and_then(|inner| inner.downcast_ref());
-    matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
-        && !matches!(frame, Some(BadFrame::UnknownVersion { .. }))
+    let is_garbled =
+        matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
+            && !matches!(frame, Some(BadFrame::UnknownVersion { .. }));
+    is_garbled || crate::fs::is_unreadable(error)
 }
 
 /// Whether the replica whose checkpoint is in `folder` has applied any slot. Writes nothing.

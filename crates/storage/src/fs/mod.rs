@@ -3,12 +3,14 @@
 mod memory;
 mod reader;
 mod real;
+mod retry;
 
 use std::io;
 
-pub use memory::{MemFile, MemFs, Snapshot};
+pub use memory::{MemFile, MemFs, PageFault, Snapshot};
 pub use reader::Reader;
 pub use real::{RealFile, RealFs};
+pub use retry::{RetryingReader, read_around_errors, read_with_retries};
 
 /// One folder. Clones refer to the same one.
 ///
@@ -39,6 +41,9 @@ pub trait Fs: Clone + Send + Sync + 'static {
 
     fn sync_dir(&self) -> io::Result<()>;
 
+    /// The unit in which files are written to the disk. See [`File`].
+    fn page_bytes(&self) -> u64;
+
     /// How much more the disk can take.
     fn free_bytes(&self) -> io::Result<u64>;
 
@@ -65,9 +70,14 @@ pub trait Fs: Clone + Send + Sync + 'static {
 /// An open file.
 ///
 /// Writes are durable only after [`sync`](File::sync). Until then a crash may keep any parts of
-/// them, in any order. It never harms bytes that were not written.
+/// them, in any order. It may also garble each page that was written to, or make it unreadable,
+/// with all that the page held before. It never harms other pages. So a page that holds something
+/// synced must not be written again.
 pub trait File: Send + Sync + 'static {
     fn size(&self) -> io::Result<u64>;
+
+    /// As [`Fs::page_bytes`].
+    fn page_bytes(&self) -> u64;
 
     /// Fills `buffer`, or as much of it as the file has bytes for, and says how much that was.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize>;
@@ -80,7 +90,11 @@ pub trait File: Send + Sync + 'static {
     fn truncate(&self, size: u64) -> io::Result<()>;
 
     /// After an error nothing is known about unsynced writes, and trying again proves nothing.
+    /// They may stay readable for a time, even to the next process, and yet never become durable.
     fn sync(&self) -> io::Result<()>;
+
+    /// Waits for a passing fault to end, before a read that failed is tried again.
+    fn pause_before_retry(&self);
 
     /// Hints that what has been synced will not be read soon, and need not stay in memory.
     fn evict(&self) {}
@@ -104,4 +118,13 @@ pub trait File: Send + Sync + 'static {
 /// Whether an error means only that there is no room.
 pub fn is_out_of_space(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
+/// Whether an error is `EIO`, which a read gives for a page that the medium has lost.
+pub fn is_unreadable(error: &io::Error) -> bool {
+    error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error())
+}
+
+fn unreadable() -> io::Error {
+    rustix::io::Errno::IO.into()
 }

@@ -3,12 +3,18 @@
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 use std::{fs, io};
 
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 
 use super::{File, Fs};
+
+/// The block of common file systems, and the sector of common drives. Files are laid out by it, so
+/// it does not depend on the machine.
+const PAGE_BYTES: u64 = 4096;
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug)]
 pub struct RealFs {
@@ -86,6 +92,10 @@ impl Fs for RealFs {
         fs::File::open(&self.path)?.sync_all()
     }
 
+    fn page_bytes(&self) -> u64 {
+        PAGE_BYTES
+    }
+
     fn free_bytes(&self) -> io::Result<u64> {
         let disk = rustix::fs::statvfs(&*self.path)?;
         Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
@@ -95,6 +105,10 @@ impl Fs for RealFs {
 impl File for RealFile {
     fn size(&self) -> io::Result<u64> {
         Ok(self.0.metadata()?.len())
+    }
+
+    fn page_bytes(&self) -> u64 {
+        PAGE_BYTES
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
@@ -120,6 +134,10 @@ impl File for RealFile {
 
     fn sync(&self) -> io::Result<()> {
         self.0.sync_data()
+    }
+
+    fn pause_before_retry(&self) {
+        std::thread::sleep(RETRY_PAUSE);
     }
 
     #[cfg(target_os = "linux")]

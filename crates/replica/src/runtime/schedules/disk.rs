@@ -53,6 +53,10 @@ impl<F: Fs> Fs for Interleaved<F> {
         self.after_switch().sync_dir()
     }
 
+    fn page_bytes(&self) -> u64 {
+        self.0.page_bytes()
+    }
+
     fn free_bytes(&self) -> io::Result<u64> {
         self.after_switch().free_bytes()
     }
@@ -61,6 +65,10 @@ impl<F: Fs> Fs for Interleaved<F> {
 impl<F: File> File for Interleaved<F> {
     fn size(&self) -> io::Result<u64> {
         self.0.size()
+    }
+
+    fn page_bytes(&self) -> u64 {
+        self.0.page_bytes()
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
@@ -78,4 +86,6 @@ impl<F: File> File for Interleaved<F> {
     fn sync(&self) -> io::Result<()> {
         self.after_switch().sync()
     }
+
+    fn pause_before_retry(&self) {}
 }

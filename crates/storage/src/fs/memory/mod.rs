@@ -1,12 +1,17 @@
 //! A disk in memory that does everything a real one is allowed to, and some things it is not.
 
+mod inode;
+
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
-use super::{File, Fs};
+pub use self::inode::PageFault;
+use self::inode::{Edit, Inode, PAGE_BYTES};
+use super::{File, Fs, unreadable};
 
 /// A folder of a simulated disk. The methods that inject faults act on the whole disk.
 #[derive(Clone, Debug, Default)]
@@ -37,6 +42,12 @@ struct Disk {
     capacity_bytes: Option<u64>,
     /// How many more changes succeed.
     fuse: Option<u64>,
+    /// How many more syncs of files succeed before one fails.
+    sync_fuse: Option<u64>,
+    /// How many of the next reads fail.
+    failing_reads: u64,
+    /// Decides what failed syncs leave, on a disk that is [harsh](MemFs::make_harsh).
+    harsh: Option<SmallRng>,
     syncs: u64,
 }
 
@@ -44,35 +55,38 @@ struct Disk {
 #[derive(Clone, Debug)]
 struct Relink(Vec<(String, Option<Shared<Inode>>)>);
 
-#[derive(Debug, Default)]
-struct Inode {
-    bytes: Vec<u8>,
-    durable: Vec<u8>,
-    unsynced: Vec<Edit>,
-}
-
-#[derive(Debug)]
-enum Edit {
-    Write(usize, Vec<u8>),
-    Resize(usize),
-}
-
 impl MemFs {
     pub fn new() -> MemFs {
         MemFs::default()
+    }
+
+    /// From now on the disk is as unkind as a sound one may be. A failed sync leaves its pages
+    /// clean and readable, but perhaps not durable. A power cut may garble any dirty page, or make
+    /// it unreadable, whatever else that page holds.
+    pub fn make_harsh(&self, seed: u64) {
+        lock(&self.disk).harsh = Some(SmallRng::seed_from_u64(seed));
     }
 
     /// Cuts the power. Of what was not synced, all, nothing or arbitrary scraps remain.
     pub fn crash(&self, rng: &mut impl Rng) {
         let survival = [0.0, 0.5, 0.9, 1.0][rng.random_range(0..4)];
         let mut disk = lock(&self.disk);
+        let harm = match disk.harsh {
+            Some(_) => [0.0, 0.1, 0.5, 1.0][rng.random_range(0..4)],
+            None => 0.0,
+        };
         let mut names = std::mem::take(&mut disk.durable_names);
         for relink in disk.unsynced_names.drain(..).filter(|_| rng.random_bool(survival)) {
             relink.apply(&mut names);
         }
         let remains =
-            |(path, inode): (_, Shared<Inode>)| (path, lock(&inode).remains(survival, rng));
-        disk.load(Snapshot(names.into_iter().map(remains).collect()));
+            |(path, inode): (_, Shared<Inode>)| (path, lock(&inode).remains(survival, harm, rng));
+        disk.load(names.into_iter().map(remains));
+    }
+
+    /// Evicts the pages that failed syncs left clean. They go back to what the medium holds.
+    pub fn drop_cache(&self) {
+        lock(&self.disk).names.values().for_each(|inode| lock(inode).drop_cache());
     }
 
     pub fn snapshot(&self) -> Snapshot {
@@ -82,7 +96,8 @@ impl MemFs {
 
     /// Rolls the disk back. Files that were open are cut off from it.
     pub fn restore(&self, snapshot: Snapshot) {
-        lock(&self.disk).load(snapshot);
+        let files = snapshot.0.into_iter();
+        lock(&self.disk).load(files.map(|(path, bytes)| (path, Inode::holding(bytes))));
     }
 
     pub fn wipe(&self) {
@@ -91,12 +106,29 @@ impl MemFs {
 
     /// Inverts one byte of a file in this folder, under whoever has it open.
     pub fn damage(&self, name: &str, offset: u64) -> io::Result<()> {
-        let inode = self.open(name)?.inode;
-        let Inode { bytes, durable, .. } = &mut *lock(&inode);
-        for byte in [bytes, durable].into_iter().filter_map(|copy| copy.get_mut(offset as usize)) {
-            *byte = !*byte;
-        }
+        lock(&self.open(name)?.inode).invert(offset as usize);
         Ok(())
+    }
+
+    /// Harms the whole page that holds one byte of a file, under whoever has it open.
+    pub fn damage_page(&self, name: &str, offset: u64, fault: PageFault) -> io::Result<()> {
+        let rng = &mut SmallRng::seed_from_u64(offset);
+        lock(&self.open(name)?.inode).harm(offset as usize / PAGE_BYTES, fault, rng);
+        Ok(())
+    }
+
+    /// Durably replaces or removes one file, as a copy from an image or from another node does.
+    /// Whoever has the old file open is cut off from it.
+    pub fn put_file(&self, name: &str, contents: Option<Vec<u8>>) {
+        let (path, mut disk) = (self.path(name), lock(&self.disk));
+        let inode = contents.map(|bytes| Arc::new(Inode::holding(bytes).into()));
+        for relink in &mut disk.unsynced_names {
+            relink.0.retain(|(relinked, _)| *relinked != path);
+        }
+        disk.unsynced_names.retain(|relink| !relink.0.is_empty());
+        let relink = Relink(vec![(path, inode)]);
+        relink.clone().apply(&mut disk.durable_names);
+        relink.apply(&mut disk.names);
     }
 
     /// Limits the total size of the files. It may be less than they take already.
@@ -112,6 +144,16 @@ impl MemFs {
     /// the next crash.
     pub fn fail_after(&self, changes: Option<u64>) {
         lock(&self.disk).fuse = changes;
+    }
+
+    /// Lets this many more syncs of files succeed, and fails the next. The disk then works again.
+    pub fn fail_sync_after(&self, syncs: Option<u64>) {
+        lock(&self.disk).sync_fuse = syncs;
+    }
+
+    /// Fails this many of the next reads with `EIO`, as a passing fault does.
+    pub fn fail_reads(&self, reads: u64) {
+        lock(&self.disk).failing_reads = reads;
     }
 
     /// How many files have been synced.
@@ -184,6 +226,10 @@ impl Fs for MemFs {
         Ok(())
     }
 
+    fn page_bytes(&self) -> u64 {
+        PAGE_BYTES as u64
+    }
+
     fn free_bytes(&self) -> io::Result<u64> {
         Ok(lock(&self.disk).free_bytes())
     }
@@ -194,8 +240,18 @@ impl File for MemFile {
         Ok(lock(&self.inode).bytes.len() as u64)
     }
 
+    fn page_bytes(&self) -> u64 {
+        PAGE_BYTES as u64
+    }
+
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
-        io::Read::read(&mut lock(&self.inode).bytes.get(offset as usize..).unwrap_or(&[]), buffer)
+        let mut disk = lock(&self.disk);
+        if let Some(left) = disk.failing_reads.checked_sub(1) {
+            disk.failing_reads = left;
+            return Err(unreadable());
+        }
+        drop(disk);
+        lock(&self.inode).read(offset as usize, buffer)
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -204,25 +260,29 @@ impl File for MemFile {
         let room = self.size()?.saturating_add(disk.free_bytes()).saturating_sub(offset);
         let fits = &bytes[..(bytes.len() as u64).min(room) as usize];
         if !fits.is_empty() {
-            lock(&self.inode).edit(Edit::Write(offset as usize, fits.to_vec()));
+            lock(&self.inode).edit(Edit::Write(offset as usize, fits.to_vec()))?;
         }
         if fits.len() < bytes.len() { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
         lock(&self.disk).burn()?;
-        lock(&self.inode).edit(Edit::Resize(size as usize));
-        Ok(())
+        lock(&self.inode).edit(Edit::Resize(size as usize))
     }
 
     fn sync(&self) -> io::Result<()> {
         let mut disk = lock(&self.disk);
-        disk.burn()?;
-        disk.syncs += 1;
-        let Inode { durable, unsynced, .. } = &mut *lock(&self.inode);
-        unsynced.drain(..).for_each(|edit| edit.apply(durable));
-        Ok(())
+        let (outcome, mut inode) = (disk.burn().and_then(|()| disk.burn_sync()), lock(&self.inode));
+        match (&outcome, &mut disk.harsh) {
+            (Ok(()), _) => inode.sync(),
+            (Err(_), Some(rng)) => inode.fail_sync(rng),
+            (Err(_), None) => {}
+        }
+        disk.syncs += u64::from(outcome.is_ok());
+        outcome
     }
+
+    fn pause_before_retry(&self) {}
 }
 
 impl Disk {
@@ -233,6 +293,12 @@ impl Disk {
         Ok(())
     }
 
+    fn burn_sync(&mut self) -> io::Result<()> {
+        let Some(left) = self.sync_fuse else { return Ok(()) };
+        self.sync_fuse = left.checked_sub(1);
+        self.sync_fuse.map(drop).ok_or_else(|| io::Error::other("a sync has failed"))
+    }
+
     fn used_bytes(&self) -> u64 {
         self.names.values().map(|inode| lock(inode).bytes.len() as u64).sum()
     }
@@ -241,13 +307,11 @@ impl Disk {
         self.capacity_bytes.map_or(1 << 50, |capacity| capacity.saturating_sub(self.used_bytes()))
     }
 
-    fn load(&mut self, snapshot: Snapshot) {
-        let inode = |bytes: Vec<u8>| Inode { durable: bytes.clone(), bytes, unsynced: Vec::new() };
-        let files = snapshot.0.into_iter();
-        self.names = files.map(|(path, bytes)| (path, Arc::new(inode(bytes).into()))).collect();
+    fn load(&mut self, files: impl Iterator<Item = (String, Inode)>) {
+        self.names = files.map(|(path, inode)| (path, Arc::new(inode.into()))).collect();
         self.durable_names = self.names.clone();
         self.unsynced_names.clear();
-        self.fuse = None;
+        (self.fuse, self.sync_fuse, self.failing_reads) = (None, None, 0);
     }
 }
 
@@ -260,46 +324,6 @@ impl Relink {
             };
         }
     }
-}
-
-impl Inode {
-    fn edit(&mut self, edit: Edit) {
-        edit.apply(&mut self.bytes);
-        self.unsynced.push(edit);
-    }
-
-    /// What a power cut leaves, if each scrap of each write lands with this chance.
-    fn remains(&self, survival: f64, rng: &mut impl Rng) -> Vec<u8> {
-        let mut file = self.durable.clone();
-        for edit in &self.unsynced {
-            match edit {
-                Edit::Write(offset, bytes) => {
-                    let scrap_bytes = rng.random_range(bytes.len().div_ceil(8)..=bytes.len());
-                    let scraps = (*offset..).step_by(scrap_bytes).zip(bytes.chunks(scrap_bytes));
-                    for (offset, scrap) in scraps.filter(|_| rng.random_bool(survival)) {
-                        overwrite(&mut file, offset, scrap);
-                    }
-                }
-                Edit::Resize(_) if rng.random_bool(survival) => edit.apply(&mut file),
-                Edit::Resize(_) => {}
-            }
-        }
-        file
-    }
-}
-
-impl Edit {
-    fn apply(&self, file: &mut Vec<u8>) {
-        match self {
-            Edit::Write(offset, bytes) => overwrite(file, *offset, bytes),
-            Edit::Resize(size) => file.resize(*size, 0),
-        }
-    }
-}
-
-fn overwrite(file: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
-    file.resize(file.len().max(offset + bytes.len()), 0);
-    file[offset..][..bytes.len()].copy_from_slice(bytes);
 }
 
 fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
