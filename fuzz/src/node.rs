@@ -51,8 +51,14 @@ pub fn membership() -> Arc<Membership> {
 }
 
 pub fn executor(disk: &MemFs) -> Inline<Namespace, MemFs> {
-    let setup =
-        Setup { me: ME, shard: ShardId(0), first: membership(), lanes: 2, tuning: Tuning::tiny() };
+    let setup = Setup {
+        cluster: gridlog_protocol::ClusterId(1),
+        me: ME,
+        shard: ShardId(0),
+        first: membership(),
+        lanes: 2,
+        tuning: Tuning::tiny(),
+    };
     Inline::new(disk.clone(), setup)
 }
 

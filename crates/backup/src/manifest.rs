@@ -18,7 +18,7 @@ use crate::place::{Part, checksum};
 use crate::{Error, Place, release_0_1};
 
 const NAME: &str = "manifest.json";
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 /// The manifest version of release 0.1.
 const OLDEST_VERSION: u32 = 1;
 /// The format of a journal part, which is one list of log values.

@@ -14,7 +14,7 @@ use gridlog_protocol::uneven::{Comparison, Repairs};
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::{Membership, NodeId, ShardId, ShardMap, Slot, StateMachine};
 use gridlog_replica::{Recipients, Setup, SourceShard, Tuning};
-use gridlog_storage::checkpoint::{SNAPSHOT_FORMAT, claim_for};
+use gridlog_storage::checkpoint::{SNAPSHOT_FORMAT, SNAPSHOT_FORMAT_2, claim_for};
 use gridlog_storage::frame::{BadFrame, Format};
 use gridlog_storage::{Fs, RealFs};
 use indicatif::ProgressBar;
@@ -50,7 +50,10 @@ pub async fn verify(
     let check = async |(part, format): (&Part, Option<Format>)| {
         let bytes = place.get_part(part).await?;
         progress.inc(part.bytes);
+        // Older backups have files that do not say whose they are.
+        let is_older = format == Some(SNAPSHOT_FORMAT) && SNAPSHOT_FORMAT_2.split(&bytes).is_ok();
         format
+            .filter(|_| !is_older)
             .map_or(Ok(()), |it| it.split(&bytes).map(drop).map_err(|bad| fault(place, part, bad)))
     };
     stream::iter(parts).map(check).buffered(PARTS_AT_ONCE).try_collect().await
@@ -72,6 +75,7 @@ pub(crate) async fn write_checkpoints<S: StateMachine>(
     let folders = folders.collect::<io::Result<Vec<_>>>()?;
     folders.iter().try_for_each(|(_, folder)| claim_for(config.machine, folder))?;
     let recipients = Recipients::new(
+        config.cluster,
         config.membership(),
         config.generation(),
         folders,
@@ -163,6 +167,7 @@ async fn load<S: StateMachine, F: Fs>(
     let upgrade = manifest.is_of_release_0_1().then(|| release_0_1::Upgrade::new(old));
     let settings = upgrade.map_or(old.first.settings, |upgrade| upgrade.settings);
     let setup = Setup {
+        cluster: old.cluster,
         me: NodeId::default(),
         shard: copy.shard,
         first: Arc::new(Membership { settings, ..Membership::clone(&old.first) }),

@@ -186,6 +186,7 @@ fn executor<S: StateMachine>(
 ) -> io::Result<Option<Threaded>> {
     let Some(shard) = membership.nodes[&me].shard else { return Ok(None) };
     let setup = Setup {
+        cluster: config.cluster,
         me,
         shard,
         first: config.membership(),

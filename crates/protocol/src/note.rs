@@ -64,6 +64,8 @@ pub enum Note {
     Checkpoints,
     JournalLapses,
     CheckpointsDamaged,
+    CheckpointsVerified,
+    CheckpointRepairs,
     ChunksCopied,
     CopiesRestarted,
     Rebuilds,

@@ -172,6 +172,11 @@ pub fn next_source_pause(cx: &Context) -> Duration {
     cx.patience()
 }
 
+/// How long a replica that no peer can help waits to load its disk again, after a read error.
+pub fn unreadable_disk_pause(cx: &Context) -> Duration {
+    cx.settings.patience * 50
+}
+
 /// How long a replica waits to copy a checkpoint again, after one did not fit on its disk.
 pub fn full_disk_transfer_pause(cx: &Context) -> Duration {
     cx.settings.patience * 10

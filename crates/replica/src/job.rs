@@ -102,8 +102,7 @@ impl Round {
 pub enum Event {
     Unloaded,
     Loaded(Loaded),
-    /// The disk cannot be loaded, for the reason given.
-    Damaged(String),
+    Damaged(Damage),
     /// Replies sent ahead of an unfinished round's `Ran`, which will not include them again.
     Replied(Vec<(NodeId, Replies)>),
     Ran(Outcome),
@@ -128,17 +127,33 @@ pub enum Event {
 /// The position of a replica that has just loaded its checkpoint and replayed its journal.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Loaded {
-    /// The last slot that was applied. It is also durable.
+    /// The last slot that was applied.
     pub slot: Slot,
+    /// The same, unless the disk had no room for a copy of the journal's last save.
+    pub durable: Slot,
     pub epoch: Epoch,
     /// The log that the manifest, the journal and the snapshots name, if any of them names one.
     pub log: Option<LogId>,
+    /// Whether only snapshots name that log. They are then what an unfinished state transfer left.
+    pub is_partial_copy: bool,
+    /// Whether the journal gave a read error, and so may reach further another time.
+    pub met_unreadable: bool,
     /// The slot of the newest snapshot that was loaded. Until it has been applied, some partitions
     /// are ahead of others, so the state must not be read and its hash must not be compared.
     pub whole_at: Slot,
     /// See [`Saved::manifest_slot`].
     pub manifest_slot: Slot,
     pub pending_imports: PendingImports,
+}
+
+/// A disk that cannot be loaded.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Damage {
+    pub why: String,
+    /// The logs of which the disk may be the only copy.
+    pub logs: Vec<LogId>,
+    /// Whether the damage is a read error, which may pass.
+    pub met_unreadable: bool,
 }
 
 /// The result of a round, from one lane or merged over all lanes.
@@ -172,8 +187,13 @@ pub struct Saved {
     /// The journal has a gap, because the disk was too slow or too full to take some applied slots.
     /// `durable` cannot advance until a checkpoint covers the gap.
     pub lapsed: bool,
+    /// A file has been found damaged, and no checkpoint has replaced it yet. `durable` counts only
+    /// what does not depend on it.
+    pub is_damaged: bool,
     /// How many checkpoints have finished since the process started.
     pub checkpoints: u64,
+    /// How often all the files have been read back and found sound since then.
+    pub scrubs: u64,
 }
 
 /// Why bytes of a state transfer could not be stored.

@@ -34,7 +34,7 @@ mod sync;
 
 pub use checkpoint::transplant::{Recipients, SourceShard};
 pub use gridlog_execution::ReadLimits;
-pub use job::{Event, Hold, Job, Loaded, Outcome, Round, Saved, Unstored};
+pub use job::{Damage, Event, Hold, Job, Loaded, Outcome, Round, Saved, Unstored};
 pub use migration::{Chunk, PendingImports, Report, Task};
 pub use role::{Host, Replica};
 pub use runtime::{Inline, Threaded};

@@ -21,6 +21,7 @@ use gridlog_protocol::{
 use crate::catch_up::CatchUp;
 use crate::catch_up::pace::Pace;
 use crate::catch_up::source::CatchUpSource;
+use crate::checkpoint::doubts::Doubts;
 use crate::job::{Event, Hold, Job, Loaded, Saved};
 use crate::migration::statistics::PartitionStatistics;
 use crate::migration::{Exporter, Importer, PendingImports};
@@ -61,6 +62,7 @@ pub struct Replica {
     /// See [`Loaded::whole_at`].
     pub(crate) whole_at: Slot,
     pub(crate) saved: Saved,
+    pub(crate) doubts: Doubts,
     pub(crate) state_bytes: u64,
     /// See [`ReplicaStatus::positions_left`].
     pub(crate) positions_left: Option<u64>,
@@ -123,6 +125,7 @@ impl ReplicaRole for Replica {
             progress: Progress::default(),
             whole_at: Slot::default(),
             saved: Saved::default(),
+            doubts: Doubts::default(),
             state_bytes: 0,
             positions_left: None,
             is_shard_full: false,
@@ -249,11 +252,7 @@ impl ReplicaRole for Replica {
         match event {
             Event::Unloaded => cx.assign(Job::Load),
             Event::Loaded(loaded) => self.on_loaded(State::Loaded, loaded, cx),
-            Event::Damaged(why) => {
-                tracing::error!("the checkpoint is damaged, and will be rebuilt: {why}");
-                cx.note(Note::CheckpointsDamaged);
-                self.on_loaded(State::Damaged(why), Loaded::default(), cx);
-            }
+            Event::Damaged(damage) => self.on_damaged(damage, cx),
             Event::Replied(replies) => self.send_replies(replies, cx),
             Event::Ran(outcome) => self.on_ran(outcome, cx),
             Event::Saved(saved) => self.on_saved(saved, cx),
@@ -321,7 +320,12 @@ impl ReplicaRole for Replica {
                  back the cluster up and restore it (see \"Generations\" in docs/backup.md)"
             ));
         }
-        if self.saved.lapsed {
+        status.waiting.extend(self.doubts.complaint());
+        if self.saved.is_damaged {
+            status
+                .waiting
+                .push("a file on disk is damaged; writing a checkpoint to replace it".into());
+        } else if self.saved.lapsed {
             status.waiting.push(format!(
                 "the disk is too slow or too full, so the checkpoint is stuck at slot {}",
                 self.saved.durable
@@ -363,6 +367,9 @@ impl Replica {
 
     /// Advances everything that can change the state or the disk: rounds, catch-up and imports.
     fn follow_log(&mut self, cx: &mut JobContext) {
+        if self.reload_if_in_doubt(cx) {
+            return;
+        }
         let is_helped =
             |replica: &Self| replica.catch_up.as_ref().is_some_and(CatchUp::is_under_way);
         match self.state {
@@ -447,9 +454,14 @@ impl Replica {
     }
 
     pub(crate) fn load(&mut self, cx: &mut JobContext) {
-        if matches!(self.state, State::Damaged(_)) {
+        if matches!(self.state, State::Damaged(_)) && !self.doubts.take_last_try() {
             self.wipe(cx);
         }
+        self.reload(cx);
+    }
+
+    /// Loads the disk as it is, even if it is damaged.
+    pub(crate) fn reload(&mut self, cx: &mut JobContext) {
         self.state = State::Loading;
         (self.catch_up, self.pace) = (None, Pace::default());
         self.forget_tail();
@@ -463,16 +475,18 @@ impl Replica {
         cx.assign(Job::Wipe);
     }
 
-    fn on_loaded(&mut self, state: State, loaded: Loaded, cx: &mut Context) {
+    pub(crate) fn on_loaded(&mut self, state: State, loaded: Loaded, cx: &mut Context) {
         self.state = state;
         self.log.on_loaded(&loaded);
+        self.doubts.on_load_ended(loaded.met_unreadable, cx);
         self.epoch = loaded.epoch;
         self.whole_at = loaded.whole_at;
         self.progress = Progress::at(loaded.slot);
         self.saved = Saved {
-            durable: loaded.slot,
+            durable: loaded.durable,
             manifest_slot: loaded.manifest_slot,
             lapsed: false,
+            is_damaged: false,
             ..self.saved
         };
         self.pending_imports = loaded.pending_imports;
@@ -492,11 +506,15 @@ impl Replica {
     fn on_saved(&mut self, saved: Saved, cx: &mut Context) {
         // In any other state, the report describes a checkpoint that is being replaced.
         if matches!(self.state, State::Loaded) {
-            if saved.lapsed && !self.saved.lapsed {
+            if saved.is_damaged && !self.saved.is_damaged {
+                cx.note(Note::CheckpointRepairs);
+                self.next_report = cx.now;
+            } else if saved.lapsed && !self.saved.lapsed {
                 tracing::warn!("the disk is too slow or too full to journal every slot");
                 cx.note(Note::JournalLapses);
             }
             cx.note_many(Note::Checkpoints, saved.checkpoints - self.saved.checkpoints);
+            cx.note_many(Note::CheckpointsVerified, saved.scrubs - self.saved.scrubs);
             if self.saved.manifest_slot < self.pending_imports.began
                 && self.pending_imports.began <= saved.manifest_slot
             {

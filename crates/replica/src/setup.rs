@@ -5,16 +5,24 @@ use std::time::Duration;
 
 use gridlog_execution::ReadLimits;
 use gridlog_execution::budget::Cost;
-use gridlog_protocol::{Membership, NodeId, ShardId};
+use gridlog_protocol::{ClusterId, Membership, NodeId, ShardId};
+use gridlog_storage::checkpoint::Owner;
 
 #[derive(Clone, Debug)]
 pub struct Setup {
+    pub cluster: ClusterId,
     pub me: NodeId,
     pub shard: ShardId,
     /// The membership that the cluster was formatted with. An empty disk starts from it.
     pub first: Arc<Membership>,
     pub lanes: usize,
     pub tuning: Tuning,
+}
+
+impl Setup {
+    pub(crate) fn owner(&self) -> Owner {
+        Owner { cluster: self.cluster, shard: self.shard }
+    }
 }
 
 /// Sizes and rates. They affect performance but not safety, and may differ between replicas.
@@ -30,7 +38,8 @@ pub struct Tuning {
     pub reserve_bytes: u64,
     /// A partition that takes this much memory gets a file of its own.
     pub large_partition_bytes: u64,
-    /// How much of the journal is sent to a peer, or replayed, at a time.
+    /// How much of the journal is sent to a peer or replayed at a time, and how much of the disk
+    /// is read back in one step of the search for damage.
     pub page_bytes: u64,
     /// A load runs on at least this many threads, however few the lanes are.
     pub load_threads: usize,

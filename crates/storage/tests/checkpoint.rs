@@ -3,16 +3,19 @@
 use std::io::{self, Read};
 use std::ops::RangeInclusive;
 
-use gridlog_protocol::Slot;
 use gridlog_protocol::wire::catch_up::FileId;
 use gridlog_protocol::wire::value::{Stamp, Value};
-use gridlog_storage::checkpoint::{Files, Journal, SNAPSHOT_FORMAT, is_damage};
+use gridlog_protocol::{ClusterId, ShardId, Slot};
+use gridlog_storage::checkpoint::{
+    Files, Floors, Journal, Manifest, Owner, SNAPSHOT_FORMAT, is_damage,
+};
 use gridlog_storage::frame::{Format, PREAMBLE_BYTES, Salt};
 use gridlog_storage::{File, Fs, MemFs};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 const SEGMENT_BYTES: u64 = 300;
+const OWNER: Owner = Owner { cluster: ClusterId(1), shard: ShardId(0) };
 const BUNDLE: FileId = FileId::Bundle(0);
 
 fn slots(range: RangeInclusive<u64>) -> Vec<(Slot, Value)> {
@@ -22,15 +25,18 @@ fn slots(range: RangeInclusive<u64>) -> Vec<(Slot, Value)> {
 fn open(fs: &MemFs, manifest_slot: u64) -> (Journal<MemFs>, Vec<(Slot, Value)>) {
     let mut replayed = Vec::new();
     let replay = |slot, value| replayed.push((slot, value));
-    (Journal::open(fs.clone(), Slot(manifest_slot), SEGMENT_BYTES, replay).unwrap(), replayed)
+    (
+        Journal::open(fs.clone(), OWNER, Slot(manifest_slot), SEGMENT_BYTES, replay).unwrap(),
+        replayed,
+    )
 }
 
 fn write(files: &Files<MemFs>, contents: &[u8]) -> io::Result<()> {
-    files.write(BUNDLE, &mut |_| Ok(()), |to| to.write_all(contents).map(|()| Slot(7)))
+    files.write(BUNDLE, None, &mut |_| Ok(()), |to| to.write_all(contents).map(|()| Slot(7)))
 }
 
 fn read(fs: &MemFs) -> io::Result<Vec<u8>> {
-    Files::new(fs.clone()).read(BUNDLE, |reader| {
+    Files::new(fs.clone(), OWNER).read(BUNDLE, |reader| {
         let mut contents = Vec::new();
         reader.read_to_end(&mut contents).map(|_| (Slot(7), contents))
     })
@@ -39,7 +45,7 @@ fn read(fs: &MemFs) -> io::Result<Vec<u8>> {
 #[test]
 fn the_journal_replays_what_follows_the_manifest() {
     let fs = MemFs::new();
-    open(&fs, 0).0.append(&slots(1..=50)).unwrap();
+    open(&fs, 0).0.append(None, &slots(1..=50)).unwrap();
     assert_eq!(open(&fs, 0).1, slots(1..=50));
     assert_eq!(open(&fs, 23).1, slots(24..=50));
 }
@@ -47,7 +53,7 @@ fn the_journal_replays_what_follows_the_manifest() {
 #[test]
 fn nothing_after_a_gap_is_durable_until_the_manifest_has_passed_it() {
     let (mut journal, _) = open(&MemFs::new(), 0);
-    journal.append(&[slots(1..=10), slots(20..=30)].concat()).unwrap();
+    journal.append(None, &[slots(1..=10), slots(20..=30)].concat()).unwrap();
     assert_eq!(journal.durable(), Slot(10));
     journal.advance_manifest_slot(Slot(18))(&mut |_| Ok(())).unwrap();
     assert_eq!(journal.durable(), Slot(18));
@@ -60,10 +66,10 @@ fn spent_segments_are_written_over_while_there_is_room() {
     let fs = MemFs::new();
     let (mut journal, _) = open(&fs, 0);
     journal.set_recycling(true);
-    journal.append(&slots(1..=60)).unwrap();
+    journal.append(None, &slots(1..=60)).unwrap();
     let files = fs.list().unwrap().len();
     journal.advance_manifest_slot(Slot(60))(&mut |_| Ok(())).unwrap();
-    (61..=75).for_each(|slot| journal.append(&slots(slot..=slot)).unwrap());
+    (61..=75).for_each(|slot| journal.append(None, &slots(slot..=slot)).unwrap());
     assert_eq!(fs.list().unwrap().len(), files);
 
     let with_spent = fs.snapshot();
@@ -78,7 +84,7 @@ fn spent_segments_are_freed_no_faster_than_asked_and_may_be_used_meanwhile() {
     let fs = MemFs::new();
     let (mut journal, _) = open(&fs, 0);
     journal.set_recycling(true);
-    journal.append(&slots(1..=200)).unwrap();
+    journal.append(None, &slots(1..=200)).unwrap();
     journal.advance_manifest_slot(Slot(200))(&mut |_| Ok(())).unwrap();
     let mut last = 200;
     while journal.spent_bytes() > 0 {
@@ -86,7 +92,7 @@ fn spent_segments_are_freed_no_faster_than_asked_and_may_be_used_meanwhile() {
         journal.free_spent(70).unwrap();
         assert_eq!(used - fs.used_bytes(), step);
         last += 1;
-        journal.append(&slots(last..=last)).unwrap();
+        journal.append(None, &slots(last..=last)).unwrap();
 
         let restarted = MemFs::new();
         restarted.restore(fs.snapshot());
@@ -98,13 +104,13 @@ fn spent_segments_are_freed_no_faster_than_asked_and_may_be_used_meanwhile() {
 #[test]
 fn a_large_file_that_is_replaced_is_freed_a_piece_at_a_time() {
     let fs = MemFs::new();
-    let (files, mut pauses) = (Files::new(fs.clone()), 0);
+    let (files, mut pauses) = (Files::new(fs.clone(), OWNER), 0);
     write(&files, &vec![1; 5 << 20]).unwrap();
     let mut pace = |_| {
         pauses += 1;
         Ok(())
     };
-    files.write(BUNDLE, &mut pace, |to| to.write_all(b"new").map(|()| Slot(7))).unwrap();
+    files.write(BUNDLE, None, &mut pace, |to| to.write_all(b"new").map(|()| Slot(7))).unwrap();
     assert!(pauses > 5);
     assert_eq!(read(&fs).unwrap(), b"new");
 }
@@ -112,7 +118,7 @@ fn a_large_file_that_is_replaced_is_freed_a_piece_at_a_time() {
 #[test]
 fn the_journal_ends_at_any_damaged_byte_and_carries_on_from_there() {
     let fs = MemFs::new();
-    open(&fs, 0).0.append(&slots(1..=30)).unwrap();
+    open(&fs, 0).0.append(None, &slots(1..=30)).unwrap();
     let (sound, name) = (fs.snapshot(), fs.list().unwrap().remove(1));
     for offset in 0..fs.open(&name).unwrap().size().unwrap() {
         fs.restore(sound.clone());
@@ -120,7 +126,7 @@ fn the_journal_ends_at_any_damaged_byte_and_carries_on_from_there() {
         let (mut journal, replayed) = open(&fs, 0);
         let end = journal.durable().0;
         assert!(end < 30 && replayed == slots(1..=end));
-        journal.append(&slots(end + 1..=40)).unwrap();
+        journal.append(None, &slots(end + 1..=40)).unwrap();
         assert_eq!(open(&fs, 0).1, slots(1..=40));
     }
 }
@@ -128,7 +134,7 @@ fn the_journal_ends_at_any_damaged_byte_and_carries_on_from_there() {
 #[test]
 fn the_journal_can_be_read_in_pages_from_any_slot() {
     let (mut journal, _) = open(&MemFs::new(), 0);
-    journal.append(&slots(1..=50)).unwrap();
+    journal.append(None, &slots(1..=50)).unwrap();
     for start in 0..50 {
         let (mut read, mut more) = (Vec::new(), true);
         while more {
@@ -144,7 +150,7 @@ fn the_journal_can_be_read_in_pages_from_any_slot() {
 #[test]
 fn a_page_does_not_end_with_its_segment() {
     let (mut journal, _) = open(&MemFs::new(), 0);
-    journal.append(&slots(1..=50)).unwrap();
+    journal.append(None, &slots(1..=50)).unwrap();
     let page = journal.read_between(Slot(2), Slot(48), u64::MAX).unwrap().unwrap();
     assert_eq!((page.values.len(), page.more), (46, true));
 }
@@ -152,7 +158,7 @@ fn a_page_does_not_end_with_its_segment() {
 #[test]
 fn slots_that_the_manifest_covers_are_kept_on_request_and_the_oldest_go_first() {
     let (mut journal, _) = open(&MemFs::new(), 0);
-    journal.append(&slots(1..=100)).unwrap();
+    journal.append(None, &slots(1..=100)).unwrap();
     journal.keep_past(Slot(30), u64::MAX);
     journal.advance_manifest_slot(Slot(90))(&mut |_| Ok(())).unwrap();
     assert!(journal.reaches_back_to(Slot(30)) && !journal.reaches_back_to(Slot(5)));
@@ -167,7 +173,7 @@ fn files_of_any_number_of_blocks_read_back() {
     let fs = MemFs::new();
     for length in [0, 1, 256 << 10, (256 << 10) + 1, 3 << 20] {
         let contents: Vec<u8> = (0..length).map(|n: u32| (n % 251) as u8).collect();
-        write(&Files::new(fs.clone()), &contents).unwrap();
+        write(&Files::new(fs.clone(), OWNER), &contents).unwrap();
         assert!(read(&fs).unwrap() == contents);
     }
 }
@@ -176,9 +182,9 @@ fn files_of_any_number_of_blocks_read_back() {
 fn reading_ahead_gives_the_same_bytes_and_the_same_complaints() {
     let (fs, contents) =
         (MemFs::new(), (0..5 << 20).map(|n: u32| (n % 251) as u8).collect::<Vec<_>>());
-    write(&Files::new(fs.clone()), &contents).unwrap();
+    write(&Files::new(fs.clone(), OWNER), &contents).unwrap();
     let read = || {
-        Files::new(fs.clone()).read(BUNDLE, |reader| {
+        Files::new(fs.clone(), OWNER).read(BUNDLE, |reader| {
             let mut bytes = vec![0; 10];
             reader.read_exact(&mut bytes)?;
             reader.read_ahead(|from| from.read_to_end(&mut bytes)).map(|_| (Slot(7), bytes))
@@ -192,7 +198,7 @@ fn reading_ahead_gives_the_same_bytes_and_the_same_complaints() {
 #[test]
 fn any_damaged_byte_and_any_cut_in_a_file_is_noticed() {
     let fs = MemFs::new();
-    write(&Files::new(fs.clone()), &[5; 100]).unwrap();
+    write(&Files::new(fs.clone(), OWNER), &[5; 100]).unwrap();
     let sound = fs.snapshot();
     for offset in 0..fs.used_bytes() {
         fs.restore(sound.clone());
@@ -215,20 +221,20 @@ fn a_file_of_a_later_version_is_refused_and_not_taken_for_damage() {
 #[test]
 fn the_room_that_a_write_takes_is_known_until_it_is_given_back() {
     let fs = MemFs::new();
-    let files = Files::new(fs.clone());
+    let files = Files::new(fs.clone(), OWNER);
     write(&files, &[1; 3 << 20]).unwrap();
     let mut seen = Vec::new();
     let pace = &mut |_| {
         seen.push(files.surplus_bytes() >> 20);
         Ok(())
     };
-    files.write(BUNDLE, pace, |to| to.write_all(&[2; 3 << 20]).map(|()| Slot(1))).unwrap();
+    files.write(BUNDLE, None, pace, |to| to.write_all(&[2; 3 << 20]).map(|()| Slot(1))).unwrap();
     seen.dedup();
     assert_eq!((seen, files.surplus_bytes()), (vec![0, 1, 2, 3, 2, 1, 0], 0));
 }
 
 fn recycling(fs: &MemFs) -> Files<MemFs> {
-    let files = Files::new(fs.clone());
+    let files = Files::new(fs.clone(), OWNER);
     files.scan().unwrap();
     _ = files.read(BUNDLE, |reader| io::copy(reader, &mut io::sink()).map(|_| (Slot(7), ())));
     files.set_recycling(true, &mut |_| Ok(())).unwrap();
@@ -273,7 +279,7 @@ fn a_block_left_from_a_spare_does_not_pass_for_a_new_one() {
 #[test]
 fn a_file_that_does_not_fit_leaves_the_old_one_and_nothing_else() {
     let fs = MemFs::new();
-    let files = Files::new(fs.clone());
+    let files = Files::new(fs.clone(), OWNER);
     write(&files, b"old").unwrap();
     fs.set_capacity(Some(1000));
     assert_eq!(write(&files, &[0; 2000]).unwrap_err().kind(), io::ErrorKind::StorageFull);
@@ -283,10 +289,13 @@ fn a_file_that_does_not_fit_leaves_the_old_one_and_nothing_else() {
 #[test]
 fn no_file_is_taken_from_a_peer_whose_checkpoint_is_earlier() {
     let checkpoint_at = |slot: u64| {
-        let files = Files::new(MemFs::new());
+        let files = Files::new(MemFs::new(), OWNER);
         let pace = &mut |_| Ok(());
-        files.write(BUNDLE, pace, |to| to.write_all(&[slot as u8]).map(|()| Slot(slot))).unwrap();
-        files.write_manifest(Slot(slot), &(), &mut |_| Ok(())).unwrap();
+        files
+            .write(BUNDLE, None, pace, |to| to.write_all(&[slot as u8]).map(|()| Slot(slot)))
+            .unwrap();
+        let manifest = Manifest { slot: Slot(slot), log: None, floors: Floors::new(), global: () };
+        files.write_manifest(manifest, &mut |_| Ok(())).unwrap();
         files
     };
     let ours = checkpoint_at(20);

@@ -8,7 +8,7 @@ use gridlog_cluster::{Config, Layout};
 use gridlog_execution::GlobalState;
 use gridlog_protocol::{Generation, Position};
 use gridlog_storage::RealFs;
-use gridlog_storage::checkpoint::Files;
+use gridlog_storage::checkpoint::{Files, Owner};
 
 use crate::site::{LONG, Site, small};
 
@@ -117,10 +117,12 @@ async fn a_configuration_is_restored_only_once_even_while_none_of_its_nodes_is_u
 fn skip_to(dir: &std::path::Path, position: Position) {
     let config = Config::load(dir.join("cluster.toml")).unwrap();
     for member in config.first.nodes.values().filter(|member| member.shard.is_some()) {
-        let files = Files::new(RealFs::new(dir.join(&member.name).join("replica")).unwrap());
-        let global: GlobalState = files.read_manifest(&files.scan().unwrap()).unwrap().unwrap();
-        let global = global.reborn(&config.first, config.restored_at(), position);
-        files.write_manifest(global.slot(), &global, &mut |_| Ok(())).unwrap();
+        let owner = Owner { cluster: config.cluster, shard: member.shard.unwrap() };
+        let files = Files::new(RealFs::new(dir.join(&member.name).join("replica")).unwrap(), owner);
+        let mut manifest =
+            files.read_manifest::<GlobalState>(&files.scan().unwrap()).unwrap().unwrap();
+        manifest.global = manifest.global.reborn(&config.first, config.restored_at(), position);
+        files.write_manifest(manifest, &mut |_| Ok(())).unwrap();
     }
 }
 

@@ -209,9 +209,15 @@ impl<S: StateMachine> Lane<S> {
 
     /// The partitions for which a snapshot taken at `slot` or before may be out of date.
     pub fn changed_since(&self, slot: Slot) -> Vec<PartitionId> {
+        self.last_changes().filter(|&(_, changed)| changed > slot).map(|(id, _)| id).collect()
+    }
+
+    /// Each partition that has been used, with a slot after which it has not changed. That slot
+    /// may differ between replicas, since a load or an import raises it.
+    pub fn last_changes(&self) -> impl Iterator<Item = (PartitionId, Slot)> + '_ {
         let present = self.partitions.iter().map(|(&id, partition)| (id, partition.changed));
         let all = present.chain(self.vacancies.iter().map(|(&id, vacancy)| (id, vacancy.changed)));
-        all.filter(|&(_, changed)| changed > slot).map(|(id, _)| id).collect()
+        all.filter(|&(_, changed)| changed > Slot::default())
     }
 
     /// A snapshot of the partition, if it has ever been used. It shares the state machine's memory

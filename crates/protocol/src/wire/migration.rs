@@ -40,6 +40,9 @@ pub enum Migration {
     Unable {
         order: Ticket,
     },
+    /// Tells a source that its chunk, or the checkpoint that was copied from it, could not be
+    /// decoded. The source then tests its own state.
+    Undecodable,
 }
 
 /// Identifies a chunk. A repeated request may build a second one, whose pieces must not be mixed

@@ -163,6 +163,7 @@ impl Replica {
             Stage::Draining(_) | Stage::Planning { .. } | Stage::Restarting => {}
             Stage::StateTransfer(download) if download.is_done() => {
                 cx.note(Note::Rebuilds);
+                self.doubts.copied_from = Some(asker.peer);
                 // The peer's journal is the quickest way on from its checkpoint.
                 self.next_shortcut = cx.now;
                 return self.load(cx);
@@ -320,6 +321,9 @@ impl Replica {
             return cx.wake_soon();
         }
         if matches!(self.state, State::Damaged(_)) {
+            if self.doubts.take_last_try() {
+                return self.reload(cx);
+            }
             cx.assign(Job::WipeSnapshots);
         }
         let Offer { files, chunk_bytes, placed_at } = offer;

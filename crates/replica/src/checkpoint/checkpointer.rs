@@ -9,14 +9,17 @@ use gridlog_execution::GlobalState;
 use gridlog_protocol::wire::catch_up::{FileId, FileInfo};
 use gridlog_protocol::{PartitionId, ShardId, Slot, StateMachine, Ticket, codec};
 use gridlog_storage::Fs;
-use gridlog_storage::checkpoint::{Incoming, Pace, Stride, is_damage};
+use gridlog_storage::checkpoint::{
+    Files, Floors, Incoming, Manifest, Pace, Stride, is_damage, may_pass,
+};
 use gridlog_storage::fs::is_out_of_space;
 
 use super::journal_writer::{JournalWriter, Need};
 use super::load::Loader;
 use super::plan::{Checkpoint, Haste};
+use super::scrubber::Scrubber;
 use crate::Setup;
-use crate::job::{Event, Job, Unstored};
+use crate::job::{Damage, Event, Job, Unstored};
 use crate::lanes::Lanes;
 use crate::migration::release_memory::Release;
 use crate::migration::{Report, Task};
@@ -41,6 +44,7 @@ pub(crate) struct Checkpointer<S, F: Fs> {
     is_fresh: bool,
     incoming: Option<(Ticket, Incoming<F>)>,
     release: Release,
+    scrubber: Scrubber,
 }
 
 /// The result of a call to [`Checkpointer::checkpoint`].
@@ -53,9 +57,13 @@ pub(crate) enum Step {
 
 impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
     pub fn new(fs: F, setup: &Setup, parallel: bool) -> Self {
+        Checkpointer::with_files(fs.clone(), Files::new(fs, setup.owner()), setup, parallel)
+    }
+
+    pub fn with_files(fs: F, files: Files<F>, setup: &Setup, parallel: bool) -> Self {
         Checkpointer {
             lanes: Arc::new(Lanes::new(setup)),
-            journal_writer: Arc::new(JournalWriter::new(fs, setup.tuning)),
+            journal_writer: Arc::new(JournalWriter::new(fs, files, setup)),
             shard: setup.shard,
             genesis: GlobalState::genesis(&setup.first),
             parallel,
@@ -66,6 +74,7 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
             is_fresh: false,
             incoming: None,
             release: Release::default(),
+            scrubber: Scrubber::default(),
         }
     }
 
@@ -111,7 +120,14 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
                 id,
                 chunk: self.lanes.export(wanted, &self.journal_writer.tuning)?,
             },
-            Task::Import(chunk) => self.lanes.import(&chunk).map(|()| Report::Imported)?,
+            Task::Import(chunk) => match self.lanes.import(&chunk) {
+                Ok(()) => Report::Imported,
+                Err(error) => Report::Undecodable(error.to_string()),
+            },
+            Task::TestMemory => {
+                self.release.schedule();
+                Report::Tested(self.lanes.test(&self.journal_writer.tuning).err())
+            }
             Task::StartFrom(chunk) => return self.start_from(&chunk).map(|()| None),
             Task::Weigh => {
                 let weights = self.lanes.weigh();
@@ -123,11 +139,17 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
     }
 
     /// Replaces everything on disk with a manifest of the global state in `chunk`. If the disk is
-    /// full it is left empty, and the replica will ask again.
+    /// full it is left empty, and if the chunk does not decode it is left alone. The replica then
+    /// asks again.
     fn start_from(&mut self, chunk: &[u8]) -> io::Result<()> {
-        let global: GlobalState = codec::decode(chunk).map_err(io::Error::other)?;
+        let Ok(global) = codec::decode::<GlobalState>(chunk) else {
+            tracing::warn!("the global state that another replica sent cannot be decoded");
+            return Ok(());
+        };
         self.wipe()?;
-        match self.journal_writer.files.write_manifest(global.slot(), &global, &mut |_| Ok(())) {
+        let (slot, log, floors) = (global.slot(), global.log(), Floors::new());
+        let manifest = Manifest { slot, log, floors, global };
+        match self.journal_writer.files.write_manifest(manifest, &mut |_| Ok(())) {
             Err(error) if is_out_of_space(&error) => Ok(()),
             other => other,
         }
@@ -142,7 +164,9 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
     fn load(&mut self) -> io::Result<Event> {
         self.stop();
         let Checkpointer { lanes, journal_writer, genesis, .. } = &*self;
-        match (Loader { lanes, journal_writer, genesis, parallel: self.parallel }).load() {
+        let logs = journal_writer.files.check_headers()?;
+        let parallel = self.parallel;
+        match (Loader { lanes, journal_writer, genesis, logs: &logs, parallel }).load() {
             Ok((loaded, outdated)) => {
                 tracing::info!(slot = %loaded.slot, "loaded the checkpoint");
                 // Replay skipped the commands that snapshots already included, but the next load
@@ -153,7 +177,10 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
                 (self.outdated, self.is_fresh) = (outdated, true);
                 Ok(Event::Loaded(loaded))
             }
-            Err(error) if is_damage(&error) => Ok(Event::Damaged(error.to_string())),
+            Err(error) if is_damage(&error) => {
+                let (why, met_unreadable) = (error.to_string(), may_pass(&error));
+                Ok(Event::Damaged(Damage { why, logs, met_unreadable }))
+            }
             Err(error) => Err(error),
         }
     }
@@ -181,6 +208,13 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
             self.wipe()?;
         }
         self.journal_writer.files.set_recycling(false, &mut |_| Ok(()))?;
+        match self.journal_writer.files.drop_floors_for(&files) {
+            Err(error) if is_out_of_space(&error) => {
+                return Ok(Event::Stored { attempt, result: Err(Unstored::DiskFull) });
+            }
+            Err(error) if is_damage(&error) => self.journal_writer.files.wipe_snapshots()?,
+            other => other?,
+        }
         let incoming = self.journal_writer.files.expect(files);
         let files = incoming.files();
         self.incoming = Some((attempt, incoming));
@@ -200,7 +234,8 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         Ok(Event::Stored { attempt, result })
     }
 
-    /// Writes one file of a checkpoint, if one is under way or due.
+    /// Writes one file of a checkpoint, if one is under way or due. Otherwise it reads a little of
+    /// the disk back.
     pub fn checkpoint(
         &mut self,
         pace: &mut dyn FnMut(u64, Haste) -> io::Result<()>,
@@ -215,7 +250,9 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         self.journal_writer
             .files
             .set_recycling(has_room, &mut |bytes| pace(bytes, Haste::Leading(0)))?;
-        let Some(mut checkpoint) = self.take_due_checkpoint()? else { return Ok(Step::Idle) };
+        let Some(mut checkpoint) = self.take_due_checkpoint()? else {
+            return self.scrubber.step(&self.journal_writer).map(|()| Step::Idle);
+        };
         let haste =
             match self.journal_writer.is_overdue(self.earlier_replay_bytes + self.replay_bytes) {
                 true => Haste::Utmost,
@@ -230,7 +267,10 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         };
         let step = match checkpoint.step(&self.lanes, &self.journal_writer, pace) {
             Ok(()) => Step::Wrote,
-            Err(error) if is_out_of_space(&error) => Step::DiskFull,
+            Err(error) if is_out_of_space(&error) => {
+                self.scrubber.step(&self.journal_writer)?;
+                Step::DiskFull
+            }
             Err(error) => return Err(error),
         };
         self.checkpoint = Some(checkpoint).filter(|checkpoint| !checkpoint.is_done());
@@ -261,7 +301,7 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         let survey = lanes.survey(journal_writer.manifest_slot())?;
         self.earlier_replay_bytes = std::mem::take(&mut self.replay_bytes);
         let outdated = std::mem::take(&mut self.outdated);
-        if !journal_writer.spoiled.swap(false, Relaxed) {
+        if !journal_writer.spoiled.load(Relaxed) {
             return Some(Checkpoint::plan(lanes, journal_writer, survey, outdated));
         }
         Some(Checkpoint::repair(lanes, journal_writer, survey))
@@ -272,5 +312,6 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         self.checkpoint = None;
         self.replay_bytes = 0;
         self.incoming = None;
+        self.scrubber = Scrubber::default();
     }
 }

@@ -2,23 +2,26 @@
 //!
 //! The lanes never wait for the journal. When the disk is too slow or too full, slots are left out,
 //! which is called a *lapse*. The durable slot then stays before the gap until a checkpoint has
-//! moved the manifest past it.
+//! moved the manifest past it. Damage that is found in the journal makes a gap in the same way.
 
+use std::fmt::Display;
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 
-use gridlog_protocol::Slot;
 use gridlog_protocol::wire::catch_up::{Answer, Question};
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::wire::value::Value;
+use gridlog_protocol::{LogId, Slot};
 use gridlog_storage::Fs;
-use gridlog_storage::checkpoint::{Files, Journal, Pace, Page, is_damage, state_hash};
+use gridlog_storage::checkpoint::{
+    Files, Journal, Origin, Owner, Pace, Page, is_damage, state_hash,
+};
 
 use super::copy_guard::CopyGuard;
-use crate::Tuning;
 use crate::job::{Hold, Saved};
 use crate::sync::Mutex;
 use crate::sync::atomic::{AtomicBool, AtomicU64};
+use crate::{Setup, Tuning};
 
 /// One thread replays a byte of commands in about the time that four threads take to load this many
 /// bytes of snapshots.
@@ -33,19 +36,22 @@ const SAVES_TO_FREE_A_SEGMENT: u64 = 32;
 /// slot that it reports is never past a gap in the journal, or past a write that was not synced.
 pub(crate) struct JournalWriter<F: Fs> {
     pub fs: F,
+    pub owner: Owner,
     pub files: Files<F>,
     pub tuning: Tuning,
     pub copy_guard: CopyGuard,
     pub hold: Mutex<Hold>,
     /// See [`Job::KeepJournalAfter`](crate::Job::KeepJournalAfter).
     pub peers_durable: Mutex<Vec<Slot>>,
-    /// Damage has been found on the disk, so the next checkpoint must rewrite every file.
+    /// A snapshot or the manifest is damaged. Until a checkpoint has rewritten every file, nothing
+    /// is durable and no file is offered to a peer.
     pub spoiled: AtomicBool,
     /// A slot at or after the last change of placement that the files reflect.
     pub placed_at: AtomicU64,
     /// Whether the journal had a gap at the last save.
     lapsed: AtomicBool,
     checkpoints: AtomicU64,
+    scrubs: AtomicU64,
     backlog: Mutex<Backlog>,
     /// `None` while the disk does not correspond to the lanes, as during a load or a state
     /// transfer.
@@ -61,10 +67,14 @@ struct Backlog {
     through: Slot,
     /// The latest state hash that was taken in those slots.
     hash: Option<StateHash>,
+    /// The log that would begin with those slots.
+    log: Option<LogId>,
 }
 
 struct Open<F: Fs> {
     journal: Journal<F>,
+    /// As [`GlobalState::log`](gridlog_execution::GlobalState::log).
+    log: Option<LogId>,
     /// Every slot up to here has been written or left out.
     through: Slot,
 }
@@ -79,10 +89,12 @@ pub(crate) enum Need {
 }
 
 impl<F: Fs> JournalWriter<F> {
-    pub fn new(fs: F, tuning: Tuning) -> Self {
+    pub fn new(fs: F, files: Files<F>, setup: &Setup) -> Self {
+        let tuning = setup.tuning;
         JournalWriter {
-            files: Files::new(fs.clone()),
             fs,
+            owner: setup.owner(),
+            files,
             tuning,
             copy_guard: CopyGuard::new(&tuning),
             hold: Mutex::new(Hold::Nothing),
@@ -91,13 +103,16 @@ impl<F: Fs> JournalWriter<F> {
             placed_at: AtomicU64::new(0),
             lapsed: AtomicBool::new(false),
             checkpoints: AtomicU64::new(0),
+            scrubs: AtomicU64::new(0),
             backlog: Mutex::default(),
             open: Mutex::new(None),
         }
     }
 
-    pub fn open(&self, journal: Journal<F>) {
-        *self.open.lock() = Some(Open { through: journal.durable(), journal });
+    /// Takes the journal of a load, which has read every file and replayed `log` up to `through`.
+    pub fn open(&self, journal: Journal<F>, log: Option<LogId>, through: Slot) {
+        self.spoiled.store(false, Relaxed);
+        *self.open.lock() = Some(Open { journal, log, through });
     }
 
     pub fn close(&self) {
@@ -112,6 +127,8 @@ impl<F: Fs> JournalWriter<F> {
         let mut backlog = self.backlog.lock();
         backlog.through = last;
         backlog.hash = hashes.last().copied().or(backlog.hash);
+        let first_log = || slots.iter().find_map(|(_, value)| LogId::beginning_with(value.stamp));
+        backlog.log = backlog.log.or_else(first_log);
         if backlog.bytes < self.tuning.backlog_bytes {
             backlog.bytes += slots.iter().map(|(_, value)| value.size_bytes()).sum::<usize>();
             backlog.slots.extend_from_slice(slots);
@@ -126,22 +143,29 @@ impl<F: Fs> JournalWriter<F> {
     pub fn save(&self) -> io::Result<Option<Saved>> {
         let Some(open) = &mut *self.open.lock() else { return Ok(None) };
         let backlog = std::mem::take(&mut *self.backlog.lock());
+        open.log = open.log.or(backlog.log);
+        if backlog.through > open.through {
+            open.journal.remove_set_aside()?;
+        }
         self.make_room(&mut open.journal, backlog.bytes as u64)?;
         if !backlog.slots.is_empty() && self.room_bytes()? >= backlog.bytes as u64 {
-            open.journal.append(&backlog.slots)?;
+            open.journal.append(open.log, &backlog.slots)?;
         }
         open.through = open.through.max(backlog.through);
         let (durable, checkpoints) = (open.journal.durable(), self.checkpoints.load(Relaxed));
         if let Some(hash) = backlog.hash.filter(|hash| hash.slot <= durable) {
-            state_hash::record(&self.fs, hash)?;
+            state_hash::record(&self.fs, Origin { owner: self.owner, log: open.log }, hash)?;
         }
         let lapsed = durable < open.through;
         self.lapsed.store(lapsed, Relaxed);
+        let is_spoiled = self.spoiled.load(Relaxed);
         Ok(Some(Saved {
-            durable,
+            durable: if is_spoiled { Slot::default() } else { durable },
             manifest_slot: open.journal.manifest_slot(),
             lapsed,
+            is_damaged: is_spoiled || open.journal.is_damaged(),
             checkpoints,
+            scrubs: self.scrubs.load(Relaxed),
         }))
     }
 
@@ -183,12 +207,13 @@ impl<F: Fs> JournalWriter<F> {
         *self.hold.lock() == Hold::Everything
     }
 
-    /// Whether the disk can keep a spare of every file and still leave plenty for the journal.
+    /// Whether the disk can keep a spare of every file and still leave plenty for the journal. A
+    /// repair keeps none, since a damaged file must not be written over.
     pub fn has_room_for_spares(&self) -> io::Result<bool> {
         let journal = self.journal_bytes().max(self.tuning.journal_floor_bytes);
         let snapshots = self.snapshot_bytes();
-        Ok(self.room_bytes()? + self.files.spare_bytes()
-            > 2 * snapshots + 2 * journal.max(snapshots))
+        let room = self.room_bytes()? + self.files.spare_bytes();
+        Ok(room > 2 * snapshots + 2 * journal.max(snapshots) && !self.spoiled.load(Relaxed))
     }
 
     /// How much the journal may still grow without leaving a checkpoint too little room to finish.
@@ -264,9 +289,12 @@ impl<F: Fs> JournalWriter<F> {
     }
 
     pub fn answer(&self, question: Question) -> io::Result<Answer> {
-        let Some(Open { journal, .. }) = &*self.open.lock() else { return Ok(Answer::Unable) };
+        let Some(Open { journal, .. }) = &mut *self.open.lock() else { return Ok(Answer::Unable) };
         let Tuning { page_bytes, chunk_bytes, .. } = self.tuning;
         let checkpoint = || {
+            if self.spoiled.load(Relaxed) {
+                return Answer::Unable;
+            }
             let files = self.files.list();
             Answer::Files { files, chunk_bytes, placed_at: Slot(self.placed_at.load(Relaxed)) }
         };
@@ -277,34 +305,57 @@ impl<F: Fs> JournalWriter<F> {
                 checkpoint()
             }
             Question::After(slot) | Question::QuickestAfter(slot) => {
-                match journal.read_after(slot, page_bytes) {
-                    Ok(Some(Page { values, more })) => Answer::Slots { values, more },
-                    Ok(None) if slot < journal.manifest_slot() => checkpoint(),
-                    Ok(None) => Answer::Unable,
-                    Err(error) if is_damage(&error) => self.on_spoiled(),
-                    Err(error) => return Err(error),
+                match journal.read_after(slot, page_bytes)? {
+                    Some(Page { values, more }) => Answer::Slots { values, more },
+                    None if slot < journal.manifest_slot() => checkpoint(),
+                    None => Answer::Unable,
                 }
             }
             Question::Between { after, through } => {
-                match journal.read_between(after, through, page_bytes) {
-                    Ok(Some(Page { values, more })) => Answer::Slots { values, more },
-                    Ok(None) => Answer::Unable,
-                    Err(error) if is_damage(&error) => self.on_spoiled(),
-                    Err(error) => return Err(error),
+                match journal.read_between(after, through, page_bytes)? {
+                    Some(Page { values, more }) => Answer::Slots { values, more },
+                    None => Answer::Unable,
                 }
             }
             Question::Chunk { file, offset } => match self.files.chunk(file, offset, chunk_bytes) {
                 Ok(chunk) => chunk.map_or(Answer::Replaced, |bytes| Answer::Chunk(bytes.into())),
-                Err(error) if error.kind() == io::ErrorKind::NotFound => self.on_spoiled(),
+                Err(error) if is_damage(&error) => {
+                    self.on_spoiled(&error);
+                    Answer::Unable
+                }
                 Err(error) => return Err(error),
             },
-            Question::Spoiled => self.on_spoiled(),
+            Question::Spoiled => {
+                self.on_spoiled(&"a copy of a file did not match its hash");
+                Answer::Unable
+            }
         })
     }
 
-    fn on_spoiled(&self) -> Answer {
-        tracing::error!("the checkpoint on disk is damaged; writing it afresh from memory");
-        self.spoiled.store(true, Relaxed);
-        Answer::Unable
+    /// Has every file rewritten, unless that is already under way.
+    pub fn on_spoiled(&self, why: &dyn Display) {
+        if !self.spoiled.swap(true, Relaxed) {
+            tracing::error!(
+                "the checkpoint on disk is damaged; writing it afresh from memory: {why}"
+            );
+        }
+    }
+
+    /// The durable slot, if the disk corresponds to the lanes and no repair is outstanding.
+    pub fn durable_unless_damaged(&self) -> Option<Slot> {
+        let open = self.open.lock();
+        let journal = &open.as_ref()?.journal;
+        (!journal.is_damaged() && !self.spoiled.load(Relaxed)).then(|| journal.durable())
+    }
+
+    /// See [`Journal::verify_after`].
+    pub fn verify_journal_after(&self, after: Slot) -> io::Result<Option<Slot>> {
+        let Some(open) = &mut *self.open.lock() else { return Ok(None) };
+        open.journal.verify_after(after, self.tuning.page_bytes)
+    }
+
+    /// The scrubber has been through all the files.
+    pub fn on_scrubbed(&self) {
+        self.scrubs.fetch_add(self.durable_unless_damaged().is_some().into(), Relaxed);
     }
 }

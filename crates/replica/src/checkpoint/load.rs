@@ -13,7 +13,7 @@ use gridlog_protocol::wire::catch_up::FileId;
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{LogId, PartitionId, Slot, StateMachine};
 use gridlog_storage::Fs;
-use gridlog_storage::checkpoint::Journal;
+use gridlog_storage::checkpoint::{Floors, Journal, Origin};
 
 use super::journal_writer::JournalWriter;
 use super::replay_check::ReplayCheck;
@@ -35,6 +35,8 @@ pub(crate) struct Loader<'a, S, F: Fs> {
     pub lanes: &'a Lanes<S>,
     pub journal_writer: &'a JournalWriter<F>,
     pub genesis: &'a GlobalState,
+    /// What [`Files::check_headers`](gridlog_storage::checkpoint::Files::check_headers) found.
+    pub logs: &'a [LogId],
     /// Whether to use threads.
     pub parallel: bool,
 }
@@ -54,8 +56,12 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
 
     fn read_disk(&self) -> io::Result<(Loaded, Vec<PartitionId>)> {
         let files = &self.journal_writer.files;
+        only_log(self.logs.iter().copied())?;
         let present = files.scan()?;
-        let manifest = files.read_manifest(&present)?.unwrap_or_else(|| self.genesis.clone());
+        let (manifest, mut floors) = match files.read_manifest(&present)? {
+            Some(manifest) => (manifest.global, manifest.floors),
+            None => (self.genesis.clone(), Floors::new()),
+        };
         self.lanes.reset(&manifest);
         self.journal_writer.placed_at.store(manifest.placed_at().0, Relaxed);
 
@@ -63,27 +69,50 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
         let reader = SnapshotReader { files, threads: self.parallel.then(|| self.lanes.count()) };
         let (logs, snapshots) =
             reader.read_newest(present.into_iter().collect(), manifest.slot())?;
-        let files_log = only_log(logs.into_iter().chain(manifest.log()))?;
+        let named = logs.into_iter().chain(manifest.log()).chain(self.logs.iter().copied());
+        let files_log = only_log(named)?;
         for snapshot in snapshots {
             let partition = snapshot.partition();
             whole_at = whole_at.max(snapshot.slot());
+            if floors.get(&partition).is_some_and(|&floor| floor <= snapshot.slot()) {
+                floors.remove(&partition);
+            }
             if files.get(FileId::Snapshot(partition)).is_some_and(|own| own.slot < snapshot.slot())
             {
                 outdated.push(partition);
             }
             self.lanes.install(snapshot);
         }
+        if let Some((partition, floor)) = floors.pop_first() {
+            let complaint = format!(
+                "a file has gone back to an earlier version: partition {partition} has no snapshot \
+                 of slot {floor} or later"
+            );
+            return Err(io::Error::new(io::ErrorKind::InvalidData, complaint));
+        }
 
         tracing::info!(manifest_slot = %manifest.slot(), "read the snapshots; replaying the journal");
-        let check = ReplayCheck::new(&self.journal_writer.fs, whole_at)?;
+        let origin = Origin { owner: self.journal_writer.owner, log: files_log };
+        let check = ReplayCheck::new(&self.journal_writer.fs, origin, whole_at)?;
         let journal = self.replay(manifest.slot(), &check)?;
         check.finish(self.lanes.count())?;
-        self.journal_writer.open(journal);
         let global = self.lanes.global();
         let (epoch, pending_imports) = (global.epoch(), pending_imports(&self.lanes.lock(0)));
         let (slot, manifest_slot) = (global.slot(), manifest.slot());
         let log = only_log(files_log.into_iter().chain(global.log()))?;
-        Ok((Loaded { slot, epoch, log, whole_at, manifest_slot, pending_imports }, outdated))
+        let loaded = Loaded {
+            slot,
+            durable: journal.durable(),
+            epoch,
+            log,
+            is_partial_copy: slot == Slot::default() && self.logs.is_empty(),
+            met_unreadable: journal.met_unreadable(),
+            whole_at,
+            manifest_slot,
+            pending_imports,
+        };
+        self.journal_writer.open(journal, global.log(), slot);
+        Ok((loaded, outdated))
     }
 
     fn replay(&self, manifest_slot: Slot, check: &ReplayCheck) -> io::Result<Journal<F>> {
@@ -134,26 +163,31 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
         manifest_slot: Slot,
         apply: impl Fn(Arc<Page>),
     ) -> io::Result<Journal<F>> {
-        let JournalWriter { fs, tuning, .. } = self.journal_writer;
+        let JournalWriter { fs, owner, tuning, .. } = self.journal_writer;
         let apply =
             |slots: Vec<_>| apply(Arc::new(Page { index: self.lanes.index_slots(&slots), slots }));
         let (mut page, mut bytes) = (Vec::new(), 0);
-        let journal =
-            Journal::open(fs.clone(), manifest_slot, tuning.segment_bytes, |slot, value| {
+        let journal = Journal::open(
+            fs.clone(),
+            *owner,
+            manifest_slot,
+            tuning.segment_bytes,
+            |slot, value| {
                 bytes += value.size_bytes() as u64;
                 page.push((slot, value));
                 if bytes >= tuning.page_bytes {
                     apply(std::mem::take(&mut page));
                     bytes = 0;
                 }
-            })?;
+            },
+        )?;
         apply(page);
         Ok(journal)
     }
 }
 
-/// The log that the files on a disk name. Files of two logs count as damage, so that the replica
-/// discards them all once it can be rebuilt.
+/// The log that the files on a disk name. Files of two logs count as damage. Whether the replica
+/// may then discard them depends on [`Damage::logs`](crate::Damage::logs).
 fn only_log(named: impl Iterator<Item = LogId>) -> io::Result<Option<LogId>> {
     let mut logs = BTreeSet::from_iter(named).into_iter();
     match (logs.next(), logs.next()) {

@@ -9,7 +9,7 @@ use gridlog_execution::GlobalState;
 use gridlog_protocol::wire::catch_up::FileId;
 use gridlog_protocol::{PartitionId, Slot, StateMachine};
 use gridlog_storage::Fs;
-use gridlog_storage::checkpoint::{Pace, bundle_of};
+use gridlog_storage::checkpoint::{Floors, Manifest, Pace, bundle_of};
 
 use super::copy_guard::CopyGuard;
 use super::journal_writer::JournalWriter;
@@ -34,7 +34,8 @@ pub(crate) struct Checkpoint {
     /// The contents of the new manifest. Every snapshot is cloned later, and so includes all
     /// changes up to its slot.
     global: GlobalState,
-    all: Vec<PartitionId>,
+    /// It has every partition that has been used.
+    floors: Floors,
     /// The files that remain to be written, each with the memory size of its contents. A file is
     /// removed only once it has been written, so a failed step can be retried.
     files: VecDeque<(FileId, u64)>,
@@ -56,7 +57,8 @@ impl Checkpoint {
     ) -> Checkpoint {
         journal_writer.placed_at.store(global.placed_at().0, Relaxed);
         journal_writer.copy_guard.on_measured(state_bytes);
-        all.sort();
+        // A later change is in the journal, so the manifest does not depend on a snapshot of it.
+        all.values_mut().for_each(|changed| *changed = global.slot().min(*changed));
         let mut files = BTreeMap::from([(FileId::Manifest, 0)]);
         for partition in changed.into_iter().chain(also) {
             let (own, bytes) =
@@ -74,7 +76,7 @@ impl Checkpoint {
         let files = in_order(files, journal_writer);
         Checkpoint {
             global,
-            all,
+            floors: all,
             files,
             state_bytes,
             journal_bytes,
@@ -92,7 +94,7 @@ impl Checkpoint {
         let checkpoint = Checkpoint::plan(
             lanes,
             journal_writer,
-            Survey { changed: survey.all.clone(), ..survey },
+            Survey { changed: survey.all.keys().copied().collect(), ..survey },
             Vec::new(),
         );
         // A bundle is read on a load even if all its partitions have left it, so it is rewritten
@@ -151,23 +153,28 @@ impl Checkpoint {
     ) -> io::Result<()> {
         let Some(&(id, _)) = self.files.front() else { return Ok(()) };
         let JournalWriter { files, copy_guard, .. } = journal_writer;
+        let (slot, log) = (self.global.slot(), self.global.log());
         match id {
             FileId::Snapshot(only) => {
-                files.write(id, pace, |to| write_snapshots(lanes, copy_guard, [only], to))?
+                files.write(id, log, pace, |to| write_snapshots(lanes, copy_guard, [only], to))?
             }
             FileId::Bundle(_) => {
-                let in_range = self.all.iter().copied().filter(|&it| bundle_of(it) == id);
+                let in_range = self.floors.keys().copied().filter(|&it| bundle_of(it) == id);
                 let (members, outgrown): (Vec<_>, Vec<_>) =
                     in_range.partition(|&it| files.get(FileId::Snapshot(it)).is_none());
-                files.write(id, pace, |to| {
+                files.write(id, log, pace, |to| {
                     write_outgrown(&outgrown, to)?;
                     write_snapshots(lanes, copy_guard, members, to)
                 })?;
             }
             FileId::Manifest => {
-                files.write_manifest(self.global.slot(), &self.global, pace)?;
-                tracing::debug!(manifest_slot = %self.global.slot(), "compacted");
-                journal_writer.on_checkpointed(self.global.slot(), pace)?;
+                let floors = self.floors.clone();
+                files.write_manifest(Manifest { slot, log, floors, global: &self.global }, pace)?;
+                tracing::debug!(manifest_slot = %slot, "compacted");
+                if self.is_repair {
+                    journal_writer.spoiled.store(false, Relaxed);
+                }
+                journal_writer.on_checkpointed(slot, pace)?;
             }
         }
         self.files.pop_front();

@@ -9,7 +9,7 @@ use std::io;
 use gridlog_protocol::Slot;
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_storage::Fs;
-use gridlog_storage::checkpoint::state_hash;
+use gridlog_storage::checkpoint::{Origin, state_hash};
 
 use crate::sync::Mutex;
 
@@ -21,8 +21,8 @@ pub(crate) struct ReplayCheck {
 
 impl ReplayCheck {
     /// Before `whole_at`, some partitions are ahead of the others and no hash can be compared.
-    pub fn new(folder: &impl Fs, whole_at: Slot) -> io::Result<ReplayCheck> {
-        let recorded = state_hash::recorded(folder)?.filter(|hash| hash.slot >= whole_at);
+    pub fn new(folder: &impl Fs, origin: Origin, whole_at: Slot) -> io::Result<ReplayCheck> {
+        let recorded = state_hash::recorded(folder, origin)?.filter(|hash| hash.slot >= whole_at);
         Ok(ReplayCheck { recorded, parts: Mutex::default() })
     }
 

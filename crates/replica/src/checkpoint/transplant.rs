@@ -10,8 +10,8 @@ use gridlog_execution::{GlobalState, Snapshot};
 use gridlog_protocol::wire::catch_up::{FileId, FileInfo};
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::wire::value::Value;
-use gridlog_protocol::{Generation, Membership, ShardId, ShardMap, Slot, StateMachine};
-use gridlog_storage::checkpoint::{Files, Incoming, bundle_of};
+use gridlog_protocol::{ClusterId, Generation, Membership, ShardId, ShardMap, Slot, StateMachine};
+use gridlog_storage::checkpoint::{Files, Floors, Incoming, Manifest, Owner, bundle_of};
 use gridlog_storage::fs::Reader;
 use gridlog_storage::{File, Fs};
 use serde::de::DeserializeOwned;
@@ -32,7 +32,8 @@ pub struct SourceShard<S, F: Fs> {
 impl<S: StateMachine, F: Fs> SourceShard<S, F> {
     /// `scratch` must be empty.
     pub fn new(scratch: F, setup: &Setup, files: Vec<FileInfo>) -> Self {
-        let checkpointer = Checkpointer::new(scratch, setup, true);
+        let own = Files::new(scratch.clone(), setup.owner()).for_restore();
+        let checkpointer = Checkpointer::with_files(scratch, own, setup, true);
         SourceShard {
             shard: setup.shard,
             incoming: checkpointer.journal_writer.files.expect(files),
@@ -53,13 +54,14 @@ impl<S: StateMachine, F: Fs> SourceShard<S, F> {
         upgrade: impl FnOnce(Old) -> GlobalState,
     ) -> io::Result<()> {
         let files = &self.checkpointer.journal_writer.files;
-        let global = files.read_manifest(&files.scan()?)?.map_or(genesis, upgrade);
-        files.write_manifest(global.slot(), &global, &mut |_| Ok(()))
+        let global = files.read_manifest(&files.scan()?)?.map_or(genesis, |it| upgrade(it.global));
+        let (slot, log, floors) = (global.slot(), global.log(), Floors::new());
+        files.write_manifest(Manifest { slot, log, floors, global }, &mut |_| Ok(()))
     }
 
     pub fn load(&mut self) -> io::Result<()> {
         match self.checkpointer.run(Job::Load)? {
-            Some(Event::Damaged(why)) => Err(io::Error::new(io::ErrorKind::InvalidData, why)),
+            Some(Event::Damaged(it)) => Err(io::Error::new(io::ErrorKind::InvalidData, it.why)),
             _ => Ok(()),
         }
     }
@@ -114,11 +116,13 @@ pub struct Recipients<F> {
     /// Where bundles are assembled, since one may take partitions from every old shard.
     scratch: F,
     bundles: BTreeSet<(ShardId, FileId)>,
+    floors: BTreeMap<ShardId, Floors>,
 }
 
 impl<F: Fs> Recipients<F> {
     /// All the folders must be empty.
     pub fn new(
+        cluster: ClusterId,
         first: Arc<Membership>,
         generation: Generation,
         folders: Vec<(ShardId, F)>,
@@ -126,9 +130,10 @@ impl<F: Fs> Recipients<F> {
     ) -> Self {
         let mut replicas = BTreeMap::<_, Vec<_>>::new();
         for (shard, folder) in folders {
-            replicas.entry(shard).or_default().push(Files::new(folder));
+            replicas.entry(shard).or_default().push(Files::new(folder, Owner { cluster, shard }));
         }
-        Recipients { first, generation, replicas, scratch, bundles: BTreeSet::new() }
+        let (bundles, floors) = Default::default();
+        Recipients { first, generation, replicas, scratch, bundles, floors }
     }
 
     /// Writes a partition for those replicas of its new shard that are among the recipients. Its
@@ -138,10 +143,13 @@ impl<F: Fs> Recipients<F> {
         let Some(replicas) = self.replicas.get(&shard) else { return Ok(()) };
         snapshot.abort_undecided();
         snapshot.leave_log();
+        self.floors.entry(shard).or_default().insert(snapshot.partition(), snapshot.slot());
         if snapshot.size_bytes() >= Tuning::default().large_partition_bytes {
             let fill = |to: &mut dyn Write| snapshot.clone().write_to(to).map(|()| snapshot.slot());
             let own = FileId::Snapshot(snapshot.partition());
-            return replicas.iter().try_for_each(|files| files.write(own, &mut |_| Ok(()), fill));
+            return replicas
+                .iter()
+                .try_for_each(|files| files.write(own, None, &mut |_| Ok(()), fill));
         }
         let bundle = (shard, bundle_of(snapshot.partition()));
         let name = scratch_name(bundle);
@@ -168,12 +176,18 @@ impl<F: Fs> Recipients<F> {
                 io::copy(&mut Reader { file: &file, offset: 0 }, to).map(|_| slot)
             };
             for files in &self.replicas[&shard] {
-                files.write(bundle, &mut |_| Ok(()), fill)?;
+                files.write(bundle, None, &mut |_| Ok(()), fill)?;
             }
             self.scratch.remove(&name)?;
         }
-        let mut all = self.replicas.values().flatten();
-        all.try_for_each(|files| files.write_manifest(slot, &global, &mut |_| Ok(())))
+        for (shard, replicas) in &self.replicas {
+            for files in replicas {
+                let floors = self.floors.get(shard).cloned().unwrap_or_default();
+                let manifest = Manifest { slot, log: None, floors, global: &global };
+                files.write_manifest(manifest, &mut |_| Ok(()))?;
+            }
+        }
+        Ok(())
     }
 }
 

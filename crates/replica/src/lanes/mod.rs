@@ -64,7 +64,8 @@ pub(crate) struct RoundIndex {
 pub(crate) struct Survey {
     /// The global state of the slowest lane. Every lane has applied at least its slot.
     pub global: GlobalState,
-    pub all: Vec<PartitionId>,
+    /// Every partition that has been used, with a slot after which it has not changed.
+    pub all: BTreeMap<PartitionId, Slot>,
     pub changed: Vec<PartitionId>,
     pub state_bytes: u64,
 }
@@ -252,8 +253,12 @@ impl<S: StateMachine> Lanes<S> {
     /// partition that its placement gives to the shard.
     pub fn survey(&self, since: Slot) -> Option<Survey> {
         let _staying_put = self.moved.lock();
-        let mut survey =
-            Survey { global: self.global(), all: Vec::new(), changed: Vec::new(), state_bytes: 0 };
+        let mut survey = Survey {
+            global: self.global(),
+            all: BTreeMap::new(),
+            changed: Vec::new(),
+            state_bytes: 0,
+        };
         for cell in &self.cells {
             let lane = &cell.write().lane;
             if lane.has_pending() || lane.global().placed_at() != survey.global.placed_at() {
@@ -262,7 +267,7 @@ impl<S: StateMachine> Lanes<S> {
             if lane.global().slot() < survey.global.slot() {
                 survey.global = lane.global().clone();
             }
-            survey.all.extend(lane.changed_since(Slot::default()));
+            survey.all.extend(lane.last_changes());
             survey.changed.extend(lane.changed_since(since));
             survey.state_bytes += lane.size_bytes();
         }

@@ -102,6 +102,7 @@ impl<S: StateMachine> Lanes<S> {
     }
 
     /// Installs a chunk. If the lanes have come to need later snapshots, the rest of it is dropped.
+    /// If a snapshot does not decode, that partition and those after it stay pending.
     pub fn import(&self, mut chunk: &[u8]) -> io::Result<()> {
         let header = read_header(&mut chunk)?;
         while !chunk.is_empty() {
@@ -137,6 +138,25 @@ impl<S: StateMachine> Lanes<S> {
             snapshot.catch_up(backlog);
         }
         true
+    }
+
+    /// Encodes and decodes each partition, as a migration would. It leaves out any for which the
+    /// two copies would not fit within the limit on the state.
+    pub fn test(&self, tuning: &Tuning) -> Result<(), String> {
+        let lanes = self.lock_all();
+        let state_bytes: u64 = lanes.iter().map(|lane| lane.size_bytes()).sum();
+        let all: Vec<_> = lanes.iter().flat_map(|it| it.changed_since(Slot::default())).collect();
+        drop(lanes);
+        let room = tuning.state_limit_bytes.saturating_sub(state_bytes) / 2;
+        for id in all {
+            let (snapshot, mut bytes) = (self.snapshot(id), Vec::new());
+            if snapshot.size_bytes() <= room.max(tuning.migration_chunk_bytes) {
+                let written = snapshot.write_to(&mut bytes);
+                let read = written.and_then(|()| Snapshot::<S>::read_from(&mut &bytes[..]));
+                read.map_err(|error| format!("partition {id}: {error}"))?;
+            }
+        }
+        Ok(())
     }
 
     pub fn weigh(&self) -> Weights {

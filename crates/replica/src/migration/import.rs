@@ -12,6 +12,8 @@ use crate::role::{JobContext, Replica, State};
 #[derive(Default)]
 pub(crate) struct Importer {
     stage: Stage,
+    /// The replica that was asked last.
+    source: NodeId,
     sources_tried: usize,
     next_order: Time,
 }
@@ -69,6 +71,8 @@ impl Replica {
                 } else if self.progress.is_idle() && self.from_peer.is_empty() {
                     cx.assign(Job::Migration(Task::StartFrom(std::mem::take(bytes))));
                     importer.stage = Stage::Idle;
+                    // If the chunk proves to be bad, the next must come from another replica.
+                    importer.sources_tried += 1;
                     cx.note(Note::VacantStarts);
                     self.state = State::Overtaken;
                     self.load(cx);
@@ -133,6 +137,13 @@ impl Importer {
         self.stage = Stage::Idle;
     }
 
+    pub fn on_undecodable(&mut self, why: &str, cx: &mut Context) {
+        let name = cx.membership.name_of(self.source);
+        tracing::warn!("the partitions that {name} sent cannot be decoded; asking another: {why}");
+        send(self.source, Migration::Undecodable, cx);
+        self.give_up(cx);
+    }
+
     pub fn on_link_down(&mut self, peer: NodeId, cx: &mut Context) {
         if matches!(&self.stage, Stage::Fetching(fetch) if fetch.source == peer) {
             self.give_up(cx);
@@ -151,8 +162,9 @@ impl Importer {
         else {
             return self.give_up(cx);
         };
+        self.source = suppliers[turn];
         let mut fetch = Fetch {
-            source: suppliers[turn],
+            source: self.source,
             order: cx.ticket(),
             wanted,
             label: None,

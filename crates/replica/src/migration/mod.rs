@@ -40,12 +40,15 @@ pub enum Task {
     Review,
     /// Builds a chunk. Reports `Exported`.
     Export { id: Ticket, wanted: Wanted },
-    /// Installs whatever part of a chunk of partitions is still useful. Reports `Imported`.
+    /// Installs whatever part of a chunk of partitions is still useful. Reports `Imported` or
+    /// `Undecodable`.
     Import(Bytes),
     /// Replaces the whole checkpoint with a chunk that holds the global state. A load must follow.
     StartFrom(Bytes),
     /// Measures the partitions. Reports `Weighed`.
     Weigh,
+    /// Checks that the partitions' snapshots can be decoded. Reports `Tested`.
+    TestMemory,
 }
 
 #[derive(Clone, Debug)]
@@ -57,6 +60,10 @@ pub enum Report {
         chunk: Option<Chunk>,
     },
     Imported,
+    /// The chunk is bad, for this reason. The partitions before the bad one have been installed.
+    Undecodable(String),
+    /// What is wrong with the state in memory, if anything.
+    Tested(Option<String>),
     /// The heaviest partitions, and the sum of the rest, with the work done since the last report.
     Weighed(Weights),
 }
@@ -80,6 +87,7 @@ impl Replica {
             }
             Migration::Order { order, wanted } => self.exporter.on_order(from, order, wanted, cx),
             Migration::Pull { order, offset } => self.exporter.on_pull(from, order, offset, cx),
+            Migration::Undecodable if self.is_sound() => self.doubts.on_undecodable(cx),
             answer => self.importer.on_answer(answer, cx),
         }
     }
@@ -92,6 +100,11 @@ impl Replica {
                 self.importer.on_imported(cx);
                 self.submitter.on_loaded();
             }
+            Report::Undecodable(why) => {
+                self.importer.on_undecodable(&why, cx);
+                self.submitter.on_loaded();
+            }
+            Report::Tested(fault) => self.doubts.on_tested(fault),
             Report::Weighed(weights) => self.statistics.on_weighed(weights, cx),
         }
     }

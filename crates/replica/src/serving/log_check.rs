@@ -2,9 +2,10 @@
 //!
 //! The host keeps the messages of other logs from the replica. All that is left to do here is to
 //! stop when the cluster has gone on to another log, and to tell the operator. A replica that has
-//! only part of a peer's checkpoint discards it instead.
+//! only part of a peer's checkpoint discards it instead. One whose disk is damaged stops too, since
+//! what is left may still be the only copy of the earlier log.
 
-use gridlog_protocol::{Context, LogId, Slot};
+use gridlog_protocol::{Context, LogId};
 
 use crate::job::Loaded;
 
@@ -15,6 +16,8 @@ pub(crate) struct LogCheck {
     /// The log of the snapshots that an unfinished state transfer left, on a disk with no manifest
     /// or journal. They are no copy of the data, so they do not tie the replica to that log.
     partial_copy: Option<LogId>,
+    /// A log other than `own`, whose manifest or journal is on the disk too.
+    stray: Option<LogId>,
     /// The log that the acceptors are in, as far as the node knows.
     acceptors: Option<LogId>,
 }
@@ -26,9 +29,18 @@ impl LogCheck {
     }
 
     pub fn on_loaded(&mut self, loaded: &Loaded) {
-        let has_slots = loaded.slot > Slot::default();
-        self.adopt(loaded.log.filter(|_| has_slots));
-        self.partial_copy = loaded.log.filter(|_| !has_slots);
+        self.partial_copy = loaded.log.filter(|_| loaded.is_partial_copy);
+        if let Some(log) = loaded.log.filter(|_| !loaded.is_partial_copy) {
+            self.on_found_on_disk(log);
+        }
+    }
+
+    /// Takes a log of which the disk may be the only copy.
+    pub fn on_found_on_disk(&mut self, log: LogId) {
+        self.adopt(Some(log));
+        if self.own != Some(log) && self.stray.replace(log).is_none() {
+            self.complaint().inspect(|complaint| tracing::error!("{complaint}"));
+        }
     }
 
     /// Whether the loaded snapshots are of another log than the one that the replica now follows.
@@ -41,10 +53,11 @@ impl LogCheck {
         self.own = self.own.or(log);
     }
 
-    /// Whether the log has begun again. The replica then keeps its state as it is, since that may
-    /// be the only copy of the earlier log's writes.
+    /// Whether the log has begun again, or the disk has files of two logs. The replica then keeps
+    /// its disk as it is, since that may be the only copy of the earlier log's writes.
     pub fn is_mismatch(self) -> bool {
-        self.own.zip(self.acceptors).is_some_and(|(own, other)| own != other)
+        self.stray.is_some()
+            || self.own.zip(self.acceptors).is_some_and(|(own, other)| own != other)
     }
 
     /// Catches up with what the node has found out, and logs a new mismatch.
@@ -57,6 +70,13 @@ impl LogCheck {
     }
 
     pub fn complaint(self) -> Option<String> {
+        if let Some((own, stray)) = self.own.zip(self.stray) {
+            return Some(format!(
+                "ANOTHER LOG: this replica's folder has files of both log {own} and log {stray}; \
+                 it has stopped, and they may be the only copy of the earlier log (see \"If the \
+                 log has begun again\" in docs/operating.md)"
+            ));
+        }
         let (own, other) = self.own.zip(self.acceptors).filter(|_| self.is_mismatch())?;
         Some(format!(
             "ANOTHER LOG: this replica followed log {own} and has met log {other}, so the \

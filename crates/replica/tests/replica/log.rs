@@ -49,7 +49,7 @@ pub fn membership(replicas: u32) -> Membership {
 
 pub fn setup(me: NodeId, first: &Arc<Membership>, tuning: Tuning) -> Setup {
     let lanes = 2 + me.0 as usize;
-    Setup { me, shard: SHARD, first: first.clone(), lanes, tuning }
+    Setup { cluster: ClusterId(1), me, shard: SHARD, first: first.clone(), lanes, tuning }
 }
 
 pub fn reply_to(tag: u64) -> ReplyTo {

@@ -11,6 +11,7 @@ use gridlog_storage::{Fs, MemFs, VoteLog, VoteLogOptions};
 use rand::Rng;
 
 use super::process::Exit;
+use crate::connections::CLUSTER;
 use crate::env::Env;
 use crate::machine::{self, Chain, Spy};
 use crate::settings::draw_tuning;
@@ -75,6 +76,7 @@ impl Votes {
 impl Executor {
     pub fn new(me: NodeId, shard: ShardId, fs: &MemFs, env: &mut Env) -> Result<Executor, Exit> {
         let setup = Setup {
+            cluster: CLUSTER,
             me,
             shard,
             first: env.scenario.first.clone(),

@@ -15,6 +15,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::{Backup, Io, Script, ScriptKind};
+use crate::connections::CLUSTER;
 use crate::driver::Caller;
 use crate::env::Env;
 use crate::machine::{self, Chain, Event, Reading, Spy, Tip, TreeEvent};
@@ -70,7 +71,8 @@ fn fill_disks(
     let folders = first.nodes.iter().filter_map(|(id, member)| {
         Some((member.shard?, world.nodes[id].disk.fs.folder("replica").expect("a new disk works")))
     });
-    let recipients = Recipients::new(first.clone(), Generation(1), folders.collect(), MemFs::new());
+    let recipients =
+        Recipients::new(CLUSTER, first.clone(), Generation(1), folders.collect(), MemFs::new());
     let (lanes, progress) = (world.env.rng.random_range(1..=2), &ProgressBar::hidden());
     let restored = async {
         gridlog_backup::verify(place, manifest, progress).await?;

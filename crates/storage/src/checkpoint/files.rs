@@ -1,19 +1,18 @@
 //! Writes and reads the manifest, snapshots and bundles, and copies them between replicas.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Mutex, MutexGuard};
 
 use gridlog_protocol::wire::catch_up::{FileId, FileInfo};
-use gridlog_protocol::{PartitionId, Slot, codec};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use gridlog_protocol::{LogId, PartitionId, Slot};
 
-use super::stream::{Draft, FileReader, FileWriter, Pace, Stride, shrink};
-use super::{fatal, is_damage, journal, label};
+use super::stream::{Draft, FileReader, FileWriter, Header, Pace, Stride, shrink};
+use super::{Origin, Owner, Unreadable, fatal, is_damage, journal, label, never_damage};
 use crate::frame::BadFrame;
+use crate::fs::{is_unreadable, read_around_errors};
 use crate::{File, Fs};
 
 const PARTITIONS_PER_BUNDLE: u16 = 512;
@@ -32,7 +31,9 @@ pub fn bundle_of(partition: PartitionId) -> FileId {
 ///
 /// A file is replaced atomically: its new version is synced under another name and then renamed.
 pub struct Files<F> {
-    fs: F,
+    pub(super) fs: F,
+    pub(super) owner: Owner,
+    pub(super) accepts_format_2: bool,
     /// The files that have been written, received or read in full since [`scan`](Self::scan).
     catalog: Mutex<BTreeMap<FileId, FileInfo>>,
     /// The size of each file's spare.
@@ -55,9 +56,11 @@ impl<F: Fs> Incoming<F> {
 }
 
 impl<F: Fs> Files<F> {
-    pub fn new(fs: F) -> Self {
+    pub fn new(fs: F, owner: Owner) -> Self {
         Files {
             fs,
+            owner,
+            accepts_format_2: false,
             catalog: Mutex::default(),
             spares: Mutex::default(),
             recycles: AtomicBool::new(false),
@@ -66,9 +69,18 @@ impl<F: Fs> Files<F> {
         }
     }
 
+    /// Also reads the files of older backups, which do not say whose they are.
+    pub fn for_restore(self) -> Self {
+        Files { accepts_format_2: true, ..self }
+    }
+
     /// Forgets what was known of the disk, removes any unfinished draft, and lists the snapshots
     /// and bundles.
     pub fn scan(&self) -> io::Result<Vec<FileId>> {
+        self.try_scan().map_err(never_damage)
+    }
+
+    fn try_scan(&self) -> io::Result<Vec<FileId>> {
         self.catalog().clear();
         self.discard_draft()?;
         // The last process may have died between a rename and its sync.
@@ -96,55 +108,54 @@ impl<F: Fs> Files<F> {
         id: FileId,
         parse: impl FnOnce(&mut FileReader<F::File>) -> io::Result<(Slot, T)>,
     ) -> io::Result<T> {
+        self.read_with_origin(id, |reader, _| parse(reader))
+    }
+
+    /// As [`read`](Self::read), but `parse` is also given the origin, unless the file is of format 2.
+    pub(super) fn read_with_origin<T>(
+        &self,
+        id: FileId,
+        parse: impl FnOnce(&mut FileReader<F::File>, Option<Origin>) -> io::Result<(Slot, T)>,
+    ) -> io::Result<T> {
+        let mut met_unreadable = false;
         let read = || {
-            let mut reader = FileReader::new(self.fs.open(&name(id))?)?;
-            let (slot, contents) = parse(&mut reader)?;
-            let info = reader.finish(id, slot)?;
-            self.catalog().insert(id, info);
-            Ok(contents)
-        };
-        read().map_err(|error: io::Error| {
-            let kind = match error.kind() {
-                _ if is_damage(&error) => io::ErrorKind::InvalidData,
-                io::ErrorKind::InvalidData => io::ErrorKind::Unsupported,
-                kind => kind,
-            };
-            io::Error::new(kind, format!("cannot read the file {}: {error}", name(id)))
-        })
-    }
-
-    /// Reads the global state from the manifest, if there is one, and checks that every file that
-    /// it names is in `present`, which must be sorted.
-    pub fn read_manifest<T: DeserializeOwned>(&self, present: &[FileId]) -> io::Result<Option<T>> {
-        let read = self.read(FileId::Manifest, |reader| {
-            let mut bytes = Vec::new();
-            reader.read_to_end(&mut bytes)?;
-            let (slot, needed, global): (Slot, Vec<FileId>, T) =
-                codec::decode(&bytes).map_err(|_| BadFrame::Damaged)?;
-            Ok((slot, (needed, global)))
-        });
-        let (needed, global) = match read {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            other => other?,
-        };
-        match needed.into_iter().find(|id| present.binary_search(id).is_err()) {
-            None => Ok(Some(global)),
-            Some(id) => {
-                let complaint = format!("the file {} is missing", name(id));
-                Err(io::Error::new(io::ErrorKind::InvalidData, complaint))
+            let file = self.fs.open(&name(id))?;
+            let (mut reader, header) = FileReader::new(file, self.accepts_format_2)?;
+            if let Some(header) = header {
+                self.owner.check(header.origin.owner, &name(id))?;
+                if header.id != id {
+                    return Err(BadFrame::WrongKind.into());
+                }
             }
-        }
+            let parsed = parse(&mut reader, header.map(|header| header.origin))
+                .and_then(|(slot, contents)| Ok((reader.finish(id, slot)?, contents)));
+            met_unreadable = reader.met_unreadable();
+            parsed
+        };
+        let (info, contents) = read().map_err(|error: io::Error| {
+            let complaint = format!("cannot read the file {}: {error}", name(id));
+            match error.kind() {
+                _ if met_unreadable || is_unreadable(&error) => Unreadable(complaint).into(),
+                _ if is_damage(&error) => io::Error::new(io::ErrorKind::InvalidData, complaint),
+                io::ErrorKind::InvalidData => io::Error::new(io::ErrorKind::Unsupported, complaint),
+                kind => io::Error::new(kind, complaint),
+            }
+        })?;
+        self.catalog().insert(id, info);
+        Ok(contents)
     }
 
-    /// Durably replaces a file with what `fill` writes. `fill` returns the latest slot that it
-    /// reflects.
+    /// Durably replaces a file with what `fill` writes. `fill` returns the latest slot of `log`
+    /// that it reflects.
     pub fn write(
         &self,
         id: FileId,
+        log: Option<LogId>,
         pace: Pace,
         fill: impl FnOnce(&mut dyn Write) -> io::Result<Slot>,
     ) -> io::Result<()> {
-        let written = self.try_write(id, pace, fill);
+        let header = Header { origin: Origin { owner: self.owner, log }, id };
+        let written = self.try_write(header, pace, fill).map_err(never_damage);
         self.surplus_bytes.store(0, Relaxed);
         written
     }
@@ -157,7 +168,7 @@ impl<F: Fs> Files<F> {
 
     fn try_write(
         &self,
-        id: FileId,
+        header @ Header { id, .. }: Header,
         pace: Pace,
         fill: impl FnOnce(&mut dyn Write) -> io::Result<Slot>,
     ) -> io::Result<()> {
@@ -170,7 +181,7 @@ impl<F: Fs> Files<F> {
             Some(_) => self.fs.open(draft).or_else(|_| self.fs.create(draft))?,
             None => self.fs.create(draft)?,
         };
-        let mut writer = FileWriter::new(file, self.stride(), counted);
+        let mut writer = FileWriter::new(file, header, self.stride(), counted);
         let info = fill(&mut writer)
             .and_then(|slot| writer.finish(id, slot))
             .or_else(|error| self.remove_if_present(draft).and(Err(error)))?;
@@ -216,20 +227,6 @@ impl<F: Fs> Files<F> {
         Ok(())
     }
 
-    /// Writes a new manifest. The snapshots and bundles must already hold every change up to
-    /// `slot`.
-    pub fn write_manifest<T: Serialize>(
-        &self,
-        slot: Slot,
-        global: &T,
-        pace: Pace,
-    ) -> io::Result<()> {
-        let needed: Vec<_> =
-            self.catalog().keys().copied().filter(|&id| id != FileId::Manifest).collect();
-        let bytes = codec::encode(&(slot, needed, global));
-        self.write(FileId::Manifest, pace, |to| to.write_all(&bytes).map(|()| slot))
-    }
-
     pub fn get(&self, id: FileId) -> Option<FileInfo> {
         self.catalog().get(&id).copied()
     }
@@ -241,19 +238,51 @@ impl<F: Fs> Files<F> {
 
     /// Reads raw bytes of a file, or returns `None` if this version of it has been replaced.
     pub fn chunk(&self, info: FileInfo, offset: u64, bytes: u32) -> io::Result<Option<Vec<u8>>> {
+        self.read_raw(info, offset, bytes, |_| {})
+    }
+
+    /// As [`chunk`](Self::chunk), but from the disk itself, whatever is in the cache.
+    pub(super) fn chunk_from_disk(
+        &self,
+        info: FileInfo,
+        offset: u64,
+        bytes: u32,
+    ) -> io::Result<Option<Vec<u8>>> {
+        self.read_raw(info, offset, bytes, File::evict)
+    }
+
+    fn read_raw(
+        &self,
+        info: FileInfo,
+        offset: u64,
+        bytes: u32,
+        prepare: impl FnOnce(&F::File),
+    ) -> io::Result<Option<Vec<u8>>> {
         let file = match self.catalog() {
-            catalog if catalog.get(&info.id) == Some(&info) => self.fs.open(&name(info.id))?,
+            catalog if catalog.get(&info.id) == Some(&info) => self.fs.open(&name(info.id)),
             _ => return Ok(None),
         };
+        let file = file.map_err(|error| match error.kind() {
+            io::ErrorKind::NotFound => missing(info.id),
+            _ => error,
+        })?;
         // A file that has been cut short is padded, and so fails its hash like any other damage.
         let mut chunk = vec![0; info.bytes.saturating_sub(offset).min(bytes.into()) as usize];
         file.read_sparingly();
-        file.read_at(offset, &mut chunk)?;
+        prepare(&file);
+        let (_, bad_pages) = read_around_errors(&file, offset, &mut chunk)?;
         // If the file was replaced during the read, it may have been truncated or overwritten.
-        Ok((self.get(info.id) == Some(info)).then_some(chunk))
+        match self.get(info.id) == Some(info) {
+            true if !bad_pages.is_empty() => {
+                Err(Unreadable(format!("a page of the file {} is unreadable", name(info.id)))
+                    .into())
+            }
+            is_current => Ok(is_current.then_some(chunk)),
+        }
     }
 
-    /// Prepares to receive those of a peer's files that are needed.
+    /// Prepares to receive those of a peer's files that are needed. Call
+    /// [`drop_floors_for`](Self::drop_floors_for) first, if this disk may have a manifest.
     ///
     /// None is needed if this disk has a later manifest, as it may after a transfer that was given
     /// up just as it finished. Files are replaced one by one, so a crash could otherwise leave that
@@ -277,10 +306,12 @@ impl<F: Fs> Files<F> {
     /// error ends the transfer. A file that does not match its hash gives one for which
     /// [`is_damage`] holds.
     pub fn receive(&self, incoming: &mut Incoming<F>, chunk: &[u8]) -> io::Result<()> {
-        self.try_receive(incoming, chunk).or_else(|error| {
-            *incoming = Incoming { files: VecDeque::new(), draft: None };
-            self.discard_draft().and(Err(error))
-        })
+        self.try_receive(incoming, chunk)
+            .or_else(|error| {
+                *incoming = Incoming { files: VecDeque::new(), draft: None };
+                self.discard_draft().and(Err(error))
+            })
+            .map_err(never_damage)
     }
 
     fn try_receive(&self, incoming: &mut Incoming<F>, chunk: &[u8]) -> io::Result<()> {
@@ -363,7 +394,7 @@ impl<F: Fs> Files<F> {
 }
 
 /// The file names of snapshots and bundles sort in the same order as their IDs.
-fn name(id: FileId) -> String {
+pub(super) fn name(id: FileId) -> String {
     match id {
         FileId::Snapshot(partition) => format!("image-{:05}", partition.0),
         FileId::Bundle(range) => format!("pack-{range:03}"),
@@ -371,11 +402,15 @@ fn name(id: FileId) -> String {
     }
 }
 
+pub(super) fn missing(id: FileId) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, format!("the file {} is missing", name(id)))
+}
+
 fn spare_name(id: FileId) -> String {
     format!("{SPARE}{}", name(id))
 }
 
-fn parse(name: &str) -> Option<FileId> {
+pub(super) fn parse(name: &str) -> Option<FileId> {
     match name.split_once('-').unwrap_or((name, "")) {
         ("base", "") => Some(FileId::Manifest),
         ("image", partition) => partition.parse().ok().map(PartitionId).map(FileId::Snapshot),

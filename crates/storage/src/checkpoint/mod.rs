@@ -1,13 +1,13 @@
 //! A replica's checkpoint: snapshots of its partitions, and a journal of the slots applied since.
 //!
 //! ```text
-//! machine              the name and version of the state machine
-//! base                 the manifest: the global state at some slot B, and the files it needs
-//! image-PARTITION      the snapshot of one large partition
-//! pack-RANGE           a bundle: the snapshots of the small partitions of one range
-//! journal-FIRST_SLOT   the slots after B
-//! state-hash           a hash of the state at a recent slot, to check a replay against
-//! spare-NAME           an old version of NAME, which its next version will overwrite
+//! machine                   the name and version of the state machine
+//! base                      the manifest: the global state at some slot B, and the files it needs
+//! image-PARTITION           the snapshot of one large partition
+//! pack-RANGE                a bundle: the snapshots of the small partitions of one range
+//! journal-FIRST-SERIAL-LOG  the slots after B
+//! state-hash                a hash of the state at a recent slot, to check a replay against
+//! spare-NAME                an old version of NAME, which its next version will overwrite
 //! ```
 //!
 //! One invariant holds at every instant: **the newest snapshot of each partition has every change
@@ -15,10 +15,12 @@
 //! So files may be replaced one at a time by later versions, this replica's or a peer's, with no
 //! other bookkeeping. They need only follow the order of [`FileId`]: a partition gets a file of its
 //! own before it leaves its bundle, and the manifest is replaced last. With no manifest, B is zero.
-//! All this holds within one log, so the manifest and each snapshot name theirs.
+//! The manifest's [`Floors`] let a load check the invariant. All this holds within one shard and one
+//! log, so every file names its [`Origin`], and `headers` checks those before anything is believed.
 //!
 //! [`Files`] manages the manifest, snapshots and bundles, whose contents are up to the caller.
-//! `stream` encodes them as checksummed blocks, and `ahead` reads large ones on a second thread.
+//! `stream` encodes them as checksummed blocks, `ahead` reads large ones on a second thread, and
+//! `scrub` reads them back in the background.
 //! [`Journal`] manages the journal's segments. `label` and [`state_hash`] each keep one small file
 //! that guards against loading the data with the wrong program.
 //!
@@ -26,8 +28,12 @@
 
 mod ahead;
 mod files;
+mod headers;
 mod journal;
 mod label;
+mod manifest;
+mod origin;
+mod scrub;
 pub mod state_hash;
 mod stream;
 
@@ -36,7 +42,10 @@ use std::io;
 pub use files::{Files, Incoming, bundle_of};
 pub use journal::{Journal, Page};
 pub use label::claim_for;
-pub use stream::{FileReader, Pace, SNAPSHOT_FORMAT, Stride};
+pub use manifest::{Floors, Manifest};
+pub use origin::{Origin, Owner};
+pub use scrub::FileScrub;
+pub use stream::{FileReader, Pace, SNAPSHOT_FORMAT, SNAPSHOT_FORMAT_2, Stride};
 
 use crate::frame::BadFrame;
 
@@ -48,6 +57,22 @@ pub fn is_damage(error: &io::Error) -> bool {
         matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
             && !matches!(frame, Some(BadFrame::UnknownVersion { .. }));
     is_garbled || crate::fs::is_unreadable(error)
+}
+
+/// Damage that is a read error, with the file's name. Unlike other damage, it may pass.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Unreadable(String);
+
+impl From<Unreadable> for io::Error {
+    fn from(unreadable: Unreadable) -> io::Error {
+        io::Error::new(io::ErrorKind::InvalidData, unreadable)
+    }
+}
+
+/// Whether damage that [`Files`] has reported is a read error, which may pass.
+pub fn may_pass(damage: &io::Error) -> bool {
+    damage.get_ref().is_some_and(|inner| inner.is::<Unreadable>())
 }
 
 /// Whether the replica whose checkpoint is in `folder` has applied any slot. Writes nothing.
@@ -63,4 +88,13 @@ pub fn has_journal(folder: &std::path::Path) -> io::Result<bool> {
 /// Makes sure that a failed sync is never taken for a disk that is merely full.
 fn fatal(error: io::Error) -> io::Error {
     io::Error::other(format!("syncing the checkpoint failed: {error}"))
+}
+
+/// Makes sure that `EIO` from a write, or from a change to the folder, is never taken for damage.
+/// Only a read that fails can be made up for from a peer.
+fn never_damage(error: io::Error) -> io::Error {
+    match crate::fs::is_unreadable(&error) {
+        true => io::Error::other(format!("changing the checkpoint failed: {error}")),
+        false => error,
+    }
 }

@@ -1,19 +1,50 @@
-//! The encoding of a checkpoint file: a stream of checksummed blocks, ended by an empty block.
+//! The encoding of a checkpoint file: a header, and a stream of checksummed blocks that ends with an
+//! empty one.
 
 use std::io::{self, BufRead, Read, Write};
 
-use gridlog_protocol::Slot;
 use gridlog_protocol::wire::catch_up::{FileId, FileInfo};
+use gridlog_protocol::{Slot, codec};
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
-use super::fatal;
+use super::{Origin, fatal};
 use crate::File;
-use crate::frame::{self, BadFrame, Format, Salt};
-use crate::fs::Reader;
+use crate::frame::{self, BadFrame, Format, PREAMBLE_BYTES, Salt};
+use crate::fs::{Reader, is_unreadable, read_with_retries};
 
 /// The format of the manifest, the snapshots and the bundles.
-pub const SNAPSHOT_FORMAT: Format = Format { kind: *b"glimages", version: 2 };
+pub const SNAPSHOT_FORMAT: Format = Format { kind: *b"glimages", version: 3 };
+/// The format before files had headers and manifests had floors. Only a restore reads it.
+pub const SNAPSHOT_FORMAT_2: Format = Format { version: 2, ..SNAPSHOT_FORMAT };
 const BLOCK_BYTES: usize = 256 << 10;
+
+/// The first frame of a file. It is apart from the contents, so that it outlasts damage to them.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Header {
+    pub origin: Origin,
+    pub id: FileId,
+}
+
+impl Header {
+    /// Reads the start of a file, and also gives the salt of its frames. A file of format 2 has no
+    /// header, and is refused unless `accepts_format_2`.
+    pub fn read(
+        from: &mut impl Read,
+        accepts_format_2: bool,
+    ) -> io::Result<(Option<Header>, Salt)> {
+        let mut bytes = vec![0; PREAMBLE_BYTES];
+        from.read_exact(&mut bytes)?;
+        if accepts_format_2 && let Ok((salt, _)) = SNAPSHOT_FORMAT_2.split(&bytes) {
+            return Ok((None, salt));
+        }
+        let (salt, _) = SNAPSHOT_FORMAT.split(&bytes)?;
+        if !frame::read(salt, from, &mut bytes)? {
+            return Err(BadFrame::Truncated.into());
+        }
+        Ok((Some(codec::decode(&bytes).map_err(|_| BadFrame::Damaged)?), salt))
+    }
+}
 
 /// How many bytes of a checkpoint are written between syncs. Twice as many are freed between syncs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -102,10 +133,11 @@ pub(super) struct FileWriter<'a, D> {
 impl<'a, D: File> FileWriter<'a, D> {
     /// Overwrites `file`. The checksums get a new salt, so that old blocks cannot pass for new
     /// ones.
-    pub(super) fn new(file: D, stride: Stride, pace: Pace<'a>) -> Self {
+    pub(super) fn new(file: D, header: Header, stride: Stride, pace: Pace<'a>) -> Self {
         let earlier = SNAPSHOT_FORMAT.read(&mut Reader { file: &file, offset: 0 });
         let salt = earlier.map_or(Salt::default(), |salt| Salt(salt.0.wrapping_add(1)));
-        let framed = SNAPSHOT_FORMAT.preamble(salt);
+        let mut framed = SNAPSHOT_FORMAT.preamble(salt);
+        frame::append_value(salt, &mut framed, &header);
         FileWriter { draft: Draft::new(file, stride), pace, salt, block: Vec::new(), framed }
     }
 
@@ -156,13 +188,20 @@ struct Hashed<D> {
     file: D,
     offset: u64,
     hash: Xxh3,
+    met_unreadable: bool,
 }
 
 impl<D: File> FileReader<D> {
-    pub(super) fn new(file: D) -> io::Result<Self> {
-        let mut raw = Hashed { file, offset: 0, hash: Xxh3::new() };
-        let salt = SNAPSHOT_FORMAT.read(&mut raw)?;
-        Ok(FileReader { raw, salt, block: Vec::new(), consumed: 0, ended: false })
+    /// Also returns the file's header. See [`Header::read`].
+    pub(super) fn new(file: D, accepts_format_2: bool) -> io::Result<(Self, Option<Header>)> {
+        let mut raw = Hashed { file, offset: 0, hash: Xxh3::new(), met_unreadable: false };
+        let (header, salt) = Header::read(&mut raw, accepts_format_2)?;
+        Ok((FileReader { raw, salt, block: Vec::new(), consumed: 0, ended: false }, header))
+    }
+
+    /// Whether a read gave `EIO`. A parser may have turned that into an error of its own.
+    pub(super) fn met_unreadable(&self) -> bool {
+        self.raw.met_unreadable
     }
 
     fn is_at_end(&mut self) -> io::Result<bool> {
@@ -178,7 +217,7 @@ impl<D: File> FileReader<D> {
         Ok(Some(std::mem::take(&mut self.block)))
     }
 
-    pub(super) fn finish(mut self, id: FileId, slot: Slot) -> io::Result<FileInfo> {
+    pub(super) fn finish(&mut self, id: FileId, slot: Slot) -> io::Result<FileInfo> {
         if !self.is_at_end()? {
             return Err(BadFrame::Damaged.into());
         }
@@ -216,7 +255,8 @@ impl<D: File> Read for FileReader<D> {
 
 impl<D: File> Read for Hashed<D> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let read = self.file.read_at(self.offset, buffer)?;
+        let read = read_with_retries(&self.file, self.offset, buffer)
+            .inspect_err(|error| self.met_unreadable |= is_unreadable(error))?;
         self.offset += read as u64;
         self.hash.update(&buffer[..read]);
         Ok(read)

@@ -60,7 +60,14 @@ pub struct Replica {
 impl Replica {
     pub fn start(shard: ShardId, workload: &mut Workload) -> Replica {
         let (me, first) = (replica_of(shard), Arc::new(workload.membership.clone()));
-        let setup = Setup { me, shard, first, lanes: 1, tuning: Tuning::tiny() };
+        let setup = Setup {
+            cluster: gridlog_protocol::ClusterId(1),
+            me,
+            shard,
+            first,
+            lanes: 1,
+            tuning: Tuning::tiny(),
+        };
         let mut oracle = Inline::new(MemFs::new(), setup.clone());
         oracle.run(Job::Load).unwrap();
         let mut replica = Replica {
@@ -199,7 +206,7 @@ impl Replica {
 
     fn check(&mut self, event: &Event) {
         match event {
-            Event::Damaged(why) => panic!("the disk cannot be loaded: {why}"),
+            Event::Damaged(damage) => panic!("the disk cannot be loaded: {}", damage.why),
             Event::Replied(replies) => self.check_replies(replies),
             Event::Ran(outcome) => self.check_round(outcome),
             Event::Saved(saved) => {

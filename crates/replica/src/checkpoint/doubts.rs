@@ -1,0 +1,102 @@
+//! What the role does when a load fails or falls short, or when its own memory is in doubt.
+//!
+//! A read error may pass, and may strike every replica at once. So a disk that gave one is loaded
+//! once more before it is wiped, and again from time to time while no peer can help.
+//!
+//! State that a peer cannot decode may have gone bad in this replica's memory, where state hashes
+//! do not see it. The replica then tests its own snapshots, and if they fail it loads its disk. It
+//! does so only once, since the fault may be in the program.
+
+use gridlog_protocol::timeouts::unreadable_disk_pause;
+use gridlog_protocol::wire::message::{Message, ToReplica};
+use gridlog_protocol::wire::migration::Migration;
+use gridlog_protocol::{Context, NodeId, Note, Time};
+
+use crate::job::{Damage, Job, Loaded};
+use crate::migration::Task;
+use crate::role::{JobContext, Replica, State};
+
+#[derive(Default)]
+pub(crate) struct Doubts {
+    /// When to load again, if the last load met a read error.
+    reload_at: Option<Time>,
+    /// Whether the disk has been given its last load before a wipe.
+    has_tried_again: bool,
+    /// The peer whose checkpoint is being loaded for the first time.
+    pub copied_from: Option<NodeId>,
+    is_testing: bool,
+    /// How often the state in memory has failed its test.
+    failed_tests: u32,
+    is_memory_bad: bool,
+}
+
+impl Doubts {
+    /// Whether a damaged disk must be loaded once more instead of being wiped. The caller must then
+    /// do so.
+    pub fn take_last_try(&mut self) -> bool {
+        self.reload_at.is_some() && !std::mem::replace(&mut self.has_tried_again, true)
+    }
+
+    pub fn on_load_ended(&mut self, met_unreadable: bool, cx: &Context) {
+        self.reload_at = met_unreadable.then(|| cx.now + unreadable_disk_pause(cx));
+        self.has_tried_again &= met_unreadable;
+        (self.copied_from, self.is_memory_bad) = (None, false);
+    }
+
+    /// A replica could not decode what this one sent it.
+    pub fn on_undecodable(&mut self, cx: &mut JobContext) {
+        if self.failed_tests < 2 && !std::mem::replace(&mut self.is_testing, true) {
+            cx.assign(Job::Migration(Task::TestMemory));
+        }
+    }
+
+    pub fn on_tested(&mut self, fault: Option<String>) {
+        self.is_testing = false;
+        if let Some(fault) = fault {
+            tracing::error!("the state in memory has gone bad: {fault}");
+            self.failed_tests += 1;
+            self.is_memory_bad = self.failed_tests == 1;
+        }
+    }
+
+    pub fn complaint(&self) -> Option<String> {
+        (self.failed_tests > 1).then(|| {
+            "the state in memory has gone bad twice, and cannot be copied; check this machine's \
+             memory, and replace the node"
+                .into()
+        })
+    }
+}
+
+impl Replica {
+    pub(crate) fn on_damaged(&mut self, damage: Damage, cx: &mut JobContext) {
+        let Damage { why, logs, met_unreadable } = damage;
+        tracing::error!("the checkpoint is damaged: {why}");
+        cx.note(Note::CheckpointsDamaged);
+        if let Some(source) = self.doubts.copied_from {
+            cx.send(source, Message::Replica(ToReplica::Migration(Migration::Undecodable)));
+            self.give_up_on_source(cx);
+        }
+        logs.into_iter().for_each(|log| self.log.on_found_on_disk(log));
+        self.on_loaded(State::Damaged(why), Loaded { met_unreadable, ..Loaded::default() }, cx);
+    }
+
+    /// Loads the disk again if there is a reason to. While it returns true, no round may start.
+    pub(crate) fn reload_if_in_doubt(&mut self, cx: &mut JobContext) -> bool {
+        let is_loaded = matches!(self.state, State::Loaded);
+        if is_loaded && self.has_caught_up() {
+            self.doubts.reload_at = None;
+        }
+        let is_stranded = (is_loaded || matches!(self.state, State::Damaged(_)))
+            && self.learner.is_trimmed_past()
+            && self.catch_up.is_none();
+        let is_due = is_loaded && self.doubts.is_memory_bad
+            || is_stranded && self.doubts.reload_at.is_some_and(|at| cx.due(at));
+        let is_due = is_due && self.from_peer.is_empty();
+        // The disk may be loaded only while the lanes are idle.
+        if is_due && self.progress.is_idle() {
+            self.reload(cx);
+        }
+        is_due
+    }
+}

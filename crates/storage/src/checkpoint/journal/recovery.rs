@@ -1,0 +1,124 @@
+//! Opens a journal, without believing a slot to be durable merely because it can be read.
+//!
+//! After a failed sync, Linux keeps the pages in its cache and never writes them. The next process
+//! can read them, and its own sync succeeds. A save is begun only once the one before it has been
+//! synced, so only the last that is replayed can be in doubt. That one is copied to a new segment.
+//! It is not written again in place, since that would risk it if it had been synced after all.
+
+use std::collections::VecDeque;
+use std::io;
+
+use gridlog_protocol::Slot;
+use gridlog_protocol::wire::value::Value;
+
+use super::Journal;
+use super::segment::{Name, Segment};
+use crate::checkpoint::{Owner, is_damage, never_damage};
+use crate::fs::is_unreadable;
+use crate::{File, Fs};
+
+impl<F: Fs> Journal<F> {
+    /// Opens the journal, and passes `replay` each slot after `manifest_slot`, in order, up to the
+    /// first gap or bad frame. The caller must have checked that all segments are of one log.
+    pub fn open(
+        fs: F,
+        owner: Owner,
+        manifest_slot: Slot,
+        segment_bytes: u64,
+        replay: impl FnMut(Slot, Value),
+    ) -> io::Result<Self> {
+        let listed = fs.list().map_err(never_damage)?;
+        let mut names: Vec<_> = listed.iter().filter_map(|name| Name::parse(name)).collect();
+        names.sort();
+        let mut journal = Journal {
+            fs,
+            owner,
+            segment_bytes,
+            manifest_slot,
+            next_serial: names.iter().map(|name| name.serial + 1).max().unwrap_or(0),
+            segments: VecDeque::new(),
+            open: None,
+            uncopied: Vec::new(),
+            replaced: Vec::new(),
+            set_aside: Vec::new(),
+            spent: Vec::new(),
+            recycles: false,
+            kept_after: Slot::MAX,
+            met_unreadable: false,
+        };
+        journal.recover(&names, replay).map_err(never_damage)?;
+        Ok(journal)
+    }
+
+    fn recover(&mut self, names: &[Name], mut replay: impl FnMut(Slot, Value)) -> io::Result<()> {
+        let (covered, rest) = names.split_at(self.count_covered(names)?);
+        let mut through = self.manifest_slot;
+        for &name in rest {
+            let each = |slot, value: &Value| {
+                if slot > through {
+                    replay(slot, value.clone());
+                }
+            };
+            let read = if name.first <= through.next() { self.read(name, each)? } else { None };
+            match read {
+                // Of two segments that end alike, the newer is the one that was proven durable.
+                Some((segment, last_save)) if segment.last >= through => {
+                    (through, self.uncopied) = (segment.last, last_save);
+                    self.push(segment);
+                }
+                _ => self.set_aside.push(name),
+            }
+        }
+        covered.iter().try_for_each(|name| self.fs.remove(&name.to_string()))?;
+        self.finish_copy().map(drop)
+    }
+
+    /// How many of the segments are known to hold no slot after the manifest's, from the header of
+    /// a later one. A copy says nothing of that, since it may not have been completed.
+    fn count_covered(&mut self, names: &[Name]) -> io::Result<usize> {
+        let candidates = names.partition_point(|name| name.first <= self.manifest_slot.next());
+        for index in (1..candidates).rev() {
+            let file = self.fs.open(&names[index].to_string())?;
+            let opened = Segment::open(&file, self.owner, names[index]);
+            if self.unless_damaged(opened)?.is_some_and(|segment| !segment.header.is_copy) {
+                return Ok(index);
+            }
+        }
+        Ok(0)
+    }
+
+    /// Reads a segment up to its first bad frame, and also returns the slots of its last save.
+    /// Returns nothing if that gives no slot after the manifest's.
+    #[allow(clippy::type_complexity, reason = "it is a pair")]
+    fn read(
+        &mut self,
+        name: Name,
+        mut each: impl FnMut(Slot, &Value),
+    ) -> io::Result<Option<(Segment, Vec<(Slot, Value)>)>> {
+        let file = self.fs.open(&name.to_string())?;
+        let opened = Segment::open(&file, self.owner, name);
+        let Some(mut segment) = self.unless_damaged(opened)? else { return Ok(None) };
+        let (mut records, mut save) = (segment.records(&file, name.first, u64::MAX), Vec::new());
+        while let Some((slot, value)) = self.unless_damaged(records.next())? {
+            if slot == records.save_began {
+                save.clear();
+            }
+            segment.extend(records.offset, self.segment_bytes);
+            segment.bytes = records.offset.next_multiple_of(file.page_bytes());
+            each(slot, &value);
+            save.push((slot, value));
+        }
+        let is_needed = !save.is_empty() && segment.last > self.manifest_slot;
+        Ok(is_needed.then_some((segment, save)))
+    }
+
+    fn unless_damaged<T>(&mut self, read: io::Result<T>) -> io::Result<Option<T>> {
+        match read {
+            Err(error) if is_damage(&error) => {
+                self.met_unreadable |= is_unreadable(&error);
+                Ok(None)
+            }
+            other => other.map(Some),
+        }
+    }
+}
