@@ -120,12 +120,17 @@ fn the_journal_ends_at_any_damaged_byte_and_carries_on_from_there() {
     let fs = MemFs::new();
     open(&fs, 0).0.append(None, &slots(1..=30)).unwrap();
     let (sound, name) = (fs.snapshot(), fs.list().unwrap().remove(1));
-    for offset in 0..fs.open(&name).unwrap().size().unwrap() {
+    // The segment has one save, which ends with an empty frame and zeros. Those hold no slot.
+    let bytes = fs.read_file(&name).unwrap().unwrap();
+    let ends_save =
+        |&at: &usize| bytes[at..][..4] == [0; 4] && bytes[at + 16..].iter().all(|&it| it == 0);
+    let closing_frame = (0..bytes.len()).find(ends_save).unwrap() as u64;
+    for offset in 0..bytes.len() as u64 {
         fs.restore(sound.clone());
         fs.damage(&name, offset).unwrap();
         let (mut journal, replayed) = open(&fs, 0);
         let end = journal.durable().0;
-        assert!(end < 30 && replayed == slots(1..=end));
+        assert!((end < 30) == (offset < closing_frame) && replayed == slots(1..=end));
         journal.append(None, &slots(end + 1..=40)).unwrap();
         assert_eq!(open(&fs, 0).1, slots(1..=40));
     }

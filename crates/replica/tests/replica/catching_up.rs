@@ -7,7 +7,7 @@ use gridlog_protocol::wire::catch_up::{Answer, FileInfo};
 use gridlog_protocol::wire::message::{Message, ToReplica};
 use gridlog_protocol::{LogId, Note, Slot};
 use gridlog_replica::Tuning;
-use gridlog_storage::Fs;
+use gridlog_storage::{Fs, MemFs};
 
 use crate::shard::Shard;
 
@@ -266,11 +266,11 @@ fn status_says_how_much_of_a_checkpoint_has_been_copied() {
 /// Runs the first replica for a while, and checks that its disk always has what it had. Returns how
 /// many chunks it copied.
 #[track_caller]
-fn assert_keeps_its_disk(mut shard: Shard, capacity: Option<u64>) -> u64 {
+fn assert_keeps_its_disk(mut shard: Shard, capacity: fn(&MemFs) -> Option<u64>) -> u64 {
     let promised = shard.nodes[0].reported;
     shard.start(0);
     shard.run_for(Duration::from_millis(100));
-    shard.nodes[0].fs.set_capacity(capacity);
+    shard.nodes[0].fs.set_capacity(capacity(&shard.nodes[0].fs));
     for _ in 0..400 {
         shard.churn(1);
         assert!(shard.replica(0).durable >= promised);
@@ -286,7 +286,11 @@ fn assert_keeps_its_disk(mut shard: Shard, capacity: Option<u64>) -> u64 {
 
 #[test]
 fn a_disk_that_the_log_counts_on_is_not_emptied_to_make_room_for_a_transfer() {
-    assert!(assert_keeps_its_disk(not_gaining(), Some(0)) > 0);
+    // A transfer begins by rewriting the manifest, and may find the disk full then or later.
+    assert_keeps_its_disk(not_gaining(), |_| Some(0));
+    let room_for_a_manifest =
+        |fs: &MemFs| Some(fs.used_bytes() + fs.read_file("base").unwrap().unwrap().len() as u64);
+    assert!(assert_keeps_its_disk(not_gaining(), room_for_a_manifest) > 0);
 }
 
 fn offer(message: &mut Message) -> Option<(&mut Vec<FileInfo>, &mut Slot)> {
@@ -303,7 +307,7 @@ fn offer(message: &mut Message) -> Option<(&mut Vec<FileInfo>, &mut Slot)> {
 fn a_disk_that_the_log_counts_on_is_not_emptied_for_files_of_a_later_placement() {
     let mut shard = not_gaining();
     shard.tamper = |message| offer(message).into_iter().for_each(|(_, at)| *at = Slot(100));
-    assert_eq!(assert_keeps_its_disk(shard, None), 0);
+    assert_eq!(assert_keeps_its_disk(shard, |_| None), 0);
 }
 
 #[test]
@@ -313,9 +317,11 @@ fn a_checkpoint_that_the_replica_has_passed_is_not_copied() {
         let files = offer(message).into_iter().flat_map(|(files, _)| files);
         files.for_each(|file| file.slot = Slot(10));
     };
-    let files = shard.nodes[0].fs.list().unwrap();
     shard.nodes[0].checkpoints = false;
     shard.start(0);
+    // The load adds a segment to the journal.
+    shard.tick();
+    let files = shard.nodes[0].fs.list().unwrap();
     for _ in 0..400 {
         shard.churn(1);
         assert!(!shard.status(0).waiting.concat().contains("copying"));

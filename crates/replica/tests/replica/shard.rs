@@ -30,6 +30,8 @@ pub struct Shard {
     pub loss: f64,
     /// Changes each message between replicas on its way.
     pub tamper: fn(&mut Message),
+    /// If it is set, only this replica's messages are changed.
+    pub tamper_from: Option<NodeId>,
     /// Whether the acceptor sends votes. It lists them in any case.
     pub answers_fetches: bool,
     /// What the replicas have sent to the other roles, and to which node.
@@ -80,6 +82,7 @@ impl Shard {
             settings: Settings::default(),
             loss: 0.0,
             tamper: |_| {},
+            tamper_from: None,
             answers_fetches: true,
             outbox: Vec::new(),
             repliers: BTreeSet::new(),
@@ -217,7 +220,9 @@ impl Shard {
         match (self.nodes.get_mut(to.0 as usize), message) {
             (Some(_), _) if from != HUB && self.rng.random_bool(self.loss) => {}
             (Some(node), mut message) => {
-                (self.tamper)(&mut message);
+                if self.tamper_from.is_none_or(|only| only == from) {
+                    (self.tamper)(&mut message);
+                }
                 if let Some(Process { host, .. }) = &mut node.process {
                     let (log, epoch) = (host.cx.log, host.cx.membership.epoch);
                     host.on_message(from, Envelope { log, epoch, message });

@@ -71,8 +71,13 @@ impl<F: Fs> Journal<F> {
                 through
             }
         });
-        let in_doubt = self.uncopied.iter().find(|(slot, _)| *slot > self.manifest_slot);
-        in_doubt.map_or(readable, |(slot, _)| readable.min(slot.previous()))
+        self.in_doubt().first().map_or(readable, |(slot, _)| readable.min(slot.previous()))
+    }
+
+    /// The slots that have been replayed, and are not known to be durable. Any segment that has
+    /// them may be the one that really holds them, so none of those may go meanwhile.
+    fn in_doubt(&self) -> &[(Slot, Value)] {
+        &self.uncopied[self.uncopied.partition_point(|(slot, _)| *slot <= self.manifest_slot)..]
     }
 
     /// Whether a read gave `EIO` while the journal was opened. It may reach further another time.
@@ -110,12 +115,10 @@ impl<F: Fs> Journal<F> {
     /// for which the disk has no room are left out, without an error.
     pub fn append(&mut self, log: Option<LogId>, slots: &[(Slot, Value)]) -> io::Result<()> {
         let mut rest = &slots[slots.partition_point(|(slot, _)| *slot <= self.manifest_slot)..];
-        if !rest.is_empty() {
-            self.remove_set_aside()?;
-        }
-        if !self.finish_copy()? {
+        if rest.is_empty() || !self.finish_copy()? {
             return Ok(());
         }
+        self.remove_set_aside()?;
         while !rest.is_empty() {
             match self.save(log, rest, false) {
                 Ok(taken) => rest = &rest[taken..],
@@ -130,10 +133,13 @@ impl<F: Fs> Journal<F> {
     /// that was replayed has come from elsewhere. The removal is durable before any new slot is,
     /// since a save in those segments may be in doubt, and must never come to seem proven.
     pub fn remove_set_aside(&mut self) -> io::Result<()> {
-        if self.set_aside.is_empty() {
+        let needed_through = self.in_doubt().last().map_or(Slot::default(), |&(slot, _)| slot);
+        let needless: Vec<_> =
+            self.set_aside.extract_if(.., |name| name.first > needed_through).collect();
+        if needless.is_empty() {
             return Ok(());
         }
-        self.set_aside.drain(..).try_for_each(|name| remove(&self.fs, name))?;
+        needless.into_iter().try_for_each(|name| remove(&self.fs, name))?;
         self.fs.sync_dir().map_err(fatal)
     }
 
@@ -245,6 +251,9 @@ impl<F: Fs> Journal<F> {
     }
 
     fn spend_past(&mut self) {
+        if !self.in_doubt().is_empty() {
+            return;
+        }
         let through = self.manifest_slot.min(self.kept_after);
         let is_spent = |segment: &mut Segment| segment.last <= through;
         self.spent.extend(std::iter::from_fn(|| self.segments.pop_front_if(is_spent)));

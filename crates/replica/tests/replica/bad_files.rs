@@ -1,0 +1,319 @@
+//! Files that have gone back in time, come from elsewhere, or cannot be read.
+
+use std::io;
+use std::time::Duration;
+
+use gridlog_kv::{Op, Store};
+use gridlog_protocol::wire::catch_up::Answer;
+use gridlog_protocol::wire::message::{Message, ToReplica};
+use gridlog_protocol::{ClusterId, NodeId, Note, ShardId, Slot};
+use gridlog_replica::{Event, Inline, Job, Setup, Tuning};
+use gridlog_storage::fs::{PageFault, Snapshot};
+use gridlog_storage::{File, Fs, MemFs};
+
+use crate::log::setup;
+use crate::shard::Shard;
+
+/// Has every replica that is up save and checkpoint all that is due, and trims the log.
+fn settle(shard: &mut Shard) {
+    shard.run_for(Duration::from_secs(1));
+    let mut up = (0..shard.nodes.len()).filter(|&index| shard.is_up(index));
+    assert!(up.all(|index| shard.replica(index).durable == shard.log.end()));
+    shard.trimmed = shard.log.end();
+}
+
+fn names(fs: &MemFs, prefix: &str) -> Vec<String> {
+    fs.list().unwrap().into_iter().filter(|name| name.starts_with(prefix)).collect()
+}
+
+fn says(shard: &Shard, index: usize, words: &str) -> bool {
+    shard.status(index).waiting.concat().contains(words)
+}
+
+/// Two replicas of a log that names itself, each with a checkpoint and a journal after it.
+fn with_checkpoint_and_journal() -> Shard {
+    let mut shard = Shard::new(2);
+    shard.begin_log(1);
+    shard.nodes.iter().for_each(|node| node.fs.wipe());
+    (0..2).for_each(|index| shard.start(index));
+    shard.churn(60);
+    shard.run_for(Duration::from_secs(1));
+    shard.nodes[0].checkpoints = false;
+    shard.churn(100);
+    settle(&mut shard);
+    shard
+}
+
+#[test]
+fn a_snapshot_or_bundle_that_has_gone_back_is_not_served_and_is_replaced_from_a_peer() {
+    for (prefix, is_hash_current) in [("pack-", false), ("pack-", true), ("image-", false)] {
+        let mut shard = Shard::new(2);
+        shard.churn(100);
+        settle(&mut shard);
+        let old = shard.nodes[0].fs.snapshot().0;
+        shard.churn(300);
+        settle(&mut shard);
+        (0..2).for_each(|index| shard.crash(index));
+        let (name, contents) = old.iter().find(|(name, _)| name.starts_with(prefix)).unwrap();
+        shard.nodes[0].fs.put_file(name, Some(contents.clone()));
+        if !is_hash_current {
+            shard.nodes[0].fs.put_file("state-hash", old.get("state-hash").cloned());
+        }
+
+        shard.start(0);
+        shard.run_for(Duration::from_secs(2));
+        assert!(!shard.replica(0).serving && says(&shard, 0, "gone back"), "{name}");
+        shard.start(1);
+        shard.assert_catches_up(0);
+    }
+}
+
+/// The two replicas' snapshots of a partition that never changes are of different slots.
+#[test]
+fn a_transfer_that_is_cut_short_does_not_make_a_peers_older_snapshot_seem_stale() {
+    for steps in 0.. {
+        let mut shard = Shard::new(2);
+        shard.reseed(steps);
+        (0..20).for_each(|key| shard.log.write(Op::Put { key: &[key], value: &[1; 200] }));
+        settle(&mut shard);
+        let write_hot = |shard: &mut Shard, count| {
+            for _ in 0..count {
+                shard.log.write(Op::Put { key: b"hot", value: &[2; 2000] });
+                shard.tick();
+            }
+        };
+        // A repair rewrites every file of the first replica, and a restart raises its floors.
+        write_hot(&mut shard, 10);
+        settle(&mut shard);
+        shard.nodes[0].fs.damage("base", 0).unwrap();
+        shard.run_until(|shard| shard.count(0, Note::CheckpointRepairs) > 0);
+        settle(&mut shard);
+        shard.restart(0);
+        write_hot(&mut shard, 20);
+        settle(&mut shard);
+        shard.crash(0);
+        write_hot(&mut shard, 100);
+        settle(&mut shard);
+
+        shard.nodes[0].fs.fail_after(Some(steps));
+        shard.start(0);
+        shard.run_until(|shard| !shard.is_up(0) || shard.replica(0).serving);
+        if shard.is_up(0) {
+            return assert!(steps > 15 && shard.count(0, Note::Rebuilds) == 1);
+        }
+        shard.start(0);
+        shard.assert_catches_up(0);
+        assert_eq!(shard.count(0, Note::CheckpointsDamaged), 0, "after {steps} steps");
+    }
+}
+
+fn load(fs: &MemFs, setup: Setup) -> io::Result<Event> {
+    Ok(Inline::<Store, _>::new(fs.clone(), setup).run(Job::Load)?.remove(0))
+}
+
+#[test]
+fn each_file_of_another_shard_or_cluster_is_refused_by_name_and_nothing_is_changed() {
+    let shard = with_checkpoint_and_journal();
+    let own = setup(NodeId(0), &shard.first, Tuning::tiny());
+    let others = [
+        Setup { shard: ShardId(1), ..own.clone() },
+        Setup { cluster: ClusterId(2), ..own.clone() },
+    ];
+    for prefix in ["base", "pack-", "image-", "journal-"] {
+        let name = names(&shard.nodes[0].fs, prefix).remove(0);
+        let fs = MemFs::new();
+        fs.put_file(&name, shard.nodes[0].fs.read_file(&name).unwrap());
+        fs.put_file("draft", Some(vec![1]));
+        let before = fs.snapshot();
+        for other in &others {
+            let error = load(&fs, other.clone()).unwrap_err().to_string();
+            assert!(error.contains(&name) && error.contains("belongs to"), "{error}");
+            assert!(fs.snapshot() == before);
+        }
+    }
+}
+
+/// Begins a new log on the second replica alone.
+fn begin_again(shard: &mut Shard, is_trimmed: bool) {
+    shard.begin_log(2);
+    shard.nodes[1].fs.wipe();
+    shard.start(1);
+    shard.log.write(Op::Put { key: b"new", value: b"log" });
+    shard.churn(100);
+    settle(shard);
+    shard.trimmed = if is_trimmed { shard.log.end() } else { Slot(0) };
+}
+
+#[track_caller]
+fn assert_stops_and_keeps_its_files(mut shard: Shard) {
+    let before = shard.nodes[0].fs.snapshot();
+    shard.start(0);
+    shard.churn(300);
+    let replica = shard.replica(0);
+    assert!(replica.of_another_log && !replica.serving && says(&shard, 0, "ANOTHER LOG"));
+    assert_eq!(replica.applied, Slot(0));
+    assert!(shard.nodes[0].fs.snapshot() == before, "the only copy of the earlier log changed");
+}
+
+#[test]
+fn a_damaged_replica_of_an_earlier_log_is_neither_wiped_nor_copied_over() {
+    let harms: [fn(&MemFs); 5] = [
+        |fs| fs.damage("pack-000", 100).unwrap(),
+        |fs| fs.remove("pack-000").unwrap(),
+        |fs| fs.remove("base").unwrap(),
+        |fs| fs.damage_page("base", 0, PageFault::Unreadable).unwrap(),
+        // Only the snapshots are left to say which log this was.
+        |fs| {
+            names(fs, "journal-").iter().for_each(|name| fs.remove(name).unwrap());
+            fs.damage("base", 0).unwrap();
+        },
+    ];
+    for harm in harms {
+        for is_trimmed in [false, true] {
+            let mut shard = with_checkpoint_and_journal();
+            begin_again(&mut shard, is_trimmed);
+            // Without a manifest, a journal that began at the first slot would be replayed.
+            let fs = &shard.nodes[0].fs;
+            fs.put_file(&names(fs, "journal-")[0], None);
+            harm(fs);
+            assert_stops_and_keeps_its_files(shard);
+        }
+    }
+}
+
+#[test]
+fn the_journal_of_an_earlier_log_is_not_replayed_on_a_checkpoint_of_the_new_one() {
+    let mut shard = with_checkpoint_and_journal();
+    begin_again(&mut shard, true);
+    let (mut files, newer) = (shard.nodes[0].fs.snapshot().0, shard.nodes[1].fs.snapshot().0);
+    files.retain(|name, _| name.starts_with("journal-"));
+    files.extend(newer.into_iter().filter(|(name, _)| !name.starts_with("journal-")));
+    shard.nodes[0].fs.restore(Snapshot(files));
+    assert_stops_and_keeps_its_files(shard);
+}
+
+#[test]
+fn a_replica_with_an_unreadable_page_is_rebuilt_from_a_peer() {
+    for prefix in ["base", "pack-", "image-", "journal-", "state-hash"] {
+        let mut shard = with_checkpoint_and_journal();
+        shard.crash(0);
+        let name = names(&shard.nodes[0].fs, prefix).pop().unwrap();
+        shard.nodes[0].fs.damage_page(&name, 0, PageFault::Unreadable).unwrap();
+        shard.start(0);
+        shard.assert_catches_up(0);
+    }
+}
+
+#[test]
+fn a_read_error_that_passes_costs_nothing_even_if_it_strikes_every_replica() {
+    let mut shard = with_checkpoint_and_journal();
+    for index in 0..2 {
+        shard.restart(index);
+        shard.nodes[index].fs.fail_reads(u64::MAX);
+    }
+    shard.run_for(Duration::from_secs(20));
+    assert!((0..2).all(|index| says(&shard, index, "damaged")));
+    shard.nodes.iter().for_each(|node| node.fs.fail_reads(0));
+    (0..2).for_each(|index| shard.assert_catches_up(index));
+}
+
+#[test]
+fn a_disk_that_gave_a_read_error_is_loaded_once_more_before_it_is_wiped() {
+    for is_trimmed in [false, true] {
+        let mut shard = with_checkpoint_and_journal();
+        shard.trimmed = if is_trimmed { shard.trimmed } else { Slot(0) };
+        let manifest = shard.nodes[0].fs.read_file("base").unwrap();
+        shard.restart(0);
+        shard.nodes[0].fs.fail_reads(u64::MAX);
+        shard.run_until(|shard| shard.count(0, Note::CheckpointsDamaged) > 0);
+        shard.nodes[0].fs.fail_reads(0);
+        shard.assert_catches_up(0);
+        assert!(shard.nodes[0].fs.read_file("base").unwrap() == manifest);
+    }
+}
+
+#[test]
+fn a_source_with_an_unreadable_snapshot_stays_up_and_writes_it_to_a_new_file() {
+    let mut shard = with_checkpoint_and_journal();
+    shard.crash(0);
+    shard.nodes[0].fs.wipe();
+    shard.nodes[1].checkpoints = false;
+    let old = shard.nodes[1].fs.open("pack-000").unwrap();
+    shard.nodes[1].fs.damage_page("pack-000", 0, PageFault::Unreadable).unwrap();
+    shard.start(0);
+    shard.run_until(|shard| says(shard, 1, "damaged"));
+    assert!(shard.replica(1).serving && shard.replica(1).durable == Slot(0));
+
+    shard.nodes[1].checkpoints = true;
+    shard.assert_catches_up(0);
+    shard.churn(300);
+    assert!(old.read_all().is_err(), "the bad file was used again");
+    assert_eq!(shard.count(1, Note::CheckpointRepairs), 1);
+}
+
+#[test]
+fn a_peer_whose_journal_is_damaged_repairs_it_once_and_then_offers_its_checkpoint() {
+    let mut shard = Shard::new(2);
+    (0..50).for_each(|key| shard.log.write(Op::Put { key: &[key], value: &[1; 2000] }));
+    settle(&mut shard);
+    shard.crash(0);
+    shard.nodes[1].checkpoints = false;
+    shard.churn(40);
+    settle(&mut shard);
+    let segments = names(&shard.nodes[1].fs, "journal-");
+    shard.nodes[1].fs.damage(&segments[segments.len() - 2], 100).unwrap();
+    shard.start(0);
+    shard.run_until(|shard| says(shard, 1, "damaged"));
+    assert!(shard.replica(1).durable < shard.log.end());
+
+    let before = shard.count(1, Note::Checkpoints);
+    shard.nodes[1].checkpoints = true;
+    shard.assert_catches_up(0);
+    assert_eq!(shard.count(1, Note::Checkpoints), before + 1);
+}
+
+#[test]
+fn damage_to_any_file_of_a_running_replica_is_found_and_repaired_without_a_peer() {
+    let harms: [fn(&MemFs, &str); 3] = [
+        |fs, name| fs.damage(name, 70).unwrap(),
+        |fs, name| fs.damage_page(name, 0, PageFault::Unreadable).unwrap(),
+        |fs, name| fs.remove(name).unwrap(),
+    ];
+    for prefix in ["base", "pack-", "image-", "journal-"] {
+        for harm in harms {
+            let mut shard = Shard::new(1);
+            shard.churn(200);
+            settle(&mut shard);
+            shard.log.write(Op::Put { key: b"only in the", value: b"journal" });
+            settle(&mut shard);
+            let fs = &shard.nodes[0].fs;
+            harm(fs, &names(fs, prefix).pop().unwrap());
+            let passes = shard.count(0, Note::CheckpointsVerified);
+            shard.run_until(|shard| shard.count(0, Note::CheckpointsVerified) >= passes + 2);
+            shard.restart(0);
+            shard.assert_catches_up(0);
+        }
+    }
+}
+
+/// The peer that is asked first leaves a file out.
+#[test]
+fn a_checkpoint_that_does_not_load_is_followed_by_that_of_another_peer() {
+    let mut shard = Shard::new(3);
+    shard.churn(200);
+    settle(&mut shard);
+    shard.crash(0);
+    shard.nodes[0].fs.wipe();
+    shard.tamper_from = Some(NodeId(1));
+    shard.tamper = |message| {
+        if let Message::Replica(ToReplica::Answer { answer: Answer::Files { files, .. }, .. }) =
+            message
+        {
+            files.remove(0);
+        }
+    };
+    shard.start(0);
+    shard.assert_catches_up(0);
+    assert_eq!((shard.count(0, Note::Rebuilds), shard.count(0, Note::CheckpointsDamaged)), (2, 1));
+    assert!(shard.replica(1).serving, "its state passes the test, so it has no reason to stop");
+}
