@@ -65,7 +65,7 @@ pub enum Note {
     JournalLapses,
     CheckpointsDamaged,
     CheckpointsVerified,
-    CheckpointRepairs,
+    DamagedFilesFound,
     ChunksCopied,
     CopiesRestarted,
     Rebuilds,

@@ -194,6 +194,8 @@ pub struct Saved {
     pub checkpoints: u64,
     /// How often all the files have been read back and found sound since then.
     pub scrubs: u64,
+    /// How often damage has been found since then, other than by a load.
+    pub damaged_files: u64,
 }
 
 /// Why bytes of a state transfer could not be stored.

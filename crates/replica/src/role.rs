@@ -506,17 +506,16 @@ impl Replica {
     fn on_saved(&mut self, saved: Saved, cx: &mut Context) {
         // In any other state, the report describes a checkpoint that is being replaced.
         if matches!(self.state, State::Loaded) {
-            if saved.is_damaged && !self.saved.is_damaged {
-                cx.note(Note::CheckpointRepairs);
-                self.next_report = cx.now;
-            } else if saved.lapsed && !self.saved.lapsed {
+            if saved.lapsed && !self.saved.lapsed && !saved.is_damaged {
                 tracing::warn!("the disk is too slow or too full to journal every slot");
                 cx.note(Note::JournalLapses);
             }
             cx.note_many(Note::Checkpoints, saved.checkpoints - self.saved.checkpoints);
             cx.note_many(Note::CheckpointsVerified, saved.scrubs - self.saved.scrubs);
+            cx.note_many(Note::DamagedFilesFound, saved.damaged_files - self.saved.damaged_files);
             if self.saved.manifest_slot < self.pending_imports.began
                 && self.pending_imports.began <= saved.manifest_slot
+                || saved.durable < self.saved.durable
             {
                 self.next_report = cx.now;
             }

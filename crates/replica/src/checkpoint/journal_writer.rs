@@ -52,6 +52,7 @@ pub(crate) struct JournalWriter<F: Fs> {
     lapsed: AtomicBool,
     checkpoints: AtomicU64,
     scrubs: AtomicU64,
+    damaged_files: AtomicU64,
     backlog: Mutex<Backlog>,
     /// `None` while the disk does not correspond to the lanes, as during a load or a state
     /// transfer.
@@ -104,6 +105,7 @@ impl<F: Fs> JournalWriter<F> {
             lapsed: AtomicBool::new(false),
             checkpoints: AtomicU64::new(0),
             scrubs: AtomicU64::new(0),
+            damaged_files: AtomicU64::new(0),
             backlog: Mutex::default(),
             open: Mutex::new(None),
         }
@@ -158,6 +160,7 @@ impl<F: Fs> JournalWriter<F> {
         }
         let lapsed = durable < open.through;
         self.lapsed.store(lapsed, Relaxed);
+        self.damaged_files.fetch_add(open.journal.take_damage_count(), Relaxed);
         let is_spoiled = self.spoiled.load(Relaxed);
         Ok(Some(Saved {
             durable: if is_spoiled { Slot::default() } else { durable },
@@ -166,6 +169,7 @@ impl<F: Fs> JournalWriter<F> {
             is_damaged: is_spoiled || open.journal.is_damaged(),
             checkpoints,
             scrubs: self.scrubs.load(Relaxed),
+            damaged_files: self.damaged_files.load(Relaxed),
         }))
     }
 
@@ -335,6 +339,7 @@ impl<F: Fs> JournalWriter<F> {
     /// Has every file rewritten, unless that is already under way.
     pub fn on_spoiled(&self, why: &dyn Display) {
         if !self.spoiled.swap(true, Relaxed) {
+            self.damaged_files.fetch_add(1, Relaxed);
             tracing::error!(
                 "the checkpoint on disk is damaged; writing it afresh from memory: {why}"
             );

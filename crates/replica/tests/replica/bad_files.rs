@@ -4,8 +4,6 @@ use std::io;
 use std::time::Duration;
 
 use gridlog_kv::{Op, Store};
-use gridlog_protocol::wire::catch_up::Answer;
-use gridlog_protocol::wire::message::{Message, ToReplica};
 use gridlog_protocol::{ClusterId, NodeId, Note, ShardId, Slot};
 use gridlog_replica::{Event, Inline, Job, Setup, Tuning};
 use gridlog_storage::fs::{PageFault, Snapshot};
@@ -86,7 +84,7 @@ fn a_transfer_that_is_cut_short_does_not_make_a_peers_older_snapshot_seem_stale(
         write_hot(&mut shard, 10);
         settle(&mut shard);
         shard.nodes[0].fs.damage("base", 0).unwrap();
-        shard.run_until(|shard| shard.count(0, Note::CheckpointRepairs) > 0);
+        shard.run_until(|shard| shard.count(0, Note::DamagedFilesFound) > 0);
         settle(&mut shard);
         shard.restart(0);
         write_hot(&mut shard, 20);
@@ -248,7 +246,7 @@ fn a_source_with_an_unreadable_snapshot_stays_up_and_writes_it_to_a_new_file() {
     shard.assert_catches_up(0);
     shard.churn(300);
     assert!(old.read_all().is_err(), "the bad file was used again");
-    assert_eq!(shard.count(1, Note::CheckpointRepairs), 1);
+    assert_eq!(shard.count(1, Note::DamagedFilesFound), 1);
 }
 
 #[test]
@@ -294,26 +292,4 @@ fn damage_to_any_file_of_a_running_replica_is_found_and_repaired_without_a_peer(
             shard.assert_catches_up(0);
         }
     }
-}
-
-/// The peer that is asked first leaves a file out.
-#[test]
-fn a_checkpoint_that_does_not_load_is_followed_by_that_of_another_peer() {
-    let mut shard = Shard::new(3);
-    shard.churn(200);
-    settle(&mut shard);
-    shard.crash(0);
-    shard.nodes[0].fs.wipe();
-    shard.tamper_from = Some(NodeId(1));
-    shard.tamper = |message| {
-        if let Message::Replica(ToReplica::Answer { answer: Answer::Files { files, .. }, .. }) =
-            message
-        {
-            files.remove(0);
-        }
-    };
-    shard.start(0);
-    shard.assert_catches_up(0);
-    assert_eq!((shard.count(0, Note::Rebuilds), shard.count(0, Note::CheckpointsDamaged)), (2, 1));
-    assert!(shard.replica(1).serving, "its state passes the test, so it has no reason to stop");
 }

@@ -11,7 +11,7 @@ use gridlog_protocol::wire::message::*;
 use gridlog_protocol::wire::status::{ReplicaStatus, Status};
 use gridlog_protocol::wire::vote::Vote;
 use gridlog_protocol::*;
-use gridlog_replica::{Host, Inline, Job, Tuning};
+use gridlog_replica::{Event, Host, Inline, Job, Report, Task, Tuning};
 use gridlog_storage::MemFs;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -51,6 +51,10 @@ pub struct Node {
     pub stalled: bool,
     pub saves: bool,
     pub checkpoints: bool,
+    /// Fails every test of its state in memory.
+    pub has_bad_memory: bool,
+    /// How often it has loaded its disk.
+    pub loads: u32,
     /// What it last told the leader was durable.
     pub reported: Slot,
     process: Option<Process>,
@@ -71,6 +75,8 @@ impl Shard {
             stalled: false,
             saves: true,
             checkpoints: true,
+            has_bad_memory: false,
+            loads: 0,
             reported: Slot(0),
             process: None,
         };
@@ -289,6 +295,11 @@ impl Shard {
             }
         }
         while let Some(job) = jobs.pop_front_if(|_| !node.stalled) {
+            node.loads += u32::from(matches!(job, Job::Load));
+            if node.has_bad_memory && matches!(job, Job::Migration(Task::TestMemory)) {
+                host.on_replica(Event::Migration(Report::Tested(Some("a bad bit".into()))));
+                continue;
+            }
             executor.run(job)?.into_iter().for_each(|event| host.on_replica(event));
         }
         if node.saves && self.rng.random_ratio(1, 3) {

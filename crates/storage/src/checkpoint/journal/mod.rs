@@ -51,6 +51,7 @@ pub struct Journal<F: Fs> {
     /// manifest covers them.
     kept_after: Slot,
     met_unreadable: bool,
+    damage_count: u64,
 }
 
 /// Consecutive slots.
@@ -88,6 +89,11 @@ impl<F: Fs> Journal<F> {
     /// Whether a read has found damage in a segment that a restart would need.
     pub fn is_damaged(&self) -> bool {
         self.segments.iter().any(|it| it.damaged_at.is_some() && it.last > self.manifest_slot)
+    }
+
+    /// How often reads have found damage since the last call.
+    pub fn take_damage_count(&mut self) -> u64 {
+        std::mem::take(&mut self.damage_count)
     }
 
     pub fn manifest_slot(&self) -> Slot {
@@ -378,6 +384,7 @@ impl<F: Fs> Journal<F> {
             Err(error) if is_damage(&error) || error.kind() == io::ErrorKind::NotFound => {
                 tracing::error!("the file {} is damaged at slot {at}: {error}", segment.name());
                 segment.damaged_at = Some(at);
+                self.damage_count += 1;
                 Ok(())
             }
             other => other,

@@ -45,6 +45,7 @@ impl<F: Fs> Journal<F> {
             recycles: false,
             kept_after: Slot::MAX,
             met_unreadable: false,
+            damage_count: 0,
         };
         journal.recover(&names, replay).map_err(never_damage)?;
         Ok(journal)
