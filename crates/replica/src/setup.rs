@@ -38,8 +38,7 @@ pub struct Tuning {
     pub reserve_bytes: u64,
     /// A partition that takes this much memory gets a file of its own.
     pub large_partition_bytes: u64,
-    /// How much of the journal is sent to a peer or replayed at a time, and how much of the disk
-    /// is read back in one step of the search for damage.
+    /// How much of the journal is sent to a peer, or replayed, at a time.
     pub page_bytes: u64,
     /// A load runs on at least this many threads, however few the lanes are.
     pub load_threads: usize,
@@ -51,6 +50,12 @@ pub struct Tuning {
     pub pending_backlog_bytes: usize,
     /// How fast a checkpoint writes, unless the journal is growing fast or the disk is filling up.
     pub checkpoint_bytes_per_second: u64,
+    /// How much of the disk is read back, to find damage, each time that the checkpointer has
+    /// nothing to write. In a node that is four times a second.
+    pub scrub_bytes: u32,
+    /// How many of those steps are left out between two passes, so that a small state is not read
+    /// all the time.
+    pub scrub_rest_steps: u32,
     /// How much memory the state may take. A checkpoint writes at full speed if copy-on-write could
     /// exceed it.
     pub state_limit_bytes: u64,
@@ -81,6 +86,8 @@ impl Default for Tuning {
             migration_chunk_bytes: 64 << 20,
             pending_backlog_bytes: 512 << 20,
             checkpoint_bytes_per_second: 48 << 20,
+            scrub_bytes: 1 << 20,
+            scrub_rest_steps: 40,
             state_limit_bytes: u64::MAX,
             resident_bytes: || 0,
             feed_bytes: gridlog_execution::DEFAULT_FEED_BYTES,
@@ -105,6 +112,8 @@ impl Tuning {
             chunk_bytes: 256,
             migration_chunk_bytes: 1024,
             pending_backlog_bytes: 1024,
+            scrub_bytes: 4096,
+            scrub_rest_steps: 0,
             feed_page_cost: 200,
             ..Tuning::default()
         }

@@ -55,6 +55,8 @@ pub fn draw_tuning(env: &mut Env) -> Tuning {
     let (scenario, rng) = (&env.scenario, &mut env.rng);
     let (tiny, large) = (Tuning { reads: TINY_READ_LIMITS, ..Tuning::tiny() }, Tuning::default());
     let mut usual = if rng.random_bool(scenario.tiny_share) { tiny } else { large };
+    // A run is too short for a rest between two searches for damage.
+    usual.scrub_rest_steps = 0;
     if let Some(most) = scenario.feed_bytes {
         usual.feed_bytes = rng.random_range(most / 2..=most);
     }
@@ -77,6 +79,8 @@ pub fn draw_tuning(env: &mut Env) -> Tuning {
         reads: any().reads,
         resident_bytes: || 0,
         feed_bytes: usual.feed_bytes,
+        scrub_bytes: usual.scrub_bytes,
+        scrub_rest_steps: usual.scrub_rest_steps,
         state_limit_bytes: pick(rng, [TINY_STATE_LIMIT_BYTES, u64::MAX]),
         // Only the threaded executor has a clock, and so a use for these two.
         checkpoint_bytes_per_second: usual.checkpoint_bytes_per_second,

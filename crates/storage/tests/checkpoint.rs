@@ -10,6 +10,7 @@ use gridlog_storage::checkpoint::{
     Files, Floors, Journal, Manifest, Owner, SNAPSHOT_FORMAT, is_damage,
 };
 use gridlog_storage::frame::{Format, PREAMBLE_BYTES, Salt};
+use gridlog_storage::fs::PageFault;
 use gridlog_storage::{File, Fs, MemFs};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -306,4 +307,16 @@ fn no_file_is_taken_from_a_peer_whose_checkpoint_is_earlier() {
     let ours = checkpoint_at(20);
     assert_eq!(ours.expect(checkpoint_at(10).list()).files(), []);
     assert_eq!(ours.expect(checkpoint_at(30).list()).files().len(), 2);
+}
+
+#[test]
+fn a_spare_that_has_become_unreadable_can_still_be_written_over() {
+    let fs = MemFs::new();
+    let files = recycling(&fs);
+    [1, 2].into_iter().for_each(|byte| write(&files, &[byte; 300_000]).unwrap());
+    for offset in (0..300_000).step_by(64) {
+        fs.damage_page("spare-pack-000", offset, PageFault::Unreadable).unwrap();
+    }
+    write(&files, &[3; 280_000]).unwrap();
+    assert!(read(&fs).unwrap() == [3; 280_000]);
 }

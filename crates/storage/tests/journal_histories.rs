@@ -188,6 +188,19 @@ fn damage_that_would_stop_a_restart_is_found_by_reading_back_and_lowers_the_dura
 }
 
 #[test]
+fn no_save_is_written_after_a_closing_frame_that_was_found_bad() {
+    let fs = MemFs::new();
+    let (mut journal, _) = open(&fs, 0).unwrap();
+    journal.append(LOG, &slots(1..=3)).unwrap();
+    let name = fs.list().unwrap().remove(0);
+    let end = fs.read_file(&name).unwrap().unwrap().iter().rposition(|&byte| byte != 0).unwrap();
+    fs.damage(&name, end as u64).unwrap();
+    assert_eq!(journal.verify_after(Slot(0), u64::MAX).unwrap(), None);
+    journal.append(LOG, &slots(4..=5)).unwrap();
+    assert_eq!((journal.durable(), open(&fs, 0).unwrap().1), (Slot(5), 5));
+}
+
+#[test]
 fn a_segment_of_another_shard_or_cluster_is_refused_and_left_alone() {
     let (fs, _) = journal_of_60_slots();
     let before = fs.snapshot();

@@ -356,7 +356,7 @@ impl<F: Fs> JournalWriter<F> {
     /// See [`Journal::verify_after`].
     pub fn verify_journal_after(&self, after: Slot) -> io::Result<Option<Slot>> {
         let Some(open) = &mut *self.open.lock() else { return Ok(None) };
-        open.journal.verify_after(after, self.tuning.page_bytes)
+        open.journal.verify_after(after, self.tuning.scrub_bytes.into())
     }
 
     /// The scrubber has been through all the files.

@@ -13,32 +13,23 @@ use gridlog_storage::checkpoint::{FileScrub, is_damage};
 
 use super::journal_writer::JournalWriter;
 
-/// How many steps are left out between two passes, so that a small state is not read all the time.
-const RESTING_STEPS: u32 = 40;
 /// A file costs a seek however small it is, so a step takes no more than this many.
 const FILES_PER_STEP: usize = 16;
 
-/// A step reads about [`Tuning::page_bytes`](crate::Tuning::page_bytes). The checkpointer takes one
+/// A step reads about [`Tuning::scrub_bytes`](crate::Tuning::scrub_bytes). The checkpointer takes one
 /// whenever it has nothing to write.
 pub(crate) enum Scrubber {
-    Resting {
-        steps: u32,
-    },
+    /// How many steps have been left out since the last pass.
+    Resting { steps: u32 },
     /// The files that are left of this pass, with the next at the end.
-    Files {
-        current: Option<FileScrub>,
-        left: Vec<FileInfo>,
-    },
+    Files { current: Option<FileScrub>, left: Vec<FileInfo> },
     /// The slots that are left of this pass.
-    Journal {
-        after: Slot,
-        through: Slot,
-    },
+    Journal { after: Slot, through: Slot },
 }
 
 impl Default for Scrubber {
     fn default() -> Scrubber {
-        Scrubber::Resting { steps: RESTING_STEPS }
+        Scrubber::Resting { steps: 0 }
     }
 }
 
@@ -49,10 +40,10 @@ impl Scrubber {
             return Ok(());
         };
         match self {
-            Scrubber::Resting { steps: 0 } => {
+            Scrubber::Resting { steps } if *steps < disk.tuning.scrub_rest_steps => *steps += 1,
+            Scrubber::Resting { .. } => {
                 *self = Scrubber::Files { current: None, left: disk.files.list() };
             }
-            Scrubber::Resting { steps } => *steps -= 1,
             Scrubber::Files { current, left } => match read_files(current, left, disk) {
                 Ok(true) => {}
                 Ok(false) => *self = Scrubber::Journal { after: Slot::default(), through: durable },
@@ -77,7 +68,7 @@ fn read_files<F: Fs>(
     left: &mut Vec<FileInfo>,
     disk: &JournalWriter<F>,
 ) -> io::Result<bool> {
-    let mut budget = u32::try_from(disk.tuning.page_bytes).unwrap_or(u32::MAX);
+    let mut budget = disk.tuning.scrub_bytes;
     for _ in 0..FILES_PER_STEP {
         let next = current.take().or_else(|| left.pop().map(FileScrub::new));
         let Some(mut file) = next else { return Ok(false) };

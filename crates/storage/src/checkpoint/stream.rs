@@ -146,10 +146,20 @@ impl<'a, D: File> FileWriter<'a, D> {
             self.frame_block();
         }
         self.frame_block();
-        self.draft.append(&self.framed, self.pace)?;
+        self.write_whole_pages()?;
         let Draft { file, bytes, stride, .. } = &self.draft;
         shrink(file, *bytes, *stride, &mut |_| (self.pace)(stride.0))?;
+        self.draft.append(&self.framed, self.pace)?;
         self.draft.finish(id, slot, self.pace)
+    }
+
+    /// To write a part of a page, the system must read the rest. A power cut may have left that
+    /// page of a spare unreadable.
+    fn write_whole_pages(&mut self) -> io::Result<()> {
+        let whole = self.framed.len() - self.framed.len() % self.draft.file.page_bytes() as usize;
+        self.draft.append(&self.framed[..whole], self.pace)?;
+        self.framed.drain(..whole);
+        Ok(())
     }
 
     fn frame_block(&mut self) {
@@ -162,8 +172,7 @@ impl<D: File> Write for FileWriter<'_, D> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         if self.block.len() == BLOCK_BYTES {
             self.frame_block();
-            self.draft.append(&self.framed, self.pace)?;
-            self.framed.clear();
+            self.write_whole_pages()?;
         }
         let taken = bytes.len().min(BLOCK_BYTES - self.block.len());
         self.block.extend_from_slice(&bytes[..taken]);

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use gridlog_protocol::{NodeId, Role, Slot};
+use gridlog_protocol::{NodeId, Note, Role, Slot};
 use gridlog_storage::Fs;
 
 use super::Budget;
@@ -56,5 +56,36 @@ fn damage_a_replica_and_restart_it_later(seed: u64) -> bool {
             assert!(holds >= reported, "seed {seed}: good at {holds}, but it reported {reported}");
             return was_between;
         }
+    }
+}
+
+#[test]
+fn a_disk_is_good_again_without_a_restart_once_its_damage_has_been_found_and_repaired() {
+    for seed in 0..8 {
+        let mut world = warmed_up(seed, FEW_CLIENTS).unwrap();
+        let replicas: Vec<_> = world.env.scenario.first.with_role(Role::Replica).collect();
+        let (damaged, peer, mut budget) = (replicas[0], replicas[1], Budget::default());
+        let node = world.nodes.get_mut(&damaged).unwrap();
+        let (folder, run) = (node.disk.fs.folder("replica").unwrap(), node.run);
+        folder.list().unwrap().iter().for_each(|name| folder.damage(name, 20).unwrap());
+        node.disk.is_harmed = true;
+        budget.on_harm(node, &world.env.oracle.log);
+
+        while budget.replicas.contains_key(&damaged) {
+            assert!(!world.env.is_calm(), "seed {seed}: the disk never counted as good again");
+            world.run_until(world.env.now + STEP * 50).unwrap();
+            budget.review(&world.nodes[&damaged]);
+        }
+        assert_eq!(world.nodes[&damaged].run, run);
+        assert!(budget.allows_harm(peer, &world.env.oracle.log));
+
+        let reported = durable(&world, damaged).unwrap();
+        world.nodes.get_mut(&damaged).unwrap().stop(Ending::PowerCut, &mut world.env);
+        while durable(&world, damaged).is_none_or(|slot| slot == Slot(0)) {
+            world.run_until(world.env.now + STEP).unwrap();
+        }
+        let status = world.nodes[&damaged].status().unwrap();
+        assert_eq!(status.counts[<&str>::from(Note::CheckpointsDamaged)], 0, "seed {seed}");
+        assert!(status.replica.unwrap().durable >= reported, "seed {seed}");
     }
 }

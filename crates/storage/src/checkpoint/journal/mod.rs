@@ -339,17 +339,24 @@ impl<F: Fs> Journal<F> {
     /// Reads about `max_bytes` from the disk itself, of what a restart would read after the slot
     /// `after`. Damage counts as in [`read_after`](Self::read_after). Returns the slot after which
     /// to go on, or `None` if nothing is left.
-    pub fn verify_after(&mut self, after: Slot, max_bytes: u64) -> io::Result<Option<Slot>> {
-        let is_left = |it: &Segment| {
-            it.last > self.manifest_slot && it.last_sound() > after.max(it.first().previous())
-        };
-        let Some(index) = self.segments.iter().position(is_left) else { return Ok(None) };
-        let mut through = after.max(self.segments[index].first().previous());
-        self.read_segment(index, through.next(), true, |_, bytes| {
-            through = through.next();
-            bytes < max_bytes
-        })?;
-        Ok(Some(through))
+    pub fn verify_after(
+        &mut self,
+        mut after: Slot,
+        mut max_bytes: u64,
+    ) -> io::Result<Option<Slot>> {
+        while max_bytes > 0 {
+            let is_left = |it: &Segment| {
+                it.last > self.manifest_slot && it.last_sound() > after.max(it.first().previous())
+            };
+            let Some(index) = self.segments.iter().position(is_left) else { return Ok(None) };
+            after = after.max(self.segments[index].first().previous());
+            let budget = max_bytes;
+            self.read_segment(index, after.next(), true, |_, bytes| {
+                (after, max_bytes) = (after.next(), budget.saturating_sub(bytes));
+                max_bytes > 0
+            })?;
+        }
+        Ok(Some(after))
     }
 
     /// Gives `each` a segment's slots from `from` on, with how many bytes have been read, for as
@@ -361,6 +368,7 @@ impl<F: Fs> Journal<F> {
         is_check: bool,
         mut each: impl FnMut(Value, u64) -> bool,
     ) -> io::Result<()> {
+        let is_last = index + 1 == self.segments.len();
         let segment = &mut self.segments[index];
         let mut at = segment.first();
         let read = self.fs.open(&segment.name()).and_then(|file| {
@@ -377,6 +385,11 @@ impl<F: Fs> Journal<F> {
                 if slot >= from && !each(value, records.offset - start) {
                     break;
                 }
+            }
+            // A restart would not reach a save that followed a bad closing frame.
+            if is_check && is_last && records.slot > segment.last {
+                _ = records.next();
+                self.open.take_if(|_| records.offset != segment.bytes);
             }
             Ok(())
         });
