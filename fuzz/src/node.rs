@@ -56,7 +56,14 @@ pub fn executor(disk: &MemFs) -> Inline<Namespace, MemFs> {
 }
 
 fn executor_in(first: Arc<Membership>, disk: &MemFs) -> Inline<Namespace, MemFs> {
-    let setup = Setup { me: ME, shard: ShardId(0), first, lanes: 2, tuning: Tuning::tiny() };
+    let setup = Setup {
+        cluster: gridlog_protocol::ClusterId(1),
+        me: ME,
+        shard: ShardId(0),
+        first,
+        lanes: 2,
+        tuning: Tuning::tiny(),
+    };
     Inline::new(disk.clone(), setup)
 }
 
